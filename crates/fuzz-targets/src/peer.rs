@@ -29,7 +29,7 @@ impl Target for Hellos {
             encode(&1_u8),
             encode(&(2_u8, &*MEMBERSHIP, None::<()>)),
         ];
-        let framed = |body: Vec<u8>| [&[0, 1], &(body.len() as u16).to_be_bytes(), &*body].concat();
+        let framed = |body: Vec<u8>| [&[0, 2], &(body.len() as u16).to_be_bytes(), &*body].concat();
         hellos.map(framed).into()
     }
 

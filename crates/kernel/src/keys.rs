@@ -79,6 +79,7 @@ pub struct Keys {
     accounts: Zeroizing<[u8; 32]>,
     tries: Zeroizing<[u8; 32]>,
     calls: Zeroizing<[u8; 32]>,
+    entropy: Zeroizing<[u8; 32]>,
     proofs: Aes256Enc,
     pub(crate) envelopes: Unsealer,
     pub(crate) records: Sealer,
@@ -101,13 +102,14 @@ impl Keys {
                 Zeroizing::new(tickets.into()),
             ),
             calls: derive("hushvault 2 call name", &seed),
+            entropy: derive("hushvault 1 entropy of a call", &seed),
             accounts: derive("hushvault 1 account hash", &seed),
             tries: derive("hushvault 1 try id", &seed),
             proofs: Aes256Enc::new((&*derive("hushvault 1 expected proof", &seed)).into()),
             records: Sealer::new(&derive("hushvault 1 records", &seed)),
             blocks: Sealer::new(&derive("hushvault 1 ledger blocks", &seed)),
             // The number must rise with any change to how a ledger lies in memory. Older tables then fail to open.
-            tables: Sealer::new(&derive("hushvault 7 saved tables", &seed)),
+            tables: Sealer::new(&derive("hushvault 8 saved tables", &seed)),
             seed,
         }
     }
@@ -189,6 +191,13 @@ impl Keys {
             .update(bytes)
             .finalize();
         TryId(std::array::from_fn(|at| hash.as_bytes()[at]))
+    }
+
+    /// A cloned machine repeats its entropy, and a broken one lets it be guessed. Even then, nobody without the
+    /// fleet's secrets can tell what this gives, and it is the same only for the same call.
+    pub(crate) fn harden(&self, entropy: &[u8; 32], call: &[u8]) -> Zeroizing<[u8; 32]> {
+        let mut hasher = blake3::Hasher::new_keyed(&self.entropy);
+        Zeroizing::new(hasher.update(entropy).update(call).finalize().into())
     }
 
     /// For `ledger/rule/attempt.rs` alone. It is one block of AES, since every box does it for every attempt.

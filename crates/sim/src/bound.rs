@@ -1,6 +1,6 @@
 //! On TPMs: what an order that gives up exactness could undo at this moment, if the operator had kept every copy of every disk and of all marks.
 //!
-//! No seed carries the rollback out, since all other checks hold the fleet to promises that it would break.
+//! No seed on TPMs carries the rollback out, since all other checks hold the fleet to promises that it would break.
 
 use std::time::Duration;
 

@@ -33,6 +33,7 @@ impl World {
         let at_risk =
             self.accounts(|call| call.op == Op::Enroll && self.operator.may_have_lost_records);
         if self.bring_back_service(sound_disks)? {
+            self.demand_tallies()?;
             if self.plan.amendments {
                 self.top_up_for_the_audit(sound_disks)?;
             }
@@ -51,6 +52,7 @@ impl World {
             }
             self.plan.idle.map_or(Ok(()), |idle| self.run_for(idle))?;
             self.stage_attacks(sound_disks)?;
+            self.stage_last_attacks()?;
         } else {
             self.note("the vault stayed closed for good");
             self.schedule_calls(10, seconds(1));
@@ -170,6 +172,15 @@ impl World {
         (0..self.machines.len()).for_each(|index| self.kill(index));
         (0..self.machines.len()).try_for_each(|index| self.start(index))?;
         self.run_for(millis(200))
+    }
+
+    /// Every wrong try that was compared must reach the count with no further call, or a tenth would erase nothing.
+    pub fn demand_tallies(&mut self) -> Checked {
+        let tallies = |it: &Status| it.logs.iter().map(|log| log.wrong_guesses).sum::<u64>();
+        self.demand(
+            &broken(3, "a wrong try was compared, and never put on the count"),
+            |world| world.statuses().iter().map(tallies).max() >= Some(world.wiretap.comparisons()),
+        )
     }
 
     /// Tests what the fleet now claims: that it can lose any minority with their disks, or all its power.

@@ -136,6 +136,11 @@ impl Hardware {
         state.spoiled.clear();
     }
 
+    /// As an operator can with a stand-in chip, and within bounds with a TPM.
+    pub fn put_mark_back(&self, log: usize) {
+        self.0.borrow_mut().marks.logs[log] = Position::default();
+    }
+
     /// After this many operations, every operation on the disk and the chip fails.
     pub fn fail_after(&self, operations: usize) {
         self.0.borrow_mut().fuse = Some(operations);

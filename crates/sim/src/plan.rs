@@ -42,6 +42,8 @@ pub struct Plan {
     pub bursts_of_changes: usize,
     /// Whether tries list earlier ones, for a refund.
     pub lists_typos: bool,
+    /// Whether every call meets a fresh clone of one machine, and so the entropy that all other calls have met.
+    pub repeats_entropy: bool,
     pub tuning: Tuning,
     pub block_facts: u32,
     /// One way, between sites.
@@ -75,6 +77,7 @@ impl Plan {
         if seed % 4 == 1 {
             plan.tuning.close_after = seconds(1);
         }
+        plan.repeats_entropy = seed % 4 == 2;
         // With other faults as well, hosts mostly lie to a vault that is closed.
         if options.hostile && seed.is_multiple_of(2) {
             plan.fault_gap = seconds(10);
@@ -161,6 +164,7 @@ impl Plan {
             uplink_mb_s: f64::INFINITY,
             bursts_of_changes: dice.pick(&[0, 0, 15, 30]),
             lists_typos: dice.chance(0.5),
+            repeats_entropy: false,
         }
     }
 

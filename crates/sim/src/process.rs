@@ -385,6 +385,11 @@ impl World {
         let Delivery { envelope, altered } = &self.gateway.deliveries[delivery];
         let envelope = &self.clients.envelopes[*envelope];
         let finishes = envelope.version.is_some();
+        let bytes = altered.as_ref().unwrap_or(&envelope.sealed.bytes);
+        let entropy = match self.plan.repeats_entropy {
+            true => self.watch.seals.repeated_entropy(bytes),
+            false => entropy,
+        };
         let Process { engine, .. } = self.machines[address.machine]
             .process
             .as_ref()
@@ -397,13 +402,8 @@ impl World {
                 era: engine.vault.era(),
                 issuers,
             };
-            Call::unseal(
-                &self.keys,
-                circumstances,
-                altered.as_ref().unwrap_or(&envelope.sealed.bytes),
-                entropy,
-            )
-            .map_or_else(Step::End, Call::start)
+            Call::unseal(&self.keys, circumstances, bytes, entropy)
+                .map_or_else(Step::End, Call::start)
         } else {
             Step::End(Hint::NoMajority.into())
         };

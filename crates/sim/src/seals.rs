@@ -2,7 +2,7 @@
 //!
 //! No answer is wrong when one is, so no history could show it. But passwords could then be tested offline.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use curve25519_dalek::RistrettoPoint;
 use curve25519_dalek::ristretto::CompressedRistretto;
@@ -27,6 +27,8 @@ pub struct Seals {
     /// Every box's share with each of those masks taken off, so one of them is its `y·G`.
     ys: BTreeSet<[u8; 32]>,
     xs: BTreeSet<[u8; 32]>,
+    /// How often each call's bytes have reached a box.
+    deliveries: BTreeMap<Vec<u8>, u64>,
 }
 
 impl Seals {
@@ -41,7 +43,15 @@ impl Seals {
             masks,
             ys,
             xs,
+            deliveries: BTreeMap::new(),
         }
+    }
+
+    /// It differs only between copies of one call, whose answers may be equal if nothing else differs.
+    pub fn repeated_entropy(&mut self, call: &[u8]) -> [u8; 32] {
+        let count = self.deliveries.entry(call.to_vec()).or_default();
+        *count += 1;
+        std::array::from_fn(|at| count.to_le_bytes()[at % 8])
     }
 
     /// Only an account that `changes` can have any password but the first.

@@ -84,6 +84,12 @@ impl AccountService {
             .expect("the keys are sound")
     }
 
+    /// Likewise, always without.
+    pub fn only_a_new_issuer(&mut self, dice: &mut Dice) -> Issuers {
+        self.issuers.push(Issuer::from_seed(dice.bytes()));
+        (&self.issuers[self.issuers.len() - 1]).into()
+    }
+
     /// Signs with the newest key that the fleet is known to accept.
     pub fn follow(&mut self, in_force: &Issuers) {
         let named = |issuer: &Issuer| in_force.keys().any(|key| key == issuer.public_key());

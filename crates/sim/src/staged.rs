@@ -2,15 +2,16 @@
 
 use super::agenda::{millis, seconds};
 use super::clients::{Guess, Manner, Op, account_id};
-use super::machine::Tampered;
+use super::machine::{Address, Tampered};
 use super::plan::Plot;
 use super::watch::broken;
 use super::world::{Checked, World};
 use hushvault_check::history::Got;
 use hushvault_kernel::LOGS;
 
-/// No other client comes to this one.
+/// No other client comes to these.
 const ACCOUNT: usize = 99;
+const ORPHANED: usize = 94;
 
 impl World {
     pub fn stage_attacks(&mut self, sound_disks: bool) -> Checked {
@@ -40,6 +41,59 @@ impl World {
             self.endanger_records()?;
         }
         Ok(())
+    }
+
+    /// These need a fleet that the others have left whole. No check can follow a rollback, so that comes last.
+    pub fn stage_last_attacks(&mut self) -> Checked {
+        let is_sound = self.tampered_disks() == 0 && self.plan.plot != Plot::CopiedChips;
+        if !is_sound || self.plan.load || !self.all_ready() || self.steady_seats() < self.plan.boxes
+        {
+            return Ok(());
+        }
+        if self.plan.minority() >= 2 && self.dice.chance(0.3) {
+            self.orphan_a_guess()?;
+        }
+        if self.plan.amendments {
+            self.hold_back_a_retired_issuers_calls()?;
+        } else if self.charter.tpm.is_none() && self.dice.chance(0.3) {
+            self.roll_back_one_log()?;
+        }
+        Ok(())
+    }
+
+    /// A box dies as soon as its lane has found a try wrong. So does the lane's leader, just before it would look back.
+    fn orphan_a_guess(&mut self) -> Checked {
+        self.call_alone(ORPHANED, Op::Enroll, Manner::default())?;
+        let running = self.running();
+        let (taker, witness) = (running[0].machine, running[1].machine);
+        let spent = |world: &Self, log: usize| Some(world.status(taker)?.logs[log].spent);
+        let before = Vec::from_iter((0..LOGS).map(|log| spent(self, log)));
+        let patience = millis(300);
+        self.call(
+            ORPHANED,
+            Op::Try(Guess::Wrong),
+            Manner::only_at(taker),
+            patience,
+        );
+        let end = self.now() + patience;
+        let lane = loop {
+            match (0..LOGS).find(|log| spent(self, *log) != before[*log]) {
+                Some(lane) => break lane,
+                None if self.now() > end => return Ok(()),
+                None => self.run_for(millis(1))?,
+            }
+        };
+        self.note("in the end, a wrong guess lost its box and its lane's leader");
+        self.kill(taker);
+        self.run_for(millis(1400))?;
+        let seat = self.status(witness).and_then(|it| it.logs[lane].leader);
+        let leads = |it: &&Address| Some(self.machines[it.machine].seat) == seat;
+        if let Some(leader) = running.iter().find(leads) {
+            self.kill(leader.machine);
+        }
+        self.demand_tallies()?;
+        running.iter().try_for_each(|it| self.start(it.machine))?;
+        self.demand("boxes that restarted got no seat", Self::all_ready)
     }
 
     /// No leader serves, since each misses another's log. If a majority still does, the logs must keep time.

@@ -46,6 +46,8 @@ fn five_boxes_keep_the_promises_under_every_fault() {
         "in the end, a snapshot came before a box's own copy",
         "in the end, every disk was rolled back",
         "in the end, a box started on an abandoned fork",
+        "in the end, a wrong guess lost its box and its lane's leader",
+        "in the end, one log was rolled back",
     ] {
         assert!(totals.situations.contains_key(situation), "{totals}");
     }
@@ -65,6 +67,7 @@ fn amendments_and_retired_chips_keep_the_promises_under_every_fault() {
         "a seat got a new chip",
         "an order named retired chips",
         "retired custodians signed an order",
+        "in the end, calls were held back until their issuer was retired",
     ] {
         assert!(totals.situations.contains_key(situation), "{totals}");
     }

@@ -48,6 +48,8 @@ pub struct Watch {
     leaders: BTreeMap<(usize, u64), Seat>,
     /// Since when the vault has been closed for certain.
     pub outage: Option<Duration>,
+    /// A rollback has broken the promises that it watches.
+    pub is_off: bool,
 }
 
 /// How things stood when a request reached its box.
@@ -129,6 +131,7 @@ impl Watch {
             digests: BTreeMap::new(),
             leaders: BTreeMap::new(),
             outage: None,
+            is_off: false,
         }
     }
 
@@ -295,6 +298,9 @@ impl World {
             .requests
             .remove(&delivery)
             .ok_or("a request was answered twice")?;
+        if self.watch.is_off {
+            return Ok(());
+        }
         self.check_reply(envelope, arrival, &ending.reply)
             .map_err(|(promise, what)| {
                 broken(
@@ -515,6 +521,9 @@ impl World {
 
     /// Looks at every box's status, several times a second.
     pub fn inspect(&mut self) -> Checked {
+        if self.watch.is_off {
+            return Ok(());
+        }
         if let Some(log) = self.wiretap.replay.stale_voters {
             let what = format!("voters of log {log} that are two changes old could elect a box");
             return Err(broken(5, what));

@@ -163,6 +163,11 @@ impl Wiretap {
             .extend(self.replay.closed.drain(..).map(|account| account.0));
     }
 
+    /// How many wrong tries the lanes have compared.
+    pub fn comparisons(&self) -> u64 {
+        self.compared.values().map(|it| it.len() as u64).sum()
+    }
+
     /// How many of these wrong tries, by account, can never be refunded.
     pub fn beyond_typos(&self, tries: &BTreeMap<usize, BTreeSet<Share>>) -> u64 {
         let all = tries

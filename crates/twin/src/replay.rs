@@ -204,7 +204,7 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
     let (mut erasures, mut writes) = (Vec::new(), Vec::new());
     ledger.begin_entry(entry.at);
     for batch in batches(entry) {
-        ledger.widen_horizon(batch.seen.map(|at| at.index));
+        ledger.begin_batch(batch.seen);
         for command in batch.commands {
             let compared = match &command {
                 Command::Attempt(attempt) if would_match(ledger, keys, attempt) => {

@@ -16,12 +16,14 @@ use std::time::SystemTime;
 
 use hushvault_protocol::EnrollmentId;
 use hushvault_protocol::envelope::{AnswerKey, Envelope, Unsealed};
-use hushvault_protocol::token::{Denial, Fingerprint, Issuers};
+use hushvault_protocol::token::{Denial, Fingerprint, IssuerName, Issuers};
 use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose, Reply};
+use serde::Serialize;
 use zeroize::Zeroizing;
 
 use self::finish::Unjudged;
 pub(crate) use self::ticket::Ticket;
+use crate::base::encode;
 use crate::context::{Decision, Outcome, Receipt};
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::record::{Locator, Sealed};
@@ -92,6 +94,8 @@ struct Line {
     keys: Arc<Keys>,
     answers: AnswerKey,
     era: u32,
+    /// Of the token behind the call, if the call counts on it.
+    issuer: Option<IssuerName>,
     entropy: Zeroizing<[u8; 32]>,
 }
 
@@ -107,7 +111,8 @@ impl Call {
             keys: keys.clone(),
             answers,
             era: circumstances.era,
-            entropy: Zeroizing::new(entropy),
+            issuer: None,
+            entropy: keys.harden(&entropy, bytes),
         };
         let (line, content) = match Envelope::of(bytes).ok_or(Hint::Unreadable)? {
             Envelope::Open(envelope) => {
@@ -145,7 +150,11 @@ impl Call {
         }
     }
 
-    pub fn start(self) -> Step {
+    pub fn start(mut self) -> Step {
+        self.line.issuer = match &self.content {
+            Content::Finish { current: false, .. } => None,
+            Content::Open(ticket, _) | Content::Finish { ticket, .. } => Some(ticket.issuer),
+        };
         match self.content {
             Content::Open(ticket, purpose) => open::start(self.line, ticket, purpose),
             Content::Finish {
@@ -182,17 +191,19 @@ impl Content {
 }
 
 impl Line {
-    fn random<const N: usize>(&self, purpose: &str) -> Zeroizing<[u8; N]> {
+    /// Should the entropy repeat, a replayed call may meet another record. So the bytes depend on what they are for.
+    fn random<const N: usize>(&self, purpose: &str, of: &impl Serialize) -> Zeroizing<[u8; N]> {
         let mut bytes = Zeroizing::new([0; N]);
         blake3::Hasher::new_keyed(&self.entropy)
-            .update(purpose.as_bytes())
+            .update(&Zeroizing::new(encode(&(purpose, of))))
             .finalize_xof()
             .fill(&mut *bytes);
         bytes
     }
 
     fn ending(self, answer: Answer) -> Ending {
-        let sealed = self.answers.seal(&answer, *self.random("answer's salt"));
+        let salt = self.random("answer's salt", &answer);
+        let sealed = self.answers.seal(&answer, *salt);
         Ending {
             reply: Reply::Answer(sealed.into()),
             name: answer.into(),
@@ -206,6 +217,7 @@ impl Line {
     fn request(self, account: AccountHash, operation: Operation, waiting: Waiting) -> Step {
         let (mut request, receipt) = Request::new(account, operation);
         request.era = Some(self.era);
+        request.issuer = self.issuer;
         Step::Request(request, Requesting(receipt, Box::new((self, waiting))))
     }
 }

@@ -37,6 +37,8 @@ struct Scene {
     keys: Arc<Keys>,
     now: SystemTime,
     era: u32,
+    /// If the machine's always comes out the same.
+    entropy: Option<[u8; 32]>,
 }
 
 /// What a phone has from one `open`.
@@ -103,6 +105,7 @@ impl Scene {
             keys: context(3).keys,
             now: UNIX_EPOCH + Duration::from_secs(1 << 40),
             era: u32::MAX - 1,
+            entropy: None,
         }
     }
 
@@ -152,8 +155,8 @@ impl Scene {
             era: self.era,
             issuers,
         };
-        Call::unseal(&self.keys, circumstances, bytes, rand::random())
-            .map_or_else(Step::End, Call::start)
+        let entropy = self.entropy.unwrap_or_else(rand::random);
+        Call::unseal(&self.keys, circumstances, bytes, entropy).map_or_else(Step::End, Call::start)
     }
 
     /// Delivers an `open` while the account has this password at this version.
@@ -252,6 +255,22 @@ fn an_open_that_is_replayed_gets_a_new_y_and_an_answer_under_a_new_key() {
         _ => panic!(),
     });
     assert!(one.0.iter().zip(two.0).filter(|(a, b)| *a == b).count() < 20);
+}
+
+/// Two shares with one `y` differ by `(w0 − w0′)·N`, against which passwords can be tested offline. For one password,
+/// they are equal.
+#[test]
+fn entropy_that_repeats_gives_no_y_and_no_tickets_key_to_two_calls_or_two_records() {
+    let scene = Scene {
+        entropy: Some([0; _]),
+        ..Scene::new()
+    };
+    let [one, other] = [(); 2].map(|()| scene.opening(Purpose::Exchange));
+    let first = scene.open(&one, RIGHT, 1);
+    for second in [scene.open(&other, RIGHT, 1), scene.open(&one, RIGHT, 2)] {
+        assert_ne!(first.share, second.share);
+        assert_ne!(first.ticket.key.expose(), second.ticket.key.expose());
+    }
 }
 
 #[test]

@@ -19,7 +19,7 @@ pub(crate) struct Ticket {
     /// In seconds since the Unix epoch.
     expiry: u64,
     /// The host tells the time of day, so expiry alone would not end the tickets that a stolen issuer's key has opened.
-    issuer: IssuerName,
+    pub issuer: IssuerName,
     pub account: AccountHash,
     /// Admission ranks a `finish` by this token's use, so saved-up tickets gain nothing.
     pub token: Fingerprint,

@@ -27,7 +27,7 @@ pub struct Tip {
     pub(super) tail: Vec<Fact>,
     /// The last entry that it reflects.
     pub through: Position,
-    pub(super) horizon: [u64; LOGS],
+    pub(super) horizon: [Position; LOGS],
     /// The first entry of each era that has any. An abandoned fork shows here, unless the rollback was to a
     /// deposed leader's copy, which parts from the committed history within an era.
     pub(super) eras: Vec<Position>,
@@ -41,7 +41,7 @@ impl Tip {
             head: Head::default(),
             tail: Vec::new(),
             through: Position::GENESIS,
-            horizon: [0; LOGS],
+            horizon: Default::default(),
             eras: vec![Position::GENESIS],
             records: 0,
         }
@@ -65,7 +65,7 @@ pub(crate) struct Piece {
 #[derive(Serialize, Deserialize)]
 struct Block {
     through: Position,
-    horizon: [u64; LOGS],
+    horizon: [Position; LOGS],
     facts: Vec<Fact>,
 }
 
@@ -177,7 +177,7 @@ impl Ledger {
         };
         self.tip.through = block.through;
         self.tip.horizon = block.horizon;
-        self.last_tallies.forget_through(block.through.index);
+        self.last_tallies.forget_through(block.through);
         for fact in new {
             // A freed slot is left to the scrub. Erasing it now could destroy a later record that is already there.
             if let Some(SlotChange::Filled(locator)) = self.learn_unflushed(fact.clone()) {

@@ -2,7 +2,8 @@
 
 use super::rulings::Ruling;
 use super::{Fact, Ledger};
-use crate::charter::amendment::{Amendment, CharterCommand, InForce};
+use crate::base::hardware::Position;
+use crate::charter::amendment::{Amendment, CharterCommand, InForce, Provision};
 use crate::charter::order::Signed;
 use crate::ledger::Committed;
 
@@ -22,6 +23,16 @@ impl Ledger {
 
     pub(crate) fn in_force(&self) -> &InForce {
         &self.in_force
+    }
+
+    /// Whether a later entry than this one has replaced the list of issuers.
+    pub(crate) fn has_new_issuers_after(&self, seen: Position) -> bool {
+        let newest_first = self.charter_commands.iter().rev();
+        let mut later = newest_first.take_while(|(at, _)| *at > seen.index);
+        later.any(|(_, command)| match command {
+            CharterCommand::Amend(it) => matches!(it.order.change, Provision::Issuers { .. }),
+            CharterCommand::Swapped(_) => false,
+        })
     }
 
     pub(crate) fn amendments(&self, after: u32) -> impl Iterator<Item = &Signed<Amendment>> {

@@ -25,9 +25,20 @@ pub(crate) enum Command {
     Enact(Box<CharterCommand>),
     Refund(Refund),
     Delete(Deletion),
+    /// Tells home of a fence that some lane has.
+    Skip(Milestone),
 }
 
 impl Command {
+    /// Whether it is a caller's deed. The others only finish what the logs have begun, or are the custodians'.
+    pub fn rests_on_a_token(&self) -> bool {
+        match self {
+            Self::Attempt(_) | Self::Enroll(_) | Self::Change(_) | Self::Delete(_) => true,
+            Self::Tally(_) | Self::Fence(_) | Self::Settle(_) | Self::Skip(_) => false,
+            Self::Enact(_) | Self::Refund(_) => false,
+        }
+    }
+
     /// The account to prefetch, for the kinds of command that make up nearly all of a log.
     pub fn usual_account(&self) -> Option<AccountHash> {
         match self {
@@ -126,7 +137,7 @@ impl Change {
     }
 }
 
-/// One version of an account. It names the change that a `Fence` or a `Settle` is for.
+/// One version of an account. It names the change that a `Fence`, a `Settle` or a `Skip` is for.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Milestone {
     pub account: AccountHash,

@@ -26,6 +26,7 @@ pub(crate) enum CommittedCommand {
     Enact(Committed<Box<CharterCommand>>),
     Refund(Committed<Refund>),
     Delete(Committed<Deletion>),
+    Skip(Committed<Milestone>),
 }
 
 impl Committed<Command> {
@@ -44,6 +45,7 @@ impl Committed<Command> {
             Command::Enact(it) => CommittedCommand::Enact(Committed(it)),
             Command::Refund(it) => CommittedCommand::Refund(Committed(it)),
             Command::Delete(it) => CommittedCommand::Delete(Committed(it)),
+            Command::Skip(it) => CommittedCommand::Skip(Committed(it)),
         }
     }
 

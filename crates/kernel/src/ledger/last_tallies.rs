@@ -1,11 +1,12 @@
 //! Where in the log each account's last tally stands. An answer waits until every lane has heard of that.
 //!
-//! Waiting for a later index is always safe, and costs nothing once the lanes have passed it. So only the latest
-//! tallies are remembered one by one, and a single index stands for all the older ones.
+//! Waiting for a later position is always safe, and costs nothing once the lanes have passed it. So only the latest
+//! tallies are remembered one by one, and a single position stands for all the older ones.
 
 use hashbrown::HashTable;
 
 use super::accounts::spread;
+use crate::base::hardware::Position;
 use crate::keys::AccountHash;
 
 /// It fills a table of 2^16 slots. That is over a minute of one log's tallies at peak, and seconds in a flood.
@@ -15,48 +16,48 @@ pub(super) const GENERATION: usize = 57_344;
 pub(super) struct LastTallies {
     /// The newer first.
     generations: [Generation; 2],
-    forgotten_through: u64,
+    forgotten_through: Position,
 }
 
 #[derive(Default)]
 struct Generation {
-    indexes: HashTable<(AccountHash, u64)>,
-    last: u64,
+    positions: HashTable<(AccountHash, Position)>,
+    last: Position,
 }
 
 impl LastTallies {
-    pub fn record(&mut self, account: AccountHash, index: u64) {
+    pub fn record(&mut self, account: AccountHash, at: Position) {
         let [newer, older] = &mut self.generations;
-        if newer.indexes.len() == GENERATION {
+        if newer.positions.len() == GENERATION {
             self.forgotten_through = older.last.max(self.forgotten_through);
-            older.indexes.clear();
+            older.positions.clear();
             std::mem::swap(newer, older);
         }
-        newer.last = index;
-        let entry = newer.indexes.entry(
+        newer.last = at;
+        let entry = newer.positions.entry(
             spread(account),
             |entry| entry.0 == account,
             |entry| spread(entry.0),
         );
-        entry.insert((account, index));
+        entry.insert((account, at));
     }
 
     /// For tallies that come in a block of facts, which does not say where each stood.
-    pub fn forget_through(&mut self, index: u64) {
-        self.forgotten_through = self.forgotten_through.max(index);
+    pub fn forget_through(&mut self, at: Position) {
+        self.forgotten_through = self.forgotten_through.max(at);
     }
 
-    /// An index at or after the account's last tally.
-    pub fn at_or_after(&self, account: AccountHash) -> u64 {
+    /// A position at or after the account's last tally.
+    pub fn at_or_after(&self, account: AccountHash) -> Position {
         let find = |of: &Generation| {
-            of.indexes
+            of.positions
                 .find(spread(account), |entry| entry.0 == account)
                 .copied()
         };
         self.generations
             .iter()
             .find_map(find)
-            .map_or(0, |(_, index)| index)
+            .map_or_else(Position::default, |(_, at)| at)
             .max(self.forgotten_through)
     }
 }

@@ -83,6 +83,8 @@ pub(crate) enum Fact {
     Charged(AccountHash, u8),
     /// An era begins with this entry.
     Opened(Position),
+    /// The account's record, if it has one, stays. Lanes know it by this version from now on.
+    Skipped(AccountHash, Version),
 }
 
 /// What a fact means for the record file.
@@ -105,6 +107,8 @@ pub struct Ledger {
     tip: Tip,
     charter_commands: Vec<Enacted>,
     in_force: InForce,
+    /// The batch that is being ruled on was made before its box knew of the issuers that are now in force.
+    is_batch_outdated: bool,
     pub(crate) totals: Totals,
     /// The latest tries that this lane has held, until someone takes them.
     pub(crate) newly_held: VecDeque<(AccountHash, TryId)>,
@@ -138,6 +142,7 @@ impl Ledger {
             tip: Tip::genesis(),
             charter_commands: Vec::new(),
             in_force: keys.founding().clone(),
+            is_batch_outdated: false,
             totals: Totals::default(),
             newly_held: VecDeque::new(),
             newly_locked: VecDeque::new(),
@@ -282,6 +287,11 @@ impl Ledger {
                 }
                 None
             }
+            Fact::Skipped(account, version) => {
+                self.accounts
+                    .edit_past(account, |past| past.version = version);
+                None
+            }
             Fact::Settled(account) => {
                 self.accounts.edit_past(account, |past| {
                     if let Some(Maker::Try(by)) = past.unsettled.take() {
@@ -300,6 +310,9 @@ impl Ledger {
         keys: &Keys,
         puts: &mut Vec<Put>,
     ) -> Ruling {
+        if self.is_batch_outdated && command.rests_on_a_token() {
+            return Ruling::Void;
+        }
         match command.into_kind() {
             CommittedCommand::Attempt(attempt) => self.judge(attempt, keys),
             CommittedCommand::Tally(tally) => self.tally(tally, puts),
@@ -310,6 +323,7 @@ impl Ledger {
             CommittedCommand::Enact(command) => self.enact(command),
             CommittedCommand::Refund(refund) => self.refund(refund),
             CommittedCommand::Delete(deletion) => self.delete(deletion, puts),
+            CommittedCommand::Skip(fence) => self.skip(fence, puts),
         }
     }
 
@@ -353,20 +367,25 @@ impl Ledger {
         self.tip.through.index
     }
 
-    /// An index at or after the account's last tally.
-    pub(crate) fn last_tally(&self, account: AccountHash) -> u64 {
-        self.guesses
-            .tallied(account)
-            .next()
-            .map_or(0, |_| self.last_tallies.at_or_after(account))
+    /// A position at or after the account's last tally.
+    pub(crate) fn last_tally(&self, account: AccountHash) -> Position {
+        let first = self.guesses.tallied(account).next();
+        first.map_or_else(Position::default, |_| {
+            self.last_tallies.at_or_after(account)
+        })
     }
 
     /// For each log, the furthest that the sender of any batch in this log had applied it.
-    pub(crate) fn horizon(&self) -> &[u64; LOGS] {
+    ///
+    /// A rollback can cut a log back to before its horizon, and an index alone might then never be reached again. Any
+    /// position of the new era comes after it.
+    pub(crate) fn horizon(&self) -> &[Position; LOGS] {
         &self.tip.horizon
     }
 
-    pub(crate) fn widen_horizon(&mut self, seen: [u64; LOGS]) {
+    /// Comes before a batch's commands. Its box had applied the logs so far.
+    pub(crate) fn begin_batch(&mut self, seen: [Position; LOGS]) {
+        self.is_batch_outdated = self.has_new_issuers_after(seen[usize::from(self.log)]);
         self.tip.horizon = std::array::from_fn(|log| self.tip.horizon[log].max(seen[log]));
     }
 
@@ -380,7 +399,7 @@ impl Ledger {
 }
 
 fn remember<T>(latest: &mut VecDeque<T>, one: T) {
-    if latest.len() == MAX_NEWLY_HELD {
+    if latest.len() >= MAX_NEWLY_HELD {
         latest.pop_front();
     }
     latest.push_back(one);

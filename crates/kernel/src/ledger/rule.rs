@@ -114,7 +114,7 @@ impl Ledger {
                 .tallied(tally.account)
                 .all(|wrong| wrong.id != tally.wrong.id)
         {
-            self.last_tallies.record(tally.account, self.through());
+            self.last_tallies.record(tally.account, self.tip.through);
             self.learn(Fact::Wrong(tally.account, tally.wrong));
             if self.guesses_left(tally.account) == 0
                 && let Some(SlotChange::Freed(slot)) = self.learn(Fact::Locked(tally.account))

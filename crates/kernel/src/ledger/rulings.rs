@@ -14,6 +14,8 @@ pub(crate) enum Ruling {
     /// or the lane has spent its allowance.
     Declined,
     Enrollment(Enrolling),
+    /// It did nothing, since it may rest on a token of an issuer that this log has retired.
+    Void,
     /// Any other command, or a barrier.
     Passed,
 }

@@ -14,6 +14,8 @@
 //! version [`DELETED`], which has no record and no successor.
 //!
 //! Some minutes after an account is locked or deleted, every log is fenced at [`CLOSED`], and forgets all else of it.
+//!
+//! A rollback may undo a change at home, and leave its fence in a lane. Home then *skips* to that fence's version.
 
 use hushvault_protocol::Version;
 use serde::{Deserialize, Serialize};
@@ -34,7 +36,7 @@ pub(crate) const CLOSED: Version = Version::MAX;
 /// What the home log remembers of an account that has been changed, erased or deleted.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Past {
-    /// The latest. An erasure takes a version too.
+    /// The latest. An erasure takes a version too, and after a skip this is above the record's own.
     pub version: Version,
     /// What made the latest version, until that is settled.
     pub unsettled: Option<Maker>,
@@ -131,11 +133,49 @@ impl Ledger {
             self.locate(account),
             Err(NoRecord::Locked | NoRecord::Unsettled(DELETED))
         ) && !self.is_spent(Budget::Deletions)
-            && let Some(SlotChange::Freed(slot)) = self.learn(Fact::Deleted(account))
         {
-            puts.push((slot, Sealed::ERASED));
+            self.begin_deletion(account, puts);
         }
         Ruling::Passed
+    }
+
+    fn begin_deletion(&mut self, account: AccountHash, puts: &mut Vec<Put>) {
+        if let Some(SlotChange::Freed(slot)) = self.learn(Fact::Deleted(account)) {
+            puts.push((slot, Sealed::ERASED));
+        }
+    }
+
+    /// A fence is proposed only after home has committed its cause. So this does nothing unless a rollback has undone
+    /// that cause and left the fence, which would decline every try.
+    ///
+    /// An account that was locked or deleted is deleted again. Any other passes the fence, and keeps its record and
+    /// its count. Its next change takes a version above the fence, and so raises it as usual.
+    pub(crate) fn skip(&mut self, fence: Committed<Milestone>, puts: &mut Vec<Put>) -> Ruling {
+        match fence.version {
+            _ if !self.lacks_cause_of(*fence) => {}
+            DELETED.. => self.begin_deletion(fence.account, puts),
+            version => _ = self.learn(Fact::Skipped(fence.account, version)),
+        }
+        Ruling::Passed
+    }
+
+    /// Asked of the home ledger: does it know of nothing that would have raised this fence?
+    pub(crate) fn lacks_cause_of(&self, Milestone { account, version }: Milestone) -> bool {
+        self.latest_version(account) < version.min(DELETED)
+            && self.locate(account) != Err(NoRecord::Locked)
+    }
+
+    fn latest_version(&self, account: AccountHash) -> Version {
+        self.accounts.past(account).map_or(1, |past| past.version)
+    }
+
+    /// Asked of the home ledger: the version by which lanes know the attempt's record. It is the record's own,
+    /// unless that record is in force and has skipped.
+    pub(crate) fn version_in_lanes(&self, attempt: &Attempt) -> Version {
+        match self.review(attempt) {
+            Ok(_) => self.latest_version(attempt.account),
+            Err(_) => attempt.version,
+        }
     }
 
     /// Step 2, in any log, as a lane.

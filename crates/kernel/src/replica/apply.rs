@@ -56,7 +56,7 @@ impl Replica {
             } in batches
             {
                 let (ledger, puts) = (&mut self.ledger, &mut self.storage.records);
-                ledger.widen_horizon(seen.map(|at| at.index));
+                ledger.begin_batch(seen);
                 cx.seen_elsewhere =
                     std::array::from_fn(|log| cx.seen_elsewhere[log].max(seen[log]));
                 let rulings = commands
@@ -75,6 +75,10 @@ impl Replica {
             let block = self.ledger.end_entry(&cx.keys, cx.charter.block_facts);
             self.storage.blocks.extend(block);
             self.storage.unflushed += weight;
+        }
+        // What has gathered was asked for under the old issuers, and its batch must say so.
+        if self.ledger.has_new_issuers_after(cx.seen[self.log]) {
+            self.proposer.close_now(cx);
         }
         cx.seen[self.log] = self.ledger.tip().through;
         origins

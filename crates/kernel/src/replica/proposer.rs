@@ -64,7 +64,7 @@ pub(crate) struct Proposer {
 impl Proposer {
     pub fn commit(&mut self, cx: &Context, request_id: Option<RequestId>, command: Command) {
         if self.commands.len() >= MAX_BATCH_COMMANDS {
-            self.close(cx, Vec::new());
+            self.close_now(cx);
         }
         self.waiters.attempts += usize::from(matches!(command, Command::Attempt(_)));
         self.waiters.enrollments += usize::from(matches!(command, Command::Enroll(_)));
@@ -105,6 +105,13 @@ impl Proposer {
 
     pub fn is_idle(&self) -> bool {
         self.pending.is_empty() && self.wake_at().is_none()
+    }
+
+    /// Closes the batch, if it has any commands, before its time.
+    pub fn close_now(&mut self, cx: &Context) {
+        if !self.commands.is_empty() {
+            self.close(cx, Vec::new());
+        }
     }
 
     fn close(&mut self, cx: &Context, usages: Vec<Usage>) {

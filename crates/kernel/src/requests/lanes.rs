@@ -35,6 +35,7 @@ pub(crate) fn place(
             && let Ok(pardon) = pardon(logs, lane, account)
         {
             let mut attempt = attempt.clone();
+            attempt.version = logs[home].ledger.version_in_lanes(&attempt);
             attempt.pardon = pardon;
             logs[lane]
                 .proposer
@@ -138,17 +139,24 @@ pub(crate) fn settle(
     awaited.unwrap_or(home)
 }
 
+/// Tells home of a fence that is ahead of it. Nearly always this box only lags, and home does nothing.
+///
+/// Nobody waits for that. Whatever the request goes on to propose at home comes after it.
+pub(crate) fn report_fence(cx: &Context, logs: &mut Logs, account: AccountHash) {
+    let fences = logs.iter().map(|lane| lane.ledger.fence(account));
+    let version = fences.max().unwrap_or_default();
+    let (fence, home) = (Milestone { account, version }, &mut logs[account.home()]);
+    if home.ledger.lacks_cause_of(fence) {
+        home.proposer.commit(cx, None, Command::Skip(fence));
+    }
+}
+
 /// Whether no lane needs to compare it: it is known to be wrong, or its record is outdated.
-pub(crate) fn is_judged(
-    logs: &Logs,
-    attempt @ &Attempt {
-        account,
-        version,
-        try_id,
-        ..
-    }: &Attempt,
-) -> bool {
-    logs[account.home()].ledger.review(attempt).is_err()
+pub(crate) fn is_judged(logs: &Logs, attempt: &Attempt) -> bool {
+    let (account, try_id) = (attempt.account, attempt.try_id);
+    let home = &logs[account.home()].ledger;
+    let version = home.version_in_lanes(attempt);
+    home.review(attempt).is_err()
         || logs.iter().any(|lane| {
             lane.ledger.held(account) == Some(try_id) || lane.ledger.fence(account) > version
         })
@@ -193,22 +201,44 @@ fn tally(cx: &Context, logs: &mut Logs, lane: usize, account: AccountHash, id: T
 }
 
 /// A box may die between a lane's ruling and the tally. The guess is spent either way, but until it is tallied
-/// the count does not show it, and if it was the tenth the record is not erased. So each lane's leader looks
-/// back at the tries that its lane has held. Every box keeps the list, since any may be leader by then.
+/// the count does not show it, and if it was the tenth the record is not erased. So every box looks back at the
+/// tries that the lanes have held, and looks again until it has seen each on the count.
+///
+/// The lane's leader proposes the tally. It may be unable to, so the other boxes take turns as well.
 #[derive(Default)]
-pub(crate) struct Orphans([VecDeque<VecDeque<(AccountHash, TryId)>>; LOGS]);
+pub(crate) struct Orphans {
+    /// For each lane, by the tick at which they are due.
+    waiting: [VecDeque<VecDeque<(AccountHash, TryId)>>; LOGS],
+    ticks: usize,
+}
 
 impl Orphans {
     pub fn tick(&mut self, cx: &Context, logs: &mut Logs) {
-        for (lane, by_tick) in self.0.iter_mut().enumerate() {
-            by_tick.push_back(std::mem::take(&mut logs[lane].ledger.newly_held));
-            if by_tick.len() > ORPHAN_TICKS
-                && let Some(old) = by_tick.pop_front().filter(|_| logs[lane].consensus.leads())
-            {
-                for (account, id) in old {
-                    tally(cx, logs, lane, account, id);
+        self.ticks += 1;
+        let turn = self.ticks / ORPHAN_TICKS % cx.charter.seats.len();
+        for (lane, by_tick) in self.waiting.iter_mut().enumerate() {
+            let mut later = std::mem::take(&mut logs[lane].ledger.newly_held);
+            let is_due = by_tick.len() == ORPHAN_TICKS;
+            for (account, id) in by_tick.pop_front_if(|_| is_due).into_iter().flatten() {
+                // A locked account takes no tally, and a closed one has forgotten those that it took.
+                let home = &logs[account.home()].ledger;
+                if home.pardon(account, lane, id) == Err(NoPardon::Untallied)
+                    && home.guesses_left(account) > 0
+                {
+                    if logs[lane].consensus.leads() || turn == usize::from(cx.me.seat()) {
+                        tally(cx, logs, lane, account, id);
+                    }
+                    later.push_back((account, id));
                 }
             }
+            by_tick.push_back(later);
+        }
+    }
+
+    /// Before the tables are saved. A box that starts from them replays none of these tries.
+    pub fn hand_back(&mut self, logs: &mut Logs) {
+        for (log, by_tick) in logs.iter_mut().zip(&mut self.waiting) {
+            log.ledger.newly_held.extend(by_tick.drain(..).flatten());
         }
     }
 }

@@ -9,6 +9,9 @@
 //! So each batch says how far its box had applied all five logs, and the most that a log has heard is its
 //! *horizon*. No answer shows a tally until every lane's horizon has passed it, and a right try reads the count
 //! only once this box has reached its lane's horizon. The waiting thus falls on wrong tries.
+//!
+//! A host can keep its box ignorant of a retired issuer, or hold a call or a batch back until then. So a request ends as
+//! soon as any ledger here has retired its issuer, and a log voids what was proposed before the box had seen it do so.
 
 mod closing;
 mod deleting;
@@ -24,16 +27,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hushvault_protocol::Version;
+use hushvault_protocol::token::IssuerName;
 use hushvault_protocol::wire::{self, Hint};
 
 pub(crate) use self::closing::Closing;
 pub(crate) use self::lanes::Orphans;
-use self::lanes::settle;
+use self::lanes::{report_fence, settle};
 pub use self::reading::Read;
 pub(crate) use self::resetting::Resetting;
 pub use self::trying::Trying;
+use crate::base::hardware::Position;
 use crate::base::tuning::PATIENCE_TICKS;
 use crate::base::{LOGS, RequestId};
+use crate::charter::amendment::InForce;
 use crate::consensus::Reach;
 use crate::context::host::Effect;
 use crate::context::{Context, Decision, Receipt};
@@ -50,6 +56,8 @@ pub struct Request {
     pub(crate) receipt: Receipt,
     /// The one in which its ticket was judged. A reopening may be a rollback, which reuses versions.
     pub(crate) era: Option<u32>,
+    /// Of the token that it rests on.
+    pub(crate) issuer: Option<IssuerName>,
 }
 
 impl Request {
@@ -61,6 +69,7 @@ impl Request {
             operation,
             receipt: receipt.clone(),
             era: None,
+            issuer: None,
         };
         (request, receipt)
     }
@@ -69,6 +78,10 @@ impl Request {
     pub fn barriers() -> [(Self, Receipt); LOGS] {
         let barrier = |log| Self::new(AccountHash::unused(log), Operation::Read(Read::Status));
         std::array::from_fn(barrier)
+    }
+
+    fn is_retired(&self, in_force: &InForce) -> bool {
+        (self.issuer).is_some_and(|issuer| !in_force.charter.issuers.includes(issuer))
     }
 
     pub(crate) fn end(self, cx: &mut Context, request_id: RequestId, decision: Decision) {
@@ -82,6 +95,19 @@ pub enum Operation {
     Try(Trying),
     Reset(Resetting),
     Delete,
+}
+
+impl Operation {
+    fn begin(&self, scene: &mut Scene) -> Next {
+        report_fence(scene.cx, scene.logs, scene.account);
+        match self {
+            Self::Read(read) => read.begin(scene),
+            Self::Enroll(enrollment) => enrolling::begin(enrollment, scene),
+            Self::Try(trying) => trying.begin(scene),
+            Self::Reset(resetting) => resetting.begin(scene),
+            Self::Delete => deleting::begin(scene),
+        }
+    }
 }
 
 /// What a request does next.
@@ -186,14 +212,16 @@ enum Stage {
     Decided(Decision),
 }
 
-/// For each home log, requests by the index of that log which they wait for.
-type Queues = [BTreeSet<(u64, RequestId)>; LOGS];
+/// For each home log, requests by the position in that log which they wait for.
+type Queues = [BTreeSet<(Position, RequestId)>; LOGS];
 
 #[derive(Default)]
 pub(crate) struct Requests {
     open: BTreeMap<RequestId, Open>,
     catching_up: Queues,
     decided: Queues,
+    /// The last amendment that the open requests have been checked against.
+    serial: u32,
 }
 
 impl Requests {
@@ -204,20 +232,18 @@ impl Requests {
         request_id: RequestId,
         request: Request,
     ) {
+        if request.is_retired(newest_in_force(logs)) {
+            return request.end(cx, request_id, Decision::Hint(Hint::GaveUp));
+        }
         let since = cx.now;
         let scene = &mut Scene::new(cx, logs, request_id, &request);
-        let next = match &request.operation {
-            Operation::Read(read) => read.begin(scene),
-            Operation::Enroll(enrollment) => enrolling::begin(enrollment, scene),
-            Operation::Try(trying) => trying.begin(scene),
-            Operation::Reset(resetting) => resetting.begin(scene),
-            Operation::Delete => deleting::begin(scene),
-        };
+        let next = request.operation.begin(scene);
         self.go_on(scene, request, since, next);
     }
 
     /// Moves on every request that the logs have let through.
     pub fn poll(&mut self, cx: &mut Context, logs: &mut Logs, ruled: [Rulings; LOGS]) {
+        self.end_the_retired(cx, logs);
         for (log, rulings) in ruled.into_iter().enumerate() {
             for (request_id, ruling) in rulings {
                 self.ruled(cx, logs, log, request_id, ruling);
@@ -225,7 +251,7 @@ impl Requests {
         }
         for home in 0..LOGS {
             while let Some(request_id) =
-                pop_through(&mut self.catching_up[home], logs[home].ledger.through())
+                pop_through(&mut self.catching_up[home], logs[home].ledger.tip().through)
             {
                 if let Some(Open {
                     request,
@@ -243,7 +269,7 @@ impl Requests {
             let passed = lanes
                 .map(|lane| logs[lane].ledger.horizon()[home])
                 .min()
-                .unwrap_or(u64::MAX);
+                .unwrap_or_default();
             while let Some(request_id) = pop_through(&mut self.decided[home], passed) {
                 if let Some(Open { request, stage, .. }) = self.open.remove(&request_id)
                     && let Stage::Decided(decision) = stage
@@ -274,6 +300,7 @@ impl Requests {
         };
         let scene = &mut Scene::new(cx, logs, request_id, &request);
         let next = match &request.operation {
+            operation if matches!(ruling, Ruling::Void) => operation.begin(scene),
             Operation::Read(read) => read.passed_barrier(scene),
             Operation::Enroll(enrollment) => enrolling::ruled(enrollment, scene, ruling),
             Operation::Try(trying) => trying.ruled(scene, log, ruling),
@@ -313,7 +340,18 @@ impl Requests {
         self.open.insert(request_id, open);
     }
 
+    /// Comes before any request goes on, since a ledger may have moved.
+    fn end_the_retired(&mut self, cx: &mut Context, logs: &Logs) {
+        let in_force = newest_in_force(logs);
+        if std::mem::replace(&mut self.serial, in_force.serial()) != in_force.serial() {
+            self.give_up(cx, Hint::GaveUp, |_, open| {
+                open.request.is_retired(in_force)
+            });
+        }
+    }
+
     pub fn tick(&mut self, cx: &mut Context, logs: &mut Logs) {
+        self.end_the_retired(cx, logs);
         self.give_up(cx, Hint::GaveUp, |cx, open| {
             cx.is_out_of_patience(PATIENCE_TICKS, open.since)
         });
@@ -336,8 +374,11 @@ impl Requests {
             .enumerate()
             .filter(|(_, log)| log.proposer.is_idle())
         {
-            let awaited = |home: usize| self.decided[home].last().map_or(0, |(index, _)| *index);
-            if (0..LOGS).any(|home| home != lane && log.ledger.horizon()[home] < awaited(home)) {
+            let is_awaited = |home: usize| {
+                let last = self.decided[home].last();
+                last.is_some_and(|(at, _)| log.ledger.horizon()[home] < *at)
+            };
+            if (0..LOGS).any(|home| home != lane && is_awaited(home)) {
                 log.proposer.barrier(None);
             }
         }
@@ -358,7 +399,15 @@ impl Requests {
     }
 }
 
-fn pop_through(queue: &mut BTreeSet<(u64, RequestId)>, index: u64) -> Option<RequestId> {
-    queue.first().filter(|(awaited, _)| *awaited <= index)?;
+/// Log 0 is the first to enact an amendment, but this box may have heard less of it than of another log.
+fn newest_in_force(logs: &Logs) -> &InForce {
+    let last_first = logs.iter().rev().map(|log| log.ledger.in_force());
+    last_first
+        .max_by_key(|it| it.serial())
+        .expect("there are logs")
+}
+
+fn pop_through(queue: &mut BTreeSet<(Position, RequestId)>, at: Position) -> Option<RequestId> {
+    queue.first().filter(|(awaited, _)| *awaited <= at)?;
     queue.pop_first().map(|(_, request_id)| request_id)
 }

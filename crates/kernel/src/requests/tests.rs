@@ -1,7 +1,11 @@
 //! Each kind of request, on one box whose logs commit only when the test says so.
 
+mod orphans;
+mod rollback;
+
 use std::time::Duration;
 
+use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Proof;
 use hushvault_protocol::wire::{Answer, Hint, Objection};
 
@@ -14,7 +18,7 @@ use crate::frames::Batch;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::command::{Attempt, Command, Enrollment, Milestone};
 use crate::ledger::record::Record;
-use crate::ledger::{CLOSED, Committed, Ledger};
+use crate::ledger::{Committed, Ledger};
 use crate::policy::Effect;
 use crate::replica::{Replica, Rulings};
 
@@ -27,10 +31,14 @@ fn account() -> AccountHash {
 }
 
 fn trying(number: u8) -> Operation {
+    trying_at(1, number)
+}
+
+fn trying_at(version: Version, number: u8) -> Operation {
     let (expected, presented) = (Proof::new([RIGHT; _]), Proof::new([number; _]));
     let attempt = Attempt::new(
         &context(1).keys,
-        (account(), 1, TryId([number; _])),
+        (account(), version, TryId([number; _])),
         &expected,
         &presented,
     );
@@ -110,15 +118,34 @@ impl Bench {
         for bytes in proposer.unsent(cx, 1) {
             let batch: Batch = postcard::from_bytes(&bytes).unwrap();
             ledger.begin_next_entry();
-            ledger.widen_horizon(batch.seen.map(|at| at.index));
+            ledger.begin_batch(batch.seen);
             let commands = batch.commands.into_iter().map(Committed::assumed);
             let rulings =
                 commands.map(|command| ledger.rule_on(command, &cx.keys, &mut Vec::new()));
             ruled[log].extend(proposer.committed(cx.now, batch.number, rulings.collect()));
-            cx.seen[log].index = ledger.through();
+            cx.seen[log] = ledger.tip().through;
         }
         self.requests.poll(cx, &mut self.logs, ruled);
         self.outcome()
+    }
+
+    /// Makes a request, and commits in every log until it has an outcome.
+    fn serve(&mut self, operation: Operation) -> Decision {
+        let at_once = self.request(operation);
+        let round = |_| {
+            (0..LOGS)
+                .find_map(|log| self.commit(log))
+                .or_else(|| self.tick())
+        };
+        at_once
+            .or_else(|| (0..OUTCOME_TICKS).find_map(round))
+            .unwrap()
+    }
+
+    /// As another box would have.
+    fn commit_alone(&mut self, log: usize, command: Command) {
+        self.logs[log].proposer.commit(&self.cx, None, command);
+        self.commit(log);
     }
 
     fn outcome(&mut self) -> Option<Decision> {
@@ -164,7 +191,9 @@ fn a_wrong_try_is_answered_only_once_it_is_tallied_and_every_lane_has_heard_of_t
 fn a_right_try_reads_the_count_only_once_this_box_has_reached_its_lanes_horizon() {
     let mut bench = Bench::enrolled();
     let home = &mut bench.logs[HOME].ledger;
-    home.widen_horizon([home.through() + 2; LOGS]);
+    let mut horizon = home.tip().through;
+    horizon.index += 2;
+    home.begin_batch([horizon; LOGS]);
     bench.request(trying(RIGHT));
     assert!(bench.commit(HOME).is_none());
     bench.logs[HOME].proposer.barrier(None);
@@ -273,25 +302,6 @@ fn a_deletion_is_answered_only_once_every_lane_is_fenced() {
         );
         let outcome = rounds().find_map(|log| bench.commit(log));
         assert!(matches!(outcome, Some(Decision::Answer(Answer::Locked))));
-    }
-}
-
-/// A reopening may undo more of one log than of another. See docs/threat-model.md.
-#[test]
-fn the_limit_a_fence_that_outlives_its_cause_leaves_every_try_unanswered() {
-    for version in [2, CLOSED] {
-        let (mut bench, lane) = (Bench::enrolled(), HOME + 1);
-        let account = account();
-        let fence = Command::Fence(Milestone { account, version });
-        bench.logs[lane].proposer.commit(&bench.cx, None, fence);
-        bench.commit(lane);
-        bench.request(trying(RIGHT));
-        let outcome = (0..OUTCOME_TICKS).find_map(|_| {
-            let committed = (0..LOGS).find_map(|log| bench.commit(log));
-            committed.or_else(|| bench.tick())
-        });
-        assert!(matches!(outcome, Some(Decision::Hint(Hint::GaveUp))));
-        assert_eq!(bench.logs[HOME].ledger.standing(account).ok(), Some(10));
     }
 }
 

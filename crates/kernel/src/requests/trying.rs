@@ -42,7 +42,7 @@ impl Trying {
                 Change::new(&self.attempt, matched, successor.clone()),
             )),
             // Nothing but the home ledger says `wrong` or `changed`. Until it does, the try goes round again.
-            (Ruling::Held | Ruling::Declined | Ruling::Passed | Ruling::Enrollment(_), _) => {
+            _ => {
                 match scene.home().review(&self.attempt) {
                     Ok(_) => self.begin(scene),
                     Err(known) if log == scene.account.home() => scene.afresh(known),

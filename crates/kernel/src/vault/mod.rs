@@ -306,7 +306,9 @@ impl<H: Host> Vault<H> {
     }
 
     pub fn takes_requests(&self) -> bool {
-        self.serves() && !self.saving.has_begun()
+        // After a rollback the logs may contradict each other, and only a box that has all that they kept can tell.
+        let is_in_era = self.cx.seen.iter().all(|at| at.era() == self.era);
+        self.serves() && is_in_era && !self.saving.has_begun()
     }
 
     fn logs_in_touch(&self, at_worst: Touch) -> usize {

@@ -49,6 +49,7 @@ impl<H: Host> Vault<H> {
             {
                 let tables = SavedTables::of(ledgers);
                 self.cx.notice(Notice::SavingTables);
+                self.orphans.hand_back(&mut self.logs);
                 for log in &mut self.logs {
                     log.save(&mut self.cx, tables);
                 }

@@ -48,6 +48,7 @@ enum Flaw {
     ResetClearsTheCount,
     ResetRepeatedUnderANewTicket,
     DeletionWithoutFences,
+    ChangeIgnoresTheSkip,
 }
 
 #[derive(Debug)]
@@ -56,6 +57,8 @@ struct Changes {
     flaw: Option<Flaw>,
     /// Whether there are also a reset and a deletion.
     whole_life: bool,
+    /// What a rollback of home has left in the first lane.
+    stray_fence: Version,
 }
 
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
@@ -63,6 +66,8 @@ struct Home {
     tallies: Tallies,
     /// The try that made each version after the first.
     makers: Vec<Id>,
+    /// For each version, the highest by which lanes have known it. Only a skip makes the two differ.
+    in_lanes: Vec<Version>,
     unsettled: bool,
     deletion: Deletion,
 }
@@ -114,11 +119,16 @@ enum Step {
     },
     Settle,
     Delete,
+    Skip(Version),
 }
 
 impl Home {
     fn version(&self) -> Version {
         self.makers.len()
+    }
+
+    fn latest(&self) -> Version {
+        self.in_lanes[self.version()]
     }
 
     fn in_force(&self) -> &[Id] {
@@ -140,7 +150,7 @@ impl Home {
     /// The version that the lanes must be fenced at, if anything is unsettled.
     fn awaited_fence(&self) -> Option<Version> {
         match self.deletion {
-            Deletion::None => self.unsettled.then_some(self.version()),
+            Deletion::None => self.unsettled.then_some(self.latest()),
             Deletion::Unsettled => Some(DELETED),
             Deletion::Settled => None,
         }
@@ -185,13 +195,14 @@ impl Changes {
         let fenced = |version| {
             lanes
                 .iter()
-                .all(|lane| lane.fence == version && clear(lane))
+                .all(|lane| lane.fence >= version && clear(lane))
         };
         hasty || home.awaited_fence().is_some_and(fenced)
     }
 
     fn judge(&self, world: &mut World, id: Id, version: Version, lane: usize) {
-        let fenced = version < world.lanes[lane].fence && !self.has(Flaw::NoFence);
+        let fenced =
+            world.home.in_lanes[version] < world.lanes[lane].fence && !self.has(Flaw::NoFence);
         if fenced || world.lanes[lane].held == Some(id) {
             return;
         }
@@ -239,9 +250,18 @@ impl Changes {
                         world.lanes.iter_mut().for_each(|lane| lane.held = None);
                     }
                     world.require(EACH_CHANGE_ONCE, !world.home.makers.contains(&by));
+                    let follows = match self.has(Flaw::ChangeIgnoresTheSkip) {
+                        true => world.home.version(),
+                        false => world.home.latest(),
+                    };
+                    world.home.in_lanes.push(follows + 1);
                     world.home.makers.push(by);
                     world.home.unsettled = true;
                 }
+            }
+            Step::Skip(fence) => {
+                let version = world.home.version();
+                world.home.in_lanes[version] = world.home.latest().max(fence);
             }
             Step::Delete => world.home.deletion = Deletion::Unsettled,
             Step::Settle if world.home.deletion == Deletion::None => world.home.unsettled = false,
@@ -274,9 +294,16 @@ impl Model for Changes {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
+        let mut lanes = vec![Lane::default(); self.scope.lanes.into()];
+        if self.stray_fence > 0 {
+            (lanes[0].fence, lanes[0].held_since_the_fence) = (self.stray_fence, [None].into());
+        }
         vec![World {
-            home: Home::default(),
-            lanes: vec![Lane::default(); self.scope.lanes.into()],
+            home: Home {
+                in_lanes: vec![0],
+                ..Home::default()
+            },
+            lanes,
             begun: (0..TRIES.len() as Id).map(|id| (id, 0)).collect(),
             right_changes: self.whole_life.then_some((RESET, 0)).into_iter().collect(),
             wrong: BTreeSet::new(),
@@ -303,7 +330,8 @@ impl Model for Changes {
                     lane: lane as u8,
                 })
             }));
-            let versions = (1..=world.home.version())
+            steps.extend((state.fence < DELETED).then_some(Step::Skip(state.fence)));
+            let versions = (1..=world.home.latest())
                 .chain((world.home.deletion != Deletion::None).then_some(DELETED));
             steps.extend(
                 versions
@@ -361,6 +389,9 @@ impl Model for Changes {
                     all || !model.whole_life
                 },
             ),
+            Property::<Self>::sometimes("every lane judges the first record", |_, world| {
+                world.home.version() == 0 && world.lanes.iter().all(|lane| lane.held.is_some())
+            }),
             Property::<Self>::sometimes("three changes take effect", |_, world| {
                 world.home.in_force().len() == 3
             }),
@@ -372,11 +403,15 @@ impl Model for Changes {
 }
 
 fn assert_sound(lanes: u8, limit: u8, whole_life: bool) {
-    let model = Changes {
+    assert_holds(Changes {
         scope: Scope::new(lanes, limit, 0),
         flaw: None,
         whole_life,
-    };
+        stray_fence: 0,
+    });
+}
+
+fn assert_holds(model: Changes) {
     let checker = model.checker().threads(2).spawn_dfs().join();
     println!(
         "{} states in {:?}",
@@ -398,6 +433,7 @@ fn assert_broken(flaw: Flaw, property: &'static str) {
         scope: Scope::new(2, 3, 0),
         flaw: Some(flaw),
         whole_life,
+        stray_fence: 2 * Version::from(flaw == Flaw::ChangeIgnoresTheSkip),
     };
     crate::assert_breaks(model, flaw, property);
 }
@@ -458,4 +494,19 @@ fn a_reset_that_clears_the_count_buys_another_guess() {
 #[test]
 fn a_deletion_without_fences_lets_a_lagging_box_release_the_key() {
     assert_broken(Flaw::DeletionWithoutFences, DELETED_IS_DEAD);
+}
+
+#[test]
+fn home_may_skip_at_any_time_to_a_fence_that_a_rollback_has_left() {
+    assert_holds(Changes {
+        scope: Scope::new(2, 2, 0),
+        flaw: None,
+        whole_life: true,
+        stray_fence: 2,
+    });
+}
+
+#[test]
+fn a_change_that_does_not_follow_the_skip_leaves_the_old_record_in_use() {
+    assert_broken(Flaw::ChangeIgnoresTheSkip, OLD_RECORD_IS_DEAD);
 }

@@ -1,5 +1,7 @@
 //! A fleet of one box is rolled back, and its host keeps what it had from the abandoned history.
 
+mod issuers;
+
 use std::cell::Cell;
 use std::io;
 use std::rc::Rc;

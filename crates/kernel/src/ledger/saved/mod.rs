@@ -108,6 +108,7 @@ impl Ledger {
             is_lent: _,
             newly_locked: _,
             in_force: _,
+            is_batch_outdated: _,
             last_tallies: _,
             found_damage: _,
             saved_bytes: _,
@@ -136,7 +137,7 @@ impl Ledger {
         charter_commands
             .iter()
             .for_each(|(_, command)| self.in_force.apply(command));
-        self.last_tallies.forget_through(tip.through.index);
+        self.last_tallies.forget_through(tip.through);
         self.accounts.restore(parts)?;
         self.guesses.restore(parts)?;
         Some(Self {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hushvault_protocol::Version;
 
 use super::*;
+use crate::base::hardware::Position;
 use crate::ledger::CLOSED;
 use crate::ledger::guesses::{Edit, Guesses};
 use crate::ledger::last_tallies::{GENERATION, LastTallies};
@@ -142,17 +143,18 @@ fn an_account_keeps_a_thousand_changes_among_its_neighbours() {
 #[test]
 fn a_last_tally_is_never_placed_too_early_and_an_old_one_waits_for_no_recent_one() {
     let (mut tallies, count) = (LastTallies::default(), 3 * GENERATION as u64 + 100);
-    (1..=count).for_each(|index| tallies.record(account(index), index));
+    let at = |index| Position { term: 1, index };
+    (1..=count).for_each(|index| tallies.record(account(index), at(index)));
     for index in 1..=count {
-        let allowed = index..=index.max(count - GENERATION as u64);
+        let allowed = at(index)..=at(index.max(count - GENERATION as u64));
         assert!(
             allowed.contains(&tallies.at_or_after(account(index))),
             "{index}"
         );
     }
     let again = account(count - GENERATION as u64);
-    tallies.record(again, count + 1);
-    assert_eq!(tallies.at_or_after(again), count + 1);
-    tallies.forget_through(count + 9);
-    assert_eq!(tallies.at_or_after(again), count + 9);
+    tallies.record(again, at(count + 1));
+    assert_eq!(tallies.at_or_after(again), at(count + 1));
+    tallies.forget_through(at(count + 9));
+    assert_eq!(tallies.at_or_after(again), at(count + 9));
 }

@@ -17,6 +17,7 @@ use super::rule::WrongTry;
 use super::rulings::{NoRecord, Ruling};
 use super::{Fact, Ledger};
 use crate::base::LOGS;
+use crate::base::hardware::{Position, first_term};
 use crate::charter::budget::Budget;
 use crate::fixtures::context;
 use crate::keys::{AccountHash, Keys, TryId};
@@ -143,5 +144,12 @@ impl Ledgers {
 impl Ledger {
     pub(crate) fn begin_next_entry(&mut self) {
         self.tip.through.index += 1;
+    }
+
+    /// Likewise, as the first of a new era.
+    pub(crate) fn begin_next_era(&mut self) {
+        let Position { term, index } = self.tip.through;
+        let (term, index) = (term + first_term(1), index + 1);
+        self.begin_entry(Position { term, index });
     }
 }

@@ -1,0 +1,95 @@
+//! The same box retires its issuer, and its host tries to go on using that issuer's tokens.
+
+use super::*;
+use crate::charter::amendment::{Amendment, Provision};
+use crate::charter::budget::Budget;
+
+impl OneBox {
+    /// Orders another issuer, with or without the founding one.
+    fn order_issuers(&mut self, keeps_the_first: bool) {
+        let seeds = [[8; 32]]
+            .into_iter()
+            .chain(keeps_the_first.then_some([9; 32]));
+        let keys = Vec::from_iter(seeds.map(|seed| Issuer::from_seed(seed).public_key()));
+        let order = Amendment {
+            fleet: self.scene.keys.fleet(),
+            serial: 1,
+            change: Provision::Issuers {
+                issuers: keys.try_into().unwrap(),
+            },
+        };
+        let key = PublicKey(signer().verifying_key().to_bytes());
+        let signatures = vec![(key, Signature(signer().sign(&order.digest()).to_bytes()))];
+        self.engine
+            .vault
+            .amend(Signed { order, signatures })
+            .unwrap();
+    }
+
+    fn deleting(&self) -> SealedCall {
+        (self.scene.write_ticket()).seal(&Finish::Delete, rand::random())
+    }
+
+    fn deletions(&self) -> u64 {
+        let logs = self.engine.vault.status().logs;
+        logs.iter()
+            .map(|log| log.spent[Budget::Deletions as usize])
+            .sum()
+    }
+
+    /// Log 0 has the order in an entry, and is about to commit it, when a deletion comes for one of its accounts. The
+    /// host stops the clock, so the deletion's batch is still gathering after that commit.
+    fn delete_just_before_the_order(&mut self) -> Decision {
+        let before = self.engine.vault.status().logs[0].copy;
+        let done = loop {
+            self.clock.update(|now| now + Duration::from_millis(1));
+            let job = self.engine.poll().into_iter().find_map(|it| match it {
+                Effect::Journal(job) => Some(job),
+                _ => None,
+            });
+            match job.map(|job| self.journal.run(job)) {
+                Some(done) if done.found.copies[0] > before => break done,
+                Some(done) => self.engine.vault.handle(Event::Journal(done)),
+                None => {}
+            }
+        };
+        let Step::Request(mut request, _) = self.scene.deliver(&self.deleting().bytes) else {
+            panic!("the call did not reach the vault")
+        };
+        request.account = AccountHash::unused(0);
+        let receipt = request.receipt.clone();
+        assert_eq!(self.engine.vault.in_force().serial(), 0);
+        self.engine.vault.handle(Event::Request(1, request));
+        self.engine.vault.handle(Event::Journal(done));
+        self.engine.vault.poll();
+        assert_eq!(self.engine.vault.in_force().serial(), 1);
+        receipt.redeem(self.run().unwrap())
+    }
+}
+
+/// The host names the issuers by which a call is judged, by not calling `Member::follow` or by holding the call back.
+#[test]
+fn a_call_that_was_judged_by_retired_issuers_deletes_nothing() {
+    let mut one = OneBox::opened_in(1);
+    one.order_issuers(false);
+    one.run();
+    assert!(one.call(&one.deleting()).is_none());
+    assert_eq!(one.deletions(), 0);
+}
+
+#[test]
+fn a_deletion_that_commits_after_its_issuers_retirement_does_nothing() {
+    let mut one = OneBox::opened_in(1);
+    one.order_issuers(false);
+    let decision = one.delete_just_before_the_order();
+    assert_eq!(one.deletions(), 0);
+    assert!(matches!(decision, Decision::Hint(Hint::GaveUp)));
+}
+
+#[test]
+fn a_call_whose_issuer_stays_is_served_across_a_change_of_issuers() {
+    let mut one = OneBox::opened_in(1);
+    one.order_issuers(true);
+    let decision = one.delete_just_before_the_order();
+    assert!(matches!(decision, Decision::Answer(Answer::Locked)));
+}

@@ -1,0 +1,134 @@
+//! A reopening may undo more of one log than of another.
+
+use hushvault_protocol::reset::ResetSecret;
+
+use super::*;
+use crate::base::hardware::Position;
+use crate::ledger::CLOSED;
+use crate::ledger::command::Change;
+
+const LANE: usize = HOME + 1;
+
+fn milestone(version: Version) -> Milestone {
+    let account = account();
+    Milestone { account, version }
+}
+
+fn guesses_left(decision: Decision) -> Option<u8> {
+    match decision {
+        Decision::Right { guesses_left, .. } => Some(guesses_left),
+        _ => None,
+    }
+}
+
+impl Bench {
+    /// Home has lost what caused these.
+    fn keep_fences(&mut self, version: Version) {
+        (LANE..LOGS).for_each(|lane| self.commit_alone(lane, Command::Fence(milestone(version))));
+    }
+
+    /// The lanes have heard of a thousand entries that home has lost.
+    fn keep_horizons(&mut self) {
+        let mut seen = [Position::default(); LOGS];
+        seen[HOME] = self.logs[HOME].ledger.tip().through;
+        seen[HOME].index += 1000;
+        for lane in &mut self.logs[LANE..] {
+            lane.ledger.begin_batch(seen);
+        }
+        self.logs[HOME].ledger.begin_next_era();
+    }
+
+    fn resetting(&self, version: Version) -> Operation {
+        let Operation::Enroll(Enrollment { record, .. }) = self.enrolling() else {
+            unreachable!()
+        };
+        let (of, id, secret) = (
+            milestone(version),
+            TryId([200 + version as u8; _]),
+            ResetSecret::new([1; _]),
+        );
+        let change = Change::reset(of, id, (&secret.check(), &secret), record);
+        Operation::Reset(Resetting { of, id, change })
+    }
+}
+
+#[test]
+fn a_record_whose_change_was_undone_gives_its_key_and_keeps_its_count() {
+    let mut bench = Bench::enrolled();
+    bench.serve(trying(1));
+    bench.keep_fences(3);
+    assert_eq!(guesses_left(bench.serve(trying(RIGHT))), Some(9));
+    for number in 2..=10 {
+        let wrong = bench.serve(trying(number));
+        assert!(
+            matches!(wrong, Decision::Answer(Answer::Wrong { guesses_left }) if guesses_left == 10 - number)
+        );
+    }
+    let last = bench.serve(trying(RIGHT));
+    assert!(matches!(last, Decision::Answer(Answer::Locked)));
+}
+
+#[test]
+fn the_next_change_of_such_a_record_fences_it_in_every_lane() {
+    let mut bench = Bench::enrolled();
+    bench.keep_fences(3);
+    let reset = bench.serve(bench.resetting(1));
+    assert!(matches!(reset, Decision::Answer(Answer::Changed)));
+    assert!(bench.logs.iter().all(|it| it.ledger.fence(account()) == 4));
+    let old = bench.serve(trying(RIGHT));
+    assert!(matches!(old, Decision::Answer(Answer::Again)));
+    assert_eq!(guesses_left(bench.serve(trying_at(4, RIGHT))), Some(10));
+}
+
+#[test]
+fn a_fence_that_is_reported_late_changes_nothing() {
+    let mut bench = Bench::enrolled();
+    bench.serve(bench.resetting(1));
+    bench.serve(bench.resetting(2));
+    bench.commit_alone(HOME, Command::Skip(milestone(2)));
+    assert_eq!(guesses_left(bench.serve(trying_at(3, RIGHT))), Some(10));
+}
+
+/// Or it would take a key that no lane would ever give back.
+#[test]
+fn an_account_whose_lockout_or_deletion_was_undone_at_home_alone_is_locked_to_every_request() {
+    let requests: [fn(&Bench) -> Operation; _] = [
+        |_| trying(RIGHT),
+        |_| Operation::Read(Read::Status),
+        |bench| bench.resetting(1),
+        Bench::enrolling,
+    ];
+    for (request, version) in requests
+        .iter()
+        .flat_map(|it| [(it, CLOSED - 1), (it, CLOSED)])
+    {
+        for mut bench in [Bench::enrolled(), Bench::empty()] {
+            bench.keep_fences(version);
+            let outcome = bench.serve(request(&bench));
+            assert!(matches!(outcome, Decision::Answer(Answer::Locked)));
+        }
+    }
+}
+
+#[test]
+fn a_right_try_does_not_wait_for_entries_that_were_undone() {
+    let mut bench = Bench::enrolled();
+    bench.keep_horizons();
+    let Operation::Try(Trying { attempt, .. }) = trying(RIGHT) else {
+        unreachable!()
+    };
+    // It is in two lanes, and only the second commits.
+    bench.request(trying(RIGHT));
+    let (id, command) = (Some(bench.last_id), Command::Attempt(attempt));
+    bench.logs[LANE].proposer.commit(&bench.cx, id, command);
+    assert_eq!(bench.commit(LANE).and_then(guesses_left), Some(10));
+}
+
+#[test]
+fn a_lane_that_has_heard_of_undone_entries_has_not_heard_of_a_new_tally() {
+    let mut bench = Bench::enrolled();
+    bench.keep_horizons();
+    bench.request(trying(1));
+    assert!((0..2).all(|_| bench.commit(HOME).is_none()) && bench.tick().is_none());
+    assert!((LANE..LOGS).filter_map(|lane| bench.commit(lane)).count() == 1);
+}
