@@ -31,7 +31,7 @@ impl Ledger {
         let mut later = newest_first.take_while(|(at, _)| *at > seen.index);
         later.any(|(_, command)| match command {
             CharterCommand::Amend(it) => matches!(it.order.change, Provision::Issuers { .. }),
-            CharterCommand::Swapped(_) => false,
+            _ => false,
         })
     }
 
