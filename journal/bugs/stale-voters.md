@@ -30,7 +30,7 @@ This is a reading of our code beside that of `raft` 0.7. It found [one more bug]
 | Send a leader's appends before its own sync, and apply before it | State is stable before it is sent. | The leader counts itself only after its sync, and a commit is a fact about a majority. |
 | Answer a heartbeat before a sync | The same. | That answer acknowledges no entry, and we use no read index of Raft's. |
 | Keep term and vote in memory | They are on stable storage. | Each start has a new id, which votes only once it is swapped in. An incarnation enters an era once, and `open` keeps its vote. |
-| Step down (`become_follower`) | A leader goes when it sees a higher term. | The term stays, and so does its vote. |
+| Step down (`step_down`) | A leader goes when it sees a higher term. | The term stays, and so does its vote. |
 | Begin an era from a copy, with the order's voters (`open`) | Voters change only through the log. | A majority of chips has left the old era. Every box blanks the same old changes of seats, and none stands without the named copy. |
 | Take a copy's start for committed | Only a leader commits. | It lies within the named copy, and a leader commits only by an entry of its own term, which lies beyond. |
 | Restore a snapshot late, and make it on demand | A snapshot is installed when it comes. | Raft checks its term when it is restored. Its seats are those of its last entry, and the node does not stand until it is synced. |

@@ -53,6 +53,9 @@ impl World {
             self.plan.idle.map_or(Ok(()), |idle| self.run_for(idle))?;
             self.stage_attacks(sound_disks)?;
             self.stage_last_attacks()?;
+            if self.plan.ails && self.is_in_good_health() {
+                self.ail_a_minority()?;
+            }
         } else {
             self.note("the vault stayed closed for good");
             self.schedule_calls(10, seconds(1));
@@ -245,11 +248,7 @@ impl World {
         } else {
             "a minority was cut off"
         });
-        let ways: Vec<_> = self
-            .ways_out_of(minority)
-            .into_iter()
-            .flat_map(|(a, b)| [(a, b), (b, a)])
-            .collect();
+        let ways = self.ways_around(minority);
         self.network.cut(&ways);
         self.demand_service_outside(minority)?;
         self.schedule_calls(self.plan.calls, span);
@@ -332,7 +331,15 @@ impl World {
 
     /// Makes calls at once, each on an account and at one box only, and waits for them.
     pub fn call_each(&mut self, calls: Vec<(usize, Op, usize)>, owed: bool) -> Checked {
-        let patience = if owed { PATIENCE } else { HOPE };
+        self.call_each_within(if owed { PATIENCE } else { HOPE }, calls, owed)
+    }
+
+    pub fn call_each_within(
+        &mut self,
+        patience: Duration,
+        calls: Vec<(usize, Op, usize)>,
+        owed: bool,
+    ) -> Checked {
         let made: Vec<_> = calls
             .iter()
             .map(|&(account, op, at)| self.call(account, op, Manner::only_at(at), patience))

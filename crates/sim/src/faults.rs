@@ -448,6 +448,12 @@ impl World {
             .collect()
     }
 
+    /// In and out.
+    pub fn ways_around(&self, side: &[usize]) -> Vec<(usize, usize)> {
+        let ways = self.ways_out_of(side).into_iter();
+        ways.flat_map(|(a, b)| [(a, b), (b, a)]).collect()
+    }
+
     pub fn heal(&mut self, ways: &[(usize, usize)]) {
         self.trace(format_args!("a partition heals"));
         self.network.heal(ways);

@@ -37,7 +37,9 @@ impl World {
             return self.lengthen_the_fork(victim);
         }
         let mut abandoned = self.twin();
-        abandoned.fork.is_abandoned = true;
+        // A test may have changed the plan, and the fork must have the same past.
+        (abandoned.plan.tuning, abandoned.plan.idle) = (self.plan.tuning, self.plan.idle);
+        (abandoned.fork.is_abandoned, abandoned.plan.ails) = (true, false);
         abandoned.run()?;
 
         running.iter().for_each(|one| self.kill(one.machine));

@@ -6,12 +6,15 @@
 //! under [`load`] instead of a storm.
 
 mod agenda;
+mod ailments;
 mod amendments;
 mod app;
 mod bound;
 mod changers;
 mod clients;
 mod custodians;
+#[cfg(test)]
+mod cuts;
 mod dice;
 mod ending;
 mod faults;

@@ -1,6 +1,7 @@
 //! A machine: hardware that lasts, and the incarnations that start and die on it.
 
 use std::fmt::Write;
+use std::time::Duration;
 
 use hushvault_box::policy::Engine;
 use hushvault_kernel::amendment::Tenure;
@@ -33,6 +34,8 @@ pub struct Machine {
     /// Its seat has gone to a new chip.
     pub superseded: bool,
     pub slow_disk: bool,
+    /// How much longer each of its journal's syncs takes.
+    pub sync_time: Duration,
     /// How far its time of day is ahead.
     pub clock_error_s: i64,
 }
@@ -66,6 +69,7 @@ impl Machine {
             condemned: false,
             superseded: false,
             slow_disk: false,
+            sync_time: Duration::ZERO,
             clock_error_s: 0,
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::{MAX_FRAME, Seat, Wire};
+use hushvault_twin::inside::is_detour;
 
 use super::agenda::seconds;
 use super::machine::{Address, Machine};
@@ -17,6 +18,10 @@ pub struct Network {
     /// For each sender and receiver, how many cuts stand between them. Every seat has room for a clone.
     cuts: Vec<Vec<u16>>,
     pub weather: Weather,
+    /// Hosts can always refuse to pass frames on.
+    pub drops_detours: bool,
+    /// For each sender, how late all its frames are.
+    pub lags: Vec<Duration>,
     /// A box, and a span. What it sends within the span arrives at its end.
     pub straggler: Option<(usize, Range<Duration>)>,
 }
@@ -34,6 +39,8 @@ impl Network {
         Self {
             cuts: vec![vec![0; 2 * boxes]; 2 * boxes],
             weather: Weather::default(),
+            lags: vec![Duration::ZERO; 2 * boxes],
+            drops_detours: false,
             straggler: None,
         }
     }
@@ -51,7 +58,7 @@ impl Network {
             .straggler
             .as_ref()
             .filter(|(machine, span)| *machine == sender && span.contains(&now));
-        straggles.map_or(Duration::ZERO, |(_, span)| span.end - now)
+        self.lags[sender] + straggles.map_or(Duration::ZERO, |(_, span)| span.end - now)
     }
 
     fn is_open(&self, from: usize, to: usize) -> bool {
@@ -70,6 +77,9 @@ impl World {
             .probe
             .observe(self.agenda.now(), [sender, to.into(), frame.size()]);
         self.wiretap.overhear(frame.expose(&self.keys));
+        if self.network.drops_detours && is_detour(frame.expose(&self.keys)) {
+            return;
+        }
         if let Some(address) = self.address(sender).filter(|_| self.plan.load) {
             let now = self.now();
             self.process(sender)

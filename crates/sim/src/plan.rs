@@ -30,6 +30,8 @@ pub struct Plan {
     pub exile: Option<Duration>,
     /// How long the fleet is left alone after the audit. The staged attacks that follow may close it for good.
     pub idle: Option<Duration>,
+    /// Whether a minority falls ill for good at the very end, if the fleet is well by then.
+    pub ails: bool,
     /// The next proof after this time is the one that a twin run changes.
     pub probe_at: Option<Duration>,
     /// The chance that a gateway abuses a call or a reply.
@@ -84,6 +86,8 @@ impl Plan {
             plan.calls *= 2;
             plan.accounts *= 2;
         }
+        // With amendments, the budgets would not last for its calls.
+        plan.ails = seed % 4 == 2 && !options.amendments && !options.load;
         let is_special = options.amendments || options.tpm || options.hostile;
         if !options.load && (is_special || seed % LOADED_ONE_IN != LOADED_ONE_IN - 1) {
             return plan;
@@ -141,6 +145,7 @@ impl Plan {
             any_disks: dice.chance(0.3),
             exile: draw_exile(dice),
             idle: None,
+            ails: false,
             probe_at: dice.chance(0.15).then(|| dice.up_to(storm / 2)),
             hostility: dice.pick(&[0.0, 0.1, 0.1, 0.4]),
             real_clients: dice.pick(&[0.0, 0.2, 0.6]),

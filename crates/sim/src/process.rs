@@ -348,6 +348,10 @@ impl World {
         if slow {
             self.operator.quiet_at = self.operator.quiet_at.max(self.now() + delay);
         }
+        let delay = match input {
+            Input::RunJournalJob => delay + self.machines[address.machine].sync_time,
+            _ => delay,
+        };
         self.agenda.after(delay, Happening::Input(address, input));
     }
 

@@ -111,7 +111,9 @@ impl World {
             .flat_map(|from| leaders.iter().map(|to| (*from, *to)));
         let ways = Vec::from_iter(pairs.filter(|(from, to)| from != to));
         self.network.cut(&ways);
+        self.network.drops_detours = true;
         self.run_for(seconds(20))?;
+        self.network.drops_detours = false;
         let ready = self.statuses().iter().filter(|it| it.ready).count();
         if ready >= self.plan.majority() {
             self.note("in the end, a majority served and no leader did");

@@ -22,6 +22,7 @@ pub use self::fill::{Account, Fill};
 use crate::base::hardware::{Chip, Disk, Marks, SealingKey};
 use crate::base::{Signature, encode};
 pub use crate::consensus::commit::replay::{Applied, Fork, Replay};
+use crate::frames::Frame;
 use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::ledger::saved::SavedTables;
@@ -33,6 +34,10 @@ pub fn twin<T: DeserializeOwned>(value: &impl Serialize) -> T {
 
 pub fn keys(membership: &Membership) -> Keys {
     Keys::new(&twin(membership))
+}
+
+pub fn is_detour(frame: &[u8]) -> bool {
+    matches!(Frame::decode(frame), Some(Frame::Detour { .. }))
 }
 
 /// What a call asks for.

@@ -99,6 +99,7 @@ impl Replay {
                 self.check_acknowledgement(log, &frame);
                 self.note_entries(log, frame)
             }
+            Some(Frame::Detour { frame, .. }) => self.overhear(&frame),
             Some(Frame::Bundle(frames)) => {
                 (frames.iter()).for_each(|(log, frame)| self.check_acknowledgement(*log, frame));
                 Vec::new()

@@ -31,6 +31,9 @@ impl Candidates {
             self.heard(cx, me, own.end);
             cx.say_to_all(own.log, LogMessage::Leaderless(own.end));
         }
+        if cx.shared.links.rests() {
+            return own.field.len();
+        }
         // The sort is stable, so the succession decides between equals, and for those who have said nothing.
         let end = |seat| self.end_of(cx, seat, 2 * CANDIDACY_TICKS);
         own.field[1..].sort_by_key(|seat| Reverse(end(*seat).unwrap_or(own.presumed_end)));

@@ -4,6 +4,7 @@ use std::ops::Deref;
 
 use hushvault_protocol::wire::Hint;
 
+use super::links::Links;
 use super::messages::{LogMessage, Message};
 use super::tuning::BUSY_STORE_JOBS;
 use super::upkeep::store::{Job, Task};
@@ -44,6 +45,7 @@ pub struct Shared {
     pub duty: Duty,
     /// Store jobs that are not yet done.
     pub store_backlog: usize,
+    pub links: Links,
 }
 
 pub struct Context<'a> {
@@ -66,7 +68,16 @@ impl Context<'_> {
         self.shared.effects.push(effect);
     }
 
+    /// The vault's frames go round a link that is not sound. A host's own are about that link, or can go elsewhere.
     pub fn send(&mut self, to: Seat, frame: Wire) {
+        let detour = self.shared.links.detour(self, to);
+        match detour.filter(|_| frame.for_host().is_none()) {
+            Some(between) => self.send_directly(between, frame.detour(self.me.seat(), to)),
+            None => self.send_directly(to, frame),
+        }
+    }
+
+    pub fn send_directly(&mut self, to: Seat, frame: Wire) {
         if self.linked.contains(&to) {
             self.push(Effect::Send(to, frame));
         }

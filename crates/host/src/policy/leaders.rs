@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::context::Context;
-use super::tuning::{SETTLE_TICKS, SLOW_DISK_TICKS};
+use super::tuning::{APART_TICKS, SETTLE_TICKS, SLOW_DISK_TICKS};
 use super::words::Notice;
 use crate::kernel::charter::Charter;
 use crate::kernel::host::{Follower, Lead};
@@ -13,7 +13,9 @@ use crate::kernel::{Seat, Situation};
 pub struct Leaders {
     succession: Vec<Seat>,
     /// When this box last won the log, or tried to pass it on.
-    pub last_handover: Duration,
+    last_handover: Duration,
+    /// For how long it has led without sound links to a majority.
+    apart_ticks: u32,
 }
 
 impl Leaders {
@@ -21,7 +23,20 @@ impl Leaders {
         Self {
             succession: succession(&at.charter, log),
             last_handover: at.now,
+            apart_ticks: 0,
         }
+    }
+
+    /// Raft deposes only a leader that is silent. One that lags, or leads by detours, is heard as evenly as any.
+    pub fn steps_down(&mut self, cx: &mut Context, log: usize) -> bool {
+        let is_apart = !cx.shared.links.reach_a_majority(cx);
+        self.apart_ticks = if is_apart { self.apart_ticks + 1 } else { 0 };
+        let must_go = self.apart_ticks > APART_TICKS;
+        if must_go {
+            cx.shared.links.rest();
+            cx.notice(Notice::SteppingDown(log));
+        }
+        must_go
     }
 
     /// Passes the log to its home site, or to anyone if this box is leaving or its disk holds the log up.
@@ -36,7 +51,11 @@ impl Leaders {
             return None;
         }
         let is_fit = |it: &&Follower| {
-            it.could_lead && is_settled(cx, it) && (stuck || cx.leaving || at_home(it.who.seat()))
+            let seat = it.who.seat();
+            it.could_lead
+                && is_settled(cx, it)
+                && (cx.leaving
+                    || (cx.shared.links.could_inherit(cx, seat) && (stuck || at_home(seat))))
         };
         let heirs = lead.followers.iter().filter(is_fit);
         let heir = if cx.leaving {

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::kernel::Locator;
 use crate::kernel::hardware::Position;
+use crate::kernel::{Locator, Seat};
 
 #[derive(Serialize, Deserialize)]
 pub enum Message {
@@ -17,6 +17,19 @@ pub enum Message {
         asked_us: u64,
         phase_us: u64,
     },
+    Links(Report),
+}
+
+/// How the sender's links stand. Times are in ticks.
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    /// By the sender's clock.
+    pub sent: u64,
+    /// The `sent` of the receiver's last report, and how long ago that came.
+    pub echo: Option<(u64, u64)>,
+    /// The boxes that it has sound links to.
+    pub reaches: Vec<Seat>,
+    pub would_lead: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,11 +62,11 @@ pub struct Records {
 }
 
 impl Message {
-    /// The beat is no log's own, and goes by the first.
+    /// The beat and the links are no log's own, and go by the first.
     pub fn log(&self) -> usize {
         match self {
             Self::Log(log, _) => usize::from(*log),
-            Self::AskPhase { .. } | Self::Phase { .. } => 0,
+            Self::AskPhase { .. } | Self::Phase { .. } | Self::Links(_) => 0,
         }
     }
 }

@@ -6,6 +6,7 @@
 //! | [`admission`] | who is served first |
 //! | `beat` | when the leaders cut their entries |
 //! | `routes`, `relay` | how an append reaches a site once, and is handed on there |
+//! | `links` | which links are sound, and the detours round the others |
 //! | `pacing` | how fast a leader sends to followers that lag |
 //! | `leaders`, `candidates` | who should lead, and who stands for election first |
 //! | `upkeep` | fetching, repair and the scrub |
@@ -19,6 +20,7 @@ mod engine;
 #[cfg(test)]
 pub(crate) mod fixtures;
 mod leaders;
+mod links;
 mod messages;
 mod pacing;
 mod relay;
@@ -36,7 +38,7 @@ use self::context::{Duty, Shared};
 pub use self::engine::{Engine, Event};
 use self::leaders::Leaders;
 pub use self::leaders::succession;
-pub use self::messages::{LogMessage, Message, Records};
+pub use self::messages::{LogMessage, Message, Records, Report};
 use self::pacing::Pacing;
 use self::relay::Relay;
 use self::routes::{Relayed, Routes};
@@ -91,6 +93,7 @@ impl Policy {
         match message {
             Message::Log(_, LogMessage::Leaderless(end)) => log.candidates.heard(cx, from, end),
             Message::Log(_, message) => log.upkeep.receive(cx, files, from, message),
+            Message::Links(report) => cx.shared.links.hear(from, report),
             Message::AskPhase { asked_us } => self.beat.tell(cx, from, asked_us),
             Message::Phase { asked_us, phase_us } => self.beat.learn(cx, from, asked_us, phase_us),
         }
@@ -125,7 +128,7 @@ impl Policy {
         match *notice {
             kernel::Notice::Leading { log, .. } => {
                 self.logs[log].pacing = Pacing::default();
-                self.logs[log].leaders.last_handover = at.now;
+                self.logs[log].leaders = Leaders::new(at, log);
             }
             kernel::Notice::Entered(_) => {
                 (self.logs.iter_mut()).for_each(|log| log.routes = Routes::new(at))
@@ -152,6 +155,7 @@ impl Host for Policy {
         let cx = &mut self.shared.at(at);
         match effect {
             host::Effect::Send { to, frame } => cx.send(to, frame),
+            host::Effect::PassOn { to, frame } => cx.send_directly(to, frame),
             host::Effect::Route { parcels, fed_by } => self.route(at, parcels, fed_by),
             host::Effect::Relay(parcel, to) => self.relay.hold_append(at.now, &parcel, &to),
             host::Effect::Outcome(id, outcome) => cx.push(Effect::Outcome(id, outcome)),
@@ -163,7 +167,12 @@ impl Host for Policy {
                 self.overhear(at, &notice);
             }
             host::Effect::Usages(usages) => cx.push(Effect::Usages(usages)),
-            host::Effect::Tick => self.beat.keep(cx),
+            host::Effect::Tick => {
+                self.beat.keep(cx);
+                for (to, report) in cx.shared.links.tick(at) {
+                    cx.send(to, Wire::of_host(&Message::Links(report)));
+                }
+            }
             host::Effect::Standing { serves, leads } => self.attend(at, serves, leads),
             host::Effect::Polled => self.relay.send_acknowledgements(cx),
         }
@@ -193,7 +202,11 @@ impl Host for Policy {
             let left = log.routes.tick(at, &lead).into_iter();
             paces.extend(left.filter(|it| *it != at.me).map(|it| (it, Pace::Resend)));
         }
-        let heir = log.leaders.heir(&mut self.shared.at(at), &lead);
+        let cx = &mut self.shared.at(at);
+        if log.leaders.steps_down(cx, lead.log) {
+            return vec![(at.me, Pace::StepDown)];
+        }
+        let heir = log.leaders.heir(cx, &lead);
         paces.extend(heir.map(|it| (it, Pace::HandOver)));
         paces
     }

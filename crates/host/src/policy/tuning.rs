@@ -33,6 +33,22 @@ pub const LAG_ENTRIES: u64 = 256;
 /// follower that was cut off.
 pub const STALL_TICKS: u32 = 25;
 
+// Links.
+
+/// Between two reports to each peer.
+pub const LINK_REPORT_TICKS: u32 = 25;
+/// The longest round trip of a sound link. A wrong password can take five, and a request must outlast them.
+pub const SOUND_TRIP_TICKS: u32 = 25;
+/// A link is sound for this long after such a round trip. One lost report does no harm.
+pub const SOUND_LINK_TICKS: u32 = 80;
+/// The longest round trip to a box that is handed a log. Beyond an election timeout it would lose the log at once.
+pub const HEIR_TRIP_TICKS: u32 = 16;
+/// A leader without sound links to a majority steps down after this long. By then a hiccup is over, and its links
+/// have been proven again.
+pub const APART_TICKS: u32 = 75;
+/// For this long it is then handed no log, and stands last in elections.
+pub const STEPPED_DOWN_TICKS: u32 = 1500;
+
 // Relays and the beat.
 
 /// How far a follower may be behind its relay to join it, and a relay behind its site's best to
@@ -137,6 +153,10 @@ pub const FLEET_BACKLOG_ATTEMPTS: usize = 16_384;
 const _: () = {
     let usual = Tuning::USUAL;
     assert!(REPAIR_PATIENCE_TICKS + 2 <= OUTCOME_TICKS && USAGES_FOR_A_BATCH <= MAX_USAGES);
+
+    // An echo is held for up to one report's time, and the next comes one later.
+    assert!(3 * LINK_REPORT_TICKS < SOUND_LINK_TICKS && 2 * LINK_REPORT_TICKS < APART_TICKS);
+    assert!(HEIR_TRIP_TICKS < SOUND_TRIP_TICKS && 5 * SOUND_TRIP_TICKS < OUTCOME_TICKS);
 
     // A follower leaves its relay before it counts as lagging.
     assert!(RELAY_STEP_ENTRIES < RELAY_BEGIN_ENTRIES && RELAY_BEGIN_ENTRIES < RELAY_SLOW_ENTRIES);

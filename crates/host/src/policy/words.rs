@@ -12,6 +12,7 @@ pub enum Notice {
         log: usize,
         to: Seat,
     },
+    SteppingDown(usize),
     DamagedRecords {
         log: usize,
         count: usize,
@@ -67,6 +68,9 @@ impl fmt::Display for Notice {
         f.write_str(&match self {
             Self::Vault(notice) => words(notice),
             Self::HandingOver { log, to } => format!("handing log {log} over to box {to}"),
+            Self::SteppingDown(log) => format!(
+                "giving up log {log}, since this box's links to a majority are cut or slow; check its network"
+            ),
             Self::DamagedRecords { log, count } => format!(
                 "{count} records of log {log} are damaged or missing; fetching them from peers"
             ),

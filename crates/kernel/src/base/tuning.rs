@@ -120,6 +120,8 @@ pub(crate) const OUT_TICKS: u32 = 150;
 /// How much longer than Raft's own 20 to 40 ticks a leader waits for the last few of its majority.
 /// With 23 boxes left any one of them can silence it, and every hiccup would cost five elections.
 pub(crate) const HICCUP_TICKS: u32 = 40;
+/// A follower whose sync takes longer than this answers no more heartbeats. No request would wait for it.
+pub(crate) const HUNG_SYNC_TICKS: u32 = PATIENCE_TICKS;
 /// A box that wants its seat says so this often.
 pub(crate) const ANNOUNCE_TICKS: u32 = 15;
 /// Its peers remember that for this long, so that a lost frame or two do no harm.

@@ -2,8 +2,6 @@
 //!
 //! The host chooses the turns. Raft does not rely on them.
 
-use raft::StateRole;
-
 use super::node::Node;
 use super::seats::{Joiners, holder};
 use crate::base::hardware::{Position, first_term};
@@ -61,7 +59,8 @@ impl Node {
     /// Boxes that see the fleet differently can take the same rank, and would split the vote in step forever.
     fn jitter(&self) -> usize {
         let raft = &self.raw.raft;
-        if raft.state != StateRole::Candidate {
+        // A candidate that has lost outright is a follower again, so it is known by its vote.
+        if raft.vote != raft.id {
             return 0;
         }
         usize::from(blake3::hash(&encode(&(raft.id, raft.term))).as_bytes()[0]) % (2 * RANK_TICKS)

@@ -83,6 +83,8 @@ pub(crate) struct Consensus {
     leader: Option<Leader>,
     /// The last leader that was known to have a majority, and when.
     contact: Option<(Seat, Duration)>,
+    /// When the link to a leader last closed.
+    unlinked_at: Option<Duration>,
     was_seated: bool,
 }
 
@@ -94,6 +96,7 @@ impl Consensus {
             node: Node::new(cx, log, era, MemoryLog::default()),
             leader: None,
             contact: None,
+            unlinked_at: None,
             was_seated: false,
         }
     }
@@ -130,7 +133,8 @@ impl Consensus {
             frame.kind,
             Kind::AppendResponse { .. } | Kind::HeartbeatResponse
         );
-        if matches!(frame.kind, Kind::Append(_)) {
+        // A leader that hears nothing sends only heartbeats. They must end the use of a relay, which may have halted.
+        if matches!(frame.kind, Kind::Append(_) | Kind::Heartbeat) {
             self.node.fed_by = (sender != from.seat()).then_some(sender);
         }
         self.node.step(frame);
@@ -144,6 +148,7 @@ impl Consensus {
 
     /// Takes a snapshot, whose ledger and records must be on the disk by now.
     pub fn restore(&mut self, snapshot: RaftFrame) {
+        self.node.fed_by = None;
         self.node.step(snapshot);
     }
 
@@ -174,7 +179,10 @@ impl Consensus {
         }
     }
 
-    pub fn unlinked(&mut self, seat: Seat) {
+    pub fn unlinked(&mut self, cx: &Context, seat: Seat) {
+        if self.node.leader_or_heir() == Some(seat) {
+            self.unlinked_at = Some(cx.now);
+        }
         if self.node.leader() == Some(seat) {
             self.node.hurry();
         }
@@ -377,7 +385,9 @@ impl Consensus {
     }
 
     pub fn reach(&self, cx: &Context) -> Reach {
-        let linked = |leader: &Seat| *leader == cx.me.seat() || cx.linked.contains(leader);
+        // A leader whose link has just closed has probably died. One that is still heard later on comes by a detour.
+        let is_dead = (self.unlinked_at).is_some_and(|at| Touch::since(cx, at) <= Touch::Late);
+        let linked = |it: &Seat| *it == cx.me.seat() || cx.linked.contains(it) || !is_dead;
         let leader = self
             .node
             .leader_or_heir()

@@ -13,8 +13,8 @@ use super::seats::SeatChange;
 use crate::base::Seat;
 use crate::base::hardware::{Position, first_term};
 use crate::base::tuning::{
-    APPENDS_IN_FLIGHT, BEHIND_ENTRIES, ELECTION_TICKS, HEARTBEAT_TICKS, MAX_HELD_READIES,
-    MAX_LOG_BYTES, RAFT_UNCOMMITTED_BYTES, RANK_TICKS,
+    APPENDS_IN_FLIGHT, BEHIND_ENTRIES, ELECTION_TICKS, HEARTBEAT_TICKS, HUNG_SYNC_TICKS,
+    MAX_HELD_READIES, MAX_LOG_BYTES, RAFT_UNCOMMITTED_BYTES, RANK_TICKS,
 };
 use crate::charter::order::{Incarnation, OrderId};
 use crate::consensus::opening::Opening;
@@ -45,7 +45,7 @@ pub(super) struct Node {
     pub named_end: Option<(OrderId, Position)>,
     /// At its last tick as leader, it had lately heard from a majority.
     pub backed: bool,
-    /// The relay that brought the last append, if one did. Acknowledgements go back the same way.
+    /// The relay that brought the last word from a leader, if one did. Acknowledgements go back the same way.
     pub fed_by: Option<Seat>,
     /// The newest checkpoint that the store has made durable. A segment starts from it.
     pub saved: Option<Checkpoint>,
@@ -205,6 +205,12 @@ impl Node {
         }
     }
 
+    /// The term stays, and with it this node's vote.
+    pub fn step_down(&mut self) {
+        let term = self.raw.raft.term;
+        self.raw.raft.become_follower(term, raft::INVALID_ID);
+    }
+
     pub fn step(&mut self, mut frame: RaftFrame) {
         if matches!(frame.kind, Kind::TimeoutNow) && self.is_restoring() {
             return;
@@ -229,7 +235,7 @@ impl Node {
         }
     }
 
-    /// Carries out all that Raft has decided. A leader's messages leave at once. A follower's, and the
+    /// Carries out all that Raft has decided. A leader's messages leave at once. A follower's answers to appends, and the
     /// leader's count of its own append, wait until the journal has synced and the chip has its mark.
     pub fn advance(&mut self, cx: &mut Context, tip: &Tip) {
         while self.raw.has_ready() {
@@ -258,8 +264,7 @@ impl Node {
             }
             let committed = ready.take_committed_entries();
             let mut messages = ready.take_persisted_messages();
-            // A term's first entry may wait for the TPM. If that silenced the followers, no term would ever outlast it.
-            if cx.charter.tpm.is_some() && !self.is_current() {
+            if self.shows_life(cx) {
                 let is_pulse = |it: &mut Message| it.msg_type == MessageType::MsgHeartbeatResponse;
                 self.send(cx, messages.extract_if(.., is_pulse).collect(), tip);
             }
@@ -273,6 +278,13 @@ impl Node {
             committed.iter().for_each(|entry| self.apply(cx, entry));
             self.synced(cx, self.edits_synced, tip);
         }
+    }
+
+    /// Whether to answer heartbeats ahead of the sync. Such an answer acknowledges no entry, and if slow disks held it
+    /// back, no term would last. A box whose disk has hung falls silent, but a term's first entry may wait for a TPM.
+    fn shows_life(&self, cx: &Context) -> bool {
+        (self.unsynced_since()).is_none_or(|since| cx.within(HUNG_SYNC_TICKS, since))
+            || (cx.charter.tpm.is_some() && !self.is_current())
     }
 
     fn edit(&mut self, base: Option<Checkpoint>, entries: Vec<Entry>) {
@@ -354,8 +366,7 @@ impl Node {
             cx.notice(Notice::Removed(self.log));
             if self.leads() {
                 // Raft would go on leading, and panic when it next looks itself up.
-                let term = self.raw.raft.term;
-                self.raw.raft.become_follower(term, raft::INVALID_ID);
+                self.step_down();
             }
         }
         self.raw.mut_store().seats = seats;

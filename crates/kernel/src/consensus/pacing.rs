@@ -36,6 +36,7 @@ impl Leader {
         };
         for (who, pace) in cx.host.pace(&cx.situation, lead) {
             match (node.raw.raft.mut_prs().get_mut(who.raft_id()), pace) {
+                (_, Pace::StepDown) => return node.step_down(),
                 (Some(_), Pace::HandOver) => node.raw.transfer_leader(who.raft_id()),
                 (Some(it), Pace::Window(appends)) => it.ins.set_cap(appends),
                 (Some(it), _) if it.state != ProgressState::Replicate => {}

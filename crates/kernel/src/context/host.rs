@@ -44,6 +44,8 @@ pub trait Host: 'static {
 pub enum Effect {
     /// Frames may be lost, repeated or reordered.
     Send { to: Seat, frame: Wire },
+    /// Another box's frame on its detour. It goes by this box's own link, or not at all.
+    PassOn { to: Seat, frame: Wire },
     /// Raft's messages, to be sent by any route. The last append came through the relay `fed_by`, if any.
     Route {
         parcels: Vec<Parcel>,
@@ -106,6 +108,8 @@ pub enum Pace {
     Resend,
     /// Ask it to stand for election.
     HandOver,
+    /// Stop leading, whichever follower is named.
+    StepDown,
 }
 
 /// This box misses a log's leader, and may stand.

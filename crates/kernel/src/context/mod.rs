@@ -95,9 +95,10 @@ impl<H: Host + ?Sized> Context<H> {
 
     pub fn broadcast(&mut self, frame: &Frame) {
         let frame = frame.encode();
-        for (&to, frame) in self.situation.linked.iter().zip(std::iter::repeat(frame)) {
-            let effect = Effect::Send { to, frame };
-            self.host.carry_out(&self.situation, effect);
+        let me = self.me.seat();
+        for to in self.charter.all_seats().filter(|seat| *seat != me) {
+            let frame = frame.clone();
+            self.tell(Effect::Send { to, frame });
         }
     }
 

@@ -30,6 +30,12 @@ pub(crate) enum Frame {
     Accepted(OrderId, Signature),
     /// The chip in this seat would accept this order now.
     Willing(OrderId, Seat),
+    /// An encoded frame that goes by way of a third box. Like the sender of any frame, `from` is only a host's word.
+    Detour {
+        from: Seat,
+        to: Seat,
+        frame: Bytes,
+    },
 }
 
 /// An incarnation asks to become a learner, and then for its box's seat.

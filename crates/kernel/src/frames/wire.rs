@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::Serialize;
 
 use super::{Entry, Frame, Kind, LogFrame, Payload, RaftFrame};
-use crate::base::encode;
+use crate::base::{Seat, encode};
 use crate::charter::order::Incarnation;
 use crate::keys::Keys;
 
@@ -43,6 +43,12 @@ impl Wire {
 
     pub fn direct(parcel: Parcel) -> Self {
         Frame::Log(parcel.log, LogFrame::Raft(parcel.frame)).encode()
+    }
+
+    /// For a box that is to pass it on.
+    pub fn detour(self, from: Seat, to: Seat) -> Self {
+        let frame = self.0;
+        Frame::Detour { from, to, frame }.encode()
     }
 
     pub fn relay(parcel: Parcel, to: Vec<Incarnation>) -> Self {

@@ -150,7 +150,7 @@ impl<H: Host> Vault<H> {
                 self.cx.linked.remove(&seat);
                 self.logs
                     .iter_mut()
-                    .for_each(|log| log.consensus.unlinked(seat));
+                    .for_each(|log| log.consensus.unlinked(&self.cx, seat));
             }
             Event::Frame(from, frame) => match Frame::decode(&frame.0) {
                 Some(frame) => self.receive(from, frame),
@@ -408,6 +408,14 @@ impl<H: Host> Vault<H> {
                 self.canvass.heard(&self.cx, from, order);
                 self.count_acceptance(order, from, signature)
             }
+            Frame::Detour { to, frame, .. } if to != self.cx.me.seat() => {
+                let frame = Wire(frame).detour(from, to);
+                self.cx.tell(Effect::PassOn { to, frame })
+            }
+            Frame::Detour { from, frame, .. } => match Frame::decode(&frame) {
+                Some(Frame::Detour { .. }) | None => self.cx.notice(Notice::BadFrame(from)),
+                Some(frame) => self.receive(from, frame),
+            },
             Frame::Join(_) | Frame::Willing(..) | Frame::Host => {}
         }
     }

@@ -210,6 +210,7 @@ impl Host for Liar {
                 0..3 => Pace::Window(gang.dice.pick(&[0, 1, 2, 10_000])),
                 3..6 => Pace::Probe,
                 6..9 => Pace::Resend,
+                _ if gang.dice.chance(0.3) => Pace::StepDown,
                 _ => Pace::HandOver,
             };
             paces.push((gang.name(at.charter.seats.len()), pace));

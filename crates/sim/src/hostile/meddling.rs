@@ -1,6 +1,6 @@
 //! What a hostile host does unprompted, every few milliseconds.
 
-use hushvault_box::policy::{LogMessage, Message, Records};
+use hushvault_box::policy::{LogMessage, Message, Records, Report};
 use hushvault_kernel::hardware::Position;
 use hushvault_kernel::{Event, LEDGER_FILES, LOGS, Seat, Wire};
 
@@ -93,6 +93,14 @@ impl World {
                     asked_us: a,
                     phase_us: b,
                 };
+            }
+            2 if self.dice.chance(0.5) => {
+                return Message::Links(Report {
+                    sent: a,
+                    echo: Some((a, b)),
+                    reaches: self.dice.bytes::<9>().map(|seat| seat % 16).into(),
+                    would_lead: true,
+                });
             }
             2 => LogMessage::GetBlocks { offset: a },
             3 => LogMessage::Blocks {

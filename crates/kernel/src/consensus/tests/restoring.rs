@@ -7,8 +7,9 @@ use crate::base::hardware::Position;
 use crate::charter::order::OrderId;
 use crate::consensus::opening::Opening;
 use crate::context::Context;
+use crate::context::host::Effect;
 use crate::disk::journal::LogCopy;
-use crate::fixtures::{TestContext, context, incarnation, order};
+use crate::fixtures::{TestContext, context, incarnation, order, policy, renew_policy};
 use crate::frames::{Checkpoint, Kind, LogFrame, RaftFrame, Snapshot};
 use crate::ledger::Ledger;
 use crate::ledger::blocks::Tip;
@@ -47,24 +48,25 @@ fn snapshot(missing_bytes: u64) -> Kind {
     )
 }
 
-fn hear(cx: &mut Context, log: &mut Replica, term: u64, kind: Kind) {
+fn frame(cx: &Context, term: u64, kind: Kind) -> LogFrame {
     let (from, to, order) = (incarnation(1, 0, 0), cx.me, OrderId([0; _]));
     let (at, commit) = Default::default();
-    log.receive(
-        cx,
-        1,
-        LogFrame::Raft(RaftFrame {
-            era: 0,
-            order,
-            from,
-            to,
-            term,
-            at,
-            commit,
-            backed: true,
-            kind,
-        }),
-    );
+    LogFrame::Raft(RaftFrame {
+        era: 0,
+        order,
+        from,
+        to,
+        term,
+        at,
+        commit,
+        backed: true,
+        kind,
+    })
+}
+
+fn hear(cx: &mut Context, log: &mut Replica, term: u64, kind: Kind) {
+    let frame = frame(cx, term, kind);
+    log.receive(cx, 1, frame);
     log.poll(cx, true, &mut Vec::new());
 }
 
@@ -106,4 +108,31 @@ fn a_copy_whose_blocks_are_gone_is_not_offered_for_the_next_order() {
         log.status(&cx, Duration::ZERO, AT).copy
     };
     assert_eq!([0, 100].map(offered), [AT, Position::GENESIS]);
+}
+
+/// The relay may have halted, which leaves its links up. The leader sends no append until it has one of these answers,
+/// so the follower would never learn of another way.
+#[test]
+fn what_came_straight_from_the_leader_is_not_answered_through_the_relay_of_the_last_append() {
+    let (leader, relay) = (1, 2);
+    for (term, kind) in [(3, snapshot(0)), (2, Kind::Heartbeat)] {
+        let (mut cx, mut log) = empty();
+        cx.charter.seats[usize::from(relay)].site = 0;
+        renew_policy(&mut cx);
+        let append = frame(&cx, 3, Kind::Append(Vec::new()));
+        let mut answered = |sender, frame| {
+            log.receive(&mut cx, sender, frame);
+            log.poll(&mut cx, true, &mut Vec::new());
+            let edits = log.consensus.take_edits(&mut Vec::new());
+            log.synced(&mut cx, edits);
+            cx.tell(Effect::Polled);
+            let to = |effect| match effect {
+                policy::Effect::Send(to, _) => Some(to),
+                _ => None,
+            };
+            Vec::from_iter(cx.host.take_effects().into_iter().filter_map(to))
+        };
+        assert_eq!(answered(relay, append), [relay]);
+        assert_eq!(answered(leader, frame(&context(3), term, kind)), [leader]);
+    }
 }

@@ -1,0 +1,123 @@
+//! Which links carry frames both ways and in good time, and the way round one that does not.
+//!
+//! A link can be open and useless: cut in one direction, seconds behind, or ending at a box that has halted. So hosts
+//! send each other reports, and time the echoes. A link is *sound* while those come back soon.
+//!
+//! A box goes on leading only while it has sound links to a majority. Any two majorities share a box, so every other
+//! box with such links reaches every leader, directly or by one detour.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::messages::Report;
+use super::tuning::{
+    HEIR_TRIP_TICKS, LINK_REPORT_TICKS, SOUND_LINK_TICKS, SOUND_TRIP_TICKS, STEPPED_DOWN_TICKS,
+};
+use crate::kernel::{Seat, Situation};
+
+#[derive(Default)]
+pub struct Links {
+    /// In ticks. Missed ones are not made up, so a box that wakes from a pause does not blame its links.
+    clock: u64,
+    /// A link that is not here yet is new, and is taken to be sound.
+    peers: BTreeMap<Seat, Peer>,
+    /// This box has stepped down, and wants no log until then.
+    rests_until: u64,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// When the link last carried a report there and back in good time.
+    proven: u64,
+    round_trip: u64,
+    /// When its last report was sent, by its clock, and when that came, by ours.
+    heard: Option<(u64, u64)>,
+    reaches: BTreeSet<Seat>,
+    declines_logs: bool,
+}
+
+impl Links {
+    /// Returns the reports that are due.
+    pub fn tick(&mut self, at: &Situation) -> Vec<(Seat, Report)> {
+        self.clock += 1;
+        self.peers.retain(|seat, _| at.linked.contains(seat));
+        if !self.clock.is_multiple_of(LINK_REPORT_TICKS.into()) {
+            return Vec::new();
+        }
+        let (now, reaches) = (self.clock, Vec::from_iter(self.sound(at)));
+        let would_lead = self.reach_a_majority(at) && !self.rests();
+        let report = |&seat| {
+            let peer = self.peers.entry(seat).or_insert_with(|| Peer {
+                proven: now,
+                ..Peer::default()
+            });
+            let report = Report {
+                sent: now,
+                echo: peer.heard.map(|(sent, came)| (sent, now - came)),
+                reaches: reaches.clone(),
+                would_lead,
+            };
+            (seat, report)
+        };
+        at.linked.iter().map(report).collect()
+    }
+
+    pub fn hear(&mut self, from: Seat, report: Report) {
+        let Some(peer) = self.peers.get_mut(&from) else {
+            return;
+        };
+        peer.heard = Some((report.sent, self.clock));
+        peer.reaches = report.reaches.into_iter().collect();
+        peer.declines_logs = !report.would_lead;
+        if let Some((sent, held)) = report.echo.filter(|(sent, _)| *sent <= self.clock) {
+            // A peer that no longer hears this box echoes one report for ever, and holds it ever longer.
+            let back = self.clock.saturating_sub(held).max(sent);
+            peer.round_trip = back - sent;
+            if peer.round_trip <= SOUND_TRIP_TICKS.into() {
+                peer.proven = peer.proven.max(back);
+            }
+        }
+    }
+
+    /// The box to send through, if the link is not sound and there is one. One in either end's site costs no time.
+    pub fn detour(&self, at: &Situation, to: Seat) -> Option<Seat> {
+        if self.is_sound(at, to) {
+            return None;
+        }
+        let reaches =
+            |seat: &Seat| (self.peers.get(seat)).is_some_and(|it| it.reaches.contains(&to));
+        let is_near =
+            |seat| at.is_in_this_site(seat) || at.charter.site_of(seat) == at.charter.site_of(to);
+        // Each pair of ends prefers another box, so that none carries all.
+        let choices = self.sound(at).filter(reaches);
+        choices.min_by_key(|seat| (!is_near(*seat), seat ^ to ^ at.me.seat()))
+    }
+
+    pub fn reach_a_majority(&self, at: &Situation) -> bool {
+        self.sound(at).count() + 1 >= at.charter.majority()
+    }
+
+    /// Whether that box would take a log, and is quick enough to win and keep it.
+    pub fn could_inherit(&self, at: &Situation, seat: Seat) -> bool {
+        let is_fit = |it: &Peer| !it.declines_logs && it.round_trip <= HEIR_TRIP_TICKS.into();
+        self.is_sound(at, seat) && self.peers.get(&seat).is_none_or(is_fit)
+    }
+
+    /// Its links may seem well again only because it no longer leads.
+    pub fn rest(&mut self) {
+        self.rests_until = self.clock + u64::from(STEPPED_DOWN_TICKS);
+    }
+
+    pub fn rests(&self) -> bool {
+        self.clock < self.rests_until
+    }
+
+    fn sound(&self, at: &Situation) -> impl Iterator<Item = Seat> {
+        let linked = at.linked.iter().copied();
+        linked.filter(|seat| self.is_sound(at, *seat))
+    }
+
+    fn is_sound(&self, at: &Situation, seat: Seat) -> bool {
+        let is_proven = |it: &Peer| self.clock - it.proven <= SOUND_LINK_TICKS.into();
+        at.linked.contains(&seat) && self.peers.get(&seat).is_none_or(is_proven)
+    }
+}

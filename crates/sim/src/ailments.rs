@@ -1,0 +1,191 @@
+//! Faults that never end. A majority that is up and connected must serve everyone, whatever ails the rest.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use hushvault_kernel::Event;
+
+use super::agenda::{millis, seconds};
+use super::clients::{Guess, Manner, Op};
+use super::world::{Checked, World};
+
+/// No other client comes to these.
+const ACCOUNTS: Range<usize> = 50..60;
+/// How long a fleet has to get used to a fault.
+const SETTLING: Duration = seconds(8);
+/// How long a call may then take, with its retries. Less than a failing leader's whole round of being chosen and dropped.
+const PATIENCE: Duration = seconds(4);
+/// A delay grows by this much at a time, so that it is never a silence.
+const CREEP: Duration = millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ailment {
+    /// All that it sends is this late.
+    Lagging(Duration),
+    Deaf,
+    Mute,
+    PartlyCut,
+    /// Its links stay up.
+    Halted,
+    Paused,
+    SlowDisk,
+    HungDisk,
+    Dead,
+}
+
+impl World {
+    /// Whether every box is as good as new, so that any minority can be spared.
+    pub fn is_in_good_health(&self) -> bool {
+        self.steady_seats() == self.plan.boxes && self.tampered_disks() == 0 && self.all_ready()
+    }
+
+    /// A minority falls ill, one box after another, while the logs move on and a sound box is away for a time.
+    pub fn ail_a_minority(&mut self) -> Checked {
+        use Ailment::*;
+        self.note("in the end, a minority stayed faulty");
+        let mut sound = Vec::from_iter(self.running().iter().map(|one| one.machine));
+        let sick = self.dice.sample(sound.clone(), self.plan.minority());
+        sound.retain(|one| !sick.contains(one));
+        let lag = millis(self.dice.pick(&[200, 350, 450, 700, 1200, 3000]));
+        #[rustfmt::skip]
+        let all = [Lagging(lag), Lagging(lag), Deaf, Mute, PartlyCut, PartlyCut, Halted, Paused, SlowDisk, HungDisk, Dead];
+        let kinds = self.dice.within(1..=3);
+        let ailments = self.dice.sample(all, kinds);
+
+        // The first to fall ill may be the relay of the one that is away.
+        let site = |one: usize| self.charter.site_of(self.machines[one].seat);
+        let neighbour = sound.iter().find(|one| site(**one) == site(sick[0]));
+        let away = self.ways_around(&[*neighbour.unwrap_or(&sound[0])]);
+        self.keep_busy(&sound, seconds(1))?;
+        self.network.cut(&away);
+        for (turn, &machine) in sick.iter().enumerate() {
+            let ailment = self.dice.pick(&ailments);
+            self.afflict(machine, ailment)?;
+            if turn == 0 {
+                self.keep_busy(&sound, seconds(2))?;
+                self.heal(&away);
+            }
+        }
+        self.demand_lasting_service(&sound)
+    }
+
+    pub fn afflict(&mut self, machine: usize, ailment: Ailment) -> Checked {
+        self.trace(format_args!("AILMENT {ailment:?} on {machine}"));
+        let mut ways = self.ways_around(&[machine]);
+        match ailment {
+            Ailment::Lagging(lag) => {
+                while self.network.lags[machine] < lag {
+                    self.network.lags[machine] += CREEP;
+                    self.run_for(3 * CREEP)?;
+                }
+            }
+            Ailment::Deaf | Ailment::Mute | Ailment::PartlyCut => {
+                ways.retain(|&(from, to)| match ailment {
+                    Ailment::Deaf => to == machine,
+                    Ailment::Mute => from == machine,
+                    _ => self.dice.chance(0.25),
+                });
+                self.network.cut(&ways);
+                if self.dice.chance(0.5) {
+                    self.relink_within(seconds(1));
+                }
+            }
+            Ailment::Halted => {
+                self.process(machine).doomed = true;
+                self.hand(machine, Event::Failed(std::io::Error::other("it ails")));
+            }
+            Ailment::Paused => self.process(machine).backlog = Some(Vec::new()),
+            Ailment::SlowDisk => self.machines[machine].slow_disk = true,
+            Ailment::HungDisk => self.machines[machine].sync_time = seconds(3600),
+            Ailment::Dead => self.kill(machine),
+        }
+        Ok(())
+    }
+
+    /// These boxes enroll, count wrong guesses and give keys back, each of them and with little delay.
+    pub fn demand_lasting_service(&mut self, boxes: &[usize]) -> Checked {
+        self.keep_busy(boxes, SETTLING)?;
+        for op in [Op::Enroll, Op::Try(Guess::Wrong), Op::Try(Guess::Right)] {
+            let at = boxes.iter().cycle();
+            let calls = ACCOUNTS.zip(at).map(|(account, at)| (account, op, *at));
+            self.call_each_within(PATIENCE, calls.collect(), true)?;
+        }
+        Ok(())
+    }
+
+    /// Each call makes an entry, and nobody is owed its answer.
+    fn keep_busy(&mut self, boxes: &[usize], span: Duration) -> Checked {
+        let (end, gap) = (self.now() + span, millis(100));
+        while self.now() < end {
+            let (account, at) = (self.dice.within(60..=90), self.dice.pick(boxes));
+            self.call(account, Op::Status, Manner::only_at(at), 2 * gap);
+            self.run_for(gap)?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use rayon::prelude::*;
+
+    use super::*;
+    use crate::Options;
+
+    /// Five sites 80 ms apart, with each log at home, and nothing wrong yet.
+    pub fn calm(seed: u64, boxes: usize) -> World {
+        let options = Options {
+            boxes,
+            ..crate::tests::FIVE
+        };
+        let mut world = World::new(seed, options);
+        (world.plan.latency, world.plan.hostility) = (millis(40), 0.0);
+        world.plan.faults_before_opening = false;
+        world.open_first().unwrap();
+        world
+    }
+
+    fn leaders(world: &World) -> Vec<(Option<u8>, u64)> {
+        let logs = world.status(0).unwrap().logs;
+        logs.iter().map(|log| (log.leader, log.term)).collect()
+    }
+
+    #[test]
+    fn a_majority_serves_while_a_minority_stays_faulty() {
+        let runs = [(5, 0..60), (10, 0..60), (15, 0..30)];
+        let runs = runs.map(|(boxes, seeds)| seeds.map(move |seed| (boxes, seed)));
+        let run = |(boxes, seed)| {
+            let failure = calm(seed, boxes).ail_a_minority().err()?;
+            Some(format!("{boxes} boxes, seed {seed} FAILED: {failure}\n"))
+        };
+        let runs = Vec::from_iter(runs.into_iter().flatten());
+        let failures: String = runs.into_par_iter().filter_map(run).collect();
+        assert!(failures.is_empty(), "{failures}");
+    }
+
+    #[test]
+    fn slow_syncs_on_every_box_cause_no_election() {
+        for boxes in [5, 15] {
+            let mut world = calm(0, boxes);
+            world.run_for(seconds(5)).unwrap();
+            let before = leaders(&world);
+            (world.machines.iter_mut()).for_each(|it| it.sync_time = millis(400));
+            let everyone = Vec::from_iter(0..boxes);
+            assert_eq!(world.demand_lasting_service(&everyone), Ok(()));
+            assert_eq!(leaders(&world), before);
+        }
+    }
+
+    /// Its queue may have drained only because it no longer leads.
+    #[test]
+    fn a_leader_that_lags_is_replaced_and_does_not_get_its_log_straight_back() {
+        let mut world = calm(0, 5);
+        let leads = |world: &World| leaders(world)[2].0 == Some(2);
+        assert_eq!(world.run_until(seconds(5), leads), Ok(true));
+        world.afflict(2, Ailment::Lagging(seconds(3))).unwrap();
+        assert_eq!(world.demand_lasting_service(&[0, 1, 3, 4]), Ok(()));
+        world.network.lags[2] = Duration::ZERO;
+        assert_eq!(world.run_until(seconds(10), leads), Ok(false));
+        assert_eq!(world.run_until(seconds(60), leads), Ok(true));
+    }
+}

@@ -1,0 +1,15 @@
+# A leader that lagged was never replaced
+
+**How it showed.** One box's uplink slowly fell 3 s behind. It kept its log, and no commit there was over before its request was given up.
+
+**Cause.** We measured only silence. Heartbeats and their answers came as evenly as ever, however late.
+
+**Fix.** Hosts now time the round trip of every link (`policy/links.rs`). A link is *sound* while that is at most 500 ms. A leader that has no sound links to a majority for 1.5 s steps down.
+For 30 s it then stands last in elections and is handed no log, since its queue may have drained only because it no longer leads. Nor is any box handed a log over a round trip of more than 320 ms.
+
+We did not time commits, which was the first idea. They are as slow when a majority's disks are, and then a new leader is no help.
+
+**Cost.** Each box sends each other box two small reports a second. A leader goes about 3 s after its lag passes the limit. A fleet in which no box is within 500 ms of a majority keeps no leader; it could hardly elect one before.
+Links between boxes are now version 2. CPU time was not measured.
+
+**Test.** The simulator's `a_leader_that_lags_is_replaced_and_does_not_get_its_log_straight_back`.
