@@ -1,7 +1,7 @@
 //! `hushvault fleet`: what an operator does with a running fleet.
 
 use std::path::{Path, PathBuf};
-use std::process::{self, ExitCode, Stdio};
+use std::process::{ExitCode, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -109,8 +109,8 @@ async fn restart(args: &RestartArgs) -> Result<ExitCode> {
     for seat in seats.into_iter().filter(|seat| !args.skip.contains(seat)) {
         let started = Instant::now();
         restart
-            .one(seat, || {
-                args.restart_box(seat, &operator.admins.ports[seat])
+            .one(seat, async || {
+                args.restart_box(seat, &operator.admins.ports[seat]).await
             })
             .await?;
         println!(
@@ -144,7 +144,7 @@ pub fn admins(fleet_file: &Path, addresses: &[String]) -> Result<Admins> {
 }
 
 impl RestartArgs {
-    fn restart_box(&self, seat: usize, Admin(address): &Admin) -> Result<()> {
+    async fn restart_box(&self, seat: usize, Admin(address): &Admin) -> Result<()> {
         #[cfg(feature = "lab")]
         if let (None, Some(dir)) = (&self.command, &self.boxes.dir) {
             return local::ask_restart(&Folder::at(dir)?, seat);
@@ -154,13 +154,13 @@ impl RestartArgs {
             .rsplit_once(':')
             .map_or(&**address, |(host, _)| host)
             .trim_matches(['[', ']']);
-        let mut shell = process::Command::new("sh");
+        let mut shell = tokio::process::Command::new("sh");
         shell
             .args(["-c", command])
             .env("SEAT", seat.to_string())
             .env("HOST", host)
             .stdin(Stdio::null());
-        let ended = shell.status().context("cannot run sh")?;
+        let ended = shell.status().await.context("cannot run sh")?;
         ensure!(
             ended.success(),
             "the command for box {seat} failed ({ended}), so nothing more is restarted"

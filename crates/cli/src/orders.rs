@@ -246,7 +246,8 @@ fn sign(args: Sign) -> Result<()> {
         custodian.public_key(),
         custodian.sign(&order.digest())?,
     )]);
-    held.write(&order)?;
+    held.update(|latest: &mut OrderFile| latest.gather(&order))
+        .context("the signature was not written")?;
     eprintln!("signed {}", order.id());
     Ok(())
 }

@@ -127,10 +127,19 @@ async fn restore(args: Restore) -> Result<()> {
         println!("it is written to {}", path.display());
     }
     let prober = Prober::new(&fleet, &args.name, args.credentials, DEADLINE)?;
-    let proved = prober.prove(&secret).await;
-    let account =
-        proved.context("the secret is not proved, since no test account was recovered")?;
-    println!("it recovered the key of {account}");
+    match prober.prove(&secret).await {
+        Ok(account) => println!("it recovered the key of {account}"),
+        Err(error) if error.is::<pepper::OtherSecret>() => println!(
+            "the account service has another secret, and so gives no credentials for a test. \
+             Keep these shares, deploy this secret there, and run the drill again"
+        ),
+        Err(error) => {
+            return Err(error.context(
+                "keep these shares: their secret has the founders' fingerprint. \
+                 But it is not proved in use, since no test account was recovered",
+            ));
+        }
+    }
     Ok(())
 }
 

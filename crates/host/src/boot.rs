@@ -93,6 +93,8 @@ impl Booting {
         let admin = Admin {
             platform: Platform::take(&config.chip, config.tpm.as_ref())?,
             peers: config.peers.len(),
+            may_found: config.fleet.is_none(),
+            restart_lock: Default::default(),
             metrics: Arc::new(Metrics::new(config.peers.len(), &config.disk)),
             founding: SetOnce::new(),
             member: SetOnce::new(),
@@ -190,7 +192,7 @@ async fn belong(
             tracing::info!(chip = %platform.identity(), "waiting to found a fleet, or to join one that seats this chip");
             tokio::select! {
                 offer = admin.founding.wait() => platform.join(offer)?,
-                offer = peers::seek_fleet(platform, listener, &config.peers) => platform.join(&offer)?,
+                offer = peers::seek_fleet(platform, listener, &config.peers, config.fleet) => platform.join(&offer)?,
             }
         }
     };

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use hushvault_platform::TpmConfig;
+use hushvault_protocol::FleetId;
 use serde::{Deserialize, Serialize};
 
 use crate::kernel::Tuning;
@@ -19,6 +20,8 @@ pub struct Config {
     pub disk: PathBuf,
     /// Every box's peer address as `host:port`, by seat, this box's included.
     pub peers: Vec<String>,
+    /// A blank chip joins only this fleet, and founds none.
+    pub fleet: Option<FleetId>,
     #[cfg_attr(not(feature = "lab"), serde(skip))]
     pub tick_ms: Option<u64>,
     pub batch_ms: Option<u64>,

@@ -48,6 +48,8 @@ pub const ADMIN_PATIENCE: Duration = Duration::from_secs(10);
 pub const ADMIN_REST: u32 = 4;
 /// No call is worth more. One that seems to be has had the box paused in its middle.
 pub const LONGEST_ADMIN_REST: Duration = Duration::from_millis(500);
+/// A run of `fleet restart` that has died holds up the others for this long. One that lives asks every few seconds.
+pub const RESTART_LOCK_LIFE: Duration = Duration::from_secs(30);
 /// Room for a charter of 255 seats.
 pub const MAX_ADMIN_REQUEST_BYTES: usize = 64 << 10;
 /// Pings come late and tell whole seconds, so a clock that is nearly right is better than what

@@ -24,7 +24,7 @@ use hushvault_edge::token::Issuer;
 use hushvault_kernel::charter::Charter;
 use hushvault_ops::factory::Factory;
 use hushvault_ops::pepper;
-use hushvault_protocol::fleet::{FleetFile, Stretching};
+use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
 use hushvault_protocol::{AccountId, FleetId};
 
 pub use self::layout::{Layout, Member, Place};
@@ -114,13 +114,34 @@ impl Folder {
             .context("cannot read the gateways' root")?;
         let proven = self.fleet_file().ok().map(|file| file.fleet);
         let charter = ceremony::sign(self.charter()?, &self.custodians()?);
-        let fleet = ceremony::found(&charter, &first, layout.gateways_by_site(), proven).await?;
+        let sites = layout.gateways_by_site();
+        let fleet = match ceremony::found(&charter, &first, sites.clone(), proven).await {
+            Ok(fleet) => fleet,
+            Err(error) => self.as_founded(&charter.order, sites).await.ok_or(error)?,
+        };
         let fleet = FleetFile {
             gateway_roots: Some(roots),
             ..fleet
         };
         files::publish(&self.fleet_path(), &fleet)?;
         Ok(fleet)
+    }
+
+    /// The fleet in `fleet.json`, on the word of any of its boxes, since seat 0 may have a new chip by now.
+    async fn as_founded(&self, charter: &Charter, sites: Vec<Vec<Gateway>>) -> Option<FleetFile> {
+        let admins = self.admins().ok()?;
+        let report = async {
+            loop {
+                if let Some((_, report)) = admins.latest_report(None).await {
+                    return report;
+                }
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let report = tokio::time::timeout(Ceremony::PATIENCE, report)
+            .await
+            .ok()?;
+        (report.fleet.charter == *charter).then(|| report.fleet.file(sites))
     }
 
     pub fn admins(&self) -> Result<Admins> {

@@ -1,7 +1,7 @@
 //! The small JSON files of operators and custodians. They may lie in a folder that an attacker controls.
 
 use std::fs::{File, OpenOptions, Permissions};
-use std::io::{Read, Write};
+use std::io::{Read, Seek, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -71,20 +71,37 @@ impl Held {
             .open(path)
             .with_context(|| format!("cannot open {shown}; it must be writable, and no link"))?;
         ensure!(file.metadata()?.is_file(), "{shown} is no plain file");
-        let mut bytes = Zeroizing::new(Vec::new());
-        (&file).take(Self::MAX_BYTES).read_to_end(&mut bytes)?;
-        let path = path.to_owned();
-        let value = parse(&path, &bytes)?;
-        Ok((Self { file, path }, value))
+        let held = Self {
+            file,
+            path: path.to_owned(),
+        };
+        held.file.lock_shared()?;
+        let value = held.value()?;
+        held.file.unlock()?;
+        Ok((held, value))
     }
 
-    pub fn write(self, value: &impl Serialize) -> Result<()> {
-        let text = text(value)?;
+    /// Changes what the file holds by now, since others may have written it meanwhile.
+    pub fn update<T: DeserializeOwned + Serialize>(
+        self,
+        change: impl FnOnce(&mut T) -> Result<()>,
+    ) -> Result<()> {
+        self.file.lock()?;
+        let mut value = self.value()?;
+        change(&mut value)?;
+        let text = text(&value)?;
         self.file
             .write_all_at(text.as_bytes(), 0)
             .and_then(|()| self.file.set_len(text.len() as u64))
             .and_then(|()| self.file.sync_all())
             .with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    fn value<T: DeserializeOwned>(&self) -> Result<T> {
+        let mut bytes = Zeroizing::new(Vec::new());
+        (&self.file).rewind()?;
+        (&self.file).take(Self::MAX_BYTES).read_to_end(&mut bytes)?;
+        parse(&self.path, &bytes)
     }
 }
 

@@ -49,6 +49,8 @@ pub enum LinkError {
     Version(u16),
     #[error("the chip {0} holds no seat in this fleet")]
     NoSeat(PublicKey),
+    #[error("this box does not serve, so it cannot tell whether the chip {0} still holds a seat")]
+    OutOfDate(PublicKey),
     #[error("that address belongs to seat {0}; correct `peers` in the config")]
     OtherSeat(Seat),
     #[error("the peer does not hold this fleet's secrets")]
@@ -101,6 +103,7 @@ impl Credentials {
         &self,
         tcp: TcpStream,
         in_force: &InForce,
+        is_current: bool,
     ) -> Result<Option<Link>, LinkError> {
         let mut peer = self.tls.accept(tcp).await?;
         let hello = hear(&mut peer.stream).await;
@@ -123,6 +126,10 @@ impl Credentials {
                     .charter
                     .seat_of(&peer.chip)
                     .ok_or(LinkError::NoSeat(peer.chip))?;
+                // An old or empty disk shows retired chips in their seats.
+                if !is_current {
+                    return Err(LinkError::OutOfDate(peer.chip));
+                }
                 let approved = match (blank, &in_force.charter.tpm) {
                     (Hello::Unfounded, None) => None,
                     (Hello::Attested(evidence), Some(terms)) => Some(

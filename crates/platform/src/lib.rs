@@ -18,6 +18,7 @@ mod tests;
 mod tls;
 
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Instant, SystemTime};
 
@@ -36,6 +37,7 @@ use hushvault_kernel::keys::{Keys, Membership};
 use hushvault_kernel::order::Signed;
 use hushvault_kernel::releases::{DatedApprovals, Measurement};
 use hushvault_kernel::{Journal, JournalDone, JournalJob, LOGS, Seat, Start, Store, Tuning, Vault};
+use hushvault_protocol::FleetId;
 use hushvault_protocol::signed_file::SignedFile;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -79,6 +81,12 @@ pub struct Platform {
 pub struct Offer {
     membership: Membership,
     approved: Option<DatedApprovals>,
+}
+
+impl Offer {
+    pub fn fleet(&self) -> FleetId {
+        Keys::new(&self.membership).fleet()
+    }
 }
 
 impl Platform {
@@ -151,8 +159,9 @@ impl Platform {
         };
         // No peer can offer the founder's tenure, and only a chip that booted blank has evidence. So this
         // process made the seed.
-        let is_founder = member.credentials.membership.tenure == Tenure::default();
-        is_founder.then(|| Claim::Founded(member.keys().fleet()))
+        member
+            .is_founder()
+            .then(|| Claim::Founded(member.keys().fleet()))
     }
 
     fn become_member(&self, chip: HeldChip, membership: Membership) -> Arc<Member> {
@@ -161,6 +170,7 @@ impl Platform {
             fleet: SignedFile::new(&Fleet::of(&keys), |digest| chip.sign(digest).0),
             chip: Mutex::new(Some(chip)),
             known: watch::Sender::new((keys.founding().clone().into(), 0)),
+            is_current: false.into(),
             credentials: Credentials {
                 tls: self.tls.clone(),
                 membership,
@@ -179,6 +189,8 @@ pub struct Member {
     chip: Mutex<Option<HeldChip>>,
     /// What is in force, and the era, as the vault last told them.
     known: watch::Sender<(Arc<InForce>, u32)>,
+    /// Whether that is recent enough to give a blank chip the secrets by.
+    is_current: AtomicBool,
 }
 
 /// For the host to run. The journal and the stores block on the disk, so each wants a thread.
@@ -253,6 +265,10 @@ impl Member {
             }
             is_amended
         });
+        // Before the first opening nobody can serve. Any other box might have been off since then.
+        let is_founding = vault.era() == 0 && self.is_founder();
+        let is_current = is_founding || vault.takes_requests();
+        self.is_current.store(is_current, SeqCst);
     }
 
     /// Call often. It returns the TPM's work, which blocks. That tells how often this process has written the TPM,
@@ -277,8 +293,9 @@ impl Member {
 
     /// `None` means that the caller was a blank chip with a seat, and has been given the secrets.
     pub async fn answer(&self, tcp: TcpStream) -> Result<Option<Link>, LinkError> {
+        let is_current = self.is_current.load(SeqCst);
         let (in_force, _) = self.known();
-        self.credentials.answer(tcp, &in_force).await
+        self.credentials.answer(tcp, &in_force, is_current).await
     }
 
     /// Ends once an amendment has retired the chip at the other end. The host must then drop the link, or that box
@@ -316,6 +333,10 @@ impl Member {
     /// Signed by the root.
     pub fn report(&self, vault: &Vault<impl Host>, asked: Asked) -> SignedFile<Report> {
         documents::report(self.keys(), vault, asked)
+    }
+
+    fn is_founder(&self) -> bool {
+        self.credentials.membership.tenure == Tenure::default()
     }
 
     fn keys(&self) -> &Arc<Keys> {

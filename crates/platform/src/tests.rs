@@ -71,7 +71,7 @@ async fn meet_under<T>(
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let answer = async {
-        host.answer(listener.accept().await?.0, in_force)
+        host.answer(listener.accept().await?.0, in_force, true)
             .await
             .map(|link| link.map(|link| link.seat()))
     };
@@ -108,7 +108,7 @@ async fn frames_and_pings_cross_a_link_whole_and_in_order() {
         link.split().0.send(Some(9), &frames).await.unwrap()
     };
     let receive = async {
-        let link = host.answer(listener.accept().await.unwrap().0, keys.founding());
+        let link = host.answer(listener.accept().await.unwrap().0, keys.founding(), true);
         let mut receiver = link.await.unwrap().unwrap().split().1;
         let time = std::cell::Cell::new(0);
         for sent in &frames {

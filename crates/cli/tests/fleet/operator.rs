@@ -245,3 +245,34 @@ async fn the_demo_tells_its_story_to_the_end() {
     let story = succeed(&mut hushvault(["demo"]), "");
     assert!(story.contains("locked, for good"), "{story}");
 }
+
+#[tokio::test]
+async fn up_starts_a_fleet_again_whose_first_seat_has_a_new_chip() {
+    let (_turn, dir) = (turn(5).await, tempdir().unwrap());
+    let must = |line: &str| succeed(hushvault(line.split(' ')).current_dir(&dir), "");
+    let (mut first, boxes) = up(dir.path());
+    People(dir.path()).enroll(0..1);
+    kill_process(pid(boxes[0].pid), Signal::KILL).unwrap();
+    eventually("the box is reaped", async || !exists(&boxes[0])).await;
+    fs::remove_file(&boxes[0].chip).unwrap();
+    let chip = must("make chip --factory factory.key boxes/0/chip");
+    must(&format!(
+        "order propose --dir . --out order new-chip --seat 0 --chip {chip}"
+    ));
+    for key in 0..3 {
+        must(&format!(
+            "order sign --yes --fleet fleet.json --key custodians/{key}.key order"
+        ));
+    }
+    eventually("the others carry it out", async || {
+        let mut submit = hushvault(["order", "submit", "--dir", ".", "order"]);
+        run(submit.current_dir(&dir), "").status.success()
+    })
+    .await;
+    must("fleet restart --dir . --only 0");
+    kill_process(pid(first.0.id()), Signal::INT).unwrap();
+    assert!(first.0.wait().unwrap().success());
+
+    let _second = up(dir.path());
+    People(dir.path()).recover(0..1, 10, Some(0));
+}

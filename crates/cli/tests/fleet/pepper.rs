@@ -139,6 +139,9 @@ async fn three_of_five_shares_restore_a_lost_secret_and_prove_it() {
     assert_fails(&restore("held/1.share held/2.share"), "takes 3 shares");
     assert_fails(&restore("held/1.share held/2.share held/2.share"), "once");
 
+    deploy_another_secret(&rig);
+    assert!(stdout_of(restore(three)).contains("the account service has another secret"));
+
     fs::remove_file(rig.folder().pepper_path()).unwrap();
     assert_fails(&command(&rig, "token --dir . person-0"), "pepper.key");
     stdout_of(restore(

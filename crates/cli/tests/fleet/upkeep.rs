@@ -423,3 +423,37 @@ fn the_five_site_example_is_a_config_that_lists_its_hosts_in_order() {
         peers
     );
 }
+
+#[tokio::test]
+async fn a_restart_waits_while_another_run_has_yet_to_stop_its_box() {
+    let rig = Rig::five().await;
+    let path = |name| rig.folder().path().join(name);
+    let restart = |seat, patience, command: String| {
+        let options = [
+            "--only",
+            seat,
+            "--patience",
+            patience,
+            "--command",
+            &command,
+        ];
+        fleet(&rig, &[&["restart"], &options[..]].concat())
+    };
+    let [began, go_on, second] = ["began", "go-on", "second"].map(path);
+    let slow = format!(
+        "touch {began:?}; for _ in $(seq 1800); do [ -e {go_on:?} ] || sleep 0.1; done; false"
+    );
+    let touch = || restart("1", "1", format!("touch {second:?}; false"));
+    let meanwhile = std::thread::scope(|scope| {
+        let first = scope.spawn(|| restart("0", "90", slow));
+        while !began.exists() && !first.is_finished() {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        let meanwhile = touch();
+        fs::write(&go_on, "").unwrap();
+        meanwhile
+    });
+    assert_fails(&meanwhile, "not safe to restart box 1");
+    assert!(began.exists() && !second.exists());
+    assert_fails(&once_safe(touch).await, "the command for box 1 failed");
+}

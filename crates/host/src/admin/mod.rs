@@ -16,4 +16,5 @@
 //!
 //! Bodies are JSON. Every answer other than a 200 is one line of plain text that says why.
 
+mod restart_lock;
 pub(crate) mod server;

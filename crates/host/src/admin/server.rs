@@ -9,6 +9,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, SetOnce};
 use tokio::time::{Instant, sleep};
 
+use super::restart_lock::RestartLock;
 use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Requested, Vault, VaultHandle};
 use crate::http::{BadRequest, Connection, HttpRequest};
@@ -31,6 +32,9 @@ pub struct Admin {
     pub platform: Platform,
     /// How many peers the config lists.
     pub peers: usize,
+    /// The config names no fleet to join.
+    pub may_found: bool,
+    pub restart_lock: RestartLock,
     pub metrics: Arc<Metrics>,
     /// The fleet that this box has been asked to found.
     pub founding: SetOnce<Offer>,
@@ -50,6 +54,8 @@ pub enum Call {
     FleetFile,
     Order(Box<SignedOrder>),
     Amendment(Box<Signed<Amendment>>),
+    LockRestarts(u64),
+    UnlockRestarts(u64),
     Evidence,
     Challenge(Challenge),
 }
@@ -115,6 +121,11 @@ impl Admin {
             }
             Call::Order(order) => taken(self.with(|_, vault| vault.submit(*order)).await?),
             Call::Amendment(signed) => self.amend(signed).await,
+            Call::LockRestarts(run) => Ok(json(&self.restart_lock.take(run, Instant::now()))),
+            Call::UnlockRestarts(run) => {
+                self.restart_lock.release(run);
+                Ok(json(&()))
+            }
             Call::Evidence => Ok(json(self.platform.evidence()?)),
             Call::Challenge(challenge) => Ok(json(&self.platform.answer(challenge).await?)),
         }
@@ -161,6 +172,10 @@ impl Admin {
             .validate()
             .map_err(|error| Problem(BAD_REQUEST, error.to_string()))?;
         if !self.member.initialized() {
+            if !self.may_found {
+                let why = "the config names the fleet that this box is to join, so it founds none";
+                return Err(Problem(CONFLICT, why.into()));
+            }
             let (seats, peers) = (charter.seats.len(), self.peers);
             if seats != peers {
                 let why = format!("the charter has {seats} seats, but the config {peers} peers");
@@ -229,6 +244,8 @@ pub fn decode(request: Result<HttpRequest, BadRequest>) -> Result<Call, Problem>
         ("GET", "/fleet") => Ok(Call::Fleet),
         ("GET", "/fleet-file") => Ok(Call::FleetFile),
         ("POST", "/amendment") => body(&request).map(Call::Amendment),
+        ("POST", "/lock-restarts") => body(&request).map(Call::LockRestarts),
+        ("POST", "/unlock-restarts") => body(&request).map(Call::UnlockRestarts),
         ("POST", "/order") => body(&request).map(Call::Order),
         _ => Err(Problem(
             "404 Not Found",

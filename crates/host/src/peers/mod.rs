@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use hushvault_link::dial::Name;
 use hushvault_platform::{Link, LinkError, Member, Offer, Platform, Receiver, Sender};
+use hushvault_protocol::FleetId;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -182,6 +183,7 @@ pub async fn seek_fleet(
     platform: &Platform,
     listener: &TcpListener,
     addresses: &[String],
+    wanted: Option<FleetId>,
 ) -> Offer {
     let ask_around = async {
         let mut names: Vec<_> = addresses.iter().cloned().map(Name::new).collect();
@@ -190,7 +192,8 @@ pub async fn seek_fleet(
             for seat in (0..names.len()).flat_map(|other| [0, other]) {
                 let address = &addresses[seat];
                 match call(&mut names[seat], |tcp| platform.ask_to_join(tcp)).await {
-                    Ok(offer) => return offer,
+                    Ok(offer) if wanted.is_none_or(|it| it == offer.fleet()) => return offer,
+                    Ok(_) => tracing::warn!(address, "this peer's fleet is not the config's"),
                     Err(LinkError::Io(_)) => {}
                     Err(error) => tracing::warn!(address, %error, "cannot join this peer's fleet"),
                 }

@@ -193,6 +193,7 @@ impl Layout {
         hushvault_box::Config {
             chip: "chip".into(),
             disk: "disk".into(),
+            fleet: None,
             peers: self.boxes.iter().map(Place::peers).collect(),
             tick_ms: None,
             batch_ms: None,

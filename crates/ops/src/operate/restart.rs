@@ -3,11 +3,14 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+use futures_util::future::join_all;
 
 use super::{Operator, Standing};
 
 const GLANCE: Duration = Duration::from_millis(100);
+/// Well within the 30 s for which a box keeps the lock.
+const RENEWAL: Duration = Duration::from_secs(2);
 const REMINDER: Duration = Duration::from_secs(15);
 
 pub struct Restart<'a> {
@@ -20,12 +23,68 @@ pub struct Restart<'a> {
 
 impl Restart<'_> {
     /// Runs `restart` once it is safe, and returns when a new incarnation holds the seat in every log.
-    pub async fn one(&self, seat: usize, restart: impl FnOnce() -> Result<()>) -> Result<()> {
+    ///
+    /// Two runs at once would each count on the other's box. So the look that decides is taken under a lock on a
+    /// majority of the boxes, which is kept until the box is back.
+    pub async fn one(&self, seat: usize, restart: impl AsyncFnOnce() -> Result<()>) -> Result<()> {
+        let run = rand::random();
+        let renew = async {
+            loop {
+                tokio::time::sleep(RENEWAL).await;
+                self.lock(run).await;
+            }
+        };
+        self.wait_for_lock(seat, run).await?;
+        let done = tokio::select! {
+            done = self.under_lock(seat, restart) => done,
+            never = renew => never,
+        };
+        self.unlock(run).await;
+        done
+    }
+
+    async fn wait_for_lock(&self, seat: usize, run: u64) -> Result<()> {
+        let started = Instant::now();
+        loop {
+            // Without a majority there is no lock to be had, and this says why.
+            self.until_safe(seat).await?;
+            if self.lock(run).await {
+                return Ok(());
+            }
+            self.unlock(run).await;
+            ensure!(
+                started.elapsed() < self.patience,
+                "it is not safe to restart box {seat}, since another `fleet restart` is at work"
+            );
+            // Rivals that have split the boxes between them must not come back in step.
+            tokio::time::sleep(GLANCE * rand::random_range(1..10)).await;
+        }
+    }
+
+    async fn lock(&self, run: u64) -> bool {
+        let ports = &self.operator.admins.ports;
+        let answers = join_all(ports.iter().map(|it| it.ask::<bool>("/lock-restarts", run))).await;
+        answers.into_iter().flatten().filter(|held| *held).count() > ports.len() / 2
+    }
+
+    async fn unlock(&self, run: u64) {
+        let ports = self.operator.admins.ports.iter();
+        join_all(ports.map(|it| it.ask::<()>("/unlock-restarts", run))).await;
+    }
+
+    async fn until_safe(&self, seat: usize) -> Result<Standing> {
         let safe = |standing: &Standing| standing.can_do_without(seat, self.margin);
-        let before = self
-            .until(|_| format!("it is not safe to restart box {seat}"), safe)
-            .await?;
-        restart()?;
+        self.until(|_| format!("it is not safe to restart box {seat}"), safe)
+            .await
+    }
+
+    async fn under_lock(
+        &self,
+        seat: usize,
+        restart: impl AsyncFnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let before = self.until_safe(seat).await?;
+        restart().await?;
         let back = |standing: &Standing| {
             let (old, new) = (&before.boxes[seat], &standing.boxes[seat]);
             new.ready && new.incarnation != old.incarnation && !standing.swapping
@@ -77,6 +136,8 @@ impl Standing {
     /// where another box answers, the command might stop one of those others.
     fn can_do_without(&self, seat: usize, margin: usize) -> bool {
         let others = self.ready - usize::from(self.boxes[seat].ready);
+        // Restarting a box that shows no vote is how a lost margin comes back.
+        let margin = if self.boxes[seat].has_vote { margin } else { 0 };
         others >= self.majority.saturating_add(margin)
             && !self.swapping
             && !self.boxes[seat].misplaced
@@ -93,6 +154,7 @@ mod tests {
         let boxes = (0..5)
             .map(|seat| BoxStanding {
                 ready: seat < ready,
+                has_vote: seat < ready,
                 ..BoxStanding::default()
             })
             .collect();
@@ -113,6 +175,26 @@ mod tests {
         assert!(five(4).can_do_without(0, 0) && !five(4).can_do_without(0, 1));
         assert!(five(3).can_do_without(4, 0) && !five(3).can_do_without(0, 0));
         assert!(!five(2).can_do_without(4, 0));
+    }
+
+    #[test]
+    fn a_box_that_shows_no_vote_needs_no_margin() {
+        let mut standing = five(3);
+        assert!(standing.can_do_without(4, 1));
+        standing.boxes[4].has_vote = true;
+        assert!(!standing.can_do_without(4, 1));
+    }
+
+    #[test]
+    fn only_a_majority_that_answers_without_enough_votes_is_told_of_reopening() {
+        let advice = |answering| {
+            let mut standing = five(2);
+            standing.boxes[..answering]
+                .iter_mut()
+                .for_each(|it| it.incarnation = Some(String::new()));
+            standing.to_string()
+        };
+        assert!(advice(4).contains("reopen") && !advice(2).contains("reopen"));
     }
 
     #[test]

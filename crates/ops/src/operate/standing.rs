@@ -39,6 +39,8 @@ pub struct BoxStanding {
     pub site: u8,
     pub admin: String,
     pub ready: bool,
+    /// It has signed that it has a vote in some log, and has not halted.
+    pub has_vote: bool,
     /// Another box answers at this address.
     pub misplaced: bool,
     /// `ready`, or why it is not.
@@ -168,6 +170,7 @@ impl BoxStanding {
                 0 => "ready".into(),
                 lost => format!("ready, but {lost} records are on no box"),
             },
+            has_vote: status.halted.is_none() && status.logs.iter().any(|log| log.seated),
             incarnation: Some(status.incarnation.to_string()),
             release: Some(status.release.clone()),
             lag: (0..LOGS).map(behind).max(),
@@ -274,6 +277,11 @@ impl fmt::Display for Standing {
             "\n{ready} of {} boxes are ready in era {era}, and {majority} are needed: ",
             self.boxes.len()
         )?;
+        let count = |holds: fn(&&BoxStanding) -> bool| self.boxes.iter().filter(holds).count();
+        let (answering, voters) = (
+            count(|it| it.incarnation.is_some()),
+            count(|it| it.has_vote),
+        );
         match spare {
             ..0 if self.closed => write!(
                 f,
@@ -281,6 +289,13 @@ impl fmt::Display for Standing {
                  A majority of the boxes have no vote, as after a power cut. Start every box, and empty no disk.\n\
                  Then run `hushvault order propose --admins ... --out order.json reopen`, for the custodians to sign.\n\
                  On a local fleet, run `hushvault reopen --dir ...` instead."
+            ),
+            ..0 if answering >= *majority && voters < *majority => write!(
+                f,
+                "the vault does not serve, and only {voters} of the boxes that answer have their votes.\n\
+                 Restart none of those, empty no disk, and start or mend the boxes that are down or have halted.\n\
+                 If the silent ones are only cut off, service returns with the network. If they have lost power or are gone, it does not:\n\
+                 run `hushvault order propose --admins ... --out order.json reopen`, for the custodians to sign."
             ),
             ..0 => write!(
                 f,

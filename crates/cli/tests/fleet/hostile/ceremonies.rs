@@ -431,3 +431,31 @@ async fn a_reopening_may_be_submitted_again() {
     rig.all_seated().await;
     stdout_of(submit(&rig, &files));
 }
+
+#[tokio::test]
+async fn custodians_who_sign_one_file_at_once_all_leave_their_signatures() {
+    use std::io::{BufRead, BufReader, Write};
+    use std::process::Stdio;
+
+    let rig = Rig::five().await;
+    stdout_of(propose(&rig, "top-up --guesses 1000"));
+    // Each has read the file before any answers.
+    let mut reading = FOUNDERS.map(|key| {
+        let line = format!("order sign --fleet fleet.json --key custodians/{key}.key order");
+        let mut command = hushvault(line.split(' '));
+        let command = command.current_dir(rig.folder().path());
+        let mut signing = command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut words = BufReader::new(signing.stdout.as_mut().unwrap()).lines();
+        assert!(words.any(|line| line.unwrap().contains("Signatures so far: 0")));
+        signing
+    });
+    for signing in &mut reading {
+        writeln!(signing.stdin.take().unwrap(), "yes").unwrap();
+    }
+    assert!(reading.iter_mut().all(|it| it.wait().unwrap().success()));
+    assert_says(&say(&rig, "order inspect order"), "Signatures so far: 3");
+}

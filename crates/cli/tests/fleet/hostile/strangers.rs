@@ -7,15 +7,18 @@ use std::time::Duration;
 use hushvault_box::Config;
 use hushvault_chip::HeldChip;
 use hushvault_client::{Client, Credentials, Obstacle, Outcome, Password};
+use hushvault_lab::admin::AdminError;
 use hushvault_lab::folder::{Folder, Layout};
-use hushvault_lab::local::{LocalFleet, Options};
+use hushvault_lab::local::{Lease, LocalFleet, Options};
 use hushvault_lab::tpm::{self, Emulator};
 use hushvault_ops::factory::Factory;
 use hushvault_protocol::fleet::{FleetFile, Stretching};
 use tempfile::{TempDir, tempdir};
+use tokio::sync::SemaphorePermit;
 
 use super::*;
 use crate::chips::{Copied, by_hand};
+use crate::custodians::FOUNDERS;
 
 fn start_box(config: &Config, home: &Path) -> Started {
     let path = home.join("by-hand.toml");
@@ -260,4 +263,161 @@ async fn a_second_fleet_on_copied_disks_and_chips_stays_closed_to_its_own_custod
     }
     assert_closed(&People(dir.path()));
     rig.people().recover(0..1, 10, None);
+}
+
+/// Five boxes that a test starts by hand, on stand-in chips.
+struct ByHand {
+    folder: Folder,
+    layout: Layout,
+    _kept: (TempDir, Vec<Lease>, SemaphorePermit<'static>),
+}
+
+impl ByHand {
+    async fn new() -> Self {
+        let (turn, dir) = (turn(5).await, tempdir().unwrap());
+        let folder = Folder::at(dir.path()).unwrap();
+        let mut layout = Layout::on_loopback(1, 5, 1).unwrap();
+        let leases = lease_ports(&mut layout);
+        folder.lay_out(&layout, Stretching::CHEAP).unwrap();
+        let _kept = (dir, leases, turn);
+        Self {
+            folder,
+            layout,
+            _kept,
+        }
+    }
+
+    fn start(&self, number: usize) -> Started {
+        start_box(&self.layout.config(number), &self.folder.home(number))
+    }
+
+    fn say(&self, line: &str) -> String {
+        succeed(
+            hushvault(line.split(' ')).current_dir(self.folder.path()),
+            "",
+        )
+    }
+
+    /// Opens the vault with these boxes, and retires the chip of seat 4, which has never run.
+    async fn retire_the_blank_chip(&self, numbers: std::ops::Range<usize>) -> Vec<Started> {
+        let running = Vec::from_iter(numbers.map(|number| self.start(number)));
+        self.say("reopen --dir .");
+        let chip = self.say("make chip --factory factory.key new.chip");
+        self.say(&format!(
+            "order propose --dir . --out order new-chip --seat 4 --chip {chip}"
+        ));
+        for key in FOUNDERS {
+            self.say(&format!(
+                "order sign --yes --fleet fleet.json --key custodians/{key}.key order"
+            ));
+        }
+        eventually("the amendment is carried out", async || {
+            let mut submit = hushvault(["order", "submit", "--dir", ".", "order"]);
+            run(submit.current_dir(self.folder.path()), "")
+                .status
+                .success()
+        })
+        .await;
+        running
+    }
+
+    /// Boxes 0 to 3 get the secrets, and stop before any opening.
+    async fn found(&self) {
+        let _running = Vec::from_iter((0..4).map(|number| self.start(number)));
+        self.folder.found().await.unwrap();
+        statuses(&self.layout.admins()[..4]).await;
+    }
+
+    /// Whether the chip of seat 4 gets the secrets from this box, when no other runs.
+    async fn joins_through(&self, number: usize, config: Config) -> bool {
+        let (admins, _alone) = (self.layout.admins(), self.start(number));
+        statuses(&admins[number..=number]).await;
+        let peers = vec![self.layout.boxes[number].peers(); 5];
+        let path = self.folder.home(4).join("asking.toml");
+        fs::write(&path, Config { peers, ..config }.to_toml().unwrap()).unwrap();
+        let log = self.folder.home(4).join("asking.log");
+        let mut command = hushvault_box(["--config"]);
+        command.arg(path).stderr(fs::File::create(&log).unwrap());
+        let asking = Started(command.spawn().unwrap());
+        let before = metric(&admins[number], "peer_failed_handshakes").await;
+        eventually(
+            "it has joined, or been turned away again and again",
+            async || {
+                admins[4].fleet().await.is_ok()
+                    || fs::read_to_string(&log)
+                        .unwrap()
+                        .contains("is not the config's")
+                    || metric(&admins[number], "peer_failed_handshakes").await >= before + 50
+            },
+        )
+        .await;
+        drop(asking);
+        has_the_secrets(&self.folder.chip(4))
+    }
+}
+
+#[tokio::test]
+async fn a_chip_that_was_retired_before_it_joined_gets_nothing_from_a_box_that_does_not_know() {
+    let fleet = ByHand::new().await;
+    fleet.found().await;
+    drop(fleet.retire_the_blank_chip(0..3).await);
+    // The founder has an empty disk, and box 3 has been off since before the first opening.
+    fs::remove_dir_all(fleet.folder.disk(0)).unwrap();
+    for number in [0, 3] {
+        assert!(!fleet.joins_through(number, fleet.layout.config(4)).await);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_founder_that_was_kept_from_every_opening_gives_a_retired_chip_nothing() {
+    let fleet = ByHand::new().await;
+    fleet.found().await;
+    drop(fleet.retire_the_blank_chip(1..4).await);
+    let has_joined = fleet.joins_through(0, fleet.layout.config(4)).await;
+    assert!(
+        !has_joined,
+        "known issue: the founder still goes by the charter"
+    );
+}
+
+#[tokio::test]
+async fn a_blank_chip_whose_config_names_its_fleet_founds_and_joins_no_other() {
+    let fleet = ByHand::new().await;
+    let naming = |number, id| Config {
+        fleet: Some(id),
+        ..fleet.layout.config(number)
+    };
+    let other = hushvault_protocol::FleetId([1; 32]);
+    let first = start_box(&naming(0, other), &fleet.folder.home(0));
+    let refusal = format!("{:#}", fleet.folder.found().await.unwrap_err());
+    assert!(refusal.contains("founds none"), "{refusal}");
+    drop(first);
+
+    fleet.found().await;
+    assert!(!fleet.joins_through(0, naming(4, other)).await);
+    let ours = fleet.folder.fleet_file().unwrap().fleet;
+    assert!(fleet.joins_through(0, naming(4, ours)).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_stranger_spoils_no_chip_that_waits_for_its_fleets_founding() {
+    let fleet = ByHand::new().await;
+    let (_first, admin) = (fleet.start(0), &fleet.layout.admins()[0]);
+    let stranger = [hushvault_lab::ceremony::Custodian::generate()];
+    let mut charter = fleet.folder.charter().unwrap();
+    (charter.custodians, charter.threshold) = (vec![stranger[0].public_key()], 1);
+    let charter = sign(charter, &stranger);
+    let mut has_founded = false;
+    eventually("the box answers", async || {
+        let answer = admin.found(&charter).await;
+        has_founded = answer.is_ok();
+        matches!(answer, Ok(()) | Err(AdminError::Refused(_)))
+    })
+    .await;
+    assert!(
+        !has_founded,
+        "known issue: there is no fleet yet for its config to name"
+    );
 }

@@ -194,3 +194,17 @@ fn a_ticket_of_an_abandoned_history_erases_nothing_that_was_enrolled_after_the_r
     let status = reopened.call(&reopened.scene.opening(Purpose::Status));
     assert!(matches!(status, Some(Answer::Active { .. })), "{status:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_host_that_sets_its_clock_back_cannot_use_a_token_that_has_expired() {
+    let mut one = OneBox::opened_in(1);
+    let (then, old) = (one.scene.now, one.scene.opening(Purpose::Status));
+    one.scene.now += Duration::from_secs(48 * 3600);
+    one.enroll(1);
+    assert!(matches!(one.call(&old), Some(Answer::Denied(_))));
+
+    one.scene.now = then;
+    let is_denied = matches!(one.call(&old), Some(Answer::Denied(_)));
+    assert!(is_denied, "known issue: the time of day is the host's word");
+}
