@@ -7,6 +7,7 @@
 - A change that had heard `overtaken` was forgotten, so its next repeat tried the old password.
 - A repeat that was cancelled before its stretch had ended said `refused`, though the first call might have taken effect.
 - A repeated write went on against a later record, whose password might be another.
+- A `no_account` made it forget every try in doubt, so a typo could be counted twice.
 - Another call with the old password was sent, though a change in doubt had replaced it. A new process had no way to learn the outcome.
 
 **Fix.** The same [as in Rust](rust-repeated-change-costs-a-guess.md): a repeat is known by its text and first recalls its try, and writes give receipts. An attempt is in `doubts.ts` from the moment that it leaves until it is settled, so no way out of a call can drop it.

@@ -344,8 +344,7 @@ export class Session {
         if (answer.kind === "invalid" && answer.objection === "other_key") return objected(answer.objection);
         // These speak for this `Finish` alone. An earlier one, under another ticket, may have done more.
         if (inDoubt > 1) throw new Stop("overtaken");
-        if (answer.kind === "invalid") return objected(answer.objection);
-        return this.#wrote({ result: "no_account" });
+        return answer.kind === "invalid" ? objected(answer.objection) : { result: "no_account" };
       case "locked":
         throw new Stop({ result: "locked" });
       case "allowance_spent":

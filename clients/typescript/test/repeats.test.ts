@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Account, Options, Outcome } from "../src/index.js";
-import { COST, FakeFleet, PEPPER, credentialsWith, type Heard, type Script } from "./fake-fleet.js";
+import { ANSWER, COST, FakeFleet, PEPPER, credentialsWith, type Heard, type Script } from "./fake-fleet.js";
 import { Vault, isWritingTry } from "./vault.js";
 
 const [OLD, NEW, TYPO] = ["plum-tree-41", "pear-orchard-77", "plum-tree-14"];
@@ -100,6 +100,16 @@ test("a retyped typo hears the present count, and costs one guess though the rec
   phone.vault.store(OLD, KEY, DEAR);
   assert.equal(await phone.ask((account) => account.recover(TYPO)), "wrong 7");
   assert.equal(phone.vault.guessesLeft, 7);
+});
+
+test("a typo stays in doubt through a time with no record", async () => {
+  const phone = new Phone();
+  const typo: Request = (account) => account.recover(TYPO);
+  await phone.doubt(typo, "lose", isFinish);
+  const erased: Script = () => ANSWER.noAccount;
+  assert.equal(await phone.ask((account) => account.recover(OLD), erased), "no_account");
+  phone.vault.store(OLD, KEY);
+  assert.equal(await phone.ask(typo), "wrong 9");
 });
 
 test("a password that a change in doubt has replaced is not tried", async () => {

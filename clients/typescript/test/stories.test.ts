@@ -253,7 +253,6 @@ class Story {
         break;
       default:
         if (wish) wish.isVoid = true;
-        if (outcome.result === "no_account") this.#pending = [];
     }
     if (obstacle === "earlier_change") this.#learn();
   }
