@@ -13,6 +13,9 @@
 **Fix.** The same [as in Rust](rust-repeated-change-costs-a-guess.md): a repeat is known by its text and first recalls its try, and writes give receipts. An attempt is in `doubts.ts` from the moment that it leaves until it is settled, so no way out of a call can drop it.
 The same change mends [the old count](retyped-typo-shows-an-old-count.md) and [the deadline](change-password-deadline.md), both of which TypeScript had too.
 
+The random stories then found one more. A *reset* in doubt arrived during a later try, whose password it made wrong. No box can be asked what became of a reset.
+So once the version has passed such a reset's, the first try with another password than the reset's sends no proof, and is `refused` as `overtaken`. A new process knows of no reset, and must repeat it until it is settled.
+
 [The frozen phone](frozen-phone-keeps-a-dead-gateway.md) was milder here: it left a silent gateway after 1.8 s, where one that had measured nothing took 0.4 s. A reply later than 2 s now measures nothing.
 
 **Cost.** One more round trip and a read index for a repeat. While a try is in doubt the `Account` holds a plain hash of its passwords. Speed was not measured.

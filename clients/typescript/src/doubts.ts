@@ -7,14 +7,16 @@ import { MOST_ENTRIES, type Entry } from "./protocol/receipt.js";
 /** Each but one of them may have cost a guess. */
 const MOST_ATTEMPTS = 11;
 
-/** Two requests are the same if `whole` is, and have the same current password if `current` is. */
-export type Intent = { whole: string; current: string };
+/** Hashes of a request, and of each of its passwords. */
+export type Intent = { whole: string; current: string; next: string };
 
 export class Doubts {
   /** The same request takes its attempt up again, at no second guess. The oldest is first. */
   #attempts: { intent: Intent; attempt: Attempt }[] = [];
   /** The writing tries, of this process and of earlier ones. The oldest is first. */
   #entries: Entry[] = [];
+  /** The resets that the app has been warned of. */
+  readonly #toldOf = new WeakSet<Sealed>();
 
   get entries(): Entry[] {
     return [...this.#entries];
@@ -54,6 +56,18 @@ export class Doubts {
       const mayMatter = !known || (known.current === current && known.whole !== whole);
       return entry.kind === "password" && entry.version < version && mayMatter;
     });
+  }
+
+  /** The same for resets, of which the app has not been warned. No box can be asked what became of one. */
+  resetsBefore(version: number, { current }: Intent): Sealed[] {
+    return this.#attempts
+      .filter(({ intent, attempt }) => attempt.deed.kind === "reset" && intent.next !== current)
+      .map(({ attempt }) => attempt.last!)
+      .filter((sealed) => sealed.version! < version && !this.#toldOf.has(sealed));
+  }
+
+  toldOf(resets: Sealed[]): void {
+    for (const sealed of resets) this.#toldOf.add(sealed);
   }
 
   forget(attempt: Attempt): void {

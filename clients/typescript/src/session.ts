@@ -256,11 +256,14 @@ export class Session {
       throw stop;
     }
     if (attempt.deed.kind === "try" && opened.kind === "exchange") {
-      const mayBeStale = run.isRepeat || this.#changesBefore(run).length > 0;
+      const resets = this.#doubts.resetsBefore(opened.version, run.intent);
+      const mayBeStale = run.isRepeat || this.#changesBefore(run).length + resets.length > 0;
       const isBehind = attempt.last && attempt.last.version! < opened.version;
       const recalled = isBehind && mayBeStale && (await this.#recall(attempt, run));
       if (recalled) return recalled;
       if (await this.#hasEarlierChange(run)) throw new Stop("earlier_change");
+      this.#doubts.toldOf(resets);
+      if (resets.length > 0) throw new Stop("overtaken");
       if (opened.version < this.#tickets.highestVersion) return this.#seal(attempt, run);
     }
     try {
@@ -375,8 +378,9 @@ export class Session {
 /** It has no cost in it, since the very write that is repeated may have given the record another. */
 function intentOf({ name, current = "", next = "", key }: Request, pepper?: Pepper): Intent {
   const hash = (...parts: unknown[]) => bytesToHex(sha256(join(JSON.stringify(parts))));
-  const password = hash(pepper?.check, normalised(current));
-  return { current: password, whole: hash(name, password, normalised(next), key) };
+  const hashOf = (password: string) => hash(pepper?.check, normalised(password));
+  const passwords = { current: hashOf(current), next: hashOf(next) };
+  return { ...passwords, whole: hash(name, passwords, key) };
 }
 
 /** The only way to `refused`. Once a `Finish` has left, nothing but `locked` proves that it no longer matters. */

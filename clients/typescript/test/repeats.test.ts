@@ -124,6 +124,18 @@ test("a password that a change in doubt has replaced is not tried", async () => 
   }
 });
 
+test("a password that a reset in doubt may have replaced is not tried before the app has been told", async () => {
+  for (const how of ["lose", "hold"] as const) {
+    const phone = new Phone();
+    phone.vault.store(OLD, KEY, DEAR);
+    await phone.doubt((account) => account.resetPassword(KEY, NEW), how, isFinish);
+    const recover: Request = (account) => account.recover(OLD);
+    assert.equal(await phone.ask(recover, phone.atTheWorstMoment), "refused overtaken");
+    assert.equal(await phone.ask((account) => account.recover(NEW)), "key 10");
+    assert.equal(await phone.ask(recover), "wrong 9");
+  }
+});
+
 test("a write that is taken up again does not claim a record that a later write may have replaced", async () => {
   const phone = new Phone();
   const replace: Request = (account) => account.replaceKey(OLD, NEW_KEY);

@@ -42,7 +42,7 @@ class Story {
   readonly #fleet = new FakeFleet([0, 1].map(() => (heard) => this.#carry(heard)));
   /** Whose each share or id is. */
   readonly #owners = new Map<string, Wish>();
-  readonly #held: Heard[] = [];
+  #held: Heard[] = [];
   readonly #passwords = ["plum-tree-0"];
   /** What the person has every reason to take for the password. */
   #believed = this.#passwords[0]!;
@@ -162,6 +162,9 @@ class Story {
     const onReceipt = (receipt: string) => void (this.#receipt = receipt);
     this.#account = this.#fleet.account({ deadlineMs: DEADLINE_MS, onReceipt }, this.#pick(COSTS), COST);
     this.#pending = [];
+    // A reset has no receipt. The guide has a new process repeat it until it is settled, and this stands for that.
+    this.#held = this.#held.filter((heard) => !this.#owners.get(idIn(heard))!.name.startsWith("reset"));
+    this.#learnOfAReset();
     const receipt = this.#receipt;
     if (!receipt) return;
     const latest = decodeReceipt(receipt, { fleet: FLEET_ID, account: "ana" })!.find(
@@ -255,6 +258,12 @@ class Story {
         if (wish) wish.isVoid = true;
     }
     if (obstacle === "earlier_change") this.#learn();
+    if (outcome.result === "refused" && obstacle === "overtaken") this.#learnOfAReset();
+  }
+
+  #learnOfAReset(): void {
+    const last = this.#vault.done.findLast((id) => id !== "rival");
+    if (last && this.#owners.get(last)!.isFree) this.#learn();
   }
 
   /** Those that the record has had since the present wish's call began. */
