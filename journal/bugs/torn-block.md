@@ -22,4 +22,5 @@ Older files read as before. A disk whose own blocks are larger than 4 KiB, and t
 **Test.** `a_power_cut_that_spoils_the_blocks_being_written_spares_all_that_was_acknowledged` in the journal's tests, and those of `double_write.rs`, which cut the power in every sync of a write and of the next start.
 
 The simulator's power cuts now reorder unsynced writes and spoil whole blocks, of 32 to 4,096 bytes. After each start it checks that no synced block of records or of the ledger is still spoiled.
-The planted bugs `journal-shares-blocks` and `spare-not-synced` take out each half of the fix.
+The planted bugs `journal-shares-blocks` and `spare-not-synced` take out each half of the fix. At first 1 and 0 of 200 seeds caught them, since few cuts strike in the middle of a write.
+So the simulator also copies a machine before some of its syncs, and cuts the copy's power (`tearing.rs`). Then 61 and 79 of 100 seeds caught them.

@@ -22,6 +22,7 @@ pub type Image = BTreeMap<String, Vec<u8>>;
 #[derive(Clone)]
 pub struct Hardware(Rc<RefCell<State>>);
 
+#[derive(Clone)]
 struct State {
     identity: Rc<Identity>,
     marks: Marks,
@@ -33,6 +34,8 @@ struct State {
     removed: Image,
     /// Blocks that held synced bytes until a power cut spoiled them: the file, the offset and what was left there.
     spoiled: Vec<(String, usize, Vec<u8>)>,
+    /// While they are collected: the machine as it was before each sync that had something to keep.
+    mid_write: Option<Vec<Hardware>>,
     /// How many more operations succeed, if a failure is due.
     fuse: Option<usize>,
 }
@@ -44,6 +47,7 @@ struct Identity {
     floor: Arc<Mutex<[Position; LOGS]>>,
 }
 
+#[derive(Clone)]
 struct Unsynced {
     /// `None` if not even the file's name is durable.
     durable: Option<Vec<u8>>,
@@ -81,6 +85,7 @@ impl Hardware {
             unsynced: BTreeMap::new(),
             removed: Image::new(),
             spoiled: Vec::new(),
+            mid_write: None,
             fuse: None,
         };
         Self(Rc::new(RefCell::new(state)))
@@ -185,6 +190,14 @@ impl Hardware {
         }
     }
 
+    pub fn copy_before_each_sync(&self) {
+        self.0.borrow_mut().mid_write = Some(Vec::new());
+    }
+
+    pub fn take_copies(&self) -> Vec<Self> {
+        self.0.borrow_mut().mid_write.take().unwrap_or_default()
+    }
+
     /// A record file or a ledger file that a power cut has robbed of synced bytes, since this was last asked.
     pub fn take_torn_file(&self) -> Option<String> {
         let state = &mut *self.0.borrow_mut();
@@ -273,6 +286,12 @@ impl Disk for Hardware {
 
     fn sync(&mut self, file: &str) -> io::Result<()> {
         self.operate(|state| {
+            if let Some(mut copies) = state.mid_write.take() {
+                if state.unsynced.contains_key(file) {
+                    copies.push(Self(Rc::new(RefCell::new(state.clone()))));
+                }
+                state.mid_write = Some(copies);
+            }
             // A new name is made durable by syncing the folder, which settles earlier removals too.
             if state
                 .unsynced

@@ -35,6 +35,7 @@ mod seals;
 mod service;
 mod staged;
 mod tamper;
+mod tearing;
 #[cfg(test)]
 mod tests;
 pub mod timing;

@@ -14,6 +14,7 @@ use super::agenda::{Clock, millis, reader, seconds};
 use super::hardware::Hardware;
 use super::hostile::Liar;
 use super::process::{Input, Process};
+use super::tearing::check_nothing_synced_is_torn;
 use super::world::{Checked, Happening, World};
 
 pub struct Machine {
@@ -173,7 +174,11 @@ impl World {
             .after(millis(0), Happening::Input(address, Input::Poll));
         self.relink_within(millis(50));
         self.check_incarnation_is_new(index)?;
-        self.check_nothing_synced_is_torn(index)?;
+        let machine = &self.machines[index];
+        let whole = check_nothing_synced_is_torn(index, &machine.hardware);
+        if machine.tampered.is_none() {
+            whole?;
+        }
         self.check_disk_holds_marks(index)
     }
 

@@ -222,8 +222,10 @@ impl World {
                 }
                 self.hand(index, Event::Frame(from, frame))
             }
-            Input::RunJournalJob => self.run_journal_job(address),
-            Input::RunStoreJob => self.run_store_job(address),
+            Input::RunJournalJob => {
+                self.with_power_cuts(index, 100, |it| it.run_journal_job(address))?
+            }
+            Input::RunStoreJob => self.with_power_cuts(index, 2, |it| it.run_store_job(address))?,
             Input::Call(delivery) => self.take_call(address, delivery)?,
             Input::Read(delivery, locator, reading) => {
                 self.read(address, delivery, locator, reading)?

@@ -218,18 +218,6 @@ impl World {
         }
     }
 
-    /// The same cut could have torn that block on every box.
-    pub fn check_nothing_synced_is_torn(&self, index: usize) -> Checked {
-        let machine = &self.machines[index];
-        match machine.hardware.take_torn_file() {
-            Some(file) if machine.tampered.is_none() => Err(broken(
-                5,
-                format!("a power cut took from box {index} what it had synced to {file}"),
-            )),
-            _ => Ok(()),
-        }
-    }
-
     pub fn watch_arrival(&mut self, machine: usize, delivery: usize) {
         let Delivery {
             envelope,
