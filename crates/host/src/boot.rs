@@ -24,6 +24,7 @@ use crate::metrics::Metrics;
 use crate::peers::{self, Addresses, Peers};
 use crate::policy::Policy;
 use crate::sockets::Port;
+use crate::stalls::{DiskWatch, PatientDisk};
 use crate::tuning::{
     ADMIN_CONNECTIONS, HANDSHAKES, MAX_LINKS, MIN_LINKS, OWN_FILES, PORT_PATIENCE, STOP_PATIENCE,
 };
@@ -41,7 +42,7 @@ pub fn run(config: Config, config_file: PathBuf) -> Result<(), BoxError> {
             signal(SignalKind::terminate())?,
             signal(SignalKind::interrupt())?,
         );
-        // Handled, a limit on file size fails the write like a full disk. Unhandled, it kills without a word.
+        // Handled, a limit on file size fails the write. Unhandled, it kills without a word.
         let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
         let ((stop, stopping), (end, mut ended)) = (oneshot::channel(), oneshot::channel());
         thread::Builder::new()
@@ -135,6 +136,7 @@ impl Booting {
 
         // Calls come first, so that they are refused promptly however long the disk takes to read.
         let metrics = admin.metrics.clone();
+        let watch = DiskWatch::default();
         let calls = Calls::new(
             member.seat(),
             member
@@ -143,13 +145,15 @@ impl Booting {
                 .site_of(member.seat())
                 .unwrap_or(0),
             config.disk.clone(),
+            watch.clone(),
             admin.vault.clone(),
             metrics.clone(),
         );
         let calls = calls.start(gateway_port, config.workers(), max_links)?;
 
-        let started = member.start(|| disk.view(), config.tuning(), Policy::default())?;
-        let (driver, vault) = Driver::new(started, member.clone(), metrics.clone())?;
+        let view = || PatientDisk::new(disk.view(), watch.clone());
+        let started = member.start(view, config.tuning(), Policy::default())?;
+        let (driver, vault) = Driver::new(started, watch, member.clone(), metrics.clone())?;
         tracing::info!(seat = member.seat(), fleet = %member.founding().fleet, "started");
         admin.vault.set(vault.clone()).ok();
         let site_delay = Duration::from_millis(config.site_delay_ms.unwrap_or(0));

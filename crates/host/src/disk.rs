@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use hushvault_platform::sync_folder;
+use hushvault_platform::{open_plain, sync_folder};
 use rustix::fs::OFlags;
 
 use crate::kernel::hardware::Disk;
@@ -132,14 +132,6 @@ impl OpenFile {
         }
         Ok(())
     }
-}
-
-pub(crate) fn open_plain(path: &Path, access: OFlags) -> io::Result<File> {
-    // That is how the tests fill a disk.
-    if cfg!(feature = "lab") && fs::read_link(path).is_ok_and(|to| to == Path::new("/dev/full")) {
-        return File::options().read(true).write(true).open(path);
-    }
-    hushvault_platform::open_plain(path, access)
 }
 
 fn read_up_to(file: &File, offset: u64, len: usize) -> io::Result<Vec<u8>> {

@@ -13,10 +13,11 @@ use crate::admission_state::AdmissionState;
 use crate::alarm::Alarm;
 use crate::disk::FileDisk;
 use crate::handle::{Fetched, Input, Requested, VaultHandle};
-use crate::kernel::{Event, JournalJob, Outcome, RequestId, Seat, Store, Usage};
+use crate::kernel::{Event, JournalJob, Outcome, RequestId, Seat, Stall, Store, Usage};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::policy::{self, Effect, Engine, Job, Notice, Policy};
+use crate::stalls::{DiskWatch, PatientDisk};
 use crate::tuning::VAULT_QUEUE;
 
 pub struct Driver {
@@ -27,6 +28,9 @@ pub struct Driver {
     journal: mpsc::UnboundedSender<JournalJob>,
     /// By log, so that a rebuild opens records on five cores, and one log's sync holds up no other.
     stores: Vec<mpsc::UnboundedSender<Job>>,
+    watch: DiskWatch,
+    /// What the vault was last told.
+    stall: Option<Stall>,
     links: HashMap<Seat, Outbox>,
     waiting: HashMap<RequestId, oneshot::Sender<Outcome>>,
     fetching: HashMap<RequestId, oneshot::Sender<Fetched>>,
@@ -40,7 +44,8 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(
-        mut started: Started<FileDisk, Policy>,
+        mut started: Started<PatientDisk<FileDisk>, Policy>,
+        watch: DiskWatch,
         member: Arc<Member>,
         metrics: Arc<Metrics>,
     ) -> io::Result<(Self, VaultHandle)> {
@@ -54,9 +59,11 @@ impl Driver {
             member.clone(),
         );
         let seconds = metrics.journal_seconds.clone();
+        let journals_watch = watch.clone();
         let journal = handle.worker("journal", move |job| {
             let began = Instant::now();
-            let done = (started.journal)(job);
+            // The job as a whole, since the chip may hang too.
+            let done = journals_watch.during(|| (started.journal)(job));
             seconds.observe(began.elapsed().as_secs_f64());
             policy::Event::Vault(Event::Journal(done))
         })?;
@@ -76,6 +83,8 @@ impl Driver {
                 requests,
                 journal,
                 stores,
+                watch,
+                stall: None,
                 links,
                 waiting,
                 fetching,
@@ -106,6 +115,7 @@ impl Driver {
             inputs.extend(std::iter::from_fn(|| self.inputs.try_recv().ok()).take(VAULT_QUEUE));
             requests.extend(std::iter::from_fn(|| self.requests.try_recv().ok()).take(VAULT_QUEUE));
             inputs.drain(..).for_each(|input| self.take(input));
+            self.tell_of_stall();
             requests.drain(..).for_each(|it| self.take_request(it));
             self.admission.exchange(&mut self.engine);
             let effects = self.engine.poll();
@@ -129,6 +139,17 @@ impl Driver {
             if !is_due && set_for.replace(wake_at) != Some(wake_at) {
                 alarm.set(wait)?;
             }
+        }
+    }
+
+    fn tell_of_stall(&mut self) {
+        let stall = self.watch.stall();
+        if std::mem::replace(&mut self.stall, stall) != stall {
+            match stall {
+                Some(why) => tracing::warn!("this box takes no calls: {why}"),
+                None => tracing::info!("the disk keeps this box waiting no longer"),
+            }
+            self.engine.vault.handle(Event::Stalled(stall));
         }
     }
 

@@ -32,6 +32,7 @@ mod peers;
 pub mod policy;
 mod process;
 mod sockets;
+mod stalls;
 mod tpm;
 mod tuning;
 

@@ -32,6 +32,14 @@ pub const MAX_OPEN_FILES: usize = 32;
 pub const RESERVED_DISK_BYTES: u64 = 1 << 30;
 /// Threads for reading records that are not in the page cache.
 pub const DISK_READERS: usize = 32;
+/// A call whose record takes longer than this to read is given up, and its gateway takes it to another box.
+pub const READ_PATIENCE: Duration = Duration::from_secs(1);
+/// A disk that takes this long over anything is hung. No request could wait for it.
+pub const DISK_PATIENCE: Duration = Duration::from_secs(3);
+/// A write that found the disk full is tried again this often.
+pub const ROOM_GLANCE: Duration = Duration::from_millis(100);
+/// So much of one file's unsynced writes is kept, to be written again if the sync finds no room.
+pub const MAX_REWRITTEN_BYTES: usize = 32 << 20;
 /// Calls open the record files anew this often, in case one has been replaced.
 pub const REOPEN_FILES: Duration = Duration::from_secs(1);
 /// How many inputs, and how many requests, may wait for the vault. Past that their senders wait.

@@ -54,8 +54,9 @@ pub mod kernel {
     pub use hushvault_kernel::{
         CHUNK, Event, Files, Head, JournalDone, JournalJob, LEDGER_FILES, LOGS, Ledger, Locator,
         LogStatus, MAX_FRAME, NO_VERSION, Notice, Outcome, Parcel, Put, RECORD_FILES, Request,
-        RequestId, Sealed, Seat, Situation, Slot, Status, Store, StoreJob, Tip, Tuning, Usage,
-        Vault, Wire, amendment, budget, chained_frames, charter, hardware, host, order, tuning,
+        RequestId, Sealed, Seat, Situation, Slot, Stall, Status, Store, StoreJob, Tip, Tuning,
+        Usage, Vault, Wire, amendment, budget, chained_frames, charter, hardware, host, order,
+        tuning,
     };
 
     pub mod calls {

@@ -5,6 +5,10 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use hushvault_kernel::Locator;
+#[cfg(target_os = "linux")]
+use hushvault_kernel::Stall;
+#[cfg(target_os = "linux")]
+use hushvault_lab::local::Slowness;
 use hushvault_lab::local::{Image, LocalBox};
 use serde_json::json;
 
@@ -124,18 +128,92 @@ async fn records_damaged_under_a_running_box_are_fetched_again() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_full_disk_stops_its_box_and_no_other() {
+    let rig = Rig::on_bad_hosts().await;
+    let (people, victim) = (rig.people(), &rig.boxes()[4]);
+    people.enroll(0..50);
+    people.recover(0..50, 10, Some(4));
+    victim.host().unwrap().set_disk_full(true).unwrap();
+    people.enroll(50..100);
+    stalls(victim, Stall::Full).await;
+    acknowledges_nothing(&rig, "No space left").await;
+
+    victim.host().unwrap().set_disk_full(false).unwrap();
+    rig.all_seated().await;
+    people.recover(0..100, 10, Some(4));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn boxes_whose_disks_all_fill_keep_their_votes_and_go_on_once_there_is_room() {
+    let rig = Rig::on_bad_hosts().await;
+    let people = rig.people();
+    people.enroll(0..20);
+    let fill = |full| {
+        (rig.boxes().iter()).for_each(|one| one.host().unwrap().set_disk_full(full).unwrap())
+    };
+    fill(true);
+    eventually("the disks are found full", async || {
+        people.ask_one(with(enroll(20), "deadline_ms", BRIEF_MS));
+        status_table(&rig).matches("its disk is full").count() == 5
+    })
+    .await;
+    let table = status_table(&rig);
+    assert!(
+        table.contains("restart none") && table.contains("Make room"),
+        "{table}"
+    );
+
+    fill(false);
+    rig.all_seated().await;
+    people.enroll(21..40);
+    people.recover(0..20, 10, None);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_box_whose_disk_hangs_says_so_and_takes_no_calls() {
+    let rig = Rig::on_bad_hosts().await;
+    let (people, victim) = (rig.people(), &rig.boxes()[4]);
+    let hung = Slowness {
+        sync_ms: 1_000_000,
+        ..Slowness::default()
+    };
+    victim.host().unwrap().set_slowness(hung).unwrap();
+    people.enroll(0..5);
+    stalls(victim, Stall::Hung).await;
+    assert!(!victim.admin.is_ready().await);
+    people.recover(0..5, 10, None);
+}
+
+#[tokio::test]
+async fn status_calls_the_vault_closed_once_a_majority_have_halted() {
     let rig = Rig::five().await;
-    rig.people().enroll(0..50);
-    rig.people().recover(0..50, 10, Some(4));
-    let victim = &rig.boxes()[4];
-    victim.kill();
-    for file in files(victim) {
-        fs::remove_file(&file)
-            .and_then(|()| std::os::unix::fs::symlink("/dev/full", &file))
-            .unwrap();
+    for one in &rig.boxes()[..3] {
+        fs::rename(one.disk(), one.disk().with_extension("gone")).unwrap();
     }
-    victim.restart().unwrap();
-    halts_until_mended(&rig, "No space left").await;
+    eventually("three boxes halt", async || {
+        (rig.people()).ask_one(with(enroll(0), "deadline_ms", BRIEF_MS));
+        status_table(&rig).matches("halted: ").count() == 3
+    })
+    .await;
+    let table = status_table(&rig);
+    assert!(
+        table.contains("the vault is closed") && table.contains("then restart them"),
+        "{table}"
+    );
+}
+
+fn status_table(rig: &Rig) -> String {
+    let mut status = hushvault(["fleet", "status", "--dir"]);
+    String::from_utf8_lossy(&run(status.arg(rig.folder().path()), "").stdout).into_owned()
+}
+
+#[cfg(target_os = "linux")]
+async fn stalls(one: &LocalBox, why: Stall) {
+    eventually("the box waits for its disk", async || {
+        (one.status().await).is_ok_and(|status| status.stall == Some(why))
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -144,11 +222,6 @@ async fn a_disk_that_fails_under_a_running_box_stops_its_acknowledgements() {
     rig.people().enroll(0..50);
     let disk = rig.boxes()[4].disk();
     fs::rename(&disk, disk.with_extension("gone")).unwrap();
-    halts_until_mended(&rig, "the disk or chip failed").await;
-}
-
-/// Box 4 has a bad disk, and 50 people are enrolled.
-async fn halts_until_mended(rig: &Rig, complaint: &str) {
     let (people, victim) = (rig.people(), &rig.boxes()[4]);
     people.enroll(50..100);
     eventually("the box halts", async || {
@@ -158,6 +231,16 @@ async fn halts_until_mended(rig: &Rig, complaint: &str) {
             .is_ok_and(|status| status.halted.is_some())
     })
     .await;
+    acknowledges_nothing(&rig, "the disk or chip failed").await;
+
+    victim.wipe().and_then(|()| victim.restart()).unwrap();
+    rig.all_seated().await;
+    people.recover(0..100, 10, Some(4));
+}
+
+/// Box 4 has a bad disk, and 100 people are enrolled.
+async fn acknowledges_nothing(rig: &Rig, complaint: &str) {
+    let (people, victim) = (rig.people(), &rig.boxes()[4]);
     eventually("the box says why", async || {
         victim.log().contains(complaint)
     })
@@ -180,10 +263,6 @@ async fn halts_until_mended(rig: &Rig, complaint: &str) {
         );
     }
     rig.boxes()[..2].iter().for_each(LocalBox::resume);
-
-    victim.wipe().and_then(|()| victim.restart()).unwrap();
-    rig.all_seated().await;
-    people.recover(0..100, 10, Some(4));
 }
 
 /// All five record files, end to end.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use hushvault_client::{Account, Credentials};
 use hushvault_kernel::charter::Charter;
 use hushvault_lab::folder::{Folder, Layout};
-use hushvault_lab::local::{Lease, LocalFleet, Options};
+use hushvault_lab::local::{Hosts, Lease, LocalFleet, Options};
 use hushvault_lab::machine;
 use hushvault_protocol::AccountId;
 use hushvault_protocol::fleet::Stretching;
@@ -73,11 +73,27 @@ impl Rig {
         dir
     }
 
+    /// Like `five`, on hosts whose disks can fill and hang.
+    #[cfg(target_os = "linux")]
+    pub async fn on_bad_hosts() -> Self {
+        Self::start_on(Hosts::Bad, 1, 20, ON_TPMS, TempDir::new().unwrap()).await
+    }
+
     pub async fn forty_five() -> Self {
         Self::start(9, 80, false, TempDir::new().unwrap()).await
     }
 
     async fn start(boxes_per_site: usize, rtt_ms: u64, tpms: bool, dir: TempDir) -> Self {
+        Self::start_on(Hosts::Sound, boxes_per_site, rtt_ms, tpms, dir).await
+    }
+
+    async fn start_on(
+        hosts: Hosts,
+        boxes_per_site: usize,
+        rtt_ms: u64,
+        tpms: bool,
+        dir: TempDir,
+    ) -> Self {
         let _turn = turn(5 * boxes_per_site).await;
         let options = Options {
             boxes_per_site,
@@ -85,6 +101,7 @@ impl Rig {
             stretching: Stretching::CHEAP,
             cuttable: boxes_per_site == 1,
             tpms,
+            hosts,
             ..Options::new(PROGRAM, dir.path())
         };
         Self {

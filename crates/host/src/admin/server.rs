@@ -262,6 +262,9 @@ fn body<T: DeserializeOwned>(request: &HttpRequest) -> Result<T, Problem> {
 fn readiness(status: &Status) -> Result<Page, Problem> {
     match &status.halted {
         Some(why) => Err(Problem(UNAVAILABLE, format!("halted: {why}"))),
+        None if let Some(why) = status.stall => {
+            Err(Problem(UNAVAILABLE, format!("waiting: {why}")))
+        }
         None if status.ready && status.whole => Ok((TEXT, "ready\n".into())),
         None if status.ready => Err(Problem(
             UNAVAILABLE,

@@ -259,6 +259,7 @@ mod tests {
             0,
             0,
             "".into(),
+            Default::default(),
             Arc::default(),
             Metrics::new(1, ".".as_ref()).into(),
         ))

@@ -29,6 +29,7 @@ use crate::metrics::Metrics;
 use crate::policy::admission::{Caller, Rank};
 use crate::process;
 use crate::sockets::Port;
+use crate::stalls::DiskWatch;
 use crate::tuning::{DISK_READERS, DRAIN_POLL, LAST_ARRIVALS, REOPEN_FILES};
 
 type Started = (Delivery, Caller, Rank, Step);
@@ -36,7 +37,7 @@ type Started = (Delivery, Caller, Rank, Step);
 pub struct Calls {
     seat: u8,
     site: u8,
-    records: Records,
+    records: Arc<Records>,
     admission: Admission,
     /// On all links together.
     under_way: AtomicUsize,
@@ -49,15 +50,15 @@ impl Calls {
         seat: u8,
         site: u8,
         disk: PathBuf,
+        watch: DiskWatch,
         vault: Arc<SetOnce<VaultHandle>>,
         metrics: Arc<Metrics>,
     ) -> Self {
-        let (records, admission) = (Records::new(disk), Admission::new(metrics.clone()));
         Self {
             seat,
             site,
-            records,
-            admission,
+            records: Records::new(disk, watch),
+            admission: Admission::new(metrics.clone()),
             under_way: AtomicUsize::new(0),
             vault,
             metrics,
@@ -204,7 +205,7 @@ impl Calls {
         at: Locator,
         reading: Box<Reading>,
     ) -> Result<Step, Hint> {
-        let own = self.records.read(&at).await;
+        let own = self.records.read(at.file(), at.offset()).await?;
         let reading = match reading.read(own.as_ref().map_or(&[], |bytes| bytes)) {
             Ok(step) => return Ok(step),
             Err(reading) => reading,

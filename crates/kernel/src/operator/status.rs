@@ -20,6 +20,8 @@ pub struct Status {
     pub whole: bool,
     /// Why the box has stopped, if it has.
     pub halted: Option<String>,
+    /// Why its disk keeps it waiting, by its host's word.
+    pub stall: Option<Stall>,
     /// The era that this incarnation is in: 0 before the first opening. Its chip's is never higher.
     pub era: u32,
     /// An order for the next era must carry this.
@@ -46,6 +48,15 @@ impl Status {
     pub fn spent(&self, budget: Budget) -> u64 {
         self.total(|log| log.spent[budget as usize])
     }
+}
+
+/// A box that waits for its disk takes no calls. It keeps its vote, and goes on when the disk does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Stall {
+    #[error("its disk is full; make room, and it goes on by itself")]
+    Full,
+    #[error("its disk or chip does not answer; it goes on by itself once that does")]
+    Hung,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

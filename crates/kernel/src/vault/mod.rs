@@ -30,7 +30,7 @@ use crate::disk::store::{Done, StoreDone};
 use crate::frames::{Frame, Join, LogFrame, Parcel, Wire};
 use crate::keys::Keys;
 use crate::ledger::Ledger;
-use crate::operator::{Notice, Status};
+use crate::operator::{Notice, Stall, Status};
 use crate::replica::{Logs, Replica, Rulings};
 use crate::requests::{Closing, Orphans, Request, Requests};
 use crate::storage::Files;
@@ -65,6 +65,8 @@ pub enum Event {
     Leave,
     /// Some work of the host's own has failed on the disk.
     Failed(std::io::Error),
+    /// The disk has begun to keep the box waiting, or has stopped.
+    Stalled(Option<Stall>),
 }
 
 pub struct Vault<H> {
@@ -82,6 +84,7 @@ pub struct Vault<H> {
     next_tick: Duration,
     next_announcement: Duration,
     halted: Option<String>,
+    stall: Option<Stall>,
     stopping: bool,
     saving: Saving,
     journal: Journaling,
@@ -113,6 +116,7 @@ impl<H: Host> Vault<H> {
             next_tick: now,
             next_announcement: now,
             halted: None,
+            stall: None,
             stopping: false,
             saving: Saving::Idle(now),
             journal: Journaling::new(found, now),
@@ -140,6 +144,7 @@ impl<H: Host> Vault<H> {
                 self.stopping = true;
                 self.cx.leaving = true;
             }
+            Event::Stalled(stall) => self.stall = stall,
             Event::Linked(seat) => {
                 self.cx.linked.insert(seat);
                 if let Some(join) = self.last_join {
@@ -274,11 +279,13 @@ impl<H: Host> Vault<H> {
             release: env!("CARGO_PKG_VERSION").into(),
             incarnation: self.cx.me,
             ready: self.serves()
+                && self.stall.is_none()
                 && !self.cx.leaving
                 && recall == Recall::Exact
                 && self.logs.iter().all(in_touch),
             whole: self.logs.iter().all(|log| log.is_whole(&self.cx)),
             halted: self.halted.clone(),
+            stall: self.stall,
             era: self.era,
             era_proof: self.cx.keys.era_proof(self.era),
             marks: self.journal.found.marks,
@@ -308,7 +315,7 @@ impl<H: Host> Vault<H> {
     pub fn takes_requests(&self) -> bool {
         // After a rollback the logs may contradict each other, and only a box that has all that they kept can tell.
         let is_in_era = self.cx.seen.iter().all(|at| at.era() == self.era);
-        self.serves() && is_in_era && !self.saving.has_begun()
+        self.serves() && is_in_era && !self.saving.has_begun() && self.stall.is_none()
     }
 
     fn logs_in_touch(&self, at_worst: Touch) -> usize {

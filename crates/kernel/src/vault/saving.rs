@@ -41,7 +41,11 @@ impl<H: Host> Vault<H> {
             Saving::Idle(at) if now >= at && unsaved > self.cx.tuning.unsaved_bytes => {
                 self.saving = Saving::Due(now + self.turn() * (u32::from(self.cx.me.seat()) + 1))
             }
-            Saving::Due(at) if now >= at && self.serves() => {
+            // All that missed their turns in an outage would otherwise stop serving together, just as it ends.
+            Saving::Due(at) if now > at + self.cx.ticks(OUTCOME_TICKS) => {
+                self.saving = Saving::Due(at + self.round())
+            }
+            Saving::Due(at) if now >= at && self.takes_requests() => {
                 self.saving = Saving::Draining(now + self.cx.ticks(OUTCOME_TICKS))
             }
             Saving::Draining(at)
@@ -89,8 +93,11 @@ impl<H: Host> Vault<H> {
 
     /// For one round of turns, so that a box whose savings fail still serves.
     fn rest(&mut self) {
-        let round = self.turn() * self.cx.charter.seats.len() as u32;
-        self.saving = Saving::Idle(self.cx.now + round);
+        self.saving = Saving::Idle(self.cx.now + self.round());
+    }
+
+    fn round(&self) -> Duration {
+        self.turn() * self.cx.charter.seats.len() as u32
     }
 
     fn turn(&self) -> Duration {

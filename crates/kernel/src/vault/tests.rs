@@ -103,3 +103,20 @@ fn a_chip_accepts_an_order_only_while_a_majority_are_willing_to() {
     vault.receive(2, Frame::Willing(id, 2));
     assert!(accepts(&mut vault));
 }
+
+/// If each saved as soon as it served again, all would stop serving together.
+#[test]
+fn a_box_that_misses_its_turn_to_save_waits_for_its_turn_in_a_later_round() {
+    let (mut vault, ..) = box_with(NAMED, Rc::default());
+    let (first, round) = (Duration::from_secs(10), Duration::from_secs(3 * 106));
+    vault.saving = Saving::Due(first);
+    for (now, due) in [
+        (first + Duration::from_secs(1), first),
+        (first + Duration::from_secs(60), first + round),
+        (first + round * 7 / 2, first + round * 4),
+    ] {
+        vault.cx.now = now;
+        (0..10).for_each(|_| vault.save_if_due());
+        assert!(matches!(vault.saving, Saving::Due(at) if at == due));
+    }
+}

@@ -321,6 +321,7 @@ mod tests {
             ready: false,
             whole: false,
             halted: None,
+            stall: None,
             era: 1,
             era_proof: EraProof([seat; 32]),
             marks: Marks {

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::select_ok;
 use hushvault_kernel::Locator;
-use hushvault_kernel::{LOGS, Status};
+use hushvault_kernel::{LOGS, LogStatus, Status};
 use serde::Serialize;
 
 use crate::admin::{AdminError, Admins};
@@ -43,6 +43,10 @@ pub struct BoxStanding {
     pub has_vote: bool,
     /// Another box answers at this address.
     pub misplaced: bool,
+    /// It will never vote again, unless it is restarted.
+    pub halted: bool,
+    /// It waits for its disk.
+    pub stalled: bool,
     /// `ready`, or why it is not.
     pub state: String,
     pub incarnation: Option<String>,
@@ -123,8 +127,9 @@ impl Operator {
         // Only a signed report counts. A box that seems down may be cut off, or its host may be lying,
         // and an operator who took that for a closed vault would ask for an order that it does not need.
         let voteless = |log: usize| {
+            let is_out = |it: &LogStatus| !it.seated && it.leader.is_none();
             statuses()
-                .filter(|status| !status.logs[log].seated && status.logs[log].leader.is_none())
+                .filter(|status| status.halted.is_some() || is_out(&status.logs[log]))
                 .count()
         };
         Standing {
@@ -165,6 +170,8 @@ impl BoxStanding {
         };
         Self {
             ready,
+            halted: status.halted.is_some(),
+            stalled: status.stall.is_some(),
             state: match status.total(|log| log.unavailable_records) {
                 _ if !ready => why_not_ready(status, eras),
                 0 => "ready".into(),
@@ -186,6 +193,8 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>) -> String {
     let (era, logs) = (*eras.start(), || status.logs.iter());
     if let Some(why) = &status.halted {
         format!("halted: {why}")
+    } else if let Some(why) = status.stall {
+        format!("waiting: {why}")
     } else if status.era > *eras.end() {
         format!(
             "driven to era {}, too far for the fleet to follow; give its seat a new chip",
@@ -300,7 +309,7 @@ impl fmt::Display for Standing {
             ..0 => write!(
                 f,
                 "the vault does not serve.\n\
-                 Boxes that are running may still have their votes, so restart none of them.\n\
+                 Boxes that are running may still have their votes, so restart none of them that has not halted.\n\
                  Mend the network, start the boxes that are down, and look again once none is loading."
             ),
             _ if self.swapping => write!(
@@ -308,6 +317,18 @@ impl fmt::Display for Standing {
                 "{spare} more may be lost once the seats have finished changing"
             ),
             _ => write!(f, "{spare} more may be lost"),
+        }?;
+        if self.boxes.iter().any(|one| one.stalled && !one.halted) {
+            f.write_str(
+                "\nBoxes that are waiting keep their votes, and a restart would lose them. Make room on their disks, \
+                 or mend those, and delete no file of the vault's.",
+            )?;
         }
+        if self.boxes.iter().any(|one| one.halted) {
+            f.write_str(
+                "\nBoxes that have halted have no vote to lose. Mend what they report, and then restart them.",
+            )?;
+        }
+        Ok(())
     }
 }

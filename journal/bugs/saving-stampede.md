@@ -1,0 +1,13 @@
+# After an outage, all boxes saved their tables at once
+
+**How it showed.** A vault stayed closed for longer than a round of turns. When it reopened, all five boxes stopped taking calls together, to save their tables.
+By an earlier estimate, that is a minute or two without service at full size.
+
+**Cause.** A box whose turn had come waited until it served, and all began to serve at the same moment.
+
+**Fix.** A turn can begin only within 3 s of its time. A box that misses it waits for the same turn in a later round. That also covers a fleet that was paused as a whole,
+whose boxes may still seem to serve when they wake.
+
+**Cost.** A missed turn delays a saving by a round, which is 80 minutes on 45 boxes. A restart in that time replays more of the ledger.
+
+**Test.** `a_box_that_misses_its_turn_to_save_waits_for_its_turn_in_a_later_round`, in `crates/kernel/src/vault/tests.rs`.
