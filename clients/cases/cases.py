@@ -1,6 +1,7 @@
 """What every client library must do. The cases run in this order."""
 
 import base64
+import hashlib
 import os
 
 from stage import PASSWORD, PATIENCE_S, wait_until
@@ -290,6 +291,94 @@ def a_try_whose_every_reply_is_lost_is_unknown_and_costs_no_more_when_typed_agai
         relay.tamper = lambda answer: answer
         stage.expect(f"wrong {left}", "recover", TYPO)
         stage.expect_guesses_left(left)
+
+
+@case
+def a_typo_that_is_typed_again_shows_the_guesses_that_are_left_now(stage):
+    stage.enroll()
+    relay = stage.relay()
+    relay.tamper = lose
+    stage.new_phone(relay.file, deadline_ms=SHORT_MS)
+    stage.expect("ok", "prepare")
+    same(stage.phone.ask("recover", TYPO).split()[0], "unknown")
+    assert relay.answered.wait(PATIENCE_S)
+    same(stage.fleet.rust("recover", stage.name, password="another typo"), "wrong 8")
+    relay.tamper = lambda answer: answer
+    stage.expect("wrong 8", "recover", TYPO)
+    stage.expect_guesses_left(8)
+
+
+def hold_back(stage, *request, file=None):
+    """Has a write end as unknown, with its `finish` held by the relay that this gives."""
+    relay, receipt = stage.relay(), stage.phone.ask("receipt")
+    stage.new_phone({**relay.file, **(file or {})}, deadline_ms=SHORT_MS)
+    # A busy machine may not get as far as the write in one deadline.
+    while stage.phone.ask("receipt") == receipt:
+        # A change of password first recovers the key.
+        passed = []
+        relay.holds = lambda call: request[0] != "change_password" or (passed.append(call), passed[0])[1] != call
+        assert stage.phone.ask(*request).split()[0] in ("unknown", "refused")
+    relay.holds = lambda call: False
+    return relay
+
+
+WRITES = [
+    ("changed", "change_password", PASSWORD, NEW_PASSWORD),
+    ("changed", "replace_key", NEW_PASSWORD, NEW_KEY),
+    ("erased", "erase", NEW_PASSWORD),
+]
+
+
+@case
+def a_write_that_is_repeated_with_new_credentials_and_at_a_new_cost_hears_its_result_for_nothing(stage):
+    stage.enroll()
+    for outcome, *request in WRITES:
+        hold_back(stage, *request, file={"stretching": {"memory_kib": 16, "passes": 2, "lanes": 1}}).release()
+        stage.expect("ok", "renew", stage.fleet.credentials(stage.name))
+        stage.expect(outcome, *request)
+    stage.expect("enrolled 10", "enroll", PASSWORD, stage.key)
+
+
+@case
+def a_receipt_tells_a_new_phone_what_became_of_a_write(stage):
+    stage.enroll()
+    for outcome, *request in [("wrong 9", "erase", TYPO), *WRITES]:
+        relay, receipt = hold_back(stage, *request), stage.phone.ask("receipt")
+        # It is as docs/protocol.md says, so any client can take up another's.
+        entry, fleet = bytes.fromhex(receipt)[:37], bytes.fromhex(stage.fleet.file["fleet"])
+        check = hashlib.sha256(b"hushvault v3 receipt" + fleet + entry + stage.name.encode()).digest()[:4]
+        same(receipt, (entry + check).hex())
+        same(entry[0] - 128, ["change_password", "replace_key", "erase"].index(request[0]))
+        stage.new_phone()
+        stage.expect("invalid", "resume", receipt[2:])
+        stage.expect("unknown not_yet", "resume", receipt)
+        relay.release()
+        stage.new_phone()
+        stage.expect(outcome, "resume", receipt)
+    stage.expect("enrolled 9", "enroll", PASSWORD, stage.key)
+
+
+@case
+def a_change_that_a_new_phone_makes_again_costs_no_guess_though_the_first_arrives_meanwhile(stage):
+    stage.enroll()
+    relay = hold_back(stage, "change_password", PASSWORD, NEW_PASSWORD)
+    stage.new_phone()
+    stage.expect("unknown not_yet", "resume", stage.phone.ask("receipt"))
+    relay.release()
+    stage.expect("refused earlier_change", "change_password", PASSWORD, NEW_PASSWORD)
+    stage.expect(f"key {stage.key} 10", "recover", NEW_PASSWORD)
+
+
+@case
+def a_write_that_another_device_has_overtaken_is_refused_for_nothing(stage):
+    stage.enroll()
+    relay = hold_back(stage, "replace_key", PASSWORD, NEW_KEY)
+    same(stage.fleet.rust("change_password", stage.name, password=PASSWORD, new_password=NEW_PASSWORD), "changed")
+    stage.expect("refused overtaken", "replace_key", PASSWORD, NEW_KEY)
+    stage.new_phone()
+    stage.expect("refused overtaken", "resume", stage.phone.ask("receipt"))
+    relay.release()
+    stage.expect(f"key {stage.key} 10", "recover", NEW_PASSWORD)
 
 
 @case

@@ -4,19 +4,26 @@ import http.client
 import http.server
 import ssl
 import threading
+import time
 import urllib.parse
 
 # Where docs/protocol.md puts a call's kind in a packet, and a reply's in a reply.
 CALL_KIND, FINISH, REPLY_KIND, ANSWER = 28, 2, 9, 0
+CALL_ID = slice(17, 25)
 PROBE_LENGTH = 44
 
 
 class Relay:
-    """`file` is the fleet file that leads here. `tamper` gets each answer to a `finish`, and may lose it as None."""
+    """`file` is the fleet file that leads here. `tamper` gets each answer to a `finish`, and may lose it as None.
+
+    A `finish` for whose call id `holds` is true goes no further, until `release`.
+    """
 
     def __init__(self, file):
         self.tamper = lambda answer: answer
+        self.holds = lambda call_id: False
         self.finishes = []
+        self._held = []
         self.answered = threading.Event()
         self._tls = ssl.create_default_context(cadata=file["gateway_roots"])
         self._servers = [self._serve(site[0]["url"]) for site in file["sites"]]
@@ -30,14 +37,26 @@ class Relay:
             server.shutdown()
             server.server_close()
 
-    def _forward(self, url, path, packet):
-        is_finish = len(packet) > PROBE_LENGTH and packet[CALL_KIND] == FINISH
-        if is_finish:
-            self.finishes.append(packet)
+    def release(self):
+        """Delivers the last `finish` that was held, and waits for its answer."""
+        while self._post(*self._held[-1])[REPLY_KIND] != ANSWER:
+            time.sleep(0.05)
+
+    def _post(self, url, path, packet):
         gateway = http.client.HTTPSConnection(urllib.parse.urlsplit(url).netloc, context=self._tls)
         gateway.request("POST", path, packet)
         reply = gateway.getresponse().read()
         gateway.close()
+        return reply
+
+    def _forward(self, url, path, packet):
+        is_finish = len(packet) > PROBE_LENGTH and packet[CALL_KIND] == FINISH
+        if is_finish:
+            self.finishes.append(packet)
+            if self.holds(packet[CALL_ID]):
+                self._held.append((url, path, packet))
+                return None
+        reply = self._post(url, path, packet)
         if is_finish and reply[REPLY_KIND] == ANSWER:
             reply = self.tamper(reply)
             self.answered.set()
