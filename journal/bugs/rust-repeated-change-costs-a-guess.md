@@ -9,7 +9,8 @@ The client took that for another device's write, and forgot the attempt. And it 
 
 **Fix.** An `open` can now *recall* a try by its share, with no proof. The box answers `changed`, `wrong`, `locked`, or `unseen` with the account's version.
 A repeat is known by the text of its passwords, and recalls its try before anything else. A write whose version is gone is `refused`, and sends no proof to the new record.
-No other request sends a password that a change in doubt may have replaced, until that change has been recalled. See `session/recalls.rs`.
+No other request sends a password that a change in doubt may have replaced, until that change has been recalled.
+A reset in doubt cannot be recalled, so once the version has passed it, the first try with another password is refused. See `session/recalls.rs`.
 
 **Cost.** One more purpose and one more answer on the wire. A repeat takes one more round trip and a barrier; first calls take none. Speed was not measured.
 While a try is in doubt the `Account` holds a plain hash of its passwords, beside the stretched password that it held before.

@@ -19,12 +19,14 @@ pub struct Attempt {
     /// The `Finish` calls that have left and are not settled. A gateway may deliver any of them at any time.
     pub unsettled: u8,
     pub last_finish: Option<SealedCall>,
-    /// Of the record that the last `Finish` of a try was proved against.
+    /// Of the record that its last `Finish` was for.
     pub version: Version,
     /// The earliest that it may have replaced.
     pub first_version: Option<Version>,
     /// Another write has left the phone since this one did, and may have replaced its record.
     pub is_followed: bool,
+    /// Since this reset last left the phone, a try has been refused on its account.
+    pub has_warned: bool,
 }
 
 pub enum Deed {
@@ -58,6 +60,7 @@ impl Attempt {
             version: 0,
             first_version: None,
             is_followed: false,
+            has_warned: false,
         }
     }
 

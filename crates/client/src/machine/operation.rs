@@ -101,6 +101,7 @@ struct HeldPassword {
 #[derive(Clone)]
 pub struct Intent {
     current: Zeroizing<[u8; 32]>,
+    new: Zeroizing<[u8; 32]>,
     whole: Zeroizing<[u8; 32]>,
 }
 
@@ -125,11 +126,20 @@ impl Intent {
         key.iter().for_each(|key| hash.update(key.expose()));
         pepper_check.iter().for_each(|check| hash.update(check.0));
         let whole = Zeroizing::new(hash.finalize().into());
-        Self { current, whole }
+        Self {
+            current,
+            new,
+            whole,
+        }
     }
 
     pub fn is(&self, other: &Self) -> bool {
         self.whole.ct_eq(&*other.whole).into()
+    }
+
+    /// Whether this one's new password is the other's current one.
+    pub fn leads_to(&self, other: &Self) -> bool {
+        self.new.ct_eq(&*other.current).into()
     }
 
     /// Whether both have the same current password.

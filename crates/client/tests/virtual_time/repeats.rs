@@ -292,3 +292,28 @@ fn a_write_that_was_proved_against_two_versions_is_followed_by_one_to_the_second
     lose_the_answer(&mut world, erase());
     assert!(is_unknown(&world.call(replace()), Obstacle::EarlierChange));
 }
+
+#[test]
+fn the_password_that_a_reset_in_doubt_may_have_replaced_is_not_tried_before_the_app_is_warned() {
+    let reset = || AppRequest::ResetPassword {
+        key: BackupKey::new(KEY),
+        new: typed(NEW),
+    };
+    let mut world = World::usual();
+    lose_the_answer(&mut world, reset());
+    assert_eq!(key_of(world.recover(NEW)), KEY);
+    assert!(is_refused(&world.recover(PASSWORD), Obstacle::Overtaken));
+    assert_eq!(world.call(reset()).name(), "changed");
+    assert!(world.vault.wrong.is_empty());
+
+    // Here the reset is lost, and the new version is another device's.
+    let mut world = World::usual();
+    world.conduct = at_finish(|_, _, _| None);
+    assert_eq!(world.call(reset()).name(), "unknown");
+    world
+        .vault
+        .write(Some(record(PASSWORD, Stretching::CHEAP, KEY)));
+    world.conduct = honest();
+    assert!(is_refused(&world.recover(PASSWORD), Obstacle::Overtaken));
+    assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+}

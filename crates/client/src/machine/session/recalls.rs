@@ -7,6 +7,7 @@ use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Share;
 
 use super::{Ending, Running, State};
+use crate::machine::attempt::Deed;
 use crate::machine::operation::Goal;
 use crate::machine::receipt::{Entry, Kind};
 use crate::{Obstacle, Outcome};
@@ -40,8 +41,9 @@ impl State {
             let is_own = own.is_some_and(|(share, _)| share == entry.share);
             running.operation.goal == Goal::Resume || !is_own && self.may_outdate(running, entry)
         });
+        let is_unsure = earlier.is_some() || !self.resets_passed(running).is_empty();
         let own = own.filter(|(_, version)| match running.standing {
-            Standing::New => *version < self.highest_version && earlier.is_some(),
+            Standing::New => *version < self.highest_version && is_unsure,
             Standing::TakenUp => true,
             Standing::Alive => *version < self.highest_version,
             Standing::Dead => false,
@@ -60,14 +62,31 @@ impl State {
             && !had_another
     }
 
-    /// With nothing left to recall, a write whose version is gone stops: its password may be wrong by now.
+    /// The same for the resets in doubt, by their place. No box can be asked about one, so the app is warned, once.
+    fn resets_passed(&self, running: &Running) -> Vec<usize> {
+        let has_passed = |at: &usize| {
+            let (intent, attempt) = &self.doubted[*at];
+            running.operation.tries_a_password()
+                && matches!(attempt.deed, Deed::Reset(_))
+                && attempt.version < self.highest_version
+                && !attempt.has_warned
+                && !intent.leads_to(&running.operation.intent)
+        };
+        (0..self.doubted.len()).filter(has_passed).collect()
+    }
+
+    /// With nothing left to recall, a request stops if its password may be wrong by now.
     pub(super) fn refuse_if_overtaken(&mut self) -> Option<Ending> {
-        let running = self.running.as_ref()?;
-        if running.standing != Standing::Dead && running.operation.goal != Goal::Resume {
-            return None;
+        let (running, reason) = (self.running.as_ref()?, Obstacle::Overtaken);
+        let is_over = running.standing == Standing::Dead || running.operation.goal == Goal::Resume;
+        let resets = self.resets_passed(running);
+        for at in &resets {
+            self.doubted[*at].1.has_warned = true;
         }
-        let reason = Obstacle::Overtaken;
-        self.settle(Outcome::Refused { reason })
+        match is_over {
+            true => self.settle(Outcome::Refused { reason }),
+            false => (!resets.is_empty()).then(|| self.fail(reason)),
+        }
     }
 
     pub(super) fn is_own(&self, share: Share) -> bool {
