@@ -26,6 +26,7 @@ export async function obey(line: string): Promise<string> {
     reset_password: () => account.resetPassword(hexToBytes(first), second),
     repair: () => account.repair(hexToBytes(first), second),
     delete: () => account.delete(),
+    renew: async () => renew(first),
     receipt: async () => receipt,
     resume: () => account.resume(first),
     refresh: () => client.refresh().then((signed) => (signed ? bytesToHex(signed) : "none")),
@@ -51,6 +52,15 @@ function signIn(file: string, name: string, credentials = "", deadlineMs = ""): 
   } catch (error) {
     if (error instanceof BadAccount) return error.outcome.result;
     throw error;
+  }
+}
+
+function renew(credentials: string): string {
+  try {
+    account.renew(credentials);
+    return "ok";
+  } catch {
+    return "denied";
   }
 }
 
