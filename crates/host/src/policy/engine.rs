@@ -13,6 +13,7 @@ use super::{Effect, Policy};
 use crate::kernel::host::Host;
 use crate::kernel::{self, Files, LOGS, Locator, RequestId, Seat, Situation, Usage, Vault};
 
+#[allow(clippy::large_enum_variant, reason = "nearly all are the vault's")]
 pub enum Event {
     Vault(kernel::Event),
     /// A call needs this record, and the slot on this disk did not open.
