@@ -109,6 +109,17 @@ impl Disk for FileDisk {
         unless_missing(fs::remove_file(self.folder.join(name))).map(drop)
     }
 
+    #[cfg(target_os = "linux")]
+    fn uncache(&mut self, name: &str) -> io::Result<()> {
+        let file = open_plain(&self.folder.join(name), OFlags::RDONLY)?;
+        Ok(rustix::fs::fadvise(
+            file,
+            0,
+            None,
+            rustix::fs::Advice::DontNeed,
+        )?)
+    }
+
     fn is_nearly_full(&self) -> bool {
         free_bytes(&self.folder).is_some_and(|free| free < RESERVED_DISK_BYTES)
     }

@@ -66,6 +66,7 @@ pub use base::tuning::{MAX_FRAME, Tuning};
 pub use base::{LOGS, RequestId, Seat, encode, hardware, tuning};
 pub use charter::{amendment, budget, edition, order, releases};
 pub use context::{Outcome, Receipt, Situation, host};
+pub use disk::distrust_the_cache;
 pub use disk::double_write::mend_torn_blocks;
 pub use disk::journal::{Found, Journal, JournalDone, JournalJob};
 pub use disk::store::{Store, StoreDone, StoreJob};

@@ -230,6 +230,8 @@ impl Member {
             ),
         }
         let keys = self.keys();
+        hushvault_kernel::distrust_the_cache(&mut disk())
+            .map_err(|error| ChipError::Io("the disk's folder".into(), error))?;
         hushvault_kernel::mend_torn_blocks(&mut disk())
             .map_err(|error| ChipError::Io("the disk's spare files".into(), error))?;
         let ledgers = ledgers::load(&disk(), keys);

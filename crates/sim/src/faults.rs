@@ -318,7 +318,7 @@ impl World {
             }
             (Fault::FailingDisk, Some(process)) => {
                 process.doomed = true;
-                machine.hardware.fail_after(self.dice.below(12));
+                machine.hardware.break_after(self.dice.below(12));
                 self.lasts(FaultEvent::Repair(index));
             }
             (Fault::Pause | Fault::ClockJump | Fault::FailingDisk, None) => {}

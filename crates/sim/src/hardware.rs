@@ -36,6 +36,10 @@ struct State {
     spoiled: Vec<(String, usize, Vec<u8>)>,
     /// While they are collected: the machine as it was before each sync that had something to keep.
     mid_write: Option<Vec<Hardware>>,
+    /// What is really on the disk, for files whose sync has failed. The cache shows more, until it is dropped.
+    beneath_cache: Image,
+    /// Whether a sync that fails loses its writes, as on Linux. Otherwise the box only died before it.
+    loses_writes: bool,
     /// How many more operations succeed, if a failure is due.
     fuse: Option<usize>,
 }
@@ -86,6 +90,8 @@ impl Hardware {
             removed: Image::new(),
             spoiled: Vec::new(),
             mid_write: None,
+            beneath_cache: Image::new(),
+            loses_writes: false,
             fuse: None,
         };
         Self(Rc::new(RefCell::new(state)))
@@ -128,9 +134,11 @@ impl Hardware {
         self.0.borrow().files.clone()
     }
 
-    /// It is no operation of the box's, and cannot fail.
+    /// Past the cache. It is no operation of the box's, and cannot fail.
     pub fn peek(&self, file: &str) -> Vec<u8> {
-        self.0.borrow().files.get(file).cloned().unwrap_or_default()
+        let state = self.0.borrow();
+        let bytes = state.beneath_cache.get(file).or(state.files.get(file));
+        bytes.cloned().unwrap_or_default()
     }
 
     pub fn restore(&self, image: Image) {
@@ -138,6 +146,7 @@ impl Hardware {
         state.files = image;
         state.unsynced.clear();
         state.removed.clear();
+        state.beneath_cache.clear();
         state.spoiled.clear();
     }
 
@@ -151,8 +160,15 @@ impl Hardware {
         self.0.borrow_mut().fuse = Some(operations);
     }
 
+    /// The same, and the disk is to blame.
+    pub fn break_after(&self, operations: usize) {
+        self.fail_after(operations);
+        self.0.borrow_mut().loses_writes = true;
+    }
+
     pub fn mend(&self) {
-        self.0.borrow_mut().fuse = None;
+        let mut state = self.0.borrow_mut();
+        (state.fuse, state.loses_writes) = (None, false);
     }
 
     /// Each file loses its unsynced writes, keeps them, or keeps torn pieces of some, in any order. Or else some of
@@ -183,6 +199,7 @@ impl Hardware {
                 None => state.files.remove(&name),
             };
         }
+        state.files.append(&mut state.beneath_cache);
         for (name, bytes) in std::mem::take(&mut state.removed) {
             if dice.chance(0.5) {
                 state.files.entry(name).or_insert(bytes);
@@ -276,6 +293,9 @@ impl Disk for Hardware {
             };
             let unsynced = state.unsynced.entry(file.to_owned()).or_insert_with(before);
             unsynced.writes.push((offset as usize, bytes.to_vec()));
+            if let Some(beneath) = state.beneath_cache.get_mut(file) {
+                overwrite(beneath, offset as usize, bytes);
+            }
             overwrite(
                 state.files.entry(file.to_owned()).or_default(),
                 offset as usize,
@@ -301,11 +321,25 @@ impl Disk for Hardware {
                 state.removed.clear();
             }
         })
+        .inspect_err(|_| {
+            let state = &mut *self.0.borrow_mut();
+            if state.loses_writes
+                && let Some(lost) = state.unsynced.remove(file)
+            {
+                let beneath = state.beneath_cache.entry(file.to_owned());
+                beneath.or_insert(lost.durable.unwrap_or_default());
+            }
+        })
+    }
+
+    fn uncache(&mut self, file: &str) -> io::Result<()> {
+        self.operate(|state| state.files.extend(state.beneath_cache.remove_entry(file)))
     }
 
     fn remove(&mut self, file: &str) -> io::Result<()> {
         self.operate(|state| {
-            let current = state.files.remove(file);
+            let cached = state.files.remove(file);
+            let current = state.beneath_cache.remove(file).or(cached);
             let durable = state
                 .unsynced
                 .remove(file)

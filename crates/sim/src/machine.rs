@@ -129,6 +129,7 @@ impl World {
         }
         let hardware = machine.hardware.clone();
         hardware.mend();
+        hushvault_kernel::distrust_the_cache(&mut hardware.clone()).expect("it was mended");
         hushvault_kernel::mend_torn_blocks(&mut hardware.clone()).expect("it was mended");
         let (journal, found) = Journal::open(
             hardware.clone(),

@@ -98,6 +98,10 @@ pub trait Disk {
     /// Makes the file's name and contents survive a power cut. A missing file needs nothing.
     fn sync(&mut self, file: &str) -> io::Result<()>;
     fn remove(&mut self, file: &str) -> io::Result<()>;
+    /// Later reads of what has been synced come from the disk itself, and from no cache.
+    fn uncache(&mut self, _file: &str) -> io::Result<()> {
+        Ok(())
+    }
     /// What room is left must be kept for the journal, the ledger and the records.
     fn is_nearly_full(&self) -> bool {
         false

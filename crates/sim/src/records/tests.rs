@@ -1,4 +1,5 @@
 use hushvault_kernel::Tuning;
+use hushvault_kernel::hardware::Disk;
 use hushvault_twin::inside;
 
 use super::*;
@@ -58,6 +59,27 @@ fn a_box_takes_its_seat_only_when_it_has_read_its_oldest_record() {
         world.edit_disk(0, spoil_first_slots);
         world.start(0)?;
         world.demand("it has no seat", |world| says(world, 0).ready)?;
+        assert!((0..LOGS).all(|log| world.lacking(0, log).is_empty()));
+        Ok(())
+    });
+}
+
+#[test]
+fn after_a_failed_sync_a_box_does_not_vouch_for_what_is_only_in_the_cache() {
+    in_calm_fleets(2048, |world| {
+        world.enroll_some()?;
+        world.run_for(seconds(1))?;
+        world.kill(0);
+        let mut disk = world.machines[0].hardware.clone();
+        disk.mend();
+        let records = RECORD_FILES.map(|name| (name, disk.peek(name)));
+        world.empty_disk(0);
+        for (name, bytes) in &records {
+            disk.write(name, 0, bytes).unwrap();
+        }
+        disk.break_after(0);
+        assert!(RECORD_FILES.iter().all(|name| disk.sync(name).is_err()));
+        world.restart(0)?;
         assert!((0..LOGS).all(|log| world.lacking(0, log).is_empty()));
         Ok(())
     });
