@@ -13,4 +13,9 @@ The snapshot won if it came before the copy was read, while the copy waited for 
 
 **Cost.** A snapshot that is ignored comes again after 1.5 s, so a reopening can take that much longer for a box that needs one.
 
+**Still open.** A box that the order does not name joins as a learner, and takes a snapshot without reading its journal. So a record is lost if all of this comes together: every box that acknowledged it
+and takes part in the reopening has already dropped its entry and lost its slot to damage, and every other that acknowledged it had not yet written the slot, which takes a quarter of a second.
+The loss is [reported](gives-up-records.md). Only a box that knows the order can tell which of its old entries were committed, so a fix must carry the order to latecomers. That has not been tried.
+`records_that_are_only_in_the_journals_of_boxes_that_miss_a_reopening_survive_it` shows it, and is expected to fail.
+
 **Test.** `in_a_reopening_a_snapshot_does_not_displace_the_journal`, in `crates/sim/src/records/tests.rs`, forces the order in three ways. The planted bug is `snapshot-displaces-journal`.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use hushvault_box::policy::{self, Effect, Engine, Job};
 use hushvault_kernel::amendment::Amendment;
 use hushvault_kernel::calls::{Call, Circumstances, Reading, Requesting, Step};
-use hushvault_kernel::hardware::Disk;
+use hushvault_kernel::hardware::{Chip, Disk};
 use hushvault_kernel::order::{Signed, SignedOrder};
 use hushvault_kernel::{Event, Journal, JournalJob, Locator, Notice, RequestId, Seat, Store, Wire};
 use hushvault_protocol::wire::Hint;
@@ -51,6 +51,8 @@ pub struct Process {
     pub holes: Holes,
     /// Its store jobs wait meanwhile.
     pub store_stalls: bool,
+    /// Its journal jobs wait while its chip is in this era.
+    pub journal_stalls_in: Option<u32>,
     /// Its disk has begun to fail.
     pub doomed: bool,
     /// Its host has been hostile, so it owes nobody an answer until it restarts.
@@ -114,6 +116,7 @@ impl Process {
             ready_in: None,
             holes: Holes::default(),
             store_stalls: false,
+            journal_stalls_in: None,
             doomed: false,
             has_lied: false,
             has_panicked: false,
@@ -359,6 +362,10 @@ impl World {
 
     fn run_journal_job(&mut self, address: Address) {
         let index = address.machine;
+        let era = self.machines[index].hardware.marks().era;
+        if self.process(index).journal_stalls_in == Some(era) {
+            return self.after_disk(address, Input::RunJournalJob);
+        }
         let Some(job) = self.process(index).journal_job.take() else {
             return;
         };

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use hushvault_box::policy::{LogMessage, Message, Records};
 use hushvault_check::history::Got;
+use hushvault_kernel::hardware::Disk;
 use hushvault_kernel::{
     Event, Head, LEDGER_FILES, LOGS, Locator, RECORD_FILES, Sealed, Seat, Status, Wire,
 };
@@ -37,15 +38,15 @@ pub struct Holes {
 }
 
 /// What keeps a box from opening its own copy.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Delay {
-    Acceptances,
+    Journals,
     Disks,
     Stores,
 }
 
 impl Delay {
-    const ALL: [Self; 3] = [Self::Acceptances, Self::Disks, Self::Stores];
+    const ALL: [Self; 3] = [Self::Journals, Self::Disks, Self::Stores];
 }
 
 impl World {
@@ -115,10 +116,12 @@ impl World {
 
     /// The fleet must be calm, with sound disks.
     pub fn endanger_records(&mut self) -> Checked {
-        match self.dice.below(12) {
+        match self.dice.below(8) {
             0 => self.silence_the_holders(),
             1 => self.call_everything_superseded(),
-            2 => {
+            2 => self.damage_the_oldest_records(),
+            3 => self.restart_after_a_failed_sync(),
+            4 | 5 => {
                 let delay = self.dice.pick(&Delay::ALL);
                 self.offer_a_snapshot_before_the_copy_opens(delay)
             }
@@ -220,28 +223,77 @@ impl World {
         self.start(first)?;
         self.run_until(seconds(5), Self::all_ready)?;
         self.cut_all_power();
-        self.edit_disk(first, |image| {
-            image.retain(|name, _| !RECORD_FILES.contains(&name.as_str()))
-        });
         self.note("in the end, a snapshot came before a box's own copy");
-        (0..self.machines.len()).try_for_each(|index| self.start(index))?;
-        let mut ways = Vec::new();
+        // Without its records it could not open while no store answers, so then they go later.
+        if delay != Delay::Stores {
+            self.remove_records(first);
+        }
+        self.start_and_order()?;
+        let era = self.custodians.highest_era();
         for &one in others {
             match delay {
-                Delay::Acceptances => ways.extend(others.iter().map(|other| (one, *other))),
+                Delay::Journals => self.process(one).journal_stalls_in = Some(era),
                 Delay::Disks => self.machines[one].slow_disk = true,
                 Delay::Stores => self.process(one).store_stalls = true,
             }
         }
-        self.network.cut(&ways);
-        self.start_and_order()?;
         self.run_for(seconds(10))?;
+        if delay == Delay::Stores {
+            self.remove_records(first);
+            self.process(first).holes.are_excused = true;
+        }
         for &one in others {
             self.machines[one].slow_disk = false;
-            self.process(one).store_stalls = false;
+            let process = self.process(one);
+            (process.store_stalls, process.journal_stalls_in) = (false, None);
         }
-        self.heal(&ways);
         self.demand_keys(&accounts)
+    }
+
+    /// That is how a repair leaves a disk when it is cut short.
+    fn damage_the_oldest_records(&mut self) -> Checked {
+        let victim = self.enroll_and_kill_one()?;
+        self.edit_disk(victim, spoil_first_slots);
+        self.demand_records_by_its_seat(victim)
+    }
+
+    /// A box has fetched all its records, and the disk failed as it synced them.
+    fn restart_after_a_failed_sync(&mut self) -> Checked {
+        let victim = self.enroll_and_kill_one()?;
+        let mut disk = self.machines[victim].hardware.clone();
+        let files = RECORD_FILES.map(|name| (name, disk.peek(name)));
+        self.remove_records(victim);
+        for (name, bytes) in files {
+            disk.mend();
+            disk.break_after(1);
+            let written = disk.write(name, 0, &bytes);
+            assert!(written.is_ok() && disk.sync(name).is_err());
+        }
+        self.demand_records_by_its_seat(victim)
+    }
+
+    fn enroll_and_kill_one(&mut self) -> Checked<usize> {
+        self.enroll_some()?;
+        self.run_for(seconds(1))?;
+        let victim = self.all_boxes()[0];
+        self.kill(victim);
+        Ok(victim)
+    }
+
+    fn demand_records_by_its_seat(&mut self, index: usize) -> Checked {
+        self.start(index)?;
+        let serves = |world: &Self| world.status(index).is_some_and(|it| it.ready);
+        self.demand("a box did not get its seat back", serves)?;
+        let lacking = |world: &mut Self| {
+            BTreeSet::from_iter((0..LOGS).flat_map(|log| world.lacking(index, log)))
+        };
+        let at_first = lacking(self);
+        self.run_for(BETWEEN_CHECKS)?;
+        if !at_first.is_disjoint(&lacking(self)) {
+            let what = format!("box {index} took its seat without a record that its peers have");
+            return Err(broken(5, what));
+        }
+        Ok(())
     }
 
     /// In any order.
@@ -280,6 +332,11 @@ impl World {
         machine.tampered = Some(Tampered::Damaged);
     }
 
+    fn remove_records(&mut self, index: usize) {
+        let is_other = |name: &String, _: &mut _| !RECORD_FILES.contains(&name.as_str());
+        self.edit_disk(index, |image| image.retain(is_other));
+    }
+
     fn empty_disk(&mut self, index: usize) {
         self.edit_disk(index, Image::clear);
     }
@@ -302,5 +359,12 @@ impl World {
             Vec::from_iter((boxes.iter()).map(|at| (*account, Op::Try(Guess::Right), *at)))
         };
         self.call_each(accounts.iter().flat_map(at_each).collect(), true)
+    }
+}
+
+fn spoil_first_slots(image: &mut Image) {
+    for name in RECORD_FILES {
+        let first = image.get_mut(name).and_then(|file| file.first_mut());
+        first.into_iter().for_each(|byte| *byte ^= 1);
     }
 }

@@ -1,5 +1,4 @@
 use hushvault_kernel::Tuning;
-use hushvault_kernel::hardware::Disk;
 use hushvault_twin::inside;
 
 use super::*;
@@ -18,12 +17,6 @@ fn in_calm_fleets(block_facts: u32, story: impl Fn(&mut World) -> Checked) {
         });
         let outcome = world.open_first().and_then(|()| story(&mut world));
         assert_eq!(outcome, Ok(()), "seed {seed}");
-    }
-}
-
-fn spoil_first_slots(image: &mut Image) {
-    for name in RECORD_FILES {
-        (image.get_mut(name).into_iter()).for_each(|file| file[0] ^= 1);
     }
 }
 
@@ -50,39 +43,40 @@ fn in_a_reopening_a_snapshot_does_not_displace_the_journal() {
     }
 }
 
+/// Only a box that the order names opens its journal.
 #[test]
-fn a_box_takes_its_seat_only_when_it_has_read_its_oldest_record() {
+#[should_panic(expected = "known issue")]
+fn records_that_are_only_in_the_journals_of_boxes_that_miss_a_reopening_survive_it() {
     in_calm_fleets(1, |world| {
-        world.enroll_some()?;
-        world.run_for(seconds(1))?;
-        world.kill(0);
-        world.edit_disk(0, spoil_first_slots);
-        world.start(0)?;
-        world.demand("it has no seat", |world| says(world, 0).ready)?;
-        assert!((0..LOGS).all(|log| world.lacking(0, log).is_empty()));
-        Ok(())
+        world.plan.tuning.segment_bytes = 300;
+        world.restart(0)?;
+        (3..5).for_each(|index| world.kill(index));
+        (1..3).for_each(|index| world.process(index).store_stalls = true);
+        world.run_for(seconds(3))?;
+        let accounts = world.enroll_some()?;
+        world.cut_all_power();
+        world.remove_records(0);
+        (1..3).for_each(|index| world.machines[index].retired = true);
+        world.start_and_order()?;
+        world.demand("the vault stays closed", |world| says(world, 0).ready)?;
+        (1..3).for_each(|index| world.machines[index].retired = false);
+        (1..3).try_for_each(|index| world.start(index))?;
+        world.demand("the late boxes have no seats", World::all_ready)?;
+        world.run_for(seconds(5))?;
+        let lost = says(world, 0).total(|log| log.unavailable_records);
+        assert_eq!(lost, 0, "known issue: records are lost with one disk");
+        world.demand_keys(&accounts)
     });
 }
 
 #[test]
+fn a_box_takes_its_seat_only_when_it_has_read_its_oldest_record() {
+    in_calm_fleets(1, World::damage_the_oldest_records);
+}
+
+#[test]
 fn after_a_failed_sync_a_box_does_not_vouch_for_what_is_only_in_the_cache() {
-    in_calm_fleets(2048, |world| {
-        world.enroll_some()?;
-        world.run_for(seconds(1))?;
-        world.kill(0);
-        let mut disk = world.machines[0].hardware.clone();
-        disk.mend();
-        let records = RECORD_FILES.map(|name| (name, disk.peek(name)));
-        world.empty_disk(0);
-        for (name, bytes) in &records {
-            disk.write(name, 0, bytes).unwrap();
-        }
-        disk.break_after(0);
-        assert!(RECORD_FILES.iter().all(|name| disk.sync(name).is_err()));
-        world.restart(0)?;
-        assert!((0..LOGS).all(|log| world.lacking(0, log).is_empty()));
-        Ok(())
-    });
+    in_calm_fleets(2048, World::restart_after_a_failed_sync);
 }
 
 #[test]
