@@ -153,6 +153,10 @@ impl<D: Disk> Disk for PatientDisk<D> {
         (self.watch.during(&mut remove)).or_else(|error| self.watch.until_room(error, remove))
     }
 
+    fn uncache(&mut self, file: &str) -> io::Result<()> {
+        self.watch.during(|| self.disk.uncache(file))
+    }
+
     fn is_nearly_full(&self) -> bool {
         self.disk.is_nearly_full()
     }
@@ -199,6 +203,19 @@ mod tests {
         fn remove(&mut self, _: &str) -> io::Result<()> {
             unimplemented!()
         }
+
+        fn uncache(&mut self, _: &str) -> io::Result<()> {
+            self.cached.clear();
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_patient_disk_drops_the_cache_of_the_disk_beneath() {
+        let mut disk = PatientDisk::new(Failing::default(), DiskWatch::default());
+        disk.write("file", 0, b"a").unwrap();
+        disk.uncache("file").unwrap();
+        assert_eq!(disk.read("file", 0, 1).unwrap(), b"");
     }
 
     const FULL: Option<ErrorKind> = Some(ErrorKind::StorageFull);
