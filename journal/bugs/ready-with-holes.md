@@ -7,7 +7,8 @@
 **Fix.** The scrub's first pass reads every record at full speed, and the box asks for its seat only afterwards. In a reopening a box has its vote from the order, and its ledger is not current
 until it has used that vote. There it serves at once, but fails `/ready` and shows `unchecked_records` until the pass is over.
 
-**Cost.** A restart is longer by one reading of the record files.
+**Cost.** A restart is longer by one reading of the record files. With two million records, 344 MB, and an empty page cache, `bench/rebuild --sites 3` restarted a box in 3.2 s against 0.8 s.
+That is one run each on a busy machine, and a debug build against a release, so it overstates the cost.
 At 600 million accounts they are 103 GB: by arithmetic, three and a half minutes at 500 MB a second. So a restart no longer meets its goal of two minutes, and a rolling restart of 45 boxes
 takes about two and a half hours more. After a reopening that reading competes with clients.
 
