@@ -19,6 +19,8 @@ pub enum ChipError {
     Damaged(PathBuf),
     #[error("cannot use the chip {0}: {1}")]
     Format(PathBuf, UnknownFormat),
+    #[error("the chip {0} is sealed under another key; give its own as `chip_key` in the config")]
+    OtherChipKey(PathBuf),
     #[error("the chip {0} already belongs to a fleet, and can never join another")]
     AlreadyMember(PathBuf),
     #[error("cannot use the chip {0}: {1}")]

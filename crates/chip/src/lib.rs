@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use self::certificates::{SigningKey, certify};
 pub use self::error::ChipError;
 use self::error::Result;
+pub use self::stand_in::ChipKey;
 use self::stand_in::StandIn;
 use self::tpm::TpmHandle;
 
@@ -85,13 +86,23 @@ impl HeldChip {
     /// A TPM needs approvals that cover this release, and a stand-in takes none. A power cut leaves the chip blank
     /// or a member.
     pub fn join(&mut self, membership: Membership, approved: Option<DatedApprovals>) -> Result<()> {
+        self.join_when(membership, approved, false)
+    }
+
+    /// `late` says that the fleet has opened. A TPM need not care: it can never be blank again under one identity.
+    pub fn join_when(
+        &mut self,
+        membership: Membership,
+        approved: Option<DatedApprovals>,
+        late: bool,
+    ) -> Result<()> {
         let path = &self.path;
         if self.membership.is_some() {
             return Err(ChipError::AlreadyMember(path.clone()));
         }
         check_mark(path, &membership)?;
         match (&mut self.kind, approved) {
-            (Kind::StandIn(file), None) => file.join(&membership)?,
+            (Kind::StandIn(file), None) => file.join(&membership, late)?,
             (Kind::Tpm(tpm), Some(approved)) => tpm.join(&self.device, &membership, approved)?,
             _ => return Err(ChipError::OtherKind),
         }
@@ -118,6 +129,7 @@ impl Chip for HeldChip {
 
     fn recall(&self) -> Recall {
         match &self.kind {
+            Kind::StandIn(file) if file.marks.current().lost => Recall::Lost,
             Kind::StandIn(_) => Recall::Exact,
             Kind::Tpm(tpm) => tpm.anchor().recall(),
         }
@@ -125,7 +137,7 @@ impl Chip for HeldChip {
 
     fn regain(&mut self) -> io::Result<()> {
         let regained = match &mut self.kind {
-            Kind::StandIn(_) => Ok(()),
+            Kind::StandIn(file) => file.marks.update(|copy| copy.lost = false),
             Kind::Tpm(tpm) => tpm.anchor().regain(),
         };
         regained.map_err(io::Error::other)

@@ -28,7 +28,7 @@ pub struct MarksCopy {
     /// The copy with more writes is the current one.
     writes: u64,
     pub(crate) count: u64,
-    /// No copy was believed at some start, so `marks` may be lower than what the box once acknowledged.
+    /// No copy was believed at some start, or a stand-in joined late. So `marks` may be lower than what the box once acknowledged.
     pub(crate) lost: bool,
     pub(crate) marks: Marks,
 }

@@ -5,45 +5,103 @@
 //! | 0, 4096 | the two copies of the marks |
 //! | 8192 | the device: its keys and certificates, written by the factory |
 //! | after it | the membership, written once |
+//!
+//! The factory writes the device in the clear. A box that has a [`ChipKey`] seals it at its first start, and then seals
+//! the membership too, so a copy of the file gives nothing. Root on the running machine has that key as well.
 
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use hushvault_kernel::keys::Membership;
+use hushvault_kernel::encode;
+use hushvault_kernel::keys::{Membership, Sealer, TAG};
 use rustix::fs::OFlags;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zeroize::Zeroizing;
 
 use crate::error::{ChipError, Result};
-use crate::files::{CHECKSUM, open_plain, read_small, unpack};
+use crate::files::{
+    CHECKSUM, create_private, open_plain, pack, read_plain, read_small, sync_folder, unpack,
+};
 use crate::marks::{BLOCK, MarksFile};
-use crate::{HeldChip, Kind, OurFormat, check_mark};
+use crate::{Device, HeldChip, Kind, OurFormat, check_mark};
 
 /// A stand-in has no counter. The count in its marks rises once, after the membership is durable, and so tells a
 /// damaged membership from an unfinished one.
 const JOINED: u64 = 1;
 
+/// In the place of a format, it says that the device and the membership are sealed.
+const SEALED: u16 = 0x8001;
+
+/// AES-GCM-SIV bears a fixed nonce: it shows only whether two sealed values are the same.
+const NONCE: [u8; 12] = [0; 12];
+
+/// What a stand-in is sealed under. It must be kept apart from the box's files.
+pub struct ChipKey(Zeroizing<[u8; 32]>);
+
+impl ChipKey {
+    pub fn read(path: &Path) -> Result<Self> {
+        let failed = ChipError::at(path);
+        let bytes = read_plain(path).map_err(failed)?;
+        if bytes.len() < 32 {
+            return Err(failed(io::Error::other("a key needs 32 random bytes")));
+        }
+        let key = blake3::derive_key("hushvault 1 stand-in chip file", &bytes);
+        Ok(Self(key.into()))
+    }
+
+    fn seal(&self, value: &impl Serialize) -> (u16, Vec<u8>) {
+        let mut sealed = encode(&(value, [0_u8; TAG]));
+        Sealer::new(&self.0).seal(NONCE, &[], &mut sealed);
+        (SEALED, sealed)
+    }
+
+    fn open<T: DeserializeOwned>(&self, sealed: Vec<u8>) -> Option<T> {
+        let mut sealed = Zeroizing::new(sealed);
+        postcard::from_bytes(Sealer::new(&self.0).open(NONCE, &[], &mut sealed)?).ok()
+    }
+}
+
 pub(crate) struct StandIn {
     pub marks: MarksFile,
     membership_offset: u64,
+    key: Option<ChipKey>,
 }
 
 impl HeldChip {
-    /// Waits up to `patience` for a dying predecessor to let go.
-    pub fn stand_in(path: &Path, patience: Duration) -> Result<Self> {
+    /// Waits up to `patience` for a dying predecessor to let go. With a key, it seals a file that is in the clear.
+    pub fn stand_in(path: &Path, key: Option<ChipKey>, patience: Duration) -> Result<Self> {
         let file = hold(path, patience)?;
         let bytes = read_small(&file).map_err(ChipError::at(path))?;
         let damaged = || ChipError::Damaged(path.into());
-        let rest = bytes.get(2 * BLOCK..).ok_or_else(damaged)?;
+        let (copies, rest) = bytes.split_at_checked(2 * BLOCK).ok_or_else(damaged)?;
         let (format, _) = unpack::<u16>(CHECKSUM, rest).ok_or_else(damaged)?;
-        OurFormat::try_from(format).map_err(|error| ChipError::Format(path.into(), error))?;
-        let (device, rest) = unpack(CHECKSUM, rest).ok_or_else(damaged)?;
+        let opener = match format {
+            SEALED => Some(key.as_ref().ok_or(ChipError::OtherChipKey(path.into()))?),
+            _ => OurFormat::try_from(format)
+                .map(|_| None)
+                .map_err(|error| ChipError::Format(path.into(), error))?,
+        };
+        let (device, rest): (Device, _) = take(path, opener, rest)?;
+        let clear = file.try_clone().map_err(ChipError::at(path))?;
         let mut marks = MarksFile::new(path, file, CHECKSUM, 0)?;
         let membership = match marks.current() {
+            copy if copy.count == JOINED => Some(take(path, opener, rest)?.0),
             copy if copy.lost => return Err(damaged()),
-            copy if copy.count == JOINED => Some(unpack(CHECKSUM, rest).ok_or_else(damaged)?.0),
             _ => None,
         };
         membership.iter().try_for_each(|it| check_mark(path, it))?;
+        if let (None, Some(unused)) = (opener, &key) {
+            let mut sealed = [copies, &pack(CHECKSUM, &unused.seal(&device))].concat();
+            if let Some(membership) = &membership {
+                sealed.extend(&*pack(CHECKSUM, &unused.seal(membership)));
+            }
+            replace(path, &clear, &sealed).map_err(ChipError::at(path))?;
+            return Self::stand_in(path, key, patience);
+        }
         // Only one copy may have these marks, and the box is about to count on them.
         marks.update(|_| ())?;
         Ok(Self {
@@ -53,16 +111,48 @@ impl HeldChip {
             kind: Kind::StandIn(StandIn {
                 marks,
                 membership_offset: (bytes.len() - rest.len()) as u64,
+                key,
             }),
         })
     }
 }
 
 impl StandIn {
-    pub fn join(&mut self, membership: &Membership) -> Result<()> {
-        self.marks.write(self.membership_offset, membership)?;
-        self.marks.update(|copy| copy.count = JOINED)
+    /// A blank stand-in may be a leftover copy of one that has served. So if it is `late`, its marks start as lost.
+    pub fn join(&mut self, membership: &Membership, late: bool) -> Result<()> {
+        let at = self.membership_offset;
+        match &self.key {
+            Some(key) => self.marks.write(at, &key.seal(membership))?,
+            None => self.marks.write(at, membership)?,
+        }
+        (self.marks).update(|copy| (copy.count, copy.lost) = (JOINED, late))
     }
+}
+
+/// The value at the start of `bytes`, and what follows it.
+fn take<'a, T: DeserializeOwned>(
+    path: &Path,
+    key: Option<&ChipKey>,
+    bytes: &'a [u8],
+) -> Result<(T, &'a [u8])> {
+    let damaged = || ChipError::Damaged(path.into());
+    let Some(key) = key else {
+        return unpack(CHECKSUM, bytes).ok_or_else(damaged);
+    };
+    let ((_, sealed), rest) = unpack::<(u16, _)>(CHECKSUM, bytes).ok_or_else(damaged)?;
+    let value = key.open(sealed);
+    Ok((value.ok_or(ChipError::OtherChipKey(path.into()))?, rest))
+}
+
+/// A power cut leaves the old file or the new. The old is then overwritten, which also stops a process that waits for it.
+fn replace(path: &Path, old: &File, bytes: &[u8]) -> io::Result<()> {
+    let new = path.with_added_extension("new");
+    fs::remove_file(&new).ok();
+    create_private(&new, bytes)?;
+    fs::rename(&new, path)?;
+    sync_folder(path)?;
+    old.write_all_at(&vec![0; bytes.len()], 0)?;
+    old.sync_data()
 }
 
 fn hold(path: &Path, patience: Duration) -> Result<File> {

@@ -79,8 +79,9 @@ fn one_process_at_a_time_holds_a_chip() {
     assert!(matches!(chip.hold(), Err(ChipError::Held(_))));
     assert_eq!(holder.device.key.public(), chip.identity);
     let path = chip.path.clone();
-    let successor =
-        std::thread::spawn(move || HeldChip::stand_in(&path, Duration::from_secs(60)).is_ok());
+    let successor = std::thread::spawn(move || {
+        HeldChip::stand_in(&path, None, Duration::from_secs(60)).is_ok()
+    });
     std::thread::sleep(Duration::from_millis(50));
     drop(holder);
     assert!(successor.join().unwrap());
@@ -121,7 +122,7 @@ fn a_charter_whose_mark_and_seed_disagree_is_neither_joined_nor_loaded() {
         let Kind::StandIn(file) = &mut held.kind else {
             unreachable!()
         };
-        file.join(&membership).unwrap();
+        file.join(&membership, false).unwrap();
         drop(held);
         assert!(matches!(chip.hold(), Err(ChipError::FalseMark(..))));
         fs::write(&chip.path, &blank).unwrap();
@@ -138,6 +139,65 @@ fn a_power_cut_while_joining_leaves_the_chip_free_to_join() {
         .join(membership(&[&chip]), None)
         .unwrap();
     assert!(chip.hold().unwrap().membership().is_some());
+}
+
+#[test]
+fn a_chip_that_joins_late_has_lost_its_marks_until_it_regains_them() {
+    let chip = TestChip::new(&Factory::generate());
+    let joined = (chip.hold().unwrap()).join_when(membership(&[&chip]), None, true);
+    joined.unwrap();
+    chip.hold().unwrap().raise(marks(1, 9)).unwrap();
+    assert_eq!(chip.hold().unwrap().recall(), Recall::Lost);
+    chip.hold().unwrap().regain().unwrap();
+    assert_eq!(chip.hold().unwrap().recall(), Recall::Exact);
+}
+
+#[test]
+fn a_sealed_chip_shows_no_secret_and_opens_only_under_its_key() {
+    for joins_in_the_clear in [false, true] {
+        let chip = TestChip::new(&Factory::generate());
+        let hold_under = |byte| {
+            let path = chip.path.with_file_name("key");
+            fs::write(&path, [byte; 32]).unwrap();
+            HeldChip::stand_in(&chip.path, Some(ChipKey::read(&path)?), Duration::ZERO)
+        };
+        let fleet = membership(&[&chip]);
+        let held = if joins_in_the_clear {
+            chip.hold()
+        } else {
+            hold_under(1)
+        };
+        let mut held = held.unwrap();
+        held.join(fleet.clone(), None).unwrap();
+        held.raise(marks(1, 9)).unwrap();
+        drop(held);
+
+        let held = hold_under(1).unwrap();
+        assert_eq!(
+            held.membership().unwrap().seed.expose(),
+            fleet.seed.expose()
+        );
+        assert_eq!(
+            (held.device.key.public(), held.marks()),
+            (chip.identity, marks(1, 9))
+        );
+        assert!(matches!(hold_under(1), Err(ChipError::Held(_))));
+        let (file, signing_key) = (
+            fs::read(&chip.path).unwrap(),
+            hushvault_kernel::encode(&held.device.key),
+        );
+        for secret in [
+            &fleet.seed.expose()[..],
+            held.sealing_key().expose(),
+            &signing_key,
+        ] {
+            assert!(!file.windows(secret.len()).any(|bytes| bytes == secret));
+        }
+        drop(held);
+        for refusal in [chip.hold(), hold_under(2)] {
+            assert!(matches!(refusal, Err(ChipError::OtherChipKey(_))));
+        }
+    }
 }
 
 #[test]

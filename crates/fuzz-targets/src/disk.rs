@@ -221,7 +221,7 @@ impl Default for Chips {
         let folder = TempDir::new().unwrap();
         let path = folder.path().join("chip");
         Factory::generate().make_chip(&path).unwrap();
-        HeldChip::stand_in(&path, Duration::ZERO)
+        HeldChip::stand_in(&path, None, Duration::ZERO)
             .unwrap()
             .join(MEMBERSHIP.clone(), None)
             .unwrap();
@@ -282,7 +282,7 @@ impl Target for Chips {
             },
         )
         .unwrap();
-        let Ok(chip) = HeldChip::stand_in(&path, Duration::ZERO) else {
+        let Ok(chip) = HeldChip::stand_in(&path, None, Duration::ZERO) else {
             return false;
         };
         assert!(

@@ -27,7 +27,7 @@ impl Target for Hellos {
         let hellos = [
             encode(&(0_u8, [1_u8; 32], MEMBERSHIP.tenure)),
             encode(&1_u8),
-            encode(&(2_u8, &*MEMBERSHIP, None::<()>)),
+            encode(&(2_u8, &*MEMBERSHIP, None::<()>, false)),
         ];
         let framed = |body: Vec<u8>| [&[0, 2], &(body.len() as u16).to_be_bytes(), &*body].concat();
         hellos.map(framed).into()

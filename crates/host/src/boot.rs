@@ -1,6 +1,7 @@
 //! A box's life: take the chip, belong to a fleet, read the disk, then serve until told to stop.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
@@ -15,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::admin::server::Admin;
 use crate::calls::Calls;
-use crate::config::Config;
+use crate::config::{Config, ConfigError};
 use crate::disk::FileDisk;
 use crate::driver::Driver;
 use crate::error::BoxError;
@@ -35,6 +36,12 @@ use crate::{disk_format, process, tpm};
 ///
 /// There is nothing to flush on the way out: whatever a box has acknowledged is already synced.
 pub fn run(config: Config, config_file: PathBuf) -> Result<(), BoxError> {
+    // The lab keeps a whole fleet in one folder.
+    if !cfg!(feature = "lab") {
+        let volume_of = |path: &Path| Ok(std::fs::metadata(path)?.dev());
+        let apart = config.check_apart(volume_of);
+        apart.map_err(|why| ConfigError::Wrong(config_file.clone(), why))?;
+    }
     let (booting, admin_port) = Booting::new(config)?;
     let admin = booting.admin.clone();
     one_thread_runtime()?.block_on(async {
@@ -92,7 +99,11 @@ struct Booting {
 impl Booting {
     fn new(config: Config) -> Result<(Self, Port), BoxError> {
         let admin = Admin {
-            platform: Platform::take(&config.chip, config.tpm.as_ref())?,
+            platform: Platform::take(
+                &config.chip,
+                config.chip_key.as_deref(),
+                config.tpm.as_ref(),
+            )?,
             peers: config.peers.len(),
             may_found: config.fleet.is_none(),
             restart_lock: Default::default(),

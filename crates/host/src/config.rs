@@ -16,6 +16,8 @@ use crate::kernel::Tuning;
 #[serde(deny_unknown_fields)]
 pub struct Config {
     pub chip: PathBuf,
+    /// The key that a stand-in is sealed under. Only the lab may do without.
+    pub chip_key: Option<PathBuf>,
     /// The folder for everything else that the box writes.
     pub disk: PathBuf,
     /// Every box's peer address as `host:port`, by seat, this box's included.
@@ -67,7 +69,10 @@ impl Config {
         let wrong = |why| ConfigError::Wrong(path.into(), why);
         let mut config: Self = toml::from_str(&text).map_err(|error| wrong(error.to_string()))?;
         let folder = path.parent().unwrap_or(Path::new(""));
-        for path in [&mut config.chip, &mut config.disk] {
+        for path in [&mut config.chip, &mut config.disk]
+            .into_iter()
+            .chain(&mut config.chip_key)
+        {
             *path = folder.join(&path);
         }
         for path in config
@@ -104,6 +109,32 @@ impl Config {
     pub(crate) fn workers(&self) -> usize {
         self.workers
             .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from))
+    }
+
+    /// A stand-in remembers only for as long as nobody puts its file back, and keeps secrets only from those who lack its
+    /// key. So no image of the disk or of the system may hold the chip, and no image of the chip or the disk its key.
+    /// `volume_of` tells the file system of a path.
+    pub fn check_apart(&self, volume_of: impl Fn(&Path) -> io::Result<u64>) -> Result<(), String> {
+        if self.tpm.is_some() {
+            return Ok(());
+        }
+        let key = self
+            .chip_key
+            .as_ref()
+            .ok_or("a stand-in chip needs a `chip_key`")?;
+        let volume =
+            |path: &Path| volume_of(path).map_err(|error| format!("{}: {error}", path.display()));
+        let (chip, disk) = (volume(&self.chip)?, volume(&self.disk)?);
+        if chip == disk || chip == volume(Path::new("/"))? {
+            return Err(
+                "`chip` needs a volume of its own, or restoring an image would restore it too"
+                    .into(),
+            );
+        }
+        if [chip, disk].contains(&volume(key)?) {
+            return Err("`chip_key` must be on neither the chip's volume nor the disk's".into());
+        }
+        Ok(())
     }
 
     fn validate(&self) -> Result<(), String> {

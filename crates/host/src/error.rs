@@ -6,10 +6,14 @@ use std::path::PathBuf;
 
 use hushvault_platform::ChipError;
 
+use crate::config::ConfigError;
+
 #[derive(Debug, thiserror::Error)]
 pub enum BoxError {
     #[error(transparent)]
     Chip(#[from] ChipError),
+    #[error(transparent)]
+    Config(#[from] ConfigError),
     #[error(
         "the config lists {peers} peers, but the fleet has {seats} seats; list one address for each seat"
     )]

@@ -27,7 +27,7 @@ fn the_documented_example_loads_and_is_written_back_the_same() {
 
 #[test]
 fn a_relative_path_starts_from_the_configs_folder() {
-    let config = load(&example().replace("/etc/hushvault/chip", "chip")).unwrap();
+    let config = load(&example().replace("/var/lib/hushvault-chip/chip", "chip")).unwrap();
     assert_eq!(config.chip, std::env::temp_dir().join("chip"));
 }
 
@@ -43,11 +43,35 @@ fn a_wrong_config_is_told_which_field_is_wrong() {
             "box-1.example",
         ),
         (
-            example().replace("/etc/hushvault/chip", "/var/lib/hushvault/chip"),
+            example().replace("/var/lib/hushvault-chip/chip", "/var/lib/hushvault/chip"),
             "`chip` must lie outside",
         ),
     ] {
         let error = load(&text).unwrap_err().to_string();
         assert!(error.contains(field), "{error}");
+    }
+}
+
+#[test]
+fn a_release_keeps_a_stand_in_apart_from_the_disk_the_system_and_its_key() {
+    let shipped = load(include_str!("../../../deploy/five-sites/config.toml")).unwrap();
+    let check = |config: &Config, mounts: &[&str]| {
+        let volume_of = |path: &std::path::Path| {
+            let mount = mounts.iter().rposition(|mount| path.starts_with(mount));
+            Ok(mount.map_or(u64::MAX, |at| at as u64))
+        };
+        config.check_apart(volume_of).err().unwrap_or_default()
+    };
+    let (chip, disk) = ("/var/lib/hushvault-chip", "/var/lib/hushvault");
+    assert_eq!(check(&shipped, &[chip, "/run"]), "");
+    for mounts in [["/run", "/boot"], ["/run", "/var"], ["/run", disk]] {
+        assert!(check(&shipped, &mounts).contains("a volume of its own"));
+    }
+    for key in [None, Some(chip), Some(disk)] {
+        let config = Config {
+            chip_key: key.map(|folder| format!("{folder}/key").into()),
+            ..shipped.clone()
+        };
+        assert!(check(&config, &[chip, "/run"]).contains("`chip_key`"));
     }
 }

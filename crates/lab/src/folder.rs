@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use hushvault_chip::{ChipError, ChipKey, HeldChip};
 use hushvault_client::Client;
 use hushvault_client::pepper::PepperSecret;
 use hushvault_edge::pass::{Credentials, Pass, PassSecret};
@@ -100,6 +101,18 @@ impl Folder {
         )?;
         self.write_charter(charter)?;
         self.write_layout(layout)
+    }
+
+    /// What a local fleet's stand-ins are sealed under, once it has run. It lies outside every box's files.
+    pub fn chip_key(&self) -> PathBuf {
+        self.0.join("chips.key")
+    }
+
+    /// A box's stand-in.
+    pub fn hold_chip(&self, number: usize, patience: Duration) -> Result<HeldChip, ChipError> {
+        let key = Some(self.chip_key()).filter(|key| key.exists());
+        let key = key.as_deref().map(ChipKey::read).transpose()?;
+        HeldChip::stand_in(&self.chip(number), key, patience)
     }
 
     /// Founds the fleet, unless that is done, and writes `fleet.json`. The first box must be running.

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
-use hushvault_chip::{ChipError, HeldChip};
+use hushvault_chip::ChipError;
 use rustix::process::{Pid, test_kill_process};
 
 use self::arrange::Arrangement;
@@ -252,7 +252,7 @@ pub fn ask_restart(folder: &Folder, number: usize) -> Result<()> {
     let chip_is_held = || match tpm::is_on_tpms(folder) {
         true => tpm::Emulator::of_box(folder, number).is_on(),
         false => matches!(
-            HeldChip::stand_in(&folder.chip(number), Duration::ZERO),
+            folder.hold_chip(number, Duration::ZERO),
             Err(ChipError::Held(_))
         ),
     };

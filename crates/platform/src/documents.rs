@@ -84,6 +84,8 @@ pub struct Report {
     /// As at founding. All that an app trusts follows from it.
     pub fleet: Fleet,
     pub status: Status,
+    /// The serial of the approvals that this box's TPM holds. It has erased the root of every release that they omit.
+    pub unseals_for: Option<u32>,
     /// The first few of those that were asked for.
     pub amendments: Vec<Signed<Amendment>>,
 }
@@ -113,12 +115,18 @@ impl Question {
     }
 }
 
-pub fn report(keys: &Keys, vault: &Vault<impl Host>, Asked(question): Asked) -> SignedFile<Report> {
+pub fn report(
+    keys: &Keys,
+    vault: &Vault<impl Host>,
+    unseals_for: Option<u32>,
+    Asked(question): Asked,
+) -> SignedFile<Report> {
     let amendments = vault.amendments(question.after.unwrap_or(u32::MAX));
     let report = Report {
         question,
         fleet: Fleet::of(keys),
         status: vault.status(),
+        unseals_for,
         amendments: amendments.take(AMENDMENTS_IN_A_REPORT).cloned().collect(),
     };
     signed_by_root(keys, &report)

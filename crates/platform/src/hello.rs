@@ -3,11 +3,11 @@
 //! This file holds the only path by which a fleet's secrets leave a box, and the two by which they reach one.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use hushvault_chip::tpm::TpmHandle;
 use hushvault_chip::tpm::evidence::{Answer, Challenge, Claim, Evidence, Unproven};
-use hushvault_chip::{ChipError, random};
+use hushvault_chip::{ChipError, lock, random};
 use hushvault_kernel::amendment::{InForce, Tenure};
 use hushvault_kernel::charter::{Charter, PublicKey};
 use hushvault_kernel::keys::{Keys, Membership, Seed};
@@ -19,6 +19,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use zeroize::Zeroizing;
 
+use crate::roll::Roll;
 use crate::tls::{Certified, ChipTls};
 use crate::{Link, Offer};
 
@@ -31,8 +32,9 @@ pub enum Hello {
     Member([u8; 32], Tenure),
     /// "I belong to no fleet yet."
     Unfounded,
-    /// A member's answer to an unfounded chip that holds a seat. A TPM gets the approvals too.
-    Welcome(Membership, Option<DatedApprovals>),
+    /// A member's answer to an unfounded chip that holds a seat. A TPM gets the approvals too. The last says
+    /// whether the fleet has opened.
+    Welcome(Membership, Option<DatedApprovals>, bool),
     /// "I belong to no fleet yet, and this shows that I am an approved release on a TPM."
     Attested(Box<Evidence>),
     Challenge(Challenge),
@@ -51,6 +53,8 @@ pub enum LinkError {
     NoSeat(PublicKey),
     #[error("this box does not serve, so it cannot tell whether the chip {0} still holds a seat")]
     OutOfDate(PublicKey),
+    #[error("the chip in seat {0} has had the secrets; a blank copy of it gets none")]
+    NotAwaited(Seat),
     #[error("that address belongs to seat {0}; correct `peers` in the config")]
     OtherSeat(Seat),
     #[error("the peer does not hold this fleet's secrets")]
@@ -70,6 +74,7 @@ pub struct Credentials {
     pub tls: ChipTls,
     pub membership: Membership,
     pub keys: Arc<Keys>,
+    pub roll: Mutex<Roll>,
 }
 
 impl Credentials {
@@ -138,11 +143,14 @@ impl Credentials {
                     ),
                     _ => return Err(LinkError::Unexpected),
                 };
+                let tenure = in_force.tenure(seat);
+                let late = lock(&self.roll).awaits(tenure);
+                let late = late.ok_or(LinkError::NotAwaited(seat))?;
                 let membership = Membership {
-                    tenure: in_force.tenure(seat),
+                    tenure,
                     ..self.membership.clone()
                 };
-                say(&mut peer, &Hello::Welcome(membership, approved)).await?;
+                say(&mut peer, &Hello::Welcome(membership, approved, late)).await?;
                 tracing::info!(
                     seat,
                     "gave the fleet's secrets to the chip that holds this seat"
@@ -207,6 +215,10 @@ impl Credentials {
         if self.keys.link_proof(&peer.channel, &peer.chip) != proof {
             return Err(LinkError::OtherFleet);
         }
+        // A tenure from the future is only the peer's word, and must not shut out the seat's next chip.
+        if in_force.charter.seat_of(&peer.chip).is_some() {
+            lock(&self.roll).note(tenure);
+        }
         Ok(())
     }
 }
@@ -250,6 +262,7 @@ pub fn found(tls: &ChipTls, signed: &Signed<Charter>) -> Result<Offer, String> {
             tenure: Tenure::default(),
         },
         approved,
+        late: false,
     })
 }
 
@@ -260,7 +273,7 @@ pub async fn ask_to_join(tls: &ChipTls, tcp: TcpStream) -> Result<Offer, LinkErr
         None => say(&mut peer, &Hello::Unfounded).await?,
         Some(tpm) => attest(&mut peer, tpm).await?,
     }
-    let Hello::Welcome(membership, approved) = hear(&mut peer.stream).await? else {
+    let Hello::Welcome(membership, approved, late) = hear(&mut peer.stream).await? else {
         return Err(LinkError::Unexpected);
     };
     let charter = &membership.charter;
@@ -286,6 +299,7 @@ pub async fn ask_to_join(tls: &ChipTls, tcp: TcpStream) -> Result<Offer, LinkErr
     Ok(Offer {
         membership,
         approved,
+        late,
     })
 }
 
@@ -320,7 +334,7 @@ pub async fn hear(stream: &mut (impl AsyncRead + Unpin)) -> Result<Hello, LinkEr
 /// Whether the bytes are a hello, and any charter in it is valid.
 pub async fn is_sound(mut bytes: &[u8]) -> bool {
     match hear(&mut bytes).await {
-        Ok(Hello::Welcome(membership, _)) => membership.charter.validate().is_ok(),
+        Ok(Hello::Welcome(membership, ..)) => membership.charter.validate().is_ok(),
         other => other.is_ok(),
     }
 }

@@ -13,6 +13,7 @@ mod hello;
 mod ledgers;
 mod link;
 mod process;
+mod roll;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -47,6 +48,7 @@ use self::hello::Credentials;
 pub use self::hello::LinkError;
 pub use self::link::{Link, PEER_SILENCE, Receiver, Sender};
 pub use self::process::{CHIP_PATIENCE, keep_marks};
+use self::roll::Roll;
 use self::tls::ChipTls;
 
 /// The kernel without its `keys`. All that is dangerous in the rest is private, or takes a `&Keys`.
@@ -82,6 +84,8 @@ pub struct Platform {
 pub struct Offer {
     membership: Membership,
     approved: Option<DatedApprovals>,
+    /// The fleet has opened.
+    late: bool,
 }
 
 impl Offer {
@@ -91,9 +95,13 @@ impl Offer {
 }
 
 impl Platform {
-    /// Hardens the process, and takes the TPM's chip, or else the stand-in at `path`.
-    pub fn take(path: &Path, tpm: Option<&TpmConfig>) -> Result<Self, ChipError> {
-        let chip = process::take_chip(path, tpm)?;
+    /// Hardens the process, and takes the TPM's chip, or else the stand-in at `path`, which is sealed under `key`.
+    pub fn take(
+        path: &Path,
+        key: Option<&Path>,
+        tpm: Option<&TpmConfig>,
+    ) -> Result<Self, ChipError> {
+        let chip = process::take_chip(path, key, tpm)?;
         let platform = Self {
             tls: ChipTls::new(&chip.device, chip.tpm())?,
             blank: Mutex::default(),
@@ -133,7 +141,7 @@ impl Platform {
     /// For good.
     pub fn join(&self, offer: &Offer) -> Result<Arc<Member>, ChipError> {
         let mut chip = lock(&self.blank).take().ok_or(ChipError::Twice)?;
-        chip.join(offer.membership.clone(), offer.approved.clone())?;
+        chip.join_when(offer.membership.clone(), offer.approved.clone(), offer.late)?;
         Ok(self.become_member(chip, offer.membership.clone()))
     }
 
@@ -176,6 +184,7 @@ impl Platform {
                 tls: self.tls.clone(),
                 membership,
                 keys,
+                roll: Mutex::new(Roll::new()),
             },
         };
         self.member.get_or_init(|| member.into()).clone()
@@ -258,6 +267,7 @@ impl Member {
 
     /// Call after each poll. A host that does not leaves links and calls out of date, as an old disk would.
     pub fn follow(&self, vault: &Vault<impl Host>) {
+        lock(&self.credentials.roll).follow(vault.era(), vault.voters());
         self.known.send_if_modified(|(in_force, era)| {
             *era = vault.era();
             let serial = vault.in_force().serial();
@@ -335,7 +345,9 @@ impl Member {
 
     /// Signed by the root.
     pub fn report(&self, vault: &Vault<impl Host>, asked: Asked) -> SignedFile<Report> {
-        documents::report(self.keys(), vault, asked)
+        let tpm = self.credentials.tls.tpm.as_ref();
+        let unseals_for = tpm.map(|tpm| tpm.anchor().carried_out());
+        documents::report(self.keys(), vault, unseals_for, asked)
     }
 
     fn is_founder(&self) -> bool {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use hushvault_chip::tpm::{BUILT, DEVICE, TpmConfig, TpmHandle, the_hosts_own};
-use hushvault_chip::{ChipError, HeldChip};
+use hushvault_chip::{ChipError, ChipKey, HeldChip};
 use hushvault_kernel::Tuning;
 use hushvault_kernel::releases::DatedApprovals;
 use rustix::process::{DumpableBehavior, Resource, Rlimit, set_dumpable_behavior, setrlimit};
@@ -16,7 +16,11 @@ const LAB: bool = cfg!(feature = "lab");
 /// How long a box waits for a predecessor that is stopping to let go of a stand-in.
 pub const CHIP_PATIENCE: Duration = Duration::from_secs(5);
 
-pub fn take_chip(path: &Path, tpm: Option<&TpmConfig>) -> Result<HeldChip, ChipError> {
+pub fn take_chip(
+    path: &Path,
+    key: Option<&Path>,
+    tpm: Option<&TpmConfig>,
+) -> Result<HeldChip, ChipError> {
     // With a second chip, a host could found a fleet of its own. It would pass off that fleet's vault as the true
     // one, and read or make the true one's frames through that fleet's links.
     static TAKEN: AtomicBool = AtomicBool::new(false);
@@ -27,7 +31,7 @@ pub fn take_chip(path: &Path, tpm: Option<&TpmConfig>) -> Result<HeldChip, ChipE
     match tpm.cloned() {
         // On a stand-in, an approved release would serve the operator's own fleet while its TPM still unseals.
         None if BUILT && !LAB && Path::new(DEVICE).exists() => Err(ChipError::Unused),
-        None => HeldChip::stand_in(path, CHIP_PATIENCE),
+        None => HeldChip::stand_in(path, key.map(ChipKey::read).transpose()?, CHIP_PATIENCE),
         Some(mut config) => {
             // Whoever names the connection is on the bus, and reads the root.
             if !LAB {

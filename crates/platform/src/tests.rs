@@ -38,6 +38,7 @@ fn member(chip: &TestChip, membership: &Membership) -> Credentials {
     Credentials {
         tls: tls(chip),
         keys: Arc::new(Keys::new(membership)),
+        roll: Roll::new().into(),
         membership: Membership {
             tenure: Tenure {
                 seat,
@@ -92,6 +93,40 @@ async fn two_members_link_and_the_seat_comes_from_the_chip() {
     })
     .await;
     assert!(matches!(misled, (Err(LinkError::OtherSeat(2)), Err(_))));
+}
+
+#[tokio::test]
+async fn a_seat_gets_the_secrets_once_and_is_told_if_the_fleet_has_opened() {
+    let [a, b] = chips();
+    let (fleet, listener) = (
+        membership(&[&a, &b]),
+        TcpListener::bind("127.0.0.1:0").await.unwrap(),
+    );
+    let (at, seat_1) = (
+        listener.local_addr().unwrap().to_string(),
+        member(&b, &fleet).membership.tenure,
+    );
+    let answer = async |host: &Credentials| {
+        let tcp = listener.accept().await.unwrap().0;
+        host.answer(tcp, host.keys.founding(), true).await.map(drop)
+    };
+    // Whether a blank copy of seat 1's chip is told that it is late, if it gets the secrets at all.
+    let welcome = async |host: &Credentials| {
+        let blank = tls(&b);
+        let (offer, _) = tokio::join!(ask_to_join(&blank, &at), answer(host));
+        offer.ok().map(|offer| offer.late)
+    };
+    let host = member(&a, &fleet);
+    assert_eq!(welcome(&host).await, Some(false));
+    for (voter, late) in [(None, Some(true)), (Some(seat_1), None), (None, None)] {
+        lock(&host.roll).follow(1, voter);
+        assert_eq!(welcome(&host).await, late);
+    }
+
+    let (host, peer) = (member(&a, &fleet), member(&b, &fleet));
+    let call = async { host.dial(tcp(&at).await, 1, host.keys.founding()).await };
+    tokio::join!(call, answer(&peer)).1.unwrap();
+    assert_eq!(welcome(&host).await, None, "the two have linked");
 }
 
 #[tokio::test]

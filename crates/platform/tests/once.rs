@@ -47,9 +47,9 @@ async fn a_process_takes_one_chip_which_asks_for_no_second_fleet_and_starts_one_
         .unwrap()
         .join(membership(&[&chip]), None)
         .unwrap();
-    let platform = Platform::take(&chip.path, None).unwrap();
+    let platform = Platform::take(&chip.path, None, None).unwrap();
     assert!(matches!(
-        Platform::take(&other.path, None),
+        Platform::take(&other.path, None, None),
         Err(ChipError::Twice)
     ));
 

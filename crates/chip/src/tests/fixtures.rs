@@ -31,7 +31,7 @@ impl TestChip {
     }
 
     pub fn hold(&self) -> Result<HeldChip, ChipError> {
-        HeldChip::stand_in(&self.path, Duration::ZERO)
+        HeldChip::stand_in(&self.path, None, Duration::ZERO)
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a member's TPM remembers, and so what no operator can turn back.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use hushvault_kernel::hardware::{Marks, Recall};
@@ -37,6 +38,8 @@ pub struct Anchor {
     /// Changed only by the thread that has the bus. Neither lock is held while the TPM works.
     promises: Mutex<Promises>,
     marks: Mutex<LiveMarks>,
+    /// The serial of the approvals that the slots were last made to fit.
+    carried_out: AtomicU32,
 }
 
 struct LiveMarks {
@@ -119,6 +122,7 @@ impl Anchor {
             bus: bus.clone(),
             promises: promises.into(),
             marks: marks.into(),
+            carried_out: 0.into(),
             root,
         };
         anchor.fit_slots(tpm)?;
@@ -144,6 +148,11 @@ impl Anchor {
 
     pub fn approved(&self) -> DatedApprovals {
         lock(&self.promises).approved.clone()
+    }
+
+    /// The serial of the approvals beyond which no release has the root. It lags behind `approved` while slots are erased.
+    pub fn carried_out(&self) -> u32 {
+        self.carried_out.load(SeqCst)
     }
 
     /// It calls the TPM only for a new era, and for a start's first rise.
@@ -244,7 +253,7 @@ impl Anchor {
     /// to present to the TPM: no sealed blob or signed policy ever left it. New slots come first, so that a power
     /// cut leaves some release that can finish the work.
     fn fit_slots(&self, tpm: &mut dyn Tpm) -> Result<()> {
-        let approvals = self.approved().approvals;
+        let DatedApprovals { serial, approvals } = self.approved();
         let (mut slots, unwritten): (Vec<_>, Vec<_>) =
             tpm.slots()?.into_iter().partition(|slot| slot.written);
         unwritten
@@ -262,6 +271,7 @@ impl Anchor {
         // Ours goes last, or a power cut could leave another retired release's behind.
         slots.sort_by_key(|slot| slot.is_for(self.bus.running));
         slots.iter().try_for_each(|slot| tpm.remove(slot.number))?;
+        self.carried_out.store(serial, SeqCst);
         if approvals.cover(self.bus.running) {
             Ok(())
         } else {

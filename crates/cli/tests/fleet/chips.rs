@@ -104,7 +104,7 @@ pub fn new_tpm(folder: &Folder, number: usize, maker: &str) {
 /// The secrets of a dead box. On a TPM, the test lies to it that the box's own release has booted.
 pub fn break_open(folder: &Folder, number: usize) -> (Membership, SealingKey) {
     if !tpm::is_on_tpms(folder) {
-        let chip = HeldChip::stand_in(&folder.chip(number), Duration::ZERO).unwrap();
+        let chip = folder.hold_chip(number, Duration::ZERO).unwrap();
         return (chip.membership().unwrap().clone(), chip.sealing_key());
     }
     let (emulator, release) = (

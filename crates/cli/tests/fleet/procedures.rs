@@ -10,10 +10,10 @@ use tempfile::TempDir;
 use crate::custodians::{FOUNDERS, say, submit};
 use crate::rig::*;
 
-const CHIP: &str = "var/lib/hushvault/chip/chip";
+const CHIP: &str = "var/lib/hushvault-chip/chip";
 
 /// What needs a network or root.
-const STUBS: [(&str, &str); 9] = [
+const STUBS: [(&str, &str); 11] = [
     (
         "ssh",
         r#"cd "machines/$1" && shift && DESTDIR=$PWD sh -c "$(echo "$*" | sed 's| /| ./|g')""#,
@@ -29,6 +29,8 @@ const STUBS: [(&str, &str); 9] = [
     ),
     ("systemctl", r#"echo "$*" >> systemctl.log"#),
     ("useradd", ""),
+    ("mountpoint", ""),
+    ("systemd-creds", r#"for to; do :; done; cat > "$to""#),
     ("sysctl", ""),
     ("curl", ""),
     ("openssl", r#"od -An -N32 -tx1 /dev/urandom | tr -d ' \n'"#),

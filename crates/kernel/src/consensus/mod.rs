@@ -45,6 +45,7 @@ pub(crate) use self::touch::Touch;
 use crate::base::Seat;
 use crate::base::hardware::{Position, first_term};
 use crate::charter::amendment::{InForce, Tenure};
+use crate::charter::order::Incarnation;
 use crate::charter::order::OrderId;
 use crate::context::Context;
 use crate::disk::journal::{Edit, LogCopy};
@@ -375,6 +376,14 @@ impl Consensus {
         let seats = &self.node.memory().seats;
         let voter = seats::holder(&seats.voters, tenure.seat);
         seats.voters_outgoing.is_empty() && voter.is_some_and(|voter| voter.tenure() == tenure)
+    }
+
+    /// The chips that hold a vote.
+    pub fn voters(&self) -> impl Iterator<Item = Tenure> {
+        let voters = self.node.memory().seats.voters.iter();
+        let voters = voters.map(|id| Incarnation::of_raft_id(*id));
+        let held = voters.filter(|one| *one != Incarnation::vacancy(one.seat()));
+        held.map(Incarnation::tenure)
     }
 
     /// With a leader that has a majority.

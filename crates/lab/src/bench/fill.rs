@@ -206,7 +206,7 @@ fn enrollment(keys: &Keys, secret: Option<&PepperSecret>, person: &Person) -> En
 /// Makes the folder's fleet a test fleet. Its keys come from the public seed, never from a chip: an operator
 /// could put a live fleet's chip in this folder, and have its secrets copied into chips of their own.
 fn found(folder: &Folder) -> Result<(Membership, Vec<HeldChip>)> {
-    let hold = |number| HeldChip::stand_in(&folder.chip(number), Duration::ZERO);
+    let hold = |number| folder.hold_chip(number, Duration::ZERO);
     let mut chips = (0..folder.layout()?.boxes.len())
         .map(hold)
         .collect::<Result<Vec<_>, _>>()?;

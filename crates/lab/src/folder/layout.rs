@@ -192,6 +192,7 @@ impl Layout {
         let at = |offset| self.boxes[number].listen(offset);
         hushvault_box::Config {
             chip: "chip".into(),
+            chip_key: None,
             disk: "disk".into(),
             fleet: None,
             peers: self.boxes.iter().map(Place::peers).collect(),

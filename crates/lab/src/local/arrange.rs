@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use hushvault_box::Config;
-use hushvault_chip::HeldChip;
+use hushvault_chip::files::create_private;
 use hushvault_protocol::fleet::Stretching;
 
 use super::host::Hosts;
@@ -92,7 +92,7 @@ impl Arrangement {
             // A box that was started by hand may still run, and must not have its ports moved under it.
             let is_free = |number| match tpm::is_on_tpms(folder) {
                 true => Emulator::of_box(folder, number).switched_off().map(drop),
-                false => Ok(HeldChip::stand_in(&folder.chip(number), DYING).map(drop)?),
+                false => Ok(folder.hold_chip(number, DYING).map(drop)?),
             };
             (0..layout.boxes.len()).try_for_each(is_free)?;
         }
@@ -136,6 +136,9 @@ fn write_configs(folder: &Folder, layout: &Layout, relay: Option<&Relay>) -> Res
         }
         Ok(())
     };
+    if !tpm::is_on_tpms(folder) && !folder.chip_key().exists() {
+        create_private(&folder.chip_key(), &hushvault_chip::random::<32>())?;
+    }
     for number in 0..layout.boxes.len() {
         let mut config = share_cores(layout.config(number), layout.boxes.len(), machine::cores());
         // Of two boxes, the one in the lower seat dials.
@@ -143,6 +146,8 @@ fn write_configs(folder: &Folder, layout: &Layout, relay: Option<&Relay>) -> Res
         if tpm::is_on_tpms(folder) {
             let emulator = Emulator::of_box(folder, number);
             config.tpm = Some(emulator.config(emulator.port()?));
+        } else {
+            config.chip_key = Some(folder.chip_key());
         }
         folder.write_config(Member::Box(number), config.to_toml()?)?;
     }

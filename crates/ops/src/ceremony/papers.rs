@@ -262,7 +262,13 @@ impl OrderFile {
         match &self.paper {
             Paper::Charter(_) => bail!("a charter goes to `hushvault found`"),
             Paper::Reopening(signed) => reopen(admins, signed).await,
-            Paper::Amendment(signed) => amend(admins, signed).await,
+            Paper::Amendment(signed) => {
+                amend(admins, signed).await?;
+                match retires_a_release(&signed.order, &self.status()?.in_force) {
+                    true => await_erasure(admins, signed.order.serial).await,
+                    false => Ok(()),
+                }
+            }
         }
     }
 }
@@ -372,6 +378,41 @@ async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
             "the amendment is not yet in every log; submit it again"
         );
         tokio::time::sleep(5 * GLANCE).await;
+    }
+}
+
+fn retires_a_release(amendment: &Amendment, before: &InForce) -> bool {
+    let (Provision::Releases(next), Some(old)) = (&amendment.change, before.approvals()) else {
+        return false;
+    };
+    !(old.approvals.releases.iter()).all(|release| next.cover(release.measurement))
+}
+
+/// One TPM that still unseals for a retired release is enough to exploit it, so every seat must say that its own does not.
+async fn await_erasure(admins: &Admins, serial: u32) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let (_, in_force) = look(admins).await?;
+        let (mut left, mut at_work) = (BTreeSet::from_iter(in_force.charter.all_seats()), false);
+        for (_, report) in admins.signed_reports(None).await {
+            let tenure = report.status.incarnation.tenure();
+            if report.unseals_for < Some(serial) {
+                at_work = true;
+            } else if !in_force.is_retired(tenure) {
+                left.remove(&tenure.seat);
+            }
+        }
+        if left.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            at_work && Instant::now() < deadline,
+            "the amendment is committed, but the release is not retired everywhere: seats {:?} have not signed that \
+             their TPMs erased it, and may still give it the secrets. Start each on an approved release, and submit this \
+             again. If one cannot be started, destroy its TPM",
+            Vec::from_iter(left)
+        );
+        tokio::time::sleep(GLANCE).await;
     }
 }
 

@@ -4,7 +4,6 @@ use std::fs;
 use std::time::Duration;
 
 use hushvault_box::Config;
-use hushvault_chip::HeldChip;
 use hushvault_lab::folder::Folder;
 use hushvault_protocol::fleet::Stretching;
 use tempfile::tempdir;
@@ -31,7 +30,7 @@ async fn fill_copies_no_secret_out_of_a_chip_that_has_joined_but_never_served() 
         async || !last.is_alive(),
     )
     .await;
-    let joined = HeldChip::stand_in(&folder.chip(4), Duration::ZERO).unwrap();
+    let joined = folder.hold_chip(4, Duration::ZERO).unwrap();
     let seed = *joined.membership().unwrap().seed.expose();
     drop(joined);
 
@@ -40,15 +39,14 @@ async fn fill_copies_no_secret_out_of_a_chip_that_has_joined_but_never_served() 
         let own = Folder::at(dir.path()).unwrap();
         own.lay_out(rig.layout(), Stretching::CHEAP).unwrap();
         fs::copy(folder.chip(4), own.chip(place)).unwrap();
+        fs::copy(folder.chip_key(), own.chip_key()).unwrap();
         fs::write(dir.path().join("load.toml"), crate::filled::WORKLOAD).unwrap();
         let mut fill = hushvault("fill load.toml --dir . --accounts 200".split(' '));
         let output = run(fill.current_dir(&dir), "");
         for number in (0..5).filter(|number| *number != place) {
-            let chip = fs::read(own.chip(number)).unwrap();
-            assert!(
-                !chip.windows(seed.len()).any(|bytes| bytes == seed),
-                "chip {number} has the seed"
-            );
+            let chip = own.hold_chip(number, Duration::ZERO).unwrap();
+            let theirs = chip.membership().map(|it| it.seed.expose());
+            assert_ne!(theirs, Some(&seed), "chip {number} has the seed");
         }
         assert_fails(&output, "already belongs to a fleet");
         // Nor may it seal anything under that chip's keys.

@@ -1,6 +1,5 @@
 //! Orders that the custodians did not give.
 
-use hushvault_chip::HeldChip;
 use hushvault_kernel::hardware::{Chip, Marks};
 use hushvault_kernel::order::SignedOrder;
 use hushvault_lab::ceremony::{Custodian, OrderFile, Paper};
@@ -137,7 +136,7 @@ async fn with_a_stranded_box() -> Rig {
     rig.people().enroll(0..1);
     rig.people().mistype(0..1, 9);
     rig.boxes()[4].kill();
-    let mut chip = HeldChip::stand_in(&rig.folder().chip(4), PATIENCE).unwrap();
+    let mut chip = rig.folder().hold_chip(4, PATIENCE).unwrap();
     let marks = chip.marks();
     chip.raise(Marks { era: 2, ..marks }).unwrap();
     drop(chip);

@@ -169,3 +169,66 @@ async fn no_order_is_drafted_signed_or_submitted_that_discards_a_commit_which_a_
     stdout_of(submit(&rig, &sound));
     assert_locked(&people, 0..5);
 }
+
+/// No fix exists: see `journal/bugs/restored-stand-in.md`.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn one_stand_in_whose_file_is_put_back_unlocks_no_account() {
+    let rig = Rig::on_files().await;
+    let (people, one) = (rig.people(), &rig.boxes()[2]);
+    people.enroll(0..1);
+    (0..5).for_each(|number| people.recover(0..1, 10, Some(number)));
+    let (chip, disk) = (Copied::chip(rig.folder(), 2), one.image().unwrap());
+    // Boxes 0 and 1 miss the lockout, and 3 and 4 are out of reach afterwards.
+    rig.boxes()[..2].iter().for_each(LocalBox::kill);
+    people.lock(0);
+    rig.boxes().iter().for_each(LocalBox::kill);
+    chip.put(rig.folder(), 2);
+    one.restore(&disk).unwrap();
+    (rig.boxes()[..3].iter()).for_each(|one| one.restart().unwrap());
+    statuses(&rig.layout().admins()[..3]).await;
+    if rig.run_reopen().status.success() {
+        let result = people.ask_one(recover(0))["result"].take();
+        assert!(result == "key" || result == "locked");
+        assert_eq!(
+            result, "locked",
+            "known issue: a locked account gives its key"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_leftover_blank_copy_of_a_seated_chip_gets_no_secrets() {
+    let rig = Rig::on_files().await;
+    let (folder, one) = (rig.folder(), &rig.boxes()[4]);
+    one.kill();
+    let identity = crate::custodians::say(&rig, "make chip --factory factory.key leftover");
+    std::fs::copy(folder.path().join("leftover"), folder.chip(4)).unwrap();
+    one.restart().unwrap();
+    let seating = format!("new-chip --seat 4 --chip {identity}");
+    stdout_of(crate::custodians::order(
+        &rig,
+        &seating,
+        &crate::custodians::FOUNDERS,
+    ));
+    rig.all_seated().await;
+    assert!(
+        one.log().contains("marks are old or missing") && one.log().contains("has its marks again")
+    );
+
+    // A box that has restarted never linked with that chip, and must learn from the log.
+    one.wipe().unwrap();
+    let first = &rig.boxes()[0];
+    first.wipe().unwrap();
+    std::fs::copy(folder.path().join("leftover"), folder.chip(4)).unwrap();
+    [first, one].iter().for_each(|one| one.restart().unwrap());
+    eventually("it serves again", async || first.admin.is_ready().await).await;
+    let before = metric(&first.admin, "peer_failed_handshakes").await;
+    eventually("the copy is turned away again and again", async || {
+        metric(&first.admin, "peer_failed_handshakes").await >= before + 10
+    })
+    .await;
+    one.kill();
+    let copy = folder.hold_chip(4, std::time::Duration::ZERO).unwrap();
+    assert!(copy.membership().is_none());
+}

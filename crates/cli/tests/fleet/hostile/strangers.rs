@@ -27,7 +27,7 @@ fn start_box(config: &Config, home: &Path) -> Started {
 }
 
 fn has_the_secrets(chip: &Path) -> bool {
-    HeldChip::stand_in(chip, Duration::ZERO)
+    HeldChip::stand_in(chip, None, Duration::ZERO)
         .unwrap()
         .membership()
         .is_some()
@@ -225,6 +225,7 @@ async fn a_second_fleet_on_copied_disks_and_chips_stays_closed_to_its_own_custod
             emulator.wire().unwrap()
         });
         config.tpm = wires.as_ref().map(|wires| emulator.config(wires.port));
+        config.chip_key = Some(rig.folder().chip_key());
         Copied::chip(rig.folder(), number).put(&copy, number);
         (start_box(&config, &copy.home(number)), wires)
     };

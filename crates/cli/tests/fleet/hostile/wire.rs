@@ -327,11 +327,8 @@ async fn no_disk_log_admin_page_or_wire_holds_a_secret() {
     let search = secrets(&rig);
     assert_eq!(haul.iter().find_map(|bytes| search.find(bytes)), None);
 
-    assert_eq!(
-        search.find(&fs::read(rig.folder().chip(0)).unwrap()),
-        (!ON_TPMS).then_some("sealing key")
-    );
-    // On TPMs that finds nothing, so it does not show that the search knows the chips' secrets.
+    assert_eq!(search.find(&fs::read(rig.folder().chip(0)).unwrap()), None);
+    // That finds nothing, so it does not show that the search knows the chips' secrets.
     assert_eq!(
         search.find(crate::chips::break_open(rig.folder(), 0).1.expose()),
         Some("sealing key")

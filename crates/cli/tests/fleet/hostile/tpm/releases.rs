@@ -62,12 +62,16 @@ async fn a_release_runs_only_between_its_approval_and_its_retirement() {
     }
 
     // The box that was left behind stops, and can come back only on the new release.
-    stdout_of(order(&rig, &retire, &FOUNDERS));
+    assert_fails(
+        &order(&rig, &retire, &FOUNDERS),
+        "seats [4] have not signed",
+    );
     assert_stops_saying(last, "have retired this release").await;
     last.restart().unwrap();
     assert_stops_saying(last, "not a release that the custodians approve").await;
     boot(4, &program);
     rig.all_seated().await;
+    stdout_of(crate::custodians::submit(&rig, "order"));
 
     followed(&rig.boxes()[0], 2).await;
     rig.boxes()[0].restore(&old_disk).unwrap();
@@ -81,6 +85,37 @@ async fn a_release_runs_only_between_its_approval_and_its_retirement() {
         &format!("below version 2:\n  version 2: {second}\n"),
     );
     people.recover(0..1, 10, Some(4));
+}
+
+/// No fix exists: see `journal/bugs/retired-release-unseals.md`.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_box_that_was_off_while_its_release_was_retired_is_named_and_unseals_nothing() {
+    let rig = Rig::five().await;
+    let (first, (program, second)) = (say(&rig, "tpm measure hushvault-box"), altered(&rig));
+    let both = format!("releases --release 1:{first} --release 2:{second}");
+    stdout_of(order(&rig, &both, &FOUNDERS));
+    for one in &rig.boxes()[..4] {
+        eventually("the TPM follows", async || {
+            one.log().contains("now unseals")
+        })
+        .await;
+        rig.all_seated().await;
+        tpm::install(rig.folder(), one.number, &program).unwrap();
+        one.restart().unwrap();
+    }
+    rig.all_seated().await;
+    rig.boxes()[4].kill();
+    let retire = format!("releases --release 2:{second}");
+    assert_fails(
+        &order(&rig, &retire, &FOUNDERS),
+        "seats [4] have not signed",
+    );
+
+    let emulator = Emulator::of_box(rig.folder(), 4);
+    let retired = fs::read(rig.folder().path().join("hushvault-box")).unwrap();
+    let _power = emulator.power_on(PROGRAM.as_ref(), &retired).unwrap();
+    assert!(!gives_its_root(&emulator), "known issue: it still unseals");
 }
 
 #[tokio::test]

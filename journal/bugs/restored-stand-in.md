@@ -1,0 +1,13 @@
+# A stand-in whose file is put back forgets
+
+**This is open, and no fix exists** without memory outside the files.
+
+**How it shows.** A minority misses some guesses. One more box comes back with an old disk and an old chip file, and the rest are out of reach. The vault reopens without those guesses.
+
+**Why no fix exists.** Compare two runs. In A, the boxes that are out of reach were destroyed just when the copy was made, the others lost power, and nobody guessed. In B the guesses happened, and the copy was put back.
+Every box that can be reached has the same bytes in both. Promise 5 demands that A reopens, since only a minority was lost. Then B reopens too, against promise 1.
+A stand-in has no memory but its file, so no key, signature or speed tells the two apart.
+
+**What is done.** [Our deployment no longer invites it](one-restored-machine.md), the tools refuse if any box that they reach knows of a later commit, and custodians must still sign. A TPM has such memory.
+
+**Test.** `one_stand_in_whose_file_is_put_back_unlocks_no_account` is expected to fail.
