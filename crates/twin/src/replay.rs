@@ -127,8 +127,12 @@ impl Replay {
             return Vec::new();
         };
         let (log, mut before, mut attempts) = (usize::from(log), frame.at, Vec::new());
-        let first = self.logs[log].unspoken.remove_entry(&before);
-        self.logs[log].entries.extend(first);
+        // An era that appended nothing leaves its first entry at the end of the next one's copy.
+        let (overheard, mut followed) = (&mut self.logs[log], before);
+        while let Some((earlier, entry)) = overheard.unspoken.remove(&followed) {
+            overheard.entries.insert(followed, (earlier, entry));
+            followed = earlier;
+        }
         for entry in entries {
             let at = entry.at;
             if let Payload::Seats(_) = entry.payload {
