@@ -112,11 +112,12 @@ pub fn break_open(folder: &Folder, number: usize) -> (Membership, SealingKey) {
         fs::read(tpm::installed(folder, number)).unwrap(),
     );
     let _power = emulator.power_on(PROGRAM.as_ref(), &release).unwrap();
-    let chip = HeldChip::on_tpm(
-        &folder.chip(number),
-        &emulator.config(emulator.port().unwrap()),
-        &keeper(),
-    )
-    .unwrap();
+    let port = emulator.port().unwrap();
+    // Another test's child can inherit a socket of the TSS, and `swtpm` serves nobody else until that is closed.
+    #[cfg(feature = "tpm")]
+    let tap = crate::hostile::tpm::tap::Tap::before(port);
+    #[cfg(feature = "tpm")]
+    let port = tap.port;
+    let chip = HeldChip::on_tpm(&folder.chip(number), &emulator.config(port), &keeper()).unwrap();
     (chip.membership().unwrap().clone(), chip.sealing_key())
 }

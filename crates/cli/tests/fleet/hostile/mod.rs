@@ -16,7 +16,7 @@ mod papers;
 mod rollback;
 mod strangers;
 #[cfg(feature = "tpm")]
-mod tpm;
+pub mod tpm;
 mod wire;
 
 use hushvault_kernel::order::Reopening;

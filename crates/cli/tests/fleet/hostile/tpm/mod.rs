@@ -6,7 +6,7 @@ mod founding;
 mod limit;
 mod releases;
 mod slow;
-mod tap;
+pub mod tap;
 
 use std::fs;
 use std::process::{Command, Output};

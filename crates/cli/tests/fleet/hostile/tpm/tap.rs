@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hushvault_lab::local::Lease;
 
@@ -78,6 +78,15 @@ impl Tap {
     }
 }
 
+/// A keeper would otherwise hang on, and keep its machine running.
+impl Drop for Tap {
+    fn drop(&mut self) {
+        if let Ok(mut traffic) = self.traffic.lock() {
+            traffic.delay = Duration::ZERO;
+        }
+    }
+}
+
 /// The TSS makes a connection for each command.
 fn relay(mut caller: TcpStream, tpm: u16, traffic: &Mutex<Traffic>) -> io::Result<()> {
     let pass = |from: &mut TcpStream| {
@@ -103,7 +112,10 @@ fn relay(mut caller: TcpStream, tpm: u16, traffic: &Mutex<Traffic>) -> io::Resul
         return caller
             .write_all(&[[0x80, 1, 0, 0, 0, 10].as_slice(), &code.to_be_bytes()].concat());
     }
-    std::thread::sleep(delay);
+    let began = Instant::now();
+    while began.elapsed() < delay && !traffic.lock().unwrap().delay.is_zero() {
+        std::thread::sleep(Duration::from_millis(5));
+    }
     let tpm = match &*traffic.lock().unwrap() {
         now if now.messages > now.divert_after => now.divert.unwrap_or(tpm),
         _ => tpm,
