@@ -54,10 +54,28 @@ pub fn draft(
     charter: &Charter,
     statuses: &[Status],
 ) -> Result<Reopening, StaysClosed> {
+    draft_allowing(false, fleet, charter, statuses)
+}
+
+/// Like `draft`, but gives up exactness if too few of the chips that have a say are exact.
+pub fn draft_even_if_inexact(
+    fleet: FleetId,
+    charter: &Charter,
+    statuses: &[Status],
+) -> Result<Reopening, StaysClosed> {
+    draft_allowing(true, fleet, charter, statuses)
+}
+
+fn draft_allowing(
+    may_be_inexact: bool,
+    fleet: FleetId,
+    charter: &Charter,
+    statuses: &[Status],
+) -> Result<Reopening, StaysClosed> {
     let mut named = sound_boxes(charter, statuses);
     let followed = era_to_follow(charter.majority(), statuses);
     named.retain(|_, status| status.era <= followed);
-    let all = draft_for(fleet, charter, statuses, &named);
+    let all = draft_for(may_be_inexact, fleet, charter, statuses, &named);
     // An earlier order may have shown that some chips have no say. They take their seats afterwards.
     for log in 0..LOGS {
         let objections = statuses
@@ -67,7 +85,7 @@ pub fn draft(
             named.retain(|_, status| latest.counted.contains(&status.incarnation.tenure()));
         }
     }
-    draft_for(fleet, charter, statuses, &named).or(all)
+    draft_for(may_be_inexact, fleet, charter, statuses, &named).or(all)
 }
 
 /// Chips that were put back accept an order that discards a commit. So every box is a witness against one, even if
@@ -90,23 +108,6 @@ pub fn check_commits<'a>(
         }
     }
     Ok(())
-}
-
-/// Like `draft`, but gives up exactness if no other order can open the vault.
-pub fn draft_even_if_inexact(
-    fleet: FleetId,
-    charter: &Charter,
-    statuses: &[Status],
-) -> Result<Reopening, StaysClosed> {
-    draft(fleet, charter, statuses).or_else(|_| {
-        let mut trusted = statuses.to_vec();
-        trusted.iter_mut().for_each(|it| it.recall = Recall::Exact);
-        let order = draft(fleet, charter, &trusted)?;
-        Ok(Reopening {
-            inexact: true,
-            ..order
-        })
-    })
 }
 
 /// The highest era of any box, but for those that are absurdly far ahead of the era that a `majority` has reached.
@@ -161,6 +162,7 @@ pub fn latest_in_force(statuses: &[Status]) -> Option<&InForce> {
 }
 
 fn draft_for(
+    may_be_inexact: bool,
     fleet: FleetId,
     charter: &Charter,
     statuses: &[Status],
@@ -212,7 +214,8 @@ fn draft_for(
     }
     let is_inexact = |seat: &Seat| named[seat].recall == Recall::Inexact && !ahead.contains(seat);
     let inexact = Vec::from_iter(named.keys().copied().filter(is_inexact));
-    if able - inexact.len() < needed {
+    let too_few_are_exact = able - inexact.len() < needed;
+    if too_few_are_exact && !may_be_inexact {
         return Err(StaysClosed::MarksInexact(inexact));
     }
     let followed = era_to_follow(needed, statuses);
@@ -232,7 +235,7 @@ fn draft_for(
         previous,
         incarnations,
         copies,
-        inexact: false,
+        inexact: too_few_are_exact,
         roster: rosters.max_by_key(|roster| roster.serial).cloned(),
         successions: Vec::new(),
     })
@@ -411,6 +414,15 @@ mod tests {
         statuses[2].recall = Recall::Inexact;
         let why = StaysClosed::MarksInexact(vec![0, 1, 2]);
         assert_eq!(drafts(&statuses), [Err(why), Ok(true)]);
+
+        // An exact chip is no help once a copy has shown that it has no say.
+        statuses[2].recall = Recall::Exact;
+        statuses[0].logs[0].objection = Some(hushvault_kernel::RefusedCopy {
+            era: 1,
+            why: String::new(),
+            counted: Vec::from_iter(statuses[..4].iter().map(|it| it.incarnation.tenure())),
+        });
+        assert_eq!(drafts(&statuses)[1], Ok(true));
     }
 
     #[test]
