@@ -80,6 +80,15 @@ tests:
       - {expr: *allowance, eval_time: 13h, exp_samples: [{labels: '{alertname="AllowanceRunningOut"}', value: 1}]}
       - {expr: *allowance, eval_time: 14h5m, exp_samples: []}
 
+  - name: guessing keeps pace with the refills
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_ready{instance="a"}', values: 1x60}
+      - {series: 'hushvault_log_allowance_refilled{instance="a", log="3"}', values: 0+277778x60}
+    promql_expr_test:
+      - {expr: *allowance, eval_time: 30m, exp_samples: []}
+      - {expr: *allowance, eval_time: 40m, exp_samples: [{labels: '{alertname="AllowanceRefillingFast"}', value: 1}]}
+
   - name: the budget for deletions is half spent, and then topped up
     interval: 1m
     input_series:

@@ -19,6 +19,8 @@ groups:
       # Each log has its own part, and the one that is led in the busiest site runs out first.
       - record: hushvault:allowance_spent
         expr: max by (log) (hushvault_log_allowance_spent and on (instance) hushvault_ready == 1)
+      - record: hushvault:allowance_refilled
+        expr: sum(max by (log) (hushvault_log_allowance_refilled and on (instance) hushvault_ready == 1))
       - record: hushvault:allowance_days_left
         expr: min((max by (log) (hushvault_log_allowance_granted) - hushvault:allowance_spent)
           / (deriv(hushvault:allowance_spent[6h]) > 0) / 86400)
@@ -78,6 +80,14 @@ groups:
         annotations:
           summary: At the rate of the last six hours, a log spends its part of the allowance within two weeks.
           runbook: docs/custodians.md#the-allowance
+
+      # Guessing that keeps below the rate of the refills never shows as spent.
+      - alert: AllowanceRefillingFast
+        expr: hushvault:allowance_refilled - min_over_time(hushvault:allowance_refilled[1d]) > 10e6
+        labels: {severity: page}
+        annotations:
+          summary: Within a day, refills have made up for enough wrong guesses to lock a million accounts.
+          runbook: docs/runbook.md#a-flood
 
       - alert: DeletionsHalfSpent
         expr: max(hushvault_log_deletions_spent / hushvault_log_deletions_granted and on (instance) hushvault_ready == 1) >= 0.5

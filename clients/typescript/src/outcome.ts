@@ -32,7 +32,7 @@ export const OBSTACLES = {
   no_majority: "the vault has no live majority; try again later",
   overload: "the vault is busy; try again later",
   allowance_spent:
-    "the vault has done all of this that its custodians allow, until they allow more; the key is safe",
+    "the vault has done all of this that its custodians allow for now; the key is safe, so try again later",
   cost: "the record was stretched at a cost that this app does not accept; update the app",
   overtaken: "the record was changed meanwhile, perhaps from another device; its password may be another now",
   not_yet: "it has not taken effect so far, and still may; make the same request again",

@@ -175,7 +175,7 @@ export class Session {
   }
 
   async #stretchWhileOpening(run: Run): Promise<Passwords> {
-    const opening = this.#open(run.request.purpose, run.call);
+    const opening = this.#open(run.request.purpose, run.call, run.request.current === undefined);
     opening.catch(() => {}); // It is awaited below, unless the call ends first.
     run.next ??= await this.#stretch("new", this.fleet.stretching, run);
     run.current ??= await this.#stretch("current", this.#recordCost, run);
@@ -202,8 +202,8 @@ export class Session {
     return new Secrets(await stretched.finally(() => job.password.fill(0)), cost, pepper);
   }
 
-  async #open(purpose: "exchange" | "write", call: Call): Promise<Opened> {
-    const opened = await this.#tickets.obtain(purpose, this.#credentials, call);
+  async #open(purpose: "exchange" | "write", call: Call, isNoGuess = false): Promise<Opened> {
+    const opened = await this.#tickets.obtain(purpose, this.#credentials, call, isNoGuess);
     if (opened.kind === "exchange" && this.#accepts(opened.cost)) this.#recordCost = opened.cost;
     return opened;
   }
@@ -248,7 +248,7 @@ export class Session {
   async #seal(attempt: Attempt, run: Run): Promise<Sealed | Ending> {
     let opened: Opened;
     try {
-      opened = await this.#open(attempt.purpose, run.call);
+      opened = await this.#open(attempt.purpose, run.call, attempt.deed.kind !== "try");
     } catch (stop) {
       // This try may be the very one that locked the account, which only its `Finish` can hear.
       const isLocked = stop instanceof Stop && typeof stop.why !== "string" && stop.why.result === "locked";

@@ -36,7 +36,12 @@ export class Tickets {
   ) {}
 
   /** The ticket that is held, which serves again after a typo, or else a new one. */
-  async obtain(purpose: "exchange" | "write", credentials: Credentials, call: Call): Promise<Opened> {
+  async obtain(
+    purpose: "exchange" | "write",
+    credentials: Credentials,
+    call: Call,
+    isNoGuess: boolean,
+  ): Promise<Opened> {
     const open = async (purpose: Purpose) => {
       const since = this.platform.now();
       return { opened: (await this.open(purpose, credentials, call)) as Opened, since };
@@ -47,7 +52,12 @@ export class Tickets {
       !ANSWERS_TO[purpose].includes(held.opened.kind) ||
       this.platform.now() - held.since >= TICKET_LIFE_MS
     )
-      held = this.#held = await open(purpose);
+      held = this.#held = await open(purpose).catch((stop: unknown) => {
+        // A reset needs no allowance, and a current exchange is opened whatever is left of it.
+        const isSpent = stop instanceof Stop && stop.why === "allowance_spent";
+        if (isSpent && isNoGuess && purpose === "exchange") return open("current_exchange");
+        throw stop;
+      });
     // The ticket may be from before a repair, or from a box that has missed one.
     if (hasOtherPepper(held.opened, credentials) && held.confirmedIn !== call)
       held = this.#held = { ...(await open("current_exchange")), confirmedIn: call };

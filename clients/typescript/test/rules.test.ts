@@ -58,6 +58,13 @@ test("a higher version does not end the doubt either", async () => {
   assert.equal(result, "unknown no_majority");
 });
 
+test("a reset that finds the allowance spent opens a current exchange", async () => {
+  const opened = (heard: Heard) => (purposeIn(heard) === 3 ? exchange(1) : ANSWER.allowanceSpent);
+  const fleet = new FakeFleet([(heard) => (heard.kind === "open" ? opened(heard) : ANSWER.changed)]);
+  assert.equal(said(await fleet.run(fleet.account().recover(PASSWORD))), "refused allowance_spent");
+  assert.equal(said(await fleet.run(fleet.account().resetPassword(KEY, PASSWORD))), "changed");
+});
+
 test("a reset with another key is invalid, even if it had to open again", async () => {
   const fleet = new FakeFleet([box([exchange(1), exchange(2)], again, ANSWER.otherKey)]);
   assert.equal(said(await fleet.run(fleet.account().resetPassword(KEY, PASSWORD))), "invalid");

@@ -74,7 +74,7 @@ pub enum Obstacle {
     #[error("the vault has no live majority; try again later")]
     NoMajority,
     #[error(
-        "the vault has done all of this that its custodians allow, until they allow more; the key is safe"
+        "the vault has done all of this that its custodians allow for now; the key is safe, so try again later"
     )]
     AllowanceSpent,
     #[error("the record was stretched at a cost that this app does not accept; update the app")]

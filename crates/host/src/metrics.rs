@@ -144,7 +144,7 @@ fn process() -> Registry {
 
 type Reading = fn(&LogStatus) -> i64;
 
-const FOR_EACH_LOG: [(&str, &str, Reading); 17] = [
+const FOR_EACH_LOG: [(&str, &str, Reading); 18] = [
     ("log_leader", "The leader's seat, or -1", |log| {
         log.leader.map_or(-1, i64::from)
     }),
@@ -206,8 +206,13 @@ const FOR_EACH_LOG: [(&str, &str, Reading); 17] = [
     }),
     (
         "log_refunds",
-        "Wrong guesses taken off the allowance as typos",
+        "Wrong guesses taken off the allowance as typos or copies",
         |log| log.refunds as i64,
+    ),
+    (
+        "log_allowance_refilled",
+        "Wrong guesses that time has given back to the allowance",
+        |log| log.refilled as i64,
     ),
     (
         "log_charged_by_erasures",

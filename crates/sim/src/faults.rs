@@ -315,6 +315,7 @@ impl World {
                 let longest = self.dice.pick(&[seconds(2), seconds(100_000)]);
                 let jump = self.dice.up_to(longest);
                 process.clock_offset.update(|offset| offset + jump);
+                self.wiretap.leaps += jump;
             }
             (Fault::FailingDisk, Some(process)) => {
                 process.doomed = true;

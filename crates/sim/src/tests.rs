@@ -36,6 +36,7 @@ fn five_boxes_keep_the_promises_under_every_fault() {
         "a password was reset",
         "an account was deleted",
         "a typo was refunded",
+        "a copy was refunded",
         "a twin run changed one password",
         "a crowd loaded the fleet",
         "a gateway spliced two calls",
@@ -65,6 +66,7 @@ fn amendments_and_retired_chips_keep_the_promises_under_every_fault() {
     assert_passes(&totals);
     for situation in [
         "a seat got a new chip",
+        "the allowance was refilled",
         "an order named retired chips",
         "retired custodians signed an order",
         "in the end, calls were held back until their issuer was retired",

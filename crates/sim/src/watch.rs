@@ -464,7 +464,7 @@ impl World {
                 let verdicts = self.wiretap.beyond_typos(&self.watch.wrong);
                 rule(
                     1,
-                    verdicts <= self.amendments.ever_allowed,
+                    verdicts <= self.ever_allowed(),
                     "beyond the fleet's allowance",
                 )
             }

@@ -5,9 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use hushvault_kernel::budget::{Budget, PerBudget};
 use hushvault_kernel::hardware::Position;
+use hushvault_kernel::tuning::REFILL_TIME;
 use hushvault_kernel::{LOGS, Status};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::exchange::{Proof, Share};
@@ -25,15 +27,18 @@ pub struct Wiretap {
     proofs: BTreeMap<Vec<u8>, Followed>,
     /// For each account, the tries that some lane has compared and not found right.
     compared: BTreeMap<usize, BTreeSet<Share>>,
-    /// For each lane, the account and share of every comparison that it has charged to its allowance.
+    /// For each lane, the account and share of every comparison that it has charged, and not refunded.
     charged: [Vec<(usize, Share)>; LOGS],
-    refunds: [u64; LOGS],
+    /// For each lane, the guesses that time has given back.
+    pub refilled: [u64; LOGS],
+    /// How far the boxes' monotonic clocks have leapt, all told.
+    pub leaps: Duration,
     /// For each home log, how many wrong tries each account had at its last erasure.
     erased: [BTreeMap<[u8; 12], u8>; LOGS],
     /// For each home log, the records stored up to their account's eighth version.
     ordinary_writes: [u64; LOGS],
     extra_writes: [u64; LOGS],
-    /// The tries that were sent along with the right password for their own account. No others may be refunded.
+    /// The tries that were sent along with the right password for their own account. Any other stays charged somewhere.
     pub typos: BTreeSet<(usize, Share)>,
     /// The accounts that some box has called locked.
     locked: BTreeSet<usize>,
@@ -54,13 +59,14 @@ struct Followed {
 
 impl Wiretap {
     pub fn new(keys: Arc<Keys>) -> Self {
-        let (proofs, compared, charged, refunds, typos, locked, changes) = Default::default();
+        let (proofs, compared, charged, refilled, typos, locked, changes) = Default::default();
         Self {
             replay: Replay::new(keys),
             proofs,
             compared,
             charged,
-            refunds,
+            refilled,
+            leaps: Duration::ZERO,
             erased: Default::default(),
             ordinary_writes: [0; LOGS],
             extra_writes: [0; LOGS],
@@ -123,25 +129,35 @@ impl Wiretap {
         ))
     }
 
-    fn check_refunds(&self, log: usize, refunds: u64) -> Checked {
-        if refunds
-            > self.charged[log]
-                .iter()
-                .filter(|charge| self.typos.contains(charge))
-                .count() as u64
-        {
+    /// A lane refunds only a charge of its own, and only that of a typo or of a try that another lane still charges.
+    fn refund(&mut self, log: usize, attempt: Option<&[u8]>) -> Result<&'static str, String> {
+        let tried = attempt.map(|attempt| {
+            let Followed { account, share, .. } = *self.proof_in(attempt);
+            (account, share)
+        });
+        let Some(at) = self.charged[log].iter().position(|it| Some(*it) == tried) else {
             return Err(broken(
                 1,
-                format!("log {log} refunded more than the typos that it had charged"),
+                format!("log {log} refunded what it had not charged"),
             ));
+        };
+        let tried = self.charged[log].swap_remove(at);
+        if self.typos.contains(&tried) {
+            Ok("a typo was refunded")
+        } else if (0..LOGS).any(|lane| lane != log && self.charged[lane].contains(&tried)) {
+            Ok("a copy was refunded")
+        } else {
+            Err(broken(
+                1,
+                format!("log {log} refunded the last charge of a try that was no typo"),
+            ))
         }
-        Ok(())
     }
 
     /// The ledger's figures must be what the rules make of the commands that were overheard.
     fn check_spending(&self, log: usize, spent: PerBudget) -> Checked {
         let erased: u64 = self.erased[log].values().copied().map(u64::from).sum();
-        let charges = self.charged[log].len() as u64 - self.refunds[log] + erased;
+        let charges = (self.charged[log].len() as u64 + erased).wrapping_sub(self.refilled[log]);
         for (budget, due, promise) in [
             (Budget::Allowance, charges, 1),
             (Budget::Writes, self.ordinary_writes[log], 10),
@@ -224,6 +240,7 @@ impl World {
                 found_right,
                 changes,
                 refunds,
+                refilled,
                 erasures,
                 writes,
                 spent,
@@ -247,18 +264,19 @@ impl World {
                         "a change or a reset took effect twice, which may undo a later one",
                     ));
                 }
-                self.wiretap.check_refunds(log, refunds)?;
+                for attempt in refunds {
+                    let what = self.wiretap.refund(log, attempt.as_deref())?;
+                    self.note(what);
+                }
+                self.follow_refills(log, refilled)?;
                 // A typo is let off only once it has been refunded, and each lane has only its own share.
-                if self.wiretap.charged[log].len() as u64 - refunds
-                    > self.amendments.ever_allowed / LOGS as u64
+                if self.wiretap.charged[log].len() as u64
+                    > self.amendments.ever_allowed / LOGS as u64 + refilled
                 {
                     return Err(broken(
                         1,
                         format!("log {log} carries more charges than its allowance"),
                     ));
-                }
-                if std::mem::replace(&mut self.wiretap.refunds[log], refunds) < refunds {
-                    self.note("a typo was refunded");
                 }
                 for (account, wrong_tries) in erasures {
                     self.wiretap.erased[log].insert(account.0, wrong_tries);
@@ -284,6 +302,24 @@ impl World {
         Ok(())
     }
 
+    fn follow_refills(&mut self, log: usize, refilled: u64) -> Checked {
+        if std::mem::replace(&mut self.wiretap.refilled[log], refilled) < refilled {
+            self.note("the allowance was refilled");
+        }
+        let passed = self.agenda.now() + self.wiretap.leaps;
+        let earned =
+            passed.div_duration_f64(REFILL_TIME) * (self.charter.allowance / LOGS as u64) as f64;
+        if refilled as f64 > earned {
+            return Err(broken(1, format!("log {log} refilled ahead of time")));
+        }
+        Ok(())
+    }
+
+    /// The most wrong tries that the fleet may have judged by now, typos aside.
+    pub fn ever_allowed(&self) -> u64 {
+        self.amendments.ever_allowed + self.wiretap.refilled.iter().sum::<u64>()
+    }
+
     fn count_comparison(&mut self, log: usize, attempt: &[u8]) -> Checked {
         let Followed {
             call: index, share, ..
@@ -298,7 +334,7 @@ impl World {
                 format!("a lane compared call {index}, an eleventh wrong password"),
             ));
         }
-        if self.wiretap.beyond_typos(&self.wiretap.compared) > self.amendments.ever_allowed {
+        if self.wiretap.beyond_typos(&self.wiretap.compared) > self.ever_allowed() {
             return Err(format!(
                 "a lane compared call {index} beyond the fleet's allowance"
             ));

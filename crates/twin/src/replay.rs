@@ -39,7 +39,11 @@ struct Overheard {
     applied: Position,
     committed: BTreeSet<Position>,
     ledger: Ledger,
+    charged: Charged,
 }
+
+/// An attempt of each try that a lane has compared.
+type Charged = BTreeMap<(AccountHash, TryId), AttemptBytes>;
 
 /// An attempt, encoded. It holds the proof that its client sent.
 pub type AttemptBytes = Vec<u8>;
@@ -53,8 +57,10 @@ pub struct Applied {
     pub found_right: Vec<AttemptBytes>,
     /// The tries and resets that replaced or erased a record.
     pub changes: Vec<TryId>,
+    /// An attempt of each try that was refunded, unless this lane never compared that try.
+    pub refunds: Vec<Option<AttemptBytes>>,
     /// By this lane, since founding.
-    pub refunds: u64,
+    pub refilled: u64,
     /// The accounts whose erasure began or was settled, each with how many wrong tries it had by then.
     pub erasures: Vec<(AccountHash, u8)>,
     /// The version of each record that was stored.
@@ -75,6 +81,7 @@ impl Replay {
             applied: Position::GENESIS,
             committed: [Position::GENESIS].into(),
             ledger,
+            charged: Charged::new(),
         });
         Self {
             keys,
@@ -162,6 +169,7 @@ impl Replay {
             applied,
             committed,
             ledger,
+            charged,
             ..
         } = &mut self.logs[log];
         if through.index <= applied.index || !entries.contains_key(&through) {
@@ -180,7 +188,7 @@ impl Replay {
         Ok(newest_first
             .into_iter()
             .rev()
-            .map(|entry| apply(ledger, &self.keys, entry))
+            .map(|entry| apply(ledger, charged, &self.keys, entry))
             .collect())
     }
 
@@ -204,16 +212,19 @@ fn batches(entry: &Entry) -> impl Iterator<Item = Batch> + use<> {
     Batch::all_in(entry).into_iter().flatten()
 }
 
-fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
+fn apply(ledger: &mut Ledger, charged: &mut Charged, keys: &Keys, entry: &Entry) -> Applied {
     let (mut found_wrong, mut found_right, mut changes) = (Vec::new(), Vec::new(), Vec::new());
     let (mut erasures, mut writes) = (Vec::new(), Vec::new());
+    let mut refunds = Vec::new();
     ledger.begin_entry(entry.at);
     for batch in batches(entry) {
         ledger.begin_batch(batch.seen);
         for command in batch.commands {
             let compared = match &command {
                 Command::Attempt(attempt) if would_match(ledger, keys, attempt) => {
-                    Some(encode(&command))
+                    let bytes = encode(&command);
+                    charged.insert((attempt.account, attempt.try_id), bytes.clone());
+                    Some(bytes)
                 }
                 _ => None,
             };
@@ -238,10 +249,16 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
                     ..
                 })
             );
+            let named = match &command {
+                Command::Refund(refund) => charged.get(&refund.of()),
+                _ => None,
+            };
+            let refunded = ledger.totals.refunded;
             match ledger.rule_on(witnessed(command), keys, &mut Vec::new()) {
                 Ruling::Right(_) => found_right.extend(compared),
                 _ => found_wrong.extend(compared),
             }
+            refunds.extend((refunded..ledger.totals.refunded).map(|_| named.cloned()));
             if let Some((account, before)) = at_stake {
                 let erasure = (account, GUESSES - ledger.guesses_left(account));
                 match (before, ledger.locate(account)) {
@@ -268,7 +285,8 @@ fn apply(ledger: &mut Ledger, keys: &Keys, entry: &Entry) -> Applied {
         found_wrong,
         found_right,
         changes,
-        refunds: ledger.totals.refunded,
+        refunds,
+        refilled: ledger.totals.refilled,
         erasures,
         writes,
         spent: ledger.totals.spent,

@@ -3,6 +3,7 @@
 use hushvault_client::machine::AppRequest;
 use hushvault_client::{BackupKey, Obstacle, Outcome, Stretching};
 use hushvault_protocol::envelope::SealedAnswer;
+use hushvault_protocol::wire::Purpose;
 use hushvault_protocol::wire::{Answer, Hint, Objection, Reply};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -180,6 +181,23 @@ fn a_sealed_refusal_from_one_box_does_not_speak_for_a_copy_at_another() {
         assert!(is_unknown(&world.recover("typo"), obstacle));
         deliver_everything(&mut world);
         assert_eq!(world.vault.wrong.len(), 1);
+    }
+}
+
+#[test]
+fn a_reset_that_finds_the_allowance_spent_opens_a_current_exchange() {
+    for (refuses_both, result) in [(false, "changed"), (true, "refused")] {
+        let mut world = World::usual();
+        world.vault.refuses = match refuses_both {
+            true => &[Purpose::Exchange, Purpose::CurrentExchange],
+            false => &[Purpose::Exchange],
+        };
+        assert_eq!(world.recover(PASSWORD).name(), "refused");
+        let reset = AppRequest::ResetPassword {
+            key: BackupKey::new(KEY),
+            new: typed("medlar-row-9"),
+        };
+        assert_eq!(world.call(reset).name(), result);
     }
 }
 

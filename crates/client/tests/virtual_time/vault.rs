@@ -44,6 +44,8 @@ pub struct Vault {
     pub records: Vec<Option<NewRecord>>,
     /// Said to the next call in place of the truth, which is then not carried out.
     pub say: Option<Answer>,
+    /// For want of allowance.
+    pub refuses: &'static [Purpose],
     pub forges_its_proof: bool,
     pub opens: usize,
     pub tries: Vec<Try>,
@@ -107,6 +109,7 @@ impl Vault {
             last_change: None,
             done: HashSet::new(),
             say: None,
+            refuses: &[],
             forges_its_proof: false,
             opens: 0,
             tries: Vec::new(),
@@ -152,6 +155,9 @@ impl Vault {
             Some(Envelope::Open(envelope)) => self.unsealer.open(envelope).map(|open| {
                 self.opens += 1;
                 let purpose = open.message.unwrap().purpose;
+                if self.refuses.contains(&purpose) {
+                    self.say = Some(Answer::AllowanceSpent);
+                }
                 (
                     self.say.take().unwrap_or_else(|| self.open(purpose)),
                     open.answers,

@@ -15,9 +15,11 @@ const STRANGER_KEPT: Duration = Duration::from_secs(10);
 const IDLE_KEPT: Duration = Duration::from_secs(90);
 /// A phone needs three. Further ones stay strangers, or one pass could fill the table and have phones turned away.
 const MOST_FOR_A_PASS: u8 = 8;
+/// Only so many of a pass's connections make a crowd. Its others give way before any phone need be turned away.
+const USUAL_FOR_A_PASS: usize = 3;
 
-/// The first pass that the connection has shown, when it ends, and its number.
-type Place = (Option<Pass>, Instant, u64);
+/// The first pass that the connection has shown and how many that pass then had, when it ends, and its number.
+type Place = (Option<(Pass, u8)>, Instant, u64);
 
 pub struct Connections {
     most: usize,
@@ -26,9 +28,9 @@ pub struct Connections {
 
 #[derive(Default)]
 struct Table {
-    /// Strangers, then those that have shown a pass; each by when it ends and by its number.
-    open: [BTreeMap<(Instant, u64), Arc<Notify>>; 2],
-    /// How many of the latter each pass has.
+    /// Strangers, then each pass's first connection, its second, and so on; each by when it ends and by its number.
+    open: [BTreeMap<(Instant, u64), Arc<Notify>>; 1 + MOST_FOR_A_PASS as usize],
+    /// How many each pass has.
     by_pass: BTreeMap<[u8; 16], u8>,
     accepted: u64,
     evicted: u64,
@@ -53,16 +55,17 @@ impl Connections {
     /// A newcomer always gets in, or whoever filled the table first would own it.
     pub fn take_slot(self: &Arc<Self>) -> ConnectionSlot {
         let mut table = lock(&self.table);
-        let [strangers, known] = &mut table.open;
-        if strangers.len() + known.len() >= self.most {
+        if table.open.iter().map(BTreeMap::len).sum::<usize>() >= self.most {
+            let [strangers, known @ ..] = &mut table.open;
             // Strangers may keep a quarter of the places: enough to finish a handshake during a flood, and
             // too few to push out all who have a pass.
             let gives_way = if strangers.len() * 4 > self.most {
-                strangers
+                Some(strangers)
             } else {
-                known
+                // Whoever holds the most goes first, however busy he keeps them.
+                known.iter_mut().rfind(|nth| !nth.is_empty())
             };
-            if let Some((_, eviction)) = gives_way.pop_first() {
+            if let Some((_, eviction)) = gives_way.and_then(BTreeMap::pop_first) {
                 eviction.notify_one();
                 table.evicted += 1;
             }
@@ -82,8 +85,8 @@ impl Connections {
 
     /// Whether those with a pass hold so many places that a newcomer may soon push one of them out.
     pub fn are_scarce(&self) -> bool {
-        let [_, known] = &lock(&self.table).open;
-        known.len() * 4 > self.most * 3
+        let usual = &lock(&self.table).open[1..=USUAL_FOR_A_PASS];
+        usual.iter().map(BTreeMap::len).sum::<usize>() * 4 > self.most * 3
     }
 
     pub fn count_turned_away(&self) {
@@ -107,19 +110,19 @@ impl Connections {
 
 impl Table {
     fn insert(&mut self, (pass, end, number): Place, eviction: Arc<Notify>) {
-        self.open[usize::from(pass.is_some())].insert((end, number), eviction);
+        self.open[pass.map_or(0, |(_, nth)| nth.into())].insert((end, number), eviction);
     }
 
     fn remove(&mut self, &(pass, end, number): &Place) -> Option<Arc<Notify>> {
-        self.open[usize::from(pass.is_some())].remove(&(end, number))
+        self.open[pass.map_or(0, |(_, nth)| nth.into())].remove(&(end, number))
     }
 
-    /// Says whether the pass may have one more connection, and counts it if so.
-    fn count(&mut self, pass: Pass) -> bool {
+    /// Counts one more connection, if the pass may have it, and says how many that makes.
+    fn count(&mut self, pass: Pass) -> Option<(Pass, u8)> {
         let held = self.by_pass.entry(pass.0).or_default();
         let has_room = *held < MOST_FOR_A_PASS;
         *held += u8::from(has_room);
-        has_room
+        has_room.then_some((pass, *held))
     }
 
     fn uncount(&mut self, pass: Pass) {
@@ -141,8 +144,8 @@ impl ConnectionSlot {
     pub fn renew(&self, pass: Pass) {
         let (mut place, mut table) = (lock(&self.place), lock(&self.connections.table));
         if let Some(eviction) = table.remove(&place) {
-            if place.0.is_some() || table.count(pass) {
-                *place = (place.0.or(Some(pass)), Instant::now() + IDLE_KEPT, place.2);
+            if let Some(counted) = place.0.or_else(|| table.count(pass)) {
+                *place = (Some(counted), Instant::now() + IDLE_KEPT, place.2);
             }
             table.insert(*place, eviction);
         }
@@ -164,7 +167,7 @@ impl Drop for ConnectionSlot {
     fn drop(&mut self) {
         let (place, mut table) = (lock(&self.place), lock(&self.connections.table));
         table.remove(&place);
-        if let Some(pass) = place.0 {
+        if let Some((pass, _)) = place.0 {
             table.uncount(pass);
         }
     }
@@ -186,12 +189,29 @@ mod tests {
             .is_ok()
     }
 
+    fn with_pass(connections: &Arc<Connections>, number: u8) -> ConnectionSlot {
+        let slot = connections.take_slot();
+        slot.renew(Pass([number; 16]));
+        slot
+    }
+
+    /// At a thousandth of the size, and with twice as many passes.
+    #[tokio::test(start_paused = true)]
+    async fn ten_thousand_passes_neither_push_phones_out_nor_have_them_turned_away() {
+        let connections = Connections::new(100);
+        let typing = Vec::from_iter((100..110).map(|number| with_pass(&connections, number)));
+        let _flood = Vec::from_iter((0..160).map(|number| with_pass(&connections, number % 20)));
+        assert!(!connections.are_scarce());
+        for phone in &typing {
+            assert!(!is_evicted(phone).await);
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn strangers_push_out_each_other_and_only_the_idlest_quarter_of_the_rest() {
         let connections = Connections::new(8);
         let known: Vec<_> = (0..8)
-            .map(|_| connections.take_slot())
-            .inspect(|slot| slot.renew(PASS))
+            .map(|number| with_pass(&connections, number))
             .collect();
         let strangers: Vec<_> = (0..100).map(|_| connections.take_slot()).collect();
         assert_eq!(connections.counts(), (8, 108, 100));
@@ -209,7 +229,7 @@ mod tests {
             slot.renew(PASS);
         }
         assert!(!connections.are_scarce());
-        assert_eq!(lock(&connections.table).open[1].len(), 8);
+        assert_eq!(lock(&connections.table).open[0].len(), 100 - 8);
         drop(slots);
         assert!(lock(&connections.table).by_pass.is_empty());
     }

@@ -101,7 +101,9 @@ mod tests {
         let crowding = &mut Crowding::new(connections.clone());
         let slots: Vec<_> = (0..8).map(|_| connections.take_slot()).collect();
         assert_eq!(after(30, 0, crowding).await, 0);
-        slots.iter().for_each(|slot| slot.renew(Pass([1; 16])));
+        (0..)
+            .zip(&slots)
+            .for_each(|(number, slot)| slot.renew(Pass([number; 16])));
         assert!(after(30, 0, crowding).await > 70);
     }
 }

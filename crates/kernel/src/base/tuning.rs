@@ -1,4 +1,4 @@
-//! Every timeout, bound and size of the kernel that is a matter of choice. Only the bound on a rollback matters for safety.
+//! Every timeout, bound and size of the kernel that is a matter of choice. Only the bound on a rollback and the refill matter for safety.
 //!
 //! A name ends in its unit, unless its type has one. The relations between them are asserted at the end, so a change
 //! that breaks one does not compile. Numbers that belong to the rule or to a format stay with the code that they shape.
@@ -74,6 +74,14 @@ pub const MAX_EMPTY_ENTRIES: u64 = 148;
 /// An advance begins at one of these counts, 23 minutes or more after the last, which a TPM bears for ten years.
 /// It then has a minute or more before the box must wait for it.
 pub const EARLY_EMPTY_ENTRIES: Range<u64> = 138..144;
+
+// The allowance.
+
+/// So much service refills all of the founders' allowance. By default that is 4,600 guesses a second in each lane,
+/// which is more than peak's 1,000 hostile guesses and 3,333 typos, even in one lane and with no refund.
+pub const REFILL_TIME: Duration = Duration::from_secs(3 * 3600);
+/// It comes in this many steps, and so once a minute.
+pub(crate) const REFILL_STEPS: u64 = 180;
 
 // Requests and the proposer.
 

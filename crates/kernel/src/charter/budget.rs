@@ -13,6 +13,7 @@ pub enum Budget {
     /// Enrollments, changes and resets. Each takes memory and disk on every box for good.
     Writes,
     /// The same, past an account's eighth version. Otherwise a few accounts could spend everyone's writes.
+    /// By default it is more than all the versions of a million accounts.
     ExtraWrites,
 }
 
@@ -35,7 +36,7 @@ impl Charter {
             Budget::Allowance => self.allowance,
             Budget::Deletions => self.deletions,
             Budget::Writes => self.writes,
-            Budget::ExtraWrites => self.writes / 50,
+            Budget::ExtraWrites => self.writes.saturating_add(self.writes / 2),
         }
     }
 }

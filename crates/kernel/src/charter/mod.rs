@@ -28,7 +28,7 @@ pub struct Charter {
     pub issuers: Issuers,
     /// Wrong guesses for each account. A box founds no fleet with another limit than ten.
     pub guesses: u8,
-    /// Wrong guesses for the whole fleet. It bounds the harm that an insider with tokens for everyone can do.
+    /// Wrong guesses for the whole fleet. It bounds the burst of an insider with tokens for everyone, and his pace.
     pub allowance: u64,
     /// How many accounts the fleet will delete on the word of a token. It bounds the same insider.
     pub deletions: u64,
@@ -65,8 +65,7 @@ impl order::Order for Charter {
 
 impl Charter {
     pub const BLOCK_FACTS: u32 = 2048;
-    /// A 24th of the guesses that 600 million accounts have. Each lane that compares a try charges it, so a
-    /// flood of a million accounts spends 10 million, or up to 40 million if it sends each try to every lane.
+    /// A 24th of the guesses that 600 million accounts have. A flood of a million accounts spends 10 million.
     pub const ALLOWANCE: u64 = 250_000_000;
     /// A 60th of 600 million accounts.
     pub const DELETIONS: u64 = 10_000_000;

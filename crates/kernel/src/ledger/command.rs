@@ -27,6 +27,8 @@ pub(crate) enum Command {
     Delete(Deletion),
     /// Tells home of a fence that some lane has.
     Skip(Milestone),
+    /// To any log. It names how many refills came before it.
+    Refill(u64),
 }
 
 impl Command {
@@ -35,7 +37,7 @@ impl Command {
         match self {
             Self::Attempt(_) | Self::Enroll(_) | Self::Change(_) | Self::Delete(_) => true,
             Self::Tally(_) | Self::Fence(_) | Self::Settle(_) | Self::Skip(_) => false,
-            Self::Enact(_) | Self::Refund(_) => false,
+            Self::Enact(_) | Self::Refund(_) | Self::Refill(_) => false,
         }
     }
 
@@ -66,6 +68,11 @@ impl Refund {
     /// It takes a right password for the same account to propose one.
     pub fn new(right: &Attempt, _: &Matched, earlier: TryId) -> Self {
         Self(right.account, earlier)
+    }
+
+    /// Or a tally that names another lane, which keeps the charge.
+    pub(super) fn of_a_copy(account: AccountHash, id: TryId) -> Self {
+        Self(account, id)
     }
 
     pub fn of(&self) -> (AccountHash, TryId) {

@@ -27,6 +27,7 @@ pub(crate) enum CommittedCommand {
     Refund(Committed<Refund>),
     Delete(Committed<Deletion>),
     Skip(Committed<Milestone>),
+    Refill(Committed<u64>),
 }
 
 impl Committed<Command> {
@@ -46,6 +47,7 @@ impl Committed<Command> {
             Command::Refund(it) => CommittedCommand::Refund(Committed(it)),
             Command::Delete(it) => CommittedCommand::Delete(Committed(it)),
             Command::Skip(it) => CommittedCommand::Skip(Committed(it)),
+            Command::Refill(it) => CommittedCommand::Refill(Committed(it)),
         }
     }
 

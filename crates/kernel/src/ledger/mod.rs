@@ -85,6 +85,11 @@ pub(crate) enum Fact {
     Opened(Position),
     /// The account's record, if it has one, stays. Lanes know it by this version from now on.
     Skipped(AccountHash, Version),
+    /// The lane has so many guesses back, and may refund so many until its next refill.
+    Refilled {
+        guesses: u64,
+        refunds: u64,
+    },
 }
 
 /// What a fact means for the record file.
@@ -128,6 +133,11 @@ pub(crate) struct Totals {
     pub refunded: u64,
     pub charged_by_erasures: u64,
     pub spent: PerBudget,
+    pub refills: u64,
+    /// How many guesses those gave back.
+    pub refilled: u64,
+    /// Until the next refill. There is no limit before the first.
+    pub refunds_left: Option<u64>,
 }
 
 impl Ledger {
@@ -227,8 +237,16 @@ impl Ledger {
             }
             Fact::Refunded(account, try_id) => {
                 self.totals.refunded += 1;
+                self.totals.refunds_left = self.totals.refunds_left.map(|it| it.saturating_sub(1));
                 self.spend(Budget::Allowance, -1);
                 self.guesses.write(account, Edit::Refund(try_id));
+                None
+            }
+            Fact::Refilled { guesses, refunds } => {
+                self.totals.refills += 1;
+                self.totals.refilled += guesses;
+                self.totals.refunds_left = Some(refunds);
+                self.spend(Budget::Allowance, -guesses.cast_signed());
                 None
             }
             Fact::Enacted(enacted) => {
@@ -322,6 +340,7 @@ impl Ledger {
             CommittedCommand::Settle(change) => self.settle(change),
             CommittedCommand::Enact(command) => self.enact(command),
             CommittedCommand::Refund(refund) => self.refund(refund),
+            CommittedCommand::Refill(number) => self.refill(number, keys),
             CommittedCommand::Delete(deletion) => self.delete(deletion, puts),
             CommittedCommand::Skip(fence) => self.skip(fence, puts),
         }

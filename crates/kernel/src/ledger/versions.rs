@@ -68,7 +68,6 @@ impl Ledger {
         let id = keys.enrollment(new.account, &record.enrollment_id);
         let was_erased = past.as_ref().is_some_and(|past| past.done.contains(&id));
         let version = self.vacant_version(new.account);
-        let budget = self.write_budget(new.account);
         let guesses_left = self.guesses_left(new.account);
         Ruling::Enrollment(match self.locate(new.account) {
             // This comes first. An erasure that a lockout overtook is in `done` too, and `enrolled` would show
@@ -78,7 +77,7 @@ impl Ledger {
             Ok(first) => Enrolling::Taken(first, guesses_left),
             // An enrollment that lost its race long ago must not win after an erasure.
             Err(NoRecord::NoAccount) if new.version != version => Enrolling::Vacant(version),
-            Err(NoRecord::NoAccount) if self.is_spent(budget) => Enrolling::Full,
+            Err(NoRecord::NoAccount) if !self.can_write(new.account) => Enrolling::Full,
             // The lanes need no new fence, since no try was ever made against an erasure.
             Err(NoRecord::NoAccount) => {
                 self.store(Fact::Enrolled(new.account), &record, keys, puts);

@@ -94,6 +94,8 @@ pub struct LogStatus {
     pub wrong_guesses: u64,
     pub lockouts: u64,
     pub refunds: u64,
+    /// The guesses that time has given back to the allowance.
+    pub refilled: u64,
     pub charged_by_erasures: u64,
     /// This log's part of each budget, and how much of that is spent.
     pub granted: PerBudget,

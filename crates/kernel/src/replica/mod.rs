@@ -292,6 +292,7 @@ impl Replica {
             lockouts: totals.lockouts,
             objection: self.objection.clone(),
             refunds: totals.refunded,
+            refilled: totals.refilled,
             charged_by_erasures: totals.charged_by_erasures,
             granted: Budget::ALL.map(|budget| self.ledger.granted(budget)),
             spent: totals.spent,

@@ -95,7 +95,7 @@ pub(crate) fn refund(
     for lane in logs {
         for &id in earlier
             .iter()
-            .filter(|id| lane.ledger.is_charged(right.account, **id))
+            .filter(|id| lane.ledger.is_refundable(right.account, **id))
         {
             lane.proposer
                 .commit(cx, None, Command::Refund(Refund::new(right, matched, id)));
@@ -205,6 +205,8 @@ fn tally(cx: &Context, logs: &mut Logs, lane: usize, account: AccountHash, id: T
 /// tries that the lanes have held, and looks again until it has seen each on the count.
 ///
 /// The lane's leader proposes the tally. It may be unable to, so the other boxes take turns as well.
+///
+/// The same look finds the lanes that have charged a mere copy of a try, and has them refund it.
 #[derive(Default)]
 pub(crate) struct Orphans {
     /// For each lane, by the tick at which they are due.
@@ -218,6 +220,7 @@ impl Orphans {
         let turn = self.ticks / ORPHAN_TICKS % cx.charter.seats.len();
         for (lane, by_tick) in self.waiting.iter_mut().enumerate() {
             let mut later = std::mem::take(&mut logs[lane].ledger.newly_held);
+            let has_turn = logs[lane].consensus.leads() || turn == usize::from(cx.me.seat());
             let is_due = by_tick.len() == ORPHAN_TICKS;
             for (account, id) in by_tick.pop_front_if(|_| is_due).into_iter().flatten() {
                 // A locked account takes no tally, and a closed one has forgotten those that it took.
@@ -225,8 +228,17 @@ impl Orphans {
                 if home.pardon(account, lane, id) == Err(NoPardon::Untallied)
                     && home.guesses_left(account) > 0
                 {
-                    if logs[lane].consensus.leads() || turn == usize::from(cx.me.seat()) {
+                    if has_turn {
                         tally(cx, logs, lane, account, id);
+                    }
+                    later.push_back((account, id));
+                } else if let Some(refund) = home.refund_of_a_copy(account, lane, id)
+                    && logs[lane].ledger.is_refundable(account, id)
+                {
+                    if has_turn {
+                        logs[lane]
+                            .proposer
+                            .commit(cx, None, Command::Refund(refund));
                     }
                     later.push_back((account, id));
                 }

@@ -18,6 +18,7 @@ mod deleting;
 mod enrolling;
 mod lanes;
 mod reading;
+mod refilling;
 mod resetting;
 #[cfg(test)]
 mod tests;
@@ -34,6 +35,7 @@ pub(crate) use self::closing::Closing;
 pub(crate) use self::lanes::Orphans;
 use self::lanes::{report_fence, settle};
 pub use self::reading::Read;
+pub(crate) use self::refilling::Refilling;
 pub(crate) use self::resetting::Resetting;
 pub use self::trying::Trying;
 use crate::base::hardware::Position;

@@ -1,5 +1,6 @@
 //! Each kind of request, on one box whose logs commit only when the test says so.
 
+mod allowance;
 mod orphans;
 mod rollback;
 

@@ -32,7 +32,7 @@ use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::operator::{Notice, Stall, Status};
 use crate::replica::{Logs, Replica, Rulings};
-use crate::requests::{Closing, Orphans, Request, Requests};
+use crate::requests::{Closing, Orphans, Refilling, Request, Requests};
 use crate::storage::Files;
 
 const FORKED: &str =
@@ -43,7 +43,7 @@ pub struct Start {
     pub tenure: Tenure,
     /// Fresh randomness, for the incarnation.
     pub entropy: [u8; 32],
-    /// Any monotonic clock. It is not the host's to give, since on TPMs it paces the bound on a rollback.
+    /// Any monotonic clock. It is not the host's to give, since it paces the allowance's refills, and on TPMs the bound on a rollback.
     pub clock: Box<dyn Fn() -> Duration>,
     pub tuning: Tuning,
     /// From `Journal::open`.
@@ -78,6 +78,7 @@ pub struct Vault<H> {
     last_request: RequestId,
     orphans: Orphans,
     closing: Closing,
+    refilling: Refilling,
     joiners: Joiners,
     /// What this box last asked of the leaders.
     last_join: Option<Join>,
@@ -111,6 +112,7 @@ impl<H: Host> Vault<H> {
             last_request: 0,
             orphans: Orphans::default(),
             closing: Closing::default(),
+            refilling: Refilling::default(),
             joiners: Joiners::default(),
             last_join: None,
             next_tick: now,
@@ -366,7 +368,8 @@ impl<H: Host> Vault<H> {
 
     fn attend_clients(&mut self) {
         let serves = self.serves();
-        let leads = self.logs.iter().any(|log| log.consensus.leads());
+        let led = self.logs.each_ref().map(|log| log.consensus.leads());
+        let leads = led.contains(&true);
         self.cx.tell(Effect::Standing { serves, leads });
         for log in &mut self.logs {
             log.proposer.tick(&self.cx, serves);
@@ -374,6 +377,7 @@ impl<H: Host> Vault<H> {
         if serves {
             self.orphans.tick(&self.cx, &mut self.logs);
             self.closing.tick(&self.cx, &mut self.logs);
+            self.refilling.tick(&self.cx, &mut self.logs, led);
             self.requests.tick(&mut self.cx, &mut self.logs);
         } else {
             self.requests.dismiss(&mut self.cx);

@@ -33,7 +33,8 @@ impl Display for Words<'_, Review<'_>> {
         match &file.paper {
             Paper::Charter(Signed { order, .. }) => writeln!(
                 f,
-                "Allow {} wrong guesses, {} deletions and {} writes, across the fleet.\n{}\
+                "Allow {} wrong guesses, {} deletions and {} writes, across the fleet.\n\
+                 The wrong guesses come back in every three hours of service.\n{}\
                  Every custodian must sign. Confirm each key with its owner.",
                 order.allowance,
                 order.deletions,
@@ -110,7 +111,7 @@ impl Display for Words<'_, Amendment> {
             Provision::WriteBudget { writes } => {
                 writeln!(
                     f,
-                    "allow {writes} enrollments and changes in all, counted from the founding, and a fiftieth more for accounts past their eighth."
+                    "allow {writes} enrollments and changes in all, counted from the founding, and one and a half times as many for accounts past their eighth."
                 )
             }
             Provision::Custodians {

@@ -50,7 +50,7 @@ async fn guesses_taken_from_a_name_before_its_owner_enrolls_stay_charged_and_she
 
 #[tokio::test]
 async fn an_account_that_writes_until_it_is_refused_has_taken_eight_of_everyones_writes() {
-    // Each log has 100, and two extra ones.
+    // Each log has 100, and two extra ones for each account.
     let rig = Rig::five().await;
     stdout_of(order(&rig, "write-budget --writes 500", &FOUNDERS));
     let people = rig.people();
@@ -73,7 +73,7 @@ async fn an_account_that_writes_until_it_is_refused_has_taken_eight_of_everyones
     .await;
     let said = statement(&rig, 0);
     assert_says(&said, "Writes: 8 of 500 made");
-    assert_says(&said, "Extra writes: 2 of 10 made");
+    assert_says(&said, "Extra writes: 2 of 750 made");
     people.enroll(1..40);
     people.recover(0..40, 10, None);
 }

@@ -50,6 +50,15 @@ impl State {
             (Asked::Open { early: true, .. }, Answer::Locked) => None,
             // It is for ever, so nothing that is still on its way can matter.
             (_, Answer::Locked) => self.wrote(Outcome::Locked),
+            // A reset is no guess, and a current exchange is opened whatever is left of the allowance.
+            (Asked::Open { .. }, Answer::AllowanceSpent)
+                if let Some(running) = &mut self.running
+                    && matches!(running.operation.goal, Goal::ResetPassword | Goal::Repair)
+                    && !running.needs_current =>
+            {
+                running.needs_current = true;
+                None
+            }
             (_, Answer::AllowanceSpent) => Some(self.fail(Obstacle::AllowanceSpent)),
             (Asked::Open { purpose, early }, answer) => self.opened(purpose, early, answer, turn),
             (Asked::Finish { exchange }, answer) => self.finished(exchange, answer, turn),

@@ -218,6 +218,22 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue")]
+    fn one_call_outranks_people_at_no_more_boxes_than_a_phone_would_try() {
+        let (call, mut news) = (caller(1, 0, true), Vec::new());
+        let ranks = [(); 9].map(|()| {
+            let recent = Recent::default();
+            recent.note_all(Duration::ZERO, &news);
+            call.arrive(Duration::ZERO, &recent, &mut news).0
+        });
+        assert_eq!(ranks[..2], [Finishing; 2]);
+        assert!(
+            ranks[8] > Opening,
+            "known issue: every box gives its first copy the top rank"
+        );
+    }
+
+    #[test]
     fn a_caller_who_is_refused_again_and_again_loses_no_rank() {
         let (recent, honest) = (Recent::default(), caller(1, 0, true));
         for _ in 0..1000 {

@@ -174,6 +174,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue")]
+    fn people_are_served_in_a_flood_that_has_a_fresh_token_for_every_call() {
+        assert_eq!(
+            offer(&mut serving(), [(Opening, 600), (Opening, 1000)])[0],
+            600
+        );
+        let [people, _] = offer(&mut serving(), [(Opening, 600), (Opening, 20_000)]);
+        assert_eq!(people, 600, "known issue: the flood ranks as people do");
+    }
+
+    #[test]
     fn a_growing_backlog_stops_hostile_calls_then_opens_and_then_finishes() {
         let served = [0.2, 0.25, 0.9, 1.0, 2.0].map(|backlog| {
             let mut queue = serving();

@@ -1,3 +1,5 @@
+use hushvault_protocol::MAX_VERSION;
+
 use super::*;
 use crate::ledger::command::{Change, Enrollment, Refund, Successor};
 use crate::ledger::rulings::Enrolling;
@@ -146,8 +148,8 @@ fn a_home_with_no_allowance_left_to_charge_erases_nothing() {
 fn writes_past_an_accounts_eighth_version_leave_the_others_budget_alone() {
     let mut ledgers = Ledgers::new();
     let home = ledgers.account.home();
-    // This home has 100 writes, and two extra ones.
-    ledgers.logs[home].in_force.charter.writes = 500;
+    // This home has 150 writes, and three extra versions for each account. An erasure takes one.
+    ledgers.logs[home].in_force.charter.writes = 750;
     let enrolled = Enrolling::Enrolled(10);
     assert!((1..6).all(|version| ledgers.change(version)));
     assert!(ledgers.erase(6));
@@ -167,4 +169,26 @@ fn writes_past_an_accounts_eighth_version_leave_the_others_budget_alone() {
         .unwrap();
     assert_eq!(ledgers.enroll(0), enrolled);
     assert!(ledgers.change(1));
+}
+
+/// The budget is a 25,000th of the usual one, and so are the flood's million accounts, of which a fifth have this home.
+#[test]
+fn a_million_accounts_that_write_all_they_can_stop_nobody_elses_writes() {
+    let mut ledgers = Ledgers::new();
+    let home = ledgers.account.home();
+    ledgers.logs[home].in_force.charter.writes /= 25_000;
+    let mut neighbours = (1..).map(account).filter(|it| it.home() == home);
+    let mut write = |ledgers: &mut Ledgers, most| {
+        ledgers.account = neighbours.next().unwrap();
+        assert_eq!(ledgers.enroll(0), Enrolling::Enrolled(10));
+        (1..most).take_while(|from| ledgers.change(*from)).count()
+    };
+    for _ in 0..1_000_000 / 25_000 / LOGS {
+        write(&mut ledgers, MAX_VERSION);
+    }
+    assert_eq!(write(&mut ledgers, 101), 100);
+
+    // At full size an account gets all its versions, and a tenth of the budget is still left.
+    let extra = context(1).charter.granted(Budget::ExtraWrites);
+    assert!(1_000_000 * u64::from(MAX_VERSION) < extra * 9 / 10);
 }

@@ -1,0 +1,224 @@
+//! The allowance in virtual time. It and every rate are a ten-thousandth of the real ones.
+
+use std::sync::Arc;
+
+use super::*;
+use crate::base::tuning::{ORPHAN_TICKS, REFILL_TIME};
+use crate::charter::Charter;
+use crate::charter::amendment::Tenure;
+use crate::charter::budget::Budget;
+use crate::keys::{Keys, Membership, Seed};
+use crate::ledger::command::Refund;
+use crate::ledger::rulings::Ruling;
+use crate::requests::{Orphans, Refilling};
+
+const SCALE: u64 = 10_000;
+const LANES_PART: u64 = Charter::ALLOWANCE / SCALE / LOGS as u64;
+/// Peak's hostile guesses and typos in a second. Here no typo is refunded.
+const PEAK: u64 = 1000 + 3334;
+const HOUR: u64 = 3600;
+
+struct Siege {
+    bench: Bench,
+    refilling: Refilling,
+    strangers: u64,
+}
+
+impl Siege {
+    fn new() -> Self {
+        let mut bench = Bench::empty();
+        let mut charter = bench.cx.charter.clone();
+        charter.allowance /= SCALE;
+        let (seed, tenure) = (Seed::new([0; 32]), Tenure::default());
+        bench.cx.keys = Arc::new(Keys::new(&Membership {
+            seed,
+            charter,
+            tenure,
+        }));
+        for (log, ledger) in bench
+            .logs
+            .iter_mut()
+            .zip(Ledger::for_each_log(&bench.cx.keys))
+        {
+            log.ledger = ledger;
+        }
+        bench.serve(bench.enrolling());
+        Self {
+            bench,
+            refilling: Refilling::default(),
+            strangers: 0,
+        }
+    }
+
+    fn rule_on(&mut self, lane: usize, command: Command) -> Ruling {
+        let ledger = &mut self.bench.logs[lane].ledger;
+        ledger.rule_on(
+            Committed::assumed(command),
+            &self.bench.cx.keys,
+            &mut Vec::new(),
+        )
+    }
+
+    fn attempt(&self, stranger: u64, number: u8) -> Attempt {
+        let hash = blake3::hash(&stranger.to_le_bytes());
+        let account = AccountHash(std::array::from_fn(|at| hash.as_bytes()[at]));
+        let (expected, presented) = (Proof::new([RIGHT; _]), Proof::new([number; _]));
+        Attempt::new(
+            &self.bench.cx.keys,
+            (account, 1, TryId([number; _])),
+            &expected,
+            &presented,
+        )
+    }
+
+    /// At one more stranger's account. Says whether the lane judged it.
+    fn guess(&mut self, lane: usize) -> bool {
+        self.strangers += 1;
+        let attempt = self.attempt(self.strangers, 1);
+        matches!(self.rule_on(lane, Command::Attempt(attempt)), Ruling::Held)
+    }
+
+    fn drain(&mut self, lane: usize) -> u64 {
+        (0..).take_while(|_| self.guess(lane)).count() as u64
+    }
+
+    fn pass_a_second(&mut self) {
+        let bench = &mut self.bench;
+        let then = bench.cx.now + Duration::from_secs(1);
+        self.refilling
+            .tick(&bench.cx, &mut bench.logs, [true; LOGS]);
+        for log in 0..LOGS {
+            if !bench.logs[log].proposer.is_idle() {
+                bench.commit(log);
+            }
+        }
+        bench.cx.situation.now = then;
+    }
+
+    /// Each of these lanes gets the whole rate. Gives the number of guesses that they declined.
+    fn endure(&mut self, lanes: &[usize], per_s: u64, seconds: u64) -> usize {
+        let mut declined = 0;
+        for second in 0..seconds {
+            self.pass_a_second();
+            for _ in second * per_s / SCALE..(second + 1) * per_s / SCALE {
+                declined += lanes.iter().filter(|lane| !self.guess(**lane)).count();
+            }
+        }
+        declined
+    }
+
+    fn gives_the_key(&mut self) -> bool {
+        matches!(self.bench.serve(trying(RIGHT)), Decision::Right { .. })
+    }
+}
+
+#[test]
+fn peaks_guesses_and_a_flood_of_a_million_accounts_spend_no_lane_however_long_they_last() {
+    for lanes in [&[3][..], &[0, 1, 2, 3, 4]] {
+        let mut siege = Siege::new();
+        for _ in 0..2 {
+            assert!((0..10 * 1_000_000 / SCALE).all(|_| siege.guess(3)));
+            assert_eq!(siege.endure(lanes, PEAK, 24 * HOUR), 0);
+            // It has made up for the flood as well, so this could go on for ever.
+            let spent = siege.bench.logs[3].ledger.totals.spent[Budget::Allowance as usize];
+            assert!(spent < LANES_PART / 100, "{spent}");
+        }
+        (1..10).for_each(|number| _ = siege.bench.serve(trying(number)));
+        assert!(siege.gives_the_key());
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_right_password_is_judged_while_guesses_outrun_the_refills() {
+    let mut siege = Siege::new();
+    assert!(siege.gives_the_key());
+    siege.endure(&[0, 1, 2, 3, 4], 10 * PEAK, 40 * 60);
+    assert!(
+        siege.gives_the_key(),
+        "known issue: strangers have spent the allowance"
+    );
+}
+
+#[test]
+fn an_insider_gets_one_burst_and_then_the_refills_whatever_hosts_repeat_or_set() {
+    let mut siege = Siege::new();
+    siege.bench.cx.tuning.tick = Duration::from_secs(1);
+    siege.endure(&[], 0, HOUR);
+    assert_eq!(siege.drain(0), LANES_PART, "a quiet time saves nothing up");
+    let (mut other_box, mut judged) = (Refilling::default(), 0);
+    for _ in 0..REFILL_TIME.as_secs() {
+        let bench = &mut siege.bench;
+        other_box.tick(&bench.cx, &mut bench.logs, [true; LOGS]);
+        Refilling::default().tick(&bench.cx, &mut bench.logs, [true; LOGS]);
+        siege.pass_a_second();
+        if let Some(last) = siege.bench.logs[0].ledger.totals.refills.checked_sub(1) {
+            siege.rule_on(0, Command::Refill(last));
+        }
+        judged += siege.drain(0);
+    }
+    assert!(
+        (LANES_PART * 9 / 10..=LANES_PART).contains(&judged),
+        "{judged}"
+    );
+}
+
+#[test]
+fn typos_that_were_saved_up_through_refills_do_not_lengthen_a_burst() {
+    let mut siege = Siege::new();
+    let typos = siege.drain(0);
+    siege.endure(&[], 0, 4 * HOUR);
+    let mut burst = siege.drain(0);
+    for stranger in 1..=typos {
+        let right = siege.attempt(stranger, RIGHT);
+        let Ruling::Right(matched) = siege.rule_on(1, Command::Attempt(right.clone())) else {
+            panic!("lane 1 is not free")
+        };
+        siege.rule_on(
+            0,
+            Command::Refund(Refund::new(&right, &matched, TryId([1; _]))),
+        );
+        burst += siege.drain(0);
+    }
+    assert!(
+        (LANES_PART..LANES_PART * 101 / 100).contains(&burst),
+        "{burst}"
+    );
+}
+
+#[test]
+fn a_spent_allowance_opens_the_exchange_that_a_reset_needs_and_judges_no_try() {
+    let mut siege = Siege::new();
+    (0..LOGS).for_each(|lane| _ = siege.drain(lane));
+    let opened = siege.bench.serve(Operation::Read(Read::LocateCurrent));
+    assert!(matches!(opened, Decision::Located(..)));
+    for refused in [Operation::Read(Read::Locate), trying(RIGHT), trying(1)] {
+        let decision = siege.bench.serve(refused);
+        assert!(matches!(decision, Decision::Answer(Answer::AllowanceSpent)));
+    }
+}
+
+#[test]
+fn a_wrong_try_that_reaches_every_lane_stays_charged_once_though_its_first_refunds_are_lost() {
+    let (mut bench, mut orphans) = (Bench::enrolled(), Orphans::default());
+    for lane in 0..LOGS {
+        let Operation::Try(Trying { attempt, .. }) = trying(1) else {
+            unreachable!()
+        };
+        bench.commit_alone(lane, Command::Attempt(attempt));
+    }
+    for round in 0..5 {
+        (0..=ORPHAN_TICKS).for_each(|_| orphans.tick(&bench.cx, &mut bench.logs));
+        for log in 0..LOGS {
+            match round {
+                1 => bench.logs[log].proposer.forget(),
+                _ => _ = bench.commit(log),
+            }
+        }
+    }
+    let spent = |log: &Replica| log.ledger.totals.spent[Budget::Allowance as usize];
+    assert_eq!(bench.logs.iter().map(spent).sum::<u64>(), 1);
+    assert_eq!(bench.logs[HOME].ledger.standing(account()), Ok(9));
+    orphans.hand_back(&mut bench.logs);
+    assert!(bench.logs.iter().all(|it| it.ledger.newly_held.is_empty()));
+}

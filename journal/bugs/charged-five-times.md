@@ -1,0 +1,12 @@
+# One wrong try is charged by every lane
+
+**How it showed.** Ten wrong tries, each sent to a box in every site at once, took 40 from the allowance (earlier measurement).
+
+**Cause.** A lane rules from its own ledger, so each that gets a copy charges it.
+
+**Fix.** A try's tally names one lane, which keeps the charge. Boxes already look back at each held try until it is tallied. They now also have every other lane refund it, and look until it has.
+
+**Cost.** One command and one fact for each copy, which stays charged for a few seconds. `hushvault_log_refunds` counts these too. If every box restarts within those seconds, a copy may stay charged.
+
+**Test.** `a_wrong_try_that_reaches_every_lane_stays_charged_once_though_its_first_refunds_are_lost` in `crates/kernel/src/requests/tests/allowance.rs`.
+The simulator's rule was that a lane's refunds do not outnumber its typos. It now follows each refund by name: the lane must hold that very charge, and the try must be a typo or stay charged in another lane.

@@ -1,0 +1,13 @@
+# A few accounts spend everyone's extra writes
+
+**How it showed.** With a budget of 5,000 writes, twenty accounts that reset themselves stopped everyone who was past their eighth version. At full size it took 15,000 accounts (earlier measurements).
+
+**Cause.** The extra writes were 15 million, and one account can make 991 of them.
+
+**Fix.** A box cannot tell a flooding account from an honest one at the same version, so the budget must hold all that the flood can write. It is now 1,125 million, of which a million accounts can spend 991.
+A budget may also be small, where a handful of accounts could spend it. So no account gets more than a 75th of its log's part, which is what the whole part was before.
+
+**Cost.** By arithmetic, an insider can add 9 GB of memory and 135 GB of disk to each box, where he could add a 75th of that. Over 1.1 million accounts can still spend the budget, or 230,000 that were picked for one log.
+`ExtraWritesHalfSpent` fires long before.
+
+**Test.** `a_million_accounts_that_write_all_they_can_stop_nobody_elses_writes` in `crates/kernel/src/ledger/tests/budgets.rs`.

@@ -1,0 +1,12 @@
+# Ten thousand passes take a gateway's connections
+
+**How it showed.** By reading. A pass counts for eight connections, so ten thousand held 80,000 of the 100,000. The gateway then turned away up to three quarters of new phones.
+When it was full it closed the idlest connection, which is that of a person who is typing.
+
+**Cause.** A pass's eighth connection counted as much as another's first.
+
+**Fix.** When the table is full, eighth connections give way first, then sevenths, and so on. Only a pass's first three count towards turning phones away.
+
+**Cost.** None was measured. 25,000 passes can still have phones turned away, to another site, and 75,000 with one connection each look like so many people. A newcomer that is not turned away always gets a place.
+
+**Test.** `ten_thousand_passes_neither_push_phones_out_nor_have_them_turned_away` in `crates/gateway/src/web/connections.rs`.
