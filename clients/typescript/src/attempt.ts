@@ -88,6 +88,15 @@ export class Attempt {
     return pepperCheck?.join() === opened.pepperCheck?.join();
   }
 
+  /** At another cost a right password is wrong, and a second `x` would be a second guess. */
+  isOutdatedBy(opened: Opened): boolean {
+    const { deed } = this;
+    if (deed.kind !== "try" || opened.kind !== "exchange") return false;
+    return (
+      !isSameCost(opened.cost, deed.password.cost) || opened.version !== (deed.onlyFrom ?? opened.version)
+    );
+  }
+
   /** `earlier` has the shares of this phone's own wrong tries. */
   seal(opened: Opened, account: string, earlier: Uint8Array[]): Sealed {
     const { deed } = this;
@@ -98,11 +107,8 @@ export class Attempt {
       };
     }
     if (opened.kind !== "exchange") throw new TypeError("a try needs a ticket with an exchange");
-    const { ticket, version, cost } = opened;
-    // At another cost a right password is wrong, and a second `x` would be a second guess.
-    if (!isSameCost(cost, deed.password.cost) || version !== (deed.onlyFrom ?? version)) {
-      throw new Stop("overtaken");
-    }
+    const { ticket, version } = opened;
+    if (this.isOutdatedBy(opened)) throw new Stop("overtaken");
     const proved = fromTrueFleet(() => deed.exchange.prove(opened.share));
     const [share, proof] = [deed.exchange.share, proved.proof];
     return {

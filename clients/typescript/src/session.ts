@@ -53,10 +53,11 @@ type Run = Passwords & {
   pepper?: Pepper;
   /** It takes up an attempt that ended as `unknown`. */
   isRepeat: boolean;
+  /** How many have left since a box last proved that it has the record. A fresh `x` earns no more. */
   finishes: number;
 };
 
-/** How an attempt ends. A recovery that is `dead` has had no effect and never will, so a fresh `x` is no second guess. */
+/** How an attempt ends. A try that is `dead` has had no effect and never will, so a fresh `x` is no second guess. */
 type Ending = Outcome | { result: "dead" };
 
 export class Session {
@@ -146,7 +147,7 @@ export class Session {
     try {
       return await this.#run({ request, call, intent, pepper, isRepeat: isInDoubt(), finishes: 0 });
     } catch (error) {
-      // The write may have put its ticket out of date.
+      // The write may have put its ticket out of date. Under it, a later reset could also count as the earlier.
       if (this.#doubts.attemptFor(intent)?.writes) this.#tickets.drop();
       return this.#failed(error, isInDoubt());
     }
@@ -222,9 +223,11 @@ export class Session {
     const recalled = resent && deed.kind === "try" && (await this.#recall(attempt, run));
     if (recalled) return recalled;
     // A reset answers no share, and goes on until its deadline.
-    while (run.finishes < MOST_FINISHES || deed.kind === "reset") {
+    for (let agains = 0; run.finishes < MOST_FINISHES || deed.kind === "reset"; agains++) {
       const sealed = resent ?? (await this.#seal(attempt, run));
       if ("result" in sealed) return sealed;
+      // If the record has moved on, no box lags, and to wait would only lose the next race too.
+      if ((sealed.version ?? 0) > (attempt.last?.version ?? 0)) agains = 0;
       [resent, run.finishes] = [undefined, run.finishes + 1];
       const answer = await this.#courier.deliver(sealed.call, this.#credentials, run.call, async () => {
         this.#doubts.leaves(run.intent, attempt, sealed);
@@ -236,11 +239,22 @@ export class Session {
         this.#doubts.forget(attempt);
         continue;
       }
+      // This speaks for one `Finish` alone. An earlier one, under another ticket, may have done more.
+      if (deed.kind === "try" && answer.kind === "no_account" && attempt.inDoubt > 1)
+        return this.#overtaken(attempt, run);
       const outcome = this.#take(attempt, answer);
       if (outcome) return outcome;
       this.#tickets.drop();
-      if (run.finishes > 1) await this.#tickets.waitOutLag(run.finishes - 2, run.call);
+      if (deed.kind === "reset" && answer.kind === "exchange") this.#tickets.hold(answer);
+      if (agains > 0) await this.#tickets.waitOutLag(agains - 1, run.call);
     }
+    return this.#overtaken(attempt, run);
+  }
+
+  /** Another write is in the way. The fleet knows whether a try that has left came first, so ask it. */
+  async #overtaken(attempt: Attempt, run: Run): Promise<Ending> {
+    const recalled = attempt.deed.kind === "try" && attempt.last && (await this.#recall(attempt, run));
+    if (recalled) return recalled;
     throw new Stop("overtaken");
   }
 
@@ -250,9 +264,14 @@ export class Session {
     try {
       opened = await this.#open(attempt.purpose, run.call, attempt.deed.kind !== "try");
     } catch (stop) {
-      // This try may be the very one that locked the account, which only its `Finish` can hear.
-      const isLocked = stop instanceof Stop && typeof stop.why !== "string" && stop.why.result === "locked";
-      if (isLocked && attempt.deed.kind === "try" && attempt.last) return attempt.last;
+      const said = stop instanceof Stop && typeof stop.why !== "string" && stop.why.result;
+      const { kind } = attempt.deed;
+      if (!attempt.last) throw stop;
+      // A try may be the very one that locked the account, and a reset may have come before its erasure. Only their
+      // `Finish` can hear that.
+      if (kind === "try" && said === "locked") return attempt.last;
+      if (kind === "reset" && said === "no_account") return attempt.last;
+      if (kind === "try" && said === "no_account") return this.#overtaken(attempt, run);
       throw stop;
     }
     if (attempt.deed.kind === "try" && opened.kind === "exchange") {
@@ -265,6 +284,8 @@ export class Session {
       this.#doubts.toldOf(resets);
       if (resets.length > 0) throw new Stop("overtaken");
       if (opened.version < this.#tickets.highestVersion) return this.#seal(attempt, run);
+      if (attempt.isOutdatedBy(opened))
+        return attempt.last ? this.#overtaken(attempt, run) : { result: "dead" };
     }
     try {
       // Every `Finish` passes here, under whichever ticket, so no retry gets round this.
@@ -285,8 +306,9 @@ export class Session {
     );
     if (fate.kind !== "unseen") return this.#take(attempt, fate);
     if (fate.version <= attempt.last!.version!) return void attempt.foundUnseenAt(fate.version);
-    // A write goes no further: its password was right for a record that is gone, and may be wrong for this one.
-    const isWrite = run.request.name !== "recover";
+    // A repeated write goes no further: its password was right for a record that is gone, and may be wrong for this
+    // one. Any other request goes on as if it began now.
+    const isWrite = run.isRepeat && run.request.name !== "recover";
     const obstacle = isWrite && ((await this.#hasEarlierChange(run)) ? "earlier_change" : "overtaken");
     this.#doubts.forget(attempt);
     if (obstacle) throw new Stop(obstacle);
@@ -345,8 +367,9 @@ export class Session {
         this.#tickets.drop();
         // No copy of this reset has taken effect, and each names this version or one that is gone.
         if (answer.kind === "invalid" && answer.objection === "other_key") return objected(answer.objection);
-        // These speak for this `Finish` alone. An earlier one, under another ticket, may have done more.
-        if (inDoubt > 1) throw new Stop("overtaken");
+        // These speak for this `Finish` alone. An earlier one, under another ticket, may have done more. But a reset
+        // hears `no_account` only if no copy of it is done, and every version that it named is gone.
+        if (inDoubt > 1 && (answer.kind === "invalid" || asked !== "reset")) throw new Stop("overtaken");
         return answer.kind === "invalid" ? objected(answer.objection) : { result: "no_account" };
       case "locked":
         throw new Stop({ result: "locked" });

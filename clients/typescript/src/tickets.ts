@@ -64,6 +64,11 @@ export class Tickets {
     return held.opened;
   }
 
+  /** A reset that had to wait for another write gets its next ticket unasked. */
+  hold(opened: Opened): void {
+    if (this.#isCurrent(opened)) this.#held = { opened, since: this.platform.now() };
+  }
+
   get highestVersion(): number {
     return this.#highestVersion;
   }

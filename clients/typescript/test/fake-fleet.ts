@@ -226,9 +226,16 @@ async function unsealCall(call: Uint8Array) {
   return { kind: "finish", message, ticket, secret: kdf(TICKET_KEY, answers, 32, salt) } as const;
 }
 
-/** A box that opens with `opened`, and meets each `finish` with the next of `verdicts`, and the last for ever. */
+/**
+ * A box that opens with `opened`, and meets each `finish` with the next of `verdicts`, and the last for ever.
+ * A recall learns nothing from it.
+ */
 export function box(opened: Reply | Reply[], ...verdicts: Reply[]): Script {
   const next = (replies: Reply[]) => (replies.length > 1 ? replies.shift()! : replies[0]!);
   const opens = Array.isArray(opened) ? opened : [opened];
-  return ({ kind }) => (kind === "probe" ? HINT.working : next(kind === "open" ? opens : verdicts));
+  return (heard) => {
+    if (heard.kind === "probe") return HINT.working;
+    if (heard.kind === "open" && purposeIn(heard) === 4) return ANSWER.unseen(1);
+    return next(heard.kind === "open" ? opens : verdicts);
+  };
 }

@@ -111,7 +111,7 @@ test("the same password typed again after unknown keeps its share, and any other
   const account = fleet.account();
   for (const typed of [PASSWORD, "another one", PASSWORD]) await fleet.run(account.recover(typed));
   assert.equal(shares(fleet), 2);
-  fleet.scripts = [box([ANSWER.unseen(1), exchange(1)], again, wrong)];
+  fleet.scripts = [box(exchange(1), again, wrong)];
   assert.equal(said(await fleet.run(account.recover(PASSWORD))), "wrong");
   assert.equal(shares(fleet), 2);
   await fleet.run(account.recover(PASSWORD));

@@ -50,7 +50,7 @@ struct Phone {
     state: State,
     wake_at: Option<Duration>,
     sent: BTreeMap<CallId, Sent>,
-    /// In the present request, and whether they were to recover.
+    /// In the present request since its last key, under whatever `x`, and whether the last was to recover.
     proofs: (u8, bool),
     /// The version that its last proof was for.
     proved: Option<Version>,
@@ -335,8 +335,12 @@ impl World {
         );
         let recovers = matches!(aim, Aim::Recover);
         // A change of password is two tries, of which the first recovers the key.
-        if !own.progress.in_doubt || proofs.1 != recovers || is_cleared && own.share != share {
-            (own.progress.in_doubt, own.share, *proofs) = (true, share, (0, recovers));
+        let has_key = own.progress.in_doubt && proofs.1 && !recovers;
+        if has_key {
+            proofs.0 = 0;
+        }
+        if !own.progress.in_doubt || has_key || is_cleared && own.share != share {
+            (own.progress.in_doubt, own.share, proofs.1) = (true, share, recovers);
             if !self.watch.seals.is_fresh_x(share, stretch(own.password)) {
                 return Err(broken(
                     8,
@@ -385,11 +389,7 @@ impl World {
         if let Reply::Answer(answer) = reply
             && self.apps.recalled(envelope) == Some(self.clients.calls[*call].share)
             && let phone = &mut self.apps.phones[index]
-            && phone.state
-                == (State::Calling {
-                    call: *call,
-                    again: true,
-                })
+            && matches!(phone.state, State::Calling { call: own, .. } if own == *call)
         {
             match sealed.answers.open(answer) {
                 Some(Answer::Unseen { version }) => {

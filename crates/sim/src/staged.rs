@@ -1,7 +1,7 @@
 //! Attacks that a storm seldom makes by chance, staged after the audit on an account of their own.
 
 use super::agenda::{millis, seconds};
-use super::clients::{Guess, Manner, Op, account_id};
+use super::clients::{Guess, Manner, Op, RIGHT, account_id};
 use super::machine::{Address, Tampered};
 use super::plan::Plot;
 use super::watch::broken;
@@ -12,6 +12,7 @@ use hushvault_kernel::LOGS;
 /// No other client comes to these.
 const ACCOUNT: usize = 99;
 const ORPHANED: usize = 94;
+const REWRITTEN: usize = 93;
 
 impl World {
     pub fn stage_attacks(&mut self, sound_disks: bool) -> Checked {
@@ -50,6 +51,9 @@ impl World {
         {
             return Ok(());
         }
+        if !self.plan.amendments && self.dice.chance(0.3) {
+            self.reset_again_and_again()?;
+        }
         if self.plan.minority() >= 2 && self.dice.chance(0.3) {
             self.orphan_a_guess()?;
         }
@@ -59,6 +63,26 @@ impl World {
             self.roll_back_one_log()?;
         }
         Ok(())
+    }
+
+    /// Resets come several times faster than they can be settled one by one, and all are owed their answer.
+    fn reset_again_and_again(&mut self) -> Checked {
+        let enrollment = self.clients.calls.len();
+        if self.call_alone(REWRITTEN, Op::Enroll, Manner::default())? != Some(Got::Enrolled) {
+            return Ok(());
+        }
+        self.note("in the end, an account was reset again and again");
+        let mut resets = Vec::new();
+        for _ in 0..12 {
+            let reset = self.call(REWRITTEN, Op::Reset(RIGHT), Manner::default(), seconds(10));
+            self.clients.calls[reset].key = self.clients.calls[enrollment].key;
+            resets.push(reset);
+            self.run_for(self.plan.latency)?;
+        }
+        self.demand(
+            &broken(5, "a reset was not served in a calm fleet"),
+            |world| (resets.iter()).all(|it| world.clients.calls[*it].result == Some(Got::Changed)),
+        )
     }
 
     /// A box dies as soon as its lane has found a try wrong. So does the lane's leader, just before it would look back.

@@ -34,6 +34,7 @@ fn five_boxes_keep_the_promises_under_every_fault() {
     for situation in [
         "lanes compared a tenth wrong password",
         "a password was reset",
+        "a reset joined another",
         "an account was deleted",
         "a typo was refunded",
         "a copy was refunded",

@@ -239,6 +239,7 @@ impl World {
                 found_wrong,
                 found_right,
                 changes,
+                has_join,
                 refunds,
                 refilled,
                 erasures,
@@ -263,6 +264,9 @@ impl World {
                         5,
                         "a change or a reset took effect twice, which may undo a later one",
                     ));
+                }
+                if has_join {
+                    self.note("a reset joined another");
                 }
                 for attempt in refunds {
                     let what = self.wiretap.refund(log, attempt.as_deref())?;

@@ -17,7 +17,6 @@ use crate::consensus::opening::Opening;
 use crate::frames::{Batch, Entry, Frame, Kind, LogFrame, Payload, RaftFrame};
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::command::{Attempt, Change, Command, Enrollment, Milestone, Successor};
-use crate::ledger::record::Locator;
 use crate::ledger::rulings::{NoRecord, Ruling};
 use crate::ledger::{CLOSED, Ledger};
 
@@ -57,6 +56,8 @@ pub struct Applied {
     pub found_right: Vec<AttemptBytes>,
     /// The tries and resets that replaced or erased a record.
     pub changes: Vec<TryId>,
+    /// Whether one of those was a reset that joined another.
+    pub has_join: bool,
     /// An attempt of each try that was refunded, unless this lane never compared that try.
     pub refunds: Vec<Option<AttemptBytes>>,
     /// By this lane, since founding.
@@ -215,6 +216,7 @@ fn batches(entry: &Entry) -> impl Iterator<Item = Batch> + use<> {
 fn apply(ledger: &mut Ledger, charged: &mut Charged, keys: &Keys, entry: &Entry) -> Applied {
     let (mut found_wrong, mut found_right, mut changes) = (Vec::new(), Vec::new(), Vec::new());
     let (mut erasures, mut writes) = (Vec::new(), Vec::new());
+    let mut has_join = false;
     let mut refunds = Vec::new();
     ledger.begin_entry(entry.at);
     for batch in batches(entry) {
@@ -229,8 +231,9 @@ fn apply(ledger: &mut Ledger, charged: &mut Charged, keys: &Keys, entry: &Entry)
                 _ => None,
             };
             let changing = match &command {
-                Command::Change(change) if ledger.locate(change.account).is_ok() => {
-                    Some((change.account, change.by))
+                Command::Change(Change { account, by, .. }) => {
+                    let is_unsettled = ledger.locate(*account).is_err();
+                    Some((*account, *by, ledger.writes(*account), is_unsettled))
                 }
                 _ => None,
             };
@@ -266,16 +269,17 @@ fn apply(ledger: &mut Ledger, charged: &mut Charged, keys: &Keys, entry: &Entry)
                     (Err(NoRecord::Unsettled(_)), Err(NoRecord::NoAccount)) => {
                         erasures.push(erasure)
                     }
-                    (Ok(Locator { version, .. }), Err(_)) => writes.push(version + 1),
                     (Err(NoRecord::NoAccount), Ok(record)) => writes.push(record.version),
                     _ => {}
                 }
             }
-            changes.extend(
-                changing
-                    .filter(|(account, _)| ledger.locate(*account).is_err())
-                    .map(|(_, by)| by),
-            );
+            if let Some((account, by, before, was_unsettled)) = changing
+                && ledger.writes(account) != before
+            {
+                has_join |= was_unsettled;
+                changes.push(by);
+                writes.extend(ledger.writes(account).filter(|_| !erases));
+            }
         }
     }
     ledger.end_entry(keys, keys.founding().charter.block_facts);
@@ -285,6 +289,7 @@ fn apply(ledger: &mut Ledger, charged: &mut Charged, keys: &Keys, entry: &Entry)
         found_wrong,
         found_right,
         changes,
+        has_join,
         refunds,
         refilled: ledger.totals.refilled,
         erasures,

@@ -3,8 +3,7 @@
 use hushvault_client::machine::AppRequest;
 use hushvault_client::{BackupKey, Obstacle, Outcome, Stretching};
 use hushvault_protocol::envelope::SealedAnswer;
-use hushvault_protocol::wire::Purpose;
-use hushvault_protocol::wire::{Answer, Hint, Objection, Reply};
+use hushvault_protocol::wire::{Answer, Hint, Objection, Purpose, Reply};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -244,12 +243,8 @@ fn an_erasure_hidden_behind_another_boxs_again_is_not_reported_as_no_account() {
         vault.say = Some(Answer::Again);
         Some(vault.serve(call).1)
     });
-    assert!(is_unknown(
-        &world.call(AppRequest::Erase {
-            password: typed(PASSWORD)
-        }),
-        Obstacle::Overtaken
-    ));
+    let password = typed(PASSWORD);
+    assert_eq!(world.call(AppRequest::Erase { password }).name(), "erased");
 }
 
 #[test]
@@ -350,12 +345,17 @@ fn a_try_answers_four_shares_with_one_x_and_no_more() {
 }
 
 #[test]
-fn a_try_whose_proof_has_left_takes_no_second_x_for_another_cost() {
+fn a_try_whose_proof_has_left_takes_no_second_x_for_another_cost_until_it_is_known_to_be_dead() {
     let mut world = World::usual();
     world.prepare(ms(100));
     world.vault.write(Some(record(PASSWORD, DEARER, KEY)));
+    world.conduct = Box::new(|vault, call| match vault.purpose_of(call) {
+        Some(Purpose::Recall(_)) => Vec::new(),
+        _ => vec![vault.serve(call)],
+    });
     assert_eq!(world.recover(PASSWORD).name(), "unknown");
     assert_eq!(world.vault.tries.len(), 1);
+    world.conduct = honest();
     assert_eq!(key_of(world.recover(PASSWORD)), KEY);
     assert!(world.vault.wrong.is_empty());
 }
@@ -391,12 +391,9 @@ fn a_change_of_password_never_puts_an_outdated_key_over_a_newer_record() {
         }
         Some(reply)
     });
-    assert!(is_unknown(
-        &world.call(change_to("quince-hedge-7")),
-        Obstacle::Overtaken
-    ));
+    assert_eq!(world.call(change_to("quince-hedge-7")).name(), "changed");
     deliver_everything(&mut world);
-    assert_eq!(key_of(world.recover(PASSWORD)), [6; 32]);
+    assert_eq!(key_of(world.recover("quince-hedge-7")), [6; 32]);
 }
 
 #[test]

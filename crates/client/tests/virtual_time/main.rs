@@ -13,6 +13,7 @@ mod onset;
 mod pepper;
 mod repeats;
 mod requests;
+mod rivals;
 mod stories;
 #[cfg(feature = "driver")]
 mod typing;

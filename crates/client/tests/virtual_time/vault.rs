@@ -197,7 +197,7 @@ impl Vault {
         GUESSES - self.wrong.len() as u8
     }
 
-    fn open(&mut self, purpose: Purpose) -> Answer {
+    pub fn open(&mut self, purpose: Purpose) -> Answer {
         let (key, salt, entropy) = self.random.random();
         let issue = |exchange: Option<BoxExchange>| {
             Box::new(self.unsealer.issue(

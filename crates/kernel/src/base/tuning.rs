@@ -108,6 +108,9 @@ pub(crate) const CHARTER_COMMAND_TICKS: u32 = 10;
 /// Held tries that wait to be checked for a tally. Only a ledger that is loading or catching up
 /// has so many.
 pub(crate) const MAX_NEWLY_HELD: usize = 1 << 15;
+/// The resets that may join one other. More wait for the next settling, so that an app which resets in a loop does not
+/// use up the account's versions within seconds.
+pub(crate) const MAX_JOINED: usize = 8;
 /// Locked accounts that wait to be closed: ten minutes of 400 lockouts a second. Any more keep their bytes.
 pub(crate) const MAX_UNCLOSED: usize = 1 << 18;
 

@@ -13,9 +13,9 @@ use crate::ledger::command::{Attempt, Change, Enrollment, Matched, Milestone, Su
 use crate::ledger::record::{Record, Sealed};
 use crate::requests::{Operation, Read, Resetting, Trying};
 
-pub(super) fn start(line: Line, ticket: Ticket, finish: Finish, current: bool) -> Step {
+pub(super) fn start(line: Line, mut ticket: Ticket, finish: Finish, current: bool) -> Step {
     let (keys, account) = (&*line.keys, ticket.account);
-    let request = match (finish, ticket.record) {
+    let request = match (finish, ticket.record.take()) {
         (Finish::Try(_) | Finish::Reset(_), None)
         | (Finish::Enroll(_) | Finish::Delete, Some(_)) => Err(Objection::OtherTicket),
         // Its try may have been counted while the ticket was current, and the person must hear of that.
@@ -25,7 +25,7 @@ pub(super) fn start(line: Line, ticket: Ticket, finish: Finish, current: bool) -
         )),
         _ if !current => return line.answer(Answer::Again),
         (Finish::Try(typed), Some(opened)) => attempt(keys, account, *opened, typed),
-        (Finish::Reset(new), Some(opened)) => reset(keys, account, &opened, new),
+        (Finish::Reset(new), Some(opened)) => reset(keys, ticket, &opened, new),
         (Finish::Enroll(enroll), None) => enrollment(keys, account, enroll),
         (Finish::Delete, None) => Ok((Operation::Delete, Waiting::Answer)),
     };
@@ -116,20 +116,24 @@ impl Unjudged {
 }
 
 /// It never looks at the old verifier, so it says nothing of the old password, even if the new one is the same.
+///
+/// If it has to wait for another change, it gets this ticket back for the next record, with no more time to live.
 fn reset(
     keys: &Keys,
-    account: AccountHash,
+    ticket: Ticket,
     opened: &Opened,
     reset: Reset,
 ) -> Result<(Operation, Waiting), Objection> {
-    let version = opened.version;
+    let (account, version) = (ticket.account, opened.version);
+    let may_join = ticket.has_waited && reset.record.reset_check.accepts(&reset.secret);
     let of = Milestone { account, version };
     let id = keys.reset(account, &reset.id);
     let record = seal(keys, account, version, opened.enrollment_id, reset.record)?;
     let change = Change::reset(of, id, (&opened.reset_check, &reset.secret), record);
+    let change = change.map(|change| change.joining_if(may_join));
     Ok((
         Operation::Reset(Resetting { of, id, change }),
-        Waiting::Answer,
+        Waiting::Locator(ticket),
     ))
 }
 

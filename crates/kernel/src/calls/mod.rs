@@ -260,6 +260,11 @@ impl Requesting {
                 let reader = Reader::Open(ticket);
                 Step::Read(at, Box::new(Reading { line, at, reader }))
             }
+            (Waiting::Locator(mut ticket), Decision::Settled(at)) => {
+                ticket.has_waited = true;
+                let reader = Reader::Open(ticket);
+                Step::Read(at, Box::new(Reading { line, at, reader }))
+            }
             (_, Decision::Answer(answer)) => line.answer(answer),
             (_, Decision::Hint(hint)) => Step::End(hint.into()),
             // Each of the others is for a kind of call that did not ask.

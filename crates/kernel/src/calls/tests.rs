@@ -161,6 +161,16 @@ impl Scene {
 
     /// Delivers an `open` while the account has this password at this version.
     fn open(&self, call: &SealedCall, number: u8, version: Version) -> Opened {
+        self.exchange(call, number, version, Decision::Located)
+    }
+
+    fn exchange(
+        &self,
+        call: &SealedCall,
+        number: u8,
+        version: Version,
+        found: fn(Locator) -> Decision,
+    ) -> Opened {
         let Step::Request(request, requesting) = self.deliver(&call.bytes) else {
             panic!("the box did not look")
         };
@@ -171,9 +181,7 @@ impl Scene {
             version,
             first_term: 1,
         };
-        let Step::Read(_, reading) =
-            requesting.answered(request.receipt.decide(Decision::Located(at)))
-        else {
+        let Step::Read(_, reading) = requesting.answered(request.receipt.decide(found(at))) else {
             panic!()
         };
         let record = Record {
@@ -271,6 +279,28 @@ fn entropy_that_repeats_gives_no_y_and_no_tickets_key_to_two_calls_or_two_record
         assert_ne!(first.share, second.share);
         assert_ne!(first.ticket.key.expose(), second.ticket.key.expose());
     }
+}
+
+#[test]
+fn a_reset_may_join_another_only_if_it_has_waited_for_its_record_and_keeps_the_key() {
+    let scene = Scene::new();
+    let resetting = |ticket: &envelope::Ticket, key| {
+        let (key, binding) = (BackupKey::new([key; 32]), scene.binding());
+        let reset = Reset {
+            id: ResetId([1; _]),
+            secret: BackupKey::new([5; 32]).reset_secret(&binding),
+            record: NewRecord::new(&binding, &password(RIGHT), COST, None, &key),
+        };
+        ticket.seal(&Finish::Reset(reset), rand::random())
+    };
+    let may_join = |call: &SealedCall| match operation(scene.deliver(&call.bytes)) {
+        Operation::Reset(resetting) => resetting.change.unwrap().may_join(),
+        _ => panic!("the call is not a reset"),
+    };
+    let first = resetting(&scene.opened().ticket, 5);
+    assert!(!may_join(&first));
+    let next = scene.exchange(&first, RIGHT, 7, Decision::Settled).ticket;
+    assert!(may_join(&resetting(&next, 5)) && !may_join(&resetting(&next, 6)));
 }
 
 #[test]

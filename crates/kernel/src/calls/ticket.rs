@@ -24,6 +24,8 @@ pub(crate) struct Ticket {
     /// Admission ranks a `finish` by this token's use, so saved-up tickets gain nothing.
     pub token: Fingerprint,
     pub record: Option<Box<Opened>>,
+    /// Its record took effect after the call that it answers had been made.
+    pub has_waited: bool,
 }
 
 /// One version of the record, with the box's half of an exchange for it. The box that finishes reads no disk.
@@ -51,6 +53,7 @@ impl Ticket {
             account,
             token,
             record: None,
+            has_waited: false,
         }
     }
 

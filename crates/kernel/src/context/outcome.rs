@@ -12,6 +12,8 @@ pub(crate) enum Decision {
     Hint(Hint),
     /// Where the record in force is.
     Located(Locator),
+    /// The same, if it has taken effect since the request was made.
+    Settled(Locator),
     /// An enrollment found a record there, which may be its own. With the guesses left.
     Taken(Locator, u8),
     Right {

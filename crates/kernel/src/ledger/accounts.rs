@@ -147,9 +147,12 @@ impl Accounts {
     pub fn supersede(&mut self, account: AccountHash, by: TryId, era: u16) -> Option<Slot> {
         self.flush_for(account);
         let slot = self.indexed(account)?;
+        let (from, joined) = (self.rows[slot as usize].version, None);
         self.rows[slot as usize].version = self.next_version(account);
         self.rows[slot as usize].era = era;
-        self.edit_past(account, |past| past.unsettled = Some(Maker::Try(by)));
+        self.edit_past(account, |past| {
+            past.unsettled = Some(Maker::Change { by, from, joined })
+        });
         Some(slot)
     }
 

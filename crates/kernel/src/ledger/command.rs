@@ -100,7 +100,15 @@ pub struct Change {
     pub from: Version,
     pub by: TryId,
     pub successor: Successor,
-    earned: (),
+    earned: Earned,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Earned {
+    Password,
+    Key,
+    /// It keeps that key, and was under way before its version took effect.
+    KeyAndMayJoin,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -119,7 +127,7 @@ impl Change {
             from: attempt.version,
             by: attempt.try_id,
             successor,
-            earned: (),
+            earned: Earned::Password,
         }
     }
 
@@ -139,8 +147,25 @@ impl Change {
             from,
             by,
             successor: Successor::Record(record),
-            earned: (),
+            earned: Earned::Key,
         })
+    }
+
+    /// Only for a reset that keeps the key, and was under way before its version took effect. Every other reset of
+    /// that version was then still alive after this one began, so this one may count as the earlier of the two.
+    pub(crate) fn joining_if(mut self, may_join: bool) -> Self {
+        if may_join && self.is_reset() {
+            self.earned = Earned::KeyAndMayJoin;
+        }
+        self
+    }
+
+    pub(crate) fn is_reset(&self) -> bool {
+        self.earned != Earned::Password
+    }
+
+    pub(crate) fn may_join(&self) -> bool {
+        self.earned == Earned::KeyAndMayJoin
     }
 }
 

@@ -41,7 +41,7 @@ use self::last_tallies::LastTallies;
 use self::rule::WrongTry;
 use self::rulings::Ruling;
 pub(crate) use self::versions::CLOSED;
-use self::versions::{DELETED, Maker};
+use self::versions::{DELETED, Maker, Past};
 use crate::base::LOGS;
 use crate::base::hardware::Position;
 use crate::base::tuning::MAX_NEWLY_HELD;
@@ -90,6 +90,9 @@ pub(crate) enum Fact {
         guesses: u64,
         refunds: u64,
     },
+    /// Follows a `Changed` that a reset has made. Other resets may join it until it is settled.
+    Joinable(AccountHash),
+    Joined(AccountHash, TryId),
 }
 
 /// What a fact means for the record file.
@@ -310,12 +313,17 @@ impl Ledger {
                     .edit_past(account, |past| past.version = version);
                 None
             }
+            Fact::Joinable(account) => {
+                self.accounts.edit_past(account, |past| past.join(None));
+                None
+            }
+            Fact::Joined(account, by) => {
+                self.spend(self.write_budget(account), 1);
+                self.accounts.edit_past(account, |past| past.join(Some(by)));
+                None
+            }
             Fact::Settled(account) => {
-                self.accounts.edit_past(account, |past| {
-                    if let Some(Maker::Try(by)) = past.unsettled.take() {
-                        past.done.push(by);
-                    }
-                });
+                self.accounts.edit_past(account, Past::settle);
                 None
             }
         }

@@ -7,21 +7,25 @@
 //! 3. Once the tries that the lanes hold are tallied, the home log *settles* the change.
 //!
 //! The change takes effect at the third step. Between the first and the third no exchange begins and no answer
-//! shows the record. So every comparison with the old record comes before, and is on the count, and every
+//! shows the new record. So every comparison with the old record comes before, and is on the count, and every
 //! comparison with the new one comes after. No step touches the count, or what a lane holds.
 //!
 //! A reset is such a change, which the backup key earns in place of the password. A deletion is a change to the
 //! version [`DELETED`], which has no record and no successor.
 //!
+//! One at a time, resets would take three commits each, and outwait their phones. So a reset may *join* another of the
+//! same version. It takes effect at the same settling, just before that other, and its record is never stored.
+//!
 //! Some minutes after an account is locked or deleted, every log is fenced at [`CLOSED`], and forgets all else of it.
 //!
 //! A rollback may undo a change at home, and leave its fence in a lane. Home then *skips* to that fence's version.
 
-use hushvault_protocol::Version;
+use hushvault_protocol::{MAX_VERSION, Version};
 use serde::{Deserialize, Serialize};
 
 use super::rulings::{Enrolling, Known, NoRecord, Ruling};
 use super::{Fact, Ledger, Put, SlotChange};
+use crate::base::tuning::MAX_JOINED;
 use crate::charter::budget::Budget;
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::Committed;
@@ -36,7 +40,7 @@ pub(crate) const CLOSED: Version = Version::MAX;
 /// What the home log remembers of an account that has been changed, erased or deleted.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Past {
-    /// The latest. An erasure takes a version too, and after a skip this is above the record's own.
+    /// The latest. An erasure takes a version too, and after a skip or a join this is above the record's own.
     pub version: Version,
     /// What made the latest version, until that is settled.
     pub unsettled: Option<Maker>,
@@ -49,9 +53,40 @@ pub(super) struct Past {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Maker {
-    /// Or a reset.
-    Try(TryId),
+    Change {
+        by: TryId,
+        /// The version of the record that is in force until then.
+        from: Version,
+        /// Only if a reset has made it.
+        joined: Option<Vec<TryId>>,
+    },
     Deletion,
+}
+
+impl Past {
+    /// Its version once it is settled. Each reset that has joined takes one, for the budgets and `MAX_VERSION`.
+    pub fn writes(&self) -> Version {
+        match &self.unsettled {
+            Some(Maker::Change {
+                joined: Some(joined),
+                ..
+            }) => self.version + joined.len() as Version,
+            _ => self.version,
+        }
+    }
+
+    pub fn join(&mut self, by: Option<TryId>) {
+        if let Some(Maker::Change { joined, .. }) = &mut self.unsettled {
+            joined.get_or_insert_default().extend(by);
+        }
+    }
+
+    pub fn settle(&mut self) {
+        self.version = self.writes();
+        if let Some(Maker::Change { by, joined, .. }) = self.unsettled.take() {
+            self.done.extend(joined.into_iter().flatten().chain([by]));
+        }
+    }
 }
 
 impl Ledger {
@@ -96,18 +131,19 @@ impl Ledger {
         puts: &mut Vec<Put>,
     ) -> Ruling {
         let (account, by) = (change.account, change.by);
-        let Some(old) = self
-            .comparable(account, by)
-            .ok()
-            .filter(|old| old.version == change.from)
-        else {
-            return Ruling::Passed;
+        let old = match self.comparable(account, by) {
+            Ok(old) if old.version == change.from => old,
+            Err(Known::NoRecord(NoRecord::Unsettled(_))) => return self.join(&change),
+            _ => return Ruling::Passed,
         };
         match &change.successor {
             successor if !self.can_afford(account, successor) => {}
             Successor::Record(sealed) => {
                 if let Some(record) = sealed.open_proposed(keys, account) {
                     self.store(Fact::Changed { account, by }, &record, keys, puts);
+                    if change.is_reset() {
+                        self.learn(Fact::Joinable(account));
+                    }
                 }
             }
             &Successor::Nothing { enrollment } => {
@@ -119,6 +155,24 @@ impl Ledger {
                 self.charge_erasure(account);
                 puts.push((old.slot, Sealed::ERASED));
             }
+        }
+        Ruling::Passed
+    }
+
+    /// Only a reset can be joined. A change that a password has earned would not be earned after another.
+    fn join(&mut self, change: &Change) -> Ruling {
+        if let Some(past) = self.accounts.past(change.account)
+            && let Some(Maker::Change {
+                by,
+                from,
+                joined: Some(joined),
+            }) = &past.unsettled
+            && (change.may_join() && change.from == *from)
+            && (change.by != *by && !joined.contains(&change.by))
+            && (joined.len() < MAX_JOINED && past.writes() < MAX_VERSION - 2)
+            && self.can_afford(change.account, &change.successor)
+        {
+            self.learn(Fact::Joined(change.account, change.by));
         }
         Ruling::Passed
     }
@@ -220,7 +274,26 @@ impl Ledger {
         )
     }
 
-    /// The same for any try or reset that was made against this version.
+    /// The same, but a record stays in force until the change that replaces it is settled. A lane compares with it
+    /// only before its fence, and so before anybody can have heard of that change.
+    pub(crate) fn review_until_settled(&self, attempt: &Attempt) -> Result<u8, Known> {
+        self.review(attempt).or_else(|known| {
+            let maker = self
+                .accounts
+                .past(attempt.account)
+                .and_then(|it| it.unsettled);
+            match (known, maker) {
+                (Known::NoRecord(NoRecord::Unsettled(_)), Some(Maker::Change { from, .. }))
+                    if from == attempt.version =>
+                {
+                    Ok(self.guesses_left(attempt.account))
+                }
+                (known, _) => Err(known),
+            }
+        })
+    }
+
+    /// The same as `review`, for any try or reset that was made against this version.
     pub(crate) fn review_at(
         &self,
         Milestone { account, version }: Milestone,

@@ -156,7 +156,7 @@ pub(crate) fn is_judged(logs: &Logs, attempt: &Attempt) -> bool {
     let (account, try_id) = (attempt.account, attempt.try_id);
     let home = &logs[account.home()].ledger;
     let version = home.version_in_lanes(attempt);
-    home.review(attempt).is_err()
+    home.review_until_settled(attempt).is_err()
         || logs.iter().any(|lane| {
             lane.ledger.held(account) == Some(try_id) || lane.ledger.fence(account) > version
         })

@@ -48,6 +48,7 @@ use crate::context::{Context, Decision, Receipt};
 use crate::keys::AccountHash;
 use crate::ledger::Ledger;
 use crate::ledger::command::{Enrollment, Matched, Milestone};
+use crate::ledger::record::Locator;
 use crate::ledger::rulings::{Known, NoRecord, Ruling};
 use crate::replica::{Logs, Rulings};
 
@@ -60,6 +61,8 @@ pub struct Request {
     pub(crate) era: Option<u32>,
     /// Of the token that it rests on.
     pub(crate) issuer: Option<IssuerName>,
+    /// It has met a change that was not yet settled.
+    has_waited: bool,
 }
 
 impl Request {
@@ -72,6 +75,7 @@ impl Request {
             receipt: receipt.clone(),
             era: None,
             issuer: None,
+            has_waited: false,
         };
         (request, receipt)
     }
@@ -159,6 +163,7 @@ struct Scene<'a> {
     logs: &'a mut Logs,
     request_id: RequestId,
     account: AccountHash,
+    has_waited: bool,
 }
 
 impl<'a> Scene<'a> {
@@ -168,6 +173,7 @@ impl<'a> Scene<'a> {
             logs,
             request_id,
             account: of.account,
+            has_waited: of.has_waited,
         }
     }
 
@@ -183,6 +189,14 @@ impl<'a> Scene<'a> {
         match (known, self.home().locate(self.account)) {
             (Known::Superseded, Err(gone @ NoRecord::NoAccount)) => gone.into(),
             (known, _) => known.into(),
+        }
+    }
+
+    /// Only for a request that saw a commit of its own at home before it waited, since a ledger may lag.
+    fn located(&self, at: Locator) -> Decision {
+        match self.has_waited {
+            true => Decision::Settled(at),
+            false => Decision::Located(at),
         }
     }
 
@@ -222,6 +236,8 @@ pub(crate) struct Requests {
     open: BTreeMap<RequestId, Open>,
     catching_up: Queues,
     decided: Queues,
+    /// For each home log, those that help to settle a change, and where the log stood when they last looked.
+    settling: [(BTreeSet<RequestId>, Position); LOGS],
     /// The last amendment that the open requests have been checked against.
     serial: u32,
 }
@@ -252,6 +268,7 @@ impl Requests {
             }
         }
         for home in 0..LOGS {
+            self.wake_the_settled(cx, logs, home);
             while let Some(request_id) =
                 pop_through(&mut self.catching_up[home], logs[home].ledger.tip().through)
             {
@@ -278,6 +295,37 @@ impl Requests {
                 {
                     request.end(cx, request_id, decision);
                 }
+            }
+        }
+    }
+
+    /// Another box may settle a change first. A request that waited for its own commit would by then find the next
+    /// change under way, and then the next.
+    fn wake_the_settled(&mut self, cx: &mut Context, logs: &mut Logs, home: usize) {
+        let (through, (settling, looked)) =
+            (logs[home].ledger.tip().through, &mut self.settling[home]);
+        if std::mem::replace(looked, through) == through {
+            return;
+        }
+        for request_id in std::mem::take(settling) {
+            let Some(Open { request, .. }) = self.open.get(&request_id) else {
+                continue;
+            };
+            let scene = &mut Scene::new(cx, logs, request_id, request);
+            let next = match &request.operation {
+                _ if scene.home().locate(scene.account).is_err() => {
+                    self.settling[home].0.insert(request_id);
+                    continue;
+                }
+                Operation::Read(read) => read.passed_barrier(scene),
+                Operation::Reset(resetting) => resetting.ruled(scene),
+                Operation::Try(it) if let Err(known) = scene.home().review(&it.attempt) => {
+                    known.into()
+                }
+                _ => continue,
+            };
+            if let Some(Open { request, since, .. }) = self.open.remove(&request_id) {
+                self.go_on(scene, request, since, next);
             }
         }
     }
@@ -312,9 +360,15 @@ impl Requests {
         self.go_on(scene, request, since, next);
     }
 
-    fn go_on(&mut self, scene: &mut Scene, request: Request, since: Duration, next: Next) {
+    fn go_on(&mut self, scene: &mut Scene, mut request: Request, since: Duration, next: Next) {
         let (request_id, account, home) =
             (scene.request_id, request.account, request.account.home());
+        if let Next::Settle(_) = next {
+            request.has_waited = true;
+            self.settling[home].0.insert(request_id);
+        } else {
+            self.settling[home].0.remove(&request_id);
+        }
         let stage = match next {
             Next::Await(log) => Stage::Awaiting(log),
             Next::Settle(version) => Stage::Awaiting(settle(
@@ -389,7 +443,7 @@ impl Requests {
     /// The box has stopped serving, and its callers should go elsewhere.
     pub fn dismiss(&mut self, cx: &mut Context) {
         self.give_up(cx, Hint::NoMajority, |_, _| true);
-        (self.catching_up, self.decided) = Default::default();
+        (self.catching_up, self.decided, self.settling) = Default::default();
     }
 
     /// A command that has left this box may still commit. A hint promises nothing else.

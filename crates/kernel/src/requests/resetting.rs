@@ -5,6 +5,7 @@ use hushvault_protocol::wire::{Answer, Objection};
 use super::{Next, Scene};
 use crate::keys::TryId;
 use crate::ledger::command::{Change, Command, Milestone};
+use crate::ledger::rulings::Known;
 
 pub struct Resetting {
     /// The record that its ticket was for.
@@ -25,6 +26,12 @@ impl Resetting {
 
     pub(super) fn ruled(&self, scene: &mut Scene) -> Next {
         match (scene.home().review_at(self.of, self.id), &self.change) {
+            // A ticket that the phone asked for afterwards could not join, and might lose every race that follows.
+            (Err(Known::Superseded), _)
+                if let (true, Ok(at)) = (scene.has_waited, scene.home().locate(scene.account)) =>
+            {
+                Next::Reply(scene.located(at))
+            }
             (Err(known), _) => scene.afresh(known),
             (Ok(_), None) => Answer::Invalid(Objection::OtherKey).into(),
             (Ok(_), Some(change)) if !scene.home().can_afford(scene.account, &change.successor) => {

@@ -2,6 +2,7 @@
 
 mod allowance;
 mod orphans;
+mod rewriting;
 mod rollback;
 
 use std::time::Duration;

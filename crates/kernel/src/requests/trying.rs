@@ -66,7 +66,7 @@ impl Trying {
         };
         scene
             .home()
-            .review(&self.attempt)
+            .review_until_settled(&self.attempt)
             .map_or_else(Next::from, right)
     }
 

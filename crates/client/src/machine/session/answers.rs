@@ -39,8 +39,7 @@ impl State {
             }
         }
         match (asked, answer) {
-            // This try may be the very one that locked it, which only its `Finish` can hear.
-            (Asked::Open { .. }, Answer::Locked) if let Some(finish) = self.try_in_doubt() => {
+            (Asked::Open { .. }, answer) if let Some(finish) = self.finish_to_repeat(&answer) => {
                 self.courier
                     .send(finish, COMMIT, self.credentials.clone(), turn);
                 self.asked = Some(Asked::Finish { exchange: None });
@@ -61,6 +60,11 @@ impl State {
             }
             (_, Answer::AllowanceSpent) => Some(self.fail(Obstacle::AllowanceSpent)),
             (Asked::Open { purpose, early }, answer) => self.opened(purpose, early, answer, turn),
+            // A reset that had to wait for another write gets its next ticket unasked.
+            (Asked::Finish { .. }, answer @ Answer::Exchange { .. }) if self.is_resetting() => {
+                self.ticket = None;
+                self.opened(Purpose::Exchange, false, answer, turn)
+            }
             (Asked::Finish { exchange }, answer) => self.finished(exchange, answer, turn),
         }
     }
@@ -85,7 +89,10 @@ impl State {
                     pepper_check,
                 },
             ) if version >= self.highest_version => {
-                self.highest_version = version;
+                // If the record has moved on, no box lags, and to wait would only lose the next race too.
+                if std::mem::replace(&mut self.highest_version, version) < version {
+                    running.agains = 0;
+                }
                 self.hold(
                     *ticket,
                     Some(Record {
@@ -108,6 +115,7 @@ impl State {
             }
             // The account may have enrolled between then and the start of this request, so ask again.
             (_, Answer::NoAccount) if early => None,
+            (Purpose::Exchange, Answer::NoAccount) if is_in_doubt => self.overtaken(),
             (_, Answer::NoAccount | Answer::Invalid(_)) if is_in_doubt => {
                 Some(self.fail(Obstacle::Overtaken))
             }
@@ -215,10 +223,17 @@ impl State {
                 })
             }
             // These two speak for this `Finish` alone. An earlier one, under another ticket, may have done more.
-            (_, Answer::NoAccount | Answer::Invalid(_)) if *unsettled > 1 => {
+            (Deed::Try { .. }, Answer::NoAccount) if *unsettled > 1 => {
+                self.ticket = None;
+                self.overtaken()
+            }
+            (Deed::Enroll(_) | Deed::Delete, Answer::NoAccount) | (_, Answer::Invalid(_))
+                if *unsettled > 1 =>
+            {
                 self.ticket = None;
                 Some(self.fail(Obstacle::Overtaken))
             }
+            // A reset hears this only if no copy of it is done, and every version that it named is gone.
             // Earlier tries stay in doubt: one of them may be what erased the record.
             (_, Answer::NoAccount) => {
                 self.ticket = None;
@@ -241,12 +256,21 @@ impl State {
         }
     }
 
-    fn try_in_doubt(&self) -> Option<SealedCall> {
-        let attempt = self.running.as_ref()?.attempt.as_ref()?;
-        attempt
-            .last_finish
-            .clone()
-            .filter(|_| matches!(attempt.deed, Deed::Try { .. }))
+    /// A try may be the very one that locked the account, and a reset may have come before its erasure. Only their
+    /// `Finish` can hear that, and not the `Open` that got this answer.
+    fn finish_to_repeat(&self, answer: &Answer) -> Option<SealedCall> {
+        let running = self.running.as_ref()?;
+        let attempt = running.attempt.as_ref()?;
+        match (&attempt.deed, answer) {
+            (Deed::Try { .. }, Answer::Locked) => attempt.last_finish.clone(),
+            (Deed::Reset(_), Answer::NoAccount) => attempt.last_finish.clone(),
+            _ => None,
+        }
+    }
+
+    fn is_resetting(&self) -> bool {
+        let attempt = self.running.as_ref().and_then(|it| it.attempt.as_ref());
+        attempt.is_some_and(|it| matches!(it.deed, Deed::Reset(_)))
     }
 
     fn hold(&mut self, ticket: Ticket, record: Option<Record>, turn: &Turn) -> Option<Ending> {

@@ -43,6 +43,7 @@ impl State {
         });
         let is_unsure = earlier.is_some() || !self.resets_passed(running).is_empty();
         let own = own.filter(|(_, version)| match running.standing {
+            _ if running.is_stuck => true,
             Standing::New => *version < self.highest_version && is_unsure,
             Standing::TakenUp => true,
             Standing::Alive => *version < self.highest_version,
@@ -60,6 +61,13 @@ impl State {
             && entry.kind == Kind::Password
             && entry.version < self.highest_version
             && !had_another
+    }
+
+    /// Another write is in the way. The fleet knows whether a try that has left came first, so ask it.
+    pub(super) fn overtaken(&mut self) -> Option<Ending> {
+        let running = self.running.as_mut()?;
+        running.is_stuck = running.share_in_doubt().is_some();
+        (!running.is_stuck).then(|| self.fail(Obstacle::Overtaken))
     }
 
     /// The same for the resets in doubt, by their place. No box can be asked about one, so the app is warned, once.
@@ -110,12 +118,16 @@ impl State {
         }
         let running = self.running.as_mut()?;
         let attempt = running.attempt.as_mut()?;
+        if std::mem::take(&mut running.is_stuck) && attempt.version >= highest {
+            return Some(self.fail(Obstacle::Overtaken));
+        }
         if attempt.version >= highest {
             // If it takes effect from here on, it does so after every write that has.
             (running.standing, attempt.is_followed) = (Standing::Alive, false);
             attempt.first_version = Some(highest);
-        } else if running.operation.goal == Goal::Recover {
-            // It was never counted, so a second `x` is no second guess.
+        } else if running.standing == Standing::New || running.operation.goal == Goal::Recover {
+            // It was never counted, so a second `x` is no second guess. The request goes on as if it began now.
+            self.receipt.remove(share);
             (running.standing, running.attempt) = (Standing::New, None);
         } else {
             running.standing = Standing::Dead;

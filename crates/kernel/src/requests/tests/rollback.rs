@@ -9,12 +9,12 @@ use crate::ledger::command::Change;
 
 const LANE: usize = HOME + 1;
 
-fn milestone(version: Version) -> Milestone {
+pub fn milestone(version: Version) -> Milestone {
     let account = account();
     Milestone { account, version }
 }
 
-fn guesses_left(decision: Decision) -> Option<u8> {
+pub fn guesses_left(decision: Decision) -> Option<u8> {
     match decision {
         Decision::Right { guesses_left, .. } => Some(guesses_left),
         _ => None,
@@ -39,16 +39,17 @@ impl Bench {
     }
 
     fn resetting(&self, version: Version) -> Operation {
+        let change = self.reset(version, 200 + version as u8);
+        let (of, id, change) = (milestone(version), change.by, Some(change));
+        Operation::Reset(Resetting { of, id, change })
+    }
+
+    pub fn reset(&self, version: Version, number: u8) -> Change {
         let Operation::Enroll(Enrollment { record, .. }) = self.enrolling() else {
             unreachable!()
         };
-        let (of, id, secret) = (
-            milestone(version),
-            TryId([200 + version as u8; _]),
-            ResetSecret::new([1; _]),
-        );
-        let change = Change::reset(of, id, (&secret.check(), &secret), record);
-        Operation::Reset(Resetting { of, id, change })
+        let (id, secret) = (TryId([number; _]), ResetSecret::new([1; _]));
+        Change::reset(milestone(version), id, (&secret.check(), &secret), record).unwrap()
     }
 }
 

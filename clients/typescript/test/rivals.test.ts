@@ -1,0 +1,90 @@
+// Another device writes while a call is under way.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Account, Outcome } from "../src/index.js";
+import { ANSWER, COST, FakeFleet, type Heard } from "./fake-fleet.js";
+import { Vault, isWritingTry } from "./vault.js";
+
+const [OLD, NEW, RIVALS] = ["plum-tree-41", "pear-orchard-77", "quince-hedge-7"];
+const [KEY, NEW_KEY] = [new Uint8Array(32).fill(1), new Uint8Array(32).fill(2)];
+const DEAR = { memory_kib: 64, passes: 2, lanes: 1 };
+
+type Request = (account: Account) => Promise<Outcome>;
+const recover: Request = (account) => account.recover(OLD);
+const change: Request = (account) => account.changePassword(OLD, NEW);
+const reset: Request = (account) => account.resetPassword(KEY, NEW);
+
+/** The rival acts just before each `Finish`, and may have the box give another answer. */
+async function race(request: Request, rival: (vault: Vault, earlier: number, heard: Heard) => unknown) {
+  const vault = new Vault().store(OLD, KEY);
+  let earlier = 0;
+  const fleet = new FakeFleet([
+    (heard) => {
+      const said = heard.kind === "finish" && rival(vault, earlier++, heard);
+      return said instanceof Uint8Array ? said : vault.serve(heard);
+    },
+  ]);
+  const { result } = await fleet.run(request(fleet.account()));
+  return { result, vault, fleet };
+}
+
+function erase(vault: Vault): void {
+  [vault.record, vault.version] = [undefined, vault.version + 1];
+}
+
+test("a change of password goes on as if it had begun after its rival", async () => {
+  const lost = await race(change, (vault, earlier) => earlier === 1 && vault.store(RIVALS, KEY));
+  assert.deepEqual([lost.result, lost.vault.guessesLeft], ["wrong", 9]);
+  const rekeyed = await race(change, (vault, earlier) => earlier === 1 && vault.store(OLD, NEW_KEY));
+  assert.deepEqual([rekeyed.result, rekeyed.vault.keyUnder(NEW)], ["changed", NEW_KEY]);
+});
+
+test("a recovery goes on at the cost of its rival's record", async () => {
+  const { result, vault } = await race(
+    recover,
+    (vault, earlier) => earlier === 0 && vault.store(OLD, KEY, DEAR),
+  );
+  assert.deepEqual([result, vault.guessesLeft], ["key", 10]);
+});
+
+test("a call that a write and then an erasure overtake hears that there is no account", async () => {
+  for (const request of [recover, change, reset]) {
+    const twice = await race(request, (vault, earlier) =>
+      earlier === 0 ? vault.store(OLD, KEY) : erase(vault),
+    );
+    const hidden = await race(request, (vault, earlier) => earlier === 0 && (erase(vault), ANSWER.again));
+    assert.deepEqual([twice.result, hidden.result], ["no_account", "no_account"]);
+  }
+});
+
+test("a change of password outlasts more than four rivals, since each round begins with a key", async () => {
+  const { result } = await race(
+    change,
+    (vault, earlier, heard) => earlier < 12 && isWritingTry(heard) && vault.store(OLD, KEY),
+  );
+  assert.equal(result, "changed");
+});
+
+test("a fresh x earns a false box no more shares", async () => {
+  const costs = await race(recover, (vault, earlier) => vault.store(OLD, KEY, earlier % 2 ? COST : DEAR));
+  assert.deepEqual([costs.result, costs.fleet.finishes.length], ["refused", 4]);
+});
+
+test("a reset that loses race after race does not back off", async () => {
+  const { result } = await race(reset, (vault, earlier) => earlier < 20 && vault.store(OLD, KEY));
+  assert.equal(result, "changed");
+});
+
+test("a reset takes the ticket that answers its finish", async () => {
+  const vault = new Vault().store(OLD, KEY);
+  const opens: Heard[] = [];
+  const fleet = new FakeFleet([
+    (heard) => {
+      if (heard.kind === "open") opens.push(heard);
+      const isFirst = heard.kind === "finish" && vault.version === 1;
+      return isFirst ? vault.store(OLD, KEY).serve(opens[0]!) : vault.serve(heard);
+    },
+  ]);
+  assert.deepEqual([(await fleet.run(reset(fleet.account()))).result, opens.length], ["changed", 1]);
+});

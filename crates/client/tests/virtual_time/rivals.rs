@@ -1,0 +1,143 @@
+//! Another device writes while a request is under way.
+
+use hushvault_client::machine::AppRequest;
+use hushvault_client::{BackupKey, Outcome, Stretching};
+use hushvault_protocol::wire::{Answer, NewRecord};
+
+use crate::hostile::{at_finish, deliver_everything};
+use crate::requests::{DEARER, change_to, key_of};
+use crate::vault::{KEY, PASSWORD, record};
+use crate::world::{World, ms, typed};
+
+const NEW: &str = "quince-hedge-7";
+
+fn reset(new: &str) -> AppRequest {
+    let (key, new) = (BackupKey::new(KEY), typed(new));
+    AppRequest::ResetPassword { key, new }
+}
+
+fn recover() -> AppRequest {
+    let password = typed(PASSWORD);
+    AppRequest::Recover { password }
+}
+
+fn usual() -> Option<NewRecord> {
+    Some(record(PASSWORD, Stretching::CHEAP, KEY))
+}
+
+/// The rival writes each of these just before one `Finish`, from the first on.
+fn with_rival(writes: Vec<Option<Option<NewRecord>>>) -> World {
+    let mut world = World::usual();
+    world.conduct = at_finish(move |vault, call, earlier| {
+        if let Some(Some(write)) = writes.get(earlier) {
+            vault.write(write.clone());
+        }
+        Some(vault.serve(call).1)
+    });
+    world
+}
+
+#[test]
+fn the_loser_of_two_changes_of_password_hears_that_its_password_is_wrong_by_now() {
+    let rivals = record("medlar-row-9", Stretching::CHEAP, KEY);
+    let mut world = with_rival(vec![None, Some(Some(rivals))]);
+    let outcome = world.call(change_to(NEW));
+    assert!(matches!(outcome, Outcome::Wrong { guesses_left: 9 }));
+    deliver_everything(&mut world);
+    assert_eq!((world.vault.version, world.vault.wrong.len()), (2, 1));
+    assert_eq!(world.session.receipt(), None);
+}
+
+#[test]
+fn a_recovery_goes_on_at_the_cost_of_its_rivals_record() {
+    let mut world = with_rival(vec![Some(Some(record(PASSWORD, DEARER, KEY)))]);
+    assert_eq!(key_of(world.call(recover())), KEY);
+    assert_eq!(world.vault.wrong.len(), 0);
+}
+
+#[test]
+fn a_request_that_a_write_and_then_an_erasure_overtake_hears_that_there_is_no_account() {
+    for request in [recover, || change_to(NEW), || reset(NEW)] {
+        let mut world = with_rival(vec![Some(usual()), Some(None)]);
+        assert_eq!(world.call(request()).name(), "no_account");
+
+        let mut world = World::usual();
+        world.conduct = at_finish(|vault, call, earlier| {
+            if earlier == 0 {
+                vault.write(None);
+                vault.say = Some(Answer::Again);
+            }
+            Some(vault.serve(call).1)
+        });
+        assert_eq!(world.call(request()).name(), "no_account");
+    }
+}
+
+/// Each round begins with a key, by which the box has proved that it knows all that a share could tell it.
+#[test]
+fn a_change_of_password_outlasts_more_than_four_rivals() {
+    let each_second_half = [None, Some(usual())].into_iter().cycle().take(12);
+    let mut world = with_rival(each_second_half.collect());
+    assert_eq!(world.call(change_to(NEW)).name(), "changed");
+}
+
+/// See journal/bugs/writes-that-lose-every-race.md.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_new_key_outlasts_four_rivals() {
+    let mut world = with_rival(vec![Some(usual()); 4]);
+    let (password, key) = (typed(PASSWORD), BackupKey::new([6; 32]));
+    let outcome = world.call(AppRequest::ReplaceKey { password, key });
+    assert!(["changed", "refused"].contains(&outcome.name()) && world.vault.wrong.is_empty());
+    assert_eq!(
+        outcome.name(),
+        "changed",
+        "known issue: a write that loses four races is refused"
+    );
+}
+
+#[test]
+fn a_fresh_x_earns_a_false_box_no_more_shares() {
+    let costs = [DEARER, Stretching::CHEAP].into_iter().cycle().take(9);
+    let mut world = with_rival(
+        costs
+            .map(|it| Some(Some(record(PASSWORD, it, KEY))))
+            .collect(),
+    );
+    assert_eq!(world.call(recover()).name(), "refused");
+    assert_eq!(world.vault.tries.len(), 4);
+}
+
+#[test]
+fn a_reset_that_loses_race_after_race_does_not_back_off() {
+    let mut world = with_rival(vec![Some(usual()); 12]);
+    let began = world.now;
+    assert_eq!(world.call(reset(NEW)).name(), "changed");
+    assert!(world.now - began < ms(13 * 150));
+}
+
+#[test]
+fn a_reset_takes_the_ticket_that_answers_its_finish() {
+    let mut world = World::usual();
+    world.conduct = at_finish(|vault, call, earlier| {
+        if earlier == 0 {
+            vault.write(usual());
+            vault.say = Some(vault.open(hushvault_protocol::wire::Purpose::Exchange));
+        }
+        Some(vault.serve(call).1)
+    });
+    assert_eq!(world.call(reset(NEW)).name(), "changed");
+    assert_eq!(world.vault.opens, 1);
+}
+
+/// Under the same ticket it could join the first, whose password would then stay.
+#[test]
+fn a_reset_that_follows_one_in_doubt_opens_anew() {
+    let mut world = World::usual();
+    world.conduct = at_finish(|_, _, _| None);
+    assert_eq!(world.call(reset(NEW)).name(), "unknown");
+    let opens = world.vault.opens;
+    world.conduct = crate::world::honest();
+    assert_eq!(world.call(reset("medlar-row-9")).name(), "changed");
+    assert_eq!(world.vault.opens, opens + 1);
+}
