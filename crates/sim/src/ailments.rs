@@ -150,9 +150,8 @@ pub mod tests {
         logs.iter().map(|log| (log.leader, log.term)).collect()
     }
 
-    #[test]
-    fn a_majority_serves_while_a_minority_stays_faulty() {
-        let runs = [(5, 0..60), (10, 0..60), (15, 0..30)];
+    /// For each number of boxes, these seeds.
+    fn assert_all_serve(runs: [(usize, Range<u64>); 3]) {
         let runs = runs.map(|(boxes, seeds)| seeds.map(move |seed| (boxes, seed)));
         let run = |(boxes, seed)| {
             let failure = calm(seed, boxes).ail_a_minority().err()?;
@@ -161,6 +160,17 @@ pub mod tests {
         let runs = Vec::from_iter(runs.into_iter().flatten());
         let failures: String = runs.into_par_iter().filter_map(run).collect();
         assert!(failures.is_empty(), "{failures}");
+    }
+
+    #[test]
+    fn a_majority_serves_while_a_minority_stays_faulty() {
+        assert_all_serve([(5, 0..60), (10, 0..60), (15, 0..30)]);
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn a_majority_serves_while_a_minority_stays_faulty_in_many_more_seeds() {
+        assert_all_serve([(10, 60..760), (15, 30..430), (45, 0..20)]);
     }
 
     #[test]
