@@ -151,13 +151,14 @@ pub mod tests {
     }
 
     /// For each number of boxes, these seeds.
-    fn assert_all_serve(runs: [(usize, Range<u64>); 3]) {
-        let runs = runs.map(|(boxes, seeds)| seeds.map(move |seed| (boxes, seed)));
+    fn assert_all_serve(runs: impl IntoIterator<Item = (usize, Range<u64>)>) {
+        let runs =
+            (runs.into_iter()).flat_map(|(boxes, seeds)| seeds.map(move |seed| (boxes, seed)));
         let run = |(boxes, seed)| {
             let failure = calm(seed, boxes).ail_a_minority().err()?;
             Some(format!("{boxes} boxes, seed {seed} FAILED: {failure}\n"))
         };
-        let runs = Vec::from_iter(runs.into_iter().flatten());
+        let runs = Vec::from_iter(runs);
         let failures: String = runs.into_par_iter().filter_map(run).collect();
         assert!(failures.is_empty(), "{failures}");
     }
@@ -171,6 +172,19 @@ pub mod tests {
     #[ignore = "takes minutes"]
     fn a_majority_serves_while_a_minority_stays_faulty_in_many_more_seeds() {
         assert_all_serve([(10, 60..760), (15, 30..430), (45, 0..20)]);
+    }
+
+    #[test]
+    fn a_box_that_lags_is_not_left_as_its_sites_relay() {
+        let once_failed = [
+            (10, 292),
+            (10, 493),
+            (10, 670),
+            (10, 718),
+            (15, 82),
+            (45, 7),
+        ];
+        assert_all_serve(once_failed.map(|(boxes, seed)| (boxes, seed..seed + 1)));
     }
 
     #[test]

@@ -10,7 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::messages::Report;
 use super::tuning::{
-    HEIR_TRIP_TICKS, LINK_REPORT_TICKS, SOUND_LINK_TICKS, SOUND_TRIP_TICKS, STEPPED_DOWN_TICKS,
+    LINK_REPORT_TICKS, QUICK_TRIP_TICKS, SLOW_TRIPS, SOUND_LINK_TICKS, SOUND_TRIP_TICKS,
+    STEPPED_DOWN_TICKS,
 };
 use crate::kernel::{Seat, Situation};
 
@@ -28,7 +29,8 @@ pub struct Links {
 struct Peer {
     /// When the link last carried a report there and back in good time.
     proven: u64,
-    round_trip: u64,
+    /// How many round trips in a row have not been quick.
+    slow_trips: u32,
     /// When its last report was sent, by its clock, and when that came, by ours.
     heard: Option<(u64, u64)>,
     reaches: BTreeSet<Seat>,
@@ -71,8 +73,10 @@ impl Links {
         if let Some((sent, held)) = report.echo.filter(|(sent, _)| *sent <= self.clock) {
             // A peer that no longer hears this box echoes one report for ever, and holds it ever longer.
             let back = self.clock.saturating_sub(held).max(sent);
-            peer.round_trip = back - sent;
-            if peer.round_trip <= SOUND_TRIP_TICKS.into() {
+            let round_trip = back - sent;
+            let is_slow = round_trip > QUICK_TRIP_TICKS.into();
+            peer.slow_trips = u32::from(is_slow) * peer.slow_trips.saturating_add(1);
+            if round_trip <= SOUND_TRIP_TICKS.into() {
                 peer.proven = peer.proven.max(back);
             }
         }
@@ -89,16 +93,28 @@ impl Links {
             |seat| at.is_in_this_site(seat) || at.charter.site_of(seat) == at.charter.site_of(to);
         // Each pair of ends prefers another box, so that none carries all.
         let choices = self.sound(at).filter(reaches);
-        choices.min_by_key(|seat| (!is_near(*seat), seat ^ to ^ at.me.seat()))
+        choices.min_by_key(|seat| {
+            (
+                self.is_slow(at, *seat),
+                !is_near(*seat),
+                seat ^ to ^ at.me.seat(),
+            )
+        })
     }
 
     pub fn reach_a_majority(&self, at: &Situation) -> bool {
         self.sound(at).count() + 1 >= at.charter.majority()
     }
 
+    /// Others should not depend on such a box, if there is a choice.
+    pub fn is_slow(&self, at: &Situation, seat: Seat) -> bool {
+        let stays_slow = |it: &Peer| it.slow_trips >= SLOW_TRIPS;
+        !self.is_sound(at, seat) || self.peers.get(&seat).is_some_and(stays_slow)
+    }
+
     /// Whether that box would take a log, and is quick enough to win and keep it.
     pub fn could_inherit(&self, at: &Situation, seat: Seat) -> bool {
-        let is_fit = |it: &Peer| !it.declines_logs && it.round_trip <= HEIR_TRIP_TICKS.into();
+        let is_fit = |it: &Peer| !it.declines_logs && it.slow_trips == 0;
         self.is_sound(at, seat) && self.peers.get(&seat).is_none_or(is_fit)
     }
 

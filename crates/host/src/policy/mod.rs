@@ -199,7 +199,7 @@ impl Host for Policy {
         let mut paces = log.pacing.tick(at, &mut lead);
         if at.tuning.relays {
             // Sending again what it has not acknowledged spares it a gap, and the round trip of reporting one.
-            let left = log.routes.tick(at, &lead).into_iter();
+            let left = log.routes.tick(at, &self.shared.links, &lead).into_iter();
             paces.extend(left.filter(|it| *it != at.me).map(|it| (it, Pace::Resend)));
         }
         let cx = &mut self.shared.at(at);

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::leaders::{is_settled, succession};
+use super::links::Links;
 use super::pacing::is_presumed;
 use super::tuning::{
     RELAY_BEGIN_ENTRIES, RELAY_LONG_REST_TICKS, RELAY_MOVE_TICKS, RELAY_REST_TICKS,
@@ -52,7 +53,7 @@ impl Routes {
     }
 
     /// Returns the followers that have left a route, and so may never get what its relay holds for them.
-    pub fn tick(&mut self, cx: &Situation, lead: &Lead) -> Vec<Incarnation> {
+    pub fn tick(&mut self, cx: &Situation, links: &Links, lead: &Lead) -> Vec<Incarnation> {
         let streams = |it: &&Follower| {
             it.is_close && cx.linked.contains(&it.who.seat()) && it.streams && !is_presumed(it)
         };
@@ -70,7 +71,16 @@ impl Routes {
             false => announced.contains(&seat),
         };
         let favourites = self.favourites;
-        let rank = |seat| (unsettled(seat), favourites.contains(&seat), seat);
+        // In a quiet log, a box that lags by seconds is still only a few entries behind.
+        let lags = |seat| seat != cx.me.seat() && links.is_slow(cx, seat);
+        let rank = |seat| {
+            (
+                lags(seat),
+                unsettled(seat),
+                favourites.contains(&seat),
+                seat,
+            )
+        };
         self.choose(cx, &streaming, lead.committed, rank)
     }
 

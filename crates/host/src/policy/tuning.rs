@@ -42,7 +42,9 @@ pub const SOUND_TRIP_TICKS: u32 = 25;
 /// A link is sound for this long after such a round trip. One lost report does no harm.
 pub const SOUND_LINK_TICKS: u32 = 80;
 /// The longest round trip to a box that is handed a log. Beyond an election timeout it would lose the log at once.
-pub const HEIR_TRIP_TICKS: u32 = 16;
+pub const QUICK_TRIP_TICKS: u32 = 16;
+/// After so many longer ones in a row, a box is the last choice for a relay or a detour. A burst is over sooner.
+pub const SLOW_TRIPS: u32 = 4;
 /// A leader without sound links to a majority steps down after this long. By then a hiccup is over, and its links
 /// have been proven again.
 pub const APART_TICKS: u32 = 75;
@@ -156,7 +158,7 @@ const _: () = {
 
     // An echo is held for up to one report's time, and the next comes one later.
     assert!(3 * LINK_REPORT_TICKS < SOUND_LINK_TICKS && 2 * LINK_REPORT_TICKS < APART_TICKS);
-    assert!(HEIR_TRIP_TICKS < SOUND_TRIP_TICKS && 5 * SOUND_TRIP_TICKS < OUTCOME_TICKS);
+    assert!(QUICK_TRIP_TICKS < SOUND_TRIP_TICKS && 5 * SOUND_TRIP_TICKS < OUTCOME_TICKS);
 
     // A follower leaves its relay before it counts as lagging.
     assert!(RELAY_STEP_ENTRIES < RELAY_BEGIN_ENTRIES && RELAY_BEGIN_ENTRIES < RELAY_SLOW_ENTRIES);
