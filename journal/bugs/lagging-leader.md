@@ -5,6 +5,7 @@
 **Cause.** We measured only silence. Heartbeats and their answers came as evenly as ever, however late.
 
 **Fix.** Hosts now time the round trip of every link (`policy/links.rs`). A link is *sound* while that is at most 500 ms. A leader that has no sound links to a majority for 1.5 s steps down.
+So does one whose round trips to a majority stay above 320 ms, if another box says that its own do not.
 For 30 s it then stands last in elections and is handed no log, since its queue may have drained only because it no longer leads. Nor is any box handed a log over a round trip of more than 320 ms.
 
 We did not time commits, which was the first idea. They are as slow when a majority's disks are, and then a new leader is no help.

@@ -14,7 +14,7 @@ pub struct Leaders {
     succession: Vec<Seat>,
     /// When this box last won the log, or tried to pass it on.
     last_handover: Duration,
-    /// For how long it has led without sound links to a majority.
+    /// For how long it has led on links that do not befit a leader.
     apart_ticks: u32,
 }
 
@@ -29,7 +29,7 @@ impl Leaders {
 
     /// Raft deposes only a leader that is silent. One that lags, or leads by detours, is heard as evenly as any.
     pub fn steps_down(&mut self, cx: &mut Context, log: usize) -> bool {
-        let is_apart = !cx.shared.links.reach_a_majority(cx);
+        let is_apart = !cx.shared.links.befit_a_leader(cx);
         self.apart_ticks = if is_apart { self.apart_ticks + 1 } else { 0 };
         let must_go = self.apart_ticks > APART_TICKS;
         if must_go {

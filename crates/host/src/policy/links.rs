@@ -46,7 +46,7 @@ impl Links {
             return Vec::new();
         }
         let (now, reaches) = (self.clock, Vec::from_iter(self.sound(at)));
-        let would_lead = self.reach_a_majority(at) && !self.rests();
+        let would_lead = self.are_quick(at) && !self.rests();
         let report = |&seat| {
             let peer = self.peers.entry(seat).or_insert_with(|| Peer {
                 proven: now,
@@ -102,8 +102,17 @@ impl Links {
         })
     }
 
-    pub fn reach_a_majority(&self, at: &Situation) -> bool {
-        self.sound(at).count() + 1 >= at.charter.majority()
+    /// Whether this box should go on leading. Slow links will do only while no other box offers better.
+    pub fn befit_a_leader(&self, at: &Situation) -> bool {
+        let offers = |seat| self.peers.get(&seat).is_some_and(|it| !it.declines_logs);
+        let reach_a_majority = self.sound(at).count() + 1 >= at.charter.majority();
+        self.are_quick(at) || (reach_a_majority && !self.sound(at).any(offers))
+    }
+
+    /// To a majority.
+    fn are_quick(&self, at: &Situation) -> bool {
+        let quick = self.sound(at).filter(|seat| !self.is_slow(at, *seat));
+        quick.count() + 1 >= at.charter.majority()
     }
 
     /// Others should not depend on such a box, if there is a choice.
