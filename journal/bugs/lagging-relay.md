@@ -5,10 +5,11 @@
 **Cause.** A leader judged a relay by how many entries it was behind. In a quiet log, a box whose uplink lags by seconds is only a few behind, so it was chosen again and again, and all that it passed on was late.
 
 **Fix.** A box whose [link](lagging-leader.md) is not sound, or whose last four round trips each took over 320 ms, is the last choice for a relay or a detour.
+A leader that is so slow to a majority steps down, if another box is not.
 
 **Cost.** If only some leaders find a box slow, its site has two relays, and makes more syncs. Not measured. No format changed.
 
-**Test.** `a_box_that_lags_is_not_left_as_its_sites_relay`, which runs those six seeds.
+**Test.** `a_box_that_lags_is_not_left_as_its_sites_relay`, which runs those six seeds, and two that failed with only the first half of the fix. All 1,120 now pass.
 
 ## What the faulty minority finds
 

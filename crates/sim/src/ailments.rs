@@ -176,14 +176,8 @@ pub mod tests {
 
     #[test]
     fn a_box_that_lags_is_not_left_as_its_sites_relay() {
-        let once_failed = [
-            (10, 292),
-            (10, 493),
-            (10, 670),
-            (10, 718),
-            (15, 82),
-            (45, 7),
-        ];
+        let at_ten = [3, 292, 493, 670, 718].map(|seed| (10, seed));
+        let once_failed = at_ten.into_iter().chain([(15, 82), (15, 411), (45, 7)]);
         assert_all_serve(once_failed.map(|(boxes, seed)| (boxes, seed..seed + 1)));
     }
 
