@@ -124,6 +124,8 @@ pub(crate) const HEARTBEAT_TICKS: usize = 5;
 pub(crate) const ELECTION_TICKS: usize = 20;
 /// Long enough for one candidate to ask twice across the wide area before the next begins.
 pub(crate) const RANK_TICKS: usize = 7;
+/// A candidate's jitter grows by two ranks with each term that finds no leader, for so many terms.
+pub(crate) const MAX_JITTER_TERMS: usize = 6;
 /// The longest silences that `Touch::Close`, `Interrupted` and `Out` allow. Their reasons are there.
 pub(crate) const CLOSE_TICKS: u32 = 8;
 pub(crate) const INTERRUPTED_TICKS: u32 = 50;

@@ -5,7 +5,7 @@
 use super::node::Node;
 use super::seats::{Joiners, holder};
 use crate::base::hardware::{Position, first_term};
-use crate::base::tuning::{ELECTION_TICKS, RANK_TICKS};
+use crate::base::tuning::{ELECTION_TICKS, MAX_JITTER_TERMS, RANK_TICKS};
 use crate::base::{Seat, encode};
 use crate::context::Context;
 use crate::context::host::Candidacy;
@@ -63,7 +63,10 @@ impl Node {
         if raft.vote != raft.id {
             return 0;
         }
-        usize::from(blake3::hash(&encode(&(raft.id, raft.term))).as_bytes()[0]) % (2 * RANK_TICKS)
+        // An election by detours takes longer than a turn, so each term without a leader spreads them further.
+        let failed = raft.term.saturating_sub(self.memory().last().term);
+        let spread = 2 * RANK_TICKS * failed.clamp(1, MAX_JITTER_TERMS as u64) as usize;
+        usize::from(blake3::hash(&encode(&(raft.id, raft.term))).as_bytes()[0]) % spread
     }
 
     /// The leader's link has closed, so there is no need to wait for its silence.

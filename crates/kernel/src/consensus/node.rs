@@ -14,7 +14,7 @@ use crate::base::Seat;
 use crate::base::hardware::{Position, first_term};
 use crate::base::tuning::{
     APPENDS_IN_FLIGHT, BEHIND_ENTRIES, ELECTION_TICKS, HEARTBEAT_TICKS, HUNG_SYNC_TICKS,
-    MAX_HELD_READIES, MAX_LOG_BYTES, RAFT_UNCOMMITTED_BYTES, RANK_TICKS,
+    MAX_HELD_READIES, MAX_JITTER_TERMS, MAX_LOG_BYTES, RAFT_UNCOMMITTED_BYTES, RANK_TICKS,
 };
 use crate::charter::order::{Incarnation, OrderId};
 use crate::consensus::opening::Opening;
@@ -72,7 +72,7 @@ impl Node {
             applied: memory.applied.index,
             heartbeat_tick: HEARTBEAT_TICKS,
             election_tick: ELECTION_TICKS,
-            max_election_tick: ELECTION_TICKS + 258 * RANK_TICKS,
+            max_election_tick: ELECTION_TICKS + (256 + 2 * MAX_JITTER_TERMS) * RANK_TICKS,
             pre_vote: true,
             check_quorum: true,
             skip_bcast_commit: true,
