@@ -558,6 +558,7 @@ impl World {
                 machine.tampered.take_if(|how| *how == Tampered::SetBack);
             }
         }
+        self.wiretap.check_copies()?;
         let period = millis(100);
         self.check_bound(period)?;
         self.agenda.after(period, Happening::Inspection);

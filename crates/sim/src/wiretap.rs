@@ -29,6 +29,12 @@ pub struct Wiretap {
     compared: BTreeMap<usize, BTreeSet<Share>>,
     /// For each lane, the account and share of every comparison that it has charged, and not refunded.
     charged: [Vec<(usize, Share)>; LOGS],
+    /// The refunds of tries that were no typos, each with its lane, until they are checked.
+    copies: Vec<(usize, (usize, Share))>,
+    /// For each log, the highest index that any box has called committed.
+    committed: [u64; LOGS],
+    /// And how far the replay has come.
+    followed: [u64; LOGS],
     /// For each lane, the guesses that time has given back.
     pub refilled: [u64; LOGS],
     /// How far the boxes' monotonic clocks have leapt, all told.
@@ -67,6 +73,9 @@ impl Wiretap {
             charged,
             refilled,
             leaps: Duration::ZERO,
+            copies: Vec::new(),
+            committed: [0; LOGS],
+            followed: [Position::GENESIS.index; LOGS],
             erased: Default::default(),
             ordinary_writes: [0; LOGS],
             extra_writes: [0; LOGS],
@@ -129,7 +138,7 @@ impl Wiretap {
         ))
     }
 
-    /// A lane refunds only a charge of its own, and only that of a typo or of a try that another lane still charges.
+    /// A lane refunds only a charge of its own. Unless that was for a typo, another lane must keep one.
     fn refund(&mut self, log: usize, attempt: Option<&[u8]>) -> Result<&'static str, String> {
         let tried = attempt.map(|attempt| {
             let Followed { account, share, .. } = *self.proof_in(attempt);
@@ -143,15 +152,25 @@ impl Wiretap {
         };
         let tried = self.charged[log].swap_remove(at);
         if self.typos.contains(&tried) {
-            Ok("a typo was refunded")
-        } else if (0..LOGS).any(|lane| lane != log && self.charged[lane].contains(&tried)) {
-            Ok("a copy was refunded")
-        } else {
-            Err(broken(
-                1,
-                format!("log {log} refunded the last charge of a try that was no typo"),
-            ))
+            return Ok("a typo was refunded");
         }
+        self.copies.push((log, tried));
+        Ok("a copy was refunded")
+    }
+
+    /// Comes after every box's commits have been followed. The charge that stays may be in a log whose replay waits.
+    pub fn check_copies(&mut self) -> Checked {
+        if (0..LOGS).any(|log| self.followed[log] < self.committed[log]) {
+            return Ok(());
+        }
+        for (log, tried) in std::mem::take(&mut self.copies) {
+            if !self.typos.contains(&tried) && !self.charged.iter().flatten().any(|it| *it == tried)
+            {
+                let what = format!("log {log} refunded the last charge of a try that was no typo");
+                return Err(broken(1, what));
+            }
+        }
+        Ok(())
     }
 
     /// The ledger's figures must be what the rules make of the commands that were overheard.
@@ -220,6 +239,7 @@ impl World {
     /// Replays what a box knows to be committed. Its ledger must then be the replay's, or the count is blind.
     pub fn follow_commits(&mut self, status: &Status) -> Checked {
         for (log, status) in status.logs.iter().enumerate() {
+            self.wiretap.committed[log] = self.wiretap.committed[log].max(status.committed);
             let through = Position {
                 term: status.term,
                 index: status.committed,
@@ -248,6 +268,7 @@ impl World {
                 amendments,
             } in applied
             {
+                self.wiretap.followed[log] = ledger_digest.0;
                 self.bound.note_commit(log, ledger_digest.0, amendments);
                 found_wrong
                     .iter()
