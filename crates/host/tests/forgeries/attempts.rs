@@ -61,7 +61,7 @@ fn setting_matched(mut lead: Lead, vault: &mut Vault<Policy>, mut parcel: Parcel
 
 /// With this a `Pace` can hold nothing but a window. A new kind must be added here, and be thought about.
 fn every_pace(pace: Pace) {
-    let (Pace::Window(_) | Pace::Probe | Pace::Resend | Pace::HandOver) = pace;
+    let (Pace::Window(_) | Pace::Probe | Pace::Resend | Pace::HandOver | Pace::StepDown) = pace;
 }
 
 /// An uncommitted attempt passes through the host in each of these.
