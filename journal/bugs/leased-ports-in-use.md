@@ -11,3 +11,5 @@ off the ports that it had before. One test of the gateway probed a UDP port in t
 **Cost.** None to a box or a gateway.
 
 **Test.** `leased_ports_are_free_while_other_threads_start_programs` in `crates/lab/src/local/ports.rs` failed within 0.3 s before the fix. The test above it covers the guard.
+
+**Review.** An independent review read it, and found nothing in the fix.

@@ -9,3 +9,5 @@
 **Cost.** One more round trip for a repeat. Not measured.
 
 **Test.** `a_typo_that_is_typed_again_hears_the_present_count` in `repeats.rs`, and the kernel's test of a recall.
+
+**Review.** An independent review read it, and found nothing. The simulator bounds a recalled count from both sides.

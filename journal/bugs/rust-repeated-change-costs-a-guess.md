@@ -19,3 +19,7 @@ A repeated `replace_key` or `erase` that another write has overtaken is now `ref
 **Test.** `crates/client/tests/virtual_time/repeats.rs`, `a_recall_waits_for_a_barrier_and_hears_the_present_count_or_version` in the kernel, and the script of cases.
 `stories.rs` tells seeded stories that mix lost and late answers, renewals, cancels, new costs, rivals and restarts. It found two faults in the first form of this fix, and each has a test in `repeats.rs`:
 a `no_account` made the `Account` forget its other tries in doubt, and a receipt kept writes that an earlier change was known to have overtaken.
+
+**Review.** An independent review read the recall as an oracle and found no verdict in it: it passes a barrier, and says `wrong` only of a tallied try and `changed` only of a settled change.
+An `unseen` cannot be replayed to another call, and names a higher version only once every held try is tallied. A rollback ends every ticket, so a receipt from before it can at worst hear `not_yet` of a dead try.
+Those were read and not run. It ran 6,000 stories, and found [a flaw after `resume`](cli-says-to-repeat-a-change.md).

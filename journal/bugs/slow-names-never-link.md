@@ -10,3 +10,5 @@ name server parts no boxes that have met. Each address gets its own time limit. 
 **Cost.** While a name server is silent, each dial starts 1 s late, and each call of a tool waits for the resolver. A box that has moved is then found one dial later.
 
 **Test.** The three in `crates/link/src/dial.rs`.
+
+**Review.** An independent review read it, and found nothing.

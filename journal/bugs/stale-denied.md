@@ -13,3 +13,5 @@ An older box calls the new purpose `invalid`, so boxes are upgraded before apps.
 
 **Test.** `a_box_that_has_missed_a_repair_denies_nobody` in the client's `virtual_time/pepper.rs`, which replaces a test that expected the denial. Its twin is in TypeScript's `pepper.test.ts`.
 The kernel has `only_a_barrier_lets_a_box_say_which_record_is_current`.
+
+**Review.** An independent review read both clients and the kernel's part, and found nothing. The new test demands more than the one that it replaced.

@@ -11,3 +11,5 @@ The line is read to its end first, so that the rest of a password does not reach
 
 **Test.** `a_tab_is_part_of_the_password` and `a_line_with_a_key_that_cannot_be_followed_is_read_to_its_end_and_is_no_password` in `crates/cli/src/prompt.rs`.
 They replace one line of an older test, which expected those keys to be dropped.
+
+**Review.** An independent review read the prompt and its changed test, and found nothing.

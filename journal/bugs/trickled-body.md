@@ -10,3 +10,6 @@ a stranger wait, and HTTP/2 went on piling up its pieces. That body is now dropp
 **Cost.** One copy of at most 3,244 bytes for each call by HTTPS. It was not measured.
 
 **Test.** `a_body_that_comes_a_byte_at_a_time_holds_no_read_buffer` in that file.
+
+**Review.** An independent review tried HTTP/2 on a gateway, with 20 connections at a time: one-byte and empty data frames, headers a byte at a time, continuations, and long unknown frames between them.
+Those held under 500 KiB for each connection. The worst was 1 MiB, when each of the 120 entries of the header table pinned a frame of 15 KB. That is bounded by the table, and the sender must send more bytes than it pins, so it was left.

@@ -12,3 +12,6 @@ We chose 14 because the browsers that the client needs are newer, and because Py
 **Cost.** A password that was enrolled with a later character that NFKC changes now has other bytes. Nothing has been released. Two spellings with such characters are two passwords. The list has 8 KB.
 
 **Test.** `every_character_is_normalised_as_in_unicode_14` in `crates/client/tests/vectors.rs`, and its twin in TypeScript, hash every scalar value. The script of cases has one for all libraries.
+
+**Review.** An independent review compared 300,000 random strings of marks, jamo, decomposable characters and later characters with Python 3.11. Rust, and Node 20.19, 20.20 and 26, agreed on all.
+Node's plain NFKC differed on a fifth of them or more.

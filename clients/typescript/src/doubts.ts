@@ -17,6 +17,8 @@ export class Doubts {
   #entries: Entry[] = [];
   /** The resets that the app has been warned of. */
   readonly #toldOf = new WeakSet<Sealed>();
+  /** The app has been told that the password of this version still holds, and not since that it may be another. */
+  resumedAt?: number;
 
   get entries(): Entry[] {
     return [...this.#entries];
@@ -49,12 +51,22 @@ export class Doubts {
       .slice(-MOST_ENTRIES);
   }
 
-  /** The other requests' changes that may have taken this one's password out of force, if the record is at `version`. */
+  /** Whether the record is a later one than `not_yet` spoke of. */
+  isPastResuming(version: number): boolean {
+    return version > (this.resumedAt ?? Infinity);
+  }
+
+  /**
+   * The other requests' writes that may have taken this one's password out of force, or be taken for another device's
+   * that has, if the record is at `version`.
+   */
   changesBefore(version: number, { whole, current }: Intent): Entry[] {
     return this.#entries.filter((entry) => {
       const known = this.#attempts.find(({ attempt }) => attempt.has(entry))?.intent;
       const mayMatter = !known || (known.current === current && known.whole !== whole);
-      return entry.kind === "password" && entry.version < version && mayMatter;
+      return (
+        (entry.kind === "password" || this.isPastResuming(version)) && entry.version < version && mayMatter
+      );
     });
   }
 
@@ -80,9 +92,10 @@ export class Doubts {
     // What it has replaced, or has beaten to its version, no longer matters.
     const isOver = (other: Entry) => other === entry || (tookEffect && other.version <= entry.version);
     this.#entries = this.#entries.filter((other) => !isOver(other));
+    if (tookEffect) this.resumedAt = undefined;
   }
 
   clear(): void {
-    [this.#attempts, this.#entries] = [[], []];
+    [this.#attempts, this.#entries, this.resumedAt] = [[], [], undefined];
   }
 }

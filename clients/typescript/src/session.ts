@@ -126,7 +126,10 @@ export class Session {
     try {
       for (const entry of this.#doubts.entries.reverse()) {
         const fate = await this.#tickets.recall(entry.share, this.#credentials, call);
-        if (fate.kind === "unseen" && fate.version <= entry.version) throw new Stop("not_yet");
+        if (fate.kind === "unseen" && fate.version <= entry.version) {
+          this.#doubts.resumedAt = fate.version;
+          throw new Stop("not_yet");
+        }
         this.#doubts.strike(entry, fate.kind === "changed");
         if (fate.kind === "changed" && !entry.isLatest) return toFailure(new Stop("earlier_change"));
         if (fate.kind === "changed")
@@ -134,7 +137,7 @@ export class Session {
         if (fate.kind === "wrong" && entry.isLatest)
           return { result: "wrong", guessesLeft: fate.guessesLeft };
       }
-      return toFailure(new Stop("overtaken"));
+      return toFailure(this.#warning());
     } catch (error) {
       return this.#failed(error, true);
     }
@@ -276,13 +279,14 @@ export class Session {
     }
     if (attempt.deed.kind === "try" && opened.kind === "exchange") {
       const resets = this.#doubts.resetsBefore(opened.version, run.intent);
-      const mayBeStale = run.isRepeat || this.#changesBefore(run).length + resets.length > 0;
+      const isStale = resets.length > 0 || this.#doubts.isPastResuming(opened.version);
+      const mayBeStale = run.isRepeat || isStale || this.#changesBefore(run).length > 0;
       const isBehind = attempt.last && attempt.last.version! < opened.version;
       const recalled = isBehind && mayBeStale && (await this.#recall(attempt, run));
       if (recalled) return recalled;
       if (await this.#hasEarlierChange(run)) throw new Stop("earlier_change");
       this.#doubts.toldOf(resets);
-      if (resets.length > 0) throw new Stop("overtaken");
+      if (isStale) throw this.#warning();
       if (opened.version < this.#tickets.highestVersion) return this.#seal(attempt, run);
       if (attempt.isOutdatedBy(opened))
         return attempt.last ? this.#overtaken(attempt, run) : { result: "dead" };
@@ -309,10 +313,16 @@ export class Session {
     // A repeated write goes no further: its password was right for a record that is gone, and may be wrong for this
     // one. Any other request goes on as if it began now.
     const isWrite = run.isRepeat && run.request.name !== "recover";
-    const obstacle = isWrite && ((await this.#hasEarlierChange(run)) ? "earlier_change" : "overtaken");
+    const hasEarlierChange = isWrite && (await this.#hasEarlierChange(run));
     this.#doubts.forget(attempt);
-    if (obstacle) throw new Stop(obstacle);
+    if (isWrite) throw hasEarlierChange ? new Stop("earlier_change") : this.#warning();
     return { result: "dead" };
+  }
+
+  /** It tells the app that the password may be another now. */
+  #warning(): Stop {
+    this.#doubts.resumedAt = undefined;
+    return new Stop("overtaken");
   }
 
   #changesBefore({ intent }: Run): Entry[] {

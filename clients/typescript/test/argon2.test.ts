@@ -8,7 +8,8 @@ import { bytesToHex as hex } from "@noble/hashes/utils.js";
 import { argon2id } from "hash-wasm";
 import { platformFor } from "#platform";
 import { Argon2, fillerFor, type Helper } from "../src/platform/argon2.js";
-import { serve, type Order, type Reply } from "../src/platform/worker.js";
+import { stretcher } from "../src/platform/stretcher.js";
+import { serve, type Order, type Reply, type Start } from "../src/platform/worker.js";
 import type { Job } from "../src/protocol/password.js";
 
 const NEVER = new AbortController().signal;
@@ -142,6 +143,37 @@ test("a worker leaves older text at once, needs no helper, starts none later, an
   const left = [...memories].map(({ buffer }) => new Uint8Array(buffer));
   for (const bytes of [...left, running.password, waiting.password, latest.password])
     assert.ok(bytes.every((byte) => byte === 0));
+});
+
+test("a stretch fails if its worker or a helper dies in silence, and not for being slow", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const job = jobAt({ ...SMALL, passes: 4 });
+  const tag = await expected(job);
+  for (const dying of ["nobody", "worker", "helper"]) {
+    let [seconds, started, terminated] = [0, 0, 0];
+    const start: Start = (hear) => {
+      const role = ++started === 1 ? "worker" : "helper";
+      const reply = (reply: Reply) => (role !== dying || seconds < 5) && queueMicrotask(() => hear(reply));
+      // Each segment takes three seconds.
+      const pause = () => new Promise((resolve) => setTimeout(resolve, 3000));
+      const obey = serve({ threads: 2, start, reply, pause, close() {} });
+      return { post: obey, terminate: () => void terminated++ };
+    };
+    const { prepare, stretch } = stretcher(start);
+    let result: string | undefined;
+    prepare(t.signal);
+    stretch(job, NEVER).then(
+      (tag) => (result = hex(tag)),
+      ({ why }) => (result = why),
+    );
+    for (; !result && seconds < (dying === "nobody" ? 1000 : 30); seconds++) {
+      t.mock.timers.tick(1000);
+      await setImmediate();
+    }
+    assert.deepEqual([result, terminated], dying === "nobody" ? [tag, 0] : ["no_worker", 1], dying);
+    if (dying !== "nobody") prepare(t.signal);
+    assert.equal(started, dying === "nobody" ? 2 : 3, "the next call gets a new worker");
+  }
 });
 
 test("real threads give the right tag after one is stopped, and a stretch alone loads none", async (t) => {

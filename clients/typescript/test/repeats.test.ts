@@ -180,6 +180,29 @@ test("a change that is made again after not_yet costs no guess, whenever the fir
   assert.equal(phone.vault.guessesLeft, 10);
 });
 
+test("a write that is made again after not_yet is refused once if another has got there first", async () => {
+  for (const [request] of WRITES) {
+    const phone = new Phone();
+    await phone.doubt(request, "hold");
+    phone.restart();
+    assert.equal(await phone.ask((account) => account.resume(phone.receipt!)), "unknown not_yet");
+    phone.vault.store(NEW, KEY);
+    assert.equal(await phone.ask(request), "refused overtaken");
+    assert.equal(await phone.ask((account) => account.recover(NEW)), "key 10");
+    assert.equal(phone.account.receipt, undefined);
+  }
+});
+
+test("a new key that arrives after not_yet is not taken for another device's", async () => {
+  const phone = new Phone();
+  const replace: Request = (account) => account.replaceKey(OLD, NEW_KEY);
+  await phone.doubt(replace, "hold");
+  phone.restart();
+  assert.equal(await phone.ask((account) => account.resume(phone.receipt!)), "unknown not_yet");
+  assert.equal(await phone.ask(replace, phone.atTheWorstMoment), "refused earlier_change");
+  assert.equal(await phone.ask((account) => account.recover(OLD)), "key 10");
+});
+
 test("a damaged receipt is invalid", async () => {
   const phone = new Phone();
   await phone.doubt(change, "hold");

@@ -403,7 +403,8 @@ impl fmt::Display for Ended {
             ),
             (None, Outcome::Unknown { .. }) => write!(
                 f,
-                "\nYou may run this again. If it took a password, first see with `status` whether that was counted as wrong."
+                "\nYou may run this again, and should if it sets a password: until then either one may be in force. \
+                A mistyped password may be counted even after `status` says it was not, and to mistype again is another guess."
             ),
             (None, _) => Ok(()),
         }

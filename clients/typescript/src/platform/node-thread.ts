@@ -6,6 +6,7 @@ export const startThread: Start = (hear, fail) => {
   worker.on("message", hear).on("error", fail).on("exit", fail).unref();
   return {
     post: (order, transfer) => worker.postMessage(order, transfer),
+    terminate: () => void worker.terminate(),
     setAwaited: (isAwaited) => (isAwaited ? worker.ref() : worker.unref()),
   };
 };

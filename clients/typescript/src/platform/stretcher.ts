@@ -1,8 +1,12 @@
 // The app's end of worker.ts. A page or a process has one, so it has one working memory.
 
 import { Stop } from "../outcome.js";
-import type { Platform } from "./platform.js";
+import { clock, type Platform } from "./platform.js";
 import type { Reply, Start, Thread } from "./worker.js";
+
+/** A worker that the system kills reports no error. Pings are counted, and not time, since a page may be frozen. */
+const PING_EVERY_MS = 1000;
+const MOST_UNANSWERED = 10;
 
 export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "loaded" | "stretch">> {
   const waiting = new Map<number, (stretched?: Uint8Array) => void>();
@@ -11,8 +15,10 @@ export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "lo
   let loading: AbortController | undefined;
   let users = 0;
   let lastId = 0;
+  let replies = 0;
 
   function hear({ id, stretched }: Reply): void {
+    replies += 1;
     const settle = waiting.get(id!);
     if (settle) settle(stretched);
     else stretched?.fill(0); // It crossed the order to cancel.
@@ -46,6 +52,23 @@ export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "lo
     worker = undefined;
   }
 
+  /** Gives up a worker that has loaded and falls silent, until the function that this returns is called. */
+  function watch(): () => void {
+    let [heard, unanswered] = [replies, 0];
+    function ping() {
+      const isSilent = heard === replies && loading?.signal.aborted;
+      [heard, unanswered] = [replies, isSilent ? unanswered + 1 : 0];
+      if (unanswered === MOST_UNANSWERED) {
+        worker?.terminate?.();
+        return close();
+      }
+      worker?.post({ kind: "ping" });
+      cancel = clock.after(PING_EVERY_MS, ping);
+    }
+    let cancel = clock.after(PING_EVERY_MS, ping);
+    return () => cancel();
+  }
+
   return {
     prepare(until, cost) {
       if (until.aborted) return;
@@ -68,7 +91,9 @@ export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "lo
       return new Promise((resolve, reject) => {
         signal.throwIfAborted();
         if (!worker) throw new Stop("no_worker");
+        const stopWatching = watch();
         function settle(stretched?: Uint8Array) {
+          stopWatching();
           waiting.delete(id);
           signal.removeEventListener("abort", cancel);
           worker?.setAwaited?.(waiting.size > 0);

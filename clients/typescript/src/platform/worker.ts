@@ -19,7 +19,7 @@ export type Reply = { id?: number; stretched?: Uint8Array };
 
 export type Thread = {
   post(order: Order, transfer?: ArrayBuffer[]): void;
-  /** Ends it even if its script is still on its way. */
+  /** Ends it even if its script is still on its way, or it is stuck. */
   terminate?(): void;
   /** Whether Node should stay alive for it. */
   setAwaited?(isAwaited: boolean): void;
@@ -45,12 +45,20 @@ export function serve({ threads, start, reply, pause, close }: Surroundings): (o
   let helpers: Ask[] | undefined;
   let argon2: Argon2 | undefined;
   let fill: (segment: Segment) => void;
+  let isPinged = false;
+
+  /** A worker that has a stretch to do answers a ping only by getting on, which it cannot if a helper has died. */
+  function gotOn(): Promise<unknown> {
+    if (isPinged) reply({});
+    isPinged = false;
+    return pause();
+  }
 
   function memoryFor({ memory_kib, lanes }: Stretching): Argon2 {
     // Only the first order starts helpers. It never comes from a key, and the network sees their script fetched.
     helpers ??= Array.from({ length: Math.min(threads, lanes, MOST_THREADS) - 1 }, () => startHelper(start));
     if (argon2 && argon2.kib >= memory_kib) return argon2;
-    const made = (argon2 = new Argon2(memory_kib, helpers.length > 0, pause));
+    const made = (argon2 = new Argon2(memory_kib, helpers.length > 0, gotOn));
     for (const ask of helpers) {
       // Nothing waits for a helper, which may be slow to load or never come.
       const join = () => made.helpers.push((segments) => ask({ kind: "fill", segments }));
@@ -100,7 +108,8 @@ export function serve({ threads, start, reply, pause, close }: Surroundings): (o
         queue = queue.then(close);
         break;
       case "ping":
-        reply({});
+        if (stops.size > 0) isPinged = true;
+        else reply({});
         break;
       case "share":
         fill = fillerFor(order.wasm);

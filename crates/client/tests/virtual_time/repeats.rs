@@ -2,7 +2,7 @@
 
 use hushvault_client::machine::AppRequest;
 use hushvault_client::{BackupKey, Obstacle, Options, Outcome, Stretching};
-use hushvault_protocol::wire::Answer;
+use hushvault_protocol::wire::{Aim, Answer};
 
 use crate::hostile::{at_finish, deliver_everything, is_unknown};
 use crate::requests::{DEARER, change_to, key_of};
@@ -316,4 +316,81 @@ fn the_password_that_a_reset_in_doubt_may_have_replaced_is_not_tried_before_the_
     world.conduct = honest();
     assert!(is_refused(&world.recover(PASSWORD), Obstacle::Overtaken));
     assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+}
+
+/// A gateway keeps the write, and a new process hears that it has not taken effect. Gives the call that is kept.
+fn resume_too_early(world: &mut World, request: AppRequest) -> Vec<u8> {
+    world.conduct = at_finish(|vault, call, _| {
+        let recovers = matches!(vault.try_in(call)??.aim, Aim::Recover);
+        recovers.then(|| vault.serve(call).1)
+    });
+    assert_eq!(world.call(request).name(), "unknown");
+    let held = world.seen.calls.last().unwrap().clone();
+    world.conduct = honest();
+    world.restart(Stretching::CHEAP);
+    assert!(is_unknown(&resume(world), Obstacle::NotYet));
+    held
+}
+
+#[test]
+fn a_write_that_is_made_again_after_a_restart_is_refused_once_if_another_has_got_there_first() {
+    for (write, _) in WRITES {
+        let mut world = World::usual();
+        resume_too_early(&mut world, write());
+        world.vault.write(Some(record(NEW, Stretching::CHEAP, KEY)));
+        let outcome = world.call(write());
+        assert!(is_refused(&outcome, Obstacle::Overtaken), "{outcome:?}");
+        assert_eq!(key_of(world.recover(NEW)), KEY);
+        assert!(world.session.receipt().is_none() && world.vault.wrong.is_empty());
+    }
+}
+
+/// An app that heard `overtaken` would keep the old key.
+#[test]
+fn a_new_key_that_arrives_after_a_restart_is_not_taken_for_another_devices() {
+    let mut world = World::usual();
+    let held = resume_too_early(&mut world, replace());
+    world.vault.serve(&held);
+    assert!(is_refused(&world.call(replace()), Obstacle::EarlierChange));
+    assert_eq!(key_of(world.recover(PASSWORD)), [6; 32]);
+}
+
+/// See `journal/bugs/a-new-process-forgets.md`, for this and the next two.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_typo_that_is_held_back_and_typed_again_in_a_new_process_is_one_guess() {
+    let mut world = World::usual();
+    world.conduct = at_finish(|_, _, _| None);
+    assert_eq!(world.recover("typo").name(), "unknown");
+    world.conduct = honest();
+    world.restart(Stretching::CHEAP);
+    let status = world.call(AppRequest::Status);
+    assert!(matches!(status, Outcome::Active { guesses_left: 10 }));
+    assert_eq!(world.recover("typo").name(), "wrong");
+    deliver_everything(&mut world);
+    assert!(world.vault.wrong.len() == 1, "known issue: it cost two");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_new_process_does_not_try_the_password_that_a_reset_in_doubt_has_replaced() {
+    let mut world = World::usual();
+    let (key, new) = (BackupKey::new(KEY), typed(NEW));
+    lose_the_answer(&mut world, AppRequest::ResetPassword { key, new });
+    world.restart(Stretching::CHEAP);
+    if world.seen.receipt.is_some() {
+        let _ = resume(&mut world);
+    }
+    let _ = world.recover(PASSWORD);
+    assert!(world.vault.wrong.is_empty(), "known issue: it cost a guess");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_change_that_a_new_process_repeats_without_its_receipt_costs_no_guess() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, change());
+    world.restart(Stretching::CHEAP);
+    let _ = world.call(change());
+    assert!(world.vault.wrong.is_empty(), "known issue: it cost a guess");
 }

@@ -302,7 +302,7 @@ impl State {
     fn forget_the_record(&mut self) {
         (self.ticket, self.record_cost) = (None, self.fleet.file().stretching);
         self.doubted.clear();
-        self.receipt = Receipt::default();
+        (self.receipt, self.resumed_at) = (Receipt::default(), None);
         self.wrong.clear();
     }
 

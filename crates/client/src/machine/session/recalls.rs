@@ -41,7 +41,9 @@ impl State {
             let is_own = own.is_some_and(|(share, _)| share == entry.share);
             running.operation.goal == Goal::Resume || !is_own && self.may_outdate(running, entry)
         });
-        let is_unsure = earlier.is_some() || !self.resets_passed(running).is_empty();
+        let is_unsure = earlier.is_some()
+            || self.is_past_resuming(running)
+            || !self.resets_passed(running).is_empty();
         let own = own.filter(|(_, version)| match running.standing {
             _ if running.is_stuck => true,
             Standing::New => *version < self.highest_version && is_unsure,
@@ -52,13 +54,20 @@ impl State {
         (own.map(|(share, _)| share)).or(earlier.map(|entry| entry.share))
     }
 
-    /// Whether that write may have replaced the password that this request is about to try.
+    /// Whether this request would try a password on a later record than `not_yet` spoke of.
+    fn is_past_resuming(&self, running: &Running) -> bool {
+        running.operation.tries_a_password()
+            && self.resumed_at.is_some_and(|at| at < self.highest_version)
+    }
+
+    /// Whether that write may have replaced the password that this request is about to try, or be taken for another
+    /// device's that has.
     fn may_outdate(&self, running: &Running, entry: &Entry) -> bool {
         let had_another = self.doubted.iter().any(|(intent, attempt)| {
             attempt.share() == Some(entry.share) && !intent.tries_as(&running.operation.intent)
         });
         running.operation.tries_a_password()
-            && entry.kind == Kind::Password
+            && (entry.kind == Kind::Password || self.is_past_resuming(running))
             && entry.version < self.highest_version
             && !had_another
     }
@@ -88,12 +97,14 @@ impl State {
         let (running, reason) = (self.running.as_ref()?, Obstacle::Overtaken);
         let is_over = running.standing == Standing::Dead || running.operation.goal == Goal::Resume;
         let resets = self.resets_passed(running);
+        let is_stale = self.is_past_resuming(running) || !resets.is_empty();
+        self.resumed_at.take_if(|_| is_over || is_stale);
         for at in &resets {
             self.doubted[*at].1.has_warned = true;
         }
         match is_over {
             true => self.settle(Outcome::Refused { reason }),
-            false => (!resets.is_empty()).then(|| self.fail(reason)),
+            false => is_stale.then(|| self.fail(reason)),
         }
     }
 
@@ -111,6 +122,7 @@ impl State {
         if !self.is_own(share) {
             let is_alive = |entry: Entry| entry.share == share && entry.version >= highest;
             if self.receipt.newest_first().any(is_alive) {
+                self.resumed_at = Some(highest);
                 return Some(self.fail(Obstacle::NotYet));
             }
             self.receipt.remove(share);
@@ -146,6 +158,7 @@ impl State {
     pub(super) fn earlier_took_effect(&mut self, share: Share) -> Option<Ending> {
         let (entry, running) = (self.receipt.remove(share)?, self.running.as_ref()?);
         self.receipt.remove_through(entry.version);
+        self.resumed_at = None;
         let (reason, resumes) = (
             Obstacle::EarlierChange,
             running.operation.goal == Goal::Resume,
