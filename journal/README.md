@@ -18,7 +18,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 9. [Bugs found by simulation](bugs-found-by-simulation.md).
 10. [Stretching while the person types](typing.md): where the wait really was.
 
-Every entry follows, by subject.
+[The bugs](bugs/README.md) that independent reviews reproduced have a folder of their own. Every other entry follows, by subject.
 
 ## The guess
 
