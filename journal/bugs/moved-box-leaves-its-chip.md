@@ -11,3 +11,5 @@ With an order, no step that is missed leaves two chips with one seat.
 **Cost.** A move needs the custodians, and the new box fetches its disk.
 
 **Test.** `procedures::a_box_is_moved…` run the runbook's own lines, with an old machine that answers and one that does not, and then start the old machine.
+
+**Review.** An independent review read the procedure line by line, and found no step that loses data. Its last line did nothing for a TPM, and now says so.

@@ -9,3 +9,5 @@
 **Cost.** Two more calls on the admin port. A run that is killed holds up others for 30 s, and a stranger at that port can for as long as they like.
 
 **Test.** `a_restart_waits_while_another_run_has_yet_to_stop_its_box`.
+
+**Review.** An independent review found no flaw, by reading. A run that cannot renew its lock for 30 s goes on without it.

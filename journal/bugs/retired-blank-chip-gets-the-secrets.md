@@ -12,3 +12,5 @@ A host that begins to hold back a box's links before the retirement can also use
 **Cost.** A blank chip cannot join a closed vault, nor at founding while seat 0 is down. Not measured.
 
 **Test.** `a_chip_that_was_retired_before_it_joined_gets_nothing_from_a_box_that_does_not_know`. `a_founder_that_was_kept_from_every_opening_gives_a_retired_chip_nothing` is expected to fail.
+
+**Review.** An independent review found no way round the fix, by reading. A founding chip that is still blank counts as a lost box while the vault is closed, so the founding's page now says to wait for all before the first opening.

@@ -9,3 +9,7 @@
 **Cost.** If the retired box leads a log, that log waits for one election.
 
 **Test.** `a_box_that_runs_on_after_its_chip_is_retired_loses_its_links` in `crates/cli/tests/fleet/custodians.rs`.
+
+**Review.** An independent review found that the fix could close the vault. Boxes take a `new-chip` order if a majority stay *linked*, but a stranded, halted or unseated box is linked and has no vote.
+With one box of five stranded and one down, `submit` retired a third, whose vote then went with its links. `submit` now waits until a majority of the others show their votes, and says so if they do not.
+An order that is posted straight to a box still gets only the box's own check. The test is `no_chip_is_retired_while_the_majority_needs_its_vote`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `heirs_whose_succession_was_never_carried_out_neither_close_the_vault_nor_open_it`.
+
+**Review.** An independent review found no flaw, by reading. A succession that only a journal holds is in the copy that log 0 opens, so its heirs pass.

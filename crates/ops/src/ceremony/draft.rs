@@ -437,6 +437,17 @@ mod tests {
     }
 
     #[test]
+    fn a_copy_or_a_mark_beyond_the_orders_copies_draws_a_warning() {
+        let named = [0, 1, 2].map(|seat| waiting(seat, 5, 5));
+        let order = draft(FLEET, &five_seats(), &named).unwrap();
+        let mut lost = waiting(3, 5, 5);
+        lost.marks.logs = [Position::UNKNOWN; LOGS];
+        let warns = |other| crate::ceremony::warnings::of_tails(&order, &[other]).is_some();
+        let others = [waiting(3, 5, 5), lost, waiting(3, 6, 5), waiting(3, 0, 6)];
+        assert_eq!(others.map(warns), [false, false, true, true]);
+    }
+
+    #[test]
     fn a_commit_beyond_the_copies_stops_an_order_and_a_tail_or_an_abandoned_fork_does_not() {
         let mut named = [0, 1, 2].map(|seat| waiting(seat, 5, 5));
         let mut survivor = waiting(3, 9, 9);

@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 
 use super::open::{advice_to_go_without, all_but};
 use super::{
-    check_commits, draft, draft_even_if_inexact, failed_openers, latest_in_force, warnings,
+    check_commits, draft, draft_even_if_inexact, failed_openers, has_seated_majority,
+    latest_in_force, warnings,
 };
 use crate::admin::{Admins, commonest_refusal, genuine_report, one_for_each_seat};
 
@@ -195,6 +196,7 @@ impl OrderFile {
                 let witnesses = witnesses.collect::<Result<Vec<_>>>()?;
                 check_commits(order, witnesses.iter().chain([&status]))?;
                 let mut warnings = warnings::of_reopening(order, &witnesses);
+                warnings.extend(warnings::of_tails(order, &witnesses));
                 warnings.extend(warnings::of_successions(order, &status.in_force));
                 warnings.extend(warnings::of_inexactness(order));
                 (charter.custodians.into_iter().collect(), warnings)
@@ -289,9 +291,14 @@ fn heirs(amendment: &Amendment) -> &[PublicKey] {
 
 async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
     let heard = Vec::from_iter(admins.reports().await.into_iter().flatten());
-    // After a commit in its own era, the order is being submitted again.
-    let is_under_way = (heard.iter().flat_map(|status| &status.logs))
-        .any(|log| log.last_commit.era() == signed.order.era);
+    // After a commit in its own era, the order is being submitted again. But a box that it does not name may have
+    // served in that era before the others were put back.
+    let is_named = |status: &&Status| signed.order.incarnations.contains(&status.incarnation);
+    let is_under_way = (heard
+        .iter()
+        .filter(is_named)
+        .flat_map(|status| &status.logs))
+    .any(|log| log.last_commit.era() == signed.order.era);
     if !is_under_way {
         check_commits(&signed.order, &heard)?;
     }
@@ -343,7 +350,7 @@ async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
     let (serial, deadline) = (signed.order.serial, Instant::now() + PATIENCE);
     let mut was_taken = false;
     loop {
-        let (statuses, _) = look(admins).await?;
+        let (statuses, in_force) = look(admins).await?;
         let (_, report) = admins
             .latest_report(serial.checked_sub(1))
             .await
@@ -360,6 +367,11 @@ async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
                 return Ok(());
             }
             Some(_) => {}
+            None if ends_the_majority(&signed.order, &in_force.charter, &statuses) => ensure!(
+                Instant::now() < deadline,
+                "too few other boxes show a vote, so retiring that chip would close the vault; \
+                 check the seat, and mend the others first"
+            ),
             None => {
                 let answers =
                     join_all(admins.ports.iter().map(|admin| admin.amendment(signed))).await;
@@ -414,6 +426,17 @@ async fn await_erasure(admins: &Admins, serial: u32) -> Result<()> {
         );
         tokio::time::sleep(GLANCE).await;
     }
+}
+
+/// A retired chip loses its links at once. Boxes check that a majority would stay linked, but some of those may have
+/// halted, be stranded, or have yet to take their seats.
+fn ends_the_majority(amendment: &Amendment, charter: &Charter, statuses: &[Status]) -> bool {
+    let Provision::NewChip { seat, .. } = amendment.change else {
+        return false;
+    };
+    // If none has a seat, their own refusal says more.
+    statuses.iter().any(|status| status.logs[0].seated)
+        && !has_seated_majority(charter, &all_but(&[seat].into(), statuses))
 }
 
 async fn look(admins: &Admins) -> Result<(Vec<Status>, InForce)> {

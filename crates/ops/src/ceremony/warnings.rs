@@ -1,10 +1,11 @@
 //! Terms that boxes would carry out, and that are more likely a slip than a choice.
 
-use hushvault_kernel::Status;
 use hushvault_kernel::amendment::{Amendment, InForce, Provision};
 use hushvault_kernel::budget::Budget;
 use hushvault_kernel::charter::Charter;
+use hushvault_kernel::hardware::Position;
 use hushvault_kernel::order::Reopening;
+use hushvault_kernel::{LOGS, Status};
 use hushvault_protocol::fleet::Stretching;
 
 /// A budget below this is spent in the first moments of real service.
@@ -132,6 +133,23 @@ pub fn of_reopening(order: &Reopening, witnesses: &[Status]) -> Vec<String> {
         format!("the boxes' reports do not bear out the order's {what}, so it was edited")
     })
     .collect()
+}
+
+/// A box that was cut off or lost power just then cannot know that its last entries were committed. Sound chips would
+/// refuse the order if they were, so this matters only if machines were put back, which no report can show.
+pub fn of_tails(order: &Reopening, witnesses: &[Status]) -> Option<String> {
+    let is_ahead = |it: &&Status| {
+        let is_past = |log: usize, at| at > order.copies[log] && at != Position::UNKNOWN;
+        (0..LOGS).any(|log| is_past(log, it.logs[log].copy) || is_past(log, it.marks.logs[log]))
+    };
+    let ahead = witnesses.iter().filter(is_ahead);
+    let seats = Vec::from_iter(ahead.map(|it| it.incarnation.seat()));
+    (!seats.is_empty()).then(|| {
+        format!(
+            "it discards entries that boxes {seats:?} have acknowledged. If any other machine was restored from an \
+             image, those may be people's keys and guesses"
+        )
+    })
 }
 
 /// A succession reads the same whoever has signed it.

@@ -326,7 +326,7 @@ impl fmt::Display for Standing {
         }
         if self.boxes.iter().any(|one| one.halted) {
             f.write_str(
-                "\nBoxes that have halted have no vote to lose. Mend what they report, and then restart them.",
+                "\nBoxes that halt have no vote to lose. Mend what they report, and then restart them.",
             )?;
         }
         Ok(())

@@ -344,10 +344,9 @@ async fn a_host_that_shows_the_freshest_copy_and_never_opens_it_is_left_out_of_t
     .await;
 
     rig.cut(hoarder).unwrap();
-    let on_paper = say(
-        &rig,
-        &format!("order propose --dir . --out order reopen --without {hoarder}"),
-    );
+    let line = format!("order propose --dir . --out order reopen --without {hoarder}");
+    assert_fails(&command(&rig, &line), "it discards entries");
+    let on_paper = say(&rig, &format!("{line} --despite-warnings"));
     let others = Vec::from_iter((0..5).filter(|seat| *seat != hoarder));
     assert!(
         on_paper.contains(&format!("in seats {others:?}")),

@@ -236,3 +236,29 @@ async fn heirs_whose_succession_was_never_carried_out_neither_close_the_vault_no
     stdout_of(rig.run_reopen());
     rig.people().recover(0..1, 10, None);
 }
+
+#[tokio::test]
+async fn no_chip_is_retired_while_the_majority_needs_its_vote() {
+    let rig = with_a_stranded_box().await;
+    rig.boxes()[3].kill();
+    // Box 4 is linked, but has no vote.
+    let chip = say(&rig, "make chip --factory factory.key spare-chip");
+    let proposal = format!("new-chip --seat 2 --chip {chip}");
+    let names = signed(&rig, "order", &proposal, &FOUNDERS);
+    let read = |name| files::read::<OrderFile>(&rig.folder().path().join(name)).unwrap();
+    let mut file = read("order");
+    for name in names.split(' ') {
+        file.gather(&read(name)).unwrap();
+    }
+    let admins = rig.folder().ceremony().unwrap().admins;
+    let waits = tokio::time::timeout(std::time::Duration::from_secs(3), file.submit(&admins));
+    assert!(!matches!(waits.await, Ok(Ok(()))));
+    rig.people().recover(0..1, 8, Some(2));
+    let voters = statuses(&admins.ports[..3]).await;
+    assert!(voters.iter().all(|it| it.in_force.serial() == 0));
+
+    rig.boxes()[3].restart().unwrap();
+    eventually("box 3 is back", async || admins.ports[3].is_ready().await).await;
+    stdout_of(submit(&rig, &names));
+    rig.people().recover(0..1, 8, Some(3));
+}

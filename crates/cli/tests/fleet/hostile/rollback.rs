@@ -42,8 +42,12 @@ async fn a_stale_minority_woken_beside_a_majority_restored_to_the_same_moment_se
         "only the sleepers' chips know no better, and they are too few"
     );
     assert_closed(&people);
-    let sleepers = statuses(&rig.layout().admins()[3..]).await;
-    assert!(sleepers.iter().all(|it| it.marks.era == 1));
+    let all = statuses(&rig.layout().admins()).await;
+    assert!(all.iter().all(|it| it.marks.era == 1));
+    for status in &all[..3] {
+        let why = status.refused_order.as_deref().unwrap();
+        assert!(why.contains("this chip has acknowledged more"), "{why}");
+    }
 
     restore(majority, &latest);
     stdout_of(rig.run_reopen());
@@ -231,4 +235,33 @@ async fn a_leftover_blank_copy_of_a_seated_chip_gets_no_secrets() {
     one.kill();
     let copy = folder.hold_chip(4, std::time::Duration::ZERO).unwrap();
     assert!(copy.membership().is_none());
+}
+
+#[tokio::test]
+async fn a_survivors_commit_in_the_orders_own_era_does_not_pass_for_the_order_being_under_way() {
+    let rig = Rig::on_files().await;
+    let (people, (restored, survivors)) = (rig.people(), rig.boxes().split_at(3));
+    people.enroll(0..1);
+    rig.boxes().iter().for_each(LocalBox::kill);
+    let chips = [0, 1, 2].map(|number| Copied::chip(rig.folder(), number));
+    let disks = images(restored);
+    rig.boxes().iter().for_each(|one| one.restart().unwrap());
+    statuses(&rig.layout().admins()).await;
+    stdout_of(rig.run_reopen());
+    rig.all_seated().await;
+    people.lock(0);
+    assert_locked(&people, 0..5);
+
+    // The images are of era 1, so the order is for era 2, in which the survivors have served.
+    rig.boxes().iter().for_each(LocalBox::kill);
+    (0..3).for_each(|number| chips[number].put(rig.folder(), number));
+    restore(restored, &disks);
+    statuses(&rig.layout().admins()[..3]).await;
+    let unwitnessed = signed(&rig, "early", "reopen", &FOUNDERS);
+    survivors.iter().for_each(|one| one.restart().unwrap());
+    statuses(&rig.layout().admins()).await;
+    assert_fails(&submit(&rig, &unwitnessed), "the order would discard it");
+
+    stdout_of(rig.run_reopen());
+    assert_locked(&people, 0..5);
 }
