@@ -12,3 +12,5 @@ A TPM's `chip.marks` is written by the same code.
 **Cost.** Three syncs in a row before each acknowledgement, where there were two. It was not measured. The format is the same.
 
 **Test.** `damage_to_either_copy_undoes_no_marks_that_were_raised_or_read`, in `crates/chip/src/tests.rs`.
+
+**Review.** An independent review read the order of the two writes, with a cut or damage at each, and found no flaw. A TPM's start writes both copies again only if it finds a last write. Otherwise its marks are inexact in any case.

@@ -10,3 +10,5 @@ They were on no disk. That held for records, ledger blocks and the journal alike
 **Cost.** Every start is a cold one, as the published times of a restart already were. A cache that Linux does not control, such as a disk's own, is not dropped.
 
 **Test.** `after_a_failed_sync_a_box_does_not_vouch_for_what_is_only_in_the_cache`, in `crates/sim/src/records/tests.rs`. The planted bug is `cache-passes-for-the-disk`.
+
+**Review.** An independent review read this fix, and that the call reaches the real disk. It found no flaw, and tried no disk that really fails.

@@ -21,3 +21,6 @@ A sync that finds no room is tested on a disk in memory only.
 
 **Test.** The unit tests of `stalls.rs`, and the fleet tests `boxes_whose_disks_all_fill_keep_their_votes_and_go_on_once_there_is_room` and `status_calls_the_vault_closed_once_a_majority_have_halted`.
 `a_full_disk_stops_its_box_and_no_other` demanded a halt. It now demands that the box says why it waits, acknowledges nothing, and goes on without a restart.
+
+**Review.** An independent review ran five boxes on one small tmpfs, chips and logs included, and filled it under enrollments for 1, 6 and 15 s. All five waited, and were ready within half a second of having room.
+It also restarted one box, and then all, while the disk was full. None of 2,541 keys was lost. On tmpfs only writes find no room, so the second try of a sync was only read.

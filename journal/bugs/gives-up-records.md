@@ -24,3 +24,7 @@ for records waits until some peer supplies them. `/status` has four more fields.
 
 **Test.** In `crates/sim/src/records/tests.rs`: `boxes_that_rebuild_together_…`, `a_record_that_only_an_absent_box_has_…` and `a_record_that_is_gone_everywhere_…`.
 In every seed but those under load, the simulator now reads the disk of each box that votes and says that it is whole. The planted bugs are `gives-up-records` and `lost-record-forgotten`.
+
+**Review.** An independent review read the rounds, the sweeps and the count of denials, and found no way to forget a record. One absent box keeps the others from `/ready` only while a record is on none of them.
+It found two flaws nearby, in [a running box that meets damage](ready-with-holes.md) and in [a leader whose store hangs](hung-disk-swallows-calls.md).
+Under many changes of keys, boxes that had taken a snapshot sometimes logged `records_unavailable` although no key was lost. That was not traced.

@@ -11,3 +11,5 @@ It then goes on asking, reports `damaged_ledger_bytes`, and raises `TooFewCopies
 **Cost.** A restart reads the whole ledger file once, without replaying it. That was not measured.
 
 **Test.** `a_box_that_starts_from_tables_takes_its_seat_only_with_the_ledger_beneath_them`, in `crates/sim/src/records/tests.rs`. The simulator also reads the ledger file of each box that says it is whole.
+
+**Review.** An independent review read this fix. A peer that is too busy to lend blocks counts as one that lacks them, so a box may take its seat, and pass `/ready`, with a damaged block that it could still get. It goes on asking, and reports the damage meanwhile.

@@ -13,3 +13,7 @@ At 600 million accounts they are 103 GB: by arithmetic, three and a half minutes
 takes about two and a half hours more. After a reopening that reading competes with clients.
 
 **Test.** `a_box_takes_its_seat_only_when_it_has_read_its_oldest_record`, in `crates/sim/src/records/tests.rs`. The planted bug is `ready-with-holes`.
+
+**Review.** An independent review found the same hole in a running box. When the scrub met damage in the middle of a pass, it mended only the slots below that place. When a call met it, only that record was mended.
+The box then passed `/ready` without the rest until the next pass, up to a day later. Now either begins a first pass again, so one bad record costs a reading of that log's files, during which the box serves but fails `/ready`.
+The test is `a_box_that_meets_damage_is_not_whole_until_it_has_read_every_record_again`, which failed in both ways. Damage that nothing has read yet stays unknown until the scrub comes to it.

@@ -19,3 +19,6 @@ The loss is [reported](gives-up-records.md). Only a box that knows the order can
 `records_that_are_only_in_the_journals_of_boxes_that_miss_a_reopening_survive_it` shows it, and is expected to fail.
 
 **Test.** `in_a_reopening_a_snapshot_does_not_displace_the_journal`, in `crates/sim/src/records/tests.rs`, forces the order in three ways. The planted bug is `snapshot-displaces-journal`.
+
+**Review.** An independent review read `commit_what_precedes` against Raft's rules. It commits only an entry whose term matches that of a committed one at or after it, and snapshots of earlier eras never reach it.
+Ignoring a snapshot is as safe as losing it. It found no flaw.

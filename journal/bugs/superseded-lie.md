@@ -12,3 +12,5 @@ and no such word counts there, or in a repair. One that nobody has is [unavailab
 A lie costs the box a few bytes for each slot, and a second request.
 
 **Test.** `a_record_that_a_peer_calls_superseded_is_fetched_all_the_same`, in `crates/sim/src/records/tests.rs`. The planted bug is `superseded-lie`.
+
+**Review.** An independent review read every use of the word, and of replies that come unasked, and found none that drops a record. It ran the simulator's test, and no lying host on processes.

@@ -24,3 +24,7 @@ Older files read as before. A disk whose own blocks are larger than 4 KiB, and t
 The simulator's power cuts now reorder unsynced writes and spoil whole blocks, of 32 to 4,096 bytes. After each start it checks that no synced block of records or of the ledger is still spoiled.
 The planted bugs `journal-shares-blocks` and `spare-not-synced` take out each half of the fix. At first 1 and 0 of 200 seeds caught them, since few cuts strike in the middle of a write.
 So the simulator also copies a machine before some of its syncs, and cuts the copy's power (`tearing.rs`). Then 61 and 79 of 100 seeds caught them.
+
+**Review.** An independent review read the double write against stale and forged spares, and found no harm: an old spare brings back bytes that are checked like any others, and one that cannot be read or written out stops the start with an error that names the spares.
+Four minutes of power cuts on processes, which tore and reordered unsynced sectors, lost none of 25,348 accounts. It found that the simulator had grown weaker: a dying box's store job got 12 operations where it had 8,
+but with small blocks the double write's reads used them up before the write in place. Reads no longer count.

@@ -155,12 +155,12 @@ impl Hardware {
         self.0.borrow_mut().marks.logs[log] = Position::default();
     }
 
-    /// After this many operations, every operation on the disk and the chip fails.
+    /// After this many operations, every operation on the disk and the chip fails. Reads neither count nor fail.
     pub fn fail_after(&self, operations: usize) {
         self.0.borrow_mut().fuse = Some(operations);
     }
 
-    /// The same, and the disk is to blame.
+    /// The same, with reads, and the disk is to blame.
     pub fn break_after(&self, operations: usize) {
         self.fail_after(operations);
         self.0.borrow_mut().loses_writes = true;
@@ -275,14 +275,13 @@ impl Disk for Hardware {
     }
 
     fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        self.operate(|state| {
-            let rest = state
-                .files
-                .get(file)
-                .and_then(|bytes| bytes.get(offset as usize..))
-                .unwrap_or_default();
-            rest[..len.min(rest.len())].to_vec()
-        })
+        // A box that dies in a read leaves the same disk as at its next write, and a double write reads every block.
+        if self.0.borrow().loses_writes {
+            self.operate(|_| ())?;
+        }
+        let files = &self.0.borrow().files;
+        let rest = (files.get(file).and_then(|it| it.get(offset as usize..))).unwrap_or_default();
+        Ok(rest[..len.min(rest.len())].to_vec())
     }
 
     fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -345,7 +345,8 @@ impl<H: Host> Vault<H> {
                 .for_each(|log| log.carry_out(&self.cx, Some(&first.ledger)));
         }
         self.save_if_due();
-        self.cx.leaving = self.stopping || self.saving.has_begun();
+        // A leader must answer for its records, and cannot while it waits for its disk.
+        self.cx.leaving = self.stopping || self.saving.has_begun() || self.stall.is_some();
         self.attend_clients();
         // No leader hands its log to a box that has lately announced itself, so one that is leaving does.
         if !self.cx.leaving && self.logs_in_touch(Touch::Interrupted) == LOGS && self.is_seated() {

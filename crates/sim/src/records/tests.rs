@@ -1,4 +1,4 @@
-use hushvault_kernel::Tuning;
+use hushvault_kernel::{Stall, Tuning};
 use hushvault_twin::inside;
 
 use super::*;
@@ -157,5 +157,61 @@ fn a_record_that_is_gone_everywhere_keeps_no_box_from_its_seat_and_is_reported_f
             assert_eq!(status.total(|log| log.unavailable_records), lacks);
         }
         Ok(())
+    });
+}
+
+/// Box 0's scrub may be anywhere in its pass, which takes a day at full size.
+#[test]
+fn a_box_that_meets_damage_is_not_whole_until_it_has_read_every_record_again() {
+    for (idle, client_meets_it) in [(0, true), (8, false), (14, false)] {
+        in_calm_fleets(1, |world| {
+            let accounts = world.enroll_some()?;
+            world.run_for(seconds(1 + idle))?;
+            let logs = (0..LOGS).max_by_key(|log| world.in_force(0, *log).len());
+            let log = logs.unwrap();
+            world.process(0).holes.are_excused = true;
+            world.edit_disk(0, |image| image.get_mut(RECORD_FILES[log]).unwrap().clear());
+            let all = world.lacking(0, log).len();
+            if client_meets_it {
+                for account in accounts {
+                    if world.lacking(0, log).len() == all {
+                        world.call_each(vec![(account, Op::Try(Guess::Right), 0)], true)?;
+                    }
+                }
+            }
+            let limit = world.now() + seconds(120);
+            while world.lacking(0, log).len() == all || !says(world, 0).whole {
+                assert!(world.now() < limit);
+                world.run_for(millis(20))?;
+            }
+            assert_eq!(world.lacking(0, log), [], "{idle} s, {client_meets_it}");
+            Ok(())
+        });
+    }
+}
+
+/// Only the leader's word lets a newcomer do without the records that have been erased since its snapshot.
+#[test]
+fn a_leader_whose_store_hangs_keeps_no_box_from_its_seat() {
+    in_calm_fleets(1, |world| {
+        let accounts = world.enroll_some()?;
+        world.run_for(seconds(10))?;
+        let log = (0..LOGS).find(|log| !world.in_force(0, *log).is_empty());
+        let hung = usize::from(says(world, 0).logs[log.unwrap()].leader.unwrap());
+        world.process(hung).store_stalls = true;
+        world.hand(hung, Event::Stalled(Some(Stall::Hung)));
+        let (newcomer, other) = ((hung + 1) % 5, (hung + 2) % 5);
+        world.kill(newcomer);
+        world.empty_disk(newcomer);
+        world.start(newcomer)?;
+        world.process(newcomer).store_stalls = true;
+        world.run_for(seconds(3))?;
+        for _ in 0..10 {
+            let wrong = |it: &usize| (*it, Op::Try(Guess::Wrong), other);
+            world.call_each(accounts.iter().map(wrong).collect(), true)?;
+        }
+        world.run_for(seconds(1))?;
+        world.process(newcomer).store_stalls = false;
+        world.demand("it has no seat", |world| says(world, newcomer).ready)
     });
 }

@@ -279,6 +279,13 @@ impl Repair {
         cx.store(self.log, task);
     }
 
+    /// Whether this is a batch for clients, with a record that the box was not known to lack.
+    pub fn has_met_damage(&self, request: u64) -> bool {
+        let is_news = |at: &Locator| !self.unavailable.contains(at.slot);
+        let batch = self.batches.get(&request);
+        batch.is_some_and(|it| it.reason == Reason::Client && it.wanted.iter().any(is_news))
+    }
+
     /// These records, by rising slot, have opened and are on the disk.
     pub fn taken(&mut self, cx: &mut Context, request: u64, from: Option<Seat>, sound: &[Put]) {
         let Some(batch) = self.batches.get_mut(&request) else {

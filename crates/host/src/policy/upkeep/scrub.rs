@@ -5,6 +5,9 @@
 //!
 //! So does its first pass, and the box does not ask for its seat until that is over: nothing else shows that the disk
 //! it started from holds what its ledger names. Of the ledger file, that pass hurries through what the start skipped.
+//!
+//! Damage seldom comes alone, and may lie where a slow pass has already been. So when a box meets a damaged record
+//! later on, the scrub begins again with a first pass, and the box is not whole until that is over.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -29,6 +32,8 @@ pub(super) struct Scrub {
     place: Place,
     /// During the first pass, how much of the ledger file lies beneath the tables that the box started from.
     first_pass: Option<u64>,
+    /// A first pass is to begin at the next step.
+    in_doubt: bool,
     /// The last step found damage.
     urgent: bool,
     /// The block after this head must be fetched again.
@@ -44,6 +49,7 @@ impl Scrub {
             log,
             place: Place::Records(slots),
             first_pass: (slots > 0 || unread > 0).then_some(unread),
+            in_doubt: false,
             urgent: false,
             broken: None,
             next_step: Some(Duration::ZERO),
@@ -51,7 +57,12 @@ impl Scrub {
     }
 
     pub fn is_urgent(&self) -> bool {
-        self.first_pass.is_some() || self.urgent
+        self.first_pass.is_some() || self.in_doubt || self.urgent
+    }
+
+    /// The disk has lost a record that this box thought it had.
+    pub fn doubt(&mut self) {
+        self.in_doubt |= self.first_pass.is_none();
     }
 
     /// The slots that the first pass has yet to come to.
@@ -67,11 +78,14 @@ impl Scrub {
     }
 
     pub fn is_due(&self, cx: &Situation) -> bool {
-        self.next_step.is_some_and(|at| at <= cx.now)
+        (self.next_step).is_some_and(|at| at <= cx.now || self.in_doubt)
     }
 
     /// `flushed` is how much of the ledger file has been written.
     pub fn step(&mut self, cx: &mut Context, ledger: &Ledger, flushed: u64) {
+        if std::mem::take(&mut self.in_doubt) {
+            (self.place, self.first_pass) = (Place::Records(ledger.slots()), Some(flushed));
+        }
         match self.place {
             Place::Records(0) => self.go_on_from(Head::default()),
             Place::Records(end) => {
@@ -116,6 +130,7 @@ impl Scrub {
         self.urgent = damaged > 0;
         self.pause(cx);
         if self.urgent {
+            self.doubt();
             cx.notice(Notice::DamagedRecords {
                 log: self.log,
                 count: damaged,
