@@ -23,3 +23,4 @@ a `no_account` made the `Account` forget its other tries in doubt, and a receipt
 **Review.** An independent review read the recall as an oracle and found no verdict in it: it passes a barrier, and says `wrong` only of a tallied try and `changed` only of a settled change.
 An `unseen` cannot be replayed to another call, and names a higher version only once every held try is tallied. A rollback ends every ticket, so a receipt from before it can at worst hear `not_yet` of a dead try.
 Those were read and not run. It ran 6,000 stories, and found [a flaw after `resume`](cli-says-to-repeat-a-change.md).
+The simulator allowed a second `x` after a dead try on the box's word alone. Now no count may include a try that an app has heard to be dead.

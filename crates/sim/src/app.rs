@@ -3,7 +3,7 @@
 //! A person keeps a phone across calls. After `unknown` they type the same again, which is still one try, or else
 //! give the phone up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +40,8 @@ pub struct Apps {
     senders: BTreeMap<usize, (usize, CallId, Option<Way>)>,
     /// For each envelope that is a recall, the share that it asks about.
     recalls: BTreeMap<usize, Share>,
+    /// The tries of which an app has heard that they had no effect, and never will.
+    pub dead: BTreeSet<Share>,
 }
 
 struct Phone {
@@ -115,6 +117,7 @@ impl Apps {
             phones: Vec::new(),
             senders: BTreeMap::new(),
             recalls: BTreeMap::new(),
+            dead: BTreeSet::new(),
         }
     }
 
@@ -392,8 +395,9 @@ impl World {
             && matches!(phone.state, State::Calling { call: own, .. } if own == *call)
         {
             match sealed.answers.open(answer) {
-                Some(Answer::Unseen { version }) => {
-                    phone.is_cleared |= Some(version) > phone.proved
+                Some(Answer::Unseen { version }) if Some(version) > phone.proved => {
+                    phone.is_cleared = true;
+                    self.apps.dead.extend(self.apps.recalled(envelope));
                 }
                 Some(Answer::Wrong { .. }) => phone.recalled_wrong = true,
                 _ => {}

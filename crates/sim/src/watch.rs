@@ -334,7 +334,8 @@ impl World {
     }
 
     /// A phone stays in doubt after a refusal, so its history lets any try that has left it count. One that reached
-    /// no log, or whose every copy got a sealed refusal, must cost nothing all the same.
+    /// no log, or whose every copy got a sealed refusal, must cost nothing all the same. So must one that a recall has
+    /// found dead, since its phone may then take a second `x`.
     fn check_guesses_spent(&mut self, envelope: usize, account: usize, answer: &Answer) -> Kept {
         if let (Answer::Again | Answer::AllowanceSpent, Some(guess)) =
             (answer, &self.clients.envelopes[envelope].guess)
@@ -359,7 +360,9 @@ impl World {
                 .unrefused
                 .get(&(account, share))
                 .is_some_and(|copies| *copies > 0);
-            unrefused && (changes || self.clients.calls[call].password != RIGHT)
+            unrefused
+                && !self.apps.dead.contains(&share)
+                && (changes || self.clients.calls[call].password != RIGHT)
         };
         let tries: BTreeSet<_> = self
             .wiretap

@@ -119,6 +119,19 @@ mod tests {
         }
     }
 
+    /// See `journal/bugs/one-pass-starves-last-guesses.md`.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn ten_tries_that_each_follow_a_status_are_not_hostile() {
+        let recent = Recent::default();
+        for call in 0..10 {
+            for (call, kind) in [(call + 10, false), (call, false), (call, true)] {
+                let rank = arrive(&recent, caller(1, call, kind));
+                assert!(rank < Hostile, "known issue: the owner has sunk");
+            }
+        }
+    }
+
     #[test]
     fn saved_up_tickets_sink_their_token_and_not_the_owner() {
         let recent = Recent::default();
