@@ -9,7 +9,8 @@
 - In run A the power fails just before that try.
 - In run B the operator copies the files at that moment, takes the verdict, cuts the power and puts the copy back.
 
-Files and chips are now the same in both. If A reopens with all the guesses that the account had, as promises 2 and 5 demand, so does B, against promise 1. To keep all three, 23 chips must write before every verdict.
+Files and chips are now the same in both. If A reopens with all the guesses that the account had, as promises 2 and 5 demand, so does B, against promise 1. Nor do 22 writes help: the operator hides those machines, and in A they were destroyed.
+So to keep all three, 23 chips must write before every verdict.
 At 500,000 writes a chip, that is one round in 323 s for ten years, or 3.3 hours of life at the present beat.
 
 **What was tried.** An earlier probe of `swtpm` found no memory that is both cheap and lasting. Registers and orderly indices go blank at a reset. An orderly counter read 255 after a cut, whether it stood at 8 or at 95.
@@ -19,3 +20,5 @@ The flag `safe` shows only that a cut was sudden. Charging everyone for what may
 The loss is then [bounded](../bounding-a-rollback.md), and the statement counts the order for good. Custodians gain no power by it, since they can already approve any release.
 
 **Test.** `an_order_that_gives_up_exactness_unlocks_no_account` is expected to fail.
+
+**Review.** An independent review checked the argument and its figures by reading, and added the step from one chip to 23.

@@ -12,3 +12,5 @@ On TPMs [the last write](tpm-rollback-gives-guesses.md) closes the case. Whoever
 **Cost.** Every machine needs one more volume. The welcome between boxes has one more field. A new stand-in counts in a reopening only once it has been ready.
 
 **Test.** `a_release_keeps_a_stand_in_apart_from_the_disk_the_system_and_its_key`, `a_chip_that_joins_late_has_lost_its_marks_until_it_regains_them`, and a check of the real program in `.ci/release`.
+
+**Review.** An independent review read the change. A founder that was kept out of every opening cannot know that the fleet has opened, so a blank copy that [it welcomes](stand-in-is-not-sealed.md) still takes its marks for exact.

@@ -10,3 +10,5 @@ so the TPM keeps the blank chip's count, and a start that finds the counter ther
 **Cost.** A start's first acknowledgement waits for one more TPM write. A start that acknowledges nothing now writes nothing.
 
 **Test.** `a_start_without_the_file_of_marks_leaves_the_true_file_its_worth` and `after_a_last_write_no_file_and_no_idle_start_changes_the_marks`.
+
+**Review.** An independent review read each step of a start for a moment at which a power cut loses the marks, and found none.

@@ -11,3 +11,5 @@ A stand-in has no memory but its file, so no key, signature or speed tells the t
 **What is done.** [Our deployment no longer invites it](one-restored-machine.md), the tools refuse if any box that they reach knows of a later commit, and custodians must still sign. A TPM has such memory.
 
 **Test.** `one_stand_in_whose_file_is_put_back_unlocks_no_account` is expected to fail.
+
+**Review.** An independent review read the argument and found no gap in it.

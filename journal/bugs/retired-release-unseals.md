@@ -13,3 +13,6 @@ and a fleet that was down for longer would lose every key. A chip that has lost 
 **Cost.** A retirement is not reported as done while any box is down. Reports have one more field.
 
 **Test.** `a_release_runs_only_between_its_approval_and_its_retirement` has the report. `a_box_that_was_off_while_its_release_was_retired_is_named_and_unseals_nothing` is expected to fail, at its last line.
+
+**Review.** An independent review holds that this shows only that one TPM cannot be made to forget, and not that no fix exists. If each TPM held a share of the secrets, dealt anew at each retirement, and a box got the rest from attested peers at each start,
+a few boxes that were kept back would yield nothing. That is a new design for starting and reopening, and nobody has tried it.

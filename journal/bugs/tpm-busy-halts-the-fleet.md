@@ -10,3 +10,5 @@ rate-limited, or it is short of memory, handles or context numbers. It is asked 
 **Cost.** A TPM that never recovers stops its box two minutes later than before.
 
 **Test.** `a_command_is_sent_again_after_any_warning_that_passes` gives those warnings through a chip's whole life, its keeper's included.
+
+**Review.** An independent review asked, by reading, what happens if a TPM warns of a command that it did carry out. A second increment or extension is noticed, and the box stops. After an increment the chip's marks are then lost, and never too old.

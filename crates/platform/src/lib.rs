@@ -267,7 +267,7 @@ impl Member {
 
     /// Call after each poll. A host that does not leaves links and calls out of date, as an old disk would.
     pub fn follow(&self, vault: &Vault<impl Host>) {
-        lock(&self.credentials.roll).follow(vault.era(), vault.voters());
+        lock(&self.credentials.roll).follow(vault.era(), vault.in_force(), vault.voters());
         self.known.send_if_modified(|(in_force, era)| {
             *era = vault.era();
             let serial = vault.in_force().serial();

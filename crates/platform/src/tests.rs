@@ -119,7 +119,7 @@ async fn a_seat_gets_the_secrets_once_and_is_told_if_the_fleet_has_opened() {
     let host = member(&a, &fleet);
     assert_eq!(welcome(&host).await, Some(false));
     for (voter, late) in [(None, Some(true)), (Some(seat_1), None), (None, None)] {
-        lock(&host.roll).follow(1, voter);
+        lock(&host.roll).follow(1, host.keys.founding(), voter);
         assert_eq!(welcome(&host).await, late);
     }
 
@@ -127,6 +127,44 @@ async fn a_seat_gets_the_secrets_once_and_is_told_if_the_fleet_has_opened() {
     let call = async { host.dial(tcp(&at).await, 1, host.keys.founding()).await };
     tokio::join!(call, answer(&peer)).1.unwrap();
     assert_eq!(welcome(&host).await, None, "the two have linked");
+}
+
+#[test]
+fn after_a_reopening_a_stand_in_is_awaited_only_while_its_seat_changes_hands() {
+    let [a, old, new] = chips();
+    let keys = Keys::new(&membership(&[&a, &old]));
+    let amendment = Amendment {
+        fleet: keys.fleet(),
+        serial: 1,
+        change: Provision::NewChip {
+            seat: 1,
+            chip: new.identity,
+        },
+    };
+    let changing = keys.founding().preview(&amendment).unwrap();
+    let mut roll = Roll::new();
+    for (in_force, late) in [(keys.founding(), None), (&changing, Some(true))] {
+        roll.follow(2, in_force, None);
+        assert_eq!(roll.awaits(in_force.tenure(1)), late);
+    }
+}
+
+/// See `journal/bugs/stand-in-is-not-sealed.md`.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_founder_that_was_kept_out_of_every_opening_welcomes_no_chip_twice() {
+    let [a, b] = chips();
+    let fleet = membership(&[&a, &b]);
+    // The founder restarts in between.
+    let welcome = async || {
+        let join = async |at: &str| ask_to_join(&tls(&b), at).await;
+        meet(member(&a, &fleet), join).await.0.is_ok()
+    };
+    assert!(welcome().await);
+    assert!(
+        !welcome().await,
+        "known issue: a blank copy gets the secrets"
+    );
 }
 
 #[tokio::test]

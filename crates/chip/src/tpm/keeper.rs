@@ -1,7 +1,7 @@
 //! The *last write*, which makes a TPM's marks exact, and the *keeper*, which makes it.
 //!
 //! The marks rise too often for the TPM, and a file can be put back. So the box tells each rise to the keeper, a second
-//! process, before it acknowledges. Their pipe ends when the box does, however that happens, and only then does the
+//! process, before it acknowledges. Their connection ends when the box does, however that happens, and only then does the
 //! keeper give the TPM the last marks. Like a copy in the file, they carry a count, and the next start takes the
 //! counter past it before the marks rise again.
 //!
@@ -9,6 +9,8 @@
 //! is none, and the chip has only its file.
 
 use std::io::{self, Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -29,7 +31,7 @@ pub const KEEPER_FLAG: &str = "--keep-marks";
 /// In the TPM, after the two copies of the promises. One is enough: a write that is torn leaves the file.
 const PLACE: u8 = 2;
 
-/// Every message has this size, which a pipe takes whole or not at all.
+/// Every message has this size, which a local socket takes whole or not at all.
 const MESSAGE: usize = 256;
 
 /// The key to the last write's place, which is all that a keeper knows.
@@ -54,17 +56,28 @@ impl LastWrite {
 }
 
 /// The box's end.
-pub(super) struct Keeper(Child);
+pub(super) struct Keeper {
+    process: Child,
+    /// Not a pipe, whose other end any process of the same user can open through `/proc` until the keeper has hardened.
+    socket: Option<UnixStream>,
+}
 
 impl Keeper {
     /// Returns once the keeper has shown that it can reach the place.
     pub fn start(program: &Path, connection: &str, place: &LastWrite) -> Result<Self> {
-        let mut command = Command::new(program);
+        let (ours, theirs) = UnixStream::pair().map_err(ChipError::at(program))?;
         // In a group of its own, it is spared a signal that is sent to the box's.
-        command.arg(KEEPER_FLAG).process_group(0);
-        let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
-        let mut keeper = Self(child.map_err(ChipError::at(program))?);
-        let mut answers = keeper.0.stdout.take().expect("it is piped");
+        let process = Command::new(program)
+            .arg(KEEPER_FLAG)
+            .process_group(0)
+            .stdin(OwnedFd::from(theirs))
+            .stdout(Stdio::piped())
+            .spawn();
+        let mut keeper = Self {
+            process: process.map_err(ChipError::at(program))?,
+            socket: Some(ours),
+        };
+        let mut answers = keeper.process.stdout.take().expect("it is piped");
         let mut answer = || answers.read_exact(&mut [0]).or(Err(ChipError::NoKeeper));
         // It gets the key only once it has made its memory private.
         answer()?;
@@ -76,7 +89,7 @@ impl Keeper {
     pub fn tell(&mut self, message: &impl Serialize) -> Result<()> {
         let mut bytes = Zeroizing::new([0; MESSAGE]);
         let told = postcard::to_slice(message, &mut bytes[..]).is_ok()
-            && (self.0.stdin.as_mut()).is_some_and(|pipe| pipe.write_all(&bytes[..]).is_ok());
+            && (self.socket.as_mut()).is_some_and(|it| it.write_all(&bytes[..]).is_ok());
         if !told {
             self.end();
         }
@@ -85,18 +98,18 @@ impl Keeper {
 
     /// Once this has failed, it always does.
     pub fn check(&mut self) -> Result<()> {
-        match self.0.try_wait() {
+        match self.process.try_wait() {
             Ok(None) => Ok(()),
             _ => {
-                self.0.stdin = None;
+                self.socket = None;
                 Err(ChipError::NoKeeper)
             }
         }
     }
 
-    /// Waiting closes the pipe.
     fn end(&mut self) {
-        self.0.wait().ok();
+        self.socket = None;
+        self.process.wait().ok();
     }
 }
 

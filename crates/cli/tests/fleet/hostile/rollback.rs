@@ -226,15 +226,26 @@ async fn a_leftover_blank_copy_of_a_seated_chip_gets_no_secrets() {
     first.wipe().unwrap();
     std::fs::copy(folder.path().join("leftover"), folder.chip(4)).unwrap();
     [first, one].iter().for_each(|one| one.restart().unwrap());
-    eventually("it serves again", async || first.admin.is_ready().await).await;
-    let before = metric(&first.admin, "peer_failed_handshakes").await;
-    eventually("the copy is turned away again and again", async || {
-        metric(&first.admin, "peer_failed_handshakes").await >= before + 10
-    })
-    .await;
-    one.kill();
-    let copy = folder.hold_chip(4, std::time::Duration::ZERO).unwrap();
-    assert!(copy.membership().is_none());
+    let is_turned_away = async || {
+        eventually("it serves again", async || first.admin.is_ready().await).await;
+        let before = metric(&first.admin, "peer_failed_handshakes").await;
+        eventually("the copy is turned away again and again", async || {
+            metric(&first.admin, "peer_failed_handshakes").await >= before + 10
+        })
+        .await;
+        one.kill();
+        let copy = folder.hold_chip(4, std::time::Duration::ZERO).unwrap();
+        assert!(copy.membership().is_none());
+    };
+    is_turned_away().await;
+
+    // A reopening leaves the seat vacant, and no box that runs has seen its chip vote.
+    rig.boxes().iter().for_each(LocalBox::kill);
+    (rig.boxes()[..4].iter()).for_each(|one| one.restart().unwrap());
+    statuses(&rig.layout().admins()[..4]).await;
+    stdout_of(rig.run_reopen());
+    one.restart().unwrap();
+    is_turned_away().await;
 }
 
 #[tokio::test]

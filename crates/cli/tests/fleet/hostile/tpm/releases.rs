@@ -87,7 +87,7 @@ async fn a_release_runs_only_between_its_approval_and_its_retirement() {
     people.recover(0..1, 10, Some(4));
 }
 
-/// No fix exists: see `journal/bugs/retired-release-unseals.md`.
+/// Only a new design would mend it: see `journal/bugs/retired-release-unseals.md`.
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn a_box_that_was_off_while_its_release_was_retired_is_named_and_unseals_nothing() {

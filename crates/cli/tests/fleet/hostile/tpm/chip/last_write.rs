@@ -75,6 +75,25 @@ fn the_tpms_owner_can_take_the_last_write_away_but_never_plant_one() {
     assert_eq!(bench.finds_with(&[]), (5, Recall::Exact));
 }
 
+/// Whoever had that end could read the key to the last write, or keep the last rises from the keeper.
+#[test]
+fn no_other_process_can_open_a_keepers_input_before_it_has_hardened() {
+    let mut bench = Workbench::new();
+    drop(bench.member(&[1]));
+    let (text, slow) = (bench.file("text"), bench.file("keeper"));
+    let script = format!(
+        "#!/bin/sh\ntouch \"$0.ran\"\n(: </proc/$$/fd/0) 2>/dev/null && touch \"$0.opened\"\nexec '{}' \"$@\"\n",
+        keeper().display()
+    );
+    fs::write(&text, script).unwrap();
+    // A file that this process has written may still be open in another test's child, and could not be run.
+    stdout_of(run(Command::new("install").args([&text, &slow]), ""));
+    bench.power_on(1);
+    let config = bench.emulator.config(bench.tap.port);
+    drop(HeldChip::on_tpm(&bench.file("chip"), &config, &slow).unwrap());
+    assert!(bench.file("keeper.ran").exists() && !bench.file("keeper.opened").exists());
+}
+
 /// The box's end leaves its keeper the power, and a power cut does not.
 #[test]
 fn a_box_or_its_power_can_end_at_any_command_and_marks_that_pass_for_exact_are() {
