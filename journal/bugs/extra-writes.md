@@ -11,3 +11,6 @@ A budget may also be small, where a handful of accounts could spend it. So no ac
 `ExtraWritesHalfSpent` fires long before.
 
 **Test.** `a_million_accounts_that_write_all_they_can_stop_nobody_elses_writes` in `crates/kernel/src/ledger/tests/budgets.rs`.
+
+**Review.** An independent review read the budgets, and found no flaw. But the tests that had spent a log's extra writes now stopped at one account's part, so none showed that the whole is bounded.
+`accounts_that_each_keep_to_their_part_get_no_more_extra_writes_than_their_log_has` does.

@@ -10,3 +10,5 @@ A box answers that with `no_account` only if the reset is not done, and every ve
 **Cost.** Up to two more commits in such a race. No format changed.
 
 **Test.** `a_request_that_a_write_and_then_an_erasure_overtake_hears_that_there_is_no_account`, and its twin in TypeScript.
+
+**Review.** An independent review read when a box says `no_account` to a `finish`, and what both clients make of it. It found no flaw.

@@ -17,3 +17,5 @@ A void request whose issuer is still in force begins again at once.
 
 **Test.** The three in `calls/tests/rollback/issuers.rs`. With amendments, the simulator holds a box's proposals back until every log has retired their issuer.
 The planted bug is `amended-retired-issuer-acts-late`.
+
+**Review.** An independent review read whether every box voids the same batches, also after a snapshot or saved tables, and whether a batch can pass for a later one. It found no flaw.

@@ -14,3 +14,5 @@ So a change of password goes on until its deadline. After a fourth share with no
 **Cost.** One more commit for the recall. The loser's try on the new record is a wrong guess like any other. No format changed.
 
 **Test.** `rivals` in each client.
+
+**Review.** An independent review read both clients for a second `x` while the first may still count, and for a fifth share. It found neither.

@@ -9,3 +9,5 @@
 **Cost.** One more `open` and one commit for such a reset. No format has changed.
 
 **Test.** `a_spent_allowance_opens_the_exchange_that_a_reset_needs_and_judges_no_try` in the kernel, and `a_reset_that_finds_the_allowance_spent_opens_a_current_exchange` in the Rust and the TypeScript client.
+
+**Review.** An independent review read whether a current exchange lets a try past a spent allowance. It does not, since the lane declines it.

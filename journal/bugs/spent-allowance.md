@@ -26,3 +26,5 @@ There is a new command, a new fact and a new field of the status, and the saved 
 **Test.** In `crates/kernel/src/requests/tests/allowance.rs`, in virtual time at a ten-thousandth of the size: `peaks_guesses_and_a_flood_of_a_million_accounts_spend_no_lane_however_long_they_last`,
 `an_insider_gets_one_burst_and_then_the_refills_whatever_hosts_repeat_or_set` and `typos_that_were_saved_up_through_refills_do_not_lengthen_a_burst`. The simulator checks that no lane refills ahead of its clocks.
 [Faster guessing](guessing-outruns-the-refills.md) still spends it.
+
+**Review.** An independent review read whether repeated or delayed refills, restarts or refunds give guesses faster than the table says. It found no way.

@@ -14,3 +14,5 @@ A box that starts still looks only at each lane's last 32,768 held tries. One th
 
 **Test.** Those in `requests/tests/orphans.rs`. After the storm, and before any further call, the simulator demands that every wrong try that was compared is on the count.
 Some seeds also kill a guess's box and then its lane's leader. The planted bug is `orphans-get-one-look`.
+
+**Review.** An independent review read whether a waiting try can stay for ever, as on a locked, deleted or closed account, or be tallied under a lane that never held it. It found no flaw.

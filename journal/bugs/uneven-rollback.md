@@ -18,3 +18,5 @@ The formats of the disk and the links rose to 2, and older saved tables are not 
 
 **Test.** Those in `requests/tests/rollback.rs`, which replace one that demanded the old limit. The model of changes starts from such a fence too. Some seeds of the simulator end with a rollback of one log.
 The planted bugs are `fence-outlives-its-cause` and `horizon-outlives-its-era`.
+
+**Review.** An independent review read whether a box that lags can get a live account deleted, or an old record compared after a change, and ran the models. It found no flaw.

@@ -11,3 +11,5 @@ So even entropy that is constant and known repeats a value only for a copy of on
 **Cost.** One more hash of each call, and of what each value is for. Not measured. No format changed.
 
 **Test.** `entropy_that_repeats_gives_no_y_and_no_tickets_key_to_two_calls_or_two_records`. In a quarter of the simulator's seeds, all calls meet the same entropy. The planted bug is `y-from-entropy-alone`.
+
+**Review.** An independent review read what each random value depends on, also where a reset's `finish` is answered with an exchange. It found no flaw.

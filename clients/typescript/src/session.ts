@@ -147,10 +147,12 @@ export class Session {
     const { pepper } = this.#credentials;
     const intent = intentOf(request, pepper);
     const isInDoubt = () => this.#doubts.attemptFor(intent) !== undefined;
+    // Under an older ticket a reset could join one that was given up before it, whose password would then stay.
+    if (request.name === "reset" || request.name === "repair") this.#tickets.drop();
     try {
       return await this.#run({ request, call, intent, pepper, isRepeat: isInDoubt(), finishes: 0 });
     } catch (error) {
-      // The write may have put its ticket out of date. Under it, a later reset could also count as the earlier.
+      // The write may have put its ticket out of date.
       if (this.#doubts.attemptFor(intent)?.writes) this.#tickets.drop();
       return this.#failed(error, isInDoubt());
     }

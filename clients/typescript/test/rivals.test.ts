@@ -88,3 +88,13 @@ test("a reset takes the ticket that answers its finish", async () => {
   ]);
   assert.deepEqual([(await fleet.run(reset(fleet.account()))).result, opens.length], ["changed", 1]);
 });
+
+// Under an older ticket it could join a reset that another device has given up since, whose password would then stay.
+test("a reset takes no ticket that was asked for before it", async () => {
+  const vault = new Vault().store(OLD, KEY);
+  let opens = 0;
+  const fleet = new FakeFleet([(heard) => ((opens += Number(heard.kind === "open")), vault.serve(heard))]);
+  const account = fleet.account();
+  await fleet.run(account.prepare());
+  assert.deepEqual([(await fleet.run(reset(account))).result, opens], ["changed", 2]);
+});

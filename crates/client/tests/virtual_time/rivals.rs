@@ -141,3 +141,14 @@ fn a_reset_that_follows_one_in_doubt_opens_anew() {
     assert_eq!(world.call(reset("medlar-row-9")).name(), "changed");
     assert_eq!(world.vault.opens, opens + 1);
 }
+
+/// Under an older ticket it could join a reset that another device has given up since, whose password would then stay.
+#[test]
+fn a_reset_takes_no_ticket_that_was_asked_for_before_it() {
+    for typing in [ms(1), ms(3000)] {
+        let mut world = World::usual();
+        world.prepare(typing);
+        assert_eq!(world.call(reset(NEW)).name(), "changed");
+        assert_eq!(world.vault.opens, 2, "{typing:?}");
+    }
+}

@@ -192,3 +192,18 @@ fn a_million_accounts_that_write_all_they_can_stop_nobody_elses_writes() {
     let extra = context(1).charter.granted(Budget::ExtraWrites);
     assert!(1_000_000 * u64::from(MAX_VERSION) < extra * 9 / 10);
 }
+
+#[test]
+fn accounts_that_each_keep_to_their_part_get_no_more_extra_writes_than_their_log_has() {
+    let mut ledgers = Ledgers::new();
+    let home = ledgers.account.home();
+    // This home has 750 writes and 1,125 extra ones, of which an account gets 15.
+    ledgers.logs[home].in_force.charter.writes = 3750;
+    let neighbours = (1..).map(account).filter(|it| it.home() == home);
+    for (earlier, neighbour) in neighbours.take(77).enumerate() {
+        ledgers.account = neighbour;
+        assert_eq!(ledgers.enroll(0), Enrolling::Enrolled(10));
+        let changes = (1..).take_while(|from| ledgers.change(*from)).count();
+        assert_eq!(changes, if earlier < 75 { 22 } else { 7 });
+    }
+}

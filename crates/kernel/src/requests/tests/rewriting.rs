@@ -74,6 +74,25 @@ fn resets_that_may_join_take_effect_at_one_settling_and_each_takes_one_write() {
     assert!(bench.is_done(7) && bench.is_done(8));
 }
 
+/// See journal/bugs/joined-reset-is-outlasted.md.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_reset_in_doubt_does_not_outlast_one_that_took_effect_after_its_phone_had_left() {
+    let mut bench = Bench::enrolled();
+    // A gateway holds back both resets. The first's phone gives up, and the old password still works after that.
+    assert_eq!(guesses_left(bench.serve(trying(RIGHT))), Some(10));
+    bench.hear_reset(1, 1, false);
+    let (of, change) = (milestone(1), bench.reset(1, 2).joining_if(true));
+    let (id, change) = (change.by, Some(change));
+    let second = bench.serve(Operation::Reset(Resetting { of, id, change }));
+    assert!(bench.is_done(1));
+    let is_changed = matches!(second, Decision::Answer(Answer::Changed));
+    assert!(
+        !is_changed || bench.logs[HOME].ledger.tip().records == 3,
+        "known issue: the second reset heard `changed`, and the first's password stays"
+    );
+}
+
 #[test]
 fn only_so_many_resets_join_one() {
     let mut bench = Bench::enrolled();
