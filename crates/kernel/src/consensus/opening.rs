@@ -71,7 +71,7 @@ impl Opening {
 
     pub fn announce(&self, cx: &mut Context) {
         if let Some(signature) = self.own {
-            cx.broadcast(&Frame::Accepted(self.id, signature));
+            cx.broadcast(&Frame::Accepted(self.id, cx.me.seat(), signature));
         }
     }
 

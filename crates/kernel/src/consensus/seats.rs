@@ -50,25 +50,38 @@ impl SeatChange {
 
 /// The last request to join from each box.
 #[derive(Default)]
-pub(crate) struct Joiners(BTreeMap<Seat, (Join, Duration)>);
+pub(crate) struct Joiners {
+    last: BTreeMap<Seat, (Join, Duration)>,
+    /// When one last came by the box's own link.
+    direct: BTreeMap<Seat, Duration>,
+}
 
 impl Joiners {
     pub fn heard(&mut self, cx: &Context, join: Join) {
-        self.0.insert(join.incarnation.seat(), (join, cx.now));
+        self.last.insert(join.incarnation.seat(), (join, cx.now));
+        self.direct.insert(join.incarnation.seat(), cx.now);
+    }
+
+    /// Any host can send a box's old request again this way, so the box's own link has the last word.
+    pub fn heard_by_detour(&mut self, cx: &Context, join: Join) {
+        let seat = join.incarnation.seat();
+        if !(self.direct.get(&seat)).is_some_and(|at| cx.within(JOIN_MEMORY_TICKS, *at)) {
+            self.last.insert(seat, (join, cx.now));
+        }
     }
 
     /// A box that is ready never asks to join.
     pub fn make_a_majority_with_us(&self, cx: &Context) -> bool {
         let is_recent = |at: &&(Join, Duration)| cx.within(JOIN_MEMORY_TICKS, at.1);
-        self.0.values().filter(is_recent).count() + 1 >= cx.charter.majority()
+        self.last.values().filter(is_recent).count() + 1 >= cx.charter.majority()
     }
 
-    pub(super) fn last_heard(&self, seat: Seat) -> Option<Duration> {
-        self.0.get(&seat).map(|(_, at)| *at)
+    pub fn last_heard(&self, seat: Seat) -> Option<Duration> {
+        self.last.get(&seat).map(|(_, at)| *at)
     }
 
     pub(super) fn recent(&self, cx: &Context, seat: Seat) -> Option<&Join> {
-        self.0
+        self.last
             .get(&seat)
             .filter(|(_, at)| cx.within(JOIN_MEMORY_TICKS, *at))
             .map(|(join, _)| join)

@@ -26,8 +26,8 @@ pub(crate) enum Frame {
     /// Appends from a relay, or acknowledgements on their way through one.
     Bundle(Vec<(u8, RaftFrame)>),
     Join(Join),
-    /// The sender's chip has accepted this order.
-    Accepted(OrderId, Signature),
+    /// The chip in this seat has accepted this order.
+    Accepted(OrderId, Seat, Signature),
     /// The chip in this seat would accept this order now.
     Willing(OrderId, Seat),
     /// An encoded frame that goes by way of a third box. Like the sender of any frame, `from` is only a host's word.

@@ -416,7 +416,7 @@ impl<H: Host> Vault<H> {
             Frame::Willing(order, seat) if seat == from => {
                 self.canvass.heard(&self.cx, from, order)
             }
-            Frame::Accepted(order, signature) => {
+            Frame::Accepted(order, seat, signature) if seat == from => {
                 self.canvass.heard(&self.cx, from, order);
                 self.count_acceptance(order, from, signature)
             }
@@ -426,9 +426,10 @@ impl<H: Host> Vault<H> {
             }
             Frame::Detour { from, frame, .. } => match Frame::decode(&frame) {
                 Some(Frame::Detour { .. }) | None => self.cx.notice(Notice::BadFrame(from)),
+                Some(Frame::Join(join)) => self.joiners.heard_by_detour(&self.cx, join),
                 Some(frame) => self.receive(from, frame),
             },
-            Frame::Join(_) | Frame::Willing(..) | Frame::Host => {}
+            Frame::Join(_) | Frame::Willing(..) | Frame::Accepted(..) | Frame::Host => {}
         }
     }
 

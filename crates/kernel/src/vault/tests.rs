@@ -6,7 +6,7 @@ use crate::base::Signature;
 use crate::base::hardware::{Marks, Position};
 use crate::charter::order::{OrderId, SignedOrder};
 use crate::disk::journal::{Done, Job, JournalJob};
-use crate::fixtures::{context, order};
+use crate::fixtures::{context, incarnation, order};
 use crate::policy::Policy;
 
 const NAMED: Position = Position { term: 1, index: 9 };
@@ -119,4 +119,49 @@ fn a_box_that_misses_its_turn_to_save_waits_for_its_turn_in_a_later_round() {
         (0..10).for_each(|_| vault.save_if_due());
         assert!(matches!(vault.saving, Saving::Due(at) if at == due));
     }
+}
+
+/// A host can keep any frame, and send it on a detour in any seat's name.
+fn hear_by_detour(vault: &mut Vault<Policy>, frame: &Wire, from: Seat) {
+    vault.handle(Event::Frame(2, frame.clone().detour(from, 0)));
+}
+
+/// The count ends at a majority, and only then are the signatures checked. The order would open nothing.
+#[test]
+fn one_chips_acceptance_counts_once_whichever_seats_a_host_sends_it_from() {
+    let (mut vault, signed, _) = box_with(NAMED, Rc::default());
+    let mut other = context(3);
+    (other.me, other.linked) = (incarnation(2, 0, 0), [0].into());
+    Opening::new(signed.clone(), Some(Signature([0; 64]))).announce(&mut other);
+    let Some(crate::policy::Effect::Send(_, frame)) = other.host.take_effects().pop() else {
+        panic!("an acceptance is announced");
+    };
+    vault.follow(signed.clone());
+    for from in [2, 1, 0, 200] {
+        hear_by_detour(&mut vault, &frame, from);
+    }
+    assert_eq!(vault.era(), 0);
+    vault.count_acceptance(signed.order.id(), 1, Signature([0; 64]));
+    assert_eq!(vault.era(), signed.order.era);
+}
+
+/// Otherwise one host could keep any box that has restarted from its seat.
+#[test]
+fn an_old_request_to_join_that_comes_by_a_detour_does_not_displace_the_boxs_own() {
+    let clock = Rc::<Cell<Duration>>::default();
+    let (mut vault, ..) = box_with(NAMED, clock.clone());
+    let join = Frame::Join(Join {
+        incarnation: incarnation(1, 0, 0),
+        era: 0,
+        fit: [false; LOGS],
+    });
+    vault.handle(Event::Frame(1, join.encode()));
+    let is_heard_at = |vault: &mut Vault<Policy>, millis| {
+        clock.set(Duration::from_millis(millis));
+        hear_by_detour(vault, &join.encode(), 1);
+        vault.joiners.last_heard(1) == Some(clock.get())
+    };
+    assert!(!is_heard_at(&mut vault, 100));
+    assert!(is_heard_at(&mut vault, 5000), "its own link has gone quiet");
+    assert!(is_heard_at(&mut vault, 5100));
 }
