@@ -52,18 +52,9 @@ impl Cuts {
 
     /// The sites that have whole routes to two others. Three connected sites include one, or are three.
     fn hubs(self) -> Vec<usize> {
-        let routes = |a| (0..SITES).filter(|b| self.is_whole(a, *b)).count();
+        let is_whole = |a, b| a != b && self.0 & (bit(a, b) | bit(b, a)) == 0;
+        let routes = |a| (0..SITES).filter(|b| is_whole(a, *b)).count();
         (0..SITES).filter(|site| routes(*site) >= 2).collect()
-    }
-
-    fn is_whole(self, a: usize, b: usize) -> bool {
-        a != b && self.0 & (bit(a, b) | bit(b, a)) == 0
-    }
-
-    /// Whether three sites all reach each other. Otherwise they form only a chain.
-    fn has_triangle(self) -> bool {
-        let closes = |a, b| (0..SITES).any(|c| self.is_whole(a, c) && self.is_whole(b, c));
-        ways().any(|(a, b)| self.is_whole(a, b) && closes(a, b))
     }
 
     /// Every box of every hub must serve, from each log.
@@ -89,39 +80,26 @@ impl Cuts {
 }
 
 /// `links_break` says whether the cut links of the graph with this number close, or only fall silent.
-fn assert_all_serve(
-    per_site: usize,
-    every: usize,
-    triangles: bool,
-    links_break: fn(usize) -> bool,
-) {
+fn assert_all_serve(per_site: usize, every: usize, links_break: fn(usize) -> bool) {
     let run = |(number, cuts): (usize, Cuts)| {
         let failure = cuts.try_out(per_site, links_break(number)).err()?;
         let cut = Vec::from_iter(cuts.cut());
         Some(format!("graph {number}, {cut:?}, FAILED: {failure}\n"))
     };
     let graphs = Cuts::all().into_par_iter().step_by(every).enumerate();
-    let graphs = graphs.filter(|(_, cuts)| cuts.has_triangle() == triangles);
     let failures: String = graphs.filter_map(run).collect();
     assert!(failures.is_empty(), "{failures}");
 }
 
 #[test]
 fn three_connected_sites_serve_whatever_else_is_cut() {
-    assert_all_serve(1, 1, true, |number| number % 2 == 0);
-    assert_all_serve(3, 101, true, |number| number % 2 == 0);
+    assert_all_serve(1, 1, |number| number % 2 == 0);
+    assert_all_serve(3, 101, |number| number % 2 == 0);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn three_connected_sites_with_relays_serve_whatever_else_is_cut() {
-    assert_all_serve(1, 1, true, |number| number % 2 == 1);
-    assert_all_serve(2, 1, true, |number| number % 2 == 1);
-}
-
-#[test]
-#[ignore = "known issue: in about one graph of thousands, elections by detours tie for longer than 8 s"]
-fn three_sites_in_a_chain_serve_whatever_else_is_cut() {
-    assert_all_serve(1, 1, false, |number| number % 2 == 0);
-    assert_all_serve(3, 101, false, |number| number % 2 == 0);
+    assert_all_serve(1, 1, |number| number % 2 == 1);
+    assert_all_serve(2, 1, |number| number % 2 == 1);
 }

@@ -3,6 +3,9 @@
 //! The first in the succession stands at once, and nearly always wins. But with 23 boxes left only one with the
 //! longest log can, and its turn might be 3 s away. So boxes tell each other how long their logs are, and the
 //! other turns go by that.
+//!
+//! A box that would have to step down again lets the others go first. It knows little of its rivals, and its votes come
+//! by detours, so such boxes would tie. It does stand in the end, since it may have the only log that can win.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -10,7 +13,7 @@ use std::time::Duration;
 
 use super::context::Context;
 use super::messages::LogMessage;
-use super::tuning::CANDIDACY_TICKS;
+use super::tuning::{CANDIDACY_TICKS, UNFIT_TURNS};
 use crate::kernel::hardware::Position;
 use crate::kernel::host::Candidacy;
 use crate::kernel::{Seat, Situation};
@@ -31,13 +34,19 @@ impl Candidates {
             self.heard(cx, me, own.end);
             cx.say_to_all(own.log, LogMessage::Leaderless(own.end));
         }
-        if cx.shared.links.rests() {
-            return own.field.len();
+        let links = &cx.shared.links;
+        if links.rests() {
+            return own.field.len().max(UNFIT_TURNS);
         }
         // The sort is stable, so the succession decides between equals, and for those who have said nothing.
         let end = |seat| self.end_of(cx, seat, 2 * CANDIDACY_TICKS);
         own.field[1..].sort_by_key(|seat| Reverse(end(*seat).unwrap_or(own.presumed_end)));
-        own.field.iter().take_while(|seat| **seat != me).count()
+        let before = own.field.iter().take_while(|seat| **seat != me);
+        if links.are_quick(cx) {
+            before.filter(|seat| links.offers(cx, **seat)).count()
+        } else {
+            before.count() + UNFIT_TURNS * usize::from(!links.befit_a_leader(cx))
+        }
     }
 
     fn end_of(&self, cx: &Situation, seat: Seat, ticks: u32) -> Option<Position> {

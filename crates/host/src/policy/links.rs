@@ -104,13 +104,18 @@ impl Links {
 
     /// Whether this box should go on leading. Slow links will do only while no other box offers better.
     pub fn befit_a_leader(&self, at: &Situation) -> bool {
-        let offers = |seat| self.peers.get(&seat).is_some_and(|it| !it.declines_logs);
+        let offers = |seat| self.peers.contains_key(&seat) && self.offers(at, seat);
         let reach_a_majority = self.sound(at).count() + 1 >= at.charter.majority();
         self.are_quick(at) || (reach_a_majority && !self.sound(at).any(offers))
     }
 
+    /// Whether that box would lead, as far as this one can tell.
+    pub fn offers(&self, at: &Situation, seat: Seat) -> bool {
+        self.is_sound(at, seat) && self.peers.get(&seat).is_none_or(|it| !it.declines_logs)
+    }
+
     /// To a majority.
-    fn are_quick(&self, at: &Situation) -> bool {
+    pub fn are_quick(&self, at: &Situation) -> bool {
         let quick = self.sound(at).filter(|seat| !self.is_slow(at, *seat));
         quick.count() + 1 >= at.charter.majority()
     }

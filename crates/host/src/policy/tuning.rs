@@ -50,6 +50,8 @@ pub const SLOW_TRIPS: u32 = 4;
 pub const APART_TICKS: u32 = 75;
 /// For this long it is then handed no log, and stands last in elections.
 pub const STEPPED_DOWN_TICKS: u32 = 1500;
+/// A box whose links do not befit a leader stands so many turns late. By then one whose links do has won, if it can.
+pub const UNFIT_TURNS: usize = 3;
 
 // Relays and the beat.
 
