@@ -206,4 +206,19 @@ pub mod tests {
         assert_eq!(world.run_until(seconds(10), leads), Ok(false));
         assert_eq!(world.run_until(seconds(60), leads), Ok(true));
     }
+
+    /// Its gateways are near, find it quick, and would send it every retry.
+    #[test]
+    fn a_box_that_lags_has_no_room_for_calls_while_that_lasts() {
+        let mut world = calm(0, 5);
+        let without_room = |world: &mut World| {
+            world.run_for(seconds(4)).unwrap();
+            Vec::from_iter((0..5).filter(|it| !world.process(*it).engine.pressure().serving))
+        };
+        world.afflict(2, Ailment::Lagging(seconds(3))).unwrap();
+        assert_eq!(without_room(&mut world), [2]);
+        world.network.lags[2] = Duration::ZERO;
+        world.run_for(seconds(3)).unwrap();
+        assert!(without_room(&mut world).is_empty());
+    }
 }

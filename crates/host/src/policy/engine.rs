@@ -120,9 +120,10 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
 
     /// For admission.
     pub fn pressure(&self) -> Pressure {
-        let boxes = self.vault.situation().linked.len() + 1;
+        let (at, policy) = (self.vault.situation(), self.vault.host().borrow());
+        let boxes = at.linked.len() + 1;
         Pressure {
-            serving: self.vault.takes_requests(),
+            serving: self.vault.takes_requests() && !policy.shared.links.lag(at),
             backlog: (self.vault.late_attempts() * boxes) as f32 / FLEET_BACKLOG_ATTEMPTS as f32,
         }
     }

@@ -120,6 +120,14 @@ impl Links {
         quick.count() + 1 >= at.charter.majority()
     }
 
+    /// Whether so many links stay too slow to be sound that the rest are no majority. Such a box still hears its
+    /// leaders, but what it proposes comes back too late.
+    pub fn lag(&self, at: &Situation) -> bool {
+        let is_late =
+            |(seat, it): &(&Seat, &Peer)| it.slow_trips >= SLOW_TRIPS && !self.is_sound(at, **seat);
+        self.peers.iter().filter(is_late).count() + at.charter.majority() > at.charter.seats.len()
+    }
+
     /// Others should not depend on such a box, if there is a choice.
     pub fn is_slow(&self, at: &Situation, seat: Seat) -> bool {
         let stays_slow = |it: &Peer| it.slow_trips >= SLOW_TRIPS;
