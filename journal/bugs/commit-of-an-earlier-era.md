@@ -10,3 +10,5 @@ The old notice made it commit that tail. Raft acknowledges its commit to any app
 **Cost.** None that we know of. No format changed.
 
 **Test.** `news_of_an_earlier_eras_commit_does_not_commit_the_tail_of_a_copy`.
+
+**Review.** An independent review found nothing by reading.

@@ -9,3 +9,5 @@
 **Cost.** If a majority's disks hang, requests wait for up to 2.8 s more before boxes refuse them at once. No format changed.
 
 **Test.** The simulator's `slow_syncs_on_every_box_cause_no_election`, at 5 and 15 boxes.
+
+**Review.** An independent review found nothing by reading: a heartbeat's answer moves no `matched`, and a heartbeat's commit is never past what its follower has synced and acknowledged.

@@ -10,3 +10,5 @@ so the follower never learned of another way. A follower that had reached a late
 **Cost.** In a quiet log, an acknowledgement that follows a heartbeat goes by itself. Not measured. No format changed.
 
 **Test.** `what_came_straight_from_the_leader_is_not_answered_through_the_relay_of_the_last_append`.
+
+**Review.** An independent review found nothing by reading. `simulate --boxes 15 --seed 1500128` passes, though other changes have altered that seed's story.

@@ -35,3 +35,5 @@ This is a reading of our code beside that of `raft` 0.7. It found [one more bug]
 | Take a copy's start for committed | Only a leader commits. | It lies within the named copy, and a leader commits only by an entry of its own term, which lies beyond. |
 | Restore a snapshot late, and make it on demand | A snapshot is installed when it comes. | Raft checks its term when it is restored. Its seats are those of its last entry, and the node does not stand until it is synced. |
 | Forget old entries (`trim`) | Only applied entries go. | It stops at a durable checkpoint, which is never past what is applied. |
+
+**Review.** An independent review read `take_commit` and `hear_of_commit` against appends that a host repeats, readdresses or sends by a detour, and found nothing. The models pass, but for the larger ones, which were not run. They share no code with the box.

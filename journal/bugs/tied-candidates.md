@@ -10,3 +10,5 @@
 **Cost.** Such a node, and a leader that has stepped down, stands up to 260 ms later, and up to 1.7 s after six failed terms. No format changed.
 
 **Test.** `candidates_that_lose_outright_do_not_stand_again_in_step`.
+
+**Review.** An independent review found that jitter alone left [the ends of a chain](chain-ends-tie.md) tying, and mended that. `simulate --boxes 4 --seed 1800423` passes, though other changes have altered that seed's story.
