@@ -9,4 +9,4 @@ An end that won had to step down 1.5 s later, and it all began again.
 
 **Cost.** If only such a box can win, the election takes 420 ms longer. No format changed.
 
-**Test.** `three_connected_sites_serve_whatever_else_is_cut`.
+**Test.** `three_connected_sites_serve_whatever_else_is_cut`. It also passed once with other seeds and 4 s to settle in place of 8, so the limit has room.

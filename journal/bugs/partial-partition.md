@@ -20,4 +20,4 @@ It has one box a site, and three for one graph in 101. Links close in half of th
 The simulator's attack that parts the five leaders from each other now drops detours too, as hosts could. Otherwise those leaders would serve, and it would test nothing.
 
 **Review.** An independent review found that this test had been split after it failed, and its graphs with only a chain of three sites ignored. It is whole again, as first written, and passes: see [the cause](chain-ends-tie.md).
-The review also found that [a detour let one host speak for any seat](detours-speak-for-any-seat.md). By reading, Raft's own frames name their sender and receiver inside, so a detour cannot fork a log.
+The review also found that [a detour let one host speak for any seat](detours-speak-for-any-seat.md), and [could go round](detours-go-round.md). By reading, Raft's own frames name their sender and receiver inside, so a detour cannot fork a log.

@@ -420,9 +420,16 @@ impl<H: Host> Vault<H> {
                 self.canvass.heard(&self.cx, from, order);
                 self.count_acceptance(order, from, signature)
             }
-            Frame::Detour { to, frame, .. } if to != self.cx.me.seat() => {
-                let frame = Wire(frame).detour(from, to);
-                self.cx.tell(Effect::PassOn { to, frame })
+            Frame::Detour {
+                from: first,
+                to,
+                frame,
+            } if to != self.cx.me.seat() => {
+                // One that has already been passed on goes no further, so nothing can go round in a circle.
+                if first == from {
+                    let frame = Wire(frame).detour(from, to);
+                    self.cx.tell(Effect::PassOn { to, frame })
+                }
             }
             Frame::Detour { from, frame, .. } => match Frame::decode(&frame) {
                 Some(Frame::Detour { .. }) | None => self.cx.notice(Notice::BadFrame(from)),

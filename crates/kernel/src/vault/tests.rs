@@ -165,3 +165,16 @@ fn an_old_request_to_join_that_comes_by_a_detour_does_not_displace_the_boxs_own(
     assert!(is_heard_at(&mut vault, 5000), "its own link has gone quiet");
     assert!(is_heard_at(&mut vault, 5100));
 }
+
+#[test]
+fn a_frame_on_a_detour_is_passed_on_only_as_it_comes_from_its_first_box() {
+    let (mut vault, ..) = box_with(NAMED, Rc::default());
+    vault.handle(Event::Linked(1));
+    let frame = Frame::Willing(OrderId([1; 16]), 2).encode().detour(2, 1);
+    let sent = [2, 1].map(|sender| {
+        vault.cx.host.take_effects();
+        vault.handle(Event::Frame(sender, frame.clone()));
+        vault.cx.host.take_effects().len()
+    });
+    assert_eq!(sent, [1, 0]);
+}
