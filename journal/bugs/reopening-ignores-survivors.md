@@ -11,8 +11,14 @@ was heard: in `reopen`, in `order propose`, in `order sign` from the reports in 
 Only a commit counts. One host can give its box a longer copy and never open it, and that must not keep the vault closed. A commit is on a majority of the chips, so sound chips refuse whatever this check refuses.
 Positions compare by era first, so a disk that an earlier rollback abandoned blocks nothing. A report that was forged with a broken chip is escaped by leaving its address out.
 
-**What is left.** An operator can hide the survivors. A survivor that has restarted does not know whether the entries in its last frame were committed, so an order that differs by those alone passes.
+**What is left.** An operator can hide the survivors. A survivor that was cut off, or lost power, before it heard of a commit and noted it has only a longer copy. So has a box of a sound fleet whose last entry never committed,
+and no report can tell the two apart. An order that discards such entries draws a warning in `order propose` and `order sign`, and none in `reopen`.
 
 **Cost.** The journal's and the order file's versions are now 2. A frame is about ten bytes longer, and a reopening's file holds a report from each box. Speed was not measured.
 
 **Test.** `no_order_is_drafted_signed_or_submitted_that_discards_a_commit_which_a_survivor_reports`, and `a_commit_beyond_the_copies_stops_an_order_and_a_tail_or_an_abandoned_fork_does_not`.
+
+**Review.** An independent review lost an acknowledged enrollment on processes in spite of the fix: it was the last entry of a quiet log, and only a later frame would have shown its commit.
+A log that falls quiet now journals its last commit at the next tick, in a frame that nothing waits for. That costs a quiet log up to one more sync for each entry, and was not measured. A copy or a mark beyond the order's draws the warning above.
+The tests are `a_log_that_falls_quiet_has_its_last_commit_journaled_once` and `a_copy_or_a_mark_beyond_the_orders_copies_draws_a_warning`. It also found that [`submit` could skip the check](reopening-submitted-twice.md).
+By reading, no host can make a sound box report a commit that there was not. A disk of an abandoned fork does stop orders if its era is the later one, or the same with a higher term, until that box is stopped or its address left out.

@@ -217,8 +217,9 @@ impl Consensus {
         leader.tick(cx, &mut self.node, joiners, in_force);
     }
 
-    /// Forgets old entries, and tells the operator of a seat.
+    /// Notes the last commit, forgets old entries, and tells the operator of a seat.
     pub fn end_tick(&mut self, cx: &mut Context) {
+        self.node.note_last_commit();
         let saved = self.node.saved.as_ref().map_or(0, |saved| saved.at.index);
         self.node
             .raw
@@ -298,14 +299,10 @@ impl Consensus {
     /// When its edits should be synced. A leader's own can wait for a round of the relay to bring company, since its
     /// distant followers take far longer to answer.
     pub fn sync_at(&self, cx: &Context) -> Option<Duration> {
-        let since = self
-            .node
-            .unsynced_since()
-            .filter(|_| !self.node.edits.is_empty())?;
-        Some(if self.leads() {
-            since + 3 * cx.tuning.batch
-        } else {
-            since
+        (!self.node.edits.is_empty()).then(|| match self.node.unsynced_since() {
+            Some(since) if self.leads() => since + 3 * cx.tuning.batch,
+            Some(since) => since,
+            None => cx.now,
         })
     }
 

@@ -55,6 +55,8 @@ pub(super) struct Node {
     pub edits: Vec<Edit>,
     pub edits_made: u64,
     edits_synced: u64,
+    /// The commit that the last edit told of.
+    noted_commit: u64,
     held: VecDeque<Held>,
     /// To the leader of which term a gap was last reported, and when.
     pub gap_reported: Option<(u64, Duration)>,
@@ -98,6 +100,7 @@ impl Node {
             edits,
             edits_made: 0,
             edits_synced: 0,
+            noted_commit: 0,
             held,
             gap_reported: None,
             handover: Handover::default(),
@@ -287,15 +290,31 @@ impl Node {
             || (cx.charter.tpm.is_some() && !self.is_current())
     }
 
+    /// Each edit tells of the commits before it, so the journal of a log that falls quiet would never show its last
+    /// entries to be committed. After a restart the box could not witness against an order that discards them.
+    pub fn note_last_commit(&mut self) {
+        let log = &self.raw.raft.raft_log;
+        let is_due = log.committed == log.last_index() && log.committed > self.noted_commit;
+        if is_due && self.saved.is_some() {
+            // No message waits for it.
+            self.push_edit(None, Vec::new());
+        }
+    }
+
     fn edit(&mut self, base: Option<Checkpoint>, entries: Vec<Entry>) {
+        self.push_edit(base, entries);
+        self.edits_made += 1;
+    }
+
+    fn push_edit(&mut self, base: Option<Checkpoint>, entries: Vec<Entry>) {
         let (index, term) = self.raw.raft.raft_log.commit_info();
+        self.noted_commit = index;
         self.edits.push(Edit {
             log: self.log as u8,
             base,
             entries,
             committed: Position { term, index },
         });
-        self.edits_made += 1;
     }
 
     /// The journal has synced this many of the node's edits.

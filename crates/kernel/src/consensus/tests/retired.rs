@@ -235,3 +235,62 @@ fn news_of_an_earlier_eras_commit_does_not_commit_the_tail_of_a_copy() {
     log.hear_of_commit(at(20));
     assert_eq!(log.view().committed, 5);
 }
+
+#[test]
+fn a_log_that_falls_quiet_has_its_last_commit_journaled_once() {
+    let mut cx = context(3);
+    let at = Position {
+        term: first_term(1) + 1,
+        index: 6,
+    };
+    let base = Checkpoint {
+        at: Position { index: 5, ..at },
+        tip: Tip::genesis(),
+    };
+    let payload = crate::frames::Payload::Batches(Bytes::new());
+    let (mut log, entries) = (Consensus::new(&cx, 0, 1), vec![Entry { at, payload }]);
+    let opening = opening(&cx, founders());
+    log.open(&mut cx, LogCopy { base, entries }, &opening, false);
+    log.take_edits(&mut Vec::new());
+    let mut noted = |log: &mut Consensus| {
+        log.end_tick(&mut cx);
+        let (is_due, mut edits) = (log.sync_at(&cx) == Some(cx.now), Vec::new());
+        log.take_edits(&mut edits);
+        assert_eq!(is_due, !edits.is_empty());
+        Vec::from_iter(edits.iter().map(|edit| edit.committed))
+    };
+    assert_eq!(noted(&mut log), []);
+    log.hear_of_commit(at);
+    assert_eq!(noted(&mut log), [at]);
+    assert_eq!(noted(&mut log), []);
+}
+
+/// Since chips ask each other first, no fleet in a test has a minority accept, or a false acceptance counted.
+#[test]
+fn a_copy_opens_only_on_the_true_acceptances_of_a_majority() {
+    use ed25519_dalek::{Signer, SigningKey};
+
+    use crate::base::Signature;
+    use crate::charter::order::{Order, OrderError};
+
+    let cx = context(3);
+    let key = |number| SigningKey::from_bytes(&[number; 32]);
+    let public = |number| PublicKey(key(number).verifying_key().to_bytes());
+    let sign = |number, digest: [u8; 32]| Signature(key(number).sign(&digest).to_bytes());
+    let mut in_force = cx.keys.founding().clone();
+    in_force.charter.custodians = vec![public(9)];
+    (in_force.charter.seats.iter_mut().zip(0..)).for_each(|(it, seat)| it.chip = public(seat));
+    let counted = |acceptances: &[(Seat, u8)]| {
+        let mut opening = opening(&cx, founders());
+        let order = opening.signed.order.clone();
+        opening.signed.signatures = vec![(public(9), sign(9, order.digest()))];
+        for &(seat, chip) in acceptances {
+            opening.count(&cx, seat, sign(chip, order.acceptance()));
+        }
+        (opening.has_majority(&cx), opening.check(&cx, &in_force))
+    };
+    let uncounted = Err(OrderError::Uncounted);
+    assert_eq!(counted(&[(0, 0), (0, 0)]), (false, uncounted));
+    assert_eq!(counted(&[(0, 0), (1, 0)]), (true, uncounted));
+    assert_eq!(counted(&[(0, 0), (1, 1)]), (true, Ok(())));
+}

@@ -143,6 +143,22 @@ fn a_restart_finds_every_copy_that_the_log_has_had_and_no_other() {
 }
 
 #[test]
+fn a_frame_with_only_a_commit_outlasts_a_restart_and_changes_no_copy_or_mark() {
+    let mut journal = written();
+    let note = Edit {
+        entries: Vec::new(),
+        committed: at(3, 4),
+        ..edit(3, 4..=4)
+    };
+    journal.write(0, &[note], &[]).unwrap();
+    assert_eq!(journal.chip.marks, written().chip.marks);
+    journal.write(0, &[edit(3, 5..=5)], &[]).unwrap();
+    let mut journal = open(journal.disk, journal.chip, 2);
+    assert_eq!(journal.found().committed[0], at(3, 4));
+    assert_eq!(entries(&mut journal, at(3, 5)).unwrap().len(), 4);
+}
+
+#[test]
 fn damage_at_any_byte_leaves_an_older_copy_and_the_chip_shows_that_it_is_old() {
     let len = written().current.unwrap().head.offset as usize;
     for place in 0..len {
