@@ -10,5 +10,6 @@
 
 **Test.** `a_wrong_try_that_reaches_every_lane_stays_charged_once_though_its_first_refunds_are_lost` in `crates/kernel/src/requests/tests/allowance.rs`.
 The simulator's rule was that a lane's refunds do not outnumber its typos. It now follows each refund by name: the lane must hold that very charge, and the try must be a typo or stay charged in another lane.
+The fleet test of an insider took a spent allowance for final, and failed now and then when a copy was refunded afterwards. It now also waits until each charge is a try of its own.
 
 **Review.** An independent review read whether a try's last charge can be refunded as a copy's, and found no way. It found the simulator's new rule as strict as the old.

@@ -121,7 +121,9 @@ async fn an_insider_with_tokens_for_everyone_is_stopped_at_the_allowance() {
             .iter()
             .filter(|answer| answer["result"] == "wrong")
             .count();
-        statement(&rig, 0).contains("Allowance: 100 of 100 spent")
+        // A try that reached two lanes is charged twice, until one of them has refunded it.
+        let said = statement(&rig, 0);
+        said.contains("Allowance: 100 of 100 spent") && said.contains(", 100 wrong guesses")
     })
     .await;
     assert!(verdicts <= 100, "{verdicts} verdicts");
