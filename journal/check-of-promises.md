@@ -1,0 +1,64 @@
+# The check of the promises, after the fixes
+
+An independent review, which read only the promises, the documents and `--help`, ran three tools against the fixes as they came in: the frozen
+[check of the promises](../verification/promises/README.md), [further scenes](../verification/faults/README.md) with the faults behind the known bugs, and [the older audit](../verification/audit/README.md).
+Every run is below, and no limit, timing or workload was changed. All shared one machine of 32 cores with much other work. *Load* is its load average, from the least to the most that was seen.
+
+## What they found
+
+**No run on the fixed code showed a wrong answer, an eleventh guess, a guess lost or a lost write.** Most runs still fail, on service, which is promises 5 and 7.
+
+1. **Calls on an account that other devices keep rewriting are not always served.** These are the checks `changes`, `rivals` and `rewritten`, and they need no fault. At 41d85ba the loser of a race ended as `unknown` within a second.
+   From 7bfa74d there are about a tenth as many: `change_password` runs to its deadline, `replace_key` is `refused` after some 3 s, and now and then a recovery with the right password is `refused`.
+2. **For one minute at a load of 250 to 650, three separate fleets at 41d85ba all failed calls with a healthy majority** (`serve`). So the machine was the first cause. But in the two whose logs were read, the leaders offered their logs to another box
+   every 2 s throughout, and hardly any was taken over. The review could not tell from outside whether that made the outage worse.
+3. **The older audit found calls unserved in all three of its runs with faults at 7bfa74d.** In `rough.py`, 70 of the 71 began while one site and eight disks, and then three leaders, were slow. In `local.py` most began within a few seconds of each other, among pauses and wipes.
+   The recorder itself was short of CPU: three quarters or more of its raw client's attempts ended before a proof was sent, so `doctor.py` had no case for one or two of its 35 lies, and failed. The cause of the unserved calls is not shown, and they count as failures.
+
+## The runs
+
+`promises` is `verification/promises/run`, and `faults` is `verification/faults/run`, each with `--boxes`, `--seed` and any `--scenes` as shown.
+
+| commit | tool and scenes | boxes | seed | load | calls | violations |
+|---|---|---|---|---|---|---|
+| 41d85ba | `promises` | 15 | 4101 | 85–650 | 89,574 | serve 391 (all in `storm`, in that minute), changes 190, rewritten 53, rivals 51 |
+| 41d85ba | `faults`: `partial_cuts rebuilds lost_in_the_dark slow_disks hung_disks full_disks` | 15 | 4201 | 85–650 | 63,897 | serve 11 (in that minute), changes 142, rivals 19, rewritten 3 |
+| 41d85ba | `faults`: `new_chip amendments torn_writes lost_answers dead_name_server lagging_leader` | 5 | 4202 | 85–240 | 39,600 | changes 78, rewritten 8, rivals 5 |
+| 41d85ba | `faults --chip tpm` | 5 | 4203 | 250–650 | 25,228 | serve 205, rewritten 40, rivals 30 (all in that minute), changes 26 |
+| 7bfa74d | `promises` | 45 | 4102 | 105–225 | 94,446 | changes 13, rivals 8, rewritten 1 |
+| 7bfa74d | `faults` | 15 | 4204 | 70–160 | 100,021 | changes 14, rivals 12 |
+| 7bfa74d | `faults --chip tpm` | 15 | 4205 | 65–105 | 22,198 | none |
+| 7bfa74d | `faults`: `partial_cuts rebuilds slow_disks hung_disks lagging_leader new_chip` | 45 | 4206 | 65–205 | 64,994 | rivals 15, changes 11 |
+
+The older audit, by the commands in its README. Its 45-box forms were not run.
+
+| commit | tool | load | calls | result |
+|---|---|---|---|---|
+| 41d85ba | `operator_probes.py`, `charter_probes.py` | 105–200 | | all 42 probes held |
+| 7bfa74d | `allowance_probes.py` | 105 | | all 9 held |
+| 7bfa74d | `local.py`, 15 boxes, seed 4401 | 110–200 | 36,494 | 48 not served; `hushvault check` passed; `doctor.py` had no case for 2 lies |
+| 7bfa74d | `local.py`, 15 boxes, seed 4402, to see whether less load would mend that; the load rose again | 65–205 | 37,011 | 11 not served; `hushvault check` passed; `doctor.py` had no case for 1 lie |
+| 7bfa74d | `rough.py`, 15 boxes | 175–225 | 32,764 | 71 not served |
+| 7bfa74d | `hedges.py` | 105–175 | 84,326 | passed |
+| 7bfa74d | `stalling.py` | 100 | 840 | passed |
+| 7bfa74d | `local_flood.py` | 95–160 | 2,170 honest | passed |
+
+## The further scenes can fail
+
+These ran on 565bd16, before the fixes, at a load of 105 to 225. Each also had the races of the first finding, but for the two that did not finish.
+
+| scenes | boxes | seed | calls | what broke |
+|---|---|---|---|---|
+| `partial_cuts hung_disks lagging_leader slow_disks` | 15 | 4301 | 35,822 | serve: 577 in `partial_cuts` and 261 in `lagging_leader`; deadline 5. **The two scenes with disks showed nothing of their own.** |
+| `full_disks` | 5 | 4302 | 27,865 | rejoin 2: the boxes stayed halted |
+| `repeated_commands` | 5 | 4302 | 8,797 | cost 14: a repeated change spent a guess |
+| `new_chip` | 5 | 4302 | 20,118 | rejoin 1: the new chip was not seated |
+| `torn_writes` | 5 | 4302 | 10,440 | reopen 1, rejoin 1: the vault was closed for good, and the run ended |
+| `dead_name_server` | 5 | 4302 | 11,032 | rejoin 1: no link was made again, and the run ended |
+
+`rebuilds`, `lost_in_the_dark`, `amendments`, `lost_answers` and `old_files` were not run there. So for those, and for slow and hung disks, a pass is weaker evidence.
+
+## Not covered
+
+Writes that were never synced, a TPM's power cut with no warning, spent budgets under faults, amendments of custodians, issuers and releases, hostile hosts, renewals, clients other than Rust's, and a quiet machine.
+The promises that have no check here were not matched with the project's own tests.
