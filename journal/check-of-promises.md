@@ -9,7 +9,7 @@ Every run is below, and no limit, timing or workload was changed. All shared one
 **No run on the fixed code showed a wrong answer, an eleventh guess, a guess lost or a lost write.** Most runs still fail, on service, which is promises 5 and 7.
 
 1. **Calls on an account that other devices keep rewriting are not always served.** These are the checks `changes`, `rivals` and `rewritten`, and they need no fault. At 41d85ba the loser of a race ended as `unknown` within a second.
-   From 7bfa74d there are about a tenth as many: `change_password` runs to its deadline, `replace_key` is `refused` after some 3 s, and now and then a recovery with the right password is `refused`.
+   From 7bfa74d there are about a tenth as many: `change_password` runs to its deadline, `replace_key` is `refused` after some 3 s, and on slow links a recovery with the right password is now and then `refused` after 9 s.
 2. **For one minute at a load of 250 to 650, three separate fleets at 41d85ba all failed calls with a healthy majority** (`serve`). So the machine was the first cause. But in the two whose logs were read, the leaders offered their logs to another box
    every 2 s throughout, and hardly any was taken over. The review could not tell from outside whether that made the outage worse.
 3. **The older audit found calls unserved in all three of its runs with faults at 7bfa74d.** In `rough.py`, 70 of the 71 began while one site and eight disks, and then three leaders, were slow. In `local.py` most began within a few seconds of each other, among pauses and wipes.
@@ -29,6 +29,9 @@ Every run is below, and no limit, timing or workload was changed. All shared one
 | 7bfa74d | `faults` | 15 | 4204 | 70–160 | 100,021 | changes 14, rivals 12 |
 | 7bfa74d | `faults --chip tpm` | 15 | 4205 | 65–105 | 22,198 | none |
 | 7bfa74d | `faults`: `partial_cuts rebuilds slow_disks hung_disks lagging_leader new_chip` | 45 | 4206 | 65–205 | 64,994 | rivals 15, changes 11 |
+| cdee6b7 | `promises` | 15 | 4103 | 30–115 | 80,194 | changes 8, rivals 5, rewritten 1 |
+| cdee6b7 | `promises` | 45 | 4104 | 30–115 | 84,935 | changes 9, rivals 3, rewritten 3 |
+| cdee6b7 | `faults` | 5 | 4207 | 30–115 | 98,215 | changes 14, rivals 10 |
 
 The older audit, by the commands in its README. Its 45-box forms were not run.
 
