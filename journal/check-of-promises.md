@@ -14,6 +14,7 @@ Every run is below, and no limit, timing or workload was changed. All shared one
    every 2 s throughout, and hardly any was taken over. The review could not tell from outside whether that made the outage worse.
 3. **The older audit found calls unserved in all three of its runs with faults at 7bfa74d.** In `rough.py`, 70 of the 71 began while one site and eight disks, and then three leaders, were slow. In `local.py` most began within a few seconds of each other, among pauses and wipes.
    The recorder itself was short of CPU: three quarters or more of its raw client's attempts ended before a proof was sent, so `doctor.py` had no case for one or two of its 35 lies, and failed. The cause of the unserved calls is not shown, and they count as failures.
+   At cdee6b7, with a quarter of the load, they did not recur. Both the code and the load had changed.
 
 ## The runs
 
@@ -45,6 +46,8 @@ The older audit, by the commands in its README. Its 45-box forms were not run.
 | 7bfa74d | `hedges.py` | 105–175 | 84,326 | passed |
 | 7bfa74d | `stalling.py` | 100 | 840 | passed |
 | 7bfa74d | `local_flood.py` | 95–160 | 2,170 honest | passed |
+| cdee6b7 | `local.py`, 15 boxes, seed 4403 | 25–55 | 35,797 | passed, and so did `hushvault check` and `doctor.py` |
+| cdee6b7 | `rough.py`, 15 boxes | 25–55 | 32,438 | 1 not served: a recovery on a rewritten account, as in the first finding |
 
 ## The further scenes can fail
 
