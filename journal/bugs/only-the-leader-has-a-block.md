@@ -6,8 +6,12 @@
 The third led, and its disk had been edited while it ran. Its memory no longer held the entries, so the two that lagged needed its snapshot, and so that block. They asked for 30 s and never got it.
 That the edit had destroyed the block is an inference. The leader did not notice, since a box scrubs only a log that commits. One restarted box still had the entries in its journal, but a journal is read only in a reopening.
 
-Nothing was lost or answered wrongly in that run. A reopening should bring the log back, which was not tried.
+A box forgets an entry once its *own* disk has the block and 16 MiB of later entries have come (500 bytes in that seed). One damaged disk is enough: the test restarts the other two with their disks as they are.
+Those lines are the same at 565bd16, so by reading the bug is older than these fixes.
+
+**What to do.** Restart every box and reopen. In the test that brings back every key and every wrong guess, but only with a second order: the first names the leader's copy, which stands on the lost block.
 
 **Fix.** None was tried. A leader could keep its entries until a majority has their blocks, or write a block again from its own journal.
 
-**Test.** None yet. The simulator fails whenever a seed meets it.
+**Test.** In `crates/sim/src/records/tests.rs`, `a_log_goes_on_if_only_its_leader_had_a_block_and_its_disk_has_lost_it` is expected to fail.
+`a_log_goes_on_if_only_its_leader_has_a_block` is the same story without the damage, and passes. So does `a_reopening_brings_back_a_block_that_only_the_leader_had`.

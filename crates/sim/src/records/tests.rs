@@ -2,6 +2,7 @@ use hushvault_kernel::{Stall, Tuning};
 use hushvault_twin::inside;
 
 use super::*;
+use crate::clients::account_id;
 use crate::tests::FIVE;
 
 /// Tells a story to a few fleets that have just opened, and to which nothing else happens.
@@ -213,5 +214,83 @@ fn a_leader_whose_store_hangs_keeps_no_box_from_its_seat() {
         world.run_for(seconds(1))?;
         world.process(newcomer).store_stalls = false;
         world.demand("it has no seat", |world| says(world, newcomer).ready)
+    });
+}
+
+/// Three boxes commit what two miss, and only the log's leader stores it. If `is_damaged`, its ledger file is then
+/// cut short. The other two restart with their disks as they are, and the two that lag come back.
+fn leave_a_block_to_the_leader(world: &mut World, is_damaged: bool) -> Checked<Vec<usize>> {
+    world.plan.tuning.memory_log_bytes = 500;
+    world.plan.tuning.segment_bytes = 300;
+    (0..5).try_for_each(|index| world.restart(index))?;
+    world.run_for(seconds(10))?;
+    let log = world.keys.hash(&account_id(ACCOUNTS.start)).home();
+    let leader = usize::from(says(world, 0).logs[log].leader.unwrap());
+    let others = [1, 2, 3, 4].map(|step| (leader + step) % 5);
+    let (restarting, lagging) = others.split_at(2);
+    let before = says(world, leader).logs[log].ledger_bytes;
+
+    let mut ways = world.ways_out_of(lagging);
+    ways.extend(ways.clone().into_iter().map(|(from, to)| (to, from)));
+    world.network.cut(&ways);
+    world.run_for(seconds(5))?;
+    (restarting.iter()).for_each(|it| world.process(*it).store_stalls = true);
+    let accounts = Vec::from_iter(ACCOUNTS);
+    for op in [Op::Enroll, Op::Try(Guess::Wrong), Op::Try(Guess::Right)] {
+        world.call_each(accounts.iter().map(|it| (*it, op, leader)).collect(), true)?;
+    }
+    world.run_for(seconds(1))?;
+    assert!(world.has_ledger_file(leader, log));
+    assert!(says(world, leader).logs[log].ledger_bytes > before);
+
+    if is_damaged {
+        world.process(leader).holes.are_excused = true;
+        world.edit_disk(leader, |image| {
+            let file = image.get_mut(LEDGER_FILES[log]).unwrap();
+            file.truncate(before as usize)
+        });
+    }
+    restarting.iter().for_each(|it| world.kill(*it));
+    restarting.iter().try_for_each(|it| world.start(*it))?;
+    world.heal(&ways);
+    Ok(accounts)
+}
+
+#[test]
+fn a_log_goes_on_if_only_its_leader_has_a_block() {
+    in_calm_fleets(1, |world| {
+        let accounts = leave_a_block_to_the_leader(world, false)?;
+        world.demand("the log stands still", World::all_ready)?;
+        world.demand_keys(&accounts)
+    });
+}
+
+/// The leader has forgotten the entries, and only a reopening reads a journal.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_log_goes_on_if_only_its_leader_had_a_block_and_its_disk_has_lost_it() {
+    in_calm_fleets(1, |world| {
+        let accounts = leave_a_block_to_the_leader(world, true)?;
+        let goes_on = world.run_until(seconds(60), World::all_ready)?;
+        assert!(goes_on, "known issue: one damaged disk stops a log");
+        world.demand_keys(&accounts)
+    });
+}
+
+/// The first order may name the leader's copy, which stands on the lost block. The next names another.
+#[test]
+fn a_reopening_brings_back_a_block_that_only_the_leader_had() {
+    in_calm_fleets(1, |world| {
+        let accounts = leave_a_block_to_the_leader(world, true)?;
+        world.run_for(seconds(30))?;
+        world.cut_all_power();
+        world.start_and_order()?;
+        if !world.run_until(seconds(30), World::all_ready)? {
+            world.reopen();
+        }
+        world.demand("the vault stays closed", World::all_ready)?;
+        world.demand_keys(&accounts)?;
+        assert!((0..5).all(|index| says(world, index).total(|log| log.missing_records) == 0));
+        world.demand_tallies()
     });
 }
