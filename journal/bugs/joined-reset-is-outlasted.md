@@ -10,6 +10,6 @@ The calls overlap, so this is linearizable. But [the rule for histories](../../d
 **Cause.** A reset that joins counts as the earlier of the two. Its ticket shows that it began before the other's phone left. Nothing shows that the old record was gone by then.
 
 **What was tried.** Nothing was built. If the one that joins counted as the later, a reset that was given up could outlast any other. No box knows whether a phone still waits, and hosts set the clocks.
-Without joins the rule holds, but resets on an account that is being rewritten end `unknown` with no fault at all.
+Without joins the rule holds, but resets on an account that is being rewritten end `unknown` with no fault at all. We kept the joins, since that was the worse bug: this one takes two calls that a gateway holds back, and leaves a history that is linearizable.
 
 **Test.** `a_reset_in_doubt_does_not_outlast_one_that_took_effect_after_its_phone_had_left` in the kernel's `requests/tests/rewriting.rs`, which is expected to fail.

@@ -3,7 +3,7 @@
 **This is open.**
 
 **How it shows.** Several devices change one account's password or key again and again, faster than a change settles. A new key or an erasure that loses four races is `refused`, with nothing in doubt and no guess spent.
-A change of password goes on, but may reach its deadline and end `unknown`, above all on slow links. Recoveries, statuses and resets on such an account are served.
+A change of password goes on, but may reach its deadline and end `unknown`, above all on slow links. Statuses and resets on such an account are served. So are recoveries, but for one to three in a run of [the check](../check-of-promises.md), which on slow links used up their four shares and were `refused`.
 In one 94-second outside audit of five boxes, 3 of 208 changes of password that raced another write were not served.
 
 **Cause.** Writes that a password earns run one at a time, at four or five commits each, and the first to reach home wins. There is no queue. Each new try answers another share, and a call answers four.

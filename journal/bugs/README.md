@@ -1,0 +1,111 @@
+# The bugs
+
+One file for each bug that an independent review found at `565bd16`, or in the fixes that followed: how it showed, its cause, its fix, what that cost, and its test.
+A star marks one that is open, in whole or in part; the [README](../../README.md#known-issues) lists those. [The check of the promises](../check-of-promises.md) has the runs on the mended code.
+
+## Lost data and forked logs
+
+- [Two leaders committed different entries at one index](stale-voters.md)
+- [News of a commit outlived a rollback](commit-of-an-earlier-era.md)
+- [A box gave up on records, and then said that it had them](gives-up-records.md)
+- [One host's word that a record was superseded kept it off other boxes](superseded-lie.md)
+- [A box took its seat after reading only its newest records](ready-with-holes.md)
+- [In a reopening, a snapshot took the place of a box's own journal](snapshot-displaces-journal.md) \*
+- [A torn block closed the vault for good](torn-block.md)
+- [After a failed sync, a restarted box vouched for what was only in the page cache](failed-sync.md)
+- [A box that started from saved tables did not check the ledger file beneath them](ledger-beneath-tables.md)
+- [Damage to a chip's file set its counters back](chip-falls-back.md)
+- [A retired issuer's key still deleted accounts](retired-issuer-outlives-its-order.md)
+- [A reopening discarded what surviving boxes had reported](reopening-ignores-survivors.md)
+- [Moving a box left its chip behind](moved-box-leaves-its-chip.md)
+- [After a rollback of some logs, accounts answered no try](uneven-rollback.md)
+- [A tenth wrong guess stayed off the count](tenth-guess-untallied.md)
+- [A box's `y` came from entropy alone](y-from-entropy-alone.md)
+
+## Clients
+
+- [A repeated change cost a guess in the Rust client](rust-repeated-change-costs-a-guess.md)
+- [A repeated change cost a guess in TypeScript](ts-repeated-change-costs-a-guess.md)
+- [The command line said to repeat a change, and that cost a guess](cli-says-to-repeat-a-change.md)
+- [A new process can spend a guess that the old one would have saved](a-new-process-forgets.md) \*
+- [Kotlin reported a cancelled call as refused although it took effect](kotlin-cancel-says-refused.md)
+- [A right password was wrong in the other client](unicode-versions-differ.md)
+- [The terminal altered passwords](terminal-alters-passwords.md)
+- [A right password heard `denied` after a repair](stale-denied.md)
+- [A retyped typo showed an old count](retyped-typo-shows-an-old-count.md)
+- [A change of password could take twice its deadline](change-password-deadline.md)
+- [A call in a browser waited for ever for its worker](browser-call-hangs-on-its-worker.md)
+- [A phone that had been frozen no longer left a silent gateway](frozen-phone-keeps-a-dead-gateway.md)
+- [On Node 26 no gateway was reached](node-26-reaches-no-gateway.md)
+- [One gateway's reply ended the app's process](gateway-crashes-node.md)
+- [Kotlin threw on half a surrogate pair](kotlin-throws-on-half-a-pair.md)
+- [Swift read a reply of any length](swift-reads-any-reply.md)
+- [In Swift a panic ended the app](swift-ends-the-app-at-a-panic.md)
+- [The Rust client read endless filler from a gateway](endless-filler-from-a-gateway.md)
+
+## Restored machines and TPMs
+
+- [On TPMs, every reopening could be a rollback](tpm-rollback-gives-guesses.md) \*
+- [An order that gives up exactness can undo 25 minutes](giving-up-exactness.md) \*
+- [One start without `chip.marks` destroyed a vault on TPMs](one-start-without-marks-loses-all.md)
+- [A TPM's "not now" halted its box](tpm-busy-halts-the-fleet.md)
+- [One restored machine gave ten more guesses](one-restored-machine.md)
+- [A stand-in whose file is put back forgets](restored-stand-in.md) \*
+- [The stand-in was not sealed](stand-in-is-not-sealed.md) \*
+- [A release was called retired while a box still unsealed for it](retired-release-unseals.md) \*
+
+## A majority that did not serve
+
+- [One dead name server, and no link is ever made again](slow-names-never-link.md)
+- [Three failed routes stopped the whole vault](partial-partition.md)
+- [A follower answered through a dead relay for ever](snapshot-ack-lost.md)
+- [Slow syncs caused endless elections](slow-disks.md)
+- [A leader that lagged was never replaced](lagging-leader.md)
+- [A relay that lagged held its neighbours back](lagging-relay.md)
+- [A box with a hung disk said that it was ready, and answered nothing](hung-disk-swallows-calls.md)
+- [One second of full disks closed the vault](full-disks.md)
+- [A body that comes a byte at a time exhausts a gateway's memory](trickled-body.md)
+- [Unsigned orders stop a box](unsigned-orders-stall-boxes.md)
+- [A retired box that keeps running keeps its links](retired-box-keeps-its-links.md)
+- [An order that came late stranded boxes](stale-order-strands-boxes.md)
+- [An order that read normally aborted boxes](order-with-a-zero-incarnation.md)
+- [After an outage, all boxes saved their tables at once](saving-stampede.md)
+- [Two candidates tied for ever](tied-candidates.md)
+- [A log stands still if only its leader has a block, and cannot lend it](only-the-leader-has-a-block.md) \*
+
+## Right passwords that were refused
+
+- [Calls ended `unknown` on an account that was being rewritten](rewritten-account.md)
+- [A reset in doubt can outlast one that was under way beside it](joined-reset-is-outlasted.md) \*
+- [The loser of two changes of password ended `unknown`](rival-password-change.md)
+- [A call that raced an erasure ended `unknown`](overtaken-by-erase.md)
+- [A write can lose every race on an account that others keep rewriting](writes-that-lose-every-race.md) \*
+- [Strangers spend the allowance for good](spent-allowance.md)
+- [A spent allowance refuses resets](spent-allowance-refuses-resets.md)
+- [One wrong try is charged by every lane](charged-five-times.md)
+- [Guessing outruns the refills](guessing-outruns-the-refills.md) \*
+- [A few accounts spend everyone's extra writes](extra-writes.md)
+- [One stranger starves owners on their last guesses](one-pass-starves-last-guesses.md) \*
+- [Copies outrank people](copies-outrank-people.md) \*
+- [Ten thousand passes take a gateway's connections](passes-take-all-connections.md)
+- [A flood with a fresh token for every call](fresh-token-flood.md) \*
+
+## Ceremonies and tools
+
+- [Heirs who never took office could reopen the vault](uncommitted-heirs-reopen.md)
+- [A retired chip that never joined got the secrets](retired-blank-chip-gets-the-secrets.md) \*
+- [A host that sets its clock back can use an expired token](clock-set-back-revives-tokens.md) \*
+- [A stranger could spoil a blank chip](stranger-spoils-a-blank-chip.md) \*
+- [`fleet status` said to wait where only a reopening helped](closed-vault-not-called-closed.md)
+- [A dead box could not be restarted when it mattered most](dead-box-cannot-be-restarted.md)
+- [Submitting a reopening again failed](reopening-submitted-twice.md)
+- [`up` never started a fleet again once seat 0 had a new chip](up-after-a-new-first-chip.md)
+- [The drill said that the right pepper secret was not the one](drill-disowns-the-pepper.md)
+- [Custodians who signed one file at once lost signatures](signatures-overwrite-each-other.md)
+- [Runs of `fleet restart` together stopped the vault](restarts-at-once.md)
+- [Running the founding loop again overwrote the chips' identities](founding-loop-overwrites-ids.md)
+- [Upgrading a gateway by the runbook replaced the pass secret](upgrade-replaces-the-pass-secret.md)
+
+## Tests
+
+- [A port that was just leased is in use](leased-ports-in-use.md)
