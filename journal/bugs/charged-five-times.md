@@ -13,3 +13,4 @@ The simulator's rule was that a lane's refunds do not outnumber its typos. It no
 The fleet test of an insider took a spent allowance for final, and failed now and then when a copy was refunded afterwards. It now also waits until each charge is a try of its own.
 
 **Review.** An independent review read whether a try's last charge can be refunded as a copy's, and found no way. It found the simulator's new rule as strict as the old.
+Another found the insider's test stricter than before. Its wait has one more condition, verdicts are counted all through it, and its deadline and every assertion are the same.

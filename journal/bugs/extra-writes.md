@@ -14,3 +14,4 @@ A budget may also be small, where a handful of accounts could spend it. So no ac
 
 **Review.** An independent review read the budgets, and found no flaw. But the tests that had spent a log's extra writes now stopped at one account's part, so none showed that the whole is bounded.
 `accounts_that_each_keep_to_their_part_get_no_more_extra_writes_than_their_log_has` does.
+`accounts_that_were_picked_for_one_log_stop_nobody_elses_writes` shows what is left, and is expected to fail. It multiplies what one account spends by 230,000, and a neighbour's ninth version is then refused.

@@ -13,6 +13,7 @@ Positions compare by era first, so a disk that an earlier rollback abandoned blo
 
 **What is left.** An operator can hide the survivors. A survivor that was cut off, or lost power, before it heard of a commit and noted it has only a longer copy. So has a box of a sound fleet whose last entry never committed,
 and no report can tell the two apart. An order that discards such entries draws a warning in `order propose` and `order sign`, and none in `reopen`.
+`reopen_warns_of_the_entries_that_it_discards` shows that, and is expected to fail. Its box has a tail that never committed, which reports the same. No test stages the loss itself, since the cut would have to fall between an acknowledgement and the next heartbeat.
 
 **Cost.** The journal's and the order file's versions are now 2. A frame is about ten bytes longer, and a reopening's file holds a report from each box. Speed was not measured.
 
@@ -22,3 +23,5 @@ and no report can tell the two apart. An order that discards such entries draws 
 A log that falls quiet now journals its last commit at the next tick, in a frame that nothing waits for. That costs a quiet log up to one more sync for each entry, and was not measured. A copy or a mark beyond the order's draws the warning above.
 The tests are `a_log_that_falls_quiet_has_its_last_commit_journaled_once` and `a_copy_or_a_mark_beyond_the_orders_copies_draws_a_warning`. It also found that [`submit` could skip the check](reopening-submitted-twice.md).
 By reading, no host can make a sound box report a commit that there was not. A disk of an abandoned fork does stop orders if its era is the later one, or the same with a higher term, until that box is stopped or its address left out.
+A second review checked `a_host_that_shows_the_freshest_copy_and_never_opens_it_is_left_out_of_the_next_order`, which now expects that warning. Its `--despite-warnings` would have let any other warning pass too, which the old test did not.
+It now demands exactly one, and so is as strict as before.

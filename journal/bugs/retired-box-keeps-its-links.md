@@ -12,4 +12,5 @@
 
 **Review.** An independent review found that the fix could close the vault. Boxes take a `new-chip` order if a majority stay *linked*, but a stranded, halted or unseated box is linked and has no vote.
 With one box of five stranded and one down, `submit` retired a third, whose vote then went with its links. `submit` now waits until a majority of the others show their votes, and says so if they do not.
-An order that is posted straight to a box still gets only the box's own check. The test is `no_chip_is_retired_while_the_majority_needs_its_vote`.
+The test is `no_chip_is_retired_while_the_majority_needs_its_vote`.
+An order that is posted straight to a box still gets only the box's own check. `a_box_itself_refuses_to_retire_a_chip_whose_vote_the_majority_needs` shows that the box takes it, and is expected to fail.

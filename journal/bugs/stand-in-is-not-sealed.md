@@ -10,7 +10,8 @@ A box seals the factory's file at its first start, by a new file and a rename, a
 A box now welcomes a chip only if it has never linked with it, nor seen it hold a vote. It also welcomes only while it serves, so an old or empty disk does not help.
 
 **What remains.** Root on a running machine can read the key, or the box's memory. Without a TPM the credential rests on a secret in `/var/lib/systemd`, so the system's volume and the chip's together open it.
-A blank copy can still be welcomed by a box that cannot know better: a founder that was kept out of every opening (`a_founder_that_was_kept_out_of_every_opening_welcomes_no_chip_twice`, expected to fail), or any box while the original has yet to vote.
+A blank copy can still be welcomed by a box that cannot know better: a founder that was kept out of every opening (`a_founder_that_was_kept_out_of_every_opening_welcomes_no_chip_twice`, expected to fail), or any box while the original has yet to vote
+(`no_box_welcomes_a_blank_copy_of_a_chip_that_has_joined_and_has_yet_to_vote`, expected to fail too).
 The founder could keep a lasting list, but one lost welcome would then spoil a founding. So destroy blank copies, as `provision` does.
 
 **Cost.** Losing the key loses the chip. A chip that is installed anew needs a new identity and an order, and so does a founding stand-in that has not joined by the first reopening. An earlier release refuses a sealed file as a later format.

@@ -167,6 +167,27 @@ async fn a_founder_that_was_kept_out_of_every_opening_welcomes_no_chip_twice() {
     );
 }
 
+/// See `journal/bugs/stand-in-is-not-sealed.md`.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn no_box_welcomes_a_blank_copy_of_a_chip_that_has_joined_and_has_yet_to_vote() {
+    let [a, b, c] = chips();
+    let fleet = membership(&[&a, &b, &c]);
+    let voters = [&a, &b].map(|chip| member(chip, &fleet).membership.tenure);
+    let welcome = async |chip| {
+        let host = member(chip, &fleet);
+        lock(&host.roll).follow(1, host.keys.founding(), voters);
+        let join = async |at: &str| ask_to_join(&tls(&c), at).await;
+        meet(host, join).await.0.is_ok()
+    };
+    // The original asks one box, and the copy another.
+    assert!(welcome(&a).await);
+    assert!(
+        !welcome(&b).await,
+        "known issue: a blank copy gets the secrets"
+    );
+}
+
 #[tokio::test]
 async fn frames_and_pings_cross_a_link_whole_and_in_order() {
     let [a, b] = chips();

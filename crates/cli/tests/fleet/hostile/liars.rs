@@ -319,9 +319,8 @@ async fn a_host_cannot_draw_on_the_terminal_through_a_signed_report() {
     );
 }
 
-/// All that this host reports is true, so no signature helps.
-#[tokio::test]
-async fn a_host_that_shows_the_freshest_copy_and_never_opens_it_is_left_out_of_the_next_order() {
+/// A closed vault, and the box that alone has the last entry of log 0. Its peers cannot reach it.
+async fn with_a_longer_copy_cut_off() -> (Rig, usize) {
     let rig = Rig::five().await;
     let admins = rig.layout().admins();
     rig.people().enroll(0..1);
@@ -344,9 +343,34 @@ async fn a_host_that_shows_the_freshest_copy_and_never_opens_it_is_left_out_of_t
     .await;
 
     rig.cut(hoarder).unwrap();
+    (rig, hoarder)
+}
+
+/// A survivor that was cut off just before it heard of a commit reports the same as this box. See
+/// `journal/bugs/reopening-ignores-survivors.md`.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn reopen_warns_of_the_entries_that_it_discards() {
+    let (rig, survivor) = with_a_longer_copy_cut_off().await;
+    let warning = "it discards entries";
+    let on_paper = format!("order propose --dir . --out order reopen --without {survivor}");
+    assert_fails(&command(&rig, &on_paper), warning);
+
+    let reopened = command(&rig, &format!("reopen --dir . --without {survivor}"));
+    let said = String::from_utf8([reopened.stdout, reopened.stderr].concat()).unwrap();
+    let has_warned = said.contains(warning);
+    assert!(has_warned || reopened.status.success(), "{said}");
+    assert!(has_warned, "known issue: it reopens with no warning");
+}
+
+/// All that this host reports is true, so no signature helps.
+#[tokio::test]
+async fn a_host_that_shows_the_freshest_copy_and_never_opens_it_is_left_out_of_the_next_order() {
+    let (rig, hoarder) = with_a_longer_copy_cut_off().await;
     let line = format!("order propose --dir . --out order reopen --without {hoarder}");
     assert_fails(&command(&rig, &line), "it discards entries");
     let on_paper = say(&rig, &format!("{line} --despite-warnings"));
+    assert_eq!(on_paper.matches("Warning: ").count(), 1, "{on_paper}");
     let others = Vec::from_iter((0..5).filter(|seat| *seat != hoarder));
     assert!(
         on_paper.contains(&format!("in seats {others:?}")),

@@ -1,5 +1,6 @@
 //! Orders that the custodians did not give.
 
+use hushvault_kernel::amendment::{Amendment, Provision};
 use hushvault_kernel::hardware::{Chip, Marks};
 use hushvault_kernel::order::SignedOrder;
 use hushvault_lab::ceremony::{Custodian, OrderFile, Paper};
@@ -261,4 +262,37 @@ async fn no_chip_is_retired_while_the_majority_needs_its_vote() {
     eventually("box 3 is back", async || admins.ports[3].is_ready().await).await;
     stdout_of(submit(&rig, &names));
     rig.people().recover(0..1, 8, Some(3));
+}
+
+/// See `journal/bugs/retired-box-keeps-its-links.md`.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_box_itself_refuses_to_retire_a_chip_whose_vote_the_majority_needs() {
+    let rig = with_a_stranded_box().await;
+    let first = &rig.boxes()[0].admin;
+    let has_links = async |count| metric(first, "peer_links").await == count;
+    eventually("box 4 is linked, with no vote", async || has_links(4).await).await;
+    rig.boxes()[3].kill();
+    let (seat, chip) = (2, Custodian::generate().public_key());
+    let amendment = Amendment {
+        fleet: first.status().await.unwrap().in_force.fleet,
+        serial: 1,
+        change: Provision::NewChip { seat, chip },
+    };
+    let signed = sign(amendment, &rig.folder().custodians().unwrap());
+
+    // A refusal counts only if no other link was down just then.
+    let mut is_taken = false;
+    eventually("box 0 rules on the order", async || {
+        has_links(3).await
+            && match first.amendment(&signed).await {
+                Ok(_) => {
+                    is_taken = true;
+                    true
+                }
+                Err(why) => why.to_string().contains("check the seat") && has_links(3).await,
+            }
+    })
+    .await;
+    assert!(!is_taken, "known issue: it leaves two votes of five");
 }

@@ -207,3 +207,23 @@ fn accounts_that_each_keep_to_their_part_get_no_more_extra_writes_than_their_log
         assert_eq!(changes, if earlier < 75 { 22 } else { 7 });
     }
 }
+
+/// At full size. One account writes all it can, and stands for the rest. See `journal/bugs/extra-writes.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn accounts_that_were_picked_for_one_log_stop_nobody_elses_writes() {
+    let mut ledgers = Ledgers::new();
+    let home = ledgers.account.home();
+    let mut neighbours = (1..).map(account).filter(|it| it.home() == home);
+    let mut write = |ledgers: &mut Ledgers, most| {
+        ledgers.account = neighbours.next().unwrap();
+        assert_eq!(ledgers.enroll(0), Enrolling::Enrolled(10));
+        (1..most).take_while(|from| ledgers.change(*from)).count()
+    };
+    write(&mut ledgers, MAX_VERSION);
+    ledgers.logs[home].totals.spent[Budget::ExtraWrites as usize] *= 230_000;
+
+    let changes = write(&mut ledgers, 9);
+    assert!(changes >= 7, "the ordinary writes are another budget");
+    assert_eq!(changes, 8, "known issue: the log's extra writes are spent");
+}
