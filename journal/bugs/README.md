@@ -1,7 +1,7 @@
 # The bugs
 
 One file for each bug that an independent review found at `565bd16`, or in the fixes that followed: how it showed, its cause, its fix, what that cost, and its test.
-A star marks one that is open, in whole or in part; the [README](../../README.md#known-issues) lists those. [The check of the promises](../check-of-promises.md) has the runs on the mended code.
+A star marks one that is open, in whole or in part; the [README](../../README.md#known-issues) lists those. [The check of the promises](../check-of-promises.md) has the runs on the mended code. [What the fixes cost](../what-the-fixes-cost.md) together was measured once.
 
 ## Lost data and forked logs
 
@@ -16,7 +16,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A box that started from saved tables did not check the ledger file beneath them](ledger-beneath-tables.md)
 - [Damage to a chip's file set its counters back](chip-falls-back.md)
 - [A retired issuer's key still deleted accounts](retired-issuer-outlives-its-order.md)
-- [A reopening discarded what surviving boxes had reported](reopening-ignores-survivors.md)
+- [A reopening discarded what surviving boxes had reported](reopening-ignores-survivors.md) \*
 - [Moving a box left its chip behind](moved-box-leaves-its-chip.md)
 - [After a rollback of some logs, accounts answered no try](uneven-rollback.md)
 - [A tenth wrong guess stayed off the count](tenth-guess-untallied.md)
@@ -66,11 +66,14 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [One second of full disks closed the vault](full-disks.md)
 - [A body that comes a byte at a time exhausts a gateway's memory](trickled-body.md)
 - [Unsigned orders stop a box](unsigned-orders-stall-boxes.md)
-- [A retired box that keeps running keeps its links](retired-box-keeps-its-links.md)
+- [A retired box that keeps running keeps its links](retired-box-keeps-its-links.md) \*
 - [An order that came late stranded boxes](stale-order-strands-boxes.md)
 - [An order that read normally aborted boxes](order-with-a-zero-incarnation.md)
 - [After an outage, all boxes saved their tables at once](saving-stampede.md)
 - [Two candidates tied for ever](tied-candidates.md)
+- [The ends of a chain of sites tied in elections](chain-ends-tie.md)
+- [A frame on a detour could be passed on again and again](detours-go-round.md)
+- [A detour let one host speak for any seat](detours-speak-for-any-seat.md)
 - [A log stands still if only its leader has a block, and cannot lend it](only-the-leader-has-a-block.md) \*
 
 ## Right passwords that were refused
@@ -84,7 +87,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A spent allowance refuses resets](spent-allowance-refuses-resets.md)
 - [One wrong try is charged by every lane](charged-five-times.md)
 - [Guessing outruns the refills](guessing-outruns-the-refills.md) \*
-- [A few accounts spend everyone's extra writes](extra-writes.md)
+- [A few accounts spend everyone's extra writes](extra-writes.md) \*
 - [One stranger starves owners on their last guesses](one-pass-starves-last-guesses.md) \*
 - [Copies outrank people](copies-outrank-people.md) \*
 - [Ten thousand passes take a gateway's connections](passes-take-all-connections.md)

@@ -1,0 +1,15 @@
+# What the fixes cost
+
+[The fixes](bugs/README.md) add syncs, pad the journal, and have boxes report on their links. To see what they cost together, `565bd16` and `76b85cf` ran by turns, three times each, on one idle machine of 32 cores.
+The workload was `workloads/peak.toml`, cut to 30 s, with `--boxes-per-site 3 --rate-scale 0.1 --account-scale 0.004`: 15 boxes, 80 ms between sites, and 3,200 calls a second.
+
+| | before | after |
+|---|---|---|
+| p50, ms | 96.0, 95.8, 95.9 | 96.9, 96.3, 96.6 |
+| p99, ms | 180, 180, 180 | 181, 180, 181 |
+| p99 of enrollments, ms | 192, 192, 192 | 193, 193, 193 |
+| boxes' CPU for each try, µs | 1,163, 1,110, 1,087 | 1,262, 1,161, 1,221 |
+
+No call failed, and no run had a violation. By medians the wait is 1 ms longer, and the CPU 10% more. We keep the fixes.
+
+This says nothing of 45 boxes, of peak, of TPMs or of disks with slow syncs, where the added syncs would count for more.
