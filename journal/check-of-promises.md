@@ -6,7 +6,7 @@ Every run is below, and no limit, timing or workload was changed. All shared one
 
 ## What they found
 
-**No run on the fixed code showed a wrong answer, an eleventh guess, a guess lost or a lost write.** Most runs still fail, on service, which is promises 5 and 7.
+**No run on the fixed code showed an eleventh guess, a guess lost or a lost write. One showed a wrong answer,** which is the fourth finding. Most runs still fail, on service, which is promises 5 and 7.
 
 1. **Calls on an account that other devices keep rewriting are not always served.** These are the checks `changes`, `rivals` and `rewritten`, and they need no fault. At 41d85ba the loser of a race ended as `unknown` within a second.
    From 7bfa74d there are about a tenth as many: `change_password` runs to its deadline, `replace_key` is `refused` after some 3 s, and on slow links a recovery with the right password is now and then `refused` after 9 s.
@@ -14,7 +14,11 @@ Every run is below, and no limit, timing or workload was changed. All shared one
    every 2 s throughout, and hardly any was taken over. The review could not tell from outside whether that made the outage worse.
 3. **The older audit found calls unserved in all three of its runs with faults at 7bfa74d.** In `rough.py`, 70 of the 71 began while one site and eight disks, and then three leaders, were slow. In `local.py` most began within a few seconds of each other, among pauses and wipes.
    The recorder itself was short of CPU: three quarters or more of its raw client's attempts ended before a proof was sent, so `doctor.py` had no case for one or two of its 35 lies, and failed. The cause of the unserved calls is not shown, and they count as failures.
-   At cdee6b7, with a quarter of the load, they did not recur. Both the code and the load had changed.
+   At cdee6b7, with a quarter of the load, they did not recur. Both the code and the load had changed. At 76b85cf, at a load of up to 175, one call was unserved, and it raced another write.
+4. **After a reopening, a try under another account's ticket can hear `locked`.** `rough.py` met this once at 76b85cf, and counts it as nine violations, since the account named in the try was served afterwards.
+   It can be repeated at will, at 41d85ba and cdee6b7 too: take a ticket for account A, delete A or spend its guesses, reopen the vault, and send under that ticket a try that names account B.
+   The answer is `locked`, which is true of A. Before the reopening it is `invalid`, as [the protocol](../docs/protocol.md) says. Right and wrong passwords hear the same, and B keeps its ten guesses.
+   Only a client that breaks the protocol sends such a call.
 
 ## The runs
 
@@ -33,6 +37,10 @@ Every run is below, and no limit, timing or workload was changed. All shared one
 | cdee6b7 | `promises` | 15 | 4103 | 30–115 | 80,194 | changes 8, rivals 5, rewritten 1 |
 | cdee6b7 | `promises` | 45 | 4104 | 30–115 | 84,935 | changes 9, rivals 3, rewritten 3 |
 | cdee6b7 | `faults` | 5 | 4207 | 30–115 | 98,215 | changes 14, rivals 10 |
+| 76b85cf | `promises` | 15 | 4105 | 40–105 | 82,004 | changes 7, rivals 4 |
+| 76b85cf | `promises` | 45 | 4106 | 40–105 | 83,635 | rivals 3, changes 1 |
+| 76b85cf | `faults` | 15 | 4208 | 40–105 | 97,850 | changes 10, rivals 7. One, in `slow_disks`, was on an account that is not rewritten all the time, but raced another write |
+| 76b85cf | `faults --chip tpm` | 5 | 4209 | 65–175 | 21,115 | none |
 
 The older audit, by the commands in its README. Its 45-box forms were not run.
 
@@ -48,6 +56,8 @@ The older audit, by the commands in its README. Its 45-box forms were not run.
 | 7bfa74d | `local_flood.py` | 95–160 | 2,170 honest | passed |
 | cdee6b7 | `local.py`, 15 boxes, seed 4403 | 25–55 | 35,797 | passed, and so did `hushvault check` and `doctor.py` |
 | cdee6b7 | `rough.py`, 15 boxes | 25–55 | 32,438 | 1 not served: a recovery on a rewritten account, as in the first finding |
+| 76b85cf | `local.py`, 15 boxes, seed 4404 | 50–175 | 35,839 | passed, and so did `hushvault check` and `doctor.py` |
+| 76b85cf | `rough.py`, 15 boxes, seed 4405 | 50–175 | 32,368 | 9 violations from one `locked`, the fourth finding; 1 not served: a change of password that raced `replace_key` on slow disks |
 
 ## The further scenes can fail
 
