@@ -3,7 +3,7 @@
 One file for each bug that an independent review found at `565bd16`, or in the fixes that followed: how it showed, its cause, its fix, what that cost, and its test.
 A star marks one that is open, in whole or in part; the [README](../../README.md#known-issues) lists those. [The check of the promises](../check-of-promises.md) has the runs on the mended code. [What the fixes cost](../what-the-fixes-cost.md) together was measured once.
 
-## Lost data and forked logs
+## Lost data, forked logs and wrong answers
 
 - [Two leaders committed different entries at one index](stale-voters.md)
 - [News of a commit outlived a rollback](commit-of-an-earlier-era.md)
@@ -21,6 +21,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [After a rollback of some logs, accounts answered no try](uneven-rollback.md)
 - [A tenth wrong guess stayed off the count](tenth-guess-untallied.md)
 - [A box's `y` came from entropy alone](y-from-entropy-alone.md)
+- [A try under another account's old ticket heard `locked`](borrowed-ticket-hears-locked.md)
 
 ## Clients
 

@@ -18,6 +18,9 @@ pub(super) fn start(line: Line, mut ticket: Ticket, finish: Finish, current: boo
     let request = match (finish, ticket.record.take()) {
         (Finish::Try(_) | Finish::Reset(_), None)
         | (Finish::Enroll(_) | Finish::Delete, Some(_)) => Err(Objection::OtherTicket),
+        (Finish::Try(typed), _) if keys.hash(&typed.account) != account => {
+            Err(Objection::OtherTicket)
+        }
         // Its try may have been counted while the ticket was current, and the person must hear of that.
         (Finish::Try(typed), _) if !current => Ok((
             Operation::Read(Read::Recall(keys.try_id(account, &typed.share))),
@@ -43,9 +46,6 @@ fn attempt(
     opened: Opened,
     typed: Try,
 ) -> Result<(Operation, Waiting), Objection> {
-    if keys.hash(&typed.account) != account {
-        return Err(Objection::OtherTicket);
-    }
     let Opened {
         version,
         exchange,

@@ -517,11 +517,16 @@ fn a_ticket_serves_only_the_purpose_that_it_was_opened_for_even_when_it_is_out_o
         record: scene.record(3),
     });
     let recover = Finish::Try(scene.message(&opened, &typed(RIGHT)));
+    let borrowed = Finish::Try(Try {
+        account: AccountId::new("bo").unwrap(),
+        ..scene.message(&opened, &typed(RIGHT))
+    });
     let later = Scene {
         era: scene.era + 1,
         ..Scene::new()
     };
     for (ticket, finish) in [
+        (&opened.ticket, borrowed),
         (&opened.ticket, enroll),
         (&opened.ticket, Finish::Delete),
         (&write, reset),
