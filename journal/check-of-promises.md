@@ -6,7 +6,7 @@ Every run is below, and no limit, timing or workload was changed. All shared one
 
 ## What they found
 
-**No run on the fixed code showed an eleventh guess, a guess lost or a lost write. One showed a wrong answer,** which is the fourth finding. Most runs still fail, on service, which is promises 5 and 7.
+**No run on the fixed code showed an eleventh guess, a guess lost or a lost write. One showed a wrong answer,** which is the fourth finding, and is mended at 9932876. Most runs still fail, on service, which is promises 5 and 7.
 
 1. **Calls on an account that other devices keep rewriting are not always served.** These are the checks `changes`, `rivals` and `rewritten`, and they need no fault. At 41d85ba the loser of a race ended as `unknown` within a second.
    From 7bfa74d there are about a tenth as many: `change_password` runs to its deadline, `replace_key` is `refused` after some 3 s, and on slow links a recovery with the right password is now and then `refused` after 9 s.
@@ -18,7 +18,9 @@ Every run is below, and no limit, timing or workload was changed. All shared one
 4. **After a reopening, a try under another account's ticket can hear `locked`.** `rough.py` met this once at 76b85cf, and counts it as nine violations, since the account named in the try was served afterwards.
    It can be repeated at will, at 41d85ba and cdee6b7 too: take a ticket for account A, delete A or spend its guesses, reopen the vault, and send under that ticket a try that names account B.
    The answer is `locked`, which is true of A. Before the reopening it is `invalid`, as [the protocol](../docs/protocol.md) says. Right and wrong passwords hear the same, and B keeps its ten guesses.
-   Only a client that breaks the protocol sends such a call.
+   Only a client that breaks the protocol sends such a call. It is [mended](bugs/borrowed-ticket-hears-locked.md) at 9932876.
+5. **Under an erased account's own old ticket, a new try hears `no_account`,** at 76b85cf and 9932876 alike. Section 7 of the protocol says `again` there, though its rule 4 for clients expects `no_account` to a `finish`.
+   The answer is true, and the same for right and wrong passwords, so the review takes the sentence in section 7 to be incomplete.
 
 ## The runs
 
@@ -41,6 +43,8 @@ Every run is below, and no limit, timing or workload was changed. All shared one
 | 76b85cf | `promises` | 45 | 4106 | 40–105 | 83,635 | rivals 3, changes 1 |
 | 76b85cf | `faults` | 15 | 4208 | 40–105 | 97,850 | changes 10, rivals 7. One, in `slow_disks`, was on an account that is not rewritten all the time, but raced another write |
 | 76b85cf | `faults --chip tpm` | 5 | 4209 | 65–175 | 21,115 | none |
+| 9932876 | `promises` | 15 | 4107 | 10–80 | 80,762 | changes 7, rivals 1 |
+| 9932876 | `promises` | 45 | 4108 | 40–85 | 82,947 | changes 8, rivals 3, rewritten 1 |
 
 The older audit, by the commands in its README. Its 45-box forms were not run.
 
@@ -58,6 +62,15 @@ The older audit, by the commands in its README. Its 45-box forms were not run.
 | cdee6b7 | `rough.py`, 15 boxes | 25–55 | 32,438 | 1 not served: a recovery on a rewritten account, as in the first finding |
 | 76b85cf | `local.py`, 15 boxes, seed 4404 | 50–175 | 35,839 | passed, and so did `hushvault check` and `doctor.py` |
 | 76b85cf | `rough.py`, 15 boxes, seed 4405 | 50–175 | 32,368 | 9 violations from one `locked`, the fourth finding; 1 not served: a change of password that raced `replace_key` on slow disks |
+| 9932876 | `rough.py`, 15 boxes, seed 4405 again, after the fix | 50–85 | 32,315 | all 56 answers under borrowed tickets were `invalid`; 1 not served: a try with a wrong password that raced a run of resets, while a site, eight disks and then three leaders were slow |
+
+Two scripts, which are not kept here, tried old tickets on five boxes, before and after a reopening.
+
+| commit | tries | result |
+|---|---|---|
+| 9932876 | the fourth finding's steps: 16 recoveries under borrowed tickets | all `invalid` |
+| 9932876 | 402 recoveries, changes and erasures under borrowed tickets, and 83 under the account's own | all 402 `invalid`; 71 as the protocol says, and 12 `no_account`, the fifth finding |
+| 76b85cf | the same, as a control | none of the 201 borrowed after the reopening was `invalid`; the same 12 `no_account` |
 
 ## The further scenes can fail
 
