@@ -20,7 +20,7 @@ Every run is below, and no limit, timing or workload was changed. All shared one
    The answer is `locked`, which is true of A. Before the reopening it is `invalid`, as [the protocol](../docs/protocol.md) says. Right and wrong passwords hear the same, and B keeps its ten guesses.
    Only a client that breaks the protocol sends such a call. It is [mended](bugs/borrowed-ticket-hears-locked.md) at 9932876.
 5. **Under an erased account's own old ticket, a new try hears `no_account`,** at 76b85cf and 9932876 alike. Section 7 of the protocol says `again` there, though its rule 4 for clients expects `no_account` to a `finish`.
-   The answer is true, and the same for right and wrong passwords, so the review takes the sentence in section 7 to be incomplete.
+   The answer is true, and the same for right and wrong passwords, so the review takes the sentence in section 7 to be incomplete. That sentence now names `no_account`.
 
 ## The runs
 
