@@ -18,7 +18,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 9. [Bugs found by simulation](bugs-found-by-simulation.md).
 10. [Stretching while the person types](typing.md): where the wait really was.
 
-[The bugs](bugs/README.md) that independent reviews reproduced have a folder of their own. Every other entry follows, by subject.
+[The bugs](bugs/README.md) that independent reviews reproduced have a folder of their own. [The weakenings](weakenings.md) says how each place ended where a document said less than a promise. Every other entry follows, by subject.
 
 ## The guess
 

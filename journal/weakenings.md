@@ -1,0 +1,43 @@
+# The weakenings, and how each ended
+
+[The frozen list of promises](../verification/promises/PROMISE-LIST.md) names 21 places where a document said less than a promise, and some entries of this journal left a finding unmended.
+Each must end in one of three ways: mended; no breach, or beyond any fix, by an argument; or an open bug with a test that is expected to fail.
+
+## The list's 21
+
+| # | the weaker words | how it ended | where |
+|---|---|---|---|
+| W1 | A reopening on TPMs can undo 25 minutes, and a restored stand-in everything. | open | |
+| W2 | Whoever copies a stand-in has the secrets, and on TPMs root has them. | open | |
+| W3 | A call can end `unknown` while other devices rewrite its account. | open | |
+| W4 | A flood that looks like people gets honest people refused. | open | |
+| W5 | `refused` is not prompt, and a box that lags may answer an `open`. | open | |
+| W6 | A spent allowance withholds guesses, and then refuses right passwords. | open | |
+| W7 | Spent budgets refuse writes and deletions. | open | |
+| W8 | A token deletes an account, a broken box can lock or erase, and a lost pepper secret loses every key. | open | |
+| W9 | A broken box and a broken account service together get most keys. | open | |
+| W10 | A retired release or chip, or a TPM outside a sound host, can get the secrets. | open | |
+| W11 | Old disks keep erased records, encrypted. | open | |
+| W12 | The full scale was not measured, and some targets were missed. | open | |
+| W13 | A wrong pepper can pass its check of three bytes. | open | |
+| W14 | Only the same `Account` knows a retry, and a late retry hears `locked`. | open | |
+| W15 | A chosen share makes a box multiply the identity exactly when the guess is right. | open | |
+| W16 | A change of voters can stick, and a stranded box needs an order. | open | |
+| W17 | A client cannot check its `fleet.json`, and sends before it has heard from the fleet. | open | |
+| W18 | Replays can make a call look like a copy. | open | |
+| W19 | With a plain `cargo build`, whoever writes the config can have the secrets. | open | |
+| W20 | A host can set its clock back, and use an expired token. | open | |
+| W21 | A stranger can spoil a blank chip. Nothing has run on phones or on real TPMs. | open | |
+
+## What the journal left unmended
+
+| entry | the finding | how it ended | where |
+|---|---|---|---|
+| [late additions](late-additions-reviewed.md), [tests](test-changes-reviewed.md) | A box on a TPM cannot save its tables, and the command fails with the TPM's own error. | open | |
+| [late additions](late-additions-reviewed.md) | A withheld fleet file can lower a record's cost. | open | |
+| [late additions](late-additions-reviewed.md) | A change of password in doubt is known only by its stretched passwords. | open | |
+| [late additions](late-additions-reviewed.md) | A box that has heard only one peer goes by that peer's clock. | open | |
+| [tokens and names](tokens-and-names.md) | A forged token costs a signature check before admission charges for it. | open | |
+| [the pepper and closing](pepper-and-closing-reviewed.md) | A rollback can leave another log's fence, and no try on that account is answered. | open | |
+| [sealed calls](sealed-calls-reviewed.md) | Churn and bandwidth at a box's port, replays in a flood, aiming at one box, and the backup key as a credential. | open | |
+| [the TPM's bound](tpm-bound-reviewed.md) | A history can fork within an era. | open | |
