@@ -62,6 +62,8 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A follower answered through a dead relay for ever](snapshot-ack-lost.md)
 - [Slow syncs caused endless elections](slow-disks.md)
 - [A leader that lagged was never replaced](lagging-leader.md)
+- [When every link was late, every leader stepped down](all-links-late.md)
+- [When every disk was slow, leaders passed their logs round](futile-handovers.md)
 - [A relay that lagged held its neighbours back](lagging-relay.md)
 - [A box with a hung disk said that it was ready, and answered nothing](hung-disk-swallows-calls.md)
 - [One second of full disks closed the vault](full-disks.md)

@@ -10,7 +10,7 @@ For 30 s it then stands last in elections and is handed no log, since its queue 
 
 We did not time commits, which was the first idea. They are as slow when a majority's disks are, and then a new leader is no help.
 
-**Cost.** Each box sends each other box two small reports a second. A leader goes about 3 s after its lag passes the limit. A fleet in which no box is within 500 ms of a majority keeps no leader; it could hardly elect one before.
+**Cost.** Each box sends each other box two small reports a second. A leader goes about 3 s after its lag passes the limit. At first a fleet in which no box was within 500 ms of a majority kept no leader, which [is mended](all-links-late.md).
 Links between boxes are now version 2. CPU time was not measured.
 
 **Test.** The simulator's `a_leader_that_lags_is_replaced_and_does_not_get_its_log_straight_back`.

@@ -73,12 +73,7 @@ impl World {
         self.trace(format_args!("AILMENT {ailment:?} on {machine}"));
         let mut ways = self.ways_around(&[machine]);
         match ailment {
-            Ailment::Lagging(lag) => {
-                while self.network.lags[machine] < lag {
-                    self.network.lags[machine] += CREEP;
-                    self.run_for(3 * CREEP)?;
-                }
-            }
+            Ailment::Lagging(lag) => self.slow_down(&[machine], lag)?,
             Ailment::Deaf | Ailment::Mute | Ailment::PartlyCut => {
                 ways.retain(|&(from, to)| match ailment {
                     Ailment::Deaf => to == machine,
@@ -102,13 +97,25 @@ impl World {
         Ok(())
     }
 
+    fn slow_down(&mut self, machines: &[usize], lag: Duration) -> Checked {
+        while self.network.lags[machines[0]] < lag {
+            (machines.iter()).for_each(|it| self.network.lags[*it] += CREEP);
+            self.run_for(3 * CREEP)?;
+        }
+        Ok(())
+    }
+
     /// These boxes enroll, count wrong guesses and give keys back, each of them and with little delay.
     pub fn demand_lasting_service(&mut self, boxes: &[usize]) -> Checked {
+        self.demand_service_within(PATIENCE, boxes)
+    }
+
+    fn demand_service_within(&mut self, patience: Duration, boxes: &[usize]) -> Checked {
         self.keep_busy(boxes, SETTLING)?;
         for op in [Op::Enroll, Op::Try(Guess::Wrong), Op::Try(Guess::Right)] {
             let at = boxes.iter().cycle();
             let calls = ACCOUNTS.zip(at).map(|(account, at)| (account, op, *at));
-            self.call_each_within(PATIENCE, calls.collect(), true)?;
+            self.call_each_within(patience, calls.collect(), true)?;
         }
         Ok(())
     }
@@ -181,17 +188,54 @@ pub mod tests {
         assert_all_serve(once_failed.map(|(boxes, seed)| (boxes, seed..seed + 1)));
     }
 
+    /// Where all boxes are as bad, no other leader would do better.
+    fn assert_no_election(
+        boxes: usize,
+        patience: Duration,
+        ail_all: impl Fn(&mut World, &[usize]),
+    ) {
+        let (mut world, everyone) = (calm(0, boxes), Vec::from_iter(0..boxes));
+        world.run_for(seconds(5)).unwrap();
+        let before = leaders(&world);
+        ail_all(&mut world, &everyone);
+        assert_eq!(world.demand_service_within(patience, &everyone), Ok(()));
+        assert_eq!(leaders(&world), before);
+    }
+
+    fn assert_no_election_with_syncs_of(time: Duration) {
+        for boxes in [5, 15] {
+            assert_no_election(boxes, PATIENCE, |world, _| {
+                (world.machines.iter_mut()).for_each(|it| it.sync_time = time);
+            });
+        }
+    }
+
     #[test]
     fn slow_syncs_on_every_box_cause_no_election() {
-        for boxes in [5, 15] {
-            let mut world = calm(0, boxes);
-            world.run_for(seconds(5)).unwrap();
-            let before = leaders(&world);
-            (world.machines.iter_mut()).for_each(|it| it.sync_time = millis(400));
-            let everyone = Vec::from_iter(0..boxes);
-            assert_eq!(world.demand_lasting_service(&everyone), Ok(()));
-            assert_eq!(leaders(&world), before);
-        }
+        assert_no_election_with_syncs_of(millis(400));
+    }
+
+    /// An entry may wait for the sync before its own, and so for more than a second.
+    #[test]
+    fn a_leader_keeps_its_log_if_every_disk_is_as_slow_as_its_own() {
+        assert_no_election_with_syncs_of(millis(600));
+    }
+
+    #[test]
+    fn a_leader_hands_its_log_over_if_only_its_own_disk_is_slow() {
+        let mut world = calm(0, 5);
+        let leads = |world: &World| leaders(world)[2].0 == Some(2);
+        assert_eq!(world.run_until(seconds(5), leads), Ok(true));
+        world.machines[2].sync_time = seconds(1);
+        world.keep_busy(&[0, 1, 2, 3, 4], seconds(5)).unwrap();
+        assert!(!leads(&world));
+    }
+
+    /// Each round trip takes 580 ms, so calls get a client's usual deadline.
+    #[test]
+    fn a_fleet_whose_links_are_all_late_keeps_its_leaders_and_serves() {
+        let slow_down = |world: &mut World, all: &[_]| world.slow_down(all, millis(250)).unwrap();
+        assert_no_election(5, seconds(10), slow_down);
     }
 
     /// Its queue may have drained only because it no longer leads.

@@ -16,6 +16,8 @@ pub struct Leaders {
     last_handover: Duration,
     /// For how long it has led on links that do not befit a leader.
     apart_ticks: u32,
+    /// A commit that this box's own disk lacks, and when that was first seen.
+    outrun: Option<(u64, Duration)>,
 }
 
 impl Leaders {
@@ -24,6 +26,7 @@ impl Leaders {
             succession: succession(&at.charter, log),
             last_handover: at.now,
             apart_ticks: 0,
+            outrun: None,
         }
     }
 
@@ -43,8 +46,7 @@ impl Leaders {
     pub fn heir(&mut self, cx: &mut Context, lead: &Lead) -> Option<Incarnation> {
         let log = lead.log;
         let at_home = |seat| cx.charter.site_of(seat) == Some(cx.charter.preferred_site(log));
-        let is_slow = |since| !cx.within(SLOW_DISK_TICKS, since);
-        let stuck = lead.is_choked || lead.unsynced_since.is_some_and(is_slow);
+        let stuck = self.disk_trails(cx, lead) || lead.is_choked;
         let content =
             cx.within(SETTLE_TICKS, self.last_handover) || (at_home(cx.me.seat()) && !stuck);
         if lead.is_handing_over || (content && !cx.leaving) {
@@ -68,6 +70,13 @@ impl Leaders {
         let to = heir.who.seat();
         cx.notice(Notice::HandingOver { log, to });
         Some(heir.who)
+    }
+
+    /// Whether its disk is far behind a majority's. Where all are as slow, another leader would be no help.
+    fn disk_trails(&mut self, at: &Situation, lead: &Lead) -> bool {
+        let mut commits = self.outrun.into_iter().chain([(lead.committed, at.now)]);
+        self.outrun = commits.find(|(index, _)| *index > lead.synced);
+        (self.outrun).is_some_and(|(_, since)| !at.within(SLOW_DISK_TICKS, since))
     }
 
     pub fn place(&self, seat: Seat) -> Option<usize> {

@@ -4,7 +4,7 @@
 //! send each other reports, and time the echoes. A link is *sound* while those come back soon.
 //!
 //! A box goes on leading only while it has sound links to a majority. Any two majorities share a box, so every other
-//! box with such links reaches every leader, directly or by one detour.
+//! box with such links reaches every leader, directly or by one detour. Where all links are late, late ones must do.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,8 +27,9 @@ pub struct Links {
 
 #[derive(Default)]
 struct Peer {
-    /// When the link last carried a report there and back in good time.
+    /// When the link last carried a report there and back in good time, and when at all.
     proven: u64,
+    echoed: u64,
     /// How many round trips in a row have not been quick.
     slow_trips: u32,
     /// When its last report was sent, by its clock, and when that came, by ours.
@@ -76,6 +77,7 @@ impl Links {
             let round_trip = back - sent;
             let is_slow = round_trip > QUICK_TRIP_TICKS.into();
             peer.slow_trips = u32::from(is_slow) * peer.slow_trips.saturating_add(1);
+            peer.echoed = peer.echoed.max(back);
             if round_trip <= SOUND_TRIP_TICKS.into() {
                 peer.proven = peer.proven.max(back);
             }
@@ -106,7 +108,15 @@ impl Links {
     pub fn befit_a_leader(&self, at: &Situation) -> bool {
         let offers = |seat| self.peers.contains_key(&seat) && self.offers(at, seat);
         let reach_a_majority = self.sound(at).count() + 1 >= at.charter.majority();
-        self.are_quick(at) || (reach_a_majority && !self.sound(at).any(offers))
+        self.are_quick(at) || (reach_a_majority && !self.sound(at).any(offers)) || self.all_lag(at)
+    }
+
+    /// Whether a majority answers, however late, and none of them has sound links to one either.
+    fn all_lag(&self, at: &Situation) -> bool {
+        let answers = |it: &&Peer| self.clock - it.echoed <= SOUND_LINK_TICKS.into();
+        let mut peers = self.peers.values().filter(answers);
+        let is_majority = |others| others + 1 >= at.charter.majority();
+        is_majority(peers.clone().count()) && !peers.any(|it| is_majority(it.reaches.len()))
     }
 
     /// Whether that box would lead, as far as this one can tell.
@@ -121,11 +131,12 @@ impl Links {
     }
 
     /// Whether so many links stay too slow to be sound that the rest are no majority. Such a box still hears its
-    /// leaders, but what it proposes comes back too late.
+    /// leaders, but other boxes would serve its calls sooner.
     pub fn lag(&self, at: &Situation) -> bool {
         let is_late =
             |(seat, it): &(&Seat, &Peer)| it.slow_trips >= SLOW_TRIPS && !self.is_sound(at, **seat);
-        self.peers.iter().filter(is_late).count() + at.charter.majority() > at.charter.seats.len()
+        let late = self.peers.iter().filter(is_late).count();
+        late + at.charter.majority() > at.charter.seats.len() && !self.all_lag(at)
     }
 
     /// Others should not depend on such a box, if there is a choice.

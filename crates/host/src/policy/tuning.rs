@@ -17,7 +17,7 @@ pub const CANDIDACY_TICKS: u32 = 15;
 /// A box must have settled for this long before it is given a log or a relay's work, and so must a
 /// leader before it hands a log on.
 pub const SETTLE_TICKS: u32 = 100;
-/// A leader whose own sync takes longer than this hands its log over.
+/// A leader whose own sync comes this long after a majority's hands its log over.
 pub const SLOW_DISK_TICKS: u32 = 50;
 /// What may wait for one link to a peer. A slower peer loses frames.
 pub const LINK_QUEUE_BYTES: usize = 4 * MAX_FRAME;

@@ -77,8 +77,8 @@ pub enum Effect {
 pub struct Lead {
     pub log: usize,
     pub committed: u64,
-    /// Since when its own disk has owed it a sync, and whether it holds so much that it takes no more.
-    pub unsynced_since: Option<Duration>,
+    /// How far its own disk has the log, and whether it holds so much that it takes no more.
+    pub synced: u64,
     pub is_choked: bool,
     pub is_handing_over: bool,
     pub followers: Vec<Follower>,
