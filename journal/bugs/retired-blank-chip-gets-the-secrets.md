@@ -1,16 +1,15 @@
 # A retired chip that never joined got the secrets
 
-**How it showed.** An operator emptied one box, cut it off, and let the retired chip call it.
+**How it showed.** An operator emptied one box, cut it off, and let the retired chip call it. Once that was mended, the founder would still do it, if it had been kept out of every opening.
 
-**Cause.** The box went by the charter as its disk showed it.
+**Cause.** The box went by the charter as its disk showed it. And such a founder could not tell that time had passed.
 
-**Fix.** A box welcomes a blank chip only while it serves, which after a start takes a fresh commit. Before the first opening nobody serves, and then only the founder does.
+**Fix.** A box welcomes a blank chip only while it serves, which after a start takes a fresh commit. Before the first opening nobody serves, and then only the founder does, until its chip accepts an order.
 
-**What is left.** **This is still open** for a founder that was kept out of every opening, which cannot tell that time has passed. A first opening that needs the founder's acceptance would close it, and was not built.
-A host that begins to hold back a box's links before the retirement can also use it afterwards, as it could have before.
+No log opens under an order that begins log 0 unless the founder's chip has accepted it. Only log 0 amends the charter, so while that chip is in era 0, no chip has been retired. The chip remembers its era for good.
 
-**Cost.** A blank chip cannot join a closed vault, nor at founding while seat 0 is down. Not measured.
+**Cost.** A blank chip cannot join a closed vault, nor at founding while seat 0 is down. If the founder's chip is lost before the first opening, the fleet must be founded again, on new chips. It holds no data by then. Not measured.
 
-**Test.** `a_chip_that_was_retired_before_it_joined_gets_nothing_from_a_box_that_does_not_know`. `a_founder_that_was_kept_from_every_opening_gives_a_retired_chip_nothing` is expected to fail.
+**Test.** `a_chip_that_was_retired_before_it_joined_gets_nothing_from_a_box_that_does_not_know`, `a_founder_that_was_kept_from_every_opening_gives_a_retired_chip_nothing`, and the end of `a_copy_opens_only_on_the_true_acceptances_of_a_majority`.
 
-**Review.** An independent review found no way round the fix, by reading. A founding chip that is still blank counts as a lost box while the vault is closed, so the founding's page now says to wait for all before the first opening.
+**Review.** An independent review found no way round the first half of the fix, by reading. A founding chip that is still blank counts as a lost box while the vault is closed, so the founding's page now says to wait for all before the first opening.

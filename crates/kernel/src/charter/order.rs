@@ -4,7 +4,7 @@ use hushvault_protocol::{FleetId, public_bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::base::hardware::Position;
-use crate::base::{LOGS, PublicKey, Signature};
+use crate::base::{LOGS, PublicKey, Seat, Signature};
 use crate::charter::amendment::{Amendment, InForce, Tenure};
 use crate::charter::edition::BadEdition;
 use crate::charter::{BadCharter, Charter};
@@ -33,7 +33,7 @@ public_bytes! {
 const STARTED: u8 = 0x80;
 
 impl Incarnation {
-    pub fn seat(self) -> crate::base::Seat {
+    pub fn seat(self) -> Seat {
         self.0[7]
     }
 
@@ -51,7 +51,7 @@ impl Incarnation {
     }
 
     /// Holds a seat that an order gave to nobody, so that the quorum does not shrink. It never speaks.
-    pub(crate) fn vacancy(seat: crate::base::Seat) -> Self {
+    pub(crate) fn vacancy(seat: Seat) -> Self {
         Self([0, 0, 0, 0, 0, 1, 0, seat])
     }
 
@@ -146,6 +146,10 @@ pub enum OrderError {
     ForgedRoster,
     #[error("the order must name a majority of the seats, each at most once")]
     BadIncarnations,
+    #[error(
+        "a fleet's first opening needs the box in seat 0; if its chip is gone, found a new fleet on new chips"
+    )]
+    NoFounder,
     #[error("the order does not name this incarnation; draft a new one")]
     NotNamed,
     #[error("this box has already reached era {0}; draft an order for a higher one")]
@@ -200,6 +204,20 @@ impl Reopening {
     pub(crate) fn id(&self) -> OrderId {
         let digest = self.digest();
         OrderId(std::array::from_fn(|at| digest[at]))
+    }
+
+    /// Whether these seats are enough to open the vault.
+    ///
+    /// Until its chip accepts an order, the founder gives out the secrets by the founding charter. So log 0, which
+    /// amends that charter, cannot begin without it.
+    pub(crate) fn is_carried_by(
+        &self,
+        charter: &Charter,
+        seats: impl Iterator<Item = Seat>,
+    ) -> bool {
+        let seats = Vec::from_iter(seats);
+        let is_first = self.copies[0] == Position::GENESIS;
+        seats.len() >= charter.majority() && (!is_first || seats.contains(&0))
     }
 
     /// What a chip signs when it accepts.
@@ -262,6 +280,9 @@ impl SignedOrder {
         let all_could_start = named.iter().all(|one| one.0[0] & STARTED != 0);
         if seats != named.len() || seats < charter.majority() || !all_could_start {
             return Err(OrderError::BadIncarnations);
+        }
+        if !(self.order).is_carried_by(charter, named.iter().map(|one| one.seat())) {
+            return Err(OrderError::NoFounder);
         }
         Ok(())
     }

@@ -12,7 +12,6 @@ use crate::charter::amendment::{CharterCommand, InForce};
 use crate::charter::order::{Incarnation, OrderError, OrderId, SignedOrder};
 use crate::context::Context;
 use crate::frames::{Batch, Entry, Frame, Payload};
-use crate::ledger::command::Command;
 
 #[derive(Clone)]
 pub(crate) struct Opening {
@@ -53,13 +52,7 @@ impl Opening {
     pub fn first_entry(&self, log: usize) -> Option<Entry> {
         let order = Some(&self.signed.order).filter(|order| order.inexact)?;
         let command = CharterCommand::ReopenedInexactly(order.era);
-        let batch = Batch {
-            origin: Incarnation::vacancy(0),
-            number: 0,
-            seen: Default::default(),
-            commands: vec![Command::Enact(command.into())],
-            usages: Vec::new(),
-        };
+        let batch = Batch::enacting(Incarnation::vacancy(0), Default::default(), [command]);
         Some(Entry {
             at: Position {
                 term: self.term(),
@@ -76,7 +69,7 @@ impl Opening {
     }
 
     pub fn has_majority(&self, cx: &Context) -> bool {
-        self.accepted.len() >= cx.charter.majority()
+        (self.signed.order).is_carried_by(&cx.charter, self.accepted.keys().copied())
     }
 
     /// Returns true once: for the acceptance that completes the majority.
@@ -118,7 +111,8 @@ impl Opening {
             .incarnations
             .iter()
             .all(|one| copy.counts(one.tenure()));
-        if all_count && genuine.count() >= copy.charter.majority() {
+        let genuine = genuine.map(|(seat, _)| *seat);
+        if all_count && self.signed.order.is_carried_by(&copy.charter, genuine) {
             Ok(())
         } else {
             Err(OrderError::Uncounted)

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Entry;
 use crate::base::LOGS;
 use crate::base::hardware::Position;
+use crate::charter::amendment::CharterCommand;
 use crate::charter::order::Incarnation;
 use crate::ledger::command::Command;
 
@@ -31,6 +32,22 @@ pub struct Usage {
 }
 
 impl Batch {
+    /// It goes straight into a log. No proposer waits for a batch with the number 0.
+    pub fn enacting(
+        origin: Incarnation,
+        seen: [Position; LOGS],
+        commands: impl IntoIterator<Item = CharterCommand>,
+    ) -> Self {
+        let enact = |command: CharterCommand| Command::Enact(command.into());
+        Self {
+            origin,
+            number: 0,
+            seen,
+            commands: commands.into_iter().map(enact).collect(),
+            usages: Vec::new(),
+        }
+    }
+
     /// Whether the bytes are exactly one batch.
     pub fn is_whole(bytes: &[u8]) -> bool {
         matches!(postcard::take_from_bytes::<Self>(bytes), Ok((_, [])))

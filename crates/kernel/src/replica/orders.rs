@@ -91,21 +91,10 @@ impl Replica {
         let swapped = tenures
             .filter(|tenure| self.consensus.has_voter(*tenure))
             .map(CharterCommand::Swapped);
-        let commands: Vec<_> = swapped
-            .chain(next)
-            .map(|command| Command::Enact(command.into()))
-            .collect();
-        if !commands.is_empty() {
+        let batch = Batch::enacting(cx.me, cx.seen, swapped.chain(next));
+        if !batch.commands.is_empty() {
             self.next_charter_commands = (view.term, cx.now + cx.ticks(CHARTER_COMMAND_TICKS));
             // Charter commands go into this term's log or nowhere: a proposer might resend them to a leader with an older log.
-            // No proposer waits for a batch with the number 0.
-            let batch = Batch {
-                origin: cx.me,
-                number: 0,
-                seen: cx.seen,
-                commands,
-                usages: Vec::new(),
-            };
             self.consensus
                 .propose(cx, cx.me.seat(), encode(&batch).into());
         }

@@ -38,9 +38,10 @@ impl Canvass {
     /// `era` is the box's. If that is the order's already, the chip has nothing to lose.
     pub fn next_job(&mut self, cx: &Situation, era: u32) -> Option<Job> {
         let (id, signed) = self.waiting.as_ref()?;
-        let agrees = |(order, at): &&(OrderId, _)| order == id && cx.within(JOIN_MEMORY_TICKS, *at);
-        let has_majority = self.willing.values().filter(agrees).count() >= cx.charter.majority();
-        if has_majority || signed.order.era <= era {
+        let agrees = |(order, at): &(OrderId, _)| order == id && cx.within(JOIN_MEMORY_TICKS, *at);
+        let willing = self.willing.iter().filter(|(_, word)| agrees(word));
+        let seats = willing.map(|(seat, _)| *seat);
+        if signed.order.is_carried_by(&cx.charter, seats) || signed.order.era <= era {
             return Some(Job::Accept(self.waiting.take()?.1.into()));
         }
         (cx.now >= self.next_question).then(|| {

@@ -44,6 +44,11 @@ pub enum StaysClosed {
          warning\" in docs/tpm.md"
     )]
     MarksInexact(Vec<Seat>),
+    #[error(
+        "a fleet's first opening needs the box in seat 0, so start or mend it. If its chip is gone or has lost its \
+         marks, found a new fleet on new chips: this one holds nothing yet"
+    )]
+    NoFounder,
     #[error("the boxes are in the last possible era, so no order can name a higher one")]
     ErasSpent,
 }
@@ -212,9 +217,13 @@ fn draft_for(
             needed,
         });
     }
+    let needs_founder = copies[0] == Position::GENESIS;
+    if needs_founder && (!named.contains_key(&0) || ahead.contains(&0)) {
+        return Err(StaysClosed::NoFounder);
+    }
     let is_inexact = |seat: &Seat| named[seat].recall == Recall::Inexact && !ahead.contains(seat);
     let inexact = Vec::from_iter(named.keys().copied().filter(is_inexact));
-    let too_few_are_exact = able - inexact.len() < needed;
+    let too_few_are_exact = able - inexact.len() < needed || needs_founder && inexact.contains(&0);
     if too_few_are_exact && !may_be_inexact {
         return Err(StaysClosed::MarksInexact(inexact));
     }
@@ -384,6 +393,25 @@ mod tests {
             draft(FLEET, &five_seats(), &statuses),
             Err(StaysClosed::TooFewBoxes { up: 2, needed: 3 })
         );
+    }
+
+    #[test]
+    fn a_first_order_is_drafted_only_if_the_founder_can_accept_it() {
+        let mut statuses = [0, 1, 2, 3].map(|seat| waiting(seat, 0, 0));
+        for status in &mut statuses {
+            status.marks = Marks::default();
+            status
+                .logs
+                .iter_mut()
+                .for_each(|log| log.copy = Position::GENESIS);
+        }
+        let refusal = |statuses: &[Status]| draft(FLEET, &five_seats(), statuses).err();
+        assert_eq!(refusal(&statuses), None);
+        assert_eq!(refusal(&statuses[1..]), Some(StaysClosed::NoFounder));
+        statuses[0].recall = Recall::Inexact;
+        assert_eq!(refusal(&statuses), Some(StaysClosed::MarksInexact(vec![0])));
+        statuses[0].marks.logs = [Position::UNKNOWN; LOGS];
+        assert_eq!(refusal(&statuses), Some(StaysClosed::NoFounder));
     }
 
     #[test]

@@ -128,27 +128,41 @@ async fn whole_machines_restored_with_their_chips_stay_closed_unless_custodians_
     people.recover(0..1, 10, None);
 }
 
+/// Copies of the chips and disks of boxes 0 to 2.
+struct FirstThree([Copied; 3], Vec<Image>);
+
+impl FirstThree {
+    fn copy(rig: &Rig) -> Self {
+        let chips = [0, 1, 2].map(|number| Copied::chip(rig.folder(), number));
+        Self(chips, images(&rig.boxes()[..3]))
+    }
+
+    /// The order, `early`, is signed before the two survivors are back. They restart too, so that only their disks tell.
+    async fn put_back_and_sign_an_order(&self, rig: &Rig) -> String {
+        let (restored, survivors) = rig.boxes().split_at(3);
+        rig.boxes().iter().for_each(LocalBox::kill);
+        (0..3).for_each(|number| self.0[number].put(rig.folder(), number));
+        restore(restored, &self.1);
+        statuses(&rig.layout().admins()[..3]).await;
+        let unwitnessed = signed(rig, "early", "reopen", &FOUNDERS);
+        survivors.iter().for_each(|one| one.restart().unwrap());
+        statuses(&rig.layout().admins()).await;
+        unwitnessed
+    }
+}
+
 #[tokio::test]
 async fn no_order_is_drafted_signed_or_submitted_that_discards_a_commit_which_a_survivor_reports() {
     let rig = Rig::on_files().await;
-    let (people, (restored, survivors)) = (rig.people(), rig.boxes().split_at(3));
+    let people = rig.people();
     people.enroll(0..1);
     // The marks come first, so that the disks hold all that they name.
     (0..5).for_each(|number| people.recover(0..1, 10, Some(number)));
-    let chips = [0, 1, 2].map(|number| Copied::chip(rig.folder(), number));
-    let disks = images(restored);
+    let three = FirstThree::copy(&rig);
     people.lock(0);
     assert_locked(&people, 0..5);
 
-    // The survivors lose their memory too, so that only their disks tell.
-    rig.boxes().iter().for_each(LocalBox::kill);
-    (0..3).for_each(|number| chips[number].put(rig.folder(), number));
-    restore(restored, &disks);
-    statuses(&rig.layout().admins()[..3]).await;
-    let unwitnessed = signed(&rig, "early", "reopen", &FOUNDERS);
-    survivors.iter().for_each(|one| one.restart().unwrap());
-    statuses(&rig.layout().admins()).await;
-
+    let unwitnessed = three.put_back_and_sign_an_order(&rig).await;
     let why = "the order would discard it";
     for line in [
         "order propose --dir . --out order reopen --without 3,4",
@@ -251,11 +265,10 @@ async fn a_leftover_blank_copy_of_a_seated_chip_gets_no_secrets() {
 #[tokio::test]
 async fn a_survivors_commit_in_the_orders_own_era_does_not_pass_for_the_order_being_under_way() {
     let rig = Rig::on_files().await;
-    let (people, (restored, survivors)) = (rig.people(), rig.boxes().split_at(3));
+    let people = rig.people();
     people.enroll(0..1);
     rig.boxes().iter().for_each(LocalBox::kill);
-    let chips = [0, 1, 2].map(|number| Copied::chip(rig.folder(), number));
-    let disks = images(restored);
+    let three = FirstThree::copy(&rig);
     rig.boxes().iter().for_each(|one| one.restart().unwrap());
     statuses(&rig.layout().admins()).await;
     stdout_of(rig.run_reopen());
@@ -264,13 +277,7 @@ async fn a_survivors_commit_in_the_orders_own_era_does_not_pass_for_the_order_be
     assert_locked(&people, 0..5);
 
     // The images are of era 1, so the order is for era 2, in which the survivors have served.
-    rig.boxes().iter().for_each(LocalBox::kill);
-    (0..3).for_each(|number| chips[number].put(rig.folder(), number));
-    restore(restored, &disks);
-    statuses(&rig.layout().admins()[..3]).await;
-    let unwitnessed = signed(&rig, "early", "reopen", &FOUNDERS);
-    survivors.iter().for_each(|one| one.restart().unwrap());
-    statuses(&rig.layout().admins()).await;
+    let unwitnessed = three.put_back_and_sign_an_order(&rig).await;
     assert_fails(&submit(&rig, &unwitnessed), "the order would discard it");
 
     stdout_of(rig.run_reopen());

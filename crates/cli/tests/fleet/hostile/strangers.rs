@@ -369,17 +369,38 @@ async fn a_chip_that_was_retired_before_it_joined_gets_nothing_from_a_box_that_d
     }
 }
 
+/// Such a founder would go by the founding charter for ever.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_founder_that_was_kept_from_every_opening_gives_a_retired_chip_nothing() {
     let fleet = ByHand::new().await;
     fleet.found().await;
-    drop(fleet.retire_the_blank_chip(1..4).await);
-    let has_joined = fleet.joins_through(0, fleet.layout.config(4)).await;
-    assert!(
-        !has_joined,
-        "known issue: the founder still goes by the charter"
+    let (admins, running) = (
+        fleet.layout.admins(),
+        [0, 1, 2, 3].map(|it| fleet.start(it)),
     );
+    let ceremony = fleet.folder.ceremony().unwrap();
+    let all = statuses(&admins[..4]).await;
+    let draft = hushvault_lab::ceremony::draft(ceremony.admins.fleet, &ceremony.charter, &all);
+    let with_founder = sign(draft.unwrap(), &ceremony.custodians);
+    let mut without = with_founder.order.clone();
+    without.incarnations.remove(0);
+    let without = sign(without, &ceremony.custodians);
+    // No chip can be retired before an opening. One order leaves the founder out, and the other never reaches it.
+    for admin in &admins[1..4] {
+        let refusal = admin.order(&without).await.unwrap_err().to_string();
+        assert!(refusal.contains("needs the box in seat 0"), "{refusal}");
+        admin.order(&with_founder).await.unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(statuses(&admins[..4]).await.iter().all(|it| it.era == 0));
+
+    admins[0].order(&with_founder).await.unwrap();
+    eventually("the vault opens", async || admins[1].is_ready().await).await;
+    drop(running);
+    // The founder misses all the rest, and has no disk to tell it of the first opening.
+    fs::remove_dir_all(fleet.folder.disk(0)).unwrap();
+    drop(fleet.retire_the_blank_chip(1..4).await);
+    assert!(!fleet.joins_through(0, fleet.layout.config(4)).await);
 }
 
 #[tokio::test]

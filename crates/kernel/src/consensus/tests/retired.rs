@@ -280,8 +280,9 @@ fn a_copy_opens_only_on_the_true_acceptances_of_a_majority() {
     let mut in_force = cx.keys.founding().clone();
     in_force.charter.custodians = vec![public(9)];
     (in_force.charter.seats.iter_mut().zip(0..)).for_each(|(it, seat)| it.chip = public(seat));
-    let counted = |acceptances: &[(Seat, u8)]| {
+    let counted_for = |first_copy, acceptances: &[(Seat, u8)]| {
         let mut opening = opening(&cx, founders());
+        opening.signed.order.copies[0] = first_copy;
         let order = opening.signed.order.clone();
         opening.signed.signatures = vec![(public(9), sign(9, order.digest()))];
         for &(seat, chip) in acceptances {
@@ -289,8 +290,16 @@ fn a_copy_opens_only_on_the_true_acceptances_of_a_majority() {
         }
         (opening.has_majority(&cx), opening.check(&cx, &in_force))
     };
+    let counted = |acceptances: &_| counted_for(Position { term: 1, index: 9 }, acceptances);
     let uncounted = Err(OrderError::Uncounted);
     assert_eq!(counted(&[(0, 0), (0, 0)]), (false, uncounted));
     assert_eq!(counted(&[(0, 0), (1, 0)]), (true, uncounted));
     assert_eq!(counted(&[(0, 0), (1, 1)]), (true, Ok(())));
+    assert_eq!(counted(&[(1, 1), (2, 2)]), (true, Ok(())));
+
+    // Log 0 begins only with the founder's.
+    let first = |acceptances: &_| counted_for(Position::GENESIS, acceptances);
+    assert_eq!(first(&[(1, 1), (2, 2)]), (false, uncounted));
+    assert_eq!(first(&[(1, 1), (2, 2), (0, 1)]), (true, uncounted));
+    assert_eq!(first(&[(1, 1), (2, 2), (0, 0)]), (true, Ok(())));
 }

@@ -173,13 +173,7 @@ mod tests {
         };
         let signatures = Vec::new();
         let command = CharterCommand::Amend(Signed { order, signatures });
-        encode(&Batch {
-            origin: cx.me,
-            number: 0,
-            seen: cx.seen,
-            commands: vec![Command::Enact(command.into())],
-            usages: Vec::new(),
-        })
+        encode(&Batch::enacting(cx.me, cx.seen, [command]))
     }
 
     #[test]
