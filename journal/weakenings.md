@@ -26,7 +26,7 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 | W17 | A client cannot check its `fleet.json`, and sends before it has heard from the fleet. | open | |
 | W18 | Replays can make a call look like a copy. | open | |
 | W19 | With a plain `cargo build`, whoever writes the config can have the secrets. | open | |
-| W20 | A host can set its clock back, and use an expired token. | open | |
+| W20 | A host can set its clock back, and use an expired token. | Mended: the logs keep a floor under the time. It lags by minutes, or by 24 hours if tokens have no `nbf`, and no fix exists for hosts that serve nobody. | [the clock](bugs/clock-set-back-revives-tokens.md), [retired issuers](bugs/retired-issuer-outlives-its-order.md) |
 | W21 | A stranger can spoil a blank chip. Nothing has run on phones or on real TPMs. | open | |
 
 ## What the journal left unmended

@@ -1,12 +1,25 @@
-# A host that sets its clock back can use an expired token
+# A host that set its clock back could use an expired token
 
 **How it showed.** By reading, and in a test of one box: a token that the box had denied as expired was taken once the clock was put back.
 
 **Cause.** A box has no trusted time of day.
 
-**Fix.** **This is still open,** and no fix was built. The candidate is to commit the newest time that an issuer has signed, as a floor. One token from the future, at one host with its clock ahead, would then deny everyone.
-So the floor must be kept for each issuer, in the ledger, with an order that resets it.
+**Fix.** The logs keep a floor under the time of day, which comes from the tokens that the fleet serves (`ledger/dates.rs`, `requests/dating.rs`).
 
-**Cost.** None so far. The token must have been genuine, and gives no guess beyond the ten. An `issuers` order ends all old tokens.
+- A token's *date* is its `nbf`, and at least 24 hours before its `exp`. A ticket carries its token's.
+- A box believes a date once tokens for 16 accounts have shown it, or for as many as a smaller fleet has boxes. It also believes whatever any of its five ledgers has. It serves no token or ticket that had ended by then.
+- Every batch with an attempt, enrollment, change or deletion carries its box's date, and the earliest expiry behind it. The log keeps the date, and voids a batch that had expired by the date that it had before.
+  So a host cannot serve people and keep their dates from the log, nor gain by a restart, by a lagging ledger or by holding a batch back.
 
-**Test.** `a_host_that_sets_its_clock_back_cannot_use_a_token_that_has_expired` is expected to fail.
+The floor is one for all issuers, or an issuer that has stopped signing would keep its old tokens alive. But each date counts only while the issuer that signed it is in force.
+
+A box takes a token only if its date has come by the host's clock. So with sound clocks no mistake of an issuer puts the floor in the future, and a host cannot raise it without the issuer's signatures.
+It takes both: a false clock, and tokens from the future for 16 accounts. Everyone is then denied as `expired` until the custodians replace that issuer's key.
+
+**What is left.** The floor lags. With `nbf`, as the example services now set it, it lags by `nbf`'s own margin and a minute, and a ticket adds its ten minutes. Without, a token can last until the fleet serves tokens that end 24 hours after it,
+since nothing that the issuer signed says that it is later. Hosts that let no newer token reach a log stop its time, and serve nobody there. No fix exists for that: to the boxes, such a run is the same as one in which the time has not passed.
+A box that lags can still open an exchange, which changes nothing.
+
+**Cost.** About 20 bytes in such a batch, and 14 bytes of each ledger for each minute of service. Speed was not measured. The links' and the disk's versions rose to 3, and saved tables are replayed once.
+
+**Test.** `a_host_that_sets_its_clock_back_cannot_use_a_token_that_has_expired`, `a_false_date_ends_with_the_issuer_that_signed_it`, and the three in `requests/tests/dates.rs`.

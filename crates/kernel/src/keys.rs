@@ -109,7 +109,7 @@ impl Keys {
             records: Sealer::new(&derive("hushvault 1 records", &seed)),
             blocks: Sealer::new(&derive("hushvault 1 ledger blocks", &seed)),
             // The number must rise with any change to how a ledger lies in memory. Older tables then fail to open.
-            tables: Sealer::new(&derive("hushvault 8 saved tables", &seed)),
+            tables: Sealer::new(&derive("hushvault 9 saved tables", &seed)),
             seed,
         }
     }

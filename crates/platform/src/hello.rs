@@ -24,7 +24,7 @@ use crate::tls::{Certified, ChipTls};
 use crate::{Link, Offer};
 
 /// Boxes link only if they agree on this. It covers the hello and every frame after it.
-const VERSION: u16 = 2;
+const VERSION: u16 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub enum Hello {

@@ -3,6 +3,7 @@
 //! They keep strangers from spending someone's guesses. Neither secrecy nor the count depends on them. A box
 //! holds only public keys, so its host can mint nothing.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -44,6 +45,8 @@ pub struct Bearer {
     pub account: AccountId,
     pub fingerprint: Fingerprint,
     pub issuer: IssuerName,
+    /// When the token is valid, in seconds since the Unix epoch. It begins at `nbf`, and at most [`MAX_LIFETIME`] before its end.
+    pub valid: Range<u64>,
 }
 
 /// Why a token was turned down. The message is the `reason` of a `denied` response.
@@ -132,6 +135,7 @@ impl Issuers {
             .ok_or(Denial::UnknownKey)?;
         let claims: Claims = decode_json(parts.claims)?;
         claims.check(fleet, now)?;
+        let valid = claims.valid();
         let account = claims.account()?;
 
         // Both the decoding and the check are strict, so a signature has one spelling and one fingerprint.
@@ -148,6 +152,7 @@ impl Issuers {
             account,
             fingerprint,
             issuer: name_of(issuer),
+            valid,
         })
     }
 
@@ -236,6 +241,11 @@ impl Claims {
         } else {
             Ok(())
         }
+    }
+
+    fn valid(&self) -> Range<u64> {
+        let start = (self.exp - MAX_LIFETIME.as_secs_f64()).max(self.nbf.unwrap_or_default());
+        start as u64..self.exp.ceil() as u64
     }
 
     fn account(self) -> Result<AccountId, Denial> {

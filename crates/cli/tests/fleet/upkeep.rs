@@ -373,7 +373,7 @@ async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone()
     rig.people().enroll(0..1);
     let one = &rig.boxes()[0];
     one.kill();
-    let words = "hushvault disk format 3";
+    let words = "hushvault disk format 4";
     let marker = format!(
         "{words} {}\n",
         &blake3::hash(words.as_bytes()).to_hex()[..16]
@@ -393,7 +393,7 @@ async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone()
                 .arg(rig.folder().config(0)),
             "",
         ),
-        "in format 3",
+        "in format 4",
     );
     assert!(contents() == before);
 

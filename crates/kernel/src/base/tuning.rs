@@ -177,6 +177,10 @@ pub(crate) const GAP_TICKS: u32 = 15;
 /// Time enough to type ten passwords. Expiry is only hygiene: the lanes judge every try, however
 /// old its ticket.
 pub(crate) const TICKET_LIFETIME: Duration = Duration::from_secs(600);
+/// So many accounts must show a date before a box believes it, so that a few tokens from the future deny nobody.
+pub(crate) const DATE_WITNESSES: usize = 16;
+/// A log takes a date only if it is so much later than its own, since the ledger keeps each.
+pub(crate) const DATE_STEP_S: u64 = 60;
 /// The most usages that wait for a batch. Dropping one at worst spares an attacker's token once.
 pub const MAX_USAGES: usize = 4096;
 /// The most places in a file that one double write covers. Each may bring two blocks with it.

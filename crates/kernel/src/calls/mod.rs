@@ -16,7 +16,7 @@ use std::time::SystemTime;
 
 use hushvault_protocol::EnrollmentId;
 use hushvault_protocol::envelope::{AnswerKey, Envelope, Unsealed};
-use hushvault_protocol::token::{Denial, Fingerprint, IssuerName, Issuers};
+use hushvault_protocol::token::{Denial, Fingerprint, Issuers};
 use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose, Reply};
 use serde::Serialize;
 use zeroize::Zeroizing;
@@ -27,7 +27,7 @@ use crate::base::encode;
 use crate::context::{Decision, Outcome, Receipt};
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::record::{Locator, Sealed};
-use crate::requests::{Operation, Request};
+use crate::requests::{Grant, Operation, Request};
 
 /// What a call is checked against. None of it matters for the count, so it may be slightly out of date.
 #[derive(Clone, Copy)]
@@ -81,7 +81,8 @@ pub struct Caller {
 }
 
 enum Content {
-    Open(Ticket, Purpose),
+    /// With the token's expiry.
+    Open(Ticket, Purpose, u64),
     Finish {
         ticket: Ticket,
         finish: Box<Finish>,
@@ -94,8 +95,8 @@ struct Line {
     keys: Arc<Keys>,
     answers: AnswerKey,
     era: u32,
-    /// Of the token behind the call, if the call counts on it.
-    issuer: Option<IssuerName>,
+    /// If the call counts on its token or ticket.
+    grant: Option<Grant>,
     entropy: Zeroizing<[u8; 32]>,
 }
 
@@ -111,7 +112,7 @@ impl Call {
             keys: keys.clone(),
             answers,
             era: circumstances.era,
-            issuer: None,
+            grant: None,
             entropy: keys.harden(&entropy, bytes),
         };
         let (line, content) = match Envelope::of(bytes).ok_or(Hint::Unreadable)? {
@@ -151,12 +152,17 @@ impl Call {
     }
 
     pub fn start(mut self) -> Step {
-        self.line.issuer = match &self.content {
+        self.line.grant = match &self.content {
             Content::Finish { current: false, .. } => None,
-            Content::Open(ticket, _) | Content::Finish { ticket, .. } => Some(ticket.issuer),
+            Content::Finish { ticket, .. } => Some(ticket.grant()),
+            Content::Open(ticket, _, expiry) => Some(Grant {
+                expiry: *expiry,
+                is_ticket: false,
+                ..ticket.grant()
+            }),
         };
         match self.content {
-            Content::Open(ticket, purpose) => open::start(self.line, ticket, purpose),
+            Content::Open(ticket, purpose, _) => open::start(self.line, ticket, purpose),
             Content::Finish {
                 ticket,
                 finish,
@@ -175,12 +181,12 @@ fn check_token(keys: &Keys, circumstances: Circumstances, open: &Open) -> Result
         return Err(Denial::OtherAccount);
     }
     let ticket = Ticket::new(circumstances, keys.hash(&open.account), &bearer);
-    Ok(Content::Open(ticket, open.purpose))
+    Ok(Content::Open(ticket, open.purpose, bearer.valid.end))
 }
 
 impl Content {
     fn caller(&self, keys: &Keys, now: SystemTime, bytes: &[u8]) -> Caller {
-        let (Self::Open(ticket, _) | Self::Finish { ticket, .. }) = self;
+        let (Self::Open(ticket, ..) | Self::Finish { ticket, .. }) = self;
         Caller {
             token: ticket.token,
             call: keys.call_name(bytes),
@@ -217,7 +223,7 @@ impl Line {
     fn request(self, account: AccountHash, operation: Operation, waiting: Waiting) -> Step {
         let (mut request, receipt) = Request::new(account, operation);
         request.era = Some(self.era);
-        request.issuer = self.issuer;
+        request.grant = self.grant;
         Step::Request(request, Requesting(receipt, Box::new((self, waiting))))
     }
 }

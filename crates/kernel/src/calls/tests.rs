@@ -39,6 +39,8 @@ struct Scene {
     era: u32,
     /// If the machine's always comes out the same.
     entropy: Option<[u8; 32]>,
+    /// If they are not the founders'.
+    issuers: Option<Issuers>,
 }
 
 /// What a phone has from one `open`.
@@ -106,6 +108,7 @@ impl Scene {
             now: UNIX_EPOCH + Duration::from_secs(1 << 40),
             era: u32::MAX - 1,
             entropy: None,
+            issuers: None,
         }
     }
 
@@ -149,7 +152,7 @@ impl Scene {
     }
 
     fn deliver(&self, bytes: &[u8]) -> Step {
-        let issuers = &self.keys.founding().charter.issuers;
+        let issuers = (self.issuers.as_ref()).unwrap_or(&self.keys.founding().charter.issuers);
         let circumstances = Circumstances {
             now: self.now,
             era: self.era,

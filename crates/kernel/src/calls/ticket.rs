@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::Circumstances;
 use crate::base::tuning::TICKET_LIFETIME;
 use crate::keys::AccountHash;
+use crate::ledger::dates::Date;
+use crate::requests::Grant;
 
 /// Sealed under a key of this fleet alone.
 #[derive(Serialize, Deserialize)]
@@ -18,8 +20,10 @@ pub(crate) struct Ticket {
     era: u32,
     /// In seconds since the Unix epoch.
     expiry: u64,
+    /// How long before that its token became valid, in seconds. There is no room for a second date.
+    age: u64,
     /// The host tells the time of day, so expiry alone would not end the tickets that a stolen issuer's key has opened.
-    pub issuer: IssuerName,
+    issuer: IssuerName,
     pub account: AccountHash,
     /// Admission ranks a `finish` by this token's use, so saved-up tickets gain nothing.
     pub token: Fingerprint,
@@ -45,13 +49,14 @@ impl Ticket {
         account: AccountHash,
         bearer: &Bearer,
     ) -> Self {
-        let (issuer, token) = (bearer.issuer, bearer.fingerprint);
+        let expiry = seconds(now + TICKET_LIFETIME);
         Self {
             era,
-            expiry: seconds(now + TICKET_LIFETIME),
-            issuer,
+            expiry,
+            age: expiry.saturating_sub(bearer.valid.start),
+            issuer: bearer.issuer,
             account,
-            token,
+            token: bearer.fingerprint,
             record: None,
             has_waited: false,
         }
@@ -59,6 +64,17 @@ impl Ticket {
 
     pub fn is_current(&self, Circumstances { now, era, issuers }: Circumstances) -> bool {
         self.era == era && !self.has_expired(now) && issuers.includes(self.issuer)
+    }
+
+    pub fn grant(&self) -> Grant {
+        Grant {
+            date: Date {
+                seconds: self.expiry - self.age,
+                issuer: self.issuer,
+            },
+            expiry: self.expiry,
+            is_ticket: true,
+        }
     }
 
     pub fn has_expired(&self, now: SystemTime) -> bool {

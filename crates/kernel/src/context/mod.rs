@@ -18,6 +18,7 @@ use crate::charter::Charter;
 use crate::charter::order::Incarnation;
 use crate::frames::Frame;
 use crate::keys::Keys;
+use crate::ledger::dates::Date;
 use crate::operator::Notice;
 
 /// The part that holds no secret. The host may read it.
@@ -39,6 +40,8 @@ pub(crate) struct Context<H: ?Sized = dyn Host> {
     pub seen: [Position; LOGS],
     /// For each log, the furthest entry that a committed batch says its box had applied.
     pub seen_elsewhere: [Position; LOGS],
+    /// The floor under the time of day, as of the last request.
+    pub date: Option<Date>,
     pub host: H,
 }
 
@@ -78,6 +81,7 @@ impl<H> Context<H> {
             keys,
             seen: Default::default(),
             seen_elsewhere: Default::default(),
+            date: None,
             host,
         }
     }

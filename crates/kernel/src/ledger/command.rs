@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::charter::amendment::CharterCommand;
 use crate::keys::{AccountHash, TryId};
+use crate::ledger::dates::Dateline;
 use crate::ledger::record::Sealed;
 use crate::ledger::rule::WrongTry;
 pub use crate::ledger::rule::{Attempt, Matched};
@@ -29,6 +30,7 @@ pub(crate) enum Command {
     Skip(Milestone),
     /// To any log. It names how many refills came before it.
     Refill(u64),
+    Dateline(Dateline),
 }
 
 impl Command {
@@ -37,7 +39,7 @@ impl Command {
         match self {
             Self::Attempt(_) | Self::Enroll(_) | Self::Change(_) | Self::Delete(_) => true,
             Self::Tally(_) | Self::Fence(_) | Self::Settle(_) | Self::Skip(_) => false,
-            Self::Enact(_) | Self::Refund(_) | Self::Refill(_) => false,
+            Self::Enact(_) | Self::Refund(_) | Self::Refill(_) | Self::Dateline(_) => false,
         }
     }
 

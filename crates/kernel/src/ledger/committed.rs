@@ -1,6 +1,7 @@
 //! The proof that a command is committed. Without it the ledger rules on nothing, and compares no password.
 
 use super::command::{Attempt, Change, Command, Deletion, Enrollment, Milestone, Refund, Tally};
+use super::dates::Dateline;
 use crate::base::NeedsWitness;
 use crate::charter::amendment::CharterCommand;
 
@@ -28,6 +29,7 @@ pub(crate) enum CommittedCommand {
     Delete(Committed<Deletion>),
     Skip(Committed<Milestone>),
     Refill(Committed<u64>),
+    Dateline(Committed<Dateline>),
 }
 
 impl Committed<Command> {
@@ -48,6 +50,7 @@ impl Committed<Command> {
             Command::Delete(it) => CommittedCommand::Delete(Committed(it)),
             Command::Skip(it) => CommittedCommand::Skip(Committed(it)),
             Command::Refill(it) => CommittedCommand::Refill(Committed(it)),
+            Command::Dateline(it) => CommittedCommand::Dateline(Committed(it)),
         }
     }
 

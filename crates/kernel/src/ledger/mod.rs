@@ -11,6 +11,7 @@ pub(crate) mod chain;
 mod charter_commands;
 pub(crate) mod command;
 mod committed;
+pub(crate) mod dates;
 #[cfg(feature = "twin")]
 #[path = "../../../twin/src/facts.rs"]
 pub(crate) mod facts;
@@ -36,6 +37,7 @@ use self::chain::Head;
 use self::charter_commands::Enacted;
 pub(crate) use self::committed::Committed;
 use self::committed::CommittedCommand;
+use self::dates::Date;
 use self::guesses::{Edit, Guesses};
 use self::last_tallies::LastTallies;
 use self::rule::WrongTry;
@@ -93,6 +95,7 @@ pub(crate) enum Fact {
     /// Follows a `Changed` that a reset has made. Other resets may join it until it is settled.
     Joinable(AccountHash),
     Joined(AccountHash, TryId),
+    Dated(Date),
 }
 
 /// What a fact means for the record file.
@@ -115,7 +118,9 @@ pub struct Ledger {
     tip: Tip,
     charter_commands: Vec<Enacted>,
     in_force: InForce,
-    /// The batch that is being ruled on was made before its box knew of the issuers that are now in force.
+    /// The latest of each issuer.
+    dates: Vec<Date>,
+    /// The batch that is being ruled on was made before its box knew of the issuers that are now in force, or is too old.
     is_batch_outdated: bool,
     pub(crate) totals: Totals,
     /// The latest tries that this lane has held, until someone takes them.
@@ -155,6 +160,7 @@ impl Ledger {
             tip: Tip::genesis(),
             charter_commands: Vec::new(),
             in_force: keys.founding().clone(),
+            dates: Vec::new(),
             is_batch_outdated: false,
             totals: Totals::default(),
             newly_held: VecDeque::new(),
@@ -175,6 +181,7 @@ impl Ledger {
             tip: self.tip.clone(),
             charter_commands: self.charter_commands.clone(),
             in_force: self.in_force.clone(),
+            dates: self.dates.clone(),
             newly_held: VecDeque::new(),
             newly_locked: VecDeque::new(),
             ..*self
@@ -255,6 +262,11 @@ impl Ledger {
             Fact::Enacted(enacted) => {
                 self.in_force.apply(&enacted.1);
                 self.charter_commands.push(*enacted);
+                None
+            }
+            Fact::Dated(date) => {
+                self.dates.retain(|it| it.issuer != date.issuer);
+                self.dates.push(date);
                 None
             }
             Fact::Wrong(account, wrong) => {
@@ -351,6 +363,7 @@ impl Ledger {
             CommittedCommand::Refill(number) => self.refill(number, keys),
             CommittedCommand::Delete(deletion) => self.delete(deletion, puts),
             CommittedCommand::Skip(fence) => self.skip(fence, puts),
+            CommittedCommand::Dateline(line) => self.take_dateline(line),
         }
     }
 

@@ -14,7 +14,7 @@ pub(crate) enum Ruling {
     /// or the lane has spent its allowance.
     Declined,
     Enrollment(Enrolling),
-    /// It did nothing, since it may rest on a token of an issuer that this log has retired.
+    /// It did nothing, since it may rest on a token that has expired, or whose issuer this log has retired.
     Void,
     /// Any other command, or a barrier.
     Passed,

@@ -16,6 +16,7 @@ use crate::base::{RequestId, encode};
 use crate::context::Context;
 use crate::frames::{Batch, Usage};
 use crate::ledger::command::Command;
+use crate::ledger::dates::Dateline;
 use crate::ledger::rulings::Ruling;
 
 /// What became of the commands and barriers that requests wait for, in the log's order.
@@ -50,6 +51,8 @@ pub(crate) struct Proposer {
     /// The batch that is still gathering.
     commands: Vec<Command>,
     waiters: Waiters,
+    /// When the first of its tokens and tickets ends.
+    expiry: Option<u64>,
     closes: Duration,
     number: u64,
     pending: BTreeMap<u64, Pending>,
@@ -74,6 +77,11 @@ impl Proposer {
 
     pub fn barrier(&mut self, request_id: Option<RequestId>) {
         self.waiters.barriers.push(request_id);
+    }
+
+    /// What was proposed last rests on a token or ticket that ends then.
+    pub fn expire_by(&mut self, expiry: u64) {
+        self.expiry = self.expiry.into_iter().chain([expiry]).min();
     }
 
     /// Enrollments are large, and have only one log to go to. If it slows down, all who retry end up at it.
@@ -116,6 +124,13 @@ impl Proposer {
 
     fn close(&mut self, cx: &Context, usages: Vec<Usage>) {
         self.number += 1;
+        if let Some(expiry) = self.expiry.take()
+            && self.commands.iter().any(Command::rests_on_a_token)
+        {
+            let date = cx.date;
+            (self.commands).insert(0, Command::Dateline(Dateline { date, expiry }));
+            self.waiters.commands.insert(0, None);
+        }
         let commands = std::mem::take(&mut self.commands);
         let batch = encode(&Batch {
             origin: cx.me,

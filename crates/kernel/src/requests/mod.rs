@@ -12,8 +12,10 @@
 //!
 //! A host can keep its box ignorant of a retired issuer, or hold a call or a batch back until then. So a request ends as
 //! soon as any ledger here has retired its issuer, and a log voids what was proposed before the box had seen it do so.
+//! Tokens and tickets that have expired end likewise, whatever the host's clock says: see [`dating`].
 
 mod closing;
+mod dating;
 mod deleting;
 mod enrolling;
 mod lanes;
@@ -28,10 +30,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hushvault_protocol::Version;
-use hushvault_protocol::token::IssuerName;
+use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::{self, Hint};
 
 pub(crate) use self::closing::Closing;
+pub(crate) use self::dating::Grant;
+use self::dating::Witnesses;
 pub(crate) use self::lanes::Orphans;
 use self::lanes::{report_fence, settle};
 pub use self::reading::Read;
@@ -50,7 +54,7 @@ use crate::ledger::Ledger;
 use crate::ledger::command::{Enrollment, Matched, Milestone};
 use crate::ledger::record::Locator;
 use crate::ledger::rulings::{Known, NoRecord, Ruling};
-use crate::replica::{Logs, Rulings};
+use crate::replica::{Logs, Replica, Rulings};
 
 /// From a call to the vault.
 pub struct Request {
@@ -59,8 +63,7 @@ pub struct Request {
     pub(crate) receipt: Receipt,
     /// The one in which its ticket was judged. A reopening may be a rollback, which reuses versions.
     pub(crate) era: Option<u32>,
-    /// Of the token that it rests on.
-    pub(crate) issuer: Option<IssuerName>,
+    pub(crate) grant: Option<Grant>,
     /// It has met a change that was not yet settled.
     has_waited: bool,
 }
@@ -74,7 +77,7 @@ impl Request {
             operation,
             receipt: receipt.clone(),
             era: None,
-            issuer: None,
+            grant: None,
             has_waited: false,
         };
         (request, receipt)
@@ -87,7 +90,14 @@ impl Request {
     }
 
     fn is_retired(&self, in_force: &InForce) -> bool {
-        (self.issuer).is_some_and(|issuer| !in_force.charter.issuers.includes(issuer))
+        (self.grant).is_some_and(|it| !in_force.charter.issuers.includes(it.date.issuer))
+    }
+
+    /// Each command that rests on a token is proposed by a request that then waits for it in this log.
+    fn waits_in(&self, log: &mut Replica) {
+        if let Some(grant) = self.grant {
+            log.proposer.expire_by(grant.expiry);
+        }
     }
 
     pub(crate) fn end(self, cx: &mut Context, request_id: RequestId, decision: Decision) {
@@ -240,6 +250,7 @@ pub(crate) struct Requests {
     settling: [(BTreeSet<RequestId>, Position); LOGS],
     /// The last amendment that the open requests have been checked against.
     serial: u32,
+    witnesses: Witnesses,
 }
 
 impl Requests {
@@ -250,13 +261,30 @@ impl Requests {
         request_id: RequestId,
         request: Request,
     ) {
+        self.end_the_retired(cx, logs);
         if request.is_retired(newest_in_force(logs)) {
             return request.end(cx, request_id, Decision::Hint(Hint::GaveUp));
         }
         let since = cx.now;
         let scene = &mut Scene::new(cx, logs, request_id, &request);
-        let next = request.operation.begin(scene);
+        let next = self.begin(scene, &request);
         self.go_on(scene, request, since, next);
+    }
+
+    fn begin(&mut self, scene: &mut Scene, request: &Request) -> Next {
+        let Some(grant) = request.grant else {
+            return request.operation.begin(scene);
+        };
+        self.witnesses.hear(scene.cx, request.account, grant.date);
+        scene.cx.date = self.witnesses.date(scene.cx, scene.logs);
+        match scene.cx.date {
+            Some(date) if date.seconds >= grant.expiry => Next::Reply(match grant.is_ticket {
+                // Its try may have been counted. A box with a sound clock will tell the phone.
+                true => Decision::Hint(Hint::GaveUp),
+                false => Decision::Answer(wire::Answer::Denied(Denial::Expired)),
+            }),
+            _ => request.operation.begin(scene),
+        }
     }
 
     /// Moves on every request that the logs have let through.
@@ -350,7 +378,7 @@ impl Requests {
         };
         let scene = &mut Scene::new(cx, logs, request_id, &request);
         let next = match &request.operation {
-            operation if matches!(ruling, Ruling::Void) => operation.begin(scene),
+            _ if matches!(ruling, Ruling::Void) => self.begin(scene, &request),
             Operation::Read(read) => read.passed_barrier(scene),
             Operation::Enroll(enrollment) => enrolling::ruled(enrollment, scene, ruling),
             Operation::Try(trying) => trying.ruled(scene, log, ruling),
@@ -370,7 +398,10 @@ impl Requests {
             self.settling[home].0.remove(&request_id);
         }
         let stage = match next {
-            Next::Await(log) => Stage::Awaiting(log),
+            Next::Await(log) => {
+                request.waits_in(&mut scene.logs[log]);
+                Stage::Awaiting(log)
+            }
             Next::Settle(version) => Stage::Awaiting(settle(
                 scene.cx,
                 scene.logs,
@@ -400,6 +431,7 @@ impl Requests {
     fn end_the_retired(&mut self, cx: &mut Context, logs: &Logs) {
         let in_force = newest_in_force(logs);
         if std::mem::replace(&mut self.serial, in_force.serial()) != in_force.serial() {
+            self.witnesses = Witnesses::default();
             self.give_up(cx, Hint::GaveUp, |_, open| {
                 open.request.is_retired(in_force)
             });
@@ -421,6 +453,7 @@ impl Requests {
                 && lost[*lane]
                 && let Some(other) = trying.move_on(&mut Scene::new(cx, logs, request_id, request))
             {
+                request.waits_in(&mut logs[other]);
                 *lane = other;
             }
         }

@@ -1,6 +1,7 @@
 //! Each kind of request, on one box whose logs commit only when the test says so.
 
 mod allowance;
+mod dates;
 mod orphans;
 mod rewriting;
 mod rollback;

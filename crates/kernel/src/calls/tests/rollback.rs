@@ -196,7 +196,6 @@ fn a_ticket_of_an_abandoned_history_erases_nothing_that_was_enrolled_after_the_r
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_host_that_sets_its_clock_back_cannot_use_a_token_that_has_expired() {
     let mut one = OneBox::opened_in(1);
     let (then, old) = (one.scene.now, one.scene.opening(Purpose::Status));
@@ -206,5 +205,5 @@ fn a_host_that_sets_its_clock_back_cannot_use_a_token_that_has_expired() {
 
     one.scene.now = then;
     let is_denied = matches!(one.call(&old), Some(Answer::Denied(_)));
-    assert!(is_denied, "known issue: the time of day is the host's word");
+    assert!(is_denied, "the time of day is the host's word");
 }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::parts::Parts;
 use super::blocks::{LEDGER_FILES, Tip};
 use super::charter_commands::Enacted;
+use super::dates::Date;
 use super::{Ledger, Totals};
 use crate::base::hardware::Disk;
 use crate::base::{LOGS, encode};
@@ -35,6 +36,7 @@ pub struct Restored(Option<Ledger>);
 struct Summary {
     tip: Tip,
     charter_commands: Vec<Enacted>,
+    dates: Vec<Date>,
     totals: Totals,
     newly_held: VecDeque<(AccountHash, TryId)>,
 }
@@ -102,6 +104,7 @@ impl Ledger {
             guesses,
             tip,
             charter_commands,
+            dates,
             totals,
             newly_held,
             log: _,
@@ -116,6 +119,7 @@ impl Ledger {
         parts.write(&Summary {
             tip: tip.clone(),
             charter_commands: charter_commands.clone(),
+            dates: dates.clone(),
             totals: *totals,
             newly_held: newly_held.clone(),
         })?;
@@ -127,6 +131,7 @@ impl Ledger {
         let Summary {
             tip,
             charter_commands,
+            dates,
             totals,
             newly_held,
         } = parts.read()?;
@@ -144,6 +149,7 @@ impl Ledger {
             saved_bytes: tip.head.offset,
             tip,
             charter_commands,
+            dates,
             totals,
             newly_held,
             ..self

@@ -13,7 +13,7 @@ impl OneBox {
         let keys = Vec::from_iter(seeds.map(|seed| Issuer::from_seed(seed).public_key()));
         let order = Amendment {
             fleet: self.scene.keys.fleet(),
-            serial: 1,
+            serial: self.engine.vault.in_force().serial() + 1,
             change: Provision::Issuers {
                 issuers: keys.try_into().unwrap(),
             },
@@ -24,6 +24,10 @@ impl OneBox {
             .vault
             .amend(Signed { order, signatures })
             .unwrap();
+    }
+
+    fn follow(&mut self) {
+        self.scene.issuers = Some(self.engine.vault.in_force().charter.issuers.clone());
     }
 
     fn deleting(&self) -> SealedCall {
@@ -92,4 +96,26 @@ fn a_call_whose_issuer_stays_is_served_across_a_change_of_issuers() {
     one.order_issuers(true);
     let decision = one.delete_just_before_the_order();
     assert!(matches!(decision, Decision::Answer(Answer::Locked)));
+}
+
+#[test]
+fn a_false_date_ends_with_the_issuer_that_signed_it() {
+    let mut one = OneBox::opened_in(1);
+    let (scene, year) = (&one.scene, Duration::from_secs(365 * 24 * 3600));
+    let heirs = Issuer::from_seed([8; 32]).mint(&scene.keys.fleet(), &ana(), scene.now, year / 365);
+    let status = scene.seal(ana(), heirs, Purpose::Status);
+    one.order_issuers(true);
+    one.run();
+    one.scene.now += year;
+    one.enroll(1);
+    one.scene.now -= year;
+    one.follow();
+    assert!(matches!(
+        one.call(&status),
+        Some(Answer::Denied(Denial::Expired))
+    ));
+
+    one.order_issuers(false);
+    one.run();
+    assert!(matches!(one.call(&status), Some(Answer::Active { .. })));
 }

@@ -1,0 +1,49 @@
+//! A floor under the time of day, which is otherwise the host's word.
+//!
+//! A token shows how late it is at least, on its issuer's word. `requests/dating.rs` gathers such dates, and each batch
+//! that rests on a token brings one. A log keeps the latest, and voids a batch whose tokens or tickets had ended by then.
+//!
+//! A date counts only while its issuer is in force, so an order ends one that was false.
+
+use hushvault_protocol::token::IssuerName;
+use serde::{Deserialize, Serialize};
+
+use super::rulings::Ruling;
+use super::{Committed, Fact, Ledger};
+use crate::base::tuning::DATE_STEP_S;
+
+/// That issuer has signed that this time has come, in seconds since the Unix epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Date {
+    pub seconds: u64,
+    pub issuer: IssuerName,
+}
+
+/// Comes first in its batch.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Dateline {
+    /// The latest that its box knew.
+    pub date: Option<Date>,
+    /// When the first of the batch's tokens and tickets ends.
+    pub expiry: u64,
+}
+
+impl Ledger {
+    pub(crate) fn date(&self) -> Option<Date> {
+        let issuers = &self.in_force.charter.issuers;
+        let dates = self.dates.iter().filter(|it| issuers.includes(it.issuer));
+        dates.copied().max_by_key(|it| it.seconds)
+    }
+
+    pub(super) fn take_dateline(&mut self, line: Committed<Dateline>) -> Ruling {
+        let known = self.date().map_or(0, |it| it.seconds);
+        self.is_batch_outdated |= line.expiry <= known;
+        if let Some(date) = line.date
+            && date.seconds.saturating_sub(known) >= DATE_STEP_S
+            && self.in_force.charter.issuers.includes(date.issuer)
+        {
+            self.learn(Fact::Dated(date));
+        }
+        Ruling::Passed
+    }
+}

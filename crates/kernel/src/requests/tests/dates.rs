@@ -1,0 +1,90 @@
+//! A host whose clock is false, and so lets any token through.
+
+use hushvault_edge::token::Issuer;
+use hushvault_protocol::token::{Denial, IssuerName};
+
+use super::*;
+use crate::base::tuning::DATE_WITNESSES;
+use crate::ledger::dates::{Date, Dateline};
+use crate::requests::Grant;
+
+const DAY: u64 = 24 * 3600;
+
+/// A token that is valid for that day.
+fn token_of(day: u64) -> Grant {
+    let key = Issuer::from_seed([9; 32]).public_key();
+    let date = Date {
+        seconds: day * DAY,
+        issuer: IssuerName(*key.0.first_chunk().unwrap()),
+    };
+    Grant {
+        date,
+        expiry: (day + 1) * DAY,
+        is_ticket: false,
+    }
+}
+
+impl Bench {
+    fn request_with(&mut self, grant: Grant, of: AccountHash, it: Operation) -> Option<Decision> {
+        self.last_id += 1;
+        let mut request;
+        (request, self.last_receipt) = Request::new(of, it);
+        request.grant = Some(grant);
+        (self.requests).request(&mut self.cx, &mut self.logs, self.last_id, request);
+        self.outcome()
+    }
+
+    fn denies(&mut self, grant: Grant, of: AccountHash) -> bool {
+        let at_once = self.request_with(grant, of, Operation::Read(Read::Status));
+        let decision = at_once.or_else(|| self.commit(of.home())).unwrap();
+        matches!(decision, Decision::Answer(Answer::Denied(Denial::Expired)))
+    }
+}
+
+#[test]
+fn a_date_from_one_lane_outlasts_a_restart_and_ends_tokens_and_tickets_in_every_log() {
+    let mut bench = Bench::enrolled();
+    bench.request_with(token_of(5), account(), trying(RIGHT));
+    assert!(matches!(bench.commit(HOME), Some(Decision::Right { .. })));
+    (bench.requests, bench.cx.date) = Default::default();
+
+    assert!((0..LOGS).all(|log| bench.denies(token_of(4), AccountHash::unused(log))));
+    let ticket = Grant {
+        is_ticket: true,
+        ..token_of(4)
+    };
+    let decision = bench.request_with(ticket, account(), Operation::Delete);
+    assert!(matches!(decision, Some(Decision::Hint(Hint::GaveUp))));
+    assert!(!bench.denies(token_of(5), account()));
+}
+
+#[test]
+fn a_deletion_that_is_held_back_until_its_log_has_a_later_date_does_nothing() {
+    let mut bench = Bench::enrolled();
+    bench.request_with(token_of(4), account(), Operation::Delete);
+
+    let Grant { date, expiry, .. } = token_of(5);
+    let date = Some(date);
+    let of_another_box = Committed::assumed(Command::Dateline(Dateline { date, expiry }));
+    (bench.logs[HOME].ledger).rule_on(of_another_box, &bench.cx.keys, &mut Vec::new());
+
+    let decision = bench.commit(HOME);
+    assert_eq!(bench.logs[HOME].ledger.standing(account()), Ok(10));
+    assert!(matches!(
+        decision,
+        Some(Decision::Answer(Answer::Denied(_)))
+    ));
+}
+
+#[test]
+fn tokens_from_the_future_deny_nobody_until_enough_accounts_have_shown_them() {
+    let mut bench = Bench::enrolled();
+    bench.cx.situation.charter = context(45).situation.charter;
+    for number in 1..=DATE_WITNESSES as u8 {
+        assert!(!bench.denies(token_of(4), account()));
+        for day in 900..920 {
+            bench.denies(token_of(day), AccountHash([number; _]));
+        }
+    }
+    assert!(bench.denies(token_of(4), account()));
+}
