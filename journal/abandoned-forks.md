@@ -13,7 +13,7 @@ alone. Started on the fork's ledger, it skipped the new era's entries up to the 
 | ledger blocks, on this disk or a peer's; saved tables; a snapshot's tip | skip guesses | Each names the term of its last entry. Nothing is applied, answered, seated or checkpointed until the log has committed that entry. |
 | the facts in a running box's memory | A true block was laid over the fork's unsealed facts, and the mixture had the true block's term. | Those facts must be a prefix of the block's. |
 | a reopening order | The custodians and chips in force came from the fork's ledger, and not from the named copy. | The copy must include the ledger's last entry. |
-| a record | The same account and version, with the abandoned password and key. | It is sealed with the first term of the era that wrote it. |
+| a record | The same account and version, with the abandoned password and key. | It is sealed with the term that wrote it ([at first](bugs/fork-within-an-era.md), only with the era). |
 | a journal | It opens as an older copy. Raft takes its start for committed, and acknowledges that index to any leader. | An older copy opens only if it starts within the named one. An acknowledgement of that index commits nothing, since Raft counts only a leader's own entries. |
 | a ticket | | It already named its era. |
 

@@ -22,10 +22,9 @@ In two such runs an amendment cost each TPM 8 to 10 writes, one after another, a
 **No test showed 25 minutes.** The fleet tests count entries and not time, and the simulator allowed 11.9 s for a bound of 7.5 s. An idle fleet now runs for 52
 minutes of virtual time with the true bound and no allowance.
 
-**A history can fork within an era. This is not mended.** The code said that it could not. But a rollback may name a deposed leader's copy, whose tail was never committed.
-Ledgers are safe, since they are compared by term. A record is bound only to its era, so two writes of one version, one on each side, open for each other
-(`the_limit_a_record_opens_on_a_fork_…`). Both lie in the undone time and share one count of guesses. A term in every account's row would mend it, at
-1.2 GB or more for each box. `docs/tpm.md` admits it. A box with such a fork's ledger may also stay unseated without saying why.
+**A history can fork within an era.** The code said that it could not. But a rollback may name a deposed leader's copy, whose tail was never committed.
+Ledgers are safe, since they are compared by term. A record was bound only to its era, so two writes of one version, one on each side, opened for each other.
+A box with such a fork's ledger could also stay unseated without saying why. [Both were mended later](bugs/fork-within-an-era.md).
 
 **A false alarm.** Seed 36 with amendments said that a rollback could undo one. The simulator had put a whole machine back, and with it an advance that its check,
 which looks every 100 ms, had yet to see. No TPM allows that, so the floor now belongs to the chip's identity. The same seed on the same code then passed.

@@ -40,4 +40,4 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 | [tokens and names](tokens-and-names.md) | A forged token costs a signature check before admission charges for it. | open | |
 | [the pepper and closing](pepper-and-closing-reviewed.md) | A rollback can leave another log's fence, and no try on that account is answered. | open | |
 | [sealed calls](sealed-calls-reviewed.md) | Churn and bandwidth at a box's port, replays in a flood, aiming at one box, and the backup key as a credential. | open | |
-| [the TPM's bound](tpm-bound-reviewed.md) | A history can fork within an era. | open | |
+| [the TPM's bound](tpm-bound-reviewed.md) | A history can fork within an era. | mended | [the fork within an era](bugs/fork-within-an-era.md) |

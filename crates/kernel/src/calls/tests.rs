@@ -182,7 +182,7 @@ impl Scene {
             slot: 0,
             account: request.account,
             version,
-            first_term: 1,
+            term: 1,
         };
         let Step::Read(_, reading) = requesting.answered(request.receipt.decide(found(at))) else {
             panic!()

@@ -1,4 +1,4 @@
-//! A log's own accounts, laid out for 600 million accounts: a 16-byte row each, and an index of 4-byte slots.
+//! A log's own accounts, laid out for 600 million accounts: an 18-byte row each, and an index of 4-byte slots.
 
 use std::io;
 
@@ -10,26 +10,31 @@ use super::packed::PackedMap;
 use super::saved::Parts;
 use super::versions::{Maker, Past};
 use crate::base::encode;
-use crate::base::hardware::Disk;
+use crate::base::hardware::{Disk, Position};
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::record::{NO_VERSION, Slot};
 
-/// How many rows or free slots are saved in one part.
+/// How many rows, free slots or terms are saved in one part.
 const PART: usize = 1 << 16;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
+#[repr(Rust, packed(2))]
 pub(super) struct Row {
     pub account: AccountHash,
     pub version: Version,
-    /// Which of the tip's `eras` the record was written in.
-    pub era: u16,
+    /// Which of the `terms` the record was written in.
+    term: u32,
 }
+
+const _: () = assert!(size_of::<Row>() == 18);
 
 #[derive(Default)]
 pub(super) struct Accounts {
     /// By slot. Every box fills and frees slots in the same order, so their record files are alike.
     rows: Vec<Row>,
     free: Vec<Slot>,
+    /// Those in which a record was written, after the term in which every log starts.
+    terms: Vec<u64>,
     index: Index,
     /// The shard, slot and hash of each account that has been inserted since the last flush.
     unindexed: Vec<(u16, Slot, u64)>,
@@ -46,6 +51,22 @@ impl Accounts {
         self.rows.get(slot as usize)
     }
 
+    /// The term of the entry that wrote the row's record.
+    pub fn term_of(&self, row: &Row) -> u64 {
+        match row.term as usize {
+            0 => Position::GENESIS.term,
+            number => self.terms[number - 1],
+        }
+    }
+
+    pub fn writes_in(&self, term: u64) -> bool {
+        term == *self.terms.last().unwrap_or(&Position::GENESIS.term)
+    }
+
+    pub fn write_in(&mut self, term: u64) {
+        self.terms.push(term);
+    }
+
     pub fn slot_of(&self, account: AccountHash) -> Option<Slot> {
         assert!(self.unindexed.is_empty(), "it could miss an account");
         self.indexed(account)
@@ -60,7 +81,7 @@ impl Accounts {
     }
 
     /// [`Self::flush`] must come before the next [`Self::slot_of`].
-    pub fn insert(&mut self, account: AccountHash, era: u16) -> Slot {
+    pub fn insert(&mut self, account: AccountHash) -> Slot {
         let version = if self.past(account).is_some() {
             self.next_version(account)
         } else {
@@ -69,7 +90,7 @@ impl Accounts {
         let row = Row {
             account,
             version,
-            era,
+            term: self.terms.len() as u32,
         };
         let slot = self.free.pop().unwrap_or(self.slots());
         match self.rows.get_mut(slot as usize) {
@@ -104,7 +125,7 @@ impl Accounts {
 
     /// Its slot looks free to the scrub and to a rebuild, but is never given to another account.
     pub fn insert_without_record(&mut self, account: AccountHash) {
-        let slot = self.insert(account, 0);
+        let slot = self.insert(account);
         self.rows[slot as usize].version = NO_VERSION;
     }
 
@@ -144,12 +165,12 @@ impl Accounts {
     }
 
     /// Gives the account's slot its next version, which is unsettled.
-    pub fn supersede(&mut self, account: AccountHash, by: TryId, era: u16) -> Option<Slot> {
+    pub fn supersede(&mut self, account: AccountHash, by: TryId) -> Option<Slot> {
         self.flush_for(account);
         let slot = self.indexed(account)?;
         let (from, joined) = (self.rows[slot as usize].version, None);
         self.rows[slot as usize].version = self.next_version(account);
-        self.rows[slot as usize].era = era;
+        self.rows[slot as usize].term = self.terms.len() as u32;
         self.edit_past(account, |past| {
             past.unsettled = Some(Maker::Change { by, from, joined })
         });
@@ -164,13 +185,16 @@ impl Accounts {
     }
 
     pub fn save(&self, parts: &mut Parts<&mut impl Disk>) -> io::Result<()> {
-        parts.write(&(self.rows.len(), self.free.len()))?;
+        parts.write(&(self.rows.len(), self.free.len(), self.terms.len()))?;
         self.rows
             .chunks(PART)
             .try_for_each(|rows| parts.write(rows))?;
         self.free
             .chunks(PART)
             .try_for_each(|free| parts.write(free))?;
+        self.terms
+            .chunks(PART)
+            .try_for_each(|terms| parts.write(terms))?;
         for shard in &self.index.0 {
             let mut slots = Vec::from_iter(shard.iter().copied());
             slots.sort_unstable();
@@ -181,12 +205,15 @@ impl Accounts {
 
     /// The index is built one shard at a time, at its final size, so that the shard stays in the processor's cache.
     pub fn restore(&mut self, parts: &mut Parts<&impl Disk>) -> Option<()> {
-        let (rows, free): (usize, usize) = parts.read()?;
+        let (rows, free, terms): (usize, usize, usize) = parts.read()?;
         while self.rows.len() < rows {
             self.rows.append(&mut parts.read()?);
         }
         while self.free.len() < free {
             self.free.append(&mut parts.read()?);
+        }
+        while self.terms.len() < terms {
+            self.terms.append(&mut parts.read()?);
         }
         for index in &mut self.index.0 {
             let slots: Vec<Slot> = parts.read()?;

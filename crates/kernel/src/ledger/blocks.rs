@@ -28,9 +28,10 @@ pub struct Tip {
     /// The last entry that it reflects.
     pub through: Position,
     pub(super) horizon: [Position; LOGS],
-    /// The first entry of each era that has any. An abandoned fork shows here, unless the rollback was to a
-    /// deposed leader's copy, which parts from the committed history within an era.
+    /// The first entry of each era that has any.
     pub(super) eras: Vec<Position>,
+    /// The last entry of each era that has ended. A rollback to a deposed leader's copy forks within an era.
+    pub(super) ends: Vec<Position>,
     /// How many its facts have written. It tells a box that rebuilds how much is to come.
     pub records: u64,
 }
@@ -43,6 +44,7 @@ impl Tip {
             through: Position::GENESIS,
             horizon: Default::default(),
             eras: vec![Position::GENESIS],
+            ends: Vec::new(),
             records: 0,
         }
     }
@@ -51,7 +53,12 @@ impl Tip {
     pub fn forks_from(&self, other: &Self) -> bool {
         let shared = self.through.index.min(other.through.index);
         let is_shared = |first: &&Position| first.index <= shared;
+        let outruns = |at: Position, ends: &[Position]| {
+            ends.iter().any(|end| end.era() == at.era() && *end < at)
+        };
         self.eras.iter().rfind(is_shared) != other.eras.iter().rfind(is_shared)
+            || outruns(self.through, &other.ends)
+            || outruns(other.through, &self.ends)
     }
 }
 
@@ -109,7 +116,8 @@ impl Ledger {
             "entries are applied in order, and each once"
         );
         if at.era() != self.tip.through.era() {
-            self.learn(Fact::Opened(at));
+            let after = self.tip.through;
+            self.learn(Fact::Opened { first: at, after });
         }
         self.tip.through = at;
     }

@@ -83,8 +83,11 @@ pub(crate) enum Fact {
     Placeholder(AccountHash),
     /// An erasure has charged so many more of the account's wrong tries to the allowance.
     Charged(AccountHash, u8),
-    /// An era begins with this entry.
-    Opened(Position),
+    /// An era's first entry, and the one before it.
+    Opened {
+        first: Position,
+        after: Position,
+    },
     /// The account's record, if it has one, stays. Lanes know it by this version from now on.
     Skipped(AccountHash, Version),
     /// The lane has so many guesses back, and may refund so many until its next refill.
@@ -96,6 +99,8 @@ pub(crate) enum Fact {
     Joinable(AccountHash),
     Joined(AccountHash, TryId),
     Dated(Date),
+    /// The records that follow are written in this term.
+    WritingIn(u64),
 }
 
 /// What a fact means for the record file.
@@ -220,17 +225,21 @@ impl Ledger {
     /// It reads nothing that waits for a flush, so many facts can share one.
     fn learn_unflushed(&mut self, fact: Fact) -> Option<SlotChange> {
         self.tip.tail.push(fact.clone());
-        let era = (self.tip.eras.len() - 1) as u16;
         match fact {
-            Fact::Opened(first) => {
+            Fact::Opened { first, after } => {
                 self.tip.eras.push(first);
+                self.tip.ends.push(after);
+                None
+            }
+            Fact::WritingIn(term) => {
+                self.accounts.write_in(term);
                 None
             }
             Fact::Enrolled(account) => {
                 self.totals.enrollments += 1;
                 self.spend(self.write_budget(account), 1);
                 self.tip.records += 1;
-                let slot = self.accounts.insert(account, era);
+                let slot = self.accounts.insert(account);
                 self.locator(slot).map(SlotChange::Filled)
             }
             Fact::Placeholder(account) => {
@@ -283,7 +292,7 @@ impl Ledger {
             Fact::Changed { account, by } => {
                 self.spend(self.write_budget(account), 1);
                 self.tip.records += 1;
-                let slot = self.accounts.supersede(account, by, era)?;
+                let slot = self.accounts.supersede(account, by)?;
                 self.locator(slot).map(SlotChange::Filled)
             }
             Fact::Erased {
@@ -291,7 +300,7 @@ impl Ledger {
                 by,
                 enrollment,
             } => {
-                self.accounts.supersede(account, by, era);
+                self.accounts.supersede(account, by);
                 self.accounts
                     .edit_past(account, |past| past.done.push(enrollment));
                 self.accounts.remove(account).map(SlotChange::Freed)
@@ -384,7 +393,7 @@ impl Ledger {
             slot,
             account: row.account,
             version: row.version,
-            first_term: self.tip.eras[usize::from(row.era)].term,
+            term: self.accounts.term_of(row),
         })
     }
 

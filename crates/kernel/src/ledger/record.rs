@@ -65,8 +65,9 @@ pub struct Locator {
     pub slot: Slot,
     pub(crate) account: AccountHash,
     pub version: Version,
-    /// Of the era in which the record was written. A fork that a rollback abandoned may have used the same version.
-    pub(crate) first_term: u64,
+    /// Of the entry that wrote the record. A fork that a rollback abandoned may have used the same version, but a term
+    /// has one leader, and so one history.
+    pub(crate) term: u64,
 }
 
 pub const RECORD_FILES: [&str; LOGS] = [

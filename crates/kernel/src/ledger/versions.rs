@@ -308,6 +308,9 @@ impl Ledger {
     }
 
     fn store(&mut self, fact: Fact, record: &Record, keys: &Keys, puts: &mut Vec<Put>) {
+        if !self.accounts.writes_in(self.tip.through.term) {
+            self.learn(Fact::WritingIn(self.tip.through.term));
+        }
         if let Some(SlotChange::Filled(at)) = self.learn(fact) {
             puts.push((at.slot, at.seal(keys, record)));
         }

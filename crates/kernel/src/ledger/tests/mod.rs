@@ -76,7 +76,7 @@ impl Ledgers {
             slot: 0,
             account,
             version: 1,
-            first_term: 1,
+            term: 1,
         };
         let mut attempt = Attempt::new(
             &self.keys,

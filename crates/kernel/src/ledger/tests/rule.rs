@@ -1,5 +1,6 @@
 use super::*;
 use crate::base::hardware::{Position, first_term};
+use crate::ledger::command::Enrollment;
 use crate::ledger::rule::NoPardon;
 use crate::ledger::rulings::{Known, NoRecord};
 
@@ -113,22 +114,48 @@ fn ledgers_that_are_loaded_from_their_blocks_in_any_order_rule_as_the_first_ones
     );
 }
 
-/// A rollback may choose the copy of a deposed leader, which enrolled the account with another password. `docs/tpm.md` admits it.
+/// After entries in these terms of these eras.
+fn ledger_through(keys: &Keys, terms: &[(u32, u64)]) -> Ledger {
+    let [mut ledger, ..] = Ledger::for_each_log(keys);
+    for ((era, election), index) in terms.iter().zip(2..) {
+        let term = first_term(*era) + election;
+        ledger.begin_entry(Position { term, index });
+    }
+    ledger
+}
+
+/// A rollback may choose the copy of a deposed leader, which enrolled the account with another password.
 #[test]
-fn the_limit_a_record_opens_on_a_fork_that_parted_within_its_era_and_on_no_other() {
-    let keys = context(1).keys;
-    let enrolled_in = |era, election| {
-        let [mut ledger, ..] = Ledger::for_each_log(&keys);
-        let terms = [first_term(1) + 1, first_term(era) + election];
-        for (term, index) in terms.into_iter().zip(2..) {
-            ledger.begin_entry(Position { term, index });
-        }
-        ledger.learn(Fact::Enrolled(account(0)));
-        ledger.locate(account(0)).unwrap()
+fn a_record_opens_on_no_other_fork_even_if_that_parted_within_its_era() {
+    let (keys, account) = (context(1).keys, account(0));
+    let record = Ledgers::new().first_record();
+    let enrolled_in = |term| {
+        let mut ledger = ledger_through(&keys, &[(1, 1), term]);
+        let enrollment = Command::Enroll(Enrollment {
+            account,
+            version: 0,
+            record: record.seal_proposed(&keys, account).into(),
+        });
+        ledger.rule_on(Committed::assumed(enrollment), &keys, &mut Vec::new());
+        let [mut loaded, ..] = Ledger::for_each_log(&keys);
+        loaded.absorb_blocks(&keys, &ledger.end_entry(&keys, 1).unwrap().bytes, drop);
+        assert_eq!(loaded.locate(account), ledger.locate(account));
+        ledger.locate(account).unwrap()
     };
-    let abandoned = enrolled_in(1, 3).seal(&keys, &Ledgers::new().first_record());
-    assert!(enrolled_in(1, 2).open(&keys, &abandoned).is_some());
-    assert!(enrolled_in(2, 1).open(&keys, &abandoned).is_none());
+    let abandoned = enrolled_in((1, 3)).seal(&keys, &record);
+    let opens = |term| enrolled_in(term).open(&keys, &abandoned).is_some();
+    assert_eq!([(1, 3), (1, 2), (2, 1)].map(opens), [true, false, false]);
+}
+
+/// Its box would otherwise wait for ever, in silence, for blocks that follow its own.
+#[test]
+fn a_ledger_that_outran_the_copy_of_a_deposed_leader_is_seen_to_be_a_fork() {
+    let keys = context(1).keys;
+    let reopened = ledger_through(&keys, &[(1, 1), (1, 2), (1, 2), (2, 1)]);
+    let forks = |terms| (reopened.tip()).forks_from(ledger_through(&keys, terms).tip());
+    assert!(forks(&[(1, 1), (1, 3)]));
+    assert!(!forks(&[(1, 1), (1, 2), (1, 2)]));
+    assert!(!forks(&[(1, 1), (1, 2), (1, 2), (2, 1), (2, 2)]));
 }
 
 /// One lane keeps ten tries that the other logs have forgotten. When an entry had room for only fifteen, every box
