@@ -47,4 +47,4 @@ which looks every 100 ms, had yet to see. No TPM allows that, so the floor now b
 With the mend, 1,400 new seeds passed: 600 with amendments on stand-in chips, and 800 on TPMs. So no box halted wrongly or stayed unseated in them. Raft's figure 8 for an amendment
 still has only its unit test. Tables that a box saves while it runs came too late for more than a reading.
 
-A host can still wear out its own TPM, and so can a link that keeps forcing snapshots. No alert watches `hushvault_tpm_writes_total`.
+A host can still wear out its own TPM, and so can a link that keeps forcing snapshots. [An alert](bugs/tpm-wears-out-early.md) has since come to watch for that.

@@ -132,6 +132,14 @@ tests:
       - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="RestartGettingSlow"}', value: 1}]}
       - {expr: *firing, eval_time: 4m, exp_samples: []}
 
+  - name: a TPM advances as usual, and then its box keeps fetching snapshots
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_tpm_writes_total{instance="a"}', values: 0+0.1x100 10+5x100}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 100m, exp_samples: []}
+      - {expr: *firing, eval_time: 200m, exp_samples: [{labels: '{alertname="TpmWearingFast"}', value: 1}]}
+
   - name: shedding attackers raises nothing, but shedding calls with nothing against them does
     interval: 1m
     input_series:

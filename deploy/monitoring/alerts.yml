@@ -117,6 +117,13 @@ groups:
           summary: A box would replay over 2 GB of ledger at its next start. If this lasts two hours, it cannot save its tables.
           runbook: docs/runbook.md#keeping-restarts-short
 
+      - alert: TpmWearingFast
+        expr: increase(hushvault_tpm_writes_total[1d]) > 274
+        labels: {severity: ticket}
+        annotations:
+          summary: A TPM is written over twice as often as it can bear for ten years.
+          runbook: docs/tpm.md#wear
+
       - alert: ShuttingOutHonestCalls
         expr: sum(rate(hushvault_shed_total{rank="opening"}[5m])) > 1
         for: 5m

@@ -46,10 +46,12 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 
 ## Restored machines and TPMs
 
-- [On TPMs, every reopening could be a rollback](tpm-rollback-gives-guesses.md) \*
+- [On TPMs, every reopening could be a rollback](tpm-rollback-gives-guesses.md)
 - [An order that gives up exactness can undo 25 minutes](giving-up-exactness.md) \*
 - [One start without `chip.marks` destroyed a vault on TPMs](one-start-without-marks-loses-all.md)
 - [A TPM's "not now" halted its box](tpm-busy-halts-the-fleet.md)
+- [The last write wore a TPM out in nine and a half years](tpm-wears-out-early.md)
+- [A keeper's idle session would have stopped its box](keepers-session-idles.md)
 - [A record of an abandoned fork opened, if the fork began within an era](fork-within-an-era.md)
 - [One restored machine gave ten more guesses](one-restored-machine.md)
 - [A stand-in whose file is put back forgets](restored-stand-in.md) \*

@@ -14,8 +14,7 @@ the lockout, and lost three enrollments (an earlier measurement). One restored m
 - Every box that opens a copy under such an order adds the same first entry, which names the era. Nothing of the era commits without it, and an era's first entry is below the floor. The statement counts those eras.
 - In the lab, a TPM now has power until the box's children have ended.
 
-**Cost.** After 23 machines lose power with no warning, the vault stays closed until custodians sign [that order](giving-up-exactness.md). A start takes at most 7 writes in place of 6, so ten years now allow nine starts a day
-in place of ten: 498,495 writes. With ten they would take 524,066, so `ten_years_take_fewer_than_500_000_writes` keeps its ten and is expected to fail. Each rise also writes 256 bytes to a socket, which we have not measured. Orders, their files and the ledger's commands changed.
+**Cost.** After 23 machines lose power with no warning, the vault stays closed until custodians sign [that order](giving-up-exactness.md). The last write is one more write for each start, which [is saved elsewhere](tpm-wears-out-early.md). Each rise also writes 256 bytes to a socket, which we have not measured. Orders, their files and the ledger's commands changed.
 The unit's settings follow systemd's manual, and have not run under systemd.
 
 **Test.** `hostile/tpm/endings.rs` ends a fleet by four signals, by the keepers' death and by a power cut. `hostile/tpm/chip/last_write.rs` ends a box, or its power, at every TPM message.
@@ -23,6 +22,5 @@ The unit's settings follow systemd's manual, and have not run under systemd.
 
 **Review.** An independent review found that the keeper's input was a pipe, which any process of the same user could open through `/proc` before the keeper had hardened. That gave the key to the last write, and so any marks.
 It is now a socket, which cannot be opened so (`no_other_process_can_open_a_keepers_input_before_it_has_hardened`). Whoever may *trace* a process in that moment can trace the box in its own, and read the root.
-By reading, it found no way to an old last write through a paused keeper, a full socket, a regain or a join, and none to an inexact era that is not counted. It could not win back the tenth start: an advance at the very bound still takes 508,613 writes,
-and a start's two increments cannot be one, since an earlier start may have left a file with the next count. One risk is untested: the keeper's session idles, so behind Linux's resource manager
-a real TPM may reach its *context gap* and refuse the box's commands. The box would stop, and the keeper would still write.
+By reading, it found no way to an old last write through a paused keeper, a full socket, a regain or a join, and none to an inexact era that is not counted.
+It suspected that [the keeper's idle session](keepers-session-idles.md) could stop a box.

@@ -87,6 +87,10 @@ pub(super) trait Tpm: Send {
     /// With `anew`, it first replaces whatever is in that place.
     fn write_keyed(&mut self, place: u8, key: &[u8; 32], bytes: &[u8], anew: bool) -> Result<()>;
 
+    /// Begins a session in one quick command. It has no secret of its own, so it is fit only for the keyed places.
+    fn begin_keyed_session(&mut self) -> Result<()>;
+    fn end_session(&mut self) -> Result<()>;
+
     /// Derives the endorsement key afresh, and returns its modulus. From then on, only that key's holder can
     /// read what we send or answer it. Call it before anything that is secret.
     fn endorse(&mut self) -> Result<Vec<u8>>;

@@ -149,8 +149,8 @@ impl Esapi {
             .ok_or_else(garbled)
     }
 
-    fn begin_private(&mut self, salt: KeyHandle) -> Result<()> {
-        let session = self.start(SessionType::Hmac, Some(salt))?;
+    fn begin_private(&mut self, salt: Option<KeyHandle>) -> Result<()> {
+        let session = self.start(SessionType::Hmac, salt)?;
         let both = SessionAttributesBuilder::new()
             .with_decrypt(true)
             .with_encrypt(true);
@@ -166,7 +166,7 @@ impl Esapi {
         if self.private.is_none() {
             let template = ek::create_ek_public_from_default_template_2(ECC, None)?;
             let salt = self.primary(Hierarchy::Null, template)?.0;
-            self.begin_private(salt)?;
+            self.begin_private(Some(salt))?;
             self.flush(salt)?;
         }
         Ok(self.private)
@@ -439,12 +439,21 @@ impl Tpm for Esapi {
         self.writing(|tpm| tpm.nv_write(NvAuth::NvIndex(index), index, padded[..].try_into()?, 0))
     }
 
+    fn begin_keyed_session(&mut self) -> Result<()> {
+        self.begin_private(None)
+    }
+
+    fn end_session(&mut self) -> Result<()> {
+        let session = self.private.take();
+        session.map_or(Ok(()), |it| self.flush(SessionHandle::from(it)))
+    }
+
     fn endorse(&mut self) -> Result<Vec<u8>> {
         // Never the copy at the usual persistent handle, which the TPM's owner can fill with a key of their own.
         let template = ek::create_ek_public_from_default_template_2(RSA, None)?;
         let (key, public) = self.primary(Hierarchy::Endorsement, template)?;
         self.endorsement = Some(key);
-        self.begin_private(key)?;
+        self.begin_private(Some(key))?;
         // Anything can repeat a genuine TPM's public key. Only its holder can answer in this session.
         self.privately(|tpm| tpm.get_random(1))?;
         match public {

@@ -131,15 +131,20 @@ pub fn keep_marks() -> Result<()> {
         true => connect(&connection)?,
         false => connect(&the_hosts_own())?,
     };
-    // The session begins now and ends with this boot. The last write is then a single command, for a failing supply.
+    tpm.begin_keyed_session()?;
     let found = tpm.read_keyed(PLACE, &place.0)?;
     found.ok_or(ChipError::Disturbed("marks"))?;
+    // A session that idles falls behind the box's, and at the TPM's context gap the box's commands would fail.
+    tpm.end_session()?;
     answer()?;
     let mut last = None;
     while let Some(copy) = hear()? {
         last = Some(copy);
     }
-    last.map_or(Ok(()), |last| place.make(&mut *tpm, &last, false))
+    let Some(last) = last else { return Ok(()) };
+    // Only two commands are left, since the supply may be failing.
+    tpm.begin_keyed_session()?;
+    place.make(&mut *tpm, &last, false)
 }
 
 /// `None` once the box has ended. After any other failure the box may live, so nothing must be written.

@@ -74,6 +74,8 @@ pub const MAX_EMPTY_ENTRIES: u64 = 148;
 /// An advance begins at one of these counts, 23 minutes or more after the last, which a TPM bears for ten years.
 /// It then has a minute or more before the box must wait for it.
 pub const EARLY_EMPTY_ENTRIES: Range<u64> = 138..144;
+/// A box that joins syncs nothing until so many logs have begun. They share one advance, which pays for the last write.
+pub const LOGS_IN_FIRST_SYNC: usize = 2;
 
 // The allowance.
 

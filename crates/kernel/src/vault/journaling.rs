@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::Vault;
 use crate::base::LOGS;
 use crate::base::hardware::{Position, Recall};
-use crate::base::tuning::ORDER_TICKS;
+use crate::base::tuning::{LOGS_IN_FIRST_SYNC, ORDER_TICKS};
 use crate::consensus::opening::Opening;
 use crate::context::host::{Effect, Host};
 use crate::disk::journal::{Done, Found, Job, JournalDone, JournalJob};
@@ -18,6 +18,7 @@ pub(super) struct Journaling {
     pub found: Found,
     underway: Option<Underway>,
     next_sync: Duration,
+    has_synced: bool,
     /// The size at which the journal's segment ends. It is unknown until the segment has begun.
     segment_end: Option<u64>,
     segment_is_full: bool,
@@ -44,6 +45,7 @@ impl Journaling {
             found,
             underway: None,
             next_sync: now,
+            has_synced: false,
             segment_end: None,
             segment_is_full: false,
             unread_since: [None; LOGS],
@@ -67,8 +69,16 @@ impl<H: Host> Vault<H> {
             .filter_map(|log| log.consensus.sync_at(&self.cx))
             .min();
         wanted
-            .filter(|_| free)
+            .filter(|_| free && !self.spares_its_tpm())
             .map(|at| at.max(self.journal.next_sync))
+    }
+
+    /// A box is of no use with one log. But in a reopening the others may have no leader until it has synced its copy.
+    fn spares_its_tpm(&self) -> bool {
+        let begun = (self.logs.iter()).filter(|log| log.consensus.sync_at(&self.cx).is_some());
+        self.cx.charter.tpm.is_some()
+            && (!self.journal.has_synced && self.opening.is_none())
+            && begun.count() < LOGS_IN_FIRST_SYNC
     }
 
     /// A snapshot only names records. After a power cut this box's journal may be all that holds them, and entries
@@ -115,6 +125,7 @@ impl<H: Host> Vault<H> {
             return;
         } else {
             self.journal.next_sync = self.cx.now + self.cx.tuning.batch / 3;
+            self.journal.has_synced = true;
             let mut edits = Vec::new();
             underway.edits = self
                 .logs

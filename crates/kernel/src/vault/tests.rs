@@ -7,7 +7,10 @@ use crate::base::hardware::{Marks, Position};
 use crate::charter::order::{OrderId, SignedOrder};
 use crate::disk::journal::{Done, Job, JournalJob};
 use crate::fixtures::{context, incarnation, order};
+use crate::frames::{Checkpoint, Kind, RaftFrame, Snapshot};
+use crate::ledger::blocks::Tip;
 use crate::policy::Policy;
+use crate::releases::{Approvals, TpmTerms};
 
 const NAMED: Position = Position { term: 1, index: 9 };
 
@@ -102,6 +105,59 @@ fn a_chip_accepts_an_order_only_while_a_majority_are_willing_to() {
     assert!(!accepts(&mut vault), "that is its own word, sent back");
     vault.receive(2, Frame::Willing(id, 2));
     assert!(accepts(&mut vault));
+}
+
+/// Each sync with a base takes an advance, and the test of a TPM's wear counts on this.
+#[test]
+fn on_a_tpm_the_logs_of_a_box_that_joins_begin_in_four_syncs_however_far_apart_they_come() {
+    let clock = Rc::<Cell<Duration>>::default();
+    let (mut vault, _, found) = box_with(Position::GENESIS, clock.clone());
+    vault.cx.charter.tpm = Some(TpmTerms {
+        makers: Vec::new(),
+        approvals: Approvals {
+            least_version: 0,
+            releases: Vec::new(),
+        },
+    });
+    let (leader, me) = (incarnation(1, 0, 0), vault.cx.me);
+    let mut bases = Vec::new();
+    for log in 0..LOGS as u8 {
+        // So the store holds all that it stands on.
+        let mut tip = Tip::genesis();
+        tip.through.index = 0;
+        let snapshot = Snapshot {
+            checkpoint: Checkpoint { at: NAMED, tip },
+            voters: vec![leader.raft_id()],
+            outgoing: Vec::new(),
+            learners: vec![me.raft_id()],
+        };
+        let frame = RaftFrame {
+            era: 0,
+            order: OrderId([0; _]),
+            from: leader,
+            to: me,
+            term: 1,
+            at: Position::default(),
+            commit: Position::default(),
+            backed: true,
+            kind: Kind::Snapshot(snapshot.into()),
+        };
+        vault.receive(1, Frame::Log(log, LogFrame::Raft(frame)));
+        for _ in 0..60 {
+            clock.update(|now| now + Duration::from_secs(1));
+            vault.poll();
+            for effect in vault.cx.host.take_effects() {
+                if let crate::policy::Effect::Journal(JournalJob(Job::Write { edits, .. })) = effect
+                {
+                    bases.push(edits.iter().filter(|it| it.base.is_some()).count());
+                    let result = Ok(Done::Written { segment_bytes: 0 });
+                    vault.handle(Event::Journal(JournalDone { result, found }));
+                }
+            }
+        }
+    }
+    bases.retain(|count| *count > 0);
+    assert_eq!(bases, [2, 1, 1, 1]);
 }
 
 /// If each saved as soon as it served again, all would stop serving together.

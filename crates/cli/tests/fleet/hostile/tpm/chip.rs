@@ -12,7 +12,7 @@ use hushvault_chip::{ChipError, HeldChip};
 use hushvault_kernel::hardware::{Chip, Marks, Position, Recall};
 use hushvault_kernel::keys::{Membership, Seed};
 use hushvault_kernel::releases::{Approvals, DatedApprovals, Measurement, Release};
-use hushvault_kernel::tuning::EARLY_EMPTY_ENTRIES;
+use hushvault_kernel::tuning::{EARLY_EMPTY_ENTRIES, LOGS_IN_FIRST_SYNC};
 use hushvault_lab::folder::{Folder, Layout};
 use hushvault_lab::local::Lease;
 use hushvault_lab::tpm::{Maker, Powered};
@@ -649,20 +649,8 @@ async fn challenges_from_strangers_neither_wear_a_tpm_nor_lock_it() {
     );
 }
 
-/// The last write made each start dearer: see `journal/bugs/tpm-rollback-gives-guesses.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn ten_years_take_fewer_than_500_000_writes() {
-    let total = writes_in_ten_years(10);
-    assert!(total < 500_000, "known issue: {total} writes");
-}
-
-#[test]
-fn ten_years_of_nine_restarts_a_day_take_fewer_than_500_000_writes() {
-    assert!(writes_in_ten_years(9) < 500_000);
-}
-
-fn writes_in_ten_years(restarts_a_day: usize) -> usize {
     let mut bench = Workbench::new();
     let writes = |bench: &Workbench| std::mem::take(&mut bench.tap.traffic().writes);
     let chip = bench.member(&[1]);
@@ -694,16 +682,17 @@ fn writes_in_ten_years(restarts_a_day: usize) -> usize {
     drop((chip, handle));
     let start = first_rise + writes(&bench);
 
-    // The restarts, a reopening a day and an upgrade a week. Each log may take an advance of its own for a
-    // start and for a new era, and two for each of an upgrade's two amendments.
+    // Ten restarts and a reopening a day and an upgrade a week. Each log may take an advance of its own for a
+    // start and for a new era, and two for each of an upgrade's two amendments. But a start's first logs share one.
     let (days, period) = (3653, 10 * EARLY_EMPTY_ENTRIES.start as usize);
     let each_log = LOGS * advance;
+    let shared = (LOGS_IN_FIRST_SYNC - 1) * advance;
     let total = joining
         + days * 86_400 / period * advance
-        + days * (restarts_a_day * (start + each_log) + reopening + each_log)
+        + days * (10 * (start + each_log - shared) + reopening + each_log)
         + days / 7 * (upgrade + 4 * each_log);
     println!(
         "joining {joining}, start {start}, advance {advance}, reopening {reopening}, upgrade {upgrade}: {total}"
     );
-    total
+    assert!(total < 500_000);
 }

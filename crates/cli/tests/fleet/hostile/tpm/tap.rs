@@ -1,5 +1,6 @@
 //! A tap on the wire between a box and its TPM, which counts commands, slows them, and cuts the power.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
@@ -11,6 +12,10 @@ use crate::rig::eventually;
 
 /// `EvictControl`, `NV_UndefineSpace`, `NV_DefineSpace`, `NV_Increment` and `NV_Write`.
 const WRITES: [u32; 5] = [0x120, 0x122, 0x12a, 0x134, 0x137];
+const START_AUTH_SESSION: &[u8] = &[0, 0, 1, 0x76];
+const FLUSH_CONTEXT: &[u8] = &[0, 0, 1, 0x65];
+/// `TPM_RC_FAILURE`.
+const FAILURE: u32 = 0x101;
 
 #[derive(Default)]
 pub struct Traffic {
@@ -24,7 +29,34 @@ pub struct Traffic {
     pub warnings: Vec<Option<u32>>,
     pub messages: usize,
     pub writes: usize,
+    /// As behind Linux's resource manager, commands fail once some session has idled for so many.
+    pub context_gap: Option<usize>,
+    /// For each session, the number of commands since its last use.
+    pub idle: BTreeMap<[u8; 4], usize>,
     pub overheard: Vec<u8>,
+}
+
+impl Traffic {
+    fn warning(&mut self, command: &[u8]) -> Option<u32> {
+        let is_used = |handle: &[u8; 4]| command.windows(4).any(|bytes| bytes == handle);
+        let mut others = self.idle.iter().filter(|(handle, _)| !is_used(handle));
+        if others.any(|(_, idle)| Some(*idle) == self.context_gap) {
+            return Some(FAILURE);
+        }
+        for (handle, idle) in &mut self.idle {
+            *idle = if is_used(handle) { 0 } else { *idle + 1 };
+        }
+        self.warnings.pop().flatten()
+    }
+
+    fn follow_sessions(&mut self, command: &[u8], answer: &[u8]) {
+        let handle = |message: &[u8]| message.get(10..14)?.try_into().ok();
+        match (&command[6..10], handle(command), handle(answer)) {
+            (START_AUTH_SESSION, _, Some(new)) => self.idle.insert(new, 0),
+            (FLUSH_CONTEXT, Some(old), _) => self.idle.remove(&old),
+            _ => None,
+        };
+    }
 }
 
 pub struct Tap {
@@ -108,7 +140,7 @@ fn relay(mut caller: TcpStream, tpm: u16, traffic: &Mutex<Traffic>) -> io::Resul
         Ok((message, traffic.delay))
     };
     let (command, delay) = pass(&mut caller)?;
-    if let Some(Some(code)) = traffic.lock().unwrap().warnings.pop() {
+    if let Some(code) = traffic.lock().unwrap().warning(&command) {
         return caller
             .write_all(&[[0x80, 1, 0, 0, 0, 10].as_slice(), &code.to_be_bytes()].concat());
     }
@@ -122,5 +154,7 @@ fn relay(mut caller: TcpStream, tpm: u16, traffic: &Mutex<Traffic>) -> io::Resul
     };
     let mut tpm = TcpStream::connect((Ipv4Addr::LOCALHOST, tpm))?;
     tpm.write_all(&command)?;
-    caller.write_all(&pass(&mut tpm)?.0)
+    let (answer, _) = pass(&mut tpm)?;
+    traffic.lock().unwrap().follow_sessions(&command, &answer);
+    caller.write_all(&answer)
 }

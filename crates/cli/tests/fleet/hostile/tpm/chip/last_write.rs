@@ -94,6 +94,20 @@ fn no_other_process_can_open_a_keepers_input_before_it_has_hardened() {
     assert!(bench.file("keeper.ran").exists() && !bench.file("keeper.opened").exists());
 }
 
+/// A TPM numbers the sessions that it swaps out, and some have only a byte for the distance between two.
+#[test]
+fn a_keeper_that_has_long_been_idle_neither_stops_its_box_nor_misses_the_last_write() {
+    let mut bench = Workbench::new();
+    let (mut chip, old) = bench.rise_twice();
+    bench.tap.traffic().context_gap = Some(255);
+    // Each takes two commands.
+    (0..130).for_each(|_| chip.begin_advance()().unwrap());
+    chip.raise(marks(1, 10)).unwrap();
+    drop(chip);
+    bench.tap.traffic().context_gap = None;
+    assert_eq!(bench.finds_with(&old), (10, Recall::Exact));
+}
+
 /// The box's end leaves its keeper the power, and a power cut does not.
 #[test]
 fn a_box_or_its_power_can_end_at_any_command_and_marks_that_pass_for_exact_are() {
@@ -101,8 +115,8 @@ fn a_box_or_its_power_can_end_at_any_command_and_marks_that_pass_for_exact_are()
     drop(bench.member(&[1]));
     let mut index = 0;
     for has_power in [true, false] {
-        // Three advances take 12 messages, and the last write two.
-        for cut in 0..=14 {
+        // Three advances take 12 messages, and the last write four.
+        for cut in 0..=16 {
             let mut chip = bench.boot(1).unwrap();
             chip.regain().unwrap();
             drop(chip);
@@ -125,7 +139,7 @@ fn a_box_or_its_power_can_end_at_any_command_and_marks_that_pass_for_exact_are()
                 bench.tap.traffic().cut_after = None;
             }
             drop(chip);
-            assert!(cut < 14 || bench.tap.traffic().messages == messages + cut);
+            assert!(cut < 16 || bench.tap.traffic().messages == messages + cut);
             bench.tap.traffic().cut_after = None;
 
             let latest = fs::read(bench.file("chip.marks")).unwrap();
