@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
 /// More than any chip's file or certificate has.
-const MAX_BYTES: u64 = 1 << 20;
+const MAX_BYTES: u64 = 2 << 20;
 
 /// Anyone knows this key, so its tags show damage and nothing more.
 pub const CHECKSUM: &[u8; 32] = b"hushvault 1 chip file's checksum";

@@ -26,8 +26,8 @@ use serde::{Deserialize, Serialize};
 use self::certificates::{SigningKey, certify};
 pub use self::error::ChipError;
 use self::error::Result;
-pub use self::stand_in::ChipKey;
 use self::stand_in::StandIn;
+pub use self::stand_in::{ChipKey, Claims};
 use self::tpm::TpmHandle;
 
 /// Covers the whole file. Every later format must keep it where it is, at the start of the device.
@@ -83,14 +83,25 @@ impl HeldChip {
         }
     }
 
-    /// A TPM needs approvals that cover this release, and a stand-in takes none. A power cut leaves the chip blank
-    /// or a member.
-    pub fn join(&mut self, membership: Membership, approved: Option<DatedApprovals>) -> Result<()> {
-        self.join_when(membership, approved, false)
+    /// The key that a blank chip asks for the secrets with. It is the same at every start, and no earlier copy has it.
+    pub fn claimant(&self) -> Result<SigningKey> {
+        match &self.kind {
+            Kind::StandIn(file) => file.claimant(&self.path, &self.device),
+            Kind::Tpm(_) => Ok(self.device.key.clone()),
+        }
     }
 
+    /// Only a stand-in that founded its fleet keeps them.
+    pub fn claims(&self) -> Option<Claims> {
+        let is_founder = self.membership.as_ref()?.tenure == Default::default();
+        (is_founder && self.tpm().is_none()).then(|| Claims(self.path.clone()))
+    }
+
+    /// A TPM needs approvals that cover this release, and a stand-in takes none. A power cut leaves the chip blank
+    /// or a member.
+    ///
     /// `late` says that the fleet has opened. A TPM need not care: it can never be blank again under one identity.
-    pub fn join_when(
+    pub fn join(
         &mut self,
         membership: Membership,
         approved: Option<DatedApprovals>,

@@ -3,8 +3,10 @@
 //! | offset | holds |
 //! |---|---|
 //! | 0, 4096 | the two copies of the marks |
+//! | 2048, 6144 | two copies of the salt of its claim, written at its first start |
 //! | 8192 | the device: its keys and certificates, written by the factory |
 //! | after it | the membership, written once |
+//! | 65536 | in a founder, a block for each seat, with the claim that it gave the secrets to |
 //!
 //! The factory writes the device in the clear. A box that has a [`ChipKey`] seals it at its first start, and then seals
 //! the membership too, so a copy of the file gives nothing. Root on the running machine has that key as well.
@@ -12,16 +14,18 @@
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use hushvault_kernel::encode;
+use hushvault_kernel::charter::PublicKey;
 use hushvault_kernel::keys::{Membership, Sealer, TAG};
+use hushvault_kernel::{Seat, encode};
 use rustix::fs::OFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
+use crate::certificates::SigningKey;
 use crate::error::{ChipError, Result};
 use crate::files::{
     CHECKSUM, create_private, open_plain, pack, read_plain, read_small, sync_folder, unpack,
@@ -32,6 +36,11 @@ use crate::{Device, HeldChip, Kind, OurFormat, check_mark};
 /// A stand-in has no counter. The count in its marks rises once, after the membership is durable, and so tells a
 /// damaged membership from an unfinished one.
 const JOINED: u64 = 1;
+
+const SALTS: [usize; 2] = [BLOCK / 2, BLOCK + BLOCK / 2];
+
+/// Past the longest membership.
+pub(crate) const CLAIMS: usize = 16 * BLOCK;
 
 /// In the place of a format, it says that the device and the membership are sealed.
 const SEALED: u16 = 0x8001;
@@ -99,6 +108,10 @@ impl HeldChip {
             if let Some(membership) = &membership {
                 sealed.extend(&*pack(CHECKSUM, &unused.seal(membership)));
             }
+            if let Some(claims) = bytes.get(CLAIMS..) {
+                sealed.resize(CLAIMS, 0);
+                sealed.extend(claims);
+            }
             replace(path, &clear, &sealed).map_err(ChipError::at(path))?;
             return Self::stand_in(path, key, patience);
         }
@@ -118,6 +131,20 @@ impl HeldChip {
 }
 
 impl StandIn {
+    /// The salt is durable before anyone sees the key. With the factory's file and the salt, it still takes the `ChipKey`.
+    pub fn claimant(&self, path: &Path, device: &Device) -> Result<SigningKey> {
+        let bytes = read_plain(path).map_err(ChipError::at(path))?;
+        let copies = SALTS.map(|at| Some(unpack::<[u8; 32]>(CHECKSUM, bytes.get(at..)?)?.0));
+        let salt = copies[0].or(copies[1]).unwrap_or_else(crate::random);
+        for (at, _) in SALTS.iter().zip(copies).filter(|(_, it)| it.is_none()) {
+            self.marks.write(*at as u64, &salt)?;
+        }
+        let key = self.key.as_ref().map(|key| &*key.0);
+        let secrets = Zeroizing::new(encode(&(salt, &device.sealing_key, key)));
+        let seed = blake3::derive_key("hushvault 1 claimant", &secrets);
+        Ok(SigningKey::new(seed))
+    }
+
     /// A blank stand-in may be a leftover copy of one that has served. So if it is `late`, its marks start as lost.
     pub fn join(&mut self, membership: &Membership, late: bool) -> Result<()> {
         let at = self.membership_offset;
@@ -126,6 +153,30 @@ impl StandIn {
             None => self.marks.write(at, membership)?,
         }
         (self.marks).update(|copy| (copy.count, copy.lost) = (JOINED, late))
+    }
+}
+
+/// The founder's memory of whom it has given the secrets to. Before the first opening there is no log to keep it.
+pub struct Claims(pub(crate) PathBuf);
+
+impl Claims {
+    /// Whether this is the seat's first claim, which is then durable. A damaged block refuses every claim to its seat.
+    pub fn keep(&mut self, seat: Seat, claim: PublicKey) -> Result<bool> {
+        let (at, ours) = (CLAIMS + usize::from(seat) * BLOCK, pack(CHECKSUM, &claim));
+        let keep = || {
+            let file = open_plain(&self.0, OFlags::RDWR)?;
+            let mut kept = vec![0; ours.len()];
+            if file.metadata()?.len() > at as u64 {
+                file.read_exact_at(&mut kept, at as u64)?;
+            }
+            if kept.iter().all(|byte| *byte == 0) {
+                file.write_all_at(&ours, at as u64)?;
+            } else if kept != *ours {
+                return Ok(false);
+            }
+            file.sync_data().map(|()| true)
+        };
+        keep().map_err(ChipError::at(&self.0))
     }
 }
 

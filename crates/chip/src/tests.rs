@@ -91,9 +91,12 @@ fn one_process_at_a_time_holds_a_chip() {
 fn a_chip_joins_one_fleet_for_good_and_is_never_made_anew() {
     let chip = TestChip::new(&Factory::generate());
     let first = membership(&[&chip]);
-    chip.hold().unwrap().join(first.clone(), None).unwrap();
+    chip.hold()
+        .unwrap()
+        .join(first.clone(), None, false)
+        .unwrap();
     assert!(matches!(
-        chip.hold().unwrap().join(membership(&[&chip]), None),
+        chip.hold().unwrap().join(membership(&[&chip]), None, false),
         Err(ChipError::AlreadyMember(_))
     ));
     assert!(Factory::generate().make_chip(&chip.path).is_err());
@@ -116,7 +119,7 @@ fn a_charter_whose_mark_and_seed_disagree_is_neither_joined_nor_loaded() {
     for membership in [marked, unmarked] {
         let mut held = chip.hold().unwrap();
         assert!(matches!(
-            held.join(membership.clone(), None),
+            held.join(membership.clone(), None, false),
             Err(ChipError::FalseMark(..))
         ));
         let Kind::StandIn(file) = &mut held.kind else {
@@ -136,7 +139,7 @@ fn a_power_cut_while_joining_leaves_the_chip_free_to_join() {
     fs::write(&chip.path, [fs::read(&chip.path).unwrap(), half].concat()).unwrap();
     chip.hold()
         .unwrap()
-        .join(membership(&[&chip]), None)
+        .join(membership(&[&chip]), None, false)
         .unwrap();
     assert!(chip.hold().unwrap().membership().is_some());
 }
@@ -144,7 +147,7 @@ fn a_power_cut_while_joining_leaves_the_chip_free_to_join() {
 #[test]
 fn a_chip_that_joins_late_has_lost_its_marks_until_it_regains_them() {
     let chip = TestChip::new(&Factory::generate());
-    let joined = (chip.hold().unwrap()).join_when(membership(&[&chip]), None, true);
+    let joined = (chip.hold().unwrap()).join(membership(&[&chip]), None, true);
     joined.unwrap();
     chip.hold().unwrap().raise(marks(1, 9)).unwrap();
     assert_eq!(chip.hold().unwrap().recall(), Recall::Lost);
@@ -168,7 +171,7 @@ fn a_sealed_chip_shows_no_secret_and_opens_only_under_its_key() {
             hold_under(1)
         };
         let mut held = held.unwrap();
-        held.join(fleet.clone(), None).unwrap();
+        held.join(fleet.clone(), None, false).unwrap();
         held.raise(marks(1, 9)).unwrap();
         drop(held);
 
@@ -216,7 +219,7 @@ fn a_damaged_chip_is_an_error_and_never_a_blank_one() {
     let chip = TestChip::new(&Factory::generate());
     chip.hold()
         .unwrap()
-        .join(membership(&[&chip]), None)
+        .join(membership(&[&chip]), None, false)
         .unwrap();
     let sound = fs::read(&chip.path).unwrap();
     let flipped = |places: &[usize]| {
@@ -235,4 +238,43 @@ fn a_damaged_chip_is_an_error_and_never_a_blank_one() {
         fs::write(&chip.path, bytes).unwrap();
         assert!(matches!(chip.hold(), Err(ChipError::Damaged(_))));
     }
+}
+
+#[test]
+fn a_blank_chip_keeps_its_claim_through_damage_and_no_earlier_copy_has_it() {
+    let chip = TestChip::new(&Factory::generate());
+    let claim = || chip.hold().unwrap().claimant().unwrap().public();
+    let leftover = fs::read(&chip.path).unwrap();
+    let first = claim();
+    for copy in [0, BLOCK] {
+        let mut bytes = fs::read(&chip.path).unwrap();
+        bytes[copy..][..BLOCK].fill(0x55);
+        fs::write(&chip.path, bytes).unwrap();
+        assert_eq!(claim(), first);
+    }
+    fs::write(&chip.path, leftover).unwrap();
+    assert_ne!(claim(), first);
+}
+
+#[test]
+fn a_founder_keeps_each_seats_first_claim_though_it_is_sealed_later_or_damaged() {
+    let chip = TestChip::new(&Factory::generate());
+    let joined = (chip.hold().unwrap()).join(membership(&[&chip]), None, false);
+    joined.unwrap();
+    let mut claims = chip.hold().unwrap().claims().unwrap();
+    let mut keep = |seat, byte| {
+        let claim = hushvault_kernel::charter::PublicKey([byte; 32]);
+        claims.keep(seat, claim).unwrap()
+    };
+    assert!(keep(254, 1) && keep(1, 2));
+
+    let key = chip.path.with_file_name("key");
+    fs::write(&key, [1; 32]).unwrap();
+    HeldChip::stand_in(&chip.path, ChipKey::read(&key).ok(), Duration::ZERO).unwrap();
+    assert!(!keep(254, 2) && !keep(1, 1) && keep(254, 1) && keep(1, 2));
+
+    let mut bytes = fs::read(&chip.path).unwrap();
+    bytes[stand_in::CLAIMS + BLOCK..][..BLOCK].fill(0x55);
+    fs::write(&chip.path, bytes).unwrap();
+    assert!(!keep(1, 3) && keep(2, 3));
 }

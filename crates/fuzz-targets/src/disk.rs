@@ -223,7 +223,7 @@ impl Default for Chips {
         Factory::generate().make_chip(&path).unwrap();
         HeldChip::stand_in(&path, None, Duration::ZERO)
             .unwrap()
-            .join(MEMBERSHIP.clone(), None)
+            .join(MEMBERSHIP.clone(), None, false)
             .unwrap();
         Self {
             sound: fs::read(path).unwrap(),

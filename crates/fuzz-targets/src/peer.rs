@@ -26,10 +26,10 @@ impl Target for Hellos {
         // A member's hello, a blank chip's, and a welcome.
         let hellos = [
             encode(&(0_u8, [1_u8; 32], MEMBERSHIP.tenure)),
-            encode(&1_u8),
+            encode(&(1_u8, [[1_u8; 32]; 3])),
             encode(&(2_u8, &*MEMBERSHIP, None::<()>, false)),
         ];
-        let framed = |body: Vec<u8>| [&[0, 2], &(body.len() as u16).to_be_bytes(), &*body].concat();
+        let framed = |body: Vec<u8>| [&[0, 3], &(body.len() as u16).to_be_bytes(), &*body].concat();
         hellos.map(framed).into()
     }
 

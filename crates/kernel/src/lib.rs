@@ -82,4 +82,4 @@ pub use ledger::{Ledger, Put};
 pub use operator::{LogStatus, Notice, RefusedCopy, Stall, Status};
 pub use requests::{Operation, Request, Trying};
 pub use storage::Files;
-pub use vault::{Event, Start, Vault};
+pub use vault::{Event, Start, Unwelcome, Vault};

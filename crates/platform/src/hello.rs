@@ -5,15 +5,16 @@
 use std::io;
 use std::sync::{Arc, Mutex};
 
+use hushvault_chip::certificates::SigningKey;
 use hushvault_chip::tpm::TpmHandle;
 use hushvault_chip::tpm::evidence::{Answer, Challenge, Claim, Evidence, Unproven};
 use hushvault_chip::{ChipError, lock, random};
 use hushvault_kernel::amendment::{InForce, Tenure};
-use hushvault_kernel::charter::{Charter, PublicKey};
+use hushvault_kernel::charter::{Charter, PublicKey, Signature};
 use hushvault_kernel::keys::{Keys, Membership, Seed};
 use hushvault_kernel::order::Signed;
 use hushvault_kernel::releases::DatedApprovals;
-use hushvault_kernel::{Seat, encode};
+use hushvault_kernel::{Seat, Unwelcome, encode};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -30,8 +31,8 @@ const VERSION: u16 = 3;
 pub enum Hello {
     /// "I hold the fleet's secrets", with the link proof and the tenure that came with them.
     Member([u8; 32], Tenure),
-    /// "I belong to no fleet yet."
-    Unfounded,
+    /// "I belong to no fleet yet", with the chip's claim, and its signature on this connection.
+    Unfounded(PublicKey, Signature),
     /// A member's answer to an unfounded chip that holds a seat. A TPM gets the approvals too. The last says
     /// whether the fleet has opened.
     Welcome(Membership, Option<DatedApprovals>, bool),
@@ -51,10 +52,8 @@ pub enum LinkError {
     Version(u16),
     #[error("the chip {0} holds no seat in this fleet")]
     NoSeat(PublicKey),
-    #[error("this box does not serve, so it cannot tell whether the chip {0} still holds a seat")]
-    OutOfDate(PublicKey),
-    #[error("the chip in seat {0} has had the secrets; a blank copy of it gets none")]
-    NotAwaited(Seat),
+    #[error(transparent)]
+    Unwelcome(#[from] Unwelcome),
     #[error("that address belongs to seat {0}; correct `peers` in the config")]
     OtherSeat(Seat),
     #[error("the peer does not hold this fleet's secrets")]
@@ -67,6 +66,39 @@ pub enum LinkError {
     Unproven(#[from] Unproven),
     #[error(transparent)]
     Chip(#[from] ChipError),
+}
+
+pub enum Caller {
+    Member(Link),
+    Blank(Applicant),
+}
+
+/// A blank chip that has a seat, and has shown what it is.
+pub struct Applicant {
+    peer: Certified,
+    tenure: Tenure,
+    claim: PublicKey,
+    approved: Option<DatedApprovals>,
+    /// Of the amendment that it was examined under.
+    pub(crate) serial: u32,
+}
+
+/// The secrets, on their way to a chip that has been admitted. It links once it has booted.
+pub struct Welcome {
+    peer: Certified,
+    hello: Hello,
+}
+
+impl Applicant {
+    pub fn seat(&self) -> Seat {
+        self.tenure.seat
+    }
+}
+
+impl Welcome {
+    pub async fn give(mut self) -> io::Result<()> {
+        say(&mut self.peer, &self.hello).await
+    }
 }
 
 /// A box that belongs to a fleet, as its peers meet it.
@@ -103,13 +135,7 @@ impl Credentials {
         expect(tenure.seat).map(|()| self.link(peer, tenure))
     }
 
-    /// `None` means that the caller was unfounded and has been welcomed. It links once it has booted.
-    pub async fn answer(
-        &self,
-        tcp: TcpStream,
-        in_force: &InForce,
-        is_current: bool,
-    ) -> Result<Option<Link>, LinkError> {
+    pub async fn answer(&self, tcp: TcpStream, in_force: &InForce) -> Result<Caller, LinkError> {
         let mut peer = self.tls.accept(tcp).await?;
         let hello = hear(&mut peer.stream).await;
         if let Err(LinkError::Version(_)) = hello {
@@ -121,9 +147,9 @@ impl Credentials {
             Hello::Member(proof, tenure) if tenure.seat < self.seat() => {
                 self.check(&peer, proof, tenure, in_force)?;
                 self.prove(&mut peer).await?;
-                Ok(Some(self.link(peer, tenure)))
+                Ok(Caller::Member(self.link(peer, tenure)))
             }
-            blank @ (Hello::Unfounded | Hello::Attested(_)) => {
+            blank @ (Hello::Unfounded(..) | Hello::Attested(_)) => {
                 // A genuine chip is not enough, or an operator could buy one and ask for the secrets. Nor is a
                 // signed amendment, which retired custodians could show to a box with an old disk: only a
                 // committed one is ever in force.
@@ -131,34 +157,48 @@ impl Credentials {
                     .charter
                     .seat_of(&peer.chip)
                     .ok_or(LinkError::NoSeat(peer.chip))?;
-                // An old or empty disk shows retired chips in their seats.
-                if !is_current {
-                    return Err(LinkError::OutOfDate(peer.chip));
-                }
-                let approved = match (blank, &in_force.charter.tpm) {
-                    (Hello::Unfounded, None) => None,
-                    (Hello::Attested(evidence), Some(terms)) => Some(
-                        self.examine(&mut peer, &evidence, &terms.makers, in_force)
-                            .await?,
-                    ),
+                let (claim, approved) = match (blank, &in_force.charter.tpm) {
+                    (Hello::Unfounded(claim, signature), None)
+                        if claim.signed(&claim_on(&peer), &signature) =>
+                    {
+                        (claim, None)
+                    }
+                    (Hello::Attested(evidence), Some(terms)) => {
+                        let approved = self.examine(&mut peer, &evidence, &terms.makers, in_force);
+                        (evidence.identity, Some(approved.await?))
+                    }
                     _ => return Err(LinkError::Unexpected),
                 };
-                let tenure = in_force.tenure(seat);
-                let late = lock(&self.roll).awaits(tenure);
-                let late = late.ok_or(LinkError::NotAwaited(seat))?;
-                let membership = Membership {
-                    tenure,
-                    ..self.membership.clone()
-                };
-                say(&mut peer, &Hello::Welcome(membership, approved, late)).await?;
-                tracing::info!(
-                    seat,
-                    "gave the fleet's secrets to the chip that holds this seat"
-                );
-                Ok(None)
+                Ok(Caller::Blank(Applicant {
+                    peer,
+                    tenure: in_force.tenure(seat),
+                    claim,
+                    approved,
+                    serial: in_force.serial(),
+                }))
             }
             _ => Err(LinkError::Unexpected),
         }
+    }
+
+    /// `vault` has the last word. `late` says that the fleet has opened.
+    pub fn admit(
+        &self,
+        applicant: Applicant,
+        late: bool,
+        vault: impl FnOnce(Tenure, PublicKey) -> Result<(), Unwelcome>,
+    ) -> Result<Welcome, LinkError> {
+        let Applicant { tenure, claim, .. } = applicant;
+        lock(&self.roll).enter(&self.membership.charter, tenure, claim)?;
+        vault(tenure, claim)?;
+        let membership = Membership {
+            tenure,
+            ..self.membership.clone()
+        };
+        Ok(Welcome {
+            peer: applicant.peer,
+            hello: Hello::Welcome(membership, applicant.approved, late),
+        })
     }
 
     /// A seat is not enough in a fleet on TPMs: the key that custodians named might be an operator's.
@@ -212,7 +252,9 @@ impl Credentials {
         if !in_force.may_link_with(&peer.chip, tenure) {
             return Err(LinkError::NoSeat(peer.chip));
         }
-        if self.keys.link_proof(&peer.channel, &peer.chip) != proof {
+        // A blank copy of this very chip could send our own proof back.
+        let is_ours = peer.chip == self.tls.chip;
+        if is_ours || self.keys.link_proof(&peer.channel, &peer.chip) != proof {
             return Err(LinkError::OtherFleet);
         }
         // A tenure from the future is only the peer's word, and must not shut out the seat's next chip.
@@ -267,10 +309,17 @@ pub fn found(tls: &ChipTls, signed: &Signed<Charter>) -> Result<Offer, String> {
 }
 
 /// Asks the box at the other end for its fleet's secrets, as an unfounded box does.
-pub async fn ask_to_join(tls: &ChipTls, tcp: TcpStream) -> Result<Offer, LinkError> {
+pub async fn ask_to_join(
+    tls: &ChipTls,
+    claimant: &SigningKey,
+    tcp: TcpStream,
+) -> Result<Offer, LinkError> {
     let mut peer = tls.connect(tcp).await?;
     match &tls.tpm {
-        None => say(&mut peer, &Hello::Unfounded).await?,
+        None => {
+            let signature = claimant.sign(&claim_on(&peer));
+            say(&mut peer, &Hello::Unfounded(claimant.public(), signature)).await?
+        }
         Some(tpm) => attest(&mut peer, tpm).await?,
     }
     let Hello::Welcome(membership, approved, late) = hear(&mut peer.stream).await? else {
@@ -301,6 +350,11 @@ pub async fn ask_to_join(tls: &ChipTls, tcp: TcpStream) -> Result<Offer, LinkErr
         approved,
         late,
     })
+}
+
+/// A blank chip asks whoever answers, and none of them may be able to pass its claim on.
+fn claim_on(peer: &Certified) -> Vec<u8> {
+    [&b"hushvault 1 claim"[..], &peer.channel].concat()
 }
 
 async fn attest(peer: &mut Certified, tpm: &TpmHandle) -> Result<(), LinkError> {

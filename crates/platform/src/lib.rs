@@ -19,7 +19,6 @@ mod tests;
 mod tls;
 
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Instant, SystemTime};
 
@@ -37,7 +36,9 @@ use hushvault_kernel::host::Host;
 use hushvault_kernel::keys::{Keys, Membership};
 use hushvault_kernel::order::Signed;
 use hushvault_kernel::releases::{DatedApprovals, Measurement};
-use hushvault_kernel::{Journal, JournalDone, JournalJob, LOGS, Seat, Start, Store, Tuning, Vault};
+use hushvault_kernel::{
+    Journal, JournalDone, JournalJob, LOGS, Seat, Start, Store, Tuning, Unwelcome, Vault,
+};
 use hushvault_protocol::FleetId;
 use hushvault_protocol::signed_file::SignedFile;
 use tokio::net::TcpStream;
@@ -45,7 +46,7 @@ use tokio::sync::watch;
 
 pub use self::documents::{Asked, Fleet, Question, Report};
 use self::hello::Credentials;
-pub use self::hello::LinkError;
+pub use self::hello::{Applicant, Caller, LinkError, Welcome};
 pub use self::link::{Link, PEER_SILENCE, Receiver, Sender};
 pub use self::process::{CHIP_PATIENCE, keep_marks};
 use self::roll::Roll;
@@ -57,8 +58,8 @@ pub mod kernel {
         CHUNK, Event, Files, Head, JournalDone, JournalJob, LEDGER_FILES, LOGS, Ledger, Locator,
         LogStatus, MAX_FRAME, NO_VERSION, Notice, Outcome, Parcel, Put, RECORD_FILES, Request,
         RequestId, Sealed, Seat, Situation, Slot, Stall, Status, Store, StoreJob, Tip, Tuning,
-        Usage, Vault, Wire, amendment, budget, chained_frames, charter, hardware, host, order,
-        tuning,
+        Unwelcome, Usage, Vault, Wire, amendment, budget, chained_frames, charter, hardware, host,
+        order, tuning,
     };
 
     pub mod calls {
@@ -134,14 +135,14 @@ impl Platform {
 
     /// Asks the box at the other end for its fleet's secrets.
     pub async fn ask_to_join(&self, tcp: TcpStream) -> Result<Offer, LinkError> {
-        lock(&self.blank).as_ref().ok_or(ChipError::NotBlank)?;
-        hello::ask_to_join(&self.tls, tcp).await
+        let claimant = lock(&self.blank).as_ref().map(HeldChip::claimant);
+        hello::ask_to_join(&self.tls, &claimant.ok_or(ChipError::NotBlank)??, tcp).await
     }
 
     /// For good.
     pub fn join(&self, offer: &Offer) -> Result<Arc<Member>, ChipError> {
         let mut chip = lock(&self.blank).take().ok_or(ChipError::Twice)?;
-        chip.join_when(offer.membership.clone(), offer.approved.clone(), offer.late)?;
+        chip.join(offer.membership.clone(), offer.approved.clone(), offer.late)?;
         Ok(self.become_member(chip, offer.membership.clone()))
     }
 
@@ -175,16 +176,16 @@ impl Platform {
 
     fn become_member(&self, chip: HeldChip, membership: Membership) -> Arc<Member> {
         let keys = Arc::new(Keys::new(&membership));
+        let roll = Roll::new(chip.claims()).into();
         let member = Member {
             fleet: SignedFile::new(&Fleet::of(&keys), |digest| chip.sign(digest).0),
             chip: Mutex::new(Some(chip)),
             known: watch::Sender::new((keys.founding().clone().into(), 0)),
-            is_current: false.into(),
             credentials: Credentials {
                 tls: self.tls.clone(),
                 membership,
                 keys,
-                roll: Mutex::new(Roll::new()),
+                roll,
             },
         };
         self.member.get_or_init(|| member.into()).clone()
@@ -199,8 +200,6 @@ pub struct Member {
     chip: Mutex<Option<HeldChip>>,
     /// What is in force, and the era, as the vault last told them.
     known: watch::Sender<(Arc<InForce>, u32)>,
-    /// Whether that is recent enough to give a blank chip the secrets by.
-    is_current: AtomicBool,
 }
 
 /// For the host to run. The journal and the stores block on the disk, so each wants a thread.
@@ -267,7 +266,6 @@ impl Member {
 
     /// Call after each poll. A host that does not leaves links and calls out of date, as an old disk would.
     pub fn follow(&self, vault: &Vault<impl Host>) {
-        lock(&self.credentials.roll).follow(vault.era(), vault.in_force(), vault.voters());
         self.known.send_if_modified(|(in_force, era)| {
             *era = vault.era();
             let serial = vault.in_force().serial();
@@ -278,10 +276,6 @@ impl Member {
             }
             is_amended
         });
-        // Before the first opening nobody can serve. Any other box might have been off since then.
-        let is_founding = vault.era() == 0 && self.is_founder();
-        let is_current = is_founding || vault.takes_requests();
-        self.is_current.store(is_current, SeqCst);
     }
 
     /// Call often. It returns the TPM's work, which blocks. That tells how often this process has written the TPM,
@@ -304,11 +298,22 @@ impl Member {
         self.credentials.dial(tcp, seat, &in_force).await
     }
 
-    /// `None` means that the caller was a blank chip with a seat, and has been given the secrets.
-    pub async fn answer(&self, tcp: TcpStream) -> Result<Option<Link>, LinkError> {
-        let is_current = self.is_current.load(SeqCst);
+    pub async fn answer(&self, tcp: TcpStream) -> Result<Caller, LinkError> {
         let (in_force, _) = self.known();
-        self.credentials.answer(tcp, &in_force, is_current).await
+        self.credentials.answer(tcp, &in_force).await
+    }
+
+    /// Decides by the vault as it is now, however long the hello took.
+    pub fn admit(
+        &self,
+        vault: &mut Vault<impl Host>,
+        applicant: Applicant,
+    ) -> Result<Welcome, LinkError> {
+        if applicant.serial != vault.in_force().serial() {
+            return Err(Unwelcome::OutOfDate.into());
+        }
+        let late = vault.era() > 0;
+        (self.credentials).admit(applicant, late, |chip, claim| vault.admit(chip, claim))
     }
 
     /// Ends once an amendment has retired the chip at the other end. The host must then drop the link, or that box

@@ -1,47 +1,51 @@
-//! Which chips have had the fleet's secrets. A seat gets them once, or a leftover blank copy of its stand-in would too.
+//! What a box itself remembers of who has had the fleet's secrets. The kernel's `vault/welcoming.rs` has the rest.
 
-use hushvault_kernel::amendment::{InForce, Tenure};
+use hushvault_chip::Claims;
+use hushvault_kernel::Unwelcome;
+use hushvault_kernel::amendment::Tenure;
+use hushvault_kernel::charter::{Charter, PublicKey};
+
+use crate::LinkError;
 
 pub struct Roll {
-    /// For each seat, the first generation that may still get them.
+    /// For each seat, the first generation that this box has not linked with.
     awaited: [u16; 256],
-    has_opened: bool,
+    /// The founder's.
+    claims: Option<Claims>,
 }
 
 impl Roll {
-    pub fn new() -> Self {
+    pub fn new(claims: Option<Claims>) -> Self {
         Self {
             awaited: [0; _],
-            has_opened: false,
+            claims,
         }
     }
 
-    /// That chip holds the secrets, or may.
+    /// That chip holds the secrets.
     pub fn note(&mut self, Tenure { seat, generation }: Tenure) {
         let awaited = &mut self.awaited[usize::from(seat)];
         *awaited = (u16::from(generation) + 1).max(*awaited);
     }
 
-    pub fn follow(
+    /// Fails if a copy of that chip may have had them.
+    pub fn enter(
         &mut self,
-        era: u32,
-        in_force: &InForce,
-        voters: impl IntoIterator<Item = Tenure>,
-    ) {
-        self.has_opened = era > 0;
-        voters.into_iter().for_each(|it| self.note(it));
-        // A reopening forgets who voted in a seat that it leaves vacant. So from then on a stand-in is awaited only
-        // while its seat changes hands. A TPM is never blank twice under one identity.
-        if era > 1 && in_force.charter.tpm.is_none() {
-            let holders = in_force.charter.all_seats().map(|it| in_force.tenure(it));
-            holders
-                .filter(|it| in_force.counts(*it))
-                .for_each(|it| self.note(it));
+        charter: &Charter,
+        chip: Tenure,
+        claim: PublicKey,
+    ) -> Result<(), LinkError> {
+        if u16::from(chip.generation) < self.awaited[usize::from(chip.seat)] {
+            return Err(Unwelcome::NotAwaited.into());
         }
-    }
-
-    /// `None` if that chip has had them, and otherwise whether it comes after the fleet's opening.
-    pub fn awaits(&self, Tenure { seat, generation }: Tenure) -> Option<bool> {
-        (u16::from(generation) >= self.awaited[usize::from(seat)]).then_some(self.has_opened)
+        // No log knows whom the founder welcomed before the first opening. A TPM has no copies.
+        if chip.generation == 0 && charter.tpm.is_none() {
+            let claims = self.claims.as_mut().ok_or(Unwelcome::NotTheFounder)?;
+            // The founder's own seat is taken, and its chip never asks.
+            if chip.seat == 0 || !claims.keep(chip.seat, claim)? {
+                return Err(Unwelcome::NotAwaited.into());
+            }
+        }
+        Ok(())
     }
 }

@@ -10,6 +10,8 @@ use tokio::net::TcpListener;
 use self::fixtures::{TestChip, membership};
 use super::*;
 
+mod hostile;
+
 #[path = "../../chip/src/tests/fixtures.rs"]
 mod fixtures;
 
@@ -17,8 +19,18 @@ async fn tcp(address: &str) -> TcpStream {
     TcpStream::connect(address).await.unwrap()
 }
 
-async fn ask_to_join(tls: &ChipTls, address: &str) -> Result<Offer, LinkError> {
-    hello::ask_to_join(tls, tcp(address).await).await
+async fn ask_to_join(chip: &TestChip, address: &str) -> Result<Offer, LinkError> {
+    let claimant = chip.hold().unwrap().claimant().unwrap();
+    hello::ask_to_join(&tls(chip), &claimant, tcp(address).await).await
+}
+
+impl TestChip {
+    fn copy(&self) -> Self {
+        let mut copy = Self::new(&Factory::generate());
+        std::fs::copy(&self.path, &copy.path).unwrap();
+        copy.identity = self.identity;
+        copy
+    }
 }
 
 fn chips<const N: usize>() -> [TestChip; N] {
@@ -35,10 +47,15 @@ fn member(chip: &TestChip, membership: &Membership) -> Credentials {
         .charter
         .seat_of(&chip.identity)
         .unwrap_or_default();
+    let mut held = chip.hold().unwrap();
+    if seat == 0 && held.membership().is_none() {
+        // So that it keeps claims. Some tests' memberships are not sound.
+        held.join(membership.clone(), None, false).ok();
+    }
     Credentials {
-        tls: tls(chip),
+        tls: ChipTls::new(&held.device, None).unwrap(),
         keys: Arc::new(Keys::new(membership)),
-        roll: Roll::new().into(),
+        roll: Roll::new(held.claims()).into(),
         membership: Membership {
             tenure: Tenure {
                 seat,
@@ -61,20 +78,25 @@ async fn meet<T>(
     host: Credentials,
     call: impl AsyncFnOnce(&str) -> T,
 ) -> (T, Result<Option<Seat>, LinkError>) {
-    meet_under(&host.keys.founding().clone(), host, call).await
+    meet_under(host.keys.founding(), &host, call).await
 }
 
+/// The vault admits everyone.
 async fn meet_under<T>(
     in_force: &InForce,
-    host: Credentials,
+    host: &Credentials,
     call: impl AsyncFnOnce(&str) -> T,
 ) -> (T, Result<Option<Seat>, LinkError>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let answer = async {
-        host.answer(listener.accept().await?.0, in_force, true)
-            .await
-            .map(|link| link.map(|link| link.seat()))
+        match host.answer(listener.accept().await?.0, in_force).await? {
+            Caller::Member(link) => Ok(Some(link.seat())),
+            Caller::Blank(applicant) => {
+                host.admit(applicant, false, |_, _| Ok(()))?.give().await?;
+                Ok(None)
+            }
+        }
     };
     tokio::join!(call(&address), answer)
 }
@@ -95,97 +117,49 @@ async fn two_members_link_and_the_seat_comes_from_the_chip() {
     assert!(matches!(misled, (Err(LinkError::OtherSeat(2)), Err(_))));
 }
 
-#[tokio::test]
-async fn a_seat_gets_the_secrets_once_and_is_told_if_the_fleet_has_opened() {
-    let [a, b] = chips();
-    let (fleet, listener) = (
-        membership(&[&a, &b]),
-        TcpListener::bind("127.0.0.1:0").await.unwrap(),
-    );
-    let (at, seat_1) = (
-        listener.local_addr().unwrap().to_string(),
-        member(&b, &fleet).membership.tenure,
-    );
-    let answer = async |host: &Credentials| {
-        let tcp = listener.accept().await.unwrap().0;
-        host.answer(tcp, host.keys.founding(), true).await.map(drop)
-    };
-    // Whether a blank copy of seat 1's chip is told that it is late, if it gets the secrets at all.
-    let welcome = async |host: &Credentials| {
-        let blank = tls(&b);
-        let (offer, _) = tokio::join!(ask_to_join(&blank, &at), answer(host));
-        offer.ok().map(|offer| offer.late)
-    };
-    let host = member(&a, &fleet);
-    assert_eq!(welcome(&host).await, Some(false));
-    for (voter, late) in [(None, Some(true)), (Some(seat_1), None), (None, None)] {
-        lock(&host.roll).follow(1, host.keys.founding(), voter);
-        assert_eq!(welcome(&host).await, late);
-    }
-
-    let (host, peer) = (member(&a, &fleet), member(&b, &fleet));
-    let call = async { host.dial(tcp(&at).await, 1, host.keys.founding()).await };
-    tokio::join!(call, answer(&peer)).1.unwrap();
-    assert_eq!(welcome(&host).await, None, "the two have linked");
+async fn is_welcomed(chip: &TestChip, host: &Credentials) -> bool {
+    let join = async |at: &str| ask_to_join(chip, at).await;
+    meet_under(host.keys.founding(), host, join).await.0.is_ok()
 }
 
-#[test]
-fn after_a_reopening_a_stand_in_is_awaited_only_while_its_seat_changes_hands() {
-    let [a, old, new] = chips();
-    let keys = Keys::new(&membership(&[&a, &old]));
-    let amendment = Amendment {
-        fleet: keys.fleet(),
-        serial: 1,
-        change: Provision::NewChip {
-            seat: 1,
-            chip: new.identity,
-        },
-    };
-    let changing = keys.founding().preview(&amendment).unwrap();
-    let mut roll = Roll::new();
-    for (in_force, late) in [(keys.founding(), None), (&changing, Some(true))] {
-        roll.follow(2, in_force, None);
-        assert_eq!(roll.awaits(in_force.tenure(1)), late);
-    }
-}
-
-/// See `journal/bugs/stand-in-is-not-sealed.md`.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn a_founder_that_was_kept_out_of_every_opening_welcomes_no_chip_twice() {
+async fn a_seat_gets_the_secrets_until_its_chip_has_linked() {
     let [a, b] = chips();
     let fleet = membership(&[&a, &b]);
-    // The founder restarts in between.
-    let welcome = async || {
-        let join = async |at: &str| ask_to_join(&tls(&b), at).await;
-        meet(member(&a, &fleet), join).await.0.is_ok()
-    };
-    assert!(welcome().await);
+    let (host, peer) = (member(&a, &fleet), member(&b, &fleet));
+    assert!(is_welcomed(&b, &host).await);
     assert!(
-        !welcome().await,
-        "known issue: a blank copy gets the secrets"
+        is_welcomed(&b, &host).await,
+        "the first welcome may be lost"
     );
+    let call = async |at: &str| host.dial(tcp(at).await, 1, host.keys.founding()).await;
+    meet(peer, call).await.1.unwrap();
+    assert!(!is_welcomed(&b, &host).await, "the two have linked");
 }
 
-/// See `journal/bugs/stand-in-is-not-sealed.md`.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
+async fn a_founder_that_was_kept_out_of_every_opening_welcomes_no_chip_twice() {
+    let [a, b] = chips();
+    let (fleet, copy) = (membership(&[&a, &b]), b.copy());
+    // The founder restarts in between.
+    assert!(is_welcomed(&b, &member(&a, &fleet)).await);
+    assert!(!is_welcomed(&copy, &member(&a, &fleet)).await);
+    assert!(
+        is_welcomed(&b, &member(&a, &fleet)).await,
+        "the first welcome may be lost"
+    );
+    assert!(!is_welcomed(&a, &member(&a, &fleet)).await);
+}
+
+/// A chip that comes later is the log's to remember: see `a_copy_of_a_new_chip_gets_nothing_though_its_original_has_yet_to_vote`.
+#[tokio::test]
 async fn no_box_welcomes_a_blank_copy_of_a_chip_that_has_joined_and_has_yet_to_vote() {
     let [a, b, c] = chips();
-    let fleet = membership(&[&a, &b, &c]);
-    let voters = [&a, &b].map(|chip| member(chip, &fleet).membership.tenure);
-    let welcome = async |chip| {
-        let host = member(chip, &fleet);
-        lock(&host.roll).follow(1, host.keys.founding(), voters);
-        let join = async |at: &str| ask_to_join(&tls(&c), at).await;
-        meet(host, join).await.0.is_ok()
-    };
-    // The original asks one box, and the copy another.
-    assert!(welcome(&a).await);
-    assert!(
-        !welcome(&b).await,
-        "known issue: a blank copy gets the secrets"
-    );
+    let (fleet, copy) = (membership(&[&a, &b, &c]), c.copy());
+    assert!(is_welcomed(&c, &member(&a, &fleet)).await);
+    for host in [&a, &b] {
+        assert!(!is_welcomed(&copy, &member(host, &fleet)).await);
+    }
 }
 
 #[tokio::test]
@@ -202,8 +176,11 @@ async fn frames_and_pings_cross_a_link_whole_and_in_order() {
         link.split().0.send(Some(9), &frames).await.unwrap()
     };
     let receive = async {
-        let link = host.answer(listener.accept().await.unwrap().0, keys.founding(), true);
-        let mut receiver = link.await.unwrap().unwrap().split().1;
+        let caller = host.answer(listener.accept().await.unwrap().0, keys.founding());
+        let Ok(Caller::Member(link)) = caller.await else {
+            panic!("a member gets a link");
+        };
+        let mut receiver = link.split().1;
         let time = std::cell::Cell::new(0);
         for sent in &frames {
             let frame;
@@ -229,10 +206,7 @@ async fn a_seated_chip_with_another_seed_gets_no_link() {
 async fn a_seated_chip_is_given_the_secrets() {
     let [a, b] = chips();
     let fleet = membership(&[&a, &b]);
-    let (given, _) = meet(member(&a, &fleet), async |at| {
-        ask_to_join(&tls(&b), at).await
-    })
-    .await;
+    let (given, _) = meet(member(&a, &fleet), async |at| ask_to_join(&b, at).await).await;
     assert_eq!(given.unwrap().membership.seed.expose(), fleet.seed.expose());
 }
 
@@ -240,7 +214,7 @@ async fn a_seated_chip_is_given_the_secrets() {
 async fn a_genuine_chip_without_a_seat_is_given_nothing() {
     let [a, operators] = chips();
     let met = meet(member(&a, &membership(&[&a])), async |at| {
-        ask_to_join(&tls(&operators), at).await
+        ask_to_join(&operators, at).await
     })
     .await;
     assert!(matches!(
@@ -264,7 +238,8 @@ async fn a_chip_from_another_factory_is_given_nothing_even_with_a_seat() {
     drop(genuine);
     let host = member(&a, &membership(&[&a, &forged]));
     let (given, answered) = meet(host, async |at| {
-        ask_to_join(&ChipTls::new(&device, None).unwrap(), at).await
+        let tls = ChipTls::new(&device, None).unwrap();
+        hello::ask_to_join(&tls, &device.key, tcp(at).await).await
     })
     .await;
     assert!(given.is_err());
@@ -284,10 +259,7 @@ async fn an_unfounded_box_takes_no_charter_that_is_invalid_or_leaves_out_the_sen
     let mut known_to_all = membership(&[&a, &b]);
     known_to_all.seed = hushvault_kernel::keys::Seed::public_for_tests();
     for offer in [lenient, known_to_all, membership(&[&b])] {
-        let (given, _) = meet(member(&a, &offer), async |at| {
-            ask_to_join(&tls(&b), at).await
-        })
-        .await;
+        let (given, _) = meet(member(&a, &offer), async |at| ask_to_join(&b, at).await).await;
         assert!(matches!(given, Err(LinkError::BadOffer)));
     }
 }
@@ -326,13 +298,13 @@ async fn a_new_chip_gets_the_secrets_only_once_its_amendment_is_in_force_and_the
             change,
         })
         .unwrap();
-    let join = async |at: &str| ask_to_join(&tls(&new), at).await;
+    let join = async |at: &str| ask_to_join(&new, at).await;
     assert!(matches!(
         meet(member(&host, &fleet), join).await,
         (Err(_), Err(LinkError::NoSeat(_)))
     ));
 
-    let given = meet_under(&amended, member(&host, &fleet), join)
+    let given = meet_under(&amended, &member(&host, &fleet), join)
         .await
         .0
         .unwrap()
@@ -349,13 +321,13 @@ async fn a_new_chip_gets_the_secrets_only_once_its_amendment_is_in_force_and_the
             membership: given.clone(),
             ..member(&new, &fleet)
         };
-        let met = meet_under(in_force, member(&host, &fleet), async |at| {
+        let met = meet_under(in_force, &member(&host, &fleet), async |at| {
             dial(caller, at, 1).await
         })
         .await;
         assert!(matches!(met, (Ok(()), Ok(Some(0)))));
     }
-    let met = meet_under(&amended, member(&host, &fleet), async |at| {
+    let met = meet_under(&amended, &member(&host, &fleet), async |at| {
         dial(member(&old, &fleet), at, 1).await
     })
     .await;
@@ -367,7 +339,7 @@ async fn the_founders_chip_takes_no_seed_from_a_peer() {
     let [founder, false_chip] = chips();
     let offer = membership(&[&founder, &false_chip]);
     let (given, _) = meet(member(&false_chip, &offer), async |at| {
-        ask_to_join(&tls(&founder), at).await
+        ask_to_join(&founder, at).await
     })
     .await;
     assert!(matches!(given, Err(LinkError::BadOffer)));
@@ -394,7 +366,7 @@ async fn a_fleet_on_tpms_gives_nothing_to_a_seated_key_with_no_evidence_or_anoth
         approvals,
     });
     let met = meet(member(&host, &fleet), async |at| {
-        ask_to_join(&tls(&operators), at).await
+        ask_to_join(&operators, at).await
     })
     .await;
     assert!(matches!(

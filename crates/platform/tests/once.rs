@@ -45,7 +45,7 @@ async fn a_process_takes_one_chip_which_asks_for_no_second_fleet_and_starts_one_
     let [chip, other] = [(); 2].map(|()| TestChip::new(&Factory::generate()));
     chip.hold()
         .unwrap()
-        .join(membership(&[&chip]), None)
+        .join(membership(&[&chip]), None, false)
         .unwrap();
     let platform = Platform::take(&chip.path, None, None).unwrap();
     assert!(matches!(

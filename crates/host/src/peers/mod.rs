@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hushvault_link::dial::Name;
-use hushvault_platform::{Link, LinkError, Member, Offer, Platform, Receiver, Sender};
+use hushvault_platform::{Caller, Link, LinkError, Member, Offer, Platform, Receiver, Sender};
 use hushvault_protocol::FleetId;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
@@ -21,7 +21,7 @@ pub use addresses::Addresses;
 use self::congestion::Congestion;
 use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Input, VaultHandle};
-use crate::kernel::{Event, Seat};
+use crate::kernel::{Event, Seat, Unwelcome};
 use crate::metrics::Metrics;
 use crate::outbox::{Outbox, Queue};
 use crate::tuning::{FIRST_BACKOFF, HANDSHAKE_PATIENCE, HANDSHAKES, LONGEST_BACKOFF};
@@ -97,19 +97,41 @@ impl Peers {
     }
 
     async fn answer(self: Arc<Self>, tcp: TcpStream, place: Place) {
-        let outcome = place.wait(self.member.answer(tcp)).await;
+        let outcome = place.wait(self.greet(tcp)).await;
         drop(place);
         match outcome {
             Some(Ok(Some(link))) => self.carry(link).await,
-            Some(Ok(None)) => {}
+            Some(Ok(None) | Err(LinkError::Unwelcome(Unwelcome::NotYet))) => {}
             // Only a chip that holds a seat gets this far.
-            Some(Err(LinkError::Unproven(error))) => {
+            Some(Err(
+                error @ (LinkError::Unproven(_)
+                | LinkError::Unwelcome(Unwelcome::NotAwaited)
+                | LinkError::Chip(_)),
+            )) => {
                 self.metrics.failed_links.inc();
                 tracing::warn!(%error, "a chip with a seat asked for the secrets, and was given none");
             }
             // Anyone can cause these, so they are counted and not logged.
             Some(Err(_)) | None => drop(self.metrics.failed_links.inc()),
         }
+    }
+
+    /// `None` means that the caller was a blank chip, and has been given the secrets.
+    async fn greet(&self, tcp: TcpStream) -> Result<Option<Link>, LinkError> {
+        let applicant = match self.member.answer(tcp).await? {
+            Caller::Member(link) => return Ok(Some(link)),
+            Caller::Blank(applicant) => applicant,
+        };
+        let seat = applicant.seat();
+        let admit = self
+            .vault
+            .with(|member, vault| member.admit(vault, applicant));
+        admit.await.ok_or(Unwelcome::OutOfDate)??.give().await?;
+        tracing::info!(
+            seat,
+            "gave the fleet's secrets to the chip that holds this seat"
+        );
+        Ok(None)
     }
 
     /// Carries frames both ways until the link ends.

@@ -67,6 +67,8 @@ pub(crate) enum CharterCommand {
     Swapped(Tenure),
     /// This era began with an order that gave up exactness. It changes nothing, and is there to be counted.
     ReopenedInexactly(u32),
+    /// This blank chip has asked for the secrets with this key. It changes nothing, and only a tenure's first counts.
+    Claimed(Tenure, PublicKey),
 }
 
 /// It goes into every report, so it keeps the amendments' effects and not their history, which is in the ledger.
@@ -193,6 +195,7 @@ impl InForce {
                 self.changing_hands.contains(&tenure.seat) && self.tenure(tenure.seat) == *tenure
             }
             CharterCommand::ReopenedInexactly(_) => true,
+            CharterCommand::Claimed(tenure, _) => self.tenure(tenure.seat) == *tenure,
         }
     }
 
@@ -203,7 +206,7 @@ impl InForce {
             CharterCommand::Swapped(tenure) => {
                 self.changing_hands.retain(|seat| *seat != tenure.seat)
             }
-            CharterCommand::ReopenedInexactly(_) => {}
+            CharterCommand::ReopenedInexactly(_) | CharterCommand::Claimed(..) => {}
         }
     }
 

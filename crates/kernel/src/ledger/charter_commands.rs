@@ -2,8 +2,9 @@
 
 use super::rulings::Ruling;
 use super::{Fact, Ledger};
+use crate::base::PublicKey;
 use crate::base::hardware::Position;
-use crate::charter::amendment::{Amendment, CharterCommand, InForce, Provision};
+use crate::charter::amendment::{Amendment, CharterCommand, InForce, Provision, Tenure};
 use crate::charter::order::Signed;
 use crate::ledger::Committed;
 
@@ -12,7 +13,9 @@ pub(crate) type Enacted = (u64, CharterCommand);
 
 impl Ledger {
     pub(crate) fn enact(&mut self, command: Committed<Box<CharterCommand>>) -> Ruling {
-        if self.in_force.allows(&command) {
+        let is_second =
+            matches!(**command, CharterCommand::Claimed(tenure, _) if self.claim(tenure).is_some());
+        if self.in_force.allows(&command) && !is_second {
             self.learn(Fact::Enacted(Box::new((
                 self.through(),
                 CharterCommand::clone(&command),
@@ -39,6 +42,15 @@ impl Ledger {
         let commands = self.charter_commands.iter();
         commands.filter_map(move |(_, command)| match command {
             CharterCommand::Amend(signed) if signed.order.serial > after => Some(signed),
+            _ => None,
+        })
+    }
+
+    /// The one key for which that chip may be given the secrets.
+    pub(crate) fn claim(&self, chip: Tenure) -> Option<PublicKey> {
+        let mut commands = self.charter_commands.iter();
+        commands.find_map(|(_, command)| match command {
+            CharterCommand::Claimed(tenure, key) if *tenure == chip => Some(*key),
             _ => None,
         })
     }

@@ -6,8 +6,9 @@ mod orders;
 mod saving;
 #[cfg(test)]
 mod tests;
+mod welcoming;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use hushvault_protocol::wire::Hint;
 use self::canvass::Canvass;
 use self::journaling::Journaling;
 use self::saving::Saving;
+pub use self::welcoming::Unwelcome;
 use crate::base::hardware::Recall;
 use crate::base::tuning::{ANNOUNCE_TICKS, Tuning};
 use crate::base::{LOGS, RequestId, Seat};
@@ -92,6 +94,8 @@ pub struct Vault<H> {
     canvass: Canvass,
     refused_order: Option<OrderError>,
     opening: Option<Opening>,
+    /// For each seat, when this box may propose another claim.
+    next_claims: BTreeMap<Seat, Duration>,
 }
 
 impl<H: Host> Vault<H> {
@@ -125,6 +129,7 @@ impl<H: Host> Vault<H> {
             canvass: Canvass::default(),
             refused_order: None,
             opening: None,
+            next_claims: BTreeMap::new(),
         }
     }
 

@@ -75,11 +75,6 @@ impl<H: Host> Vault<H> {
         self.logs[0].ledger.in_force()
     }
 
-    /// The chips that vote in log 0.
-    pub fn voters(&self) -> impl Iterator<Item = Tenure> {
-        self.logs[0].consensus.voters()
-    }
-
     /// Those that log 0 has carried out after this serial, the oldest first.
     pub fn amendments(&self, after: u32) -> impl Iterator<Item = &Signed<Amendment>> {
         self.logs[0].ledger.amendments(after)

@@ -2,13 +2,16 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use super::*;
-use crate::base::Signature;
 use crate::base::hardware::{Marks, Position};
+use crate::base::{PublicKey, Signature};
+use crate::charter::amendment::CharterCommand;
 use crate::charter::order::{OrderId, SignedOrder};
-use crate::disk::journal::{Done, Job, JournalJob};
+use crate::disk::journal::{Done, Job, JournalJob, LogCopy};
 use crate::fixtures::{context, incarnation, order};
 use crate::frames::{Checkpoint, Kind, RaftFrame, Snapshot};
+use crate::ledger::Committed;
 use crate::ledger::blocks::Tip;
+use crate::ledger::command::Command;
 use crate::policy::Policy;
 use crate::releases::{Approvals, TpmTerms};
 
@@ -233,4 +236,65 @@ fn a_frame_on_a_detour_is_passed_on_only_as_it_comes_from_its_first_box() {
         vault.cx.host.take_effects().len()
     });
     assert_eq!(sent, [1, 0]);
+}
+
+fn enact(vault: &mut Vault<Policy>, command: CharterCommand) {
+    let command = Committed::assumed(Command::Enact(command.into()));
+    (vault.logs[0].ledger).rule_on(command, &vault.cx.keys, &mut Vec::new());
+}
+
+const SEAT_1: Tenure = Tenure {
+    seat: 1,
+    generation: 0,
+};
+
+#[test]
+fn a_chip_is_admitted_only_on_the_first_claim_that_is_committed_for_it() {
+    let (mut vault, ..) = box_with(NAMED, Rc::default());
+    let claims = [1, 2].map(|byte| PublicKey([byte; 32]));
+    assert_eq!(vault.admit(SEAT_1, claims[0]), Ok(()), "it is the founder");
+    vault.enter(1);
+    assert_eq!(vault.admit(SEAT_1, claims[0]), Err(Unwelcome::OutOfDate));
+
+    let rulings = |vault: &mut Vault<Policy>| claims.map(|it| vault.admit_by_log(SEAT_1, it));
+    let other = Tenure {
+        generation: 1,
+        ..SEAT_1
+    };
+    enact(&mut vault, CharterCommand::Claimed(other, claims[1]));
+    assert_eq!(vault.logs[0].ledger.claim(other), None, "it holds no seat");
+    assert_eq!(rulings(&mut vault), [Err(Unwelcome::NotYet); 2]);
+    for claim in claims {
+        enact(&mut vault, CharterCommand::Claimed(SEAT_1, claim));
+        assert_eq!(rulings(&mut vault), [Ok(()), Err(Unwelcome::NotAwaited)]);
+    }
+}
+
+#[test]
+fn a_stand_in_is_not_awaited_once_it_votes_nor_after_a_reopening() {
+    let (mut vault, mut signed, _) = box_with(NAMED, Rc::default());
+    let claim = PublicKey([1; 32]);
+    vault.enter(1);
+    enact(&mut vault, CharterCommand::Claimed(SEAT_1, claim));
+    assert_eq!(vault.admit_by_log(SEAT_1, claim), Ok(()));
+    signed.order.incarnations = vec![vault.cx.me, incarnation(1, 0, 0)];
+    let base = Checkpoint {
+        at: NAMED,
+        tip: Tip::genesis(),
+    };
+    let copy = LogCopy {
+        base,
+        entries: Vec::new(),
+    };
+    (vault.logs[0].consensus).open(&mut vault.cx, copy, &Opening::new(signed, None), true);
+    assert_eq!(
+        vault.admit_by_log(SEAT_1, claim),
+        Err(Unwelcome::NotAwaited)
+    );
+
+    vault.enter(2);
+    assert_eq!(
+        vault.admit_by_log(SEAT_1, claim),
+        Err(Unwelcome::NotAwaited)
+    );
 }

@@ -229,7 +229,7 @@ fn found(folder: &Folder) -> Result<(Membership, Vec<HeldChip>)> {
     for (chip, seat) in chips.iter_mut().zip(0..=u8::MAX) {
         let has_joined = |old: &Membership| old.charter == charter;
         if !chip.membership().is_some_and(has_joined) {
-            chip.join(membership(seat), None)?;
+            chip.join(membership(seat), None, false)?;
         }
     }
     folder.write_charter(charter.clone())?;

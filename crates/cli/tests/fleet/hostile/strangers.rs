@@ -404,6 +404,36 @@ async fn a_founder_that_was_kept_from_every_opening_gives_a_retired_chip_nothing
 }
 
 #[tokio::test]
+async fn a_copy_of_a_new_chip_gets_nothing_though_its_original_has_yet_to_vote() {
+    let fleet = ByHand::new().await;
+    fleet.found().await;
+    let _running = fleet.retire_the_blank_chip(0..4).await;
+    let (admins, chip) = (fleet.layout.admins(), fleet.folder.chip(4));
+    let install = || fs::copy(fleet.folder.path().join("new.chip"), &chip).unwrap();
+    // No box can dial the original, so none links with it.
+    let mut config = fleet.layout.config(4);
+    config.listen.peers.set_port(0);
+    install();
+    let original = start_box(&config, &fleet.folder.home(4));
+    eventually("it has joined", async || admins[4].fleet().await.is_ok()).await;
+    drop(original);
+
+    install();
+    let before = metric(&admins[3], "peer_failed_handshakes").await;
+    let copy = fleet.start(4);
+    eventually(
+        "it has joined, or been turned away by all, again and again",
+        async || {
+            admins[4].fleet().await.is_ok()
+                || metric(&admins[3], "peer_failed_handshakes").await >= before + 5
+        },
+    )
+    .await;
+    drop(copy);
+    assert!(!has_the_secrets(&chip));
+}
+
+#[tokio::test]
 async fn a_blank_chip_whose_config_names_its_fleet_founds_and_joins_no_other() {
     let fleet = ByHand::new().await;
     let naming = |number, id| Config {

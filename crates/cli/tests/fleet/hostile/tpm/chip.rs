@@ -130,7 +130,7 @@ impl Workbench {
 
     fn member(&mut self, releases: &[u8]) -> HeldChip {
         let mut chip = self.boot(releases[0]).unwrap();
-        chip.join(self.membership.clone(), Some(approved(0, releases)))
+        chip.join(self.membership.clone(), Some(approved(0, releases)), false)
             .unwrap();
         chip
     }
@@ -145,7 +145,7 @@ impl Workbench {
     fn live(&mut self, done: &mut usize) -> anyhow::Result<()> {
         let mut step = |()| *done += 1;
         let mut chip = self.boot(1)?;
-        step(chip.join(self.membership.clone(), Some(approved(0, &[1])))?);
+        step(chip.join(self.membership.clone(), Some(approved(0, &[1])), false)?);
         step(chip.raise(marks(1, 5))?);
         step(chip.handle().anchor().advance()?);
         step(chip.raise(marks(1, 9))?);
@@ -184,7 +184,7 @@ fn a_power_cut_before_or_after_any_command_loses_nothing() {
                 .boot(if done >= 5 { 2 } else { 1 })
                 .unwrap_or_else(|it| panic!("cut {cut}: {it}"));
             if done == 0 && chip.membership().is_none() {
-                chip.join(bench.membership.clone(), Some(approved(0, &[1])))
+                chip.join(bench.membership.clone(), Some(approved(0, &[1])), false)
                     .unwrap();
             }
             assert_eq!(chip.membership().unwrap().seed.expose(), &SEED, "cut {cut}");
@@ -516,7 +516,7 @@ async fn evidence_is_worthless_once_the_chip_has_joined_a_fleet_of_the_operators
     let mut bench = Workbench::new();
     let (mut chip, recorded) = bench.evidence(1);
     // That fleet approves release 9, which gives the identity's key away.
-    chip.join(bench.membership.clone(), Some(approved(0, &[1, 9])))
+    chip.join(bench.membership.clone(), Some(approved(0, &[1, 9])), false)
         .unwrap();
     let pending = recorded
         .check(&[bench.maker.clone()], &approved(0, &[1]).approvals)

@@ -50,7 +50,7 @@ fn a_tpm_that_is_swapped_in_after_the_quote_gets_no_root() {
     let mut chip = bench.boot(1).unwrap();
     operators.power_on(1);
     bench.divert_to(&operators);
-    let joined = chip.join(bench.membership.clone(), Some(approved(0, &[1])));
+    let joined = chip.join(bench.membership.clone(), Some(approved(0, &[1])), false);
     assert!(!gives_its_root(&operators.emulator));
     assert!(joined.is_err());
 }
