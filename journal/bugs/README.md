@@ -94,7 +94,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A spent allowance refuses resets](spent-allowance-refuses-resets.md)
 - [One wrong try is charged by every lane](charged-five-times.md)
 - [Guessing outruns the refills](guessing-outruns-the-refills.md) \*
-- [A few accounts spend everyone's extra writes](extra-writes.md) \*
+- [A few accounts spend everyone's extra writes](extra-writes.md)
 - [One stranger starves owners on their last guesses](one-pass-starves-last-guesses.md) \*
 - [Copies outrank people](copies-outrank-people.md) \*
 - [Ten thousand passes take a gateway's connections](passes-take-all-connections.md)

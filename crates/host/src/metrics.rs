@@ -285,7 +285,7 @@ fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
             "This log's part",
             &granted,
         );
-        for_each_log(&format!("log_{budget}_spent"), "Spent of that part", &spent);
+        for_each_log(&format!("log_{budget}_spent"), "Spent by this log", &spent);
     }
     registry
 }

@@ -9,19 +9,23 @@
 //!
 //! Strangers can guess at accounts of their own, so the allowance also refills, a step at a time, up to the founders'
 //! figure. `requests/refilling.rs` paces the steps.
+//!
+//! Accounts can be picked for one log, so the extra writes are not divided. A change needs a fence in every lane, and
+//! by those each log knows what the others have spent.
 
 use std::time::Duration;
 
 use hushvault_protocol::Version;
 
 use super::rulings::Ruling;
+use super::versions::DELETED;
 use super::{Fact, Ledger};
 use crate::base::LOGS;
 use crate::base::tuning::{REFILL_STEPS, REFILL_TIME};
 use crate::charter::budget::Budget;
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::Committed;
-use crate::ledger::command::{Refund, Successor};
+use crate::ledger::command::{Milestone, Refund, Successor};
 
 /// An account's writes up to this version draw on `Budget::Writes`, and later ones on `Budget::ExtraWrites`.
 const ORDINARY_VERSIONS: Version = 8;
@@ -35,7 +39,13 @@ impl Ledger {
     }
 
     pub(crate) fn is_spent(&self, budget: Budget) -> bool {
-        self.totals.spent[budget as usize] >= self.granted(budget)
+        let spent = self.totals.spent[budget as usize];
+        match budget {
+            Budget::ExtraWrites => {
+                spent + self.totals.extra_writes_elsewhere >= self.in_force.charter.granted(budget)
+            }
+            _ => spent >= self.granted(budget),
+        }
     }
 
     pub(super) fn spend(&mut self, budget: Budget, amount: i64) {
@@ -48,6 +58,14 @@ impl Ledger {
         match self.accounts.past(account) {
             Some(past) if past.writes() >= ORDINARY_VERSIONS => Budget::ExtraWrites,
             _ => Budget::Writes,
+        }
+    }
+
+    /// Call before the fence is raised. An enrollment, and resets that join, show only at the account's next fence.
+    pub(super) fn count_writes_elsewhere(&mut self, Milestone { account, version }: Milestone) {
+        let counted = self.fence(account).max(ORDINARY_VERSIONS);
+        if account.home() != self.log() && counted < version && version < DELETED {
+            self.learn(Fact::WrittenElsewhere(version - counted));
         }
     }
 

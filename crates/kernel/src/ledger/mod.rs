@@ -101,6 +101,8 @@ pub(crate) enum Fact {
     Dated(Date),
     /// The records that follow are written in this term.
     WritingIn(u64),
+    /// A fence has shown so many more extra writes of another log's account.
+    WrittenElsewhere(Version),
 }
 
 /// What a fact means for the record file.
@@ -151,6 +153,8 @@ pub(crate) struct Totals {
     pub refilled: u64,
     /// Until the next refill. There is no limit before the first.
     pub refunds_left: Option<u64>,
+    /// The extra writes of the other logs, as far as their fences in this lane show them.
+    pub extra_writes_elsewhere: u64,
 }
 
 impl Ledger {
@@ -341,6 +345,10 @@ impl Ledger {
             Fact::Joined(account, by) => {
                 self.spend(self.write_budget(account), 1);
                 self.accounts.edit_past(account, |past| past.join(Some(by)));
+                None
+            }
+            Fact::WrittenElsewhere(writes) => {
+                self.totals.extra_writes_elsewhere += u64::from(writes);
                 None
             }
             Fact::Settled(account) => {

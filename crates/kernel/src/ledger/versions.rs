@@ -234,6 +234,7 @@ impl Ledger {
     /// Step 2, in any log, as a lane.
     pub(crate) fn raise_fence(&mut self, fence: Committed<Milestone>) -> Ruling {
         if self.fence(fence.account) < fence.version {
+            self.count_writes_elsewhere(*fence);
             self.learn(Fact::Fenced(fence.account, fence.version));
         }
         Ruling::Passed

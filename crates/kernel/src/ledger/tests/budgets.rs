@@ -1,15 +1,22 @@
-use hushvault_protocol::MAX_VERSION;
+use hushvault_protocol::{MAX_VERSION, Version};
 
 use super::*;
-use crate::ledger::command::{Change, Enrollment, Refund, Successor};
+use crate::ledger::command::{Change, Enrollment, Matched, Refund, Successor};
 use crate::ledger::rulings::Enrolling;
 
 impl Ledgers {
-    /// After a right try in lane 4.
-    fn refund(&mut self, lane: usize, number: u64) {
-        let Ruling::Right(matched) = self.judge(4, RIGHT) else {
+    fn matched(&mut self) -> Matched {
+        let mut attempt = self.attempt(4, RIGHT);
+        attempt.version = self.logs[4].fence(self.account).max(1);
+        let Ruling::Right(matched) = self.commit(4, Command::Attempt(attempt)) else {
             panic!("lane 4 is not free")
         };
+        matched
+    }
+
+    /// After a right try in lane 4.
+    fn refund(&mut self, lane: usize, number: u64) {
+        let matched = self.matched();
         self.commit(
             lane,
             Command::Refund(Refund::new(&self.attempt(4, RIGHT), &matched, id(number))),
@@ -44,9 +51,7 @@ impl Ledgers {
 
     /// Takes the first and the last step, if the ledger lets it, and says whether it did.
     fn replace(&mut self, from: u16, successor: Successor) -> bool {
-        let Ruling::Right(matched) = self.judge(4, RIGHT) else {
-            panic!("lane 4 is not free")
-        };
+        let matched = self.matched();
         let mut attempt = self.attempt(4, RIGHT);
         attempt.version = from;
         attempt.try_id = id(RIGHT + u64::from(from));
@@ -54,6 +59,25 @@ impl Ledgers {
         let has_begun = self.standing().is_err();
         self.settle(from + 1);
         has_begun
+    }
+
+    fn fence_all(&mut self, version: Version) {
+        let account = self.account;
+        for lane in 0..LOGS {
+            self.commit(lane, Command::Fence(Milestone { account, version }));
+        }
+    }
+
+    /// Enrolls the account, and says how often it can then be changed, with fences.
+    fn write_all(&mut self, account: AccountHash) -> usize {
+        self.account = account;
+        assert_eq!(self.enroll(0), Enrolling::Enrolled(10));
+        let change = |from: &Version| {
+            self.change(*from)
+                .then(|| self.fence_all(from + 1))
+                .is_some()
+        };
+        (1..MAX_VERSION).take_while(change).count()
     }
 
     fn erase(&mut self, from: u16) -> bool {
@@ -194,36 +218,51 @@ fn a_million_accounts_that_write_all_they_can_stop_nobody_elses_writes() {
 }
 
 #[test]
-fn accounts_that_each_keep_to_their_part_get_no_more_extra_writes_than_their_log_has() {
-    let mut ledgers = Ledgers::new();
-    let home = ledgers.account.home();
-    // This home has 750 writes and 1,125 extra ones, of which an account gets 15.
-    ledgers.logs[home].in_force.charter.writes = 3750;
-    let neighbours = (1..).map(account).filter(|it| it.home() == home);
-    for (earlier, neighbour) in neighbours.take(77).enumerate() {
-        ledgers.account = neighbour;
-        assert_eq!(ledgers.enroll(0), Enrolling::Enrolled(10));
-        let changes = (1..).take_while(|from| ledgers.change(*from)).count();
-        assert_eq!(changes, if earlier < 75 { 22 } else { 7 });
+fn accounts_that_each_keep_to_their_part_get_no_more_extra_writes_than_the_fleet_has() {
+    // Wherever the accounts are, and even if one log has taken all before the others begin.
+    for picked in [0, 100, 377] {
+        let mut ledgers = Ledgers::new();
+        // The fleet has 5,625 extra writes, of which an account gets 15.
+        for log in &mut ledgers.logs {
+            log.in_force.charter.writes = 3750;
+        }
+        let (mut accounts, home) = ((1..).map(account), ledgers.account.home());
+        for earlier in 0..400 {
+            let fits = |it: &AccountHash| earlier >= picked || it.home() == home;
+            let account = accounts.find(fits).unwrap();
+            // The ordinary writes are another budget.
+            ledgers.logs[account.home()].totals.spent[Budget::Writes as usize] = 0;
+            let changes = ledgers.write_all(account);
+            assert_eq!(changes, if earlier < 375 { 22 } else { 7 });
+        }
     }
 }
 
-/// At full size. One account writes all it can, and stands for the rest. See `journal/bugs/extra-writes.md`.
+/// At full size. One account writes all it can, and stands for the million.
 #[test]
-#[should_panic(expected = "known issue")]
 fn accounts_that_were_picked_for_one_log_stop_nobody_elses_writes() {
     let mut ledgers = Ledgers::new();
     let home = ledgers.account.home();
-    let mut neighbours = (1..).map(account).filter(|it| it.home() == home);
-    let mut write = |ledgers: &mut Ledgers, most| {
-        ledgers.account = neighbours.next().unwrap();
-        assert_eq!(ledgers.enroll(0), Enrolling::Enrolled(10));
-        (1..most).take_while(|from| ledgers.change(*from)).count()
-    };
-    write(&mut ledgers, MAX_VERSION);
-    ledgers.logs[home].totals.spent[Budget::ExtraWrites as usize] *= 230_000;
+    let mut accounts = (1..).map(account);
+    let mut next_at = |home| accounts.find(|it| it.home() == home).unwrap();
+    let all = ledgers.write_all(next_at(home));
+    assert_eq!(all + 1, usize::from(MAX_VERSION));
+    for log in &mut ledgers.logs {
+        log.totals.spent[Budget::ExtraWrites as usize] *= 1_000_000;
+        log.totals.extra_writes_elsewhere *= 1_000_000;
+    }
+    (0..LOGS).for_each(|home| assert_eq!(ledgers.write_all(next_at(home)), all));
+}
 
-    let changes = write(&mut ledgers, 9);
-    assert!(changes >= 7, "the ordinary writes are another budget");
-    assert_eq!(changes, 8, "known issue: the log's extra writes are spent");
+#[test]
+fn a_lane_counts_each_extra_version_once_and_no_deletion() {
+    let mut ledgers = Ledgers::new();
+    let home = ledgers.account.home();
+    for version in [8, 9, 9, 20, 12, Version::MAX - 1, Version::MAX, 30] {
+        ledgers.fence_all(version);
+    }
+    for (lane, log) in ledgers.logs.iter().enumerate() {
+        let counted = log.totals.extra_writes_elsewhere;
+        assert_eq!(counted, if lane == home { 0 } else { 12 });
+    }
 }
