@@ -115,6 +115,14 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [Runs of `fleet restart` together stopped the vault](restarts-at-once.md)
 - [Running the founding loop again overwrote the chips' identities](founding-loop-overwrites-ids.md)
 - [Upgrading a gateway by the runbook replaced the pass secret](upgrade-replaces-the-pass-secret.md)
+- [The runbook's orders for a flood kept the leaked issuer](flood-orders-overwrite.md)
+- [A box that had served in the latest era was called stranded](served-box-called-stranded.md)
+- [`submit` gave wrong advice on a reopening](submit-misleads.md)
+- [An install that was cut short, or repeated for a new chip, left no working box](install-cannot-be-finished.md)
+- [The gateways' procedures undid each other](gateway-procedures-undo-each-other.md)
+- [An upgrade could install the old program, and report success](upgrade-installs-the-old-program.md)
+- [The pepper's drill could not sign in](drill-has-no-login.md)
+- [Founding again replaced a later fleet file](found-replaces-a-later-file.md)
 
 ## Tests
 

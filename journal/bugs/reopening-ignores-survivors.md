@@ -22,6 +22,6 @@ and no report can tell the two apart. An order that discards such entries draws 
 **Review.** An independent review lost an acknowledged enrollment on processes in spite of the fix: it was the last entry of a quiet log, and only a later frame would have shown its commit.
 A log that falls quiet now journals its last commit at the next tick, in a frame that nothing waits for. That costs a quiet log up to one more sync for each entry, and was not measured. A copy or a mark beyond the order's draws the warning above.
 The tests are `a_log_that_falls_quiet_has_its_last_commit_journaled_once` and `a_copy_or_a_mark_beyond_the_orders_copies_draws_a_warning`. It also found that [`submit` could skip the check](reopening-submitted-twice.md).
-By reading, no host can make a sound box report a commit that there was not. A disk of an abandoned fork does stop orders if its era is the later one, or the same with a higher term, until that box is stopped or its address left out.
+By reading, no host can make a sound box report a commit that there was not. A disk of an abandoned fork does stop orders if its era is the later one, or the same with a higher term, until that box is stopped or its address left out. [The error and the runbook say so](served-box-called-stranded.md).
 A second review checked `a_host_that_shows_the_freshest_copy_and_never_opens_it_is_left_out_of_the_next_order`, which now expects that warning. Its `--despite-warnings` would have let any other warning pass too, which the old test did not.
 It now demands exactly one, and so is as strict as before.

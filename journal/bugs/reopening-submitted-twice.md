@@ -4,7 +4,7 @@
 
 **Cause.** It demanded that some box take the order, and all had reached its era.
 
-**Fix.** If a box that the order names reports a commit in the order's era, `submit` goes on to wait for service.
+**Fix.** If a box that the order names [is in the order's era](submit-misleads.md), `submit` goes on to wait for service.
 
 **Cost.** None. It cannot tell this order from a rival for the same era, as before.
 

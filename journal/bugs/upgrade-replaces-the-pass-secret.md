@@ -4,7 +4,7 @@
 
 **Cause.** A step for a new fleet stood among those for every upgrade, and nothing checked the file.
 
-**Fix.** That line no longer overwrites a file. `install-gateway` refuses a file that shares no secret with the installed one, and the loop stops there.
+**Fix.** That line no longer overwrites a file. `install-gateway` refuses a file that lacks [the installed one's newest secret](gateway-procedures-undo-each-other.md), and the loop stops there.
 
 **Cost.** To replace all secrets at once, as after a leak, remove the installed file first.
 

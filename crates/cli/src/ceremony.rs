@@ -103,9 +103,16 @@ pub async fn found(args: Found) -> Result<ExitCode> {
         }
         (_, Some(parts)) => {
             let file = parts.found().await?;
+            if let Ok(FleetFile { fleet, serial, .. }) = files::read(&parts.out) {
+                ensure!(
+                    fleet != file.fleet || serial == 0,
+                    "the fleet is founded already, and {} is its later file, of amendment {serial}; keep that",
+                    parts.out.display()
+                );
+            }
             files::publish(&parts.out, &file)?;
             println!(
-                "founded fleet {}; the custodians now open it with `hushvault reopen`",
+                "founded fleet {}; it is closed until the custodians sign `hushvault order propose ... reopen`",
                 file.fleet
             );
             Ok(ExitCode::SUCCESS)

@@ -375,3 +375,18 @@ async fn the_fleet_signs_only_what_its_custodians_ordered_and_a_statement_vouche
         assert_eq!(one.admin.fleet_file().await.unwrap(), signed);
     }
 }
+
+#[tokio::test]
+async fn founding_again_does_not_replace_a_later_file() {
+    let rig = Rig::on_files().await;
+    let later = FleetFile {
+        stretching: DEARER,
+        ..shipped(&rig)
+    };
+    issue(&rig, later).await;
+    let (admin, sites) = (&rig.boxes()[0].admin.0, " --site https://a".repeat(5));
+    let found = format!("found --charter charter.json --admin {admin}{sites} --out plain.json");
+    assert_fails(&command(&rig, &found), "amendment 1");
+    let kept: FleetFile = files::read(&rig.folder().path().join("plain.json")).unwrap();
+    assert_eq!(kept.stretching, DEARER);
+}

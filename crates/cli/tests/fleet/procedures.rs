@@ -7,7 +7,8 @@ use std::process::{Command, Output};
 
 use tempfile::TempDir;
 
-use crate::custodians::{FOUNDERS, say, submit};
+use crate::custodians::{FOUNDERS, assert_says, say, statement, submit};
+use crate::prober::enroll_accounts;
 use crate::rig::*;
 
 const CHIP: &str = "var/lib/hushvault-chip/chip";
@@ -27,7 +28,12 @@ const STUBS: [(&str, &str); 11] = [
         "install",
         r#"command -p install $(echo "$*" | sed 's/-[og] [a-z-]*//g')"#,
     ),
-    ("systemctl", r#"echo "$*" >> systemctl.log"#),
+    (
+        "systemctl",
+        r#"echo "$*" >> systemctl.log
+        [ ! -e dies ] || [ "$1" != enable ] || kill -9 $PPID
+        [ "$1" != is-active ] || [ -e running ]"#,
+    ),
     ("useradd", ""),
     ("mountpoint", ""),
     ("systemd-creds", r#"for to; do :; done; cat > "$to""#),
@@ -49,6 +55,16 @@ fn blocks(document: &str, heading: &str) -> Vec<String> {
     let section = sections.find(|it| it.starts_with(heading)).unwrap();
     let blocks = section.split("```sh\n").skip(1);
     Vec::from_iter(blocks.map(|it| it.split("```").next().unwrap().to_owned()))
+}
+
+/// The first block under a heading of the runbook that has these words.
+fn step(heading: &str, words: &str) -> String {
+    let mut blocks = blocks("docs/runbook.md", heading).into_iter();
+    blocks.find(|it| it.contains(words)).unwrap()
+}
+
+fn admins(rig: &Rig) -> String {
+    Vec::from_iter(rig.layout().admins().into_iter().map(|it| it.0)).join(",")
 }
 
 /// The operator's folder.
@@ -99,7 +115,7 @@ async fn move_box_4(rig: &Rig, can_be_reached: bool) -> Option<Vec<u8>> {
     fs::create_dir_all(old.join(CHIP).parent().unwrap()).unwrap();
     fs::rename(folder.chip(4), old.join(CHIP)).unwrap();
 
-    let admins = Vec::from_iter(rig.layout().admins().into_iter().map(|it| it.0)).join(",");
+    let admins = admins(rig);
     let follow = |lines| desk.run(&format!("ADMINS={admins} SEAT=4 OLD=old NEW=new\n{lines}"));
     let [before, after] = &blocks("docs/runbook.md", "Moving a box")[..] else {
         panic!("the procedure has lines to run before the order, and after it")
@@ -193,4 +209,167 @@ fn upgrading_a_gateway_keeps_its_pass_secret() {
     fs::write(dir.path().join("passes.json"), &rotated).unwrap();
     desk.run(&lines);
     assert_eq!(in_service(), rotated);
+}
+
+#[test]
+fn an_install_that_was_cut_short_is_finished_by_running_it_again() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let a = desk.machine("a");
+    stdout_of(desk.run("hushvault make factory factory.key && touch machines/a/dies"));
+    assert!(!desk.run("./provision a").status.success());
+
+    // The box may have started, and sealed its chip.
+    fs::write(a.join(CHIP), "sealed").unwrap();
+    let key = || fs::read(a.join("etc/hushvault/chip-key.cred")).unwrap();
+    let first = key();
+    stdout_of(desk.run("rm machines/a/dies machines/a/systemctl.log && ./provision a"));
+    let told = fs::read_to_string(a.join("systemctl.log")).unwrap();
+    assert_says(&told, "enable --now hushvault");
+    assert!(!told.contains("stop") && !a.join("chip").exists() && key() == first);
+
+    assert_fails(&desk.run("rm a.id && ./provision a"), "another chip");
+    assert_eq!(fs::read(a.join(CHIP)).unwrap(), b"sealed");
+}
+
+#[test]
+fn no_chip_is_installed_beneath_a_box_that_still_runs_on_its_old_one() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let a = desk.machine("a");
+    stdout_of(desk.run("hushvault make factory factory.key && touch machines/a/running"));
+    assert_fails(&desk.run("./provision a"), "still runs");
+    assert!(!a.join(CHIP).exists());
+}
+
+#[tokio::test]
+async fn a_machine_gives_up_its_chip_for_a_new_one_but_not_while_the_vault_is_closed() {
+    let rig = Rig::on_files().await;
+    let desk = Desk::at(rig.folder().path());
+    let chip = desk.machine("a").join(CHIP);
+    let variables = format!("ADMINS={} SEAT=4 HOST=a", admins(&rig));
+    let follow = |words| desk.run(&format!("{variables}\n{}", step("A dead box", words)));
+    stdout_of(desk.run("./provision a"));
+    let first = fs::read(&chip).unwrap();
+
+    stdout_of(follow("shred"));
+    let proposed = stdout_of(follow("new-chip"));
+    assert_says(&proposed, &stdout_of(desk.run("cat a.id")));
+    assert_ne!(fs::read(&chip).unwrap(), first);
+
+    rig.boxes()[..3].iter().for_each(|one| one.kill());
+    assert!(!follow("shred").status.success() && chip.exists());
+}
+
+/// A gateway `g`, as the runbook installs it. Returns its folder in `/etc`, and the lines that upgrade it.
+fn install_a_gateway(desk: &Desk) -> (PathBuf, String) {
+    let etc = desk.machine("g").join("etc/hushvault-gateway");
+    let (secret, upgrade) = (step("Gateways", "rand"), step("Gateways", "while read"));
+    stdout_of(desk.run(&format!("echo g > gateways\n{secret}{upgrade}")));
+    (etc, upgrade)
+}
+
+#[test]
+fn an_old_folder_takes_back_no_rotation_and_leaves_no_secret_about() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let (etc, upgrade) = install_a_gateway(&desk);
+    let ours = dir.path().join("passes.json");
+    let (old, new) = (fs::read_to_string(&ours).unwrap(), "ab".repeat(32));
+    let rotated = old.replace(']', &format!(",\"{new}\"]"));
+    fs::write(etc.join("passes.json"), &rotated).unwrap();
+
+    desk.run(&upgrade);
+    let in_service = || fs::read_to_string(etc.join("passes.json")).unwrap();
+    assert_eq!(in_service(), rotated);
+    assert!(!desk.machine("g").join("key.pem").exists());
+    assert_eq!(fs::metadata(&ours).unwrap().permissions().mode() & 0o77, 0);
+
+    fs::write(ours, format!("[\"{new}\"]")).unwrap();
+    desk.run(&upgrade);
+    assert_eq!(in_service(), format!("[\"{new}\"]"));
+}
+
+#[test]
+fn upgrading_a_gateway_keeps_its_renewed_certificate() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let (etc, upgrade) = install_a_gateway(&desk);
+    let pair = ["certificate.pem", "key.pem"].map(|name| etc.join(name));
+    let in_service = || pair.each_ref().map(|it| fs::read_to_string(it).unwrap());
+    pair.iter().for_each(|it| fs::write(it, "renewed").unwrap());
+    stdout_of(desk.run(&upgrade));
+    assert_eq!(in_service(), ["renewed"; 2]);
+
+    let renewal = step("Gateways", "$(cat gateways)");
+    stdout_of(desk.run(&format!("printf again | tee *.pem\n{renewal}")));
+    assert_eq!(in_service(), ["again"; 2]);
+}
+
+#[test]
+fn a_fleet_file_that_is_cut_short_on_its_way_does_not_replace_a_gateways_own() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let served = install_a_gateway(&desk).0.join("signed-fleet.json");
+    fs::write(&served, "old").unwrap();
+    fs::write(dir.path().join("signed-fleet.json"), "new").unwrap();
+    let lines = step("New gateways", "signed-fleet.json");
+    let follow = |stubs| desk.run(&format!("hushvault() {{ :; }}\n{stubs}\n{lines}"));
+
+    follow("scp() { false; }\nssh() { head -c 1 | command ssh \"$@\"; }");
+    assert_eq!(fs::read(&served).unwrap(), b"old");
+    follow("hushvault() { false; }");
+    assert_eq!(fs::read(&served).unwrap(), b"old");
+    stdout_of(follow(""));
+    assert_eq!(fs::read(&served).unwrap(), b"new");
+}
+
+#[test]
+fn an_upgrade_that_cannot_copy_the_program_does_not_install_the_last_one() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let installed = desk.machine("a").join("usr/local/bin/hushvault-box");
+    stdout_of(desk.run("hushvault make factory factory.key && ./provision a"));
+    // What `fleet restart` does with its last argument.
+    let restart = r#"hushvault() { for last; do :; done; HOST=a sh -c "$last"; }"#;
+    let upgrade = format!("HOSTS=a\n{restart}\n{}", step("An upgrade", "UPGRADE="));
+
+    let uncopied = desk.run(&format!("rm hushvault-box\n{upgrade}"));
+    assert!(!uncopied.status.success());
+    stdout_of(desk.run(&format!("printf new > hushvault-box\n{upgrade}")));
+    assert_eq!(fs::read(installed).unwrap(), b"new");
+}
+
+#[tokio::test]
+async fn in_a_flood_the_issuer_is_retired_and_its_signatures_pass_for_no_other_order() {
+    let rig = Rig::on_files().await;
+    let desk = Desk::at(rig.folder().path());
+    let issuer = say(&rig, "make issuer new.key");
+    let variables = format!("ADMINS={} NEW_ISSUER={issuer}", admins(&rig));
+    let follow = |heading, words| desk.run(&format!("{variables}\n{}", step(heading, words)));
+
+    stdout_of(follow("A flood", "issuers"));
+    stdout_of(desk.run(
+        "mkdir signed; for it in 0 2 4; do cp order.json signed/$it
+         hushvault order sign --yes --fleet fleet.json --key custodians/$it.key signed/$it; done",
+    ));
+    stdout_of(follow("Getting an order signed", "submit"));
+    assert_says(&statement(&rig, 0), &issuer);
+
+    stdout_of(follow("A flood", "top-up"));
+    let unsigned = follow("Getting an order signed", "submit");
+    assert_fails(&unsigned, "different orders");
+}
+
+#[tokio::test]
+async fn the_drill_gives_the_probers_script_its_login() {
+    let rig = Rig::on_files().await;
+    enroll_accounts(&rig);
+    let desk = Desk::at(rig.folder().path());
+    let script = r#"[ -e "$CREDENTIALS_DIRECTORY/login" ] && hushvault token --dir . "$ACCOUNT""#;
+    fs::write(desk.0.join("credentials"), script).unwrap();
+    let [split, drill] = ["split", "restore"].map(|words| step("The pepper secret", words));
+    let lines = format!("{split}mv shares/* . && touch login && chmod +x credentials\n{drill}");
+    let said = stdout_of(desk.run(&format!("PROBER=one\n{lines}")));
+    assert_says(&said, "it recovered the key");
 }

@@ -35,7 +35,8 @@ pub enum StaysClosed {
     #[error(
         "box {seat} has signed that entry {index} of log {log} is committed, and the order would discard it. \
          If the vault was only cut off, it may serve again. Otherwise machines were restored from images: \
-         mend box {seat}, or another with the latest disk, and propose an order that names it"
+         mend box {seat}, or another with the latest disk, and propose an order that names it. \
+         Only if the custodians gave up that history in an earlier rollback, stop box {seat} and propose again"
     )]
     CommitMissing { seat: Seat, log: usize, index: u64 },
     #[error(

@@ -305,11 +305,23 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
     let (before, _) = by_seat(heard)?;
     let answers = join_all(admins.ports.iter().map(|admin| admin.order(signed))).await;
     let taken = answers.iter().flatten().count();
-    ensure!(
-        taken > 0 || is_under_way,
-        "no box took the order; for example, {}",
-        commonest_refusal(&answers)
-    );
+    // Boxes turn the order down once they are in its era, which is before their first commit there.
+    let (since, in_force) = look(admins).await?;
+    if !(since.iter().filter(is_named)).any(|status| status.era == signed.order.era) {
+        ensure!(
+            taken > 0,
+            "no box took the order; for example, {}",
+            commonest_refusal(&answers)
+        );
+        let named = &signed.order.incarnations;
+        let others = since.iter().filter(|status| !is_named(status));
+        let mut restarted = Vec::from_iter(others.map(|status| status.incarnation.seat()));
+        restarted.retain(|seat| named.iter().any(|it| it.seat() == *seat));
+        ensure!(
+            named.len() >= restarted.len() + in_force.charter.majority(),
+            "boxes {restarted:?} have restarted, and the order names too few others; propose it again"
+        );
+    }
     let deadline = Instant::now() + PATIENCE;
     loop {
         let (statuses, in_force) = look(admins).await?;

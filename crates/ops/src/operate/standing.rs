@@ -200,6 +200,11 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>) -> String {
             "driven to era {}, too far for the fleet to follow; give its seat a new chip",
             status.era
         )
+    } else if status.era > era && logs().any(|log| log.last_commit.era() == status.era) {
+        format!(
+            "has served in era {}, which most boxes that answer have not reached; see \"A dead box\" in the runbook",
+            status.era
+        )
     } else if status.era > era {
         format!(
             "stranded in era {}, whose order never carried; give its seat a new chip",

@@ -433,6 +433,61 @@ async fn a_reopening_may_be_submitted_again() {
 }
 
 #[tokio::test]
+async fn a_reopening_may_be_submitted_again_before_its_first_commit() {
+    let rig = Rig::five().await;
+    power_cut(&rig).await;
+    let files = signed(&rig, "order", "reopen", &FOUNDERS);
+    let mut file: OrderFile = files::read(&rig.folder().path().join("order")).unwrap();
+    let Paper::Reopening(order) = &mut file.paper else {
+        panic!("a reopening was proposed")
+    };
+    *order = sign(order.order.clone(), &rig.folder().custodians().unwrap());
+    let admins = rig.layout().admins();
+    for admin in &admins {
+        admin.order(order).await.ok();
+    }
+    eventually("all are in its era", async || {
+        (statuses(&admins).await.iter()).all(|it| it.era == order.order.era)
+    })
+    .await;
+    stdout_of(submit(&rig, &files));
+}
+
+#[tokio::test]
+async fn an_order_whose_majority_has_restarted_blames_no_other_box() {
+    let rig = Rig::on_files().await;
+    power_cut(&rig).await;
+    rig.boxes()[3..].iter().for_each(|one| one.kill());
+    let files = signed(&rig, "order", "reopen", &FOUNDERS);
+    rig.boxes()[2].kill();
+    rig.boxes()[2].restart().unwrap();
+    statuses(&rig.layout().admins()[..3]).await;
+    assert_fails(&submit(&rig, &files), "boxes [2] have restarted");
+    stdout_of(submit(&rig, &signed(&rig, "order", "reopen", &FOUNDERS)));
+}
+
+#[tokio::test]
+async fn a_box_is_not_called_stranded_because_others_missed_its_era() {
+    let rig = Rig::on_files().await;
+    let boxes = rig.boxes();
+    power_cut(&rig).await;
+    boxes[3..].iter().for_each(|one| one.kill());
+    stdout_of(submit(&rig, &signed(&rig, "order", "reopen", &FOUNDERS)));
+    rig.people().enroll(0..1);
+    rig.people().recover(0..1, 10, Some(0));
+    boxes[1..3].iter().for_each(|one| one.kill());
+    // Otherwise it would bring the other two into its era.
+    rig.cut(0).unwrap();
+    boxes[3..].iter().for_each(|one| one.restart().unwrap());
+    statuses(&rig.layout().admins()[3..]).await;
+
+    let table = command(&rig, "fleet status --dir .").stdout;
+    let table = String::from_utf8(table).unwrap();
+    assert!(!table.contains("new chip"), "{table}");
+    assert_says(&table, "has served in era 2");
+}
+
+#[tokio::test]
 async fn custodians_who_sign_one_file_at_once_all_leave_their_signatures() {
     use std::io::{BufRead, BufReader, Write};
     use std::process::Stdio;

@@ -4,7 +4,7 @@ use hushvault_kernel::charter::Charter;
 
 use super::*;
 use crate::chips::Copied;
-use crate::custodians::{FOUNDERS, assert_says, order, power_cut, say};
+use crate::custodians::{FOUNDERS, assert_says, command, order, power_cut, say};
 
 /// People whose calls only make the logs longer.
 const CROWD: std::ops::Range<usize> = 10..40;
@@ -164,4 +164,36 @@ async fn a_roster_of_an_abandoned_fork_brings_no_retired_custodians_back() {
     let refusal = admins[knowing.unwrap()].order(&theirs).await.unwrap_err();
     assert_says(&refusal.to_string(), "signatures of 1 different");
     stdout_of(order(&rig, "reopen", &["heir"]));
+}
+
+#[tokio::test]
+#[cfg_attr(feature = "tpm", ignore = "a TPM never forgets its era")]
+async fn an_operator_is_told_how_to_get_past_a_fork_of_a_later_era() {
+    let rig = rig().await;
+    let old = copy_machines(&rig);
+    for _ in 0..2 {
+        power_cut(&rig).await;
+        stdout_of(rig.run_reopen());
+        rig.all_seated().await;
+    }
+    // A later frame journals the commit of an earlier one.
+    (0..3).for_each(|_| rig.people().recover(CROWD, 10, Some(4)));
+    let fork = copy_machines(&rig);
+    roll_back_and_reopen(&rig, &old).await;
+    rig.people().lock(0);
+
+    black_out(&rig, rig.boxes());
+    fork.0[4].put(rig.folder(), 4);
+    rig.boxes()[4].restore(&fork.1[4]).unwrap();
+    rig.boxes().iter().for_each(|one| one.restart().unwrap());
+    statuses(&rig.layout().admins()).await;
+    let table = command(&rig, "fleet status --dir .").stdout;
+    assert_says(&String::from_utf8(table).unwrap(), "has served in era 3");
+    assert_fails(
+        &command(&rig, "order propose --dir . --out order reopen --without 4"),
+        "stop box 4",
+    );
+    rig.boxes()[4].kill();
+    stdout_of(order(&rig, "reopen", &FOUNDERS));
+    assert_locked(&rig.people(), 0..4);
 }
