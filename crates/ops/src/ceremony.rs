@@ -16,8 +16,8 @@ mod words;
 
 pub use custodian::{Custodian, sign};
 pub use draft::{
-    StaysClosed, check_commits, draft, draft_even_if_inexact, era_to_follow, failed_openers,
-    has_seated_majority, latest_in_force,
+    StaysClosed, check_commits, draft, era_to_follow, failed_openers, has_seated_majority,
+    latest_in_force,
 };
 pub use found::{charter, found};
 pub use key_file::KeyFile;

@@ -65,7 +65,7 @@ impl World {
 
     /// Likewise, in no lower era than this.
     pub fn reopen_from(&mut self, era: u32) -> bool {
-        match ceremony::draft_even_if_inexact(self.keys.fleet(), &self.charter, &self.statuses()) {
+        match ceremony::draft(self.keys.fleet(), &self.charter, &self.statuses(), true) {
             Ok(order) => {
                 // With marks that were put back, such an order would break promises, as its signers are told.
                 if order.inexact {
@@ -189,7 +189,7 @@ impl World {
         for status in &mut statuses {
             (status.marks.logs, status.recall) = Default::default();
         }
-        ceremony::draft(self.keys.fleet(), &self.charter, &statuses).ok()
+        ceremony::draft(self.keys.fleet(), &self.charter, &statuses, false).ok()
     }
 
     pub fn sign_and_submit(&mut self, mut order: Reopening, receivers: Vec<Address>) {

@@ -55,28 +55,13 @@ pub enum StaysClosed {
 }
 
 /// Drafts the order for the boxes that answered. Of two incarnations of one seat it names the later given.
+///
+/// If it `may_be_inexact`, it gives up exactness where too few of the chips that have a say are exact.
 pub fn draft(
     fleet: FleetId,
     charter: &Charter,
     statuses: &[Status],
-) -> Result<Reopening, StaysClosed> {
-    draft_allowing(false, fleet, charter, statuses)
-}
-
-/// Like `draft`, but gives up exactness if too few of the chips that have a say are exact.
-pub fn draft_even_if_inexact(
-    fleet: FleetId,
-    charter: &Charter,
-    statuses: &[Status],
-) -> Result<Reopening, StaysClosed> {
-    draft_allowing(true, fleet, charter, statuses)
-}
-
-fn draft_allowing(
     may_be_inexact: bool,
-    fleet: FleetId,
-    charter: &Charter,
-    statuses: &[Status],
 ) -> Result<Reopening, StaysClosed> {
     let mut named = sound_boxes(charter, statuses);
     let followed = era_to_follow(charter.majority(), statuses);
@@ -365,7 +350,7 @@ mod tests {
     fn an_order_names_the_freshest_copy_and_an_era_above_every_chips() {
         let mut statuses = [waiting(0, 5, 5), waiting(1, 9, 9), waiting(2, 0, 9)];
         statuses[2].era = 4;
-        let order = draft(FLEET, &five_seats(), &statuses).unwrap();
+        let order = draft(FLEET, &five_seats(), &statuses, false).unwrap();
         assert_eq!(
             (order.era, order.copies[0].index, order.incarnations.len()),
             (5, 9, 3)
@@ -377,10 +362,13 @@ mod tests {
     fn a_minority_that_was_walked_far_ahead_is_not_followed() {
         let mut statuses = [0, 1, 2, 3, 4].map(|seat| waiting(seat, 9, 9));
         (statuses[0].era, statuses[1].era) = (u32::MAX, 2 + FOLLOWED_ERAS);
-        let order = draft(FLEET, &five_seats(), &statuses).unwrap();
+        let order = draft(FLEET, &five_seats(), &statuses, false).unwrap();
         assert_eq!((order.era, order.incarnations.len()), (2, 3));
         let too_few = StaysClosed::TooFewBoxes { up: 2, needed: 3 };
-        assert_eq!(draft(FLEET, &five_seats(), &statuses[..4]), Err(too_few));
+        assert_eq!(
+            draft(FLEET, &five_seats(), &statuses[..4], false),
+            Err(too_few)
+        );
     }
 
     #[test]
@@ -391,7 +379,7 @@ mod tests {
         };
         let statuses = [waiting(0, 9, 9), waiting(1, 9, 9), waiting(1, 9, 9), halted];
         assert_eq!(
-            draft(FLEET, &five_seats(), &statuses),
+            draft(FLEET, &five_seats(), &statuses, false),
             Err(StaysClosed::TooFewBoxes { up: 2, needed: 3 })
         );
     }
@@ -406,7 +394,7 @@ mod tests {
                 .iter_mut()
                 .for_each(|log| log.copy = Position::GENESIS);
         }
-        let refusal = |statuses: &[Status]| draft(FLEET, &five_seats(), statuses).err();
+        let refusal = |statuses: &[Status]| draft(FLEET, &five_seats(), statuses, false).err();
         assert_eq!(refusal(&statuses), None);
         assert_eq!(refusal(&statuses[1..]), Some(StaysClosed::NoFounder));
         statuses[0].recall = Recall::Inexact;
@@ -428,15 +416,15 @@ mod tests {
             able: 1,
             needed: 3,
         };
-        assert_eq!(draft(FLEET, &five_seats(), &statuses), Err(why));
+        assert_eq!(draft(FLEET, &five_seats(), &statuses, false), Err(why));
     }
 
     #[test]
     fn an_order_gives_up_exactness_only_if_it_is_asked_to_and_must() {
         let mut statuses = [0, 1, 2, 3, 4].map(|seat| waiting(seat, 9, 9));
         let drafts = |statuses: &[Status]| {
-            [draft, draft_even_if_inexact]
-                .map(|draft| draft(FLEET, &five_seats(), statuses).map(|order| order.inexact))
+            [false, true]
+                .map(|may| draft(FLEET, &five_seats(), statuses, may).map(|order| order.inexact))
         };
         (statuses[0].recall, statuses[1].recall) = (Recall::Inexact, Recall::Inexact);
         assert_eq!(drafts(&statuses), [Ok(false), Ok(false)]);
@@ -468,7 +456,7 @@ mod tests {
     #[test]
     fn a_copy_or_a_mark_beyond_the_orders_copies_draws_a_warning() {
         let named = [0, 1, 2].map(|seat| waiting(seat, 5, 5));
-        let order = draft(FLEET, &five_seats(), &named).unwrap();
+        let order = draft(FLEET, &five_seats(), &named, false).unwrap();
         let mut lost = waiting(3, 5, 5);
         lost.marks.logs = [Position::UNKNOWN; LOGS];
         let warns = |other| crate::ceremony::warnings::of_tails(&order, &[other]).is_some();
@@ -481,7 +469,7 @@ mod tests {
         let mut named = [0, 1, 2].map(|seat| waiting(seat, 5, 5));
         let mut survivor = waiting(3, 9, 9);
         survivor.logs[2].last_commit = named[0].logs[2].copy;
-        let order = draft(FLEET, &five_seats(), &named).unwrap();
+        let order = draft(FLEET, &five_seats(), &named, false).unwrap();
         assert_eq!(check_commits(&order, [&survivor]), Ok(()));
 
         survivor.logs[2].last_commit.index = 6;
@@ -490,7 +478,7 @@ mod tests {
         assert_eq!(check_commits(&order, [&survivor]), Err(why));
 
         named[0].logs[2].copy.term = 2 << 32;
-        let order = draft(FLEET, &five_seats(), &named).unwrap();
+        let order = draft(FLEET, &five_seats(), &named, false).unwrap();
         assert_eq!(check_commits(&order, [&survivor]), Ok(()));
     }
 }

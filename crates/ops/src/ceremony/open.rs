@@ -144,6 +144,7 @@ impl Ceremony {
                 self.admins.fleet,
                 &self.charter,
                 &all_but(without, statuses),
+                false,
             )?;
             check_commits(&order, witnesses.values()).map(|()| order)
         };

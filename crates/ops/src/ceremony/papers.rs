@@ -16,10 +16,7 @@ use hushvault_protocol::signed_file::SignedFile;
 use serde::{Deserialize, Serialize};
 
 use super::open::{advice_to_go_without, all_but};
-use super::{
-    check_commits, draft, draft_even_if_inexact, failed_openers, has_seated_majority,
-    latest_in_force, warnings,
-};
+use super::{check_commits, draft, failed_openers, has_seated_majority, latest_in_force, warnings};
 use crate::admin::{Admins, commonest_refusal, genuine_report, one_for_each_seat};
 
 const GLANCE: Duration = Duration::from_millis(100);
@@ -99,14 +96,11 @@ impl OrderFile {
             for_the_stranded || ready < in_force.charter.majority(),
             "the vault serves, and needs no order"
         );
-        let draft = match may_be_inexact {
-            true => draft_even_if_inexact,
-            false => draft,
-        };
         let mut order = draft(
             in_force.fleet,
             &in_force.charter,
             &all_but(without, &statuses),
+            may_be_inexact,
         )?;
         check_commits(&order, &heard)?;
         for file in after {

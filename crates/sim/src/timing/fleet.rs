@@ -154,8 +154,8 @@ impl Fleet {
             .iter()
             .map(|member| member.engine.vault.status())
             .collect();
-        let order =
-            ceremony::draft(self.keys.fleet(), charter, &statuses).expect("every box is there");
+        let order = ceremony::draft(self.keys.fleet(), charter, &statuses, false)
+            .expect("every box is there");
         let signed = ceremony::sign(order, &[custodian]);
         for member in &mut self.members {
             member

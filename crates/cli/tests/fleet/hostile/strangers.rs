@@ -380,7 +380,8 @@ async fn a_founder_that_was_kept_from_every_opening_gives_a_retired_chip_nothing
     );
     let ceremony = fleet.folder.ceremony().unwrap();
     let all = statuses(&admins[..4]).await;
-    let draft = hushvault_lab::ceremony::draft(ceremony.admins.fleet, &ceremony.charter, &all);
+    let draft =
+        hushvault_lab::ceremony::draft(ceremony.admins.fleet, &ceremony.charter, &all, false);
     let with_founder = sign(draft.unwrap(), &ceremony.custodians);
     let mut without = with_founder.order.clone();
     without.incarnations.remove(0);
