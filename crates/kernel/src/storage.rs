@@ -22,6 +22,8 @@ pub(crate) struct Storage {
     pub blocks: Vec<Piece>,
     /// Bytes of log applied since the last flush.
     pub unflushed: usize,
+    /// However few they are, they have waited long enough.
+    pub is_overdue: bool,
     /// Facts have come from a peer, and their records have not.
     pub lacks_records: bool,
     flushing: Option<Checkpoint>,
@@ -99,12 +101,13 @@ impl Files<'_> {
         (!records.is_empty()).then(|| StoreJob(self.log(), Task::Put(records)))
     }
 
-    /// It is due for any block, for the goal, or after `most_unflushed` bytes of log.
+    /// It is due for any block, for the goal, when overdue, or after `most_unflushed` bytes of log.
     pub fn flush_if_due(&mut self, most_unflushed: usize) -> Vec<StoreJob> {
         let storage = &self.storage;
         let is_awaited = |to: &Tip| self.ledger.through() >= to.through.index && !storage.holds(to);
         let is_due = self.goal.is_some_and(is_awaited)
             || !storage.blocks.is_empty()
+            || storage.is_overdue
             || storage.unflushed > most_unflushed;
         if is_due && storage.can_flush() && !self.ledger.is_lent() {
             self.flush()
@@ -116,7 +119,7 @@ impl Files<'_> {
     fn flush(&mut self) -> Vec<StoreJob> {
         let (at, tip) = (self.applied, self.ledger.tip().clone());
         self.storage.flushing = Some(Checkpoint { at, tip });
-        self.storage.unflushed = 0;
+        (self.storage.unflushed, self.storage.is_overdue) = (0, false);
         let blocks = std::mem::take(&mut self.storage.blocks);
         let flush = StoreJob(self.log(), Task::Flush(blocks));
         self.write_records().into_iter().chain([flush]).collect()

@@ -187,6 +187,8 @@ pub(crate) const DATE_STEP_S: u64 = 60;
 pub const MAX_USAGES: usize = 4096;
 /// The most places in a file that one double write covers. Each may bring two blocks with it.
 pub(crate) const MAX_DOUBLE_WRITES: usize = 4096;
+/// A box begins a new journal at least this often. A record stays in the journal for at most twice as long.
+pub(crate) const RENEWAL_TIME: Duration = Duration::from_secs(300);
 /// Boxes save their tables by turns. The usual `unsaved_bytes` make a turn 100 s and a little more.
 pub(crate) const TURN_BYTES_PER_S: u64 = 10_000_000;
 

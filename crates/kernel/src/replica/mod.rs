@@ -159,6 +159,10 @@ impl Replica {
         }
     }
 
+    pub fn flush_soon(&mut self) {
+        self.storage.is_overdue = self.storage.unflushed > 0;
+    }
+
     pub fn can_save(&self, cx: &Context) -> bool {
         let is_free = self.pending.is_none() && !cx.host.repairs(self.log).needs_ledger;
         self.is_usable() && is_free && self.storage.can_flush()

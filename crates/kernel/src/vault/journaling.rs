@@ -6,13 +6,13 @@ use std::time::Duration;
 use super::Vault;
 use crate::base::LOGS;
 use crate::base::hardware::{Position, Recall};
-use crate::base::tuning::{LOGS_IN_FIRST_SYNC, ORDER_TICKS};
+use crate::base::tuning::{LOGS_IN_FIRST_SYNC, ORDER_TICKS, RENEWAL_TIME};
 use crate::consensus::opening::Opening;
 use crate::context::host::{Effect, Host};
 use crate::disk::journal::{Done, Found, Job, JournalDone, JournalJob};
 use crate::frames::{Frame, Kind, RaftFrame};
 use crate::operator::Notice;
-use crate::replica::Reopened;
+use crate::replica::{Reopened, Replica};
 
 pub(super) struct Journaling {
     pub found: Found,
@@ -22,6 +22,9 @@ pub(super) struct Journaling {
     /// The size at which the journal's segment ends. It is unknown until the segment has begun.
     segment_end: Option<u64>,
     segment_is_full: bool,
+    next_renewal: Duration,
+    /// A new segment is to begin, even if there is nothing to sync.
+    segment_is_old: bool,
     /// For each log, when this box entered its era, until the disk's copy has been read in that era.
     unread_since: [Option<Duration>; LOGS],
     /// What the logs had committed when this incarnation first served, if its marks were not exact then.
@@ -48,6 +51,8 @@ impl Journaling {
             has_synced: false,
             segment_end: None,
             segment_is_full: false,
+            next_renewal: now + RENEWAL_TIME,
+            segment_is_old: false,
             unread_since: [None; LOGS],
             seated_at: None,
             fell_short: false,
@@ -60,6 +65,16 @@ impl Journaling {
 }
 
 impl<H: Host> Vault<H> {
+    /// An entry holds the record that it writes, which may since have been erased. A quiet fleet would keep it for
+    /// months. So what one renewal has the store flush, the next drops from the journal.
+    pub(super) fn renew_journal_if_due(&mut self) {
+        if self.cx.now >= self.journal.next_renewal && self.serves() {
+            self.journal.next_renewal = self.cx.now + RENEWAL_TIME;
+            self.journal.segment_is_old = true;
+            self.logs.iter_mut().for_each(Replica::flush_soon);
+        }
+    }
+
     /// A relay's round brings one bundle, and so one sync. The spacing is for a box that is sent to directly.
     pub(super) fn sync_at(&self) -> Option<Duration> {
         let free = self.halted.is_none() && self.journal.underway.is_none();
@@ -67,6 +82,7 @@ impl<H: Host> Vault<H> {
             .logs
             .iter()
             .filter_map(|log| log.consensus.sync_at(&self.cx))
+            .chain(self.journal.segment_is_old.then_some(self.cx.now))
             .min();
         wanted
             .filter(|_| free && !self.spares_its_tpm())
@@ -132,7 +148,7 @@ impl<H: Host> Vault<H> {
                 .each_mut()
                 .map(|log| log.consensus.take_edits(&mut edits));
             let mut next_segment = Vec::new();
-            if self.journal.segment_is_full {
+            if std::mem::take(&mut self.journal.segment_is_old) || self.journal.segment_is_full {
                 next_segment.extend(
                     self.logs
                         .iter()

@@ -350,6 +350,7 @@ impl<H: Host> Vault<H> {
                 .for_each(|log| log.carry_out(&self.cx, Some(&first.ledger)));
         }
         self.save_if_due();
+        self.renew_journal_if_due();
         // A leader must answer for its records, and cannot while it waits for its disk.
         self.cx.leaving = self.stopping || self.saving.has_begun() || self.stall.is_some();
         self.attend_clients();

@@ -309,3 +309,15 @@ fn the_chip_accepts_one_order_for_an_era_and_none_for_a_copy_older_than_its_mark
         "the old era must get no more acknowledgements"
     );
 }
+
+impl<D: Disk, C: Chip> Journal<D, C> {
+    /// What someone who has broken the chip reads in the files.
+    pub(crate) fn every_entry(&self) -> Vec<Entry> {
+        let files = self.disk.list().unwrap().into_iter();
+        let entries = |name| {
+            let segment = self.segment(name);
+            Vec::from_iter(segment.edits(&self.disk).flat_map(|edit| edit.entries))
+        };
+        files.flat_map(entries).collect()
+    }
+}

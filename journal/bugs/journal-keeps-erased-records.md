@@ -1,0 +1,21 @@
+# A quiet box kept erased records in its journal
+
+**How it showed.** By reading, and in a test of one box. Ten minutes after an erasure the record's slot was blank, but its enrollment was still in the journal, and opened with the chip's keys.
+The same went for a record that was locked, deleted or replaced. No box would have served it.
+
+**Cause.** An entry holds the record that it writes. A segment of the journal ended only after about 32 MB, and the next began with every entry since the last flush, which also went by size. A quiet fleet might never get there.
+
+**Fix.** Every five minutes a box that serves flushes its store and begins a new segment. So a record leaves the journal within ten minutes of being written, whatever becomes of it.
+
+| a box's file | an erased record |
+|---|---|
+| `records-N` | is overwritten when the box applies the entry. A box that was away, and catches up by a snapshot, leaves that to its scrub, which takes a day at full size. |
+| `spare-*` | is overwritten after each write |
+| `journal-*` | is gone within ten minutes of service. A follower that lags gets the entry later, and drops it later. |
+| `ledger-N`, `tables-*` | is never there |
+
+**Copies.** An image that an operator took earlier keeps the record, and so may the blocks that a file system or a drive has freed. No program can erase those, and [they break no promise](../weakenings-argued.md#w11-copies-of-erased-records).
+
+**Cost.** One flush of each log and one new segment every five minutes, and no write to a TPM. Not measured. No format changed.
+
+**Test.** `a_quiet_box_keeps_an_erased_record_in_none_of_its_files`.
