@@ -4,7 +4,7 @@
 guess is right. That happens before the commit, and a ticket buys it any number of times. [A million timings](timing-before-the-commit.md) showed
 nothing, but arithmetic on zeros draws less power. Whoever can measure that could test passwords without limit.
 
-**We left the code as it is.** None of the options was built. We have no power meter, so we could not have shown that one helps.
+**We left the code as it is,** until [a cheaper way to blind the point](bugs/right-guess-multiplies-the-identity.md) was found. None of these options was built. We have no power meter, so we could not have shown that one helps.
 
 | option | why not |
 |---|---|

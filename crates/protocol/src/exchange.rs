@@ -126,20 +126,36 @@ impl BoxExchange {
     ) -> Result<(Proof, BoxReply), BadPoint> {
         let w0 = self.verifier.w0();
         let half_y = Zeroizing::new(Scalar::from_bytes_mod_order(self.y.0).div_by_2());
+        let (blinded, blind) = self.blinded(client_share)?;
         // A client that sends w0′·M makes this the identity exactly when its guess is right. Refusing the
         // identity, as other implementations do, would be a verdict that nobody counted.
-        let unmasked = Zeroizing::new(M.remove(client_share, &w0)?);
+        let half_z = Zeroizing::new(*blinded * *half_y - &M.table * &(*blind * *half_y));
         // Enrollment validated L. Should it fail to decode all the same, nobody knows the logarithm of N.
         let l = Zeroizing::new(self.verifier.l().unwrap_or_else(|| N.table.basepoint()));
         let transcript = Transcript {
             binding,
             client_share,
             box_share: &self.share,
-            halves: Zeroizing::new([*unmasked * *half_y, *l * *half_y]),
+            halves: Zeroizing::new([*half_z, *l * *half_y]),
             w0: &w0,
         };
         let (expected, agreed) = transcript.conclude();
         Ok((expected, BoxReply(agreed)))
+    }
+
+    /// `X − w0·M + r·M`, and the secret `r`. Without it a right guesser would choose the point that the box multiplies,
+    /// and could make it one that draws less power, which a processor turns into speed.
+    fn blinded(
+        &self,
+        client_share: &Share,
+    ) -> Result<(Zeroizing<RistrettoPoint>, Zeroizing<Scalar>), BadPoint> {
+        let hash = Sha512::new_with_prefix(b"hushvault blind")
+            .chain_update(self.y.0)
+            .chain_update(client_share.0);
+        let wide = Zeroizing::new(hash.finalize().into());
+        let blind = Zeroizing::new(Scalar::from_bytes_mod_order_wide(&wide));
+        let mask = Zeroizing::new(*self.verifier.w0() - *blind);
+        Ok((Zeroizing::new(M.remove(client_share, &mask)?), blind))
     }
 }
 
@@ -229,5 +245,22 @@ impl Transcript<'_> {
             hash.update(field);
         }
         Zeroizing::new(hash.finalize().into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_right_guess_does_not_choose_the_point_that_a_box_multiplies() {
+        let verifier = Verifier::new([1; _]);
+        let w0 = verifier.w0();
+        let exchange = BoxExchange::open(verifier, &[2; 64]);
+        let offsets = [Scalar::ZERO, Scalar::ONE].map(|x| {
+            let (point, _) = exchange.blinded(&M.share(&x, &w0)).unwrap();
+            *point - RistrettoPoint::mul_base(&x)
+        });
+        assert!(!offsets.contains(&RistrettoPoint::default()) && offsets[0] != offsets[1]);
     }
 }
