@@ -53,9 +53,11 @@ impl FleetClock {
 
     pub fn now(&self) -> SystemTime {
         let (own, sorted) = (since_epoch(), &lock(&self.peers).sorted);
+        // One peer is no majority against this box.
         let peer = |at: usize| {
             sorted
                 .get(at)
+                .filter(|_| sorted.len() > 1)
                 .map_or(own, |then| *then + self.began.elapsed())
         };
         // The median of all is this box's own time, unless that lies outside the middle of its peers'.
@@ -93,6 +95,7 @@ mod tests {
     #[test]
     fn a_box_goes_by_the_majority_of_the_clocks() {
         assert_eq!(hours_ahead_among(&[]), 0);
+        assert_eq!(hours_ahead_among(&[9]), 0);
         assert_eq!(hours_ahead_among(&[0, 0, 9, 9]), 0);
         assert_eq!(hours_ahead_among(&[-2, -2, -2, 9]), -2);
         assert_eq!(hours_ahead_among(&[2, 2, 2, 0]), 2);
