@@ -18,7 +18,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 9. [Bugs found by simulation](bugs-found-by-simulation.md).
 10. [Stretching while the person types](typing.md): where the wait really was.
 
-[The bugs](bugs/README.md) that independent reviews reproduced have a folder of their own. [The weakenings](weakenings.md) says how each place ended where a document said less than a promise. Every other entry follows, by subject.
+[The bugs](bugs/README.md) that independent reviews reproduced have a folder of their own. [The weakenings](weakenings.md) says how each place ended where a document said less than a promise, with [the arguments](weakenings-argued.md). Every other entry follows, by subject.
 
 ## The guess
 
@@ -31,7 +31,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Typos must not spend the allowance](refunds.md)
 - [A broken box must not be enough](pepper.md): a pepper from the account service
 - [Three holes in the budgets and in `enrolled`](budgets-attacked.md): guesses taken before the owner came, writes spent by a few, and an answer after a lockout
-- [The identity point stays](the-identity-point.md): why `x = 0` is left to the hardware
+- [The identity point stays](the-identity-point.md): what of `x = 0` is left to the hardware
 - [Sealed calls](sealed-calls.md): the channel moves from the connection into the message
 
 ## No disk is believed

@@ -193,7 +193,7 @@ a fifth of the seeds, after the audit, so that no seed's storm changed. Keeping 
 turned down, which names no promise; now no id may start twice. [docs/testing.md](../docs/testing.md#planted-bugs) has the figures.
 
 The test of saved tables failed the first time that it ran on TPMs, where a box cannot save them. It now runs on the stand-in chip in both builds, with the same
-assertions. An independent check found it as strict. The gap is in the runbook, and is not mended: on a TPM the command fails with the TPM's own error, and no clearer one.
+assertions. An independent check found it as strict. The gap was [closed later](saving-by-turns.md): boxes now save their tables while they run, and the command is gone.
 
 The new tour holds its faults for less long than the old one, and brings no site back from old disks. So the old one is back, byte for byte, as `long-tour.toml`.
 It has run once on this version, with 45 boxes on one machine at a fiftieth of peak: no honest call failed, and there was no violation in 533,187 calls.

@@ -28,7 +28,8 @@ judges no token. A seated box that lags still uses the old list until it applies
 **The price** is that a forgery is no longer nearly free. In the set-up of the last section, with 40,000 forged tokens a second
 in place of the pipelines, one run each: with HS256, p99 was 500 ms and no recovery of 3,960 failed; with EdDSA it was
 5,960 ms and 7 failed. The machine's load was also higher in the second run. A connection gets 32 answers before it is made to wait, and
-each can now cost a signature check. This is not mended: admission should charge a forger before the check, not after.
+each can now cost a signature check. Admission should charge a forger before the check, not after. [It now does](one-queue.md): a call has its link's rank until it is opened,
+a link that carries forgeries loses that rank, and a gateway holds them against their pass (`nothing_from_a_stranger_comes_before_a_proven_links_open`, `a_pass_that_a_box_has_flagged_is_a_suspect`).
 
 The simulator has no tokens, and so does not issue this amendment. A test on five real boxes replaces the issuer while
 recoveries go on, and then restarts a box on a disk from before.

@@ -13,19 +13,19 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 | W4 | A flood that looks like people gets honest people refused. | open | |
 | W5 | `refused` is not prompt, and a box that lags may answer an `open`. | open | |
 | W6 | A spent allowance withholds guesses, and then refuses right passwords. | open | |
-| W7 | Spent budgets refuse writes and deletions. | open | |
-| W8 | A token deletes an account, a broken box can lock or erase, and a lost pepper secret loses every key. | open | |
-| W9 | A broken box and a broken account service together get most keys. | open | |
+| W7 | Spent budgets refuse writes and deletions. | No breach: a million accounts can spend neither the writes nor the deletions. The extra writes are a bug of their own, a change that is overtaken is W3, and `most_cost` is with W13. | [the argument](weakenings-argued.md#w7-the-budgets-for-writes-and-deletions), [the extra writes](bugs/extra-writes.md) |
+| W8 | A token deletes an account, a broken box can lock or erase, and a lost pepper secret loses every key. | No breach. | [the argument](weakenings-argued.md#w8-deletion-by-a-token-a-broken-box-a-lost-pepper-secret) |
+| W9 | A broken box and a broken account service together get most keys. | No breach, and beyond any fix. | [the argument](weakenings-argued.md#w9-a-broken-box-and-a-broken-account-service) |
 | W10 | A retired release or chip, or a TPM outside a sound host, can get the secrets. | open | |
-| W11 | Old disks keep erased records, encrypted. | open | |
-| W12 | The full scale was not measured, and some targets were missed. | open | |
+| W11 | Old disks keep erased records, encrypted. | Mended for a box's own files, whose journal kept them. Earlier copies are no breach. | [the bug](bugs/journal-keeps-erased-records.md), [the argument](weakenings-argued.md#w11-copies-of-erased-records) |
+| W12 | The full scale was not measured, and some targets were missed. | No breach is known. The full size is still not measured. | [the argument](weakenings-argued.md#w12-scale) |
 | W13 | A wrong pepper can pass its check of three bytes. | open | |
 | W14 | Only the same `Account` knows a retry, and a late retry hears `locked`. | open | |
-| W15 | A chosen share makes a box multiply the identity exactly when the guess is right. | open | |
-| W16 | A change of voters can stick, and a stranded box needs an order. | open | |
+| W15 | A chosen share makes a box multiply the identity exactly when the guess is right. | Mended: the point is blinded. A power meter at the box is the hardware's to defeat. | [the bug](bugs/right-guess-multiplies-the-identity.md) |
+| W16 | A change of voters can stick, and a stranded box needs an order. | No breach by a change of voters, which cannot stick while 23 seated boxes stay up. A stranded box is an open bug. | [the argument](weakenings-argued.md#w16-a-change-of-voters-that-sticks), [the bug](bugs/stranded-box-needs-an-order.md) |
 | W17 | A client cannot check its `fleet.json`, and sends before it has heard from the fleet. | open | |
 | W18 | Replays can make a call look like a copy. | open | |
-| W19 | With a plain `cargo build`, whoever writes the config can have the secrets. | open | |
+| W19 | With a plain `cargo build`, whoever writes the config can have the secrets. | No breach: no TPM unseals for that build. Stand-ins are W2. | [the argument](weakenings-argued.md#w19-a-plain-cargo-build) |
 | W20 | A host can set its clock back, and use an expired token. | Mended: the logs keep a floor under the time. It lags by minutes, or by 24 hours if tokens have no `nbf`, and no fix exists for hosts that serve nobody. | [the clock](bugs/clock-set-back-revives-tokens.md), [retired issuers](bugs/retired-issuer-outlives-its-order.md) |
 | W21 | A stranger can spoil a blank chip. Nothing has run on phones or on real TPMs. | open | |
 
@@ -33,11 +33,11 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 
 | entry | the finding | how it ended | where |
 |---|---|---|---|
-| [late additions](late-additions-reviewed.md), [tests](test-changes-reviewed.md) | A box on a TPM cannot save its tables, and the command fails with the TPM's own error. | open | |
-| [late additions](late-additions-reviewed.md) | A withheld fleet file can lower a record's cost. | open | |
-| [late additions](late-additions-reviewed.md) | A change of password in doubt is known only by its stretched passwords. | open | |
-| [late additions](late-additions-reviewed.md) | A box that has heard only one peer goes by that peer's clock. | open | |
-| [tokens and names](tokens-and-names.md) | A forged token costs a signature check before admission charges for it. | open | |
+| [late additions](late-additions-reviewed.md), [tests](test-changes-reviewed.md) | A box on a TPM cannot save its tables, and the command fails with the TPM's own error. | Mended: a box saves them while it runs, on either chip, and the command is gone. | [saving by turns](saving-by-turns.md) |
+| [late additions](late-additions-reviewed.md) | A withheld fleet file can lower a record's cost. | No breach: it never goes below the founders' cost. | [the argument](weakenings-argued.md#a-withheld-fleet-file-lowers-a-records-cost) |
+| [late additions](late-additions-reviewed.md) | A change of password in doubt is known only by its stretched passwords. | Mended: a repeat is known by its text, and recalls its try. | [Rust](bugs/rust-repeated-change-costs-a-guess.md), [TypeScript](bugs/ts-repeated-change-costs-a-guess.md) |
+| [late additions](late-additions-reviewed.md) | A box that has heard only one peer goes by that peer's clock. | Mended: it goes by its own. | [the review](late-additions-reviewed.md#mended-later) |
+| [tokens and names](tokens-and-names.md) | A forged token costs a signature check before admission charges for it. | Mended: a call is ranked by its link before any cryptography. A flood of fresh passes is W4. | [the entry](tokens-and-names.md#any-host-could-mint-tokens) |
 | [the pepper and closing](pepper-and-closing-reviewed.md) | A rollback can leave another log's fence, and no try on that account is answered. | open | |
 | [sealed calls](sealed-calls-reviewed.md) | Churn and bandwidth at a box's port, replays in a flood, aiming at one box, and the backup key as a credential. | open | |
 | [the TPM's bound](tpm-bound-reviewed.md) | A history can fork within an era. | mended | [the fork within an era](bugs/fork-within-an-era.md) |

@@ -20,6 +20,8 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [Moving a box left its chip behind](moved-box-leaves-its-chip.md)
 - [After a rollback of some logs, accounts answered no try](uneven-rollback.md)
 - [A tenth wrong guess stayed off the count](tenth-guess-untallied.md)
+- [A quiet box kept erased records in its journal](journal-keeps-erased-records.md)
+- [A right guess could make a box multiply the identity](right-guess-multiplies-the-identity.md)
 - [A box's `y` came from entropy alone](y-from-entropy-alone.md)
 - [A try under another account's old ticket heard `locked`](borrowed-ticket-hears-locked.md)
 
@@ -75,6 +77,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [Unsigned orders stop a box](unsigned-orders-stall-boxes.md)
 - [A retired box that keeps running keeps its links](retired-box-keeps-its-links.md) \*
 - [An order that came late stranded boxes](stale-order-strands-boxes.md)
+- [A stranded box does not come back by itself](stranded-box-needs-an-order.md) \*
 - [An order that read normally aborted boxes](order-with-a-zero-incarnation.md)
 - [After an outage, all boxes saved their tables at once](saving-stampede.md)
 - [Two candidates tied for ever](tied-candidates.md)

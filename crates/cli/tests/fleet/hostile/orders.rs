@@ -153,6 +153,18 @@ async fn with_a_stranded_box() -> Rig {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_stranded_box_takes_its_seat_again_with_no_order() {
+    let rig = with_a_stranded_box().await;
+    let wait = std::time::Duration::from_secs(5);
+    let is_back = tokio::time::timeout(wait, rig.all_seated()).await.is_ok();
+    assert!(
+        is_back,
+        "known issue: a chip never returns to an earlier era"
+    );
+}
+
+#[tokio::test]
 async fn a_box_that_alone_accepted_an_order_comes_back_by_another() {
     let rig = with_a_stranded_box().await;
     let ceremony = rig.folder().ceremony().unwrap();

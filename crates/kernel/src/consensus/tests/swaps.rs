@@ -2,6 +2,7 @@
 //! that the first is committed. Otherwise it stands for election among voters that are two changes old.
 
 use bytes::Bytes;
+use raft::eraftpb::{Message, MessageType};
 
 use super::fleet::{Member, Shape};
 use super::laggards::SMALL;
@@ -172,4 +173,77 @@ fn a_box_that_holds_a_whole_swap_is_not_elected_by_the_voters_from_before_it() {
         committed[1].is_none() || committed[0] == committed[1],
         "two leaders have committed different entries at one index: {committed:?}"
     );
+}
+
+/// The other two hold the end of the swap, and one entry more than the newcomer. So it cannot win, and they need the
+/// old voters until they hear that the swap is committed.
+#[test]
+fn a_majority_that_has_its_seats_elects_a_leader_though_only_the_newcomer_knows_that_its_swap_is_over()
+ {
+    let member = |it| Member::new(Shape { boxes: 5, ..SMALL }, who(it));
+    let mut fleet = Fleet {
+        members: (0..=NEWCOMER).map(member).collect(),
+        join: None,
+        held_up: Vec::new(),
+    };
+    let leader = &mut fleet.members[LEADER].log.consensus;
+    leader.node.raw.campaign().unwrap();
+    (0..50).for_each(|_| fleet.tick(&[&[LEADER, LOYAL, WITNESS, USURPER, OUSTED]]));
+    fleet.join = Some(Join {
+        incarnation: who(NEWCOMER),
+        era: 0,
+        fit: [true; LOGS],
+    });
+    let all: &[usize] = &[LEADER, LOYAL, WITNESS, USURPER, NEWCOMER];
+    fleet.run_until(&[all], |all| {
+        let voters = &all[LEADER].log.consensus.node.memory().seats.voters;
+        voters.contains(&who(NEWCOMER).raft_id())
+    });
+    let view = fleet.members[LEADER].log.consensus.view();
+    let (term, end) = (view.term, view.applied.index + 1);
+    let near: &[usize] = &[LEADER, USURPER, NEWCOMER];
+    fleet.run_until(&[near], |all| all[NEWCOMER].last() == end);
+
+    // The leader's last frames with those two: appends that leave before the commit, and their acknowledgements.
+    let message = |msg_type, from, to, index| Message {
+        msg_type,
+        from: who(from).raft_id(),
+        to: who(to).raft_id(),
+        term,
+        log_term: term,
+        index,
+        commit: end - 1,
+        ..Message::default()
+    };
+    for one in [LOYAL, WITNESS] {
+        let last = fleet.members[one].last();
+        let mut append = message(MessageType::MsgAppend, LEADER, one, last);
+        let log = fleet.members[LEADER].log.consensus.node.memory();
+        let more = raft::eraftpb::Entry {
+            term,
+            index: end + 1,
+            ..Default::default()
+        };
+        append.entries = log.after(last).cloned().chain([more]).collect();
+        let ack = message(MessageType::MsgAppendResponse, one, LEADER, end);
+        for (to, message) in [(one, append), (LEADER, ack)] {
+            let node = &mut fleet.members[to].log.consensus.node;
+            node.raw.step(message).unwrap();
+        }
+    }
+    (0..5).for_each(|_| fleet.tick(&[near]));
+    let stands = |one: usize| {
+        let member = &fleet.members[one];
+        let is_seated = member.log.consensus.node.is_seated();
+        (is_seated, member.last(), member.committed(end).is_some())
+    };
+    let behind = (true, end + 1, false);
+    assert_eq!(
+        [LOYAL, WITNESS, NEWCOMER].map(stands),
+        [behind, behind, (true, end, true)]
+    );
+
+    fleet.join = None;
+    (0..500).for_each(|_| fleet.tick(&[&[LOYAL, WITNESS, NEWCOMER]]));
+    assert!(fleet.members[NEWCOMER].committed(end + 2).is_some());
 }

@@ -1,7 +1,7 @@
 use hushvault_protocol::{MAX_VERSION, Version};
 
 use super::*;
-use crate::ledger::command::{Change, Enrollment, Matched, Refund, Successor};
+use crate::ledger::command::{Change, Deletion, Enrollment, Matched, Refund, Successor};
 use crate::ledger::rulings::Enrolling;
 
 impl Ledgers {
@@ -265,4 +265,26 @@ fn a_lane_counts_each_extra_version_once_and_no_deletion() {
         let counted = log.totals.extra_writes_elsewhere;
         assert_eq!(counted, if lane == home { 0 } else { 12 });
     }
+}
+
+#[test]
+fn a_million_accounts_of_one_log_stop_nobodys_enrollment_or_deletion() {
+    let mut ledgers = Ledgers::new();
+    let (account, home) = (ledgers.account, ledgers.account.home());
+    assert!(ledgers.erase(1));
+    for version in (2..40).step_by(4) {
+        assert_eq!(ledgers.enroll(version), Enrolling::Enrolled(10));
+        assert!(ledgers.change(version + 1) && ledgers.change(version + 2));
+        assert!(ledgers.erase(version + 3));
+    }
+    for _ in 0..3 {
+        ledgers.commit_at_home(Command::Delete(Deletion(account)));
+    }
+    let log = &ledgers.logs[home];
+    let spent = |budget| log.totals.spent[budget as usize];
+    assert!(spent(Budget::Writes) <= 8 && spent(Budget::Deletions) == 1);
+
+    let honest = 600_000_000 / LOGS as u64;
+    assert!(honest + 1_000_000 * 8 < log.granted(Budget::Writes));
+    assert!(1_000_000 < log.granted(Budget::Deletions));
 }
