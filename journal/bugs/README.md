@@ -10,7 +10,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A box gave up on records, and then said that it had them](gives-up-records.md)
 - [One host's word that a record was superseded kept it off other boxes](superseded-lie.md)
 - [A box took its seat after reading only its newest records](ready-with-holes.md)
-- [In a reopening, a snapshot took the place of a box's own journal](snapshot-displaces-journal.md) \*
+- [A snapshot took the place of a box's own journal](snapshot-displaces-journal.md)
 - [A torn block closed the vault for good](torn-block.md)
 - [After a failed sync, a restarted box vouched for what was only in the page cache](failed-sync.md)
 - [A box that started from saved tables did not check the ledger file beneath them](ledger-beneath-tables.md)

@@ -7,10 +7,11 @@
 
 use crate::base::Seat;
 use crate::base::hardware::Position;
+use crate::disk::salvage::Salvage;
 use crate::disk::store::{StoreJob, Task};
 use crate::frames::Checkpoint;
 use crate::keys::Keys;
-use crate::ledger::blocks::{Piece, Tip, verify};
+use crate::ledger::blocks::{Piece, Tip, Written, verify};
 use crate::ledger::chain::Head;
 use crate::ledger::record::Locator;
 use crate::ledger::saved::SavedTables;
@@ -26,6 +27,7 @@ pub(crate) struct Storage {
     pub is_overdue: bool,
     /// Facts have come from a peer, and their records have not.
     pub lacks_records: bool,
+    pub salvage: Salvage,
     flushing: Option<Checkpoint>,
     /// The ledger and its records are durable through this index. What was loaded may never have been synced.
     flushed_through: u64,
@@ -43,6 +45,17 @@ impl Storage {
     /// Whether the ledger up to this tip is durable, with its records.
     pub fn holds(&self, tip: &Tip) -> bool {
         self.flushed_through >= tip.through.index
+    }
+
+    /// The ledger has learnt of these records from a peer. Returns them all, for the host to seek on the disk first.
+    pub fn absorbed(&mut self, ledger: &Ledger, keys: &Keys, new: &[Written]) -> Vec<Locator> {
+        // One that is superseded must not overwrite its successor, which the slot may already hold.
+        let puts = new
+            .iter()
+            .filter_map(|it| self.salvage.put(keys, it).filter(|_| ledger.holds(&it.at)));
+        self.records.extend(puts);
+        self.lacks_records |= !new.is_empty();
+        new.iter().map(|it| it.at).collect()
     }
 
     pub fn can_flush(&self) -> bool {
@@ -150,8 +163,7 @@ impl Files<'_> {
     pub fn absorb_goal(&mut self) -> Vec<Locator> {
         let goal = self.goal.filter(|_| !self.ledger.is_lent());
         let records = goal.map_or_else(Vec::new, |goal| self.ledger.absorb_tip(goal));
-        self.storage.lacks_records |= !records.is_empty();
-        records
+        self.storage.absorbed(self.ledger, self.keys, &records)
     }
 
     /// The host has written the records of all that was absorbed, or goes on seeking the rest and reports them.

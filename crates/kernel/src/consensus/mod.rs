@@ -326,15 +326,15 @@ impl Consensus {
         }
     }
 
+    /// Committed or not.
+    pub fn entries_after(&self, index: u64) -> impl Iterator<Item = Entry> {
+        self.node.memory().after(index).map(Entry::from)
+    }
+
     /// The whole log, to begin a segment with.
     pub fn whole_copy(&self) -> Option<Edit> {
         let base = self.node.saved.clone()?;
-        let entries = self
-            .node
-            .memory()
-            .after(base.at.index)
-            .map(Entry::from)
-            .collect();
+        let entries = self.entries_after(base.at.index).collect();
         Some(Edit {
             log: self.log as u8,
             committed: self.node.memory().applied,

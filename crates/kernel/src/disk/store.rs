@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::double_write;
 use crate::base::hardware::Disk;
 use crate::keys::Keys;
-use crate::ledger::blocks::{self, LEDGER_FILES, Piece};
+use crate::ledger::blocks::{self, LEDGER_FILES, Piece, Written};
 use crate::ledger::chain::Head;
 use crate::ledger::record::{Locator, RECORD_FILES, Sealed, slot_offset};
 use crate::ledger::saved::SavedTables;
@@ -38,7 +38,7 @@ pub(crate) enum Done {
     Nothing,
     Flushed,
     /// With the blocks that opened, and the records that they name.
-    Absorbed(Box<Ledger>, Piece, Vec<Locator>),
+    Absorbed(Box<Ledger>, Piece, Vec<Written>),
     /// A saving that fails harms nothing else.
     Saved(Box<Ledger>, io::Result<()>),
 }

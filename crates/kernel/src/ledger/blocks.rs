@@ -9,7 +9,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::chain::{Head, frames};
-use super::record::Locator;
+use super::record::{Digest, Locator};
 use super::{Fact, Ledger, SlotChange};
 use crate::base::hardware::{Disk, Position};
 use crate::base::{LOGS, encode};
@@ -67,6 +67,12 @@ impl Tip {
 pub(crate) struct Piece {
     pub offset: u64,
     pub bytes: Vec<u8>,
+}
+
+/// A record that some absorbed facts name. A test fleet's first records have no digest.
+pub(crate) struct Written {
+    pub at: Locator,
+    pub digest: Option<Digest>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -147,7 +153,7 @@ impl Ledger {
         &mut self,
         keys: &Keys,
         bytes: &[u8],
-        mut filled: impl FnMut(Locator),
+        mut filled: impl FnMut(Written),
     ) -> usize {
         let mut head = self.tip.head;
         let start = head.offset;
@@ -163,7 +169,7 @@ impl Ledger {
     }
 
     /// Learns the last facts of a snapshot, once this ledger has exactly its blocks. Returns their records.
-    pub(crate) fn absorb_tip(&mut self, tip: &Tip) -> Vec<Locator> {
+    pub(crate) fn absorb_tip(&mut self, tip: &Tip) -> Vec<Written> {
         let mut records = Vec::new();
         if tip.head == self.tip.head && tip.through.index > self.through() {
             let unsealed = Block {
@@ -171,7 +177,7 @@ impl Ledger {
                 horizon: tip.horizon,
                 facts: tip.tail.clone(),
             };
-            self.absorb(&unsealed, |locator| records.push(locator));
+            self.absorb(&unsealed, |written| records.push(written));
             self.flush();
         }
         records
@@ -179,17 +185,21 @@ impl Ledger {
 
     /// The block's facts start where the last block's ended, so this ledger's own tail must be a prefix of them.
     /// Otherwise one of the two is of an abandoned fork, and the mixture would pass for the block's own history.
-    fn absorb(&mut self, block: &Block, mut filled: impl FnMut(Locator)) -> bool {
+    fn absorb(&mut self, block: &Block, mut filled: impl FnMut(Written)) -> bool {
         let Some(new) = block.facts.strip_prefix(&self.tip.tail[..]) else {
             return false;
         };
         self.tip.through = block.through;
         self.tip.horizon = block.horizon;
         self.last_tallies.forget_through(block.through);
-        for fact in new {
+        for (number, fact) in new.iter().enumerate() {
             // A freed slot is left to the scrub. Erasing it now could destroy a later record that is already there.
-            if let Some(SlotChange::Filled(locator)) = self.learn_unflushed(fact.clone()) {
-                filled(locator);
+            if let Some(SlotChange::Filled(at)) = self.learn_unflushed(fact.clone()) {
+                let digest = match new.get(number + 1) {
+                    Some(Fact::Wrote(digest)) => Some(*digest),
+                    _ => None,
+                };
+                filled(Written { at, digest });
             }
         }
         true

@@ -43,6 +43,18 @@ impl Command {
         }
     }
 
+    /// The record that it proposes, if any.
+    pub fn into_record(self) -> Option<Box<Sealed>> {
+        match self {
+            Self::Enroll(Enrollment { record, .. })
+            | Self::Change(Change {
+                successor: Successor::Record(record),
+                ..
+            }) => Some(record),
+            _ => None,
+        }
+    }
+
     /// The account to prefetch, for the kinds of command that make up nearly all of a log.
     pub fn usual_account(&self) -> Option<AccountHash> {
         match self {

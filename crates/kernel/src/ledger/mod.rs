@@ -51,7 +51,7 @@ use crate::charter::amendment::InForce;
 use crate::charter::budget::{Budget, PerBudget};
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::command::Command;
-use crate::ledger::record::{Locator, NO_VERSION, Sealed, Slot};
+use crate::ledger::record::{Digest, Locator, NO_VERSION, Sealed, Slot};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Fact {
@@ -103,6 +103,8 @@ pub(crate) enum Fact {
     WritingIn(u64),
     /// A fence has shown so many more extra writes of another log's account.
     WrittenElsewhere(Version),
+    /// Follows an `Enrolled` or a `Changed`, and names the proposed record that it wrote. No table keeps it.
+    Wrote(Digest),
 }
 
 /// What a fact means for the record file.
@@ -246,6 +248,7 @@ impl Ledger {
                 let slot = self.accounts.insert(account);
                 self.locator(slot).map(SlotChange::Filled)
             }
+            Fact::Wrote(_) => None,
             Fact::Placeholder(account) => {
                 self.totals.enrollments += 1;
                 self.spend(Budget::Writes, 1);

@@ -25,12 +25,21 @@ public_bytes! {
     Sealed, 172
 }
 
+/// Tells a proposed record from its rivals. Only a box can seal one, so nobody can search for a twin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Digest([u8; 8]);
+
 impl Sealed {
     pub const ERASED: Self = Self([0; Locator::LEN]);
 
     /// Bytes of the wrong length become a record that does not open.
     pub fn from_slice(bytes: &[u8]) -> Self {
         bytes.try_into().map_or(Self::ERASED, Self)
+    }
+
+    pub(crate) fn digest(&self) -> Digest {
+        let hash = blake3::hash(&self.0);
+        Digest(std::array::from_fn(|at| hash.as_bytes()[at]))
     }
 
     pub(crate) fn open_proposed(&self, keys: &Keys, account: AccountHash) -> Option<Record> {

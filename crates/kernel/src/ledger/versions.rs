@@ -116,6 +116,7 @@ impl Ledger {
             // The lanes need no new fence, since no try was ever made against an erasure.
             Err(NoRecord::NoAccount) => {
                 self.store(Fact::Enrolled(new.account), &record, keys, puts);
+                self.learn(Fact::Wrote(new.record.digest()));
                 Enrolling::Enrolled(guesses_left)
             }
         })
@@ -141,6 +142,7 @@ impl Ledger {
             Successor::Record(sealed) => {
                 if let Some(record) = sealed.open_proposed(keys, account) {
                     self.store(Fact::Changed { account, by }, &record, keys, puts);
+                    self.learn(Fact::Wrote(sealed.digest()));
                     if change.is_reset() {
                         self.learn(Fact::Joinable(account));
                     }

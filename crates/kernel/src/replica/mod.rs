@@ -15,6 +15,7 @@ use crate::charter::budget::Budget;
 use crate::consensus::{Consensus, Joiners, Touch};
 use crate::context::Context;
 use crate::context::host::Effect;
+use crate::disk::salvage::Salvage;
 use crate::disk::store::Done;
 use crate::frames::{Batch, Frame, Kind, LogFrame, RaftFrame};
 use crate::keys::Keys;
@@ -77,11 +78,22 @@ impl Replica {
         }
     }
 
+    pub fn with_salvage(mut self, salvage: Salvage) -> Self {
+        self.storage.salvage = salvage;
+        self
+    }
+
     /// The ledger stays from one era to the next: it holds only what was committed, and `agrees` finds a rollback.
     pub fn enter(&mut self, cx: &Context, era: u32) {
+        self.salvage_unapplied();
         self.consensus.enter(cx, era);
         self.proposer.forget();
         (self.pending, self.older_copy) = (None, None);
+    }
+
+    fn salvage_unapplied(&mut self) {
+        let unapplied = self.consensus.entries_after(self.ledger.through());
+        unapplied.for_each(|entry| self.storage.salvage.keep(&entry));
     }
 
     pub fn open(&mut self, reopened: Reopened) {
@@ -137,8 +149,10 @@ impl Replica {
             PendingRestore::Copy(own) => own.copy.base.tip.head.offset > blocks_end,
         });
         // Keeping a leader's first makes sure that fetching ends, however fast the ledger grows.
-        self.pending
-            .get_or_insert(PendingRestore::Snapshot(frame.into(), tip));
+        if self.pending.is_none() {
+            self.pending = Some(PendingRestore::Snapshot(frame.into(), tip));
+            self.salvage_unapplied();
+        }
     }
 
     pub fn store_done(&mut self, cx: &mut Context, done: Done) {
@@ -151,7 +165,7 @@ impl Replica {
             }
             Done::Absorbed(lent, valid, records) => {
                 self.ledger = *lent;
-                self.storage.lacks_records |= !records.is_empty();
+                let records = self.storage.absorbed(&self.ledger, &cx.keys, &records);
                 let any_opened = !valid.bytes.is_empty();
                 self.storage.blocks.extend(any_opened.then_some(valid));
                 cx.tell(Effect::Absorbed(self.log, any_opened.then_some(records)));
@@ -186,6 +200,10 @@ impl Replica {
         self.send_batches(cx);
         let view = self.consensus.view();
         let is_current = view.is_current && self.is_usable();
+        if is_current && self.pending.is_none() {
+            // The ledger has all that earlier starts and eras committed.
+            self.storage.salvage = Salvage::default();
+        }
         let files = self.files(&cx.keys);
         cx.host.tick_files(&cx.situation, files, is_current);
         self.consensus.end_tick(cx);

@@ -22,6 +22,7 @@ fn box_with(own: Position, clock: Rc<Cell<Duration>>) -> (Vault<Policy>, SignedO
     let (cx, found) = (
         context(3),
         Found {
+            salvage: Default::default(),
             recall: Default::default(),
             marks: Marks::default(),
             copies: [own; LOGS],
@@ -35,7 +36,7 @@ fn box_with(own: Position, clock: Rc<Cell<Duration>>) -> (Vault<Policy>, SignedO
         entropy: [0; 32],
         clock: Box::new(move || clock.get()),
         tuning: Tuning::default(),
-        found,
+        found: found.clone(),
         ledgers,
     };
     let vault = Vault::new(start, context(3).host);
@@ -90,6 +91,7 @@ fn a_chip_accepts_an_order_only_while_a_majority_are_willing_to() {
                     crate::policy::Effect::Journal(JournalJob(Job::Accept(_))) => return true,
                     crate::policy::Effect::Journal(JournalJob(Job::Consider(signed))) => {
                         let result = Ok(Done::Willing(signed));
+                        let found = found.clone();
                         vault.handle(Event::Journal(JournalDone { result, found }));
                     }
                     _ => {}

@@ -44,9 +44,7 @@ fn in_a_reopening_a_snapshot_does_not_displace_the_journal() {
     }
 }
 
-/// Only a box that the order names opens its journal.
 #[test]
-#[should_panic(expected = "known issue")]
 fn records_that_are_only_in_the_journals_of_boxes_that_miss_a_reopening_survive_it() {
     in_calm_fleets(1, |world| {
         world.plan.tuning.segment_bytes = 300;
@@ -65,9 +63,31 @@ fn records_that_are_only_in_the_journals_of_boxes_that_miss_a_reopening_survive_
         world.demand("the late boxes have no seats", World::all_ready)?;
         world.run_for(seconds(5))?;
         let lost = says(world, 0).total(|log| log.unavailable_records);
-        assert_eq!(lost, 0, "known issue: records are lost with one disk");
+        assert_eq!(lost, 0, "records are lost with one disk");
         world.demand_keys(&accounts)
     });
+}
+
+#[test]
+fn records_that_are_only_in_the_journals_of_boxes_that_restart_survive_with_no_reopening() {
+    for block_facts in [1, 2048] {
+        in_calm_fleets(block_facts, |world| {
+            let era = says(world, 0).era;
+            (0..2).for_each(|index| world.process(index).store_stalls = true);
+            let accounts = world.enroll_some()?;
+            world.run_for(seconds(1))?;
+            (0..2).for_each(|index| world.kill(index));
+            for index in 2..5 {
+                world.process(index).holes.are_excused = true;
+                world.remove_records(index);
+            }
+            (0..2).try_for_each(|index| world.start(index))?;
+            world.demand("they have no seats", World::all_ready)?;
+            assert!((0..LOGS).all(|log| world.lacking(0, log).is_empty()));
+            assert_eq!(says(world, 0).era, era);
+            world.demand_keys(&accounts)
+        });
+    }
 }
 
 #[test]

@@ -2,17 +2,22 @@
 
 use std::time::Duration;
 
-use crate::base::LOGS;
+use hushvault_protocol::EnrollmentId;
+
 use crate::base::hardware::Position;
+use crate::base::{LOGS, encode};
 use crate::charter::order::OrderId;
 use crate::consensus::opening::Opening;
 use crate::context::Context;
 use crate::context::host::Effect;
 use crate::disk::journal::LogCopy;
 use crate::fixtures::{TestContext, context, incarnation, order, policy, renew_policy};
-use crate::frames::{Checkpoint, Kind, LogFrame, RaftFrame, Snapshot};
-use crate::ledger::Ledger;
+use crate::frames::{Batch, Checkpoint, Entry, Kind, LogFrame, Payload, RaftFrame, Snapshot};
+use crate::keys::AccountHash;
 use crate::ledger::blocks::Tip;
+use crate::ledger::command::{Command, Enrollment};
+use crate::ledger::record::{Locator, NO_VERSION, Record};
+use crate::ledger::{Committed, Ledger};
 use crate::replica::{Reopened, Replica};
 
 const AT: Position = Position { term: 1, index: 9 };
@@ -78,6 +83,75 @@ fn only_a_later_leaders_snapshot_replaces_one_whose_blocks_have_not_come() {
     assert_ne!(log.consensus.view().applied, AT);
     hear(&mut cx, &mut log, 3, snapshot(0));
     assert_eq!(log.consensus.view().applied, AT);
+}
+
+/// An entry that enrolls one account again and again, with records that differ.
+fn rivals(cx: &Context, term: u64, ids: &[u8]) -> Entry {
+    let account = AccountHash::unused(0);
+    let enroll = |id: &u8| {
+        let record = Record {
+            enrollment_id: EnrollmentId([*id; _]),
+            body: postcard::from_bytes(&[0; Locator::LEN]).unwrap(),
+        };
+        Command::Enroll(Enrollment {
+            account,
+            version: NO_VERSION,
+            record: record.seal_proposed(&cx.keys, account).into(),
+        })
+    };
+    let batch = Batch {
+        origin: incarnation(1, 0, 0),
+        number: 0,
+        seen: cx.seen,
+        commands: ids.iter().map(enroll).collect(),
+        usages: Vec::new(),
+    };
+    Entry {
+        at: Position {
+            term,
+            index: AT.index + 1,
+        },
+        payload: Payload::Batches(encode(&batch).into()),
+    }
+}
+
+/// Its log has rival enrollments, and it hears only from a snapshot that one was committed. No peer lends it anything.
+#[test]
+fn of_the_records_that_it_never_applied_a_box_stores_the_one_that_won_and_no_other() {
+    for (winner, is_held) in [(1, true), (2, true), (3, true), (4, false)] {
+        for era in [0, 1] {
+            let (mut cx, mut log) = empty();
+            hear(&mut cx, &mut log, 2, snapshot(0));
+            let mut held = frame(&cx, 2, Kind::Append(vec![rivals(&cx, 2, &[1, 2, 3])]));
+            if let LogFrame::Raft(held) = &mut held {
+                held.at = AT;
+            }
+            log.receive(&mut cx, 1, held);
+            log.poll(&mut cx, true, &mut Vec::new());
+            if era > 0 {
+                log.enter(&cx, era);
+            }
+
+            let ([mut leaders, ..], mut won) = (Ledger::for_each_log(&cx.keys), Vec::new());
+            let committed = rivals(&cx, 3, &[winner]);
+            leaders.begin_next_entry();
+            for command in Batch::all_in(&committed).unwrap().remove(0).commands {
+                leaders.rule_on(Committed::assumed(command), &cx.keys, &mut won);
+            }
+            assert_eq!(won.len(), 1);
+            let mut offered = snapshot(0);
+            if let Kind::Snapshot(snapshot) = &mut offered {
+                snapshot.checkpoint.tip = leaders.tip().clone();
+            }
+            let offered = frame(&cx, 3, offered);
+            log.receive(&mut cx, 1, offered);
+
+            let mut files = log.files(&cx.keys);
+            files.absorb_goal();
+            won.retain(|_| is_held);
+            assert_eq!(files.storage.records, won, "{winner} in era {era}");
+        }
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The journal: the five logs on the disk, and the marks in the chip.
 //!
-//! A box never trusts its journal with a vote. Only the custodians' reopening reads it back.
+//! A box never trusts its journal with a vote. Only the custodians' reopening reads a log back from it. A start takes
+//! just its records, as [`Salvage`].
 //!
 //! It is a few *segments*. Each is a chain of sealed frames, written once, by one incarnation, under a key of its own.
 //! All that an operator can do to a segment is cut it short, which leaves an older copy.
@@ -19,6 +20,7 @@ use self::floor::Floor;
 use crate::base::hardware::{Chip, Disk, Marks, Position, Recall};
 use crate::base::{LOGS, Signature};
 use crate::charter::order::{OrderError, SignedOrder};
+use crate::disk::salvage::Salvage;
 use crate::frames::{Checkpoint, Entry};
 use crate::keys::{Keys, Sealer};
 use crate::ledger::blocks::Tip;
@@ -98,13 +100,15 @@ pub(crate) enum Done {
 }
 
 /// What the chip and the disk hold.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Found {
     pub(crate) marks: Marks,
     pub(crate) recall: Recall,
     pub(crate) copies: [Position; LOGS],
     /// For each log, the last entry that the disk shows to be committed.
     pub(crate) committed: [Position; LOGS],
+    /// It is empty but at the start.
+    pub(crate) salvage: [Salvage; LOGS],
 }
 
 impl Found {
@@ -159,15 +163,19 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         };
         let mut names = journal.disk.list()?;
         names.sort();
+        let mut salvage: [Salvage; LOGS] = Default::default();
         for name in names.into_iter().filter(|name| name.starts_with(PREFIX)) {
             // The last incarnation may have died before its sync, and we are about to count on these bytes.
             if journal.disk.sync(&name).is_ok() {
                 let mut segment = journal.segment(name);
-                segment.survey(&journal.disk);
+                segment.survey(&journal.disk, |log, entry| salvage[log].keep(entry));
                 journal.older.push(segment);
             }
         }
-        let found = journal.found();
+        let found = Found {
+            salvage,
+            ..journal.found()
+        };
         Ok((journal, found))
     }
 
@@ -323,7 +331,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             self.current
                 .iter_mut()
                 .chain(&mut self.older)
-                .for_each(|segment| segment.survey(&self.disk));
+                .for_each(|segment| segment.survey(&self.disk, |_, _| ()));
         }
         copy
     }
@@ -362,6 +370,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             recall,
             copies: furthest(|segment| &segment.copies),
             committed: furthest(|segment| &segment.committed),
+            salvage: Default::default(),
         }
     }
 }
@@ -393,10 +402,12 @@ impl Segment {
         })
     }
 
-    fn survey(&mut self, disk: &impl Disk) {
+    fn survey(&mut self, disk: &impl Disk, mut each: impl FnMut(usize, &Entry)) {
         let (mut copies, mut committed) = Default::default();
-        self.edits(disk)
-            .for_each(|edit| note(&mut copies, &mut committed, &edit));
+        for edit in self.edits(disk) {
+            note(&mut copies, &mut committed, &edit);
+            edit.entries.iter().for_each(|it| each(edit.log.into(), it));
+        }
         (self.copies, self.committed) = (copies, committed);
     }
 
