@@ -160,7 +160,9 @@ pub(crate) const MAX_UNCOMMITTED_BYTES: usize = 3 << 20;
 pub(crate) const RAFT_UNCOMMITTED_BYTES: usize = 32 << 20;
 /// A node that holds more than this is not getting it onto its disk, and takes no more for now.
 pub(crate) const MAX_LOG_BYTES: usize = 256 << 20;
-/// The same bound, on Raft's outputs that wait for a sync.
+/// The most that a node keeps for the sake of other boxes' stores that lag.
+pub(crate) const MAX_KEPT_BYTES: usize = 192 << 20;
+/// Like `MAX_LOG_BYTES`, on Raft's outputs that wait for a sync.
 pub(crate) const MAX_HELD_READIES: usize = 10_000;
 /// More than a log can hold in memory, and so more than any frame on the disk.
 pub(crate) const MAX_STORED_FRAME_BYTES: usize = 512 << 20;
@@ -219,6 +221,7 @@ const _: () = {
     // Entries fit in a frame, and our own bounds act before Raft's and the journal's.
     assert!(ENTRY_BYTES + usual.append_bytes <= MAX_FRAME / 4 && ENTRY_BYTES <= MAX_INBOX_BYTES);
     assert!(MAX_UNCOMMITTED_BYTES + ENTRY_BYTES <= RAFT_UNCOMMITTED_BYTES);
-    assert!(usual.memory_log_bytes + RAFT_UNCOMMITTED_BYTES < MAX_LOG_BYTES);
+    assert!(usual.memory_log_bytes <= MAX_KEPT_BYTES);
+    assert!(MAX_KEPT_BYTES + RAFT_UNCOMMITTED_BYTES < MAX_LOG_BYTES);
     assert!(MAX_LOG_BYTES + MAX_FRAME < MAX_STORED_FRAME_BYTES);
 };

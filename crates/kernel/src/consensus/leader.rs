@@ -21,6 +21,8 @@ pub(super) struct Leader {
     pub inbox: Inbox,
     last_empty_entry: Duration,
     pub heard: Heard,
+    /// How far each voter's store holds the ledger, by Raft id.
+    pub saved: BTreeMap<u64, u64>,
     pub snapshots_sent: BTreeMap<u64, Duration>,
 }
 
@@ -34,6 +36,7 @@ impl Leader {
             // Raft has just begun the term with one, so no handover, however soon, stops the log's clock.
             last_empty_entry: cx.now,
             heard: Heard::new(cx.now),
+            saved: BTreeMap::new(),
             snapshots_sent: BTreeMap::new(),
         }
     }
@@ -46,6 +49,7 @@ impl Leader {
         in_force: Option<&InForce>,
     ) {
         self.heard.forget_the_removed(node);
+        self.count_the_saved(cx, node);
         self.retry_snapshots(cx, node);
         if Touch::since(cx, self.heard.elected) != Touch::Close {
             node.doubt_the_silent();
@@ -55,6 +59,22 @@ impl Leader {
         if let Some(in_force) = in_force.filter(|_| node.raw.raft.lead_transferee.is_none()) {
             self.seat_newcomers(cx, node, joiners, in_force);
         }
+    }
+
+    /// As with a commit, a swap of seats takes a majority of the old voters and of the new.
+    fn count_the_saved(&mut self, cx: &Context, node: &mut Node) {
+        let seats = &node.memory().seats;
+        let sides = [&seats.voters, &seats.voters_outgoing];
+        self.saved.insert(cx.me.raft_id(), node.saved_index());
+        (self.saved).retain(|id, _| sides.iter().any(|side| side.contains(id)));
+        let of_majority = |voters: &Vec<u64>| {
+            let saved = |id| self.saved.get(id).copied().unwrap_or(0);
+            let mut indexes = Vec::from_iter(voters.iter().map(saved));
+            indexes.sort_unstable();
+            indexes.into_iter().nth_back(voters.len() / 2)
+        };
+        let index = sides.into_iter().filter_map(of_majority).min();
+        node.widely_saved = node.widely_saved.max(index.unwrap_or(0));
     }
 
     /// On TPMs, empty entries are the clock that bounds a rollback. One that is due goes before any other entry.

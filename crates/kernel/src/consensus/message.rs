@@ -79,6 +79,7 @@ pub(super) fn frame_of(
             index: message.commit,
         },
         backed,
+        saved: 0,
         kind,
     })
 }

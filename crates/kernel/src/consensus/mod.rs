@@ -129,18 +129,28 @@ impl Consensus {
         if self.node.is_choked() || self.node.repeats_a_gap(cx, &frame) {
             return;
         }
-        let (from, backed) = (frame.from, frame.backed);
+        let RaftFrame {
+            from,
+            backed,
+            saved,
+            ..
+        } = frame;
         let follows = matches!(
             frame.kind,
             Kind::AppendResponse { .. } | Kind::HeartbeatResponse
         );
+        let leads = matches!(frame.kind, Kind::Append(_) | Kind::Heartbeat);
         // A leader that hears nothing sends only heartbeats. They must end the use of a relay, which may have halted.
-        if matches!(frame.kind, Kind::Append(_) | Kind::Heartbeat) {
+        if leads {
             self.node.fed_by = (sender != from.seat()).then_some(sender);
         }
         self.node.step(frame);
         if let Some(leader) = self.leader.as_mut().filter(|_| follows) {
             leader.heard.note(cx, from.raft_id());
+            leader.saved.insert(from.raft_id(), saved);
+        }
+        if self.node.raw.raft.leader_id == from.raft_id() && leads {
+            self.node.widely_saved = self.node.widely_saved.max(saved);
         }
         if self.node.raw.raft.leader_id == from.raft_id() && backed {
             self.contact = Some((from.seat(), cx.now));
@@ -220,11 +230,7 @@ impl Consensus {
     /// Notes the last commit, forgets old entries, and tells the operator of a seat.
     pub fn end_tick(&mut self, cx: &mut Context) {
         self.node.note_last_commit();
-        let saved = self.node.saved.as_ref().map_or(0, |saved| saved.at.index);
-        self.node
-            .raw
-            .mut_store()
-            .trim(saved, cx.tuning.memory_log_bytes);
+        self.node.trim(cx.tuning.memory_log_bytes);
         if self.node.is_seated() && !self.was_seated {
             cx.notice(Notice::Seated(self.log));
         }

@@ -14,7 +14,8 @@ use crate::base::Seat;
 use crate::base::hardware::{Position, first_term};
 use crate::base::tuning::{
     APPENDS_IN_FLIGHT, BEHIND_ENTRIES, ELECTION_TICKS, HEARTBEAT_TICKS, HUNG_SYNC_TICKS,
-    MAX_HELD_READIES, MAX_JITTER_TERMS, MAX_LOG_BYTES, RAFT_UNCOMMITTED_BYTES, RANK_TICKS,
+    MAX_HELD_READIES, MAX_JITTER_TERMS, MAX_KEPT_BYTES, MAX_LOG_BYTES, RAFT_UNCOMMITTED_BYTES,
+    RANK_TICKS,
 };
 use crate::charter::order::{Incarnation, OrderId};
 use crate::consensus::opening::Opening;
@@ -49,6 +50,8 @@ pub(super) struct Node {
     pub fed_by: Option<Seat>,
     /// The newest checkpoint that the store has made durable. A segment starts from it.
     pub saved: Option<Checkpoint>,
+    /// A majority's stores hold the ledger through this index. Later entries may be the only way to their blocks.
+    pub widely_saved: u64,
     /// The snapshot that Raft is restoring.
     restoring: Option<Checkpoint>,
     /// For the journal, and how many there have been in all.
@@ -96,6 +99,7 @@ impl Node {
             backed: false,
             fed_by: None,
             saved: None,
+            widely_saved: 0,
             restoring: None,
             edits,
             edits_made: 0,
@@ -178,6 +182,19 @@ impl Node {
     /// It has applied something that the present leader committed.
     pub fn is_current(&self) -> bool {
         self.memory().applied.term == self.raw.raft.term && self.has_this_era()
+    }
+
+    pub fn saved_index(&self) -> u64 {
+        self.saved.as_ref().map_or(0, |saved| saved.at.index)
+    }
+
+    /// Forgets old entries, but for so many bytes of them.
+    pub fn trim(&mut self, bytes: usize) {
+        let saved = self.saved_index();
+        let memory = self.raw.mut_store();
+        memory.trim(saved.min(self.widely_saved), bytes);
+        // A choked node hears nobody, so it would never learn that the other stores had caught up.
+        memory.trim(saved, MAX_KEPT_BYTES);
     }
 
     pub fn is_choked(&self) -> bool {
@@ -347,6 +364,10 @@ impl Node {
 
     fn send(&self, cx: &mut Context, messages: Vec<Message>, tip: &Tip) {
         let raft = &self.raw.raft;
+        let saved = match self.leads() {
+            true => self.widely_saved,
+            false => self.saved_index(),
+        };
         let parcel = |message: Message| {
             let follower = raft.prs().get(message.to);
             let backed = follower.is_some_and(|it| self.backs(it));
@@ -354,7 +375,10 @@ impl Node {
                 log: self.log as u8,
                 commit_term: raft.raft_log.term(message.commit).unwrap_or(0),
                 streams: follower.is_some_and(|it| it.state == ProgressState::Replicate),
-                frame: frame_of(self.era, self.order, backed, message, tip)?,
+                frame: RaftFrame {
+                    saved,
+                    ..frame_of(self.era, self.order, backed, message, tip)?
+                },
             })
         };
         let parcels = messages.into_iter().filter_map(parcel).collect();

@@ -22,6 +22,8 @@ pub(crate) struct RaftFrame {
     pub commit: Position,
     /// The sender leads, has lately heard from a majority, and has sent the receiver nearly all that is committed.
     pub backed: bool,
+    /// The index through which the sender's store holds the ledger. From a leader, a majority's stores.
+    pub saved: u64,
     pub kind: Kind,
 }
 
@@ -145,6 +147,7 @@ mod tests {
             at,
             commit,
             backed: true,
+            saved: 0,
             kind,
         }
         .is_possible(2, 8)

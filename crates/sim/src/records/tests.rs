@@ -285,14 +285,12 @@ fn a_log_goes_on_if_only_its_leader_has_a_block() {
     });
 }
 
-/// The leader has forgotten the entries, and only a reopening reads a journal.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_log_goes_on_if_only_its_leader_had_a_block_and_its_disk_has_lost_it() {
     in_calm_fleets(1, |world| {
         let accounts = leave_a_block_to_the_leader(world, true)?;
         let goes_on = world.run_until(seconds(60), World::all_ready)?;
-        assert!(goes_on, "known issue: one damaged disk stops a log");
+        assert!(goes_on, "one damaged disk stops a log");
         world.demand_keys(&accounts)
     });
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use hushvault_protocol::EnrollmentId;
 
 use crate::base::hardware::Position;
+use crate::base::tuning::MAX_LOG_BYTES;
 use crate::base::{LOGS, encode};
 use crate::charter::order::OrderId;
 use crate::consensus::opening::Opening;
@@ -65,6 +66,7 @@ fn frame(cx: &Context, term: u64, kind: Kind) -> LogFrame {
         at,
         commit,
         backed: true,
+        saved: 0,
         kind,
     })
 }
@@ -152,6 +154,29 @@ fn of_the_records_that_it_never_applied_a_box_stores_the_one_that_won_and_no_oth
             assert_eq!(files.storage.records, won, "{winner} in era {era}");
         }
     }
+}
+
+#[test]
+fn a_box_keeps_what_a_majority_has_yet_to_store_but_never_chokes_on_it() {
+    let (mut cx, mut log) = empty();
+    hear(&mut cx, &mut log, 2, snapshot(0));
+    let (node, megabyte) = (
+        &mut log.consensus.node,
+        bytes::Bytes::from(vec![0; 1 << 20]),
+    );
+    let last = AT.index + (MAX_LOG_BYTES >> 20) as u64;
+    for index in AT.index + 1..=last {
+        let at = Position { term: 2, index };
+        let payload = Payload::Batches(megabyte.clone());
+        node.raw.mut_store().push(Entry { at, payload }.into());
+    }
+    node.saved.as_mut().unwrap().at.index = last;
+    assert!(node.is_choked());
+    node.trim(0);
+    assert!(!node.is_choked() && node.memory().bytes > MAX_LOG_BYTES / 2);
+    node.widely_saved = last - 1;
+    node.trim(0);
+    assert_eq!(node.memory().after(0).count(), 1);
 }
 
 #[test]
