@@ -27,4 +27,7 @@ In every seed but those under load, the simulator now reads the disk of each box
 
 **Review.** An independent review read the rounds, the sweeps and the count of denials, and found no way to forget a record. One absent box keeps the others from `/ready` only while a record is on none of them.
 It found two flaws nearby, in [a running box that meets damage](ready-with-holes.md) and in [a leader whose store hangs](hung-disk-swallows-calls.md).
-Under many changes of keys, boxes that had taken a snapshot sometimes logged `records_unavailable` although no key was lost. That was not traced.
+Under many changes of keys, boxes that had taken a snapshot sometimes logged `records_unavailable` although no key was lost.
+A snapshot names records that have been replaced since. The box asked for them again as soon as it had the snapshot, before the entries that replace them had come, and logged the first answers.
+Now it logs nothing while its leader calls them superseded, or if its own ledger drops them meanwhile. It still counts them and asks for them.
+The test is `a_box_that_is_catching_up_does_not_report_superseded_records_as_unavailable`. It shows that cause in the simulator, and the logs of those earlier runs were not checked against it.

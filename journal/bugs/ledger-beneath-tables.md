@@ -12,4 +12,6 @@ It then goes on asking, reports `damaged_ledger_bytes`, and raises `TooFewCopies
 
 **Test.** `a_box_that_starts_from_tables_takes_its_seat_only_with_the_ledger_beneath_them`, in `crates/sim/src/records/tests.rs`. The simulator also reads the ledger file of each box that says it is whole.
 
-**Review.** An independent review read this fix. A peer that is too busy to lend blocks counts as one that lacks them, so a box may take its seat, and pass `/ready`, with a damaged block that it could still get. It goes on asking, and reports the damage meanwhile.
+**Review.** An independent review read this fix. It found that a peer which was too busy to lend blocks counted as one that lacked them, so a box could take its seat, and pass `/ready`, with a damaged block that it could still get.
+A busy peer now says so, and does not count. And as with a record, the box fails `/ready` until every other box has denied the block. So while peers are busy, such a box waits longer for its seat.
+The tests are `a_peer_that_is_too_busy_to_lend_a_block_does_not_count_as_lacking_it` and `a_box_that_lacks_a_block_is_not_whole_while_an_absent_box_might_have_it`.

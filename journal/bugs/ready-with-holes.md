@@ -16,4 +16,7 @@ takes about two and a half hours more. After a reopening that reading competes w
 
 **Review.** An independent review found the same hole in a running box. When the scrub met damage in the middle of a pass, it mended only the slots below that place. When a call met it, only that record was mended.
 The box then passed `/ready` without the rest until the next pass, up to a day later. Now either begins a first pass again, so one bad record costs a reading of that log's files, during which the box serves but fails `/ready`.
-The test is `a_box_that_meets_damage_is_not_whole_until_it_has_read_every_record_again`, which failed in both ways. Damage that nothing has read yet stays unknown until the scrub comes to it.
+The test is `a_box_that_meets_damage_is_not_whole_until_it_has_read_every_record_again`, which failed in both ways.
+
+Damage that nothing has read yet stays unknown until the scrub comes to it, within about a day. No fix exists: a disk that changes in silence differs from a sound one only in what a read returns, and it can change just after any read.
+Until then that disk is one of the 22 that may be lost. It causes no wrong answer, since a record is opened at every use.

@@ -185,6 +185,32 @@ async fn a_box_whose_disk_hangs_says_so_and_takes_no_calls() {
     people.recover(0..5, 10, None);
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_box_that_lags_is_not_ready_though_it_hears_its_leaders() {
+    let rig = Rig::on_bad_hosts().await;
+    let victim = &rig.boxes()[4];
+    let slow = Slowness {
+        delay_ms: 700,
+        ..Slowness::default()
+    };
+    victim.host().unwrap().set_slowness(slow).unwrap();
+    eventually("it says that it lags", async || {
+        let mut port = std::net::TcpStream::connect(&victim.admin.0).unwrap();
+        let mut answer = [0; 1000];
+        std::io::Write::write_all(&mut port, b"GET /ready HTTP/1.1\r\n\r\n").unwrap();
+        let length = std::io::Read::read(&mut port, &mut answer).unwrap_or(0);
+        String::from_utf8_lossy(&answer[..length]).contains("too slow")
+    })
+    .await;
+    victim
+        .host()
+        .unwrap()
+        .set_slowness(Slowness::default())
+        .unwrap();
+    eventually("it is ready again", async || victim.admin.is_ready().await).await;
+}
+
 #[tokio::test]
 async fn status_calls_the_vault_closed_once_a_majority_have_halted() {
     let rig = Rig::five().await;

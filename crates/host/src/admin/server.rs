@@ -102,7 +102,7 @@ impl Admin {
 
     async fn answer(&self, call: Call) -> Result<Page, Problem> {
         match call {
-            Call::Ready => readiness(&self.status().await?),
+            Call::Ready => self.ready().await,
             Call::Metrics => Ok((
                 "text/plain; version=0.0.4",
                 self.metrics.render(self.status().await.ok().as_ref()),
@@ -194,6 +194,16 @@ impl Admin {
             ));
         }
         Ok(json(member.fleet()))
+    }
+
+    async fn ready(&self) -> Result<Page, Problem> {
+        let page = readiness(&self.status().await?)?;
+        let lags = self.vault()?.with(|_, it| it.host().lags(it.situation()));
+        if lags.await.ok_or_else(|| self.not_running())? {
+            let why = "its links to most boxes are too slow to serve anyone";
+            return Err(Problem(UNAVAILABLE, why.into()));
+        }
+        Ok(page)
     }
 
     /// It is cheap, and waits for no turn, so a monitor sees the box through a flood of orders.

@@ -50,6 +50,8 @@ pub enum LogMessage {
     Records(Records),
     /// The sender misses its leader, and its log ends here.
     Leaderless(Position),
+    /// Answers `GetBlocks`. The sender has lent all that it may for now, and has not looked.
+    Busy,
 }
 
 #[derive(Serialize, Deserialize)]

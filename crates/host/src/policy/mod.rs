@@ -83,6 +83,11 @@ impl Policy {
         });
     }
 
+    /// Its links are so slow that it could finish no call.
+    pub fn lags(&self, at: &Situation) -> bool {
+        self.shared.links.lag(at)
+    }
+
     pub fn take_effects(&mut self) -> Vec<Effect> {
         std::mem::take(&mut self.shared.effects)
     }

@@ -100,17 +100,66 @@ fn after_a_failed_sync_a_box_does_not_vouch_for_what_is_only_in_the_cache() {
     in_calm_fleets(2048, World::restart_after_a_failed_sync);
 }
 
+fn spoil_first_blocks(image: &mut Image) {
+    (LEDGER_FILES.iter()).for_each(|name| image.get_mut(*name).unwrap()[5] ^= 1)
+}
+
+fn stop_box_0_with_damage_beneath_its_tables(world: &mut World) -> Checked {
+    world.enroll_some()?;
+    world.run_for(seconds(1))?;
+    world.kill(0);
+    world.machines[0].hardware.mend();
+    inside::save_tables(&world.twin_keys, &mut world.machines[0].hardware).unwrap();
+    world.edit_disk(0, spoil_first_blocks);
+    Ok(())
+}
+
+#[test]
+fn a_peer_that_is_too_busy_to_lend_a_block_does_not_count_as_lacking_it() {
+    in_calm_fleets(1, |world| {
+        // What a peer lends is limited in proportion, so a few requests leave it busy for a while.
+        world.plan.tuning.rebuild_bytes_per_s = 4_000;
+        (1..5).try_for_each(|peer| world.restart(peer))?;
+        world.plan.tuning.rebuild_bytes_per_s = Tuning::default().rebuild_bytes_per_s;
+        stop_box_0_with_damage_beneath_its_tables(world)?;
+        for peer in 1..5 {
+            for log in (0..LOGS as u8).cycle().take(20 * LOGS) {
+                let request = Message::Log(log, LogMessage::GetBlocks { offset: 0 });
+                world.hand(peer, Event::Frame(0, Wire::of_host(&request)));
+                world.run_for(millis(1))?;
+            }
+        }
+        world.start(0)?;
+        let serves = world.run_until(seconds(600), |world| says(world, 0).ready)?;
+        assert!(serves && (0..LOGS).all(|log| world.has_ledger_file(0, log)));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_box_that_lacks_a_block_is_not_whole_while_an_absent_box_might_have_it() {
+    in_calm_fleets(1, |world| {
+        stop_box_0_with_damage_beneath_its_tables(world)?;
+        world.kill(4);
+        for peer in 1..4 {
+            world.process(peer).holes.are_excused = true;
+            world.edit_disk(peer, spoil_first_blocks);
+        }
+        world.start(0)?;
+        world.demand("it has no seat", |world| says(world, 0).ready)?;
+        world.run_for(seconds(5))?;
+        assert!(!says(world, 0).whole);
+        world.start(4)?;
+        world.demand("it is not whole", |world| says(world, 0).whole)?;
+        assert_eq!(says(world, 0).total(|log| log.damaged_ledger_bytes), 0);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_box_that_starts_from_tables_takes_its_seat_only_with_the_ledger_beneath_them() {
     in_calm_fleets(1, |world| {
-        world.enroll_some()?;
-        world.run_for(seconds(1))?;
-        world.kill(0);
-        world.machines[0].hardware.mend();
-        inside::save_tables(&world.twin_keys, &mut world.machines[0].hardware).unwrap();
-        world.edit_disk(0, |image| {
-            (LEDGER_FILES.iter()).for_each(|name| image.get_mut(*name).unwrap()[5] ^= 1)
-        });
+        stop_box_0_with_damage_beneath_its_tables(world)?;
         (1..5).for_each(|peer| world.process(peer).store_stalls = true);
         world.start(0)?;
         world.run_for(seconds(5))?;
@@ -170,6 +219,7 @@ fn a_record_that_is_gone_everywhere_keeps_no_box_from_its_seat_and_is_reported_f
         assert!(!says(world, 0).whole, "box 1 might have the records");
         world.restart(1)?;
         world.run_for(seconds(30))?;
+        assert!(world.totals.notices.contains_key("records_unavailable"));
         for index in 0..5 {
             let lacks = (0..LOGS).map(|log| world.lacking(index, log).len() as u64);
             let (lacks, status) = (lacks.sum::<u64>(), says(world, index));
@@ -211,6 +261,11 @@ fn a_box_that_meets_damage_is_not_whole_until_it_has_read_every_record_again() {
     }
 }
 
+fn lock(world: &mut World, accounts: &[usize], at: usize) -> Checked {
+    let wrong = |it: &usize| (*it, Op::Try(Guess::Wrong), at);
+    (0..10).try_for_each(|_| world.call_each(accounts.iter().map(wrong).collect(), true))
+}
+
 /// Only the leader's word lets a newcomer do without the records that have been erased since its snapshot.
 #[test]
 fn a_leader_whose_store_hangs_keeps_no_box_from_its_seat() {
@@ -227,13 +282,33 @@ fn a_leader_whose_store_hangs_keeps_no_box_from_its_seat() {
         world.start(newcomer)?;
         world.process(newcomer).store_stalls = true;
         world.run_for(seconds(3))?;
-        for _ in 0..10 {
-            let wrong = |it: &usize| (*it, Op::Try(Guess::Wrong), other);
-            world.call_each(accounts.iter().map(wrong).collect(), true)?;
-        }
+        lock(world, &accounts, other)?;
         world.run_for(seconds(1))?;
         world.process(newcomer).store_stalls = false;
         world.demand("it has no seat", |world| says(world, newcomer).ready)
+    });
+}
+
+/// Its snapshot names records that have been erased since, and it hears why only after it has asked for them again.
+#[test]
+fn a_box_that_is_catching_up_does_not_report_superseded_records_as_unavailable() {
+    in_calm_fleets(2048, |world| {
+        let accounts = world.enroll_some()?;
+        world.kill(0);
+        world.empty_disk(0);
+        world.start(0)?;
+        world.process(0).store_stalls = true;
+        world.run_for(seconds(3))?;
+        lock(world, &accounts, 1)?;
+        world.process(0).journal_stalls_in = Some(says(world, 0).era);
+        world.process(0).store_stalls = false;
+        let lacks = |world: &World| says(world, 0).total(|log| log.unavailable_records) > 0;
+        world.demand("its snapshot names no old record", lacks)?;
+        world.run_for(seconds(1))?;
+        world.process(0).journal_stalls_in = None;
+        world.demand("it has no seat", World::all_ready)?;
+        assert!(!world.totals.notices.contains_key("records_unavailable"));
+        Ok(())
     });
 }
 

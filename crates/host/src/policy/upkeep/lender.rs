@@ -50,13 +50,12 @@ impl Lender {
         }
     }
 
-    /// With nothing, the asker goes on to the next peer. Records are not refused: they end what was begun.
+    /// If it is busy, the asker goes on to the next peer. Records are not refused: they end what was begun.
     pub fn lend_blocks(&self, cx: &mut Context, asker: Seat, offset: u64) {
         if self.throttle.is_open(cx) {
             cx.store(self.log, Task::ReadBlocks(asker, offset))
         } else {
-            let bytes = Bytes::new();
-            cx.say(asker, self.log, LogMessage::Blocks { offset, bytes });
+            cx.say(asker, self.log, LogMessage::Busy);
         }
     }
 

@@ -48,6 +48,8 @@ struct Batch {
     deadline: Option<Duration>,
     /// The peers that have answered in this round.
     replies: BTreeSet<Seat>,
+    /// Those that have called all of it superseded.
+    superseded_by: BTreeSet<Seat>,
     store_jobs: usize,
 }
 
@@ -127,6 +129,7 @@ impl Repair {
                 round: 0,
                 deadline: None,
                 replies: BTreeSet::new(),
+                superseded_by: BTreeSet::new(),
                 store_jobs: 0,
             };
             self.batches.insert(self.last_number, batch);
@@ -190,7 +193,9 @@ impl Repair {
             if batch.round == REPAIR_ROUNDS {
                 (batch.wanted.drain(..)).for_each(|at| self.unavailable.insert(at.slot));
                 if batch.reason == Reason::Again {
-                    self.unavailable.denied(replies);
+                    // A box that is catching up has yet to apply what replaced them.
+                    let are_superseded = leader.is_some_and(|it| batch.superseded_by.contains(&it));
+                    self.unavailable.denied(replies, are_superseded);
                 }
             }
         }
@@ -265,10 +270,14 @@ impl Repair {
         for gone in batch.wanted.extract_if(.., |at| !ledger.holds(at)) {
             answer(&mut self.clients, cx, gone.slot, None);
         }
-        if let Some((_, reply)) = reply.as_ref().filter(|_| batch.reason == Reason::New) {
+        if let Some((from, reply)) = &reply {
             let superseded = BTreeSet::from_iter(&reply.superseded);
-            let later = batch.wanted.extract_if(.., |at| superseded.contains(at));
-            self.put_off.extend(later.map(|at| at.slot));
+            if batch.reason == Reason::New {
+                let later = batch.wanted.extract_if(.., |at| superseded.contains(at));
+                self.put_off.extend(later.map(|at| at.slot));
+            } else if batch.wanted.iter().all(|at| superseded.contains(at)) {
+                batch.superseded_by.insert(*from);
+            }
         }
         batch.store_jobs += 1;
         let task = Task::TakeRecords {

@@ -22,8 +22,8 @@ enum Place {
     /// The slots below this one are still to check.
     Records(Slot),
     Blocks(Head),
-    /// It waits for the broken block. These peers have not supplied it.
-    Broken(BTreeSet<Seat>),
+    /// It waits for the broken block.
+    Broken,
     Resting,
 }
 
@@ -36,8 +36,8 @@ pub(super) struct Scrub {
     in_doubt: bool,
     /// The last step found damage.
     urgent: bool,
-    /// The block after this head must be fetched again.
-    broken: Option<Head>,
+    /// The block after this head must be fetched again. These peers have not supplied it.
+    broken: Option<(Head, BTreeSet<Seat>)>,
     /// `None` while the store is checking.
     next_step: Option<Duration>,
 }
@@ -105,7 +105,7 @@ impl Scrub {
                 cx.store(self.log, Task::CheckBlocks(head));
             }
             Place::Blocks(_) => self.rest(cx),
-            Place::Broken(_) => {}
+            Place::Broken => {}
             Place::Resting => self.place = Place::Records(ledger.slots()),
         }
     }
@@ -113,7 +113,8 @@ impl Scrub {
     fn go_on_from(&mut self, head: Head) {
         (self.place, self.urgent) = (Place::Blocks(head), false);
         self.first_pass.take_if(|unread| *unread <= head.offset);
-        self.broken.take_if(|broken| broken.offset < head.offset);
+        self.broken
+            .take_if(|(broken, _)| broken.offset < head.offset);
     }
 
     fn rest(&mut self, cx: &Situation) {
@@ -140,7 +141,10 @@ impl Scrub {
 
     pub fn checked_blocks(&mut self, cx: &mut Context, reached: Head) {
         if matches!(self.place, Place::Blocks(from) if from == reached) {
-            (self.place, self.broken) = (Place::Broken(BTreeSet::new()), Some(reached));
+            self.place = Place::Broken;
+            // A later pass comes to the same block, and the peers that have denied it still count.
+            self.broken.take_if(|(broken, _)| *broken != reached);
+            self.broken.get_or_insert((reached, BTreeSet::new()));
             cx.notice(kernel::Notice::DamagedLedger(self.log));
         } else {
             self.go_on_from(reached);
@@ -149,7 +153,12 @@ impl Scrub {
     }
 
     pub fn broken_block(&self) -> Option<Head> {
-        self.broken
+        self.broken.as_ref().map(|(head, _)| *head)
+    }
+
+    /// Whether so many peers lack the broken block too, if there is one.
+    pub fn is_denied_by(&self, peers: usize) -> bool {
+        self.broken.iter().all(|(_, by)| by.len() >= peers)
     }
 
     /// How many of a peer's bytes mend the broken block.
@@ -161,17 +170,18 @@ impl Scrub {
         offset: u64,
         bytes: &[u8],
     ) -> usize {
-        let Some(head) = self.broken.filter(|head| head.offset == offset) else {
+        let Some((head, denials)) = self.broken.as_mut().filter(|it| it.0.offset == offset) else {
             return 0;
         };
+        let head = *head;
+        denials.insert(from);
         let mended = files.mend(head, bytes);
         self.broken.take_if(|_| mended != head);
-        if let Place::Broken(denials) = &mut self.place {
-            denials.insert(from);
+        if let Place::Broken = self.place {
             if mended != head {
                 self.next_step = Some(cx.now);
                 self.go_on_from(mended);
-            } else if denials.len() >= cx.charter.majority() {
+            } else if self.is_denied_by(cx.charter.majority()) {
                 // It is still asked for. But a block that is lost everywhere must not keep every box from its seat.
                 self.rest(cx);
             }

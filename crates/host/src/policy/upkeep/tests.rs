@@ -83,7 +83,7 @@ fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
             match shared.effects.pop() {
                 Some(Effect::Send(_, frame)) => assert!(matches!(
                     postcard::from_bytes(frame.for_host().unwrap()),
-                    Ok(Message::Log(0, LogMessage::Blocks { bytes, .. })) if bytes.is_empty()
+                    Ok(Message::Log(0, LogMessage::Busy))
                 )),
                 _ => {
                     let (offset, bytes) = (0, bytes.clone());

@@ -14,6 +14,7 @@ pub(super) struct Unavailable {
     slots: BTreeSet<Slot>,
     /// The most peers that have answered for all of them, in one sweep.
     denials: Option<usize>,
+    is_reported: bool,
     sweep: Sweep,
 }
 
@@ -23,6 +24,8 @@ struct Sweep {
     next_slot: Slot,
     /// The fewest peers that have answered for any part.
     denials: Option<usize>,
+    /// Some part was not found, and the leader did not say that it has been replaced.
+    has_met_loss: bool,
 }
 
 impl Unavailable {
@@ -36,7 +39,7 @@ impl Unavailable {
 
     pub fn insert(&mut self, slot: Slot) {
         if self.slots.insert(slot) {
-            (self.denials, self.sweep) = Default::default();
+            (self.denials, self.is_reported, self.sweep) = Default::default();
         }
     }
 
@@ -64,13 +67,14 @@ impl Unavailable {
         part.into_iter().flat_map(in_force).collect()
     }
 
-    pub fn denied(&mut self, peers: usize) {
+    pub fn denied(&mut self, peers: usize, are_superseded: bool) {
+        self.sweep.has_met_loss |= !are_superseded;
         let fewest = self.sweep.denials.get_or_insert(peers);
         *fewest = peers.min(*fewest);
     }
 
     fn end_sweep(&mut self, cx: &mut Context, log: usize) {
-        if self.denials.is_none() {
+        if self.sweep.has_met_loss && !std::mem::replace(&mut self.is_reported, true) {
             let count = self.len();
             cx.notice(Notice::RecordsUnavailable { log, count });
         }
