@@ -3,7 +3,7 @@
 //
 // BAD_HOST names the server's folder. Its file `host` holds `struct host`, which whoever runs the server
 // may change at any time. For a power cut, kill the server and set `power_was_cut`: before its next start, the
-// writes that it had not synced are undone. Creating and removing a file are never undone.
+// writes that it had not synced are undone, reordered or torn. Creating and removing a file are never undone.
 
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -17,6 +17,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/param.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -25,6 +26,8 @@
 
 #define REAL(name) ({ static __typeof__(name) *real; real ? real : (real = dlsym(RTLD_NEXT, #name)); })
 #define LOCKS 1024
+#define SECTOR 512
+#define BLOCK 4096
 
 struct host {
     int64_t clock_ahead_s, disk_is_full;
@@ -37,7 +40,7 @@ struct host {
 
 // For each write since a file's last sync, `unsynced/INODE` has one of these and then the bytes that it replaced.
 struct undo {
-    int64_t offset, replaced, old_size;
+    int64_t offset, length, replaced, old_size;
 };
 
 static volatile struct host *host;
@@ -67,7 +70,7 @@ static void remember(int fd, const struct stat *file, off64_t offset, size_t len
     char path[PATH_MAX];
     struct undo *undo = malloc(sizeof *undo + length);
     must(undo != NULL, "bad host: malloc");
-    *undo = (struct undo){offset, pread64(fd, undo + 1, length, offset), file->st_size};
+    *undo = (struct undo){offset, length, pread64(fd, undo + 1, length, offset), file->st_size};
     int log = open(undo_path(path, file->st_ino), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
     ssize_t size = sizeof *undo + undo->replaced;
     must(undo->replaced >= 0 && log >= 0 && write(log, undo, size) == size, "bad host: cannot note a write");
@@ -248,7 +251,25 @@ int shutdown(int fd, int how) {
 
 int close(int fd) { return is_late(fd) ? put_off(make_late(fd, CLOSE, 0)), 0 : REAL(close)(fd); }
 
-// Half of the files lose all their unsynced writes, and the rest lose those after a random one.
+// Each sector of the write has reached the disk or not, whatever became of the others. The file keeps its length.
+static void tear(int fd, const struct undo *undo, unsigned *seed) {
+    for (int64_t at = 0, end; at < undo->length; at = end) {
+        end = MIN(undo->length, at + SECTOR - (undo->offset + at) % SECTOR);
+        char old[SECTOR] = {0};
+        if (at < undo->replaced) memcpy(old, (const char *)(undo + 1) + at, MIN(end, undo->replaced) - at);
+        if (rand_r(seed) % 2) must(REAL(pwrite64)(fd, old, end - at, undo->offset + at) == end - at, "bad host: cannot tear");
+    }
+}
+
+// The disk was in the middle of one of the write's blocks, and all of that is lost, old bytes included.
+static void spoil(int fd, const struct undo *undo, off64_t size, unsigned *seed) {
+    off64_t start = (undo->offset + rand_r(seed) % MAX(undo->length, 1)) / BLOCK * BLOCK;
+    char junk[BLOCK];
+    memset(junk, 0xa5, BLOCK);
+    if (start < size) must(REAL(pwrite64)(fd, junk, MIN(BLOCK, size - start), start) > 0, "bad host: cannot spoil");
+}
+
+// Of its unsynced writes a file loses all, or those after a random one, or random sectors, or those and a whole block.
 static long lose_writes(int folder, const char *name, unsigned *seed) {
     char path[PATH_MAX];
     struct stat file;
@@ -264,9 +285,15 @@ static long lose_writes(int folder, const char *name, unsigned *seed) {
         if (fread(undos[count] + 1, 1, undo.replaced, log) < (size_t)undo.replaced) break;
         count++;
     }
-    long kept = rand_r(seed) % 2 ? 0 : rand_r(seed) % (count + 1);
+    enum { ALL, LAST, SECTORS, SECTORS_AND_BLOCK, FATES } fate = rand_r(seed) % FATES;
+    long kept = fate == LAST ? rand_r(seed) % (count + 1) : 0;
     int fd = openat(folder, name, O_WRONLY);
     for (long at = count; at-- > kept; free(undos[at])) {
+        if (fate >= SECTORS) {
+            tear(fd, undos[at], seed);
+            if (fate == SECTORS_AND_BLOCK && at == 0) spoil(fd, undos[at], file.st_size, seed);
+            continue;
+        }
         ssize_t written = REAL(pwrite64)(fd, undos[at] + 1, undos[at]->replaced, undos[at]->offset);
         must(written == undos[at]->replaced && !ftruncate(fd, undos[at]->old_size), "bad host: cannot undo");
     }
@@ -291,7 +318,7 @@ __attribute__((constructor)) static void start(void) {
         for (struct dirent *entry; disk && (entry = readdir(disk));)
             lost += lose_writes(dirfd(disk), entry->d_name, &seed);
         if (disk) closedir(disk);
-        fprintf(stderr, "bad host: the power cut lost %ld writes\n", lost);
+        fprintf(stderr, "bad host: the power cut lost or tore %ld writes\n", lost);
         mapped->power_was_cut = 0;
     }
     close(settings);

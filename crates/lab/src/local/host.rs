@@ -99,7 +99,7 @@ impl Host {
         self.set(Setting::DiskIsFull, full.into())
     }
 
-    /// Call it while the server is dead. Its next start finds unsynced writes undone, on the chip too.
+    /// Call it while the server is dead. Its next start finds unsynced writes undone or torn, on the chip too.
     pub fn cut_power(&self, seed: u32) -> Result<()> {
         self.set(Setting::PowerWasCut, i64::from(seed) + 1)
     }
@@ -164,19 +164,27 @@ mod tests {
             writer.output().unwrap()
         };
 
-        let after_a_power_cut = |seed| {
-            assert!(
-                ["synced", "-and not synced"]
-                    .iter()
-                    .all(|text| run(&[text]).status.success())
-            );
-            host.cut_power(seed).unwrap();
-            run(&[]);
-            let left = fs::read_to_string(path("disk/file")).unwrap();
-            fs::remove_file(path("disk/file")).map(|()| left).unwrap()
+        let after_power_cuts = |writes: [&str; 2]| {
+            let cut = |seed| {
+                assert!(writes.iter().all(|text| run(&[text]).status.success()));
+                host.cut_power(seed).unwrap();
+                run(&[]);
+                let left = fs::read(path("disk/file")).unwrap();
+                fs::remove_file(path("disk/file")).map(|()| left).unwrap()
+            };
+            Vec::from_iter(std::collections::BTreeSet::from_iter((0..100).map(cut)))
         };
-        let left: std::collections::BTreeSet<_> = (0..30).map(after_a_power_cut).collect();
-        assert_eq!(Vec::from_iter(left), ["-and not synced", "synced"]);
+        let torn = b"synced\0\0\0\0\0\0\0\0\0";
+        assert_eq!(
+            after_power_cuts(["synced", "-and not synced"]),
+            [&b"-and not synced"[..], b"synced", torn, &[0xa5; 15]]
+        );
+        // The last of three sectors is not written, but shares its block.
+        let sectors = |bytes: [u8; 3]| bytes.map(|byte| [byte; 512]).concat();
+        assert_eq!(
+            after_power_cuts([&"s".repeat(1536), &"-".repeat(1024)]),
+            [*b"--s", *b"-ss", *b"s-s", *b"sss", [0xa5; 3]].map(sectors)
+        );
 
         host.set_disk_full(true).unwrap();
         assert!(!run(&["more"]).status.success());
