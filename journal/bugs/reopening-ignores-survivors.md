@@ -11,13 +11,19 @@ was heard: in `reopen`, in `order propose`, in `order sign` from the reports in 
 Only a commit counts. One host can give its box a longer copy and never open it, and that must not keep the vault closed. A commit is on a majority of the chips, so sound chips refuse whatever this check refuses.
 Positions compare by era first, so a disk that an earlier rollback abandoned blocks nothing. A report that was forged with a broken chip is escaped by leaving its address out.
 
-**What is left.** An operator can hide the survivors. A survivor that was cut off, or lost power, before it heard of a commit and noted it has only a longer copy. So has a box of a sound fleet whose last entry never committed,
-and no report can tell the two apart. An order that discards such entries draws a warning in `order propose` and `order sign`, and none in `reopen`.
-`reopen_warns_of_the_entries_that_it_discards` shows that, and is expected to fail. Its box has a tail that never committed, which reports the same. No test stages the loss itself, since the cut would have to fall between an acknowledgement and the next heartbeat.
+A survivor that was cut off, or lost power, before it heard of a commit has only a longer copy. Every draft names the longest copy of the boxes that it names, and no tool leaves a longer one out unasked.
+`order propose` and `reopen` refuse without `--despite-warnings`, and `order sign` shows the warning. `reopen` used to leave out by itself a box that failed to open its copy. It now goes on naming that box.
+
+**The limit.** People can still discard a commit, but only after [stand-in chips were put back](restored-stand-in.md), or with [an order that gives up exactness](giving-up-exactness.md). No tool can prevent that.
+Take a fleet in which a leader appended an entry and died before anyone else had it. Take another in which a majority had it, and all but the leader were then restored from images made just before.
+Every disk, chip and report can be the same in both. A tool that never discards the entry would let one host, or one lost disk, close the first fleet for good, against promise 5.
+So the choice is left to people, who may know whether machines were restored. If the entry is on no disk, and only a chip remembers it, waiting can bring nothing back: `reopen` then warns, and goes on. An operator can also hide the survivors.
 
 **Cost.** The journal's and the order file's versions are now 2. A frame is about ten bytes longer, and a reopening's file holds a report from each box. Speed was not measured.
+A host that shows the longest copy and never opens it keeps the vault closed until people add `--despite-warnings`. The soak and `bench`, which restore no chip, go on as if they had.
 
 **Test.** `no_order_is_drafted_signed_or_submitted_that_discards_a_commit_which_a_survivor_reports`, and `a_commit_beyond_the_copies_stops_an_order_and_a_tail_or_an_abandoned_fork_does_not`.
+`reopen_discards_no_longer_copy_unless_it_is_told_to` has the first of the two fleets above.
 
 **Review.** An independent review lost an acknowledged enrollment on processes in spite of the fix: it was the last entry of a quiet log, and only a later frame would have shown its commit.
 A log that falls quiet now journals its last commit at the next tick, in a frame that nothing waits for. That costs a quiet log up to one more sync for each entry, and was not measured. A copy or a mark beyond the order's draws the warning above.

@@ -65,6 +65,9 @@ pub struct Reopen {
     /// Name none of these seats, such as those that show the freshest copy and never open it.
     #[arg(long, value_name = "SEATS", value_delimiter = ',')]
     without: Vec<u8>,
+    /// Go on though that discards entries which only the boxes left out hold. Be sure that no machine was restored.
+    #[arg(long)]
+    despite_warnings: bool,
     #[command(flatten)]
     parts: Option<ReopenParts>,
 }
@@ -205,10 +208,12 @@ pub async fn reopen(args: Reopen) -> Result<ExitCode> {
                 .map(|file| KeyFile::read(file)?.unlock())
                 .collect::<Result<_>>()?,
             signs_for_many_eras: false,
+            discards_longer_copies: false,
         },
         _ => bail!("give --dir, or --fleet, --charter, --admins and --custodians"),
     };
     ceremony.without.extend(args.without);
+    ceremony.discards_longer_copies = args.despite_warnings;
     Ok(report(if args.stranded {
         ceremony.rejoin_stranded(Ceremony::PATIENCE).await?
     } else {

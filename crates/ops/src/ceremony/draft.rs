@@ -40,6 +40,11 @@ pub enum StaysClosed {
     )]
     CommitMissing { seat: Seat, log: usize, index: u64 },
     #[error(
+        "it discards entries that only boxes {0:?} hold. If any other machine was restored from an image, those may be \
+         people's keys and guesses. Mend those boxes, or if no machine was restored, add --despite-warnings"
+    )]
+    LongerCopies(Vec<Seat>),
+    #[error(
         "the chips of boxes {0:?} lost power with no warning, so they cannot vouch for the last 25 minutes, and too \
          few others can. Nothing is lost. Bring up the boxes that are down, or see \"After a power cut with no \
          warning\" in docs/tpm.md"
@@ -99,6 +104,21 @@ pub fn check_commits<'a>(
         }
     }
     Ok(())
+}
+
+/// A box that was cut off just then cannot know that its last entries were committed, and chips that were put back do
+/// not know either. Only people can tell that from a host that hoards entries which never were.
+pub(super) fn check_copies<'a>(
+    order: &Reopening,
+    witnesses: impl IntoIterator<Item = &'a Status>,
+) -> Result<(), StaysClosed> {
+    let is_longer = |it: &&Status| (0..LOGS).any(|log| it.logs[log].copy > order.copies[log]);
+    let longer = witnesses.into_iter().filter(is_longer);
+    let seats = BTreeSet::from_iter(longer.map(|it| it.incarnation.seat()));
+    match seats.is_empty() {
+        true => Ok(()),
+        false => Err(StaysClosed::LongerCopies(Vec::from_iter(seats))),
+    }
 }
 
 /// The highest era of any box, but for those that are absurdly far ahead of the era that a `majority` has reached.

@@ -9,9 +9,10 @@ use hushvault_kernel::charter::Charter;
 use hushvault_kernel::order::{Incarnation, Reopening};
 use hushvault_kernel::{LOGS, Seat, Status};
 
+use super::draft::check_copies;
 use super::{
     Custodian, StaysClosed, check_commits, draft, era_to_follow, failed_openers,
-    has_seated_majority, latest_in_force, sign,
+    has_seated_majority, latest_in_force, sign, warnings,
 };
 use crate::admin::{AdminError, Admins, one_for_each_seat};
 
@@ -36,6 +37,8 @@ pub struct Ceremony {
     pub custodians: Vec<Custodian>,
     /// Hosts can hide that the vault opened, guess, roll it back and ask again. Only a lab lets them go on unasked.
     pub signs_for_many_eras: bool,
+    /// An order may leave out a box that has a longer copy than it names.
+    pub discards_longer_copies: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,6 +77,7 @@ impl Ceremony {
         // A box that has answered once stays a witness, though it falls silent.
         let mut witnesses = BTreeMap::new();
         let mut last_why = None;
+        let mut advice = String::new();
         loop {
             let answers = self.admins.reports().await;
             let heard = answers.iter().flatten();
@@ -96,6 +100,7 @@ impl Ceremony {
                     &before,
                     &scene.up,
                 ));
+                advice = advice_to_go_without(&without);
             }
             let drafted = self.draft_without(&mut without, &scene.up, &witnesses);
             // Boxes answer at different moments, so a log that still grows can spoil one draft.
@@ -107,9 +112,8 @@ impl Ceremony {
                     bail!("the vault stays closed: {why}; {}", scene.trouble())
                 }
                 Ok(_) if late => bail!(
-                    "the vault did not open within {patience:?}: check that the boxes reach each other; {}{}",
-                    scene.trouble(),
-                    advice_to_go_without(&without)
+                    "the vault did not open within {patience:?}: check that the boxes reach each other; {}{advice}",
+                    scene.trouble()
                 ),
                 Ok(order) if due => {
                     self.check_custodians(
@@ -119,9 +123,12 @@ impl Ceremony {
                         ensure!(
                             self.signs_for_many_eras || era == order.era,
                             "the custodians signed for era {era}, and the vault is not open in it. It may have opened \
-                             and closed again, so find out why before you run this again{}",
-                            advice_to_go_without(&without)
+                             and closed again, so find out why before you run this again{advice}"
                         );
+                    }
+                    let heard = Vec::from_iter(witnesses.values().cloned());
+                    if let Some(warning) = warnings::of_tails(&order, &heard) {
+                        eprintln!("Warning: {warning}.");
                     }
                     opened = Opened::ByOrder { era: order.era };
                     pacing.ordered(self.deliver(order.clone()).await);
@@ -146,7 +153,11 @@ impl Ceremony {
                 &all_but(without, statuses),
                 false,
             )?;
-            check_commits(&order, witnesses.values()).map(|()| order)
+            check_commits(&order, witnesses.values())?;
+            if !self.discards_longer_copies {
+                check_copies(&order, witnesses.values())?;
+            }
+            Ok(order)
         };
         draft(without).or_else(|_| {
             without.clone_from(&self.without);

@@ -349,18 +349,26 @@ async fn with_a_longer_copy_cut_off() -> (Rig, usize) {
 /// A survivor that was cut off just before it heard of a commit reports the same as this box. See
 /// `journal/bugs/reopening-ignores-survivors.md`.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn reopen_warns_of_the_entries_that_it_discards() {
+async fn reopen_discards_no_longer_copy_unless_it_is_told_to() {
     let (rig, survivor) = with_a_longer_copy_cut_off().await;
-    let warning = "it discards entries";
+    let admins = rig.layout().admins();
+    let (warning, before) = ("it discards entries", statuses(&admins).await);
     let on_paper = format!("order propose --dir . --out order reopen --without {survivor}");
     assert_fails(&command(&rig, &on_paper), warning);
+    assert_fails(
+        &command(&rig, &format!("reopen --dir . --without {survivor}")),
+        warning,
+    );
+    let after = statuses(&admins).await;
+    assert!(before.iter().zip(&after).all(|(a, b)| a.marks == b.marks));
 
-    let reopened = command(&rig, &format!("reopen --dir . --without {survivor}"));
-    let said = String::from_utf8([reopened.stdout, reopened.stderr].concat()).unwrap();
-    let has_warned = said.contains(warning);
-    assert!(has_warned || reopened.status.success(), "{said}");
-    assert!(has_warned, "known issue: it reopens with no warning");
+    // Left to itself it names the survivor, however often that fails.
+    let unasked = hushvault_lab::ceremony::Ceremony {
+        discards_longer_copies: false,
+        ..rig.folder().ceremony().unwrap()
+    };
+    assert!(unasked.open(Duration::from_secs(20)).await.is_err());
+    assert!(statuses(&admins).await.iter().all(|it| !it.ready));
 }
 
 /// All that this host reports is true, so no signature helps.
@@ -376,7 +384,9 @@ async fn a_host_that_shows_the_freshest_copy_and_never_opens_it_is_left_out_of_t
         on_paper.contains(&format!("in seats {others:?}")),
         "{on_paper}"
     );
-    stdout_of(rig.run_reopen());
+    let reopened = command(&rig, "reopen --dir . --despite-warnings");
+    assert!(String::from_utf8_lossy(&reopened.stderr).contains("it discards entries"));
+    stdout_of(reopened);
     rig.people().recover(0..1, 10, None);
 }
 
