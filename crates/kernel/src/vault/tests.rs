@@ -145,6 +145,7 @@ fn on_a_tpm_the_logs_of_a_box_that_joins_begin_in_four_syncs_however_far_apart_t
             at: Position::default(),
             commit: Position::default(),
             backed: true,
+            saved: 0,
             kind: Kind::Snapshot(snapshot.into()),
         };
         vault.receive(1, Frame::Log(log, LogFrame::Raft(frame)));
@@ -156,6 +157,7 @@ fn on_a_tpm_the_logs_of_a_box_that_joins_begin_in_four_syncs_however_far_apart_t
                 {
                     bases.push(edits.iter().filter(|it| it.base.is_some()).count());
                     let result = Ok(Done::Written { segment_bytes: 0 });
+                    let found = found.clone();
                     vault.handle(Event::Journal(JournalDone { result, found }));
                 }
             }
