@@ -75,7 +75,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [One second of full disks closed the vault](full-disks.md)
 - [A body that comes a byte at a time exhausts a gateway's memory](trickled-body.md)
 - [Unsigned orders stop a box](unsigned-orders-stall-boxes.md)
-- [A retired box that keeps running keeps its links](retired-box-keeps-its-links.md) \*
+- [A retired box that keeps running keeps its links](retired-box-keeps-its-links.md)
 - [An order that came late stranded boxes](stale-order-strands-boxes.md)
 - [A stranded box does not come back by itself](stranded-box-needs-an-order.md) \*
 - [An order that read normally aborted boxes](order-with-a-zero-incarnation.md)

@@ -13,4 +13,7 @@
 **Review.** An independent review found that the fix could close the vault. Boxes take a `new-chip` order if a majority stay *linked*, but a stranded, halted or unseated box is linked and has no vote.
 With one box of five stranded and one down, `submit` retired a third, whose vote then went with its links. `submit` now waits until a majority of the others show their votes, and says so if they do not.
 The test is `no_chip_is_retired_while_the_majority_needs_its_vote`.
-An order that is posted straight to a box still gets only the box's own check. `a_box_itself_refuses_to_retire_a_chip_whose_vote_the_majority_needs` shows that the box takes it, and is expected to fail.
+
+An order that was posted straight to a box still got only the count of links. Now the box also leaves out each peer that asks to join, as a stranded, unseated or stalled one does, and each that has said that it halted.
+A peer that has just got its vote back is left out for one more second, which `submit` waits for. One that dies as the order is given still counts, as it would if it died just after.
+The tests are `a_box_itself_refuses_to_retire_a_chip_whose_vote_the_majority_needs` and `a_box_that_halts_says_so_on_every_link_old_or_new`.

@@ -192,6 +192,10 @@ pub enum OrderError {
         "too few running chips would keep their seats; check the seat, and let earlier new chips take theirs"
     )]
     TooManyNewChips,
+    #[error(
+        "too few other boxes show a vote, so retiring that chip would close the vault; check the seat, and mend the others first"
+    )]
+    TooFewVotes,
     #[error("only a box that is ready takes an amendment; try another, or reopen the vault first")]
     NotReady,
 }

@@ -80,7 +80,7 @@ impl Joiners {
         self.last.get(&seat).map(|(_, at)| *at)
     }
 
-    pub(super) fn recent(&self, cx: &Context, seat: Seat) -> Option<&Join> {
+    pub fn recent(&self, cx: &Context, seat: Seat) -> Option<&Join> {
         self.last
             .get(&seat)
             .filter(|(_, at)| cx.within(JOIN_MEMORY_TICKS, *at))

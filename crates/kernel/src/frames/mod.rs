@@ -36,6 +36,8 @@ pub(crate) enum Frame {
         to: Seat,
         frame: Bytes,
     },
+    /// The box in this seat keeps its links, and will never vote again.
+    Halted(Seat),
 }
 
 /// An incarnation asks to become a learner, and then for its box's seat.

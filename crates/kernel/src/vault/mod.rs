@@ -87,6 +87,8 @@ pub struct Vault<H> {
     next_tick: Duration,
     next_announcement: Duration,
     halted: Option<String>,
+    /// Those that have said so on their present links.
+    halted_peers: BTreeSet<Seat>,
     stall: Option<Stall>,
     stopping: bool,
     saving: Saving,
@@ -125,6 +127,7 @@ impl<H: Host> Vault<H> {
             next_tick: now,
             next_announcement: now,
             halted: None,
+            halted_peers: BTreeSet::new(),
             stall: None,
             stopping: false,
             saving: Saving::Idle(now),
@@ -149,6 +152,10 @@ impl<H: Host> Vault<H> {
                     request.end(&mut self.cx, id, Decision::Hint(Hint::NoMajority))
                 }
             }
+            Event::Linked(seat) if self.halted.is_some() => {
+                self.cx.linked.insert(seat);
+                self.cx.send(seat, &Frame::Halted(self.cx.me.seat()));
+            }
             _ if self.halted.is_some() => {}
             Event::Leave => {
                 self.stopping = true;
@@ -157,6 +164,7 @@ impl<H: Host> Vault<H> {
             Event::Stalled(stall) => self.stall = stall,
             Event::Linked(seat) => {
                 self.cx.linked.insert(seat);
+                self.halted_peers.remove(&seat);
                 if let Some(join) = self.last_join {
                     self.cx.send(seat, &Frame::Join(join));
                 }
@@ -429,6 +437,7 @@ impl<H: Host> Vault<H> {
                 self.canvass.heard(&self.cx, from, order);
                 self.count_acceptance(order, from, signature)
             }
+            Frame::Halted(seat) if seat == from => drop(self.halted_peers.insert(seat)),
             Frame::Detour {
                 from: first,
                 to,
@@ -445,7 +454,11 @@ impl<H: Host> Vault<H> {
                 Some(Frame::Join(join)) => self.joiners.heard_by_detour(&self.cx, join),
                 Some(frame) => self.receive(from, frame),
             },
-            Frame::Join(_) | Frame::Willing(..) | Frame::Accepted(..) | Frame::Host => {}
+            Frame::Join(_)
+            | Frame::Willing(..)
+            | Frame::Accepted(..)
+            | Frame::Halted(_)
+            | Frame::Host => {}
         }
     }
 
@@ -469,10 +482,11 @@ impl<H: Host> Vault<H> {
         }
     }
 
-    /// After a failed sync nothing is known about the disk, so the box falls silent and its peers go on.
+    /// After a failed sync nothing is known about the disk, so the box says so and falls silent, and its peers go on.
     fn halt(&mut self, error: &std::io::Error) {
         self.halted = Some(error.to_string());
         self.cx.notice(Notice::Halted(error.to_string()));
+        self.cx.broadcast(&Frame::Halted(self.cx.me.seat()));
         self.attend_clients();
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Vault;
 use crate::base::{LOGS, Seat, Signature};
-use crate::charter::amendment::{Amendment, CharterCommand, InForce, Tenure};
+use crate::charter::amendment::{Amendment, CharterCommand, InForce, Provision, Tenure};
 use crate::charter::order::{OrderError, OrderId, Signed, SignedOrder};
 use crate::consensus::opening::Opening;
 use crate::context::host::Host;
@@ -50,8 +50,16 @@ impl<H: Host> Vault<H> {
         };
         // The boxes that are down may be gone for good, and a mistyped seat must not cost the last majority.
         let up = |it: &Tenure| it.seat == self.cx.me.seat() || self.cx.linked.contains(&it.seat);
-        if next.counted().filter(steady).filter(up).count() < next.charter.majority() {
+        let staying = Vec::from_iter(next.counted().filter(steady).filter(up));
+        if staying.len() < next.charter.majority() {
             return Err(OrderError::TooManyNewChips);
+        }
+        // A retired chip loses its vote at once.
+        let voting = staying.iter().filter(|it| self.seems_to_vote(it.seat));
+        if matches!(signed.order.change, Provision::NewChip { .. })
+            && voting.count() < next.charter.majority()
+        {
+            return Err(OrderError::TooFewVotes);
         }
         // Anyone can add signatures of their own, and the ledger would keep them for good.
         let has_a_say = |key| {
@@ -68,6 +76,11 @@ impl<H: Host> Vault<H> {
             .proposer
             .commit(&self.cx, None, Command::Enact(command.into()));
         Ok(())
+    }
+
+    /// A box that is stranded, unseated, out of touch or waiting for its disk keeps asking to join.
+    pub(super) fn seems_to_vote(&self, linked: Seat) -> bool {
+        !self.halted_peers.contains(&linked) && self.joiners.recent(&self.cx, linked).is_none()
     }
 
     /// By what this box knows log 0 to have committed.

@@ -302,3 +302,22 @@ fn a_stand_in_is_not_awaited_once_it_votes_nor_after_a_reopening() {
         Err(Unwelcome::NotAwaited)
     );
 }
+
+/// Its links stay up, so a new chip's order would count on its vote.
+#[test]
+fn a_box_that_halts_says_so_on_every_link_old_or_new() {
+    let [(mut halted, ..), (mut peer, ..)] = [(); 2].map(|()| box_with(NAMED, Rc::default()));
+    halted.cx.me = incarnation(1, 0, 0);
+    halted.handle(Event::Linked(0));
+    for event in [Event::Failed(std::io::Error::other("")), Event::Linked(0)] {
+        peer.handle(Event::Linked(1));
+        assert!(peer.seems_to_vote(1));
+        halted.handle(event);
+        for effect in halted.cx.host.take_effects() {
+            if let crate::policy::Effect::Send(0, frame) = effect {
+                peer.handle(Event::Frame(1, frame));
+            }
+        }
+        assert!(!peer.seems_to_vote(1));
+    }
+}

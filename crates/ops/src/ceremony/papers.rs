@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use hushvault_kernel::amendment::{Amendment, InForce, Provision};
 use hushvault_kernel::charter::{Charter, PublicKey, Signature};
-use hushvault_kernel::order::{Order, Signed, SignedOrder};
+use hushvault_kernel::order::{Order, OrderError, Signed, SignedOrder};
 use hushvault_kernel::{Seat, Status};
 use hushvault_platform::Report;
 use hushvault_protocol::FleetId;
@@ -373,17 +373,22 @@ async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
                 return Ok(());
             }
             Some(_) => {}
-            None if ends_the_majority(&signed.order, &in_force.charter, &statuses) => ensure!(
-                Instant::now() < deadline,
-                "too few other boxes show a vote, so retiring that chip would close the vault; \
-                 check the seat, and mend the others first"
-            ),
+            None if ends_the_majority(&signed.order, &in_force.charter, &statuses) => {
+                ensure!(Instant::now() < deadline, OrderError::TooFewVotes)
+            }
             None => {
                 let answers =
                     join_all(admins.ports.iter().map(|admin| admin.amendment(signed))).await;
                 // Boxes also turn it down while their TPMs hold it up, and once they have carried it out.
                 was_taken |= answers.iter().any(Result::is_ok);
-                if !was_taken && look(admins).await?.1.serial() == report.status.in_force.serial() {
+                // A box learns a second late that another has its vote back.
+                let is_early = commonest_refusal(&answers)
+                    .contains(&OrderError::TooFewVotes.to_string())
+                    && Instant::now() + 5 * GLANCE < deadline;
+                if !was_taken
+                    && !is_early
+                    && look(admins).await?.1.serial() == report.status.in_force.serial()
+                {
                     bail!(
                         "no box took the amendment; for example, {}",
                         commonest_refusal(&answers)
@@ -434,8 +439,7 @@ async fn await_erasure(admins: &Admins, serial: u32) -> Result<()> {
     }
 }
 
-/// A retired chip loses its links at once. Boxes check that a majority would stay linked, but some of those may have
-/// halted, be stranded, or have yet to take their seats.
+/// A retired chip loses its links at once. Boxes check this too, but one that has just fallen silent fools them for seconds.
 fn ends_the_majority(amendment: &Amendment, charter: &Charter, statuses: &[Status]) -> bool {
     let Provision::NewChip { seat, .. } = amendment.change else {
         return false;

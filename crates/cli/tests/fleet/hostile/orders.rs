@@ -276,9 +276,7 @@ async fn no_chip_is_retired_while_the_majority_needs_its_vote() {
     rig.people().recover(0..1, 8, Some(3));
 }
 
-/// See `journal/bugs/retired-box-keeps-its-links.md`.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_box_itself_refuses_to_retire_a_chip_whose_vote_the_majority_needs() {
     let rig = with_a_stranded_box().await;
     let first = &rig.boxes()[0].admin;
@@ -306,5 +304,5 @@ async fn a_box_itself_refuses_to_retire_a_chip_whose_vote_the_majority_needs() {
             }
     })
     .await;
-    assert!(!is_taken, "known issue: it leaves two votes of five");
+    assert!(!is_taken, "it leaves two votes of five");
 }
