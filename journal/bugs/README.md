@@ -108,7 +108,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [Heirs who never took office could reopen the vault](uncommitted-heirs-reopen.md)
 - [A retired chip that never joined got the secrets](retired-blank-chip-gets-the-secrets.md)
 - [A host that set its clock back could use an expired token](clock-set-back-revives-tokens.md)
-- [A stranger could spoil a blank chip](stranger-spoils-a-blank-chip.md) \*
+- [A stranger could spoil a blank chip](stranger-spoils-a-blank-chip.md)
 - [`fleet status` said to wait where only a reopening helped](closed-vault-not-called-closed.md)
 - [A dead box could not be restarted when it mattered most](dead-box-cannot-be-restarted.md)
 - [Submitting a reopening again failed](reopening-submitted-twice.md)

@@ -278,3 +278,11 @@ fn a_founder_keeps_each_seats_first_claim_though_it_is_sealed_later_or_damaged()
     fs::write(&chip.path, bytes).unwrap();
     assert!(!keep(1, 3) && keep(2, 3));
 }
+
+#[test]
+fn a_membership_from_before_the_founders_signatures_is_still_read() {
+    let fleet = membership(&[&TestChip::new(&Factory::generate())]);
+    let earlier = hushvault_kernel::encode(&(&fleet.seed, &fleet.charter, fleet.tenure));
+    let read: Membership = postcard::from_bytes(&earlier).unwrap();
+    assert_eq!((read.charter, read.signatures), (fleet.charter, Vec::new()));
+}

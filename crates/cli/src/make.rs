@@ -41,6 +41,12 @@ pub enum Thing {
     Jwk(IssuerCopy),
     /// The account service's pepper secret. Prints its fingerprint, for the charter.
     Pepper { file: PathBuf },
+    /// The line for every box's config that keeps strangers from spoiling its blank chip. Prints it.
+    Founders {
+        /// The custodians' public keys, as for the charter.
+        #[arg(long, value_name = "KEYS", required = true, value_delimiter = ',', value_parser = custodian_key)]
+        custodians: Vec<PublicKey>,
+    },
     /// A charter: the seats, custodians and issuers that founding seals in. Every custodian then signs it with `order sign`.
     Charter(Charter),
 }
@@ -117,6 +123,9 @@ pub fn run(thing: Thing) -> Result<ExitCode> {
             files::create_private(&file, jwk(&files::read(&issuer)?).as_bytes())?
         }
         Thing::Pepper { file } => pepper(&file)?,
+        Thing::Founders { custodians } => {
+            println!("founders = {}", serde_json::to_string(&custodians)?)
+        }
         Thing::Charter(args) => charter(args)?,
     }
     Ok(ExitCode::SUCCESS)

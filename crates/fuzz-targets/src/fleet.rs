@@ -61,6 +61,7 @@ pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
         seed: Seed::new([7; 32]),
         charter,
         tenure: Tenure::default(),
+        signatures: Vec::new(),
     }
 });
 

@@ -104,8 +104,7 @@ impl Booting {
                 config.chip_key.as_deref(),
                 config.tpm.as_ref(),
             )?,
-            peers: config.peers.len(),
-            may_found: config.fleet.is_none(),
+            config: config.clone(),
             restart_lock: Default::default(),
             metrics: Arc::new(Metrics::new(config.peers.len(), &config.disk)),
             founding: SetOnce::new(),
@@ -207,7 +206,7 @@ async fn belong(
             tracing::info!(chip = %platform.identity(), "waiting to found a fleet, or to join one that seats this chip");
             tokio::select! {
                 offer = admin.founding.wait() => platform.join(offer)?,
-                offer = peers::seek_fleet(platform, listener, &config.peers, config.fleet) => platform.join(&offer)?,
+                offer = peers::seek_fleet(platform, listener, config) => platform.join(&offer)?,
             }
         }
     };

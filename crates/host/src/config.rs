@@ -5,11 +5,12 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use hushvault_platform::TpmConfig;
+use hushvault_platform::{Offer, TpmConfig};
 use hushvault_protocol::FleetId;
 use serde::{Deserialize, Serialize};
 
 use crate::kernel::Tuning;
+use crate::kernel::charter::PublicKey;
 
 /// `docs/configuration.md` describes each field. A release for real hosts refuses those that only the lab needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +25,8 @@ pub struct Config {
     pub peers: Vec<String>,
     /// A blank chip joins only this fleet, and founds none.
     pub fleet: Option<FleetId>,
+    /// Without `fleet`, a blank chip founds or joins only a fleet whose charter these custodians have signed.
+    pub founders: Option<Vec<PublicKey>>,
     #[cfg_attr(not(feature = "lab"), serde(skip))]
     pub tick_ms: Option<u64>,
     pub batch_ms: Option<u64>,
@@ -88,6 +91,17 @@ impl Config {
 
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
         toml::to_string(self)
+    }
+
+    /// A chip joins for good, so a stranger's fleet would spoil it.
+    pub(crate) fn check_offer(&self, offer: &Offer) -> Result<(), &'static str> {
+        match (self.fleet, &self.founders) {
+            (Some(fleet), _) if fleet != offer.fleet() => Err("that fleet is not the config's"),
+            (None, Some(founders)) if !offer.is_founded_by(founders) => Err(
+                "that charter is not the config's: its custodians must be the `founders`, and all must have signed it",
+            ),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn tuning(&self) -> Tuning {

@@ -35,6 +35,7 @@ pub fn context(boxes: u8) -> TestContext {
         seed: Seed::new([0; 32]),
         charter,
         tenure: Tenure::default(),
+        signatures: Vec::new(),
     };
     let keys = Arc::new(Keys::new(&membership));
     let (now, host) = (Duration::ZERO, policy::Policy::default());

@@ -1,5 +1,7 @@
 //! The fleet's secrets. All come from one seed, which is made inside a box at founding.
 
+use std::collections::BTreeSet;
+
 use aes::Aes256Enc;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use aes_gcm_siv::{AeadInOut, Aes256GcmSiv};
@@ -12,10 +14,10 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
-use crate::base::{LOGS, NeedsWitness, PublicKey};
+use crate::base::{LOGS, NeedsWitness, PublicKey, Signature};
 use crate::charter::Charter;
 use crate::charter::amendment::{InForce, Tenure};
-use crate::charter::order::{EraProof, Reopening};
+use crate::charter::order::{EraProof, Reopening, Signed};
 
 secret_bytes! {
     /// The root of all the fleet's secrets.
@@ -29,11 +31,21 @@ pub struct Membership {
     /// As at founding.
     pub charter: Charter,
     pub tenure: Tenure,
+    /// The founders', on the charter. They show a blank chip whose fleet this is.
+    #[serde(deserialize_with = "none_in_earlier_chips")]
+    pub signatures: Vec<(PublicKey, Signature)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a charter must be marked as a test fleet's if its seed is the public one, and only then")]
 pub struct FalseMark;
+
+/// Their files end where this begins.
+fn none_in_earlier_chips<'de, D: serde::Deserializer<'de>>(
+    from: D,
+) -> Result<Vec<(PublicKey, Signature)>, D::Error> {
+    Ok(Vec::deserialize(from).unwrap_or_default())
+}
 
 impl Seed {
     /// Every test fleet's. A tool that needs a fleet's keys uses these, and so never takes any from a chip.
@@ -43,6 +55,16 @@ impl Seed {
 }
 
 impl Membership {
+    /// Whether these were the first custodians, and all of them signed the charter.
+    pub fn is_founded_by(&self, founders: &[PublicKey]) -> bool {
+        let signed = Signed {
+            order: self.charter.clone(),
+            signatures: self.signatures.clone(),
+        };
+        BTreeSet::from_iter(founders) == BTreeSet::from_iter(&self.charter.custodians)
+            && signed.check_heirs(&[], &self.charter).is_ok()
+    }
+
     /// Without the mark, a fleet whose keys anyone knows could pass for one that apps may use.
     pub fn check_mark(&self) -> Result<(), FalseMark> {
         let public: bool = self

@@ -79,7 +79,6 @@ impl Folder {
         for number in 0..layout.boxes.len() {
             fs::create_dir_all(self.disk(number))?;
             chips.push(factory.make_chip(&self.chip(number))?);
-            self.write_config(Member::Box(number), layout.config(number).to_toml()?)?;
         }
         self.lay_out_gateways(layout)?;
         let mut custodians = Vec::new();
@@ -100,7 +99,19 @@ impl Folder {
             Some(pepper.fingerprint()),
         )?;
         self.write_charter(charter)?;
+        for number in 0..layout.boxes.len() {
+            let config = self.box_config(layout, number)?;
+            self.write_config(Member::Box(number), config.to_toml()?)?;
+        }
         self.write_layout(layout)
+    }
+
+    /// The layout's, with the folder's founders.
+    pub fn box_config(&self, layout: &Layout, number: usize) -> Result<hushvault_box::Config> {
+        Ok(hushvault_box::Config {
+            founders: Some(self.charter()?.custodians),
+            ..layout.config(number)
+        })
     }
 
     /// What a local fleet's stand-ins are sealed under, once it has run. It lies outside every box's files.

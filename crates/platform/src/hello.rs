@@ -293,6 +293,9 @@ pub fn found(tls: &ChipTls, signed: &Signed<Charter>) -> Result<Offer, String> {
         }
         _ => return Err(ChipError::OtherKind.to_string()),
     };
+    // Anyone can add signatures of their own, and every welcome would carry them.
+    let by = |key| signed.signatures.iter().find(|(by, _)| by == key).copied();
+    let signatures = charter.custodians.iter().filter_map(by);
     let seed = match charter.test_fleet {
         true => Seed::public_for_tests(),
         false => Seed::new(random()),
@@ -302,6 +305,7 @@ pub fn found(tls: &ChipTls, signed: &Signed<Charter>) -> Result<Offer, String> {
             seed,
             charter: charter.clone(),
             tenure: Tenure::default(),
+            signatures: signatures.collect(),
         },
         approved,
         late: false,

@@ -93,6 +93,10 @@ impl Offer {
     pub fn fleet(&self) -> FleetId {
         Keys::new(&self.membership).fleet()
     }
+
+    pub fn is_founded_by(&self, founders: &[PublicKey]) -> bool {
+        self.membership.is_founded_by(founders)
+    }
 }
 
 impl Platform {

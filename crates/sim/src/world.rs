@@ -137,6 +137,7 @@ impl World {
             seed: Seed::new(dice.bytes()),
             charter: charter.clone(),
             tenure: Default::default(),
+            signatures: Vec::new(),
         };
         let keys = Arc::new(Keys::new(&membership));
         let twin_keys = Arc::new(hushvault_twin::inside::keys(&membership));

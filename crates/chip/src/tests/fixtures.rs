@@ -62,5 +62,6 @@ pub fn membership(chips: &[&TestChip]) -> Membership {
         seed: Seed::new(random()),
         charter,
         tenure: Default::default(),
+        signatures: Vec::new(),
     }
 }

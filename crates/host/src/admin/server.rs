@@ -10,6 +10,7 @@ use tokio::sync::{Mutex, SetOnce};
 use tokio::time::{Instant, sleep};
 
 use super::restart_lock::RestartLock;
+use crate::config::Config;
 use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Requested, Vault, VaultHandle};
 use crate::http::{BadRequest, Connection, HttpRequest};
@@ -30,10 +31,7 @@ const UNAVAILABLE: &str = "503 Service Unavailable";
 /// What the admin API can see of a box. The cells fill in order as the box comes up.
 pub struct Admin {
     pub platform: Platform,
-    /// How many peers the config lists.
-    pub peers: usize,
-    /// The config names no fleet to join.
-    pub may_found: bool,
+    pub config: Config,
     pub restart_lock: RestartLock,
     pub metrics: Arc<Metrics>,
     /// The fleet that this box has been asked to found.
@@ -172,19 +170,20 @@ impl Admin {
             .validate()
             .map_err(|error| Problem(BAD_REQUEST, error.to_string()))?;
         if !self.member.initialized() {
-            if !self.may_found {
+            if self.config.fleet.is_some() {
                 let why = "the config names the fleet that this box is to join, so it founds none";
                 return Err(Problem(CONFLICT, why.into()));
             }
-            let (seats, peers) = (charter.seats.len(), self.peers);
+            let (seats, peers) = (charter.seats.len(), self.config.peers.len());
             if seats != peers {
                 let why = format!("the charter has {seats} seats, but the config {peers} peers");
                 return Err(Problem(BAD_REQUEST, why));
             }
             let offer = self.platform.found(&signed);
-            self.founding
-                .set(offer.map_err(|why| Problem(BAD_REQUEST, why))?)
-                .ok();
+            let offer = offer.map_err(|why| Problem(BAD_REQUEST, why))?;
+            let wanted = self.config.check_offer(&offer);
+            wanted.map_err(|why| Problem(CONFLICT, why.into()))?;
+            self.founding.set(offer).ok();
         }
         let member = self.member.wait().await;
         if member.founding().charter != *charter {

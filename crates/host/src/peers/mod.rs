@@ -12,13 +12,13 @@ use std::time::Duration;
 
 use hushvault_link::dial::Name;
 use hushvault_platform::{Caller, Link, LinkError, Member, Offer, Platform, Receiver, Sender};
-use hushvault_protocol::FleetId;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
 
 pub use addresses::Addresses;
 
 use self::congestion::Congestion;
+use crate::config::Config;
 use crate::connection_limit::{ConnectionLimit, Place};
 use crate::handle::{Input, VaultHandle};
 use crate::kernel::{Event, Seat, Unwelcome};
@@ -201,12 +201,8 @@ async fn send(
 }
 
 /// Asks around until a member of a fleet that seats this chip hands over its secrets.
-pub async fn seek_fleet(
-    platform: &Platform,
-    listener: &TcpListener,
-    addresses: &[String],
-    wanted: Option<FleetId>,
-) -> Offer {
+pub async fn seek_fleet(platform: &Platform, listener: &TcpListener, config: &Config) -> Offer {
+    let addresses = &config.peers;
     let ask_around = async {
         let mut names: Vec<_> = addresses.iter().cloned().map(Name::new).collect();
         loop {
@@ -214,8 +210,12 @@ pub async fn seek_fleet(
             for seat in (0..names.len()).flat_map(|other| [0, other]) {
                 let address = &addresses[seat];
                 match call(&mut names[seat], |tcp| platform.ask_to_join(tcp)).await {
-                    Ok(offer) if wanted.is_none_or(|it| it == offer.fleet()) => return offer,
-                    Ok(_) => tracing::warn!(address, "this peer's fleet is not the config's"),
+                    Ok(offer) => match config.check_offer(&offer) {
+                        Ok(()) => return offer,
+                        Err(error) => {
+                            tracing::warn!(address, error, "will not join this peer's fleet")
+                        }
+                    },
                     Err(LinkError::Io(_)) => {}
                     Err(error) => tracing::warn!(address, %error, "cannot join this peer's fleet"),
                 }

@@ -218,6 +218,7 @@ fn found(folder: &Folder) -> Result<(Membership, Vec<HeldChip>)> {
         test_fleet: true,
         ..folder.charter()?
     };
+    let signed = crate::ceremony::sign(charter.clone(), &folder.custodians()?);
     let membership = |seat| Membership {
         seed: Seed::public_for_tests(),
         charter: charter.clone(),
@@ -225,6 +226,7 @@ fn found(folder: &Folder) -> Result<(Membership, Vec<HeldChip>)> {
             seat,
             generation: 0,
         },
+        signatures: signed.signatures.clone(),
     };
     for (chip, seat) in chips.iter_mut().zip(0..=u8::MAX) {
         let has_joined = |old: &Membership| old.charter == charter;

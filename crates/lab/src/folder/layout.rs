@@ -195,6 +195,7 @@ impl Layout {
             chip_key: None,
             disk: "disk".into(),
             fleet: None,
+            founders: None,
             peers: self.boxes.iter().map(Place::peers).collect(),
             tick_ms: None,
             batch_ms: None,

@@ -140,7 +140,8 @@ fn write_configs(folder: &Folder, layout: &Layout, relay: Option<&Relay>) -> Res
         create_private(&folder.chip_key(), &hushvault_chip::random::<32>())?;
     }
     for number in 0..layout.boxes.len() {
-        let mut config = share_cores(layout.config(number), layout.boxes.len(), machine::cores());
+        let config = folder.box_config(layout, number)?;
+        let mut config = share_cores(config, layout.boxes.len(), machine::cores());
         // Of two boxes, the one in the lower seat dials.
         reroute(Member::Box(number), &mut config.peers, number + 1)?;
         if tpm::is_on_tpms(folder) {

@@ -131,3 +131,23 @@ async fn no_length_in_a_hello_is_believed() {
         assert!(heard.is_err() && answered.is_err());
     }
 }
+
+#[tokio::test]
+async fn a_welcome_shows_who_founded_the_fleet_and_no_stranger_can_name_them() {
+    use hushvault_ops::ceremony::{Custodian, sign};
+
+    let [a, b, strangers] = chips();
+    let founder = [Custodian::generate()];
+    let founders = [founder[0].public_key()];
+    let mut charter = membership(&[&a, &b]).charter;
+    charter.custodians = founders.into();
+    let fleet = hello::found(&tls(&a), &sign(charter, &founder)).unwrap();
+    let mut forged = fleet.membership.clone();
+    forged.charter.seats[0].chip = strangers.identity;
+    for (host, offered, is_theirs) in [(&a, &fleet.membership, true), (&strangers, &forged, false)]
+    {
+        let (offer, _) = meet(member(host, offered), async |at| ask_to_join(&b, at).await).await;
+        assert_eq!(offer.unwrap().is_founded_by(&founders), is_theirs);
+    }
+    assert!(!fleet.is_founded_by(&[]));
+}

@@ -114,6 +114,7 @@ impl Fleet {
             seed: Seed::new(dice.bytes()),
             charter,
             tenure: Tenure::default(),
+            signatures: Vec::new(),
         };
         let keys = Arc::new(Keys::new(&membership));
         let others = |seat| (0..BOXES).filter(move |other| *other != seat);

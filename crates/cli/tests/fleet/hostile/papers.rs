@@ -35,6 +35,7 @@ async fn a_statement_under_the_operators_own_root_cannot_show_the_true_id() {
         seed: Seed::new([66; 32]),
         charter: statement.fleet.charter.clone(),
         tenure: statement.status.in_force.tenure(0),
+        signatures: Vec::new(),
     });
     statement.fleet = Fleet::of(&own);
     let false_file = json!(statement.fleet.file(file.sites));

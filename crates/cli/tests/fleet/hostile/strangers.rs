@@ -289,7 +289,8 @@ impl ByHand {
     }
 
     fn start(&self, number: usize) -> Started {
-        start_box(&self.layout.config(number), &self.folder.home(number))
+        let config = Config::load(&self.folder.config(number)).unwrap();
+        start_box(&config, &self.folder.home(number))
     }
 
     fn say(&self, line: &str) -> String {
@@ -454,10 +455,9 @@ async fn a_blank_chip_whose_config_names_its_fleet_founds_and_joins_no_other() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_stranger_spoils_no_chip_that_waits_for_its_fleets_founding() {
     let fleet = ByHand::new().await;
-    let (_first, admin) = (fleet.start(0), &fleet.layout.admins()[0]);
+    let (first, admin) = (fleet.start(0), &fleet.layout.admins()[0]);
     let stranger = [hushvault_lab::ceremony::Custodian::generate()];
     let mut charter = fleet.folder.charter().unwrap();
     (charter.custodians, charter.threshold) = (vec![stranger[0].public_key()], 1);
@@ -469,8 +469,23 @@ async fn a_stranger_spoils_no_chip_that_waits_for_its_fleets_founding() {
         matches!(answer, Ok(()) | Err(AdminError::Refused(_)))
     })
     .await;
-    assert!(
-        !has_founded,
-        "known issue: there is no fleet yet for its config to name"
-    );
+    assert!(!has_founded);
+    drop(first);
+
+    // Nor does a chip join a fleet that others founded, though the charter seats it.
+    fleet.found().await;
+    let trusting = |key: &str| {
+        let line = fleet.say(&format!("make founders --custodians {key}"));
+        let shipped = include_str!("../../../../../deploy/five-sites/config.toml");
+        let path = fleet.folder.path().join("shipped.toml");
+        fs::write(&path, shipped.replace("founders = []", &line)).unwrap();
+        Config {
+            founders: Config::load(&path).unwrap().founders,
+            ..fleet.layout.config(4)
+        }
+    };
+    let keys = [0, 1, 2, 3, 4]
+        .map(|it| fleet.say(&format!("make custodian --existing custodians/{it}.key")));
+    assert!(!fleet.joins_through(0, trusting(&keys[..4].join(","))).await);
+    assert!(fleet.joins_through(0, trusting(&keys.join(","))).await);
 }

@@ -64,6 +64,7 @@ impl OneBox {
             seed,
             charter,
             tenure,
+            signatures: Vec::new(),
         }));
         let chip = MemoryChip(Marks {
             era: era - 1,

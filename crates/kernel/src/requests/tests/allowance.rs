@@ -34,6 +34,7 @@ impl Siege {
             seed,
             charter,
             tenure,
+            signatures: Vec::new(),
         }));
         for (log, ledger) in bench
             .logs

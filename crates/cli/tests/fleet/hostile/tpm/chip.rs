@@ -80,6 +80,7 @@ impl Workbench {
             seed: Seed::new(SEED),
             charter,
             tenure: Default::default(),
+            signatures: Vec::new(),
         };
         let (maker, emulator) = (
             Maker::create(&dir.path().join("maker")).unwrap(),
