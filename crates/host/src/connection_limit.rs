@@ -3,7 +3,9 @@
 //! A full port turns out whoever has kept it waiting longest. Turning newcomers away instead would let
 //! a few thousand silent connections lock everyone else out.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -26,8 +28,31 @@ pub struct ConnectionLimit {
 #[derive(Default)]
 struct Waits {
     started: u64,
-    /// Oldest first. Dropping a sender ends its wait. Only one that has a start can last too long.
-    by_age: BTreeMap<u64, (Option<Instant>, oneshot::Sender<()>)>,
+    /// Oldest first.
+    by_age: BTreeMap<u64, Wait>,
+}
+
+/// It ends when it is dropped.
+struct Wait {
+    /// Only one that has a start can last too long.
+    since: Option<Instant>,
+    from: Option<IpAddr>,
+    _end: oneshot::Sender<()>,
+}
+
+impl Waits {
+    /// The oldest goes. If waits have addresses, it is the oldest of the address that has the most.
+    fn turn_one_out(&mut self) {
+        let mut crowds = BTreeMap::new();
+        let addresses = (self.by_age.iter()).map_while(|(number, it)| Some((*number, it.from?)));
+        for (number, from) in addresses {
+            crowds.entry(from).or_insert((0, Reverse(number))).0 += 1;
+        }
+        match crowds.into_values().max() {
+            Some((_, Reverse(oldest))) => drop(self.by_age.remove(&oldest)),
+            None => drop(self.by_age.pop_first()),
+        }
+    }
 }
 
 /// One connection's place in the port.
@@ -74,7 +99,7 @@ impl ConnectionLimit {
                     _permit: place,
                 };
             }
-            lock(&self.waits).by_age.pop_first();
+            lock(&self.waits).turn_one_out();
             place = timeout(ACCEPT_PAUSE, self.places.clone().acquire_owned())
                 .await
                 .ok()
@@ -89,7 +114,7 @@ impl ConnectionLimit {
             let now = Instant::now();
             lock(&self.waits)
                 .by_age
-                .retain(|_, (since, _)| since.is_none_or(|since| now - since < self.patience));
+                .retain(|_, wait| wait.since.is_none_or(|since| now - since < self.patience));
         }
     }
 }
@@ -97,12 +122,23 @@ impl ConnectionLimit {
 impl Place {
     /// Waits for the other end to do its part. `None` means that it took too long and must now go.
     pub async fn wait<T>(&self, their_part: impl Future<Output = T>) -> Option<T> {
-        self.wait_since(Some(Instant::now()), their_part).await
+        self.wait_since(Some(Instant::now()), None, their_part)
+            .await
+    }
+
+    /// The same, on a port where an honest address has one wait at a time. A crowd from one address then turns out its own.
+    pub async fn wait_for<T>(
+        &self,
+        from: Option<IpAddr>,
+        their_part: impl Future<Output = T>,
+    ) -> Option<T> {
+        self.wait_since(Some(Instant::now()), from, their_part)
+            .await
     }
 
     /// The same, for as long as nobody else needs the place.
     pub async fn linger<T>(&self, their_part: impl Future<Output = T>) -> Option<T> {
-        self.wait_since(None, their_part).await
+        self.wait_since(None, None, their_part).await
     }
 
     /// The right to stay without waiting in the port's sight, and so without being turned out.
@@ -113,14 +149,15 @@ impl Place {
     async fn wait_since<T>(
         &self,
         since: Option<Instant>,
+        from: Option<IpAddr>,
         their_part: impl Future<Output = T>,
     ) -> Option<T> {
-        let (sender, turned_out) = oneshot::channel();
+        let (_end, turned_out) = oneshot::channel();
         let number = {
             let mut waits = lock(&self.limit.waits);
             waits.started += 1;
             let number = waits.started;
-            waits.by_age.insert(number, (since, sender));
+            waits.by_age.insert(number, Wait { since, from, _end });
             number
         };
         let _listed = Listed(&self.limit, number);
@@ -177,6 +214,34 @@ mod tests {
         assert!(is_served(&mut TcpStream::connect(address).await.unwrap()).await);
         assert!(!is_served(&mut idle).await);
         assert!(is_served(&mut busy).await);
+    }
+
+    #[tokio::test]
+    async fn a_crowd_from_one_address_turns_out_no_slow_caller_from_another() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        // A caller's first byte stands for its address.
+        let echo = async |mut stream: TcpStream, place: Place| {
+            let from = Some([stream.read_u8().await.unwrap(); 4].into());
+            while let Some(Ok(byte)) = place.wait_for(from, stream.read_u8()).await {
+                stream.write_u8(byte).await.unwrap();
+            }
+        };
+        tokio::spawn(ConnectionLimit::run(
+            listener,
+            4,
+            Duration::from_secs(3600),
+            echo,
+        ));
+        let mut callers = Vec::new();
+        for from in [1, 2, 2, 2, 2, 2, 2, 2, 2] {
+            let mut caller = TcpStream::connect(address).await.unwrap();
+            caller.write_u8(from).await.unwrap();
+            assert!(is_served(&mut caller).await);
+            callers.push(caller);
+        }
+        assert!(is_served(&mut callers[0]).await);
+        assert!(!is_served(&mut callers[1]).await);
     }
 
     #[tokio::test]

@@ -97,7 +97,8 @@ impl Peers {
     }
 
     async fn answer(self: Arc<Self>, tcp: TcpStream, place: Place) {
-        let outcome = place.wait(self.greet(tcp)).await;
+        let from = tcp.peer_addr().ok().map(|it| it.ip());
+        let outcome = place.wait_for(from, self.greet(tcp)).await;
         drop(place);
         match outcome {
             Some(Ok(Some(link))) => self.carry(link).await,
