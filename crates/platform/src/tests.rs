@@ -15,6 +15,12 @@ mod hostile;
 #[path = "../../chip/src/tests/fixtures.rs"]
 mod fixtures;
 
+async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
 async fn tcp(address: &str) -> TcpStream {
     TcpStream::connect(address).await.unwrap()
 }
@@ -87,8 +93,7 @@ async fn meet_under<T>(
     host: &Credentials,
     call: impl AsyncFnOnce(&str) -> T,
 ) -> (T, Result<Option<Seat>, LinkError>) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap().to_string();
+    let (listener, address) = listen().await;
     let answer = async {
         match host.answer(listener.accept().await?.0, in_force).await? {
             Caller::Member(link) => Ok(Some(link.seat())),
@@ -115,6 +120,23 @@ async fn two_members_link_and_the_seat_comes_from_the_chip() {
     })
     .await;
     assert!(matches!(misled, (Err(LinkError::OtherSeat(2)), Err(_))));
+}
+
+/// What a blank chip makes of a welcome from a giver that checks nothing.
+async fn offered(
+    giver: &TestChip,
+    offer: &Membership,
+    blank: &TestChip,
+) -> Result<Offer, LinkError> {
+    let (listener, at) = listen().await;
+    let mut offer = offer.clone();
+    offer.tenure.seat = offer.charter.seat_of(&blank.identity).unwrap();
+    let give = async {
+        let mut peer = tls(giver).accept(listener.accept().await?.0).await?;
+        hello::hear(&mut peer.stream).await.unwrap();
+        hello::say(&mut peer, &hello::Hello::Welcome(offer, None, false)).await
+    };
+    tokio::join!(ask_to_join(blank, &at), give).0
 }
 
 async fn is_welcomed(chip: &TestChip, host: &Credentials) -> bool {
@@ -259,7 +281,7 @@ async fn an_unfounded_box_takes_no_charter_that_is_invalid_or_leaves_out_the_sen
     let mut known_to_all = membership(&[&a, &b]);
     known_to_all.seed = hushvault_kernel::keys::Seed::public_for_tests();
     for offer in [lenient, known_to_all, membership(&[&b])] {
-        let (given, _) = meet(member(&a, &offer), async |at| ask_to_join(&b, at).await).await;
+        let given = offered(&a, &offer, &b).await;
         assert!(matches!(given, Err(LinkError::BadOffer)));
     }
 }
@@ -338,10 +360,7 @@ async fn a_new_chip_gets_the_secrets_only_once_its_amendment_is_in_force_and_the
 async fn the_founders_chip_takes_no_seed_from_a_peer() {
     let [founder, false_chip] = chips();
     let offer = membership(&[&founder, &false_chip]);
-    let (given, _) = meet(member(&false_chip, &offer), async |at| {
-        ask_to_join(&founder, at).await
-    })
-    .await;
+    let given = offered(&false_chip, &offer, &founder).await;
     assert!(matches!(given, Err(LinkError::BadOffer)));
 }
 

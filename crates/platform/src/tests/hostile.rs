@@ -5,12 +5,6 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::*;
 use crate::hello::{Hello, hear, say};
 
-async fn listen() -> (TcpListener, String) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    (listener, address)
-}
-
 /// What a caller says first to whoever answers with this chip.
 async fn overhear<T>(chip: &TestChip, call: impl AsyncFnOnce(&str) -> T) -> Hello {
     let (listener, at) = listen().await;
