@@ -5,6 +5,7 @@
 **Cause.** The box went by the charter as its disk showed it. And such a founder could not tell that time had passed.
 
 **Fix.** A box welcomes a blank chip only while it serves, which after a start takes a fresh commit. Before the first opening nobody serves, and then only the founder does, until its chip accepts an order.
+Afterwards log 0 must first commit [the chip's claim](stand-in-is-not-sealed.md), and takes none from a retired chip. So holding back a box's links does not help either.
 
 No log opens under an order that begins log 0 unless the founder's chip has accepted it. Only log 0 amends the charter, so while that chip is in era 0, no chip has been retired. The chip remembers its era for good.
 

@@ -15,7 +15,7 @@ The fleet remembers a chip's first claim before it gives anything, and gives to 
 - Even the right claim gets nothing from a box that has linked with that chip, or sees it hold a vote. From the first reopening on, a stand-in is welcomed only while its seat changes hands.
 
 **What remains.** Root on a running machine can read the key, or the box's memory. Without a TPM the credential rests on a secret in `/var/lib/systemd`, so the system's volume and the chip's together open it.
-Whichever of two blank copies asks first is the seat's chip. The other is then refused, and boxes log that. So destroy blank copies, as `provision` does.
+Whichever of two blank copies asks first is the seat's chip. The other is then refused, and boxes log that. Likewise a blank copy of seat 0 can found the fleet in its place, since nothing but the file tells the two apart. So destroy blank copies, as `provision` does.
 A copy that was made after the first start has the claim, but only with the chip's key, which opens the original too.
 
 **Cost.** Losing the key loses the chip. A chip that is installed anew needs a new identity and an order, and so does a founding stand-in that has not joined by the first reopening, or while the founder's chip lasts. A chip that joins an open fleet waits for one commit and asks twice; not measured. Links are at version 3. An earlier release refuses a sealed file as a later format.

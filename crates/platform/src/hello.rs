@@ -28,6 +28,7 @@ use crate::{Link, Offer};
 const VERSION: u16 = 3;
 
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a connection has one at a time")]
 pub enum Hello {
     /// "I hold the fleet's secrets", with the link proof and the tenure that came with them.
     Member([u8; 32], Tenure),
