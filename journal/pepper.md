@@ -18,13 +18,13 @@ the record in its ticket. It got the password and the backup key. So one flaw in
 | pepper | nothing | nothing |
 | pepper, with its 32 bytes added to the loot | password and key | password and key |
 
-That shows that no pepper is sent as it is. That none can be *derived* rests on HMAC: a box sees only three bytes of one MAC under it, and values that follow from two others.
+That shows that no pepper is sent as it is. That none can be *derived* rests on HMAC: a box sees only part of one MAC under it, and values that follow from two others.
 
 **Choices, all argued and not measured.**
 
 - *The pepper stands before the `~` in the credentials.* Older clients send all that follows it to a box, as the token. They refuse a longer first part.
 - *It goes into the salt and into a MAC after Argon2id.* With only the MAC, a thief could stretch a dictionary while waiting for the pepper. With only the salt, we would rest on a promise that Argon2id does not make.
-- *The phone compares the check, and no box does.* A box that is not sent a proof cannot count one. Three bytes let one wrong pepper in 16 million through, whose owner then loses guesses as with typos.
+- *The phone compares the check, and no box does.* A box that is not sent a proof cannot count one. It had three bytes, and [now has 16](bugs/a-wrong-pepper-passes.md).
 - *The check is made where a `finish` is sealed,* and not where the first `open` is answered, since a retry opens again and may meet another record.
 - *The founders' cost is in the fleet file.* The app's option `least_cost` defaulted to the least that Argon2id allows, so a broken box could sign a file that made new records cheap. The option is gone.
 - *`token` refuses another secret, as the real service must.* The prober would then see only missing credentials, which is a ticket after ten minutes. So exit code 16 from its script means a wrong secret, and pages.

@@ -43,7 +43,7 @@ None is mended. The first two have tests in `tests/virtual_time/pepper.rs`.
 
 - **The pepper's check stops accidents, not malice.** A script found another pepper with the same three bytes after 26 million HMACs. With it the right password is `wrong`, and
   costs a guess. That is against the letter of promise 2. But only the account service can give a phone a pepper, and it can spend those guesses with a token anyway.
-  It learns nothing. A longer check would cost 600 million records more bytes, and take no power away from it.
+  It learns nothing. A longer check would cost 600 million records more bytes, and take no power away from it. It has since been [mended](bugs/a-wrong-pepper-passes.md).
 - **`denied` for another pepper can be out of date.** A box opens an exchange without a barrier, so one that has missed a repair names the old check. That call costs no guess,
   and the next may succeed. A barrier would add a commit's time to every `open`. It has since been [mended](bugs/stale-denied.md).
 - **Timing shows a little of the typing** (by reading). No packet before the tap follows a key. But the time from `open` to `finish` is about as long as the typing. And where a packet leaves at the tap,

@@ -19,7 +19,7 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 | W10 | A retired release or chip, or a TPM outside a sound host, can get the secrets. | open | |
 | W11 | Old disks keep erased records, encrypted. | Mended for a box's own files, whose journal kept them. Earlier copies are no breach. | [the bug](bugs/journal-keeps-erased-records.md), [the argument](weakenings-argued.md#w11-copies-of-erased-records) |
 | W12 | The full scale was not measured, and some targets were missed. | No breach is known. The full size is still not measured. | [the argument](weakenings-argued.md#w12-scale) |
-| W13 | A wrong pepper can pass its check of three bytes. | open | |
+| W13 | A wrong pepper can pass its check of three bytes. | Mended: the check has 16 bytes. | [the bug](bugs/a-wrong-pepper-passes.md) |
 | W14 | Only the same `Account` knows a retry, and a late retry hears `locked`. | open | |
 | W15 | A chosen share makes a box multiply the identity exactly when the guess is right. | Mended: the point is blinded. A power meter at the box is the hardware's to defeat. | [the bug](bugs/right-guess-multiplies-the-identity.md) |
 | W16 | A change of voters can stick, and a stranded box needs an order. | No breach by a change of voters, which cannot stick while 23 seated boxes stay up. A stranded box is an open bug. | [the argument](weakenings-argued.md#w16-a-change-of-voters-that-sticks), [the bug](bugs/stranded-box-needs-an-order.md) |

@@ -2,7 +2,7 @@
 
 import { equalBytes } from "@noble/curves/utils.js";
 import { Stop } from "./outcome.js";
-import { sealFinish, type SealedCall } from "./protocol/envelope.js";
+import { sealFinish, shows, type SealedCall } from "./protocol/envelope.js";
 import { Exchange, type Proved } from "./protocol/exchange.js";
 import { isSameCost, type Owner } from "./protocol/fleet.js";
 import type { Aim, Write } from "./protocol/messages.js";
@@ -85,7 +85,7 @@ export class Attempt {
     const { deed } = this;
     if (opened.kind !== "exchange" || deed.kind === "delete" || this.isRepair) return true;
     const { pepperCheck } = deed.kind === "try" ? deed.password : deed.record;
-    return pepperCheck?.join() === opened.pepperCheck?.join();
+    return shows(opened.ticket, pepperCheck);
   }
 
   /** At another cost a right password is wrong, and a second `x` would be a second guess. */

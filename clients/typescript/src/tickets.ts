@@ -5,7 +5,7 @@ import type { Courier } from "./courier.js";
 import { Stop, denied, objected } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
 import type { Credentials } from "./protocol/credentials.js";
-import { sealOpen } from "./protocol/envelope.js";
+import { sealOpen, shows } from "./protocol/envelope.js";
 import type { Fleet } from "./protocol/fleet.js";
 import type { Answer, Purpose } from "./protocol/messages.js";
 
@@ -119,4 +119,4 @@ export class Tickets {
 }
 
 const hasOtherPepper = (opened: Opened, { pepper }: Credentials): boolean =>
-  opened.kind === "exchange" && opened.pepperCheck?.join() !== pepper?.check.join();
+  opened.kind === "exchange" && !shows(opened.ticket, pepper?.check);

@@ -5,7 +5,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { Client, type Fleet, type Options, type Platform, type Stretching } from "../src/index.js";
 import { Reader, varint } from "../src/protocol/encoding.js";
-import { SUITE } from "../src/protocol/envelope.js";
+import { SUITE, ticketSalt } from "../src/protocol/envelope.js";
 import { encodeOpen } from "../src/protocol/messages.js";
 import type { Job } from "../src/protocol/password.js";
 import { Pepper } from "../src/protocol/pepper.js";
@@ -16,10 +16,10 @@ export const COST: Stretching = { memory_kib: 8, passes: 1, lanes: 1 };
 export const FLEET_ID = new Uint8Array(32);
 export const PEPPER = new Uint8Array(32).fill(0xa7);
 const TICKET_KEY = randomBytes(32);
-/** Its sealed part begins with these numbers, which come back with each `Finish`. */
-export const ticketWith = (...numbers: number[]) =>
-  join(...numbers, new Uint8Array(320 - numbers.length), TICKET_KEY);
-const TICKET = ticketWith();
+export const OWNER = { fleet: FLEET_ID, account: "ana" };
+/** These numbers follow its salt, and come back with each `Finish`. */
+export const ticketWith = (pepperCheck?: Uint8Array, ...numbers: number[]) =>
+  join(ticketSalt(TICKET_KEY, pepperCheck), ...numbers, new Uint8Array(304 - numbers.length), TICKET_KEY);
 const KEYS = await SUITE.GenerateKeyPair(true);
 const PUBLIC_KEY = await SUITE.SerializePublicKey(KEYS.publicKey);
 
@@ -28,12 +28,11 @@ export const ANSWER = {
   exchange: (version: number, { memory_kib, passes, lanes } = COST, pepper: Uint8Array | null = PEPPER) =>
     join(
       0,
-      TICKET,
+      ticketWith(pepper ? new Pepper(pepper, OWNER).check : undefined),
       G.multiply(BigInt(version)).toBytes(),
       ...[version, memory_kib, passes, lanes].map(varint),
-      pepper ? join(1, new Pepper(pepper).check) : 0,
     ),
-  ticket: join(1, TICKET),
+  ticket: join(1, ticketWith()),
   forgedKey: join(2, new Uint8Array(96), 10),
   wrong: join(3, 9),
   enrolled: join(4, 9),
@@ -223,7 +222,12 @@ async function unsealCall(call: Uint8Array) {
   }
   const [ticket, salt] = [reader.bytes(320), reader.bytes(16)];
   const message = unseal(kdf(TICKET_KEY, "hushvault v2 finish", 32, salt), reader.rest, ticket);
-  return { kind: "finish", message, ticket, secret: kdf(TICKET_KEY, answers, 32, salt) } as const;
+  return {
+    kind: "finish",
+    message,
+    ticket: ticket.subarray(16),
+    secret: kdf(TICKET_KEY, answers, 32, salt),
+  } as const;
 }
 
 /**

@@ -14,6 +14,8 @@ import { ANSWER, COST, FakeFleet, PEPPER, box, credentialsWith, purposeIn } from
 const PASSWORD = "plum-tree-41";
 const KEY = new Uint8Array(32);
 const OTHER = new Uint8Array(32).fill(0xb8);
+/** It passed for `PEPPER` when the check had three bytes. */
+const CHOSEN = join(1, 0x8d, 0xdc, 0x80, new Uint8Array(28));
 const DEAR = { memory_kib: 64, passes: 2, lanes: 1 };
 const { exchange, again } = ANSWER;
 
@@ -45,7 +47,7 @@ test("the pepper is in no message that a box opens, and in nothing that prints",
 });
 
 test("a record with another pepper or none gets no finish", async () => {
-  for (const theirs of [OTHER, null]) {
+  for (const theirs of [OTHER, CHOSEN, null]) {
     for (const call of CALLS) {
       const fleet = new FakeFleet([box(exchange(1, COST, theirs))]);
       assert.ok(isOtherPepper(await fleet.run(call(fleet.account()))));
@@ -91,7 +93,7 @@ test("a cost below the founders' gets no proof", async () => {
 test("no file that a broken box signs lowers the pepper or the cost", () => {
   const root = ed25519.keygen();
   const shipped = {
-    version: 3,
+    version: 4,
     fleet: "07".repeat(32),
     root: hex(root.publicKey),
     key: "00".repeat(1216),

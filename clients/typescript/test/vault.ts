@@ -16,6 +16,7 @@ import {
   COST,
   FLEET_ID,
   HINT,
+  OWNER,
   PEPPER,
   fakeStretch,
   shareIn,
@@ -23,13 +24,12 @@ import {
   type Heard,
 } from "./fake-fleet.js";
 
-const OWNER = { fleet: FLEET_ID, account: "ana" };
 const [TRY, ENROLL, RESET] = [0, 1, 2];
 const [RECOVER, CHANGE] = [0, 1];
 const [WRITE, STATUS, RECALL] = [1, 2, 4];
 
 export function secretsOf(password: string, cost = COST): Secrets {
-  const pepper = new Pepper(PEPPER);
+  const pepper = new Pepper(PEPPER, OWNER);
   return new Secrets(fakeStretch(jobFor(password, OWNER, cost, pepper)), cost, pepper);
 }
 
@@ -78,7 +78,7 @@ export class Vault {
 
   #open(reader: Reader): Uint8Array {
     for (const _ of ["account", "token"]) reader.bytes(reader.varint());
-    const [purpose, ticket] = [reader.byte(), ticketWith(this.era, this.version)];
+    const [purpose, ticket] = [reader.byte(), ticketWith(this.record?.pepperCheck, this.era, this.version)];
     if (purpose === RECALL) {
       const id = hex(reader.bytes(32));
       if (this.done.includes(id)) return ANSWER.changed;
@@ -89,9 +89,9 @@ export class Vault {
     if (this.guessesLeft === 0) return ANSWER.locked;
     if (!this.record) return ANSWER.noAccount;
     if (purpose === STATUS) return join(8, this.guessesLeft);
-    const { cost, pepperCheck } = this.record;
+    const { cost } = this.record;
     const numbers = [this.version, cost.memory_kib, cost.passes, cost.lanes].map(varint);
-    return join(0, ticket, this.#share.toBytes(), ...numbers, 1, pepperCheck!);
+    return join(0, ticket, this.#share.toBytes(), ...numbers);
   }
 
   #finish(heard: Heard): Uint8Array {
@@ -153,7 +153,7 @@ function readRecord(reader: Reader): NewRecord {
     wrappedKey,
     cost,
     resetCheck: reader.bytes(16),
-    pepperCheck: reader.bytes(4).subarray(1),
+    pepperCheck: reader.bytes(17).subarray(1),
   };
 }
 

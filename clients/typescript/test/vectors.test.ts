@@ -106,7 +106,6 @@ test("every published answer decodes as what it is, and only with zeros after it
       share: bytes(first.box_share),
       version: 300,
       cost: first.stretching,
-      pepperCheck: bytes(vectors.exchanges[3].pepper_check),
     },
   );
 });
@@ -137,7 +136,7 @@ test("the published tokens are taken for their own account and fleet only", () =
 test("a fleet file with no key, of another version or of a test fleet is refused", () => {
   const sites = [[{ url: "https://eu1.vault.example" }]];
   const file = {
-    version: 3,
+    version: 4,
     fleet: first.fleet,
     key: sealed.fleet_key,
     stretching: first.stretching,
@@ -148,7 +147,7 @@ test("a fleet file with no key, of another version or of a test fleet is refused
   assert.ok(parseFleet(JSON.stringify(file)));
   const flaws = [
     { key: "" },
-    { version: 2 },
+    { version: 3 },
     { pepper: undefined },
     { least_stretching: undefined },
     { test_fleet: true },

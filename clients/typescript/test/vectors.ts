@@ -7,7 +7,7 @@ import { bytesToHex as hex, hexToBytes as bytes } from "@noble/hashes/utils.js";
 import { ml_kem768_x25519 as xWing } from "@noble/post-quantum/hybrid.js";
 import { AEAD_AES_256_GCM, KDF_HKDF_SHA256, KEM_MLKEM768_X25519 } from "@panva/hpke-noble";
 import { CipherSuite } from "hpke";
-import { sealFinish, sealOpen } from "../src/protocol/envelope.js";
+import { sealFinish, sealOpen, ticketSalt } from "../src/protocol/envelope.js";
 import { encodeFinish, encodeOpen, type Finish } from "../src/protocol/messages.js";
 import { pack } from "../src/protocol/packet.js";
 import { Secrets, resetSecret } from "../src/protocol/password.js";
@@ -71,6 +71,10 @@ export async function computeSealed(given: typeof vectors.sealed) {
   });
 
   return {
+    ticket_salts: {
+      peppered: hex(ticketSalt(ticket.key, bytes(vectors.exchanges[3].pepper_check))),
+      plain: hex(ticketSalt(ticket.key)),
+    },
     reset_secret: hex(secret),
     reset_check: hex(record.resetCheck),
     pass_key: hex(passKey),

@@ -1,5 +1,5 @@
 //! The pepper, from the account service's secret to the stretched password. It keeps one broken box from testing
-//! passwords, since none of this ever reaches a box but for a check of three bytes.
+//! passwords, since none of this ever reaches a box but for a MAC under it.
 //!
 //! Every step is frozen by `docs/vectors.json`: a change would make right passwords wrong.
 
@@ -27,10 +27,11 @@ impl PepperSecret {
     }
 }
 
-/// What a record keeps. One wrong pepper in 16 million has the right one's check.
-pub fn check(pepper: &Pepper) -> PepperCheck {
-    let mac = mac(pepper.expose(), &[b"hushvault v3 check"]);
-    PepperCheck([mac[0], mac[1], mac[2]])
+/// What a record keeps. The name is in it, so that two peppers with one check would serve against one account only.
+pub fn check(pepper: &Pepper, fleet: &FleetId, account: &AccountId) -> PepperCheck {
+    let account = account.as_str().as_bytes();
+    let mac = mac(pepper.expose(), &[b"hushvault v4 check", &fleet.0, account]);
+    PepperCheck(std::array::from_fn(|at| mac[at]))
 }
 
 /// With a secret salt, whoever hopes to get the pepper later cannot stretch a dictionary beforehand. The name is in

@@ -61,7 +61,14 @@ fn every_step_from_password_to_key_matches_the_published_vectors() {
         for (name, computed) in [
             ("normalised", json!(hex::encode(typed.expose()))),
             ("pepper", json!(pepper)),
-            ("pepper_check", json!(pepper.as_ref().map(check))),
+            (
+                "pepper_check",
+                json!(
+                    pepper
+                        .as_ref()
+                        .map(|it| check(it, &binding.fleet, &binding.account))
+                ),
+            ),
             ("verifier", json!(verifier)),
             ("wrapped_key", json!(wrapped)),
             ("box_share", json!(box_share)),

@@ -293,6 +293,16 @@ fn a_peppered_record_and_credentials_are_as_published() {
     );
     assert_eq!(encoded(&record), vector["record"]);
 
+    let sealed = &vectors()["sealed"];
+    let unsealer = Unsealer::new(binding(vector).fleet, &[0; 32], [0; 32].into());
+    for (name, check) in [("peppered", record.pepper_check), ("plain", None)] {
+        let ticket = unsealer.issue(&(), field(sealed, "ticket_key"), check);
+        assert_eq!(
+            hex::encode(&ticket.sealed.0[..16]),
+            sealed["ticket_salts"][name]
+        );
+    }
+
     let credentials: Credentials = field::<String>(vector, "credentials").parse().unwrap();
     assert_eq!(json!(credentials.pepper), vector["pepper"]);
     assert_eq!(credentials.expose(), vector["credentials"]);

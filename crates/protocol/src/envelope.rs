@@ -20,6 +20,7 @@ use zeroize::Zeroizing;
 
 use crate::bytes::encoded_size;
 use crate::kem::{self, ExpandedXWing};
+use crate::pepper::PepperCheck;
 use crate::symmetric::{Key, Root, TAG};
 use crate::wire::{Answer, Finish, Open};
 use crate::{FleetId, public_bytes, secret_bytes};
@@ -94,6 +95,19 @@ impl TicketKey {
     pub fn for_call(&self, salt: &Salt) -> (Key, AnswerKey) {
         let root = Root::salted(salt, &self.0);
         (root.key(FINISHES), AnswerKey(root.expand(ANSWERS)))
+    }
+
+    /// An answer has no room for the record's pepper check, so the ticket's salt shows it to whoever has the key.
+    fn ticket_salt(&self, check: Option<PepperCheck>) -> Salt {
+        let check = check.as_ref().map_or(&[][..], |check| &check.0);
+        *Root::salted(check, &self.0).expand(b"hushvault v4 ticket salt")
+    }
+}
+
+impl Ticket {
+    /// Whether the record that it was issued for has this check.
+    pub fn shows(&self, check: Option<PepperCheck>) -> bool {
+        self.sealed.0.starts_with(&self.key.ticket_salt(check))
     }
 }
 
@@ -195,12 +209,17 @@ impl Unsealer {
         })
     }
 
-    /// Seals what the box would otherwise have to remember. `key` must be fresh randomness, as `salt` is.
-    pub fn issue(&self, contents: &impl Serialize, key: TicketKey, salt: Salt) -> Ticket {
+    /// Seals what the box would otherwise have to remember. `key` must be fresh randomness.
+    pub fn issue(
+        &self,
+        contents: &impl Serialize,
+        key: TicketKey,
+        check: Option<PepperCheck>,
+    ) -> Ticket {
         Ticket {
             sealed: SealedTicket(seal_padded(
                 &*self.tickets,
-                salt,
+                key.ticket_salt(check),
                 TICKETS,
                 &(&key, contents),
             )),

@@ -16,7 +16,7 @@ public_bytes! {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FleetFile {
-    pub version: Format<3>,
+    pub version: Format<4>,
     pub fleet: FleetId,
     /// It signs later files. Without it, this file is never replaced.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -6,7 +6,7 @@ use crate::public_bytes;
 
 public_bytes! {
     /// What a record keeps of its pepper, so that a phone with another one spends no guess.
-    PepperCheck, 3
+    PepperCheck, 16
 }
 
 public_bytes! {

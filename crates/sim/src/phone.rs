@@ -288,12 +288,15 @@ impl World {
 
     fn new_record(&self, index: usize, password: u32) -> NewRecord {
         let key = BackupKey::new(self.clients.calls[index].key);
+        let binding = self.binding(index);
         NewRecord::new(
-            &self.binding(index),
+            &binding,
             &stretch(password),
             Stretching::CHEAP,
             Some(pepper::check(
                 &self.service.pepper(self.clients.calls[index].account),
+                &binding.fleet,
+                &binding.account,
             )),
             &key,
         )

@@ -1,5 +1,6 @@
 // Section 5 of docs/protocol.md: the secure channel, which each message carries with it.
 
+import { equalBytes } from "@noble/curves/utils.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { AEAD_AES_256_GCM, KDF_HKDF_SHA256, KEM_MLKEM768_X25519 } from "@panva/hpke-noble";
 import { CipherSuite } from "hpke";
@@ -40,6 +41,13 @@ export function sealFinish(ticket: Ticket, finish: Finish, salt: Uint8Array = ra
   const bytes = join(FINISH, ticket.sealed, salt, seal(key, padded(encodeFinish(finish)), ticket.sealed));
   return { id: randomBytes(8), bytes, answerSecret: kdf(ticket.key, ANSWERS, 32, salt) };
 }
+
+export const ticketSalt = (key: Uint8Array, pepperCheck?: Uint8Array): Uint8Array =>
+  kdf(key, "hushvault v4 ticket salt", 16, pepperCheck);
+
+/** Whether the record that the ticket is for has this check. */
+export const shows = ({ sealed, key }: Ticket, pepperCheck?: Uint8Array): boolean =>
+  equalBytes(sealed.subarray(0, 16), ticketSalt(key, pepperCheck));
 
 /** Throws unless a box sealed this for that very call. */
 export function openAnswer({ answerSecret }: Pick<SealedCall, "answerSecret">, sealed: Uint8Array): Answer {

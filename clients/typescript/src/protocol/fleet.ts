@@ -57,7 +57,7 @@ export function parseFleet(text: string, { allowTestFleets = false } = {}): Flee
   try {
     const { version, fleet, root, serial = 0, key, test_fleet, ...rest } = JSON.parse(text);
     const { stretching, least_stretching, pepper, sites, nearest, gateway_roots } = rest;
-    if (version !== 3) throw new Error(`it has version ${version}, and this client knows version 3`);
+    if (version !== 4) throw new Error(`it has version ${version}, and this client knows version 4`);
     if (test_fleet && !allowTestFleets) throw new Error("it is a test fleet's, whose secrets are public");
     if (!/^[0-9a-f]{64}$/i.test(fleet)) throw new Error("its id is not 32 bytes");
     if (!/^[0-9a-f]{2432}$/i.test(key)) throw new Error("its key is not 1,216 bytes");

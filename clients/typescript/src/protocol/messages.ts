@@ -56,7 +56,6 @@ export type Answer =
       share: Uint8Array;
       version: number;
       cost: Stretching;
-      pepperCheck?: Uint8Array;
     }
   | { kind: "ticket"; ticket: Ticket }
   | { kind: "key"; proof: Uint8Array; parcel: Uint8Array; guessesLeft: number }
@@ -119,7 +118,6 @@ function readAnswer(reader: Reader): Answer {
         share: reader.bytes(32),
         version: reader.varint(),
         cost: cost(),
-        pepperCheck: reader.oneOf([false, true]) ? reader.bytes(3) : undefined,
       };
     case "ticket":
       return { kind, ticket: ticket() };

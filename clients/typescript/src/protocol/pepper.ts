@@ -8,14 +8,12 @@ import { join } from "./primitives.js";
 /** A lasting secret that no box may see. The field is private so that it never prints, and is never sent. */
 export class Pepper {
   readonly #bytes: Uint8Array;
-
-  constructor(bytes: Uint8Array) {
-    this.#bytes = bytes;
-  }
-
   /** What a record keeps, so that a phone with another pepper spends no guess. */
-  get check(): Uint8Array {
-    return hmac(sha256, this.#bytes, join("hushvault v3 check")).slice(0, 3);
+  readonly check: Uint8Array;
+
+  constructor(bytes: Uint8Array, { fleet, account }: Owner) {
+    this.#bytes = bytes;
+    this.check = hmac(sha256, bytes, join("hushvault v4 check", fleet, account)).slice(0, 16);
   }
 
   salt({ fleet, account }: Owner): Uint8Array {

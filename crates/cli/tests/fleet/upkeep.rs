@@ -398,7 +398,7 @@ async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone()
     assert!(contents() == before);
 
     let (token, path) = (rig.credentials(0).expose(), rig.folder().fleet_path());
-    files::publish(&path, &with(files::read(&path).unwrap(), "version", 4)).unwrap();
+    files::publish(&path, &with(files::read(&path).unwrap(), "version", 5)).unwrap();
     assert_fails(
         &run(
             hushvault(["status", "--account", "person-0", "--fleet"])
@@ -406,7 +406,7 @@ async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone()
                 .arg(path),
             "",
         ),
-        "in format 4",
+        "in format 5",
     );
 }
 

@@ -8,7 +8,6 @@ use hushvault_protocol::wire::{self, Aim, Enroll, Finish, Reset};
 
 use super::receipt::{Entry, Kind};
 use crate::Stretching;
-use crate::pepper::PepperCheck;
 
 /// A false box gets one uncounted guess for each share that it has answered, so a call answers no more.
 /// A reset answers none, and goes on until its deadline.
@@ -48,7 +47,7 @@ pub struct Record {
     pub share: Share,
     pub version: Version,
     pub cost: Stretching,
-    pub pepper_check: Option<PepperCheck>,
+    pub has_our_pepper: bool,
 }
 
 impl Attempt {

@@ -164,7 +164,7 @@ pub struct Operation {
     /// For new records.
     fleet_cost: Stretching,
     /// Of the pepper that the passwords are stretched with.
-    pepper_check: Option<PepperCheck>,
+    pub pepper_check: Option<PepperCheck>,
 }
 
 impl Operation {
@@ -237,7 +237,7 @@ impl Operation {
     /// With another pepper than the record's, a right password would be counted wrong, and a reset would leave a
     /// record that the right pepper cannot open. Only a repair is meant to replace such a record.
     pub fn may_touch(&self, record: &Record) -> bool {
-        record.pepper_check == self.pepper_check || self.goal == Goal::Repair
+        record.has_our_pepper || self.goal == Goal::Repair
     }
 
     pub fn need(&self, record_cost: Stretching) -> Need {

@@ -13,7 +13,7 @@ use hushvault_protocol::wire::Purpose;
 use serde_json::json;
 
 use crate::requests::{DEARER, change_to, key_of};
-use crate::vault::{KEY, PASSWORD, Vault, pepper, record, record_with};
+use crate::vault::{FLEET, KEY, PASSWORD, Vault, binding, pepper, record, record_with};
 use crate::world::{World, at_home, credentials, fleet_file, honest, is_finish, ms, typed};
 
 const NEW: &str = "quince-hedge-7";
@@ -114,9 +114,9 @@ fn a_retry_sends_no_finish_once_the_record_has_another_pepper() {
     }
 }
 
-/// The check stops accidents only. An account service that means harm finds such a pepper in 16 million HMACs.
+/// This one passed when the check had three bytes.
 #[test]
-fn a_pepper_chosen_to_pass_the_check_costs_one_guess_and_opens_nothing() {
+fn a_pepper_chosen_to_pass_the_check_costs_no_guess() {
     let mut chosen = [0; 32];
     chosen[..4].copy_from_slice(&26_074_240_u32.to_be_bytes());
     let false_credentials = Credentials {
@@ -125,10 +125,20 @@ fn a_pepper_chosen_to_pass_the_check_costs_one_guess_and_opens_nothing() {
     };
     let mut world = World::usual();
     world.session.renew(false_credentials).unwrap();
-    assert_eq!(world.recover(PASSWORD).name(), "wrong");
+    assert!(world.recover(PASSWORD).is_other_pepper());
     world.session.renew(credentials()).unwrap();
     assert_eq!(key_of(world.recover(PASSWORD)), KEY);
-    assert_eq!(world.vault.wrong.len(), 1);
+    assert!(world.vault.wrong.is_empty());
+}
+
+#[test]
+fn each_of_the_checks_sixteen_bytes_counts() {
+    for at in 0..16 {
+        let mut world = World::usual();
+        let check = &mut world.vault.record.as_mut().unwrap().pepper_check;
+        check.as_mut().unwrap().0[at] ^= 1;
+        assert!(world.recover(PASSWORD).is_other_pepper());
+    }
 }
 
 #[test]
@@ -163,7 +173,10 @@ fn only_a_repair_with_the_key_replaces_such_a_record() {
     assert_eq!(world.call(repair(KEY)).name(), "changed");
     assert_eq!(key_of(world.recover(NEW)), KEY);
     let repaired = world.vault.record.unwrap();
-    assert_eq!(repaired.pepper_check, Some(check(&pepper())));
+    assert_eq!(
+        repaired.pepper_check,
+        Some(check(&pepper(), &FLEET, &binding().account))
+    );
 }
 
 #[test]
@@ -213,7 +226,7 @@ fn the_apps_own_file_says_whether_credentials_need_a_pepper() {
     assert!(session(plain(), bare()).is_ok());
 
     let file = json!(fleet_file());
-    assert_eq!(file["version"], 3, "older clients must refuse it");
+    assert_eq!(file["version"], 4, "older clients must refuse it");
     for field in ["pepper", "least_stretching"] {
         let mut silent = file.clone();
         silent.as_object_mut().unwrap().remove(field);

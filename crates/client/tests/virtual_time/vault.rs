@@ -79,7 +79,7 @@ pub fn record_with(
         &binding(),
         &password,
         cost,
-        pepper.map(check),
+        pepper.map(|it| check(it, &FLEET, &binding().account)),
         &BackupKey::new(key),
     )
 }
@@ -198,12 +198,13 @@ impl Vault {
     }
 
     pub fn open(&mut self, purpose: Purpose) -> Answer {
-        let (key, salt, entropy) = self.random.random();
+        let (key, entropy) = self.random.random();
+        let check = self.record.as_ref().and_then(|it| it.pepper_check);
         let issue = |exchange: Option<BoxExchange>| {
             Box::new(self.unsealer.issue(
                 &(self.era, self.version, exchange),
                 TicketKey::new(key),
-                salt,
+                check,
             ))
         };
         match (purpose, &self.record) {
@@ -228,7 +229,6 @@ impl Vault {
                     share,
                     version,
                     cost,
-                    pepper_check: record.pepper_check,
                 }
             }
         }

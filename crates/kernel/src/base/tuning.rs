@@ -98,7 +98,7 @@ pub(crate) const ORPHAN_TICKS: usize = 75;
 /// A batch closes early at this many, so that it fits in an entry.
 pub(crate) const MAX_BATCH_COMMANDS: usize = 1024;
 /// The most that a command on an account encodes to. `frames/batch.rs` tests it.
-pub(crate) const COMMAND_BYTES: usize = 200;
+pub(crate) const COMMAND_BYTES: usize = 213;
 /// Uncommitted enrollments of one box in one log. They are large, and cannot go to another log.
 pub(crate) const MAX_ENROLLMENTS: usize = 384;
 /// A batch that has not committed by now may be sent again. That is several wide-area round trips.

@@ -200,8 +200,7 @@ impl Scene {
                 share,
                 version: told,
                 cost: COST,
-                pepper_check: None,
-            } if told == version => Opened { ticket, share },
+            } if told == version && ticket.shows(None) => Opened { ticket, share },
             other => panic!("{other:?}"),
         }
     }
@@ -588,7 +587,7 @@ fn a_bad_share_or_record_is_invalid_and_never_reaches_the_vault() {
         ),
         (
             change(NewRecord {
-                pepper_check: Some(PepperCheck([1; 3])),
+                pepper_check: Some(PepperCheck([1; _])),
                 ..scene.record(3)
             }),
             Objection::PepperCheck,

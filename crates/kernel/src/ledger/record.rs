@@ -22,7 +22,7 @@ pub(crate) struct Record {
 
 public_bytes! {
     /// A record as it lies in its slot: the same bytes on every box.
-    Sealed, 172
+    Sealed, 185
 }
 
 /// Tells a proposed record from its rivals. Only a box can seal one, so nobody can search for a twin.
@@ -88,7 +88,7 @@ pub const RECORD_FILES: [&str; LOGS] = [
 ];
 
 impl Locator {
-    pub const LEN: usize = 172;
+    pub const LEN: usize = 185;
 
     pub fn file(&self) -> &'static str {
         RECORD_FILES[usize::from(self.log)]

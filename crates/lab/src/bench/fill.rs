@@ -195,7 +195,13 @@ impl Filling {
 }
 
 fn enrollment(keys: &Keys, secret: Option<&PepperSecret>, person: &Person) -> Enroll {
-    let check = secret.map(|it| pepper::check(&it.pepper_of(&keys.fleet(), &person.account)));
+    let check = secret.map(|it| {
+        pepper::check(
+            &it.pepper_of(&keys.fleet(), &person.account),
+            &keys.fleet(),
+            &person.account,
+        )
+    });
     Enroll {
         id: EnrollmentId([0; _]),
         version: 0,

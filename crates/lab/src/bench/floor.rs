@@ -84,16 +84,17 @@ impl Bench {
             now,
         )?;
         let exchange = BoxExchange::open(verifier, &rand::random());
-        let ticket = self
-            .unsealer
-            .issue(&exchange, TicketKey::new(rand::random()), rand::random());
+        let ticket = self.unsealer.issue(
+            &exchange,
+            TicketKey::new(rand::random()),
+            Some(PepperCheck([0; _])),
+        );
         let (share, cost) = (exchange.share(), Stretching::CHEAP);
         let answer = Answer::Exchange {
             ticket: ticket.clone().into(),
             share,
             version: 1,
             cost,
-            pepper_check: Some(PepperCheck([0; _])),
         };
         std::hint::black_box(opened.answers.seal(&answer, rand::random()));
         Ok((start.elapsed(), ticket, share))

@@ -120,7 +120,9 @@ impl Loot {
             let derived = PepperSecret::new(*run).pepper_of(fleet, &account(VICTIM));
             [Pepper::new(*run), derived]
         });
-        peppers.filter(|pepper| check(pepper) == theirs).collect()
+        peppers
+            .filter(|pepper| check(pepper, fleet, &account(VICTIM)) == theirs)
+            .collect()
     }
 
     /// The password and the backup key, from the tickets alone and from the disks alone.

@@ -86,20 +86,20 @@ impl State {
                     share,
                     version,
                     cost,
-                    pepper_check,
                 },
             ) if version >= self.highest_version => {
                 // If the record has moved on, no box lags, and to wait would only lose the next race too.
                 if std::mem::replace(&mut self.highest_version, version) < version {
                     running.agains = 0;
                 }
+                let has_our_pepper = ticket.shows(running.operation.pepper_check);
                 self.hold(
                     *ticket,
                     Some(Record {
                         share,
                         version,
                         cost,
-                        pepper_check,
+                        has_our_pepper,
                     }),
                     turn,
                 )
