@@ -21,7 +21,7 @@ The salt now covers the five heads. Each part is also bound to the one before it
 
 - **A box on a TPM cannot save its tables.** A TPM unseals once for each boot, and the image has no shell. So on the only chip that protects anything,
   every start is a whole replay, and the two minutes after ten years are out of reach. The likely cure is to save at the start, from the ledgers that were just loaded. (Read only.)
-- **A withheld file can lower a record's cost.** A phone that has only the founders' file writes a new password at the founders' cost, even over a dearer record. It never goes below that. (Read only.)
+- **A withheld file can lower a record's cost.** A phone that has only the founders' file writes a new password at the founders' cost, even over a dearer record. It never goes below that. (Read only.) It has since been [mended](bugs/an-old-file-lowers-the-cost.md).
 - **A change of password that is in doubt is known by its stretched passwords.** Suppose that it took effect at a new cost, and the app renews its token, prepares, and makes the same request.
   The Rust client then does not know it, and tries the old password, which is by now wrong and costs a guess. At one cost that happens one retry later. (Read only.)
 - **A box that has heard only one peer goes by that peer's clock.** If that clock is wrong, the box may deny callers until it hears another. It has no majority then, and could serve nobody. (Read only.)

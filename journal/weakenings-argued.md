@@ -60,11 +60,3 @@ That build can be told where its TPM is, since a local fleet runs 45 software TP
 On TPMs this gains an operator nothing. A TPM unseals only for a release that custodians have approved, by its measurement, and this build is another program (`a_chip_with_a_seat_gets_no_secrets_unless_it_proves_its_maker_and_release`).
 Custodians rebuild what they approve with `deploy/build`, and `.ci/release` checks that its box refuses each of those fields. Custodians who approve something else could approve any program, so no change to this one would help.
 On stand-ins, whoever chooses the program has the secrets already, which is W2.
-
-## A withheld fleet file lowers a record's cost
-
-A phone that has only the founders' file writes a new password at the founders' cost, even over a dearer record. That is the cost which is promised, and no phone goes below it.
-The cost protects nothing until both a box and the account service are broken, so promise 8 does not rest on it.
-
-The phone could keep the dearer of the two costs. But it cannot tell a withheld file from one by which custodians have lowered a cost that was too high for some phones, and a change of password is how such a record gets cheaper.
-A new enrollment would be no better off. An app that must have the higher cost ships the later file.

@@ -34,7 +34,7 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 | entry | the finding | how it ended | where |
 |---|---|---|---|
 | [late additions](late-additions-reviewed.md), [tests](test-changes-reviewed.md) | A box on a TPM cannot save its tables, and the command fails with the TPM's own error. | Mended: a box saves them while it runs, on either chip, and the command is gone. | [saving by turns](saving-by-turns.md) |
-| [late additions](late-additions-reviewed.md) | A withheld fleet file can lower a record's cost. | No breach: it never goes below the founders' cost. | [the argument](weakenings-argued.md#a-withheld-fleet-file-lowers-a-records-cost) |
+| [late additions](late-additions-reviewed.md) | A withheld fleet file can lower a record's cost. | Mended: a new password keeps its record's cost, if that is higher. | [the bug](bugs/an-old-file-lowers-the-cost.md) |
 | [late additions](late-additions-reviewed.md) | A change of password in doubt is known only by its stretched passwords. | Mended: a repeat is known by its text, and recalls its try. | [Rust](bugs/rust-repeated-change-costs-a-guess.md), [TypeScript](bugs/ts-repeated-change-costs-a-guess.md) |
 | [late additions](late-additions-reviewed.md) | A box that has heard only one peer goes by that peer's clock. | Mended: it goes by its own. | [the review](late-additions-reviewed.md#mended-later) |
 | [tokens and names](tokens-and-names.md) | A forged token costs a signature check before admission charges for it. | Mended: a call is ranked by its link before any cryptography. A flood of fresh passes is W4. | [the entry](tokens-and-names.md#any-host-could-mint-tokens) |

@@ -28,6 +28,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 ## Clients
 
 - [A wrong pepper passed the check, and the right password was counted wrong](a-wrong-pepper-passes.md)
+- [An old fleet file lowered a record's cost](an-old-file-lowers-the-cost.md)
 - [A repeated change cost a guess in the Rust client](rust-repeated-change-costs-a-guess.md)
 - [A repeated change cost a guess in TypeScript](ts-repeated-change-costs-a-guess.md)
 - [The command line said to repeat a change, and that cost a guess](cli-says-to-repeat-a-change.md)

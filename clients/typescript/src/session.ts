@@ -14,6 +14,7 @@ import {
   isSameCost,
   isValidCost,
   liesWithin,
+  orDearer,
   type Fleet,
   type Owner,
   type Stretching,
@@ -93,7 +94,7 @@ export class Session {
 
   /** What a call would stretch for this text, as far as is known. It changes nothing. */
   jobFor(field: Field, text: string): Job {
-    const cost = field === "current" ? this.#recordCost : this.fleet.stretching;
+    const cost = field === "current" ? this.#recordCost : this.#newCost;
     return jobFor(text, this.owner, cost, this.#credentials.pepper);
   }
 
@@ -169,7 +170,7 @@ export class Session {
       } else if (ending.result === "key" && request.withKey) {
         try {
           run.current = (attempt.deed as Try).password;
-          run.next ??= await this.#stretch("new", this.fleet.stretching, run);
+          await this.#stretchNew(run);
           [attempt, run.finishes] = [request.withKey(run, ending.key, attempt.last!.version!), 0];
         } finally {
           ending.key.fill(0);
@@ -183,7 +184,7 @@ export class Session {
   async #stretchWhileOpening(run: Run): Promise<Passwords> {
     const opening = this.#open(run.request.purpose, run.call, run.request.current === undefined);
     opening.catch(() => {}); // It is awaited below, unless the call ends first.
-    run.next ??= await this.#stretch("new", this.fleet.stretching, run);
+    await this.#stretchNew(run);
     run.current ??= await this.#stretch("current", this.#recordCost, run);
     const opened = await opening;
     if (!run.current || opened.kind !== "exchange" || isSameCost(opened.cost, run.current.cost)) return run;
@@ -193,6 +194,16 @@ export class Session {
     }
     run.current = await this.#stretch("current", opened.cost, run);
     return run;
+  }
+
+  /** Gateways can keep a later file from the phone, and that must not make the record cheaper to guess at. */
+  get #newCost(): Stretching {
+    return orDearer(this.fleet.stretching, this.#recordCost);
+  }
+
+  async #stretchNew(run: Run): Promise<Secrets | undefined> {
+    if (run.next && isSameCost(run.next.cost, this.#newCost)) return run.next;
+    return (run.next = await this.#stretch("new", this.#newCost, run));
   }
 
   async #stretch(
@@ -293,6 +304,9 @@ export class Session {
       if (attempt.isOutdatedBy(opened))
         return attempt.last ? this.#overtaken(attempt, run) : { result: "dead" };
     }
+    // A reset outlives the record that it was made for, and the next may have another cost.
+    if (attempt.deed.kind === "reset" && !isSameCost(attempt.deed.record.cost, this.#newCost))
+      attempt.deed.record = (await this.#stretchNew(run))!.record(run.request.key!, this.owner);
     try {
       // Every `Finish` passes here, under whichever ticket, so no retry gets round this.
       if (!attempt.mayTouch(opened)) throw new Stop("other_pepper");

@@ -10,6 +10,7 @@ import { BadAccount, isOtherPepper, parseFleet, type Account, type Outcome } fro
 import { laterFleet } from "../src/protocol/fleet.js";
 import { join } from "../src/protocol/primitives.js";
 import { ANSWER, COST, FakeFleet, PEPPER, box, credentialsWith, purposeIn } from "./fake-fleet.js";
+import { Vault } from "./vault.js";
 
 const PASSWORD = "plum-tree-41";
 const KEY = new Uint8Array(32);
@@ -117,5 +118,29 @@ test("no file that a broken box signs lowers the pepper or the cost", () => {
     { least_stretching: COST },
   ]) {
     assert.throws(() => later(change), /changes the pepper or leaves/);
+  }
+});
+
+test("a new password gets the dearer of the file's cost and the record's, even one that rises meanwhile", async () => {
+  const next = "quince-hedge-7";
+  for (const [ofFile, ofRecord] of [
+    [COST, DEAR],
+    [DEAR, COST],
+    [COST, COST],
+  ]) {
+    for (const isReset of [false, true]) {
+      const vault = new Vault().store(PASSWORD, KEY, ofRecord);
+      const fleet = new FakeFleet([
+        (heard) => {
+          if (ofFile === ofRecord && heard.kind === "finish" && vault.version === 1)
+            vault.store(PASSWORD, KEY, DEAR);
+          return vault.serve(heard);
+        },
+      ]);
+      const account = fleet.account({}, ofFile, COST);
+      const call = isReset ? account.resetPassword(KEY, next) : account.changePassword(PASSWORD, next);
+      assert.equal((await fleet.run(call)).result, "changed");
+      assert.deepEqual([vault.record!.cost, vault.keyUnder(next)], [DEAR, KEY]);
+    }
   }
 });

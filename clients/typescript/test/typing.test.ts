@@ -119,10 +119,10 @@ test("a result is not used at another cost or with another pepper", async () => 
   fleet.stretched.length = 0;
   await fleet.run(account.prepare());
   await wait(fleet, 1);
-  assert.deepEqual([fleet.stretched, texts(fleet).at(-1)], [[DEAR], PASSWORD]);
+  assert.deepEqual([fleet.stretched, texts(fleet).at(-1)], [[DEAR, DEAR], PASSWORD]);
   account.renew(credentialsWith(new Uint8Array(32).fill(1)));
   await wait(fleet, 1);
-  assert.deepEqual(fleet.stretched, [DEAR, COST, DEAR]);
+  assert.deepEqual(fleet.stretched, [DEAR, DEAR, DEAR, DEAR]);
 
   // Here only the tap's own `open` names the cost.
   const cold = new FakeFleet([box(exchange(1, DEAR), wrong)]);

@@ -101,6 +101,14 @@ impl Stretching {
             && (least.passes..=most.passes).contains(&self.passes)
             && self.lanes <= least.lanes
     }
+
+    /// This cost, unless the other is dearer in any respect.
+    pub fn or_dearer(self, other: Self) -> Self {
+        match self.lies_within(other, self) {
+            true => self,
+            false => other,
+        }
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

@@ -49,6 +49,10 @@ export const liesWithin = (cost: Stretching, least: Stretching, most: typeof MOS
   isWithin(cost.passes, least.passes, most.passes) &&
   cost.lanes <= least.lanes;
 
+/** The first, unless the other is dearer in any respect. */
+export const orDearer = (cost: Stretching, other: Stretching): Stretching =>
+  liesWithin(cost, other, cost) ? cost : other;
+
 export const isSameCost = (a: Stretching, b: Stretching): boolean =>
   a.memory_kib === b.memory_kib && a.passes === b.passes && a.lanes === b.lanes;
 

@@ -161,8 +161,6 @@ pub struct Operation {
     pub intent: Intent,
     passwords: [Option<HeldPassword>; 2],
     key: Option<BackupKey>,
-    /// For new records.
-    fleet_cost: Stretching,
     /// Of the pepper that the passwords are stretched with.
     pub pepper_check: Option<PepperCheck>,
 }
@@ -217,7 +215,6 @@ impl Operation {
             intent: Intent::new(goal, [&current, &new], &key, pepper_check),
             passwords: [current.map(slot), new.map(slot)],
             key,
-            fleet_cost,
             pepper_check,
         })
     }
@@ -240,8 +237,8 @@ impl Operation {
         record.has_our_pepper || self.goal == Goal::Repair
     }
 
-    pub fn need(&self, record_cost: Stretching) -> Need {
-        for (field, cost) in [(Field::New, self.fleet_cost), (Field::Current, record_cost)] {
+    pub fn need(&self, record_cost: Stretching, new_cost: Stretching) -> Need {
+        for (field, cost) in [(Field::New, new_cost), (Field::Current, record_cost)] {
             let Some(HeldPassword { typed, stretched }) = &self.passwords[field as usize] else {
                 continue;
             };
@@ -284,6 +281,13 @@ impl Operation {
             }
             Goal::Delete => Deed::Delete,
             Goal::Prepare | Goal::Status | Goal::Resume => unreachable!("these send no `Finish`"),
+        }
+    }
+
+    /// A reset outlives the record that it was made for, and the next may have another cost.
+    pub fn refresh(&self, deed: &mut Deed, binding: &Binding) {
+        if let (Deed::Reset(reset), Some(key)) = (deed, &self.key) {
+            reset.record = self.record(Field::New, key, binding);
         }
     }
 

@@ -210,7 +210,7 @@ fn a_typo_that_is_typed_again_at_a_new_cost_is_the_same_guess() {
 
 #[test]
 fn neither_a_second_try_nor_a_second_stretch_gets_a_deadline_of_its_own() {
-    for (cost, slow_call, stretches) in [(Stretching::CHEAP, 1, 2), (DEARER, 0, 3)] {
+    for (cost, slow_call, stretches) in [(Stretching::CHEAP, 1, 2), (DEARER, 0, 4)] {
         let deadline = ms(4000);
         let mut world = World::new(
             1,

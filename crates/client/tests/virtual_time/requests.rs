@@ -7,7 +7,7 @@ use hushvault_client::{
 use hushvault_protocol::FleetId;
 
 use crate::vault::{FLEET, KEY, PASSWORD, binding, pepper, record};
-use crate::world::{NONE, World, at_home, credentials, fleet_file, ms, typed};
+use crate::world::{NONE, World, at_home, credentials, fleet_file, honest, is_finish, ms, typed};
 
 pub const DEARER: Stretching = Stretching {
     memory_kib: 16,
@@ -183,9 +183,43 @@ fn a_record_of_another_cost_is_stretched_for_before_any_proof() {
     world.vault.write(Some(record(PASSWORD, DEARER, KEY)));
     assert_eq!(key_of(world.recover(PASSWORD)), KEY);
     assert_eq!((world.vault.tries.len(), world.vault.wrong.len()), (1, 0));
+}
 
-    assert_eq!(world.call(change_to("quince-hedge-7")).name(), "changed");
-    assert_eq!(world.vault.record.unwrap().cost, Stretching::CHEAP);
+pub fn reset_to(new: &str) -> AppRequest {
+    AppRequest::ResetPassword {
+        key: BackupKey::new(KEY),
+        new: typed(new),
+    }
+}
+
+#[test]
+fn a_new_password_gets_the_dearer_of_the_files_cost_and_the_records() {
+    let cheap = Stretching::CHEAP;
+    for (of_file, of_record) in [(cheap, DEARER), (DEARER, cheap)] {
+        for request in [change_to, reset_to] {
+            let mut world = World::usual();
+            world.restart(of_file);
+            world.vault.write(Some(record(PASSWORD, of_record, KEY)));
+            assert_eq!(world.call(request("quince-hedge-7")).name(), "changed");
+            assert_eq!(key_of(world.recover("quince-hedge-7")), KEY);
+            assert_eq!(world.vault.record.unwrap().cost, DEARER);
+        }
+    }
+}
+
+#[test]
+fn a_reset_that_is_sent_again_keeps_a_cost_that_was_raised_meanwhile() {
+    let mut world = World::usual();
+    let mut serve = honest();
+    world.conduct = Box::new(move |vault, call| {
+        if is_finish(call) && vault.version == 1 {
+            vault.write(Some(record(PASSWORD, DEARER, KEY)));
+        }
+        serve(vault, call)
+    });
+    assert_eq!(world.call(reset_to("quince-hedge-7")).name(), "changed");
+    assert_eq!(key_of(world.recover("quince-hedge-7")), KEY);
+    assert_eq!(world.vault.record.unwrap().cost, DEARER);
 }
 
 #[test]

@@ -113,9 +113,10 @@ async fn only_the_text_of_the_tap_is_tried_and_at_the_cost_of_the_record() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_change_takes_both_fields_each_at_its_own_cost() {
+async fn a_change_takes_both_fields_at_the_cost_of_a_dearer_record() {
     const NEW: &str = "pear-bush-52";
-    let (mut account, network) = phone(Ways::Both, HEALTHY, Stretching { passes: 2, ..COST });
+    let dearer = Stretching { passes: 2, ..COST };
+    let (mut account, network) = phone(Ways::Both, HEALTHY, dearer);
     show_screen(
         &mut account,
         &[(Field::Current, PASSWORD, 20), (Field::New, NEW, 20)],
@@ -127,7 +128,7 @@ async fn a_change_takes_both_fields_each_at_its_own_cost() {
     assert!(matches!(outcome, Outcome::Changed));
     assert_eq!(
         network.vault.lock().unwrap().record.as_ref().unwrap().cost,
-        COST
+        dearer
     );
     assert_eq!(key_of(account.recover(Password::new(NEW)).await), KEY);
 }
