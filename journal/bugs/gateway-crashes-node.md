@@ -4,7 +4,7 @@
 
 **Cause.** Node's own `fetch` rejects such a response, and then leaves its body with no listener for errors.
 
-**Fix.** The client uses the `fetch` of the undici that it depends on, [as Node 26 needs too](node-26-reaches-no-gateway.md). About 3,000 other malformed responses, of many statuses, encodings and lengths, raised no uncaught error in it.
+**Fix.** The client uses the undici that it depends on, [as Node 26 needs too](node-26-reaches-no-gateway.md). About 3,000 other malformed responses, of many statuses, encodings and lengths, raised no uncaught error in it.
 
 **Cost.** None known.
 

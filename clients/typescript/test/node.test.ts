@@ -4,21 +4,29 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer, type AddressInfo, type Socket } from "node:net";
 import { test, type TestContext } from "node:test";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
+import { gzipSync } from "node:zlib";
 import { readAtMost } from "../src/courier.js";
 import { platformFor } from "../src/platform/node.js";
 
 const OK = "HTTP/1.1 200 OK\r\n";
 const HONEST = `${OK}Content-Length: 5\r\n\r\nreply`;
 
-/** Gives a function that posts to a gateway which does as `respond` says. */
-async function gateway(t: TestContext, respond: (socket: Socket) => void) {
+/** Gives the URL of a gateway which does as `respond` says. */
+async function listen(t: TestContext, respond: (socket: Socket) => void) {
   const server = createServer((socket) => {
     t.after(() => socket.destroy());
     socket.on("error", () => {}).on("data", (bytes) => bytes.includes("call") && respond(socket));
   });
   t.after(() => server.close());
   await once(server.listen(0, "127.0.0.1"), "listening");
-  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}/`;
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}/`;
+}
+
+/** Gives a function that posts to one. */
+async function gateway(t: TestContext, respond: (socket: Socket) => void) {
+  const url = await listen(t, respond);
   const { fetch } = platformFor();
   return async (signal?: AbortSignal) => {
     const response = await fetch(url, {
@@ -78,4 +86,71 @@ test("a post that is given up ends, before its head and after", async (t) => {
     const post = await gateway(t, (socket) => socket.write(part, () => setTimeout(() => stop.abort(), 20)));
     await assert.rejects(post(stop.signal));
   }
+});
+
+const CHUNKED = `${OK}Transfer-Encoding: chunked\r\n\r\n`;
+const closed = (socket: Socket) => new Promise((resolve) => socket.on("close", resolve));
+/** Only a test that fails waits for this. */
+const PATIENCE = { timeout: 60_000 };
+
+test("a post that is given up ends though the garbage has been collected", PATIENCE, async (t) => {
+  setFlagsFromString("--expose-gc");
+  const { fetch } = platformFor();
+  const url = await listen(t, (socket) => socket.write(CHUNKED));
+  const stop = new AbortController();
+  const response = await fetch(url, { method: "POST", body: "call", signal: stop.signal, redirect: "error" });
+  await new Promise(setImmediate);
+  runInNewContext("gc")();
+  stop.abort();
+  await assert.rejects(readAtMost(100, response));
+});
+
+/** A beginning, and what then follows for ever. */
+const ENDLESS: Record<string, [string, string]> = {
+  status: ["HTTP/1.1 200 ", "x"],
+  headers: [OK, "a: b\r\n"],
+  hints: ["", "HTTP/1.1 103 Hints\r\n\r\n"],
+  "chunk extension": [`${CHUNKED}1;`, "x"],
+  trailers: [`${CHUNKED}0\r\n`, "a: b\r\n"],
+  "empty lines after the reply": [HONEST, "\r\n"],
+  "HTTP/2 pings": ["", "\0\0\x08\x06\0\0\0\0\0pingping"],
+  "HTTP/2 settings": ["", "\0\0\0\x04\0\0\0\0\0"],
+};
+
+for (const [what, [first, next]] of Object.entries(ENDLESS)) {
+  test(`a gateway that sends endless ${what} loses its connection`, PATIENCE, async (t) => {
+    let isClosed: Promise<unknown> | undefined;
+    const post = await gateway(t, (socket) => {
+      const flood = () => socket.write(next.repeat(1000), (error) => error || setImmediate(flood));
+      isClosed = closed(socket);
+      socket.write(first, flood);
+    });
+    await post().catch(() => {});
+    await isClosed;
+  });
+}
+
+test("a connection that is reset fails its post", async (t) => {
+  for (const part of ["", `${CHUNKED}1\r\nx\r\n`]) {
+    const post = await gateway(t, (socket) => socket.write(part, () => socket.resetAndDestroy()));
+    await assert.rejects(post());
+  }
+});
+
+test("a body is never decompressed, which could take any time", async (t) => {
+  const packed = gzipSync("reply");
+  const head = Buffer.from(`${OK}Content-Encoding: gzip\r\n\r\n`);
+  const post = await gateway(t, (socket) => socket.end(Buffer.concat([head, packed])));
+  assert.equal(await post(), packed.toString());
+});
+
+test("one connection carries any number of replies", async (t) => {
+  const sockets = new Set<Socket>();
+  const padded = `${OK}Padding: ${"x".repeat(10_000)}\r\nContent-Length: 5\r\n\r\nreply`;
+  const post = await gateway(t, (socket) => sockets.add(socket) && socket.write(padded));
+  for (let posts = 0; posts < 40; posts++) {
+    assert.equal(await post(), "reply");
+    await new Promise(setImmediate);
+  }
+  assert.equal(sockets.size, 1);
 });
