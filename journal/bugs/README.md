@@ -102,8 +102,11 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [One wrong try is charged by every lane](charged-five-times.md)
 - [Guessing outruns the refills](guessing-outruns-the-refills.md) \*
 - [A few accounts spend everyone's extra writes](extra-writes.md)
-- [One stranger starves owners on their last guesses](one-pass-starves-last-guesses.md) \*
-- [Copies outrank people](copies-outrank-people.md) \*
+- [One stranger starves owners on their last guesses](one-pass-starves-last-guesses.md)
+- [Copies outrank people](copies-outrank-people.md)
+- [A burst of one token's opens ranks as people's](a-burst-of-opens.md) \*
+- [Replays of a typo can lower the next try's rank](replays-lower-the-next-try.md) \*
+- [Strangers at a box's port can turn out a new gateway](strangers-turn-out-a-new-gateway.md) \*
 - [Ten thousand passes take a gateway's connections](passes-take-all-connections.md)
 - [A flood with a fresh token for every call](fresh-token-flood.md) \*
 

@@ -1,10 +1,18 @@
 # A flood with a fresh token for every call (open)
 
-**How it shows.** If such calls alone are more than the boxes' CPU can serve, honest people are refused in the same proportion as the flood.
+**How it shows.** If such calls are more than the boxes' CPU can serve, the owners of the flooded accounts are refused in the same proportion as the flood. So is everyone, if the flood also has fresh accounts, or if merely decrypting it fills the boxes.
 
-**Why it cannot be mended.** Each call has a valid token that has never been used, and so has the first call of a person on a new phone. Nothing that a box or a gateway sees tells them apart,
-so any order of service gives both the same chance. Only the account service, which issues the tokens, knows more.
+**Review.** This file used to say that nothing tells such a flood from any person. An independent review found that overstated: a box sees the account, and a million accounts at ten times peak each get a new token every three seconds.
 
-**What helps.** More boxes, or fewer tokens: see [the runbook](../../docs/runbook.md#a-flood). A refusal costs no guess, and what has been opened is finished first.
+**What was mended.** The fleet counts each account's tokens as it counts each token's calls. From about the fourth within five minutes, the account's calls are `common`, and wait behind everyone else's.
+Its owner pays for that: their `finish` now waits among the flood's calls as their `open` does, and that rank takes turns with `repeated`, which it used to precede. It also costs 6 bytes in a log and one entry in the table for each token, so the table remembers little-used names about half as long.
+A million accounts first get three or four tokens each at people's rank, which is 10 to 15 s of that flood, and again whenever the fleet has forgotten them. None of this was measured.
 
-**Test.** `people_are_served_in_a_flood_that_has_a_fresh_token_for_every_call` in `crates/host/src/policy/admission/queue.rs`, expected to fail.
+**Why the rest cannot be mended.** Whoever has a fresh token for an account sends the same bytes as its owner on a new phone. Nothing that a box or a gateway sees tells them apart,
+so any order of service gives both the same chance. The same goes for a fresh account, and for a token that has had no more calls than an owner's ten tries: such tokens can fill the rank `repeated`, in which an owner is from the fourth try on until they sign in again.
+And until a box has decrypted an `open`, in about 70 µs, it knows neither token nor account. Only the account service, which issues the tokens, knows more.
+
+**What helps.** More boxes, or fewer tokens: see [the runbook](../../docs/runbook.md#a-flood). A refusal costs no guess.
+
+**Test.** In `crates/host/src/policy/admission/`: `a_flood_with_a_fresh_token_for_every_call_ranks_below_people_whose_accounts_it_leaves_alone`.
+`people_are_served_in_a_flood_that_has_a_fresh_token_for_every_call` is expected to fail, for the owners.

@@ -2,15 +2,21 @@
 
 **How it showed.** With one pass and 2,000 datagrams a second, a stranger kept the key from 12 of 16 owners who had mistyped nine times on one sign-in. The boxes were idle (earlier measurements).
 
-**Cause.** A box serves 300 `hostile` calls a second, first come first served, so one sender can take them all. A token was `hostile` after 13 calls, which allowed for one `open` and ten tries.
-But the command line opens anew for each try, and so does an app that is closed between them.
+**Cause.** A box serves 300 `hostile` calls a second, and did so first come first served, so one sender could take them all. And honest owners got into that rank, in three ways.
 
-**Fix.** Opens and finishes are counted apart, and it takes 13 of one kind. Each kind has 16 bits, so that is about 25 calls of that kind within five minutes. Ten tries with an open each never get there.
+- A token was `hostile` after 13 calls. But the command line opens anew for each try, and so does an app that is closed between them.
+- After a first fix it took 13 opens or 13 finishes, and a `status` or a recall counted as an `open`.
+- A call that picks a bit which its token has set already is taken for a copy, and the third copy in a row was `hostile`. Towards the tenth try nearly half of the bits are set, so by calculation three new calls in a row do that about one time in twelve.
 
-**Cost.** A hostile token gets about 40 calls at the rank `repeated` before it sinks, where it got about 10. Those wait behind every call with nothing against it.
+**Fix.** Opens, finishes, statuses and recalls are counted apart, and it takes 13 of one kind. A copy is `hostile` only if the box has had those very bytes before.
 
-**Test.** `ten_tries_that_each_have_their_own_open_are_not_hostile` in `crates/host/src/policy/admission/caller.rs`.
+Nor can one sender take the whole rank. At a box, a token or a link that wants more than an eighth of it waits for the others. A gateway's link carries many senders, so once suspects are being refused
+the gateway gives a pass that is blamed or much used only ten calls a second.
 
-**Review.** An independent review found a case that stays open. A `status` and a recall are opens too. An owner who asks for the status before each of ten tries, each in a new process, on one token and within five minutes,
-makes 20 opens. By calculation those set 13 of the 16 bits about one time in four, and a flood can then starve the last guess. New credentials end it. A higher limit would let every hostile token keep its rank longer,
-and a third kind needs a wider entry, so neither was tried. `ten_tries_that_each_follow_a_status_are_not_hostile` is expected to fail.
+**Cost.** A hostile token that uses all four kinds gets about 90 calls at the rank `repeated` before it sinks, where it got about 10. Replays in a cycle that is longer than the box's memory stay `repeated`, where they were `hostile`.
+Many senders together can still fill `hostile`, and [many tokens can fill `repeated`](fresh-token-flood.md). An owner who opens more than twelve times on one token, because other devices keep rewriting the account, can still become `hostile`.
+
+**Test.** In `crates/host/src/policy/admission/`: `ten_tries_that_each_have_their_own_open_are_not_hostile`, `ten_tries_that_each_follow_a_status_are_not_hostile`, `ten_tries_whose_calls_all_pick_the_same_bits_are_not_hostile` and
+`one_sender_does_not_take_all_hostile_calls`. In the gateway, `one_blamed_pass_gets_only_a_ration_once_boxes_refuse_suspects`.
+
+**Review.** An independent review of the first fix found the case of the statuses.

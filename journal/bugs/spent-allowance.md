@@ -28,3 +28,7 @@ There is a new command, a new fact and a new field of the status, and the saved 
 [Faster guessing](guessing-outruns-the-refills.md) still spends it.
 
 **Review.** An independent review read whether repeated or delayed refills, restarts or refunds give guesses faster than the table says. It found no way.
+
+A second review looked for a tighter bound, and found no small change that gives one. Five lanes that shared one rate would cut 200 million a day to 40. But a lane sees no other lane's charges in its own log,
+so the sharing would rest on the box that proposes a refill, and a host can keep that box behind on the other logs. The test above also asks each lane to bear all of peak at the same time.
+Smaller founders' figures slow an insider in proportion, for a fleet whose peak is smaller.

@@ -296,7 +296,7 @@ fn a_peppered_record_and_credentials_are_as_published() {
     let sealed = &vectors()["sealed"];
     let unsealer = Unsealer::new(binding(vector).fleet, &[0; 32], [0; 32].into());
     for (name, check) in [("peppered", record.pepper_check), ("plain", None)] {
-        let ticket = unsealer.issue(&(), field(sealed, "ticket_key"), check);
+        let ticket = unsealer.issue(&(), field(sealed, "ticket_key"), check, 0);
         assert_eq!(
             hex::encode(&ticket.sealed.0[..16]),
             sealed["ticket_salts"][name]

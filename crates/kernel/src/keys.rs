@@ -229,9 +229,10 @@ impl Keys {
         block.into()
     }
 
-    /// For admission, which must know a repeat. Nobody can aim a call at another's name.
-    pub(crate) fn call_name(&self, call: &[u8]) -> u8 {
-        blake3::keyed_hash(&self.calls, call).as_bytes()[0]
+    /// For admission, of a call or an account. Nobody can aim one at another's name.
+    pub(crate) fn short_name(&self, bytes: &[u8]) -> [u8; 5] {
+        let hash = blake3::keyed_hash(&self.calls, bytes);
+        std::array::from_fn(|at| hash.as_bytes()[at])
     }
 
     /// An account's name in the ledgers.

@@ -17,6 +17,9 @@ pub const SILENCE_S: u64 = 10;
 /// The most calls that a gateway keeps under way on one link. A box takes twice as many on all its links together.
 pub const MAX_UNDER_WAY: usize = 8192;
 
+/// So many boxes are designated for a call. In a fleet of five equal sites, that is one in each.
+const DESIGNATED: usize = 5;
+
 const MAX_FRAME: usize = MAX_CALL + 32;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +82,13 @@ pub enum Room {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the other end sent something that is not a frame of this link")]
 pub struct BadFrame;
+
+/// Whether a call with this envelope's mark has its full rank at this box. Copies can reach all boxes before any has
+/// heard of another's, so only a few may put it first. A gateway turns to those when boxes are short of time.
+pub fn is_designated(mark: u8, seat: u8, boxes: usize) -> bool {
+    let stride = boxes.div_ceil(DESIGNATED);
+    usize::from(mark) % stride == usize::from(seat) % stride
+}
 
 /// Appends the frame after its length, which is 2 bytes, big-endian.
 pub fn write(frame: &impl Serialize, buffer: &mut Vec<u8>) {

@@ -63,7 +63,7 @@ pub mod kernel {
     };
 
     pub mod calls {
-        pub use hushvault_kernel::calls::{Call, Caller, Ending, Reading, Step};
+        pub use hushvault_kernel::calls::{Call, Caller, Ending, Kind, Reading, Step};
     }
 }
 

@@ -164,6 +164,14 @@ impl<'a> Envelope<'a> {
             _ => None,
         }
     }
+
+    /// The same for all copies of a call. For a `finish`, the box that issued the ticket has chosen it.
+    pub fn mark(&self) -> u8 {
+        match self {
+            Self::Open(open) => open.encapsulated[0],
+            Self::Finish(finish) => finish.ticket[TICKET - 1],
+        }
+    }
 }
 
 /// A call that a box has opened. It has no `message` if the sender sealed something that does not decode.
@@ -215,16 +223,13 @@ impl Unsealer {
         contents: &impl Serialize,
         key: TicketKey,
         check: Option<PepperCheck>,
+        mark: u8,
     ) -> Ticket {
-        Ticket {
-            sealed: SealedTicket(seal_padded(
-                &*self.tickets,
-                key.ticket_salt(check),
-                TICKETS,
-                &(&key, contents),
-            )),
-            key,
-        }
+        let (salt, label) = (key.ticket_salt(check), ticket_label(mark));
+        let rest: [u8; TICKET - 1] = seal_padded(&*self.tickets, salt, &label, &(&key, contents));
+        let mut sealed = SealedTicket([mark; TICKET]);
+        sealed.0[..rest.len()].copy_from_slice(&rest);
+        Ticket { sealed, key }
     }
 
     /// Gives what was put into the ticket, and the call that was sealed under it.
@@ -232,12 +237,18 @@ impl Unsealer {
         &self,
         envelope: FinishEnvelope,
     ) -> Option<(T, Unsealed<Finish>)> {
+        let [rest @ .., mark] = envelope.ticket;
         let (key, contents): (TicketKey, T) =
-            open_padded(&*self.tickets, envelope.ticket, TICKETS)?;
+            open_padded(&*self.tickets, rest, &ticket_label(*mark))?;
         let (key, answers) = key.for_call(envelope.salt);
         let message = unpadded(&key.open_copy(envelope.ticket, envelope.sealed)?);
         Some((contents, Unsealed { message, answers }))
     }
+}
+
+/// A ticket ends with its [`Envelope::mark`], in the clear. With another mark it does not open.
+fn ticket_label(mark: u8) -> Vec<u8> {
+    [TICKETS, &[mark]].concat()
 }
 
 /// The salt, then the value with zeros after it, sealed.

@@ -31,7 +31,7 @@ public_bytes! {
 
 public_bytes! {
     /// Tells tokens apart for flood control. Its holder cannot respell a token to get another.
-    Fingerprint, 8
+    Fingerprint, 6
 }
 
 public_bytes! {

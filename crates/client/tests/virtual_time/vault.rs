@@ -205,6 +205,7 @@ impl Vault {
                 &(self.era, self.version, exchange),
                 TicketKey::new(key),
                 check,
+                0,
             ))
         };
         match (purpose, &self.record) {

@@ -327,7 +327,18 @@ impl<W: WayBack> Policy<W> {
         });
         self.retries.earn(RETRY_SHARE);
         self.boxes.count_call();
-        self.send(label, seat, now);
+        self.send(label, self.with_rank(label, seat, false, now), now);
+    }
+
+    /// A box with room serves every rank, and calls that meet at one box cost less. So a call goes to a designated box
+    /// only if it has been shed, or if even the cheapest is full.
+    fn with_rank(&self, label: &Label, cheapest: Seat, was_shed: bool, now: Instant) -> Seat {
+        let is_full = self.boxes.room(cheapest) == Some(Room::Full);
+        if label.only_box.is_some() || !(was_shed || is_full) {
+            return cheapest;
+        }
+        let UnderWay { bytes, tried, .. } = &self.under_way[label];
+        self.boxes.designated(bytes, tried, now).unwrap_or(cheapest)
     }
 
     fn choose(&mut self, only_box: Option<Seat>, now: Instant) -> Result<Seat, Hint> {

@@ -116,9 +116,9 @@ impl<W: WayBack> Policy<W> {
             }
             Reply::Hint(Hint::Overload) => {
                 self.suspects.shed(&label, now);
-                !self.resend(&label, now)
+                !self.resend(&label, true, now)
             }
-            Reply::Hint(_) => !self.resend(&label, now),
+            Reply::Hint(_) => !self.resend(&label, false, now),
         };
         if is_final {
             self.end(&label, reply, now);
@@ -132,7 +132,7 @@ impl<W: WayBack> Policy<W> {
             .iter()
             .filter(|(_, call)| call.tried.last() == Some(&seat));
         for label in Vec::from_iter(waiting.map(|(label, _)| *label)) {
-            if !self.resend(&label, now)
+            if !self.resend(&label, false, now)
                 && let Some(hint) = otherwise
             {
                 self.end(&label, Reply::Hint(hint), now);
@@ -141,7 +141,7 @@ impl<W: WayBack> Policy<W> {
     }
 
     /// Says whether another box has got the call.
-    fn resend(&mut self, label: &Label, now: Instant) -> bool {
+    fn resend(&mut self, label: &Label, was_shed: bool, now: Instant) -> bool {
         let tried = self.under_way[label].tried;
         if label.only_box.is_some() || tried.len() == MAX_BOXES_TRIED {
             return false;
@@ -149,6 +149,7 @@ impl<W: WayBack> Policy<W> {
         let Ok(seat) = self.boxes.cheapest(&tried, now) else {
             return false;
         };
+        let seat = self.with_rank(label, seat, was_shed, now);
         if !self.retries.spend(now) {
             self.counts.add(Event::RetryBudgetSpent);
             return false;

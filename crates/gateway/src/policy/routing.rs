@@ -2,7 +2,8 @@
 
 use std::time::Instant;
 
-use hushvault_link::Room;
+use hushvault_link::{Room, is_designated};
+use hushvault_protocol::envelope::Envelope;
 use hushvault_protocol::wire::Hint;
 
 use super::health::Health;
@@ -87,8 +88,19 @@ impl Boxes {
         self.run.1 = self.run.1.saturating_sub(1);
     }
 
+    /// The cheapest of the boxes that give this call its full rank.
+    pub fn designated(&self, call: &[u8], except: &[Seat], now: Instant) -> Option<Seat> {
+        let (mark, boxes) = (Envelope::of(call)?.mark(), self.links.len());
+        let fits = |seat| is_designated(mark, seat, boxes) && !except.contains(&seat);
+        self.cheapest_of(fits, now).ok()
+    }
+
     pub fn cheapest(&self, except: &[Seat], now: Instant) -> Result<Seat, Hint> {
-        let others = || self.seats().filter(|seat| !except.contains(seat));
+        self.cheapest_of(|seat| !except.contains(&seat), now)
+    }
+
+    fn cheapest_of(&self, fits: impl Fn(Seat) -> bool, now: Instant) -> Result<Seat, Hint> {
+        let others = || self.seats().filter(|seat| fits(*seat));
         let priced = others().filter_map(|seat| {
             let health = self.get(seat).filter(|health| health.takes_calls())?;
             Some((health.price(self.is_near(seat), now), self.turn(seat), seat))

@@ -42,6 +42,9 @@ pub struct Suspects {
     refused: Forgetful<0>,
     /// Suspects have been refused just before this.
     flooded_until: Instant,
+    /// The calls of each blamed or much used pass, which are rationed until then.
+    rations: Forgetful<1>,
+    rationed_until: Instant,
     budget: Budget,
     quiet_budget: Budget,
     patient: Budget,
@@ -67,6 +70,8 @@ impl Suspects {
             passes: Forgetful::new(1 << 21, PASS_KEPT, now),
             refused: Forgetful::new(1 << 20, REFUSAL_KEPT, now),
             flooded_until: now,
+            rations: Forgetful::new(1 << 16, RATION_PERIOD, now),
+            rationed_until: now,
             budget: Budget::new(SUSPECTS_PER_S, SUSPECTS_PER_S, now),
             quiet_budget: Budget::new(QUIET_SUSPECTS_PER_S, QUIET_SUSPECTS_PER_S, now),
             patient: Budget::new(SUSPECTS_PER_S, SUSPECTS_PER_S, now),
@@ -93,7 +98,7 @@ impl Suspects {
     ) -> Option<Standing> {
         let (pass, call) = (self.hash(label.pass), self.hash(label));
         let crowded = self.note_pass(source, pass, now);
-        let (standing, blamed) = self.passes.update(pass, now, |[low, high, marked]| {
+        let (standing, blamed, used_much) = self.passes.update(pass, now, |[low, high, marked]| {
             let (word, bit) = (
                 if call & 32 == 0 {
                     &mut *low
@@ -113,11 +118,15 @@ impl Suspects {
                     fresh,
                 },
                 blamed,
+                used_much,
             )
         });
         if !standing.suspect {
             self.since.others += 1;
             return Some(standing);
+        }
+        if (blamed || used_much) && !self.has_ration(pass, standing, now) {
+            return None;
         }
         match self.refused.get(call, now).map(|(_, age)| age) {
             // The other pieces and copies of a refused call would only waste the budget.
@@ -141,10 +150,21 @@ impl Suspects {
         None
     }
 
+    /// Repeats have a ration of their own, which an eavesdropper may use up.
+    fn has_ration(&mut self, pass: u64, standing: Standing, now: Instant) -> bool {
+        let key = self.hash((pass, standing.fresh));
+        let calls = self.rations.update(key, now, |[calls]| {
+            *calls = calls.saturating_add(1);
+            *calls
+        });
+        calls <= RATION_CALLS || now >= self.rationed_until
+    }
+
     /// Notes the refusal of a suspect, here or by a box, so that its retry counts as patient.
     pub fn refuse(&mut self, label: &Label, now: Instant) {
         self.refused.put(self.hash(label), [], now);
         self.flooded_until = now + QUIET_PERIOD;
+        self.rationed_until = now + RATION_PERIOD;
     }
 
     /// Notes that boxes had no time for a call with nothing against it. The key is not that of a refused suspect,

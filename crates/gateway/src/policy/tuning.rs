@@ -83,6 +83,10 @@ pub const BITS_OF_A_PHONE: u32 = 40;
 /// Calls a second from suspects: as a rule, and while few others call.
 pub const SUSPECTS_PER_S: f64 = 500.0;
 pub const QUIET_SUSPECTS_PER_S: f64 = 20_000.0;
+/// For this long after a suspect has been refused, a pass that is blamed or much used gets only so many calls in
+/// such a time. Otherwise one pass could take all that the boxes serve of suspects.
+pub const RATION_PERIOD: Duration = ms(1000);
+pub const RATION_CALLS: u32 = 10;
 /// With fewer other calls a second than this, and under this share of junk, suspects harm nobody. Then the
 /// boxes are not told of them, since an import or a load test comes from one process and is honest.
 pub const QUIET_PER_S: f64 = 200.0;

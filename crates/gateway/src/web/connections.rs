@@ -207,6 +207,29 @@ mod tests {
         }
     }
 
+    /// Each phone has three connections. The flood closes its own in any order, and replaces those that are evicted.
+    #[tokio::test(start_paused = true)]
+    async fn passes_that_keep_reconnecting_push_no_phone_out() {
+        let connections = Connections::new(100);
+        let typing = Vec::from_iter((0..60).map(|it| with_pass(&connections, 100 + it / 3)));
+        let mut flood = Vec::from_iter((0..80).map(|_| None));
+        for round in 0..10_000 {
+            let at = round * 37 % 80;
+            flood[at] = None;
+            flood[at] = Some(with_pass(&connections, at as u8 % 10));
+            for slot in &mut flood {
+                if let Some(held) = slot
+                    && is_evicted(held).await
+                {
+                    *slot = None;
+                }
+            }
+        }
+        for phone in &typing {
+            assert!(!is_evicted(phone).await);
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn strangers_push_out_each_other_and_only_the_idlest_quarter_of_the_rest() {
         let connections = Connections::new(8);
@@ -230,6 +253,7 @@ mod tests {
         }
         assert!(!connections.are_scarce());
         assert_eq!(lock(&connections.table).open[0].len(), 100 - 8);
+        assert_eq!(connections.counts().0, 100);
         drop(slots);
         assert!(lock(&connections.table).by_pass.is_empty());
     }

@@ -12,7 +12,7 @@ use super::link::Delivery;
 use crate::handle::VaultHandle;
 use crate::kernel::calls::Call;
 use crate::metrics::Metrics;
-use crate::policy::admission::{Queue, Rank};
+use crate::policy::admission::{Caller, Queue, Rank};
 use crate::tuning::{CALLS_IN_A_BATCH, LOAD_SPAN, QUEUE_GLANCE};
 use crate::{lock, process};
 
@@ -46,11 +46,13 @@ impl Admission {
     }
 
     pub fn enter(&self, rank: Rank, delivery: Delivery, opened: Option<Box<Call>>) {
+        let by_token = opened.as_ref().map(|it| Caller::new(it.caller).sender());
+        let sender = by_token.unwrap_or(delivery.sender());
         let waiting = Waiting { delivery, opened };
         let mut queue = lock(&self.queue);
         // Waking a thread for each call would cost more than the call. A thread with a full batch wakes the next.
         let is_first = queue.has_none_of(rank);
-        match queue.push(self.epoch.elapsed(), rank, waiting) {
+        match queue.push(self.epoch.elapsed(), rank, sender, waiting) {
             Some(refused) => self.refuse(refused),
             None if is_first => self.has_work.notify_one(),
             None => {}

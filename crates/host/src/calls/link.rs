@@ -26,6 +26,8 @@ use crate::tuning::{
 struct Link {
     calls: Arc<Calls>,
     standing: Standing,
+    /// Tells senders apart for the queue.
+    sender: u8,
     unsent: Mutex<Vec<u8>>,
     posted: Notify,
     written: Notify,
@@ -41,6 +43,7 @@ pub struct Delivery {
     bytes: Vec<u8>,
     /// The gateway's word.
     suspect: bool,
+    is_designated: bool,
     /// This box's word, for the reply.
     blame: Blame,
 }
@@ -56,6 +59,7 @@ pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Optio
     let link = Arc::new(Link {
         calls,
         standing,
+        sender: tcp.peer_addr().ok()?.port() as u8,
         unsent,
         posted,
         written,
@@ -141,8 +145,8 @@ impl Link {
                     suspect,
                     call,
                 } => match self.welcome(room, call, suspect) {
-                    Ok(rank) => {
-                        let delivery = Delivery::new(self, number, call, suspect);
+                    Ok((rank, is_designated)) => {
+                        let delivery = Delivery::new(self, number, call, suspect, is_designated);
                         self.calls.admission.enter(rank, delivery, None);
                     }
                     Err(hint) => {
@@ -155,8 +159,8 @@ impl Link {
         Ok(idle)
     }
 
-    /// Every call passes here before it costs any cryptography.
-    fn welcome(&self, room: Room, call: &[u8], suspect: bool) -> Result<Rank, Hint> {
+    /// Every call passes here before it costs any cryptography. Also says whether this box is designated for it.
+    fn welcome(&self, room: Room, call: &[u8], suspect: bool) -> Result<(Rank, bool), Hint> {
         let Some(envelope) = Envelope::of(call) else {
             self.standing.carried(false);
             return Err(Hint::Unreadable);
@@ -168,7 +172,9 @@ impl Link {
         if self.calls.under_way.load(Relaxed) >= MAX_UNDER_WAY_IN_ALL {
             return Err(Hint::Overload);
         }
-        Ok(self.standing.rank(&envelope, suspect))
+        let is_designated = link::is_designated(envelope.mark(), self.calls.seat, self.calls.boxes);
+        let rank = self.standing.rank(&envelope, suspect, is_designated);
+        Ok((rank, is_designated))
     }
 
     async fn write(&self, mut writer: WriteHalf<'_>) -> Option<()> {
@@ -203,7 +209,13 @@ impl Link {
 }
 
 impl Delivery {
-    fn new(link: &Arc<Link>, number: u64, bytes: &[u8], suspect: bool) -> Self {
+    fn new(
+        link: &Arc<Link>,
+        number: u64,
+        bytes: &[u8],
+        suspect: bool,
+        is_designated: bool,
+    ) -> Self {
         link.calls.under_way.fetch_add(1, Relaxed);
         Self {
             link: link.clone(),
@@ -211,12 +223,22 @@ impl Delivery {
             arrived: Instant::now(),
             bytes: bytes.into(),
             suspect,
+            is_designated,
             blame: Blame::Nobody,
         }
     }
 
     pub fn take_bytes(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.bytes)
+    }
+
+    pub fn sender(&self) -> u8 {
+        self.link.sender
+    }
+
+    pub fn rank_of_opened(&self, callers: Rank, is_good: bool) -> Rank {
+        let standing = &self.link.standing;
+        standing.rank_of_opened(callers, is_good, self.is_designated)
     }
 
     /// Credits or blames the link for a call. A gateway that gave warning is not blamed.
@@ -258,6 +280,7 @@ mod tests {
         Arc::new(Calls::new(
             0,
             0,
+            5,
             "".into(),
             Default::default(),
             Arc::default(),
@@ -270,6 +293,7 @@ mod tests {
         let link = Link {
             calls: calls(),
             standing,
+            sender: 0,
             unsent,
             posted,
             written,
@@ -315,6 +339,22 @@ mod tests {
             enter(address).await,
             enter(address).await,
         ];
+    }
+
+    /// See `journal/bugs/strangers-turn-out-a-new-gateway.md`.
+    #[tokio::test]
+    #[should_panic(expected = "known issue")]
+    async fn a_crowd_of_connections_does_not_turn_out_a_gateway_that_has_yet_to_carry_a_call() {
+        let calls = calls();
+        let address =
+            port_with_two_places(move |tcp, place| serve(calls.clone(), tcp, place)).await;
+        let mut gateway = enter(address).await;
+        let _crowd = [enter(address).await, enter(address).await];
+        let mut pings = Vec::new();
+        (0..10).for_each(|ping| link::write(&ToBox::Ping(ping), &mut pings));
+        gateway.write_all(&pings).await.ok();
+        let pongs = gateway.read_exact(&mut [0; 64]).await;
+        assert!(pongs.is_ok(), "known issue: its link has been closed");
     }
 
     #[tokio::test]

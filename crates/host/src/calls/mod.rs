@@ -37,6 +37,7 @@ type Started = (Delivery, Caller, Rank, Step);
 pub struct Calls {
     seat: u8,
     site: u8,
+    boxes: usize,
     records: Arc<Records>,
     admission: Admission,
     /// On all links together.
@@ -49,6 +50,7 @@ impl Calls {
     pub fn new(
         seat: u8,
         site: u8,
+        boxes: usize,
         disk: PathBuf,
         watch: DiskWatch,
         vault: Arc<SetOnce<VaultHandle>>,
@@ -57,6 +59,7 @@ impl Calls {
         Self {
             seat,
             site,
+            boxes,
             records: Records::new(disk, watch),
             admission: Admission::new(metrics.clone()),
             under_way: AtomicUsize::new(0),
@@ -154,7 +157,10 @@ impl Calls {
                 let (callers_rank, blame, is_good) =
                     Caller::new(call.caller).arrive(now, recent, &mut news);
                 delivery.judge(is_good, blame);
-                if callers_rank > rank {
+                let callers_rank = delivery.rank_of_opened(callers_rank, is_good);
+                // A stranger's turn pays only for the opening, unless the call proves to be of the best.
+                let is_strangers = matches!(rank, Rank::StrangersFinish | Rank::Stranger);
+                if callers_rank > if is_strangers { Rank::Opening } else { rank } {
                     self.admission
                         .enter(callers_rank, delivery, Some(call.into()));
                     continue;

@@ -122,8 +122,10 @@ pub const SCRUB_PASS_TICKS: u32 = 500;
 
 /// A token with this many calls loses rank. A person needs it for an `open` and a few tries.
 pub const REPEATED_CALLS: u32 = 7;
-/// A token with this many opens, or this many finishes, is hostile. Ten guesses take ten of each at most.
+/// A token with this many calls of one kind is hostile. Ten guesses take ten of each at most.
 pub const HOSTILE_CALLS: u32 = 13;
+/// An account with this many tokens is being flooded. A person signs in on a device or two.
+pub const FLOODED_TOKENS: u32 = 4;
 /// So many more good calls than bad ones show a link to be worth the cost of opening its calls.
 pub const PROVEN_CALLS: i32 = 32;
 /// The most good calls that a link can save up. A gateway may deliver much junk before it learns
@@ -133,6 +135,10 @@ pub const MOST_CREDIT_CALLS: i32 = 1024;
 /// site would flood a busy one through the logs. So no box serves more hostile requests in a
 /// second than this.
 pub const HOSTILE_PER_SECOND: u32 = 300;
+/// A sender who wants more than one in so many of those waits for the others.
+pub const HOSTILE_SHARES: u32 = 8;
+/// Opening a `finish` costs far less than serving any call, so strangers' have this many turns for each other rank's one.
+pub const FINISHES_IN_A_TURN: usize = 16;
 /// When calls with nothing against them wait this long, a box tells gateways that it is full.
 pub const FULL_WAIT: Duration = Duration::from_millis(20);
 /// A call that has waited this long is refused. By then its phone is about to send it elsewhere.

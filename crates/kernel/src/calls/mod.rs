@@ -73,11 +73,21 @@ pub struct Call {
 #[derive(Clone, Copy)]
 pub struct Caller {
     pub token: Fingerprint,
-    /// A byte of a keyed hash of the call's bytes.
-    pub call: u8,
-    pub finishing: bool,
+    /// Keyed hashes of its account, and of its bytes.
+    pub account: [u8; 5],
+    pub call: [u8; 5],
+    pub kind: Kind,
     /// Its ticket has expired.
     pub expired: bool,
+}
+
+/// A person may make one call of each kind for a try.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Open,
+    Finish,
+    Status,
+    Recall,
 }
 
 enum Content {
@@ -189,8 +199,14 @@ impl Content {
         let (Self::Open(ticket, ..) | Self::Finish { ticket, .. }) = self;
         Caller {
             token: ticket.token,
-            call: keys.call_name(bytes),
-            finishing: matches!(self, Self::Finish { .. }),
+            account: keys.short_name(&ticket.account.0),
+            call: keys.short_name(bytes),
+            kind: match self {
+                Self::Open(_, Purpose::Status, _) => Kind::Status,
+                Self::Open(_, Purpose::Recall(_), _) => Kind::Recall,
+                Self::Open(..) => Kind::Open,
+                Self::Finish { .. } => Kind::Finish,
+            },
             expired: ticket.has_expired(now),
         }
     }

@@ -458,6 +458,22 @@ fn an_expired_ticket_comes_after_current_ones_and_after_those_that_a_reopening_e
 }
 
 #[test]
+fn all_tickets_of_a_token_designate_the_same_boxes() {
+    let scene = Scene::new();
+    let opening = scene.opening(Purpose::Exchange);
+    let marks = [(); 20].map(|()| {
+        let finish = scene.finishing(&scene.open(&opening, RIGHT, 1), &typed(RIGHT));
+        Envelope::of(&finish.bytes).unwrap().mark()
+    });
+    assert_eq!(marks, [marks[0]; 20]);
+
+    let mut opened = scene.opened();
+    *opened.ticket.sealed.0.last_mut().unwrap() ^= 1;
+    let finish = scene.finishing(&opened, &typed(RIGHT));
+    assert!(is_unreadable(&scene.deliver(&finish.bytes)));
+}
+
+#[test]
 fn a_call_for_another_fleet_does_not_open_even_if_both_have_one_seed() {
     let (scene, other) = (
         Scene::new(),

@@ -24,7 +24,7 @@ pub(crate) struct Batch<C = Command> {
     pub usages: Vec<Usage>,
 }
 
-/// What one box's admission tells the others: that a token has made a call. Both are a few bytes of a hash.
+/// What one box's admission tells the others: that a token has made a call, or an account has had a token. Both are a few bytes of a hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     pub name: [u8; 5],

@@ -88,6 +88,7 @@ impl Bench {
             &exchange,
             TicketKey::new(rand::random()),
             Some(PepperCheck([0; _])),
+            0,
         );
         let (share, cost) = (exchange.share(), Stretching::CHEAP);
         let answer = Answer::Exchange {

@@ -330,3 +330,49 @@ fn opens_that_boxes_had_no_time_for_return_within_a_budget_and_new_ones_do_not_w
     // Answers have paid for more.
     assert_eq!(world.ask(open(19_999)).0, answer());
 }
+
+/// The seats that have had a call since this was last asked.
+fn called(world: &mut World) -> Vec<usize> {
+    let seats = (0..45)
+        .filter(|seat| world.calls(*seat..seat + 1) > 0)
+        .collect();
+    world.change(0..45, |fake| fake.calls.clear());
+    seats
+}
+
+/// A `finish` here has the mark 2.
+#[test]
+fn when_all_boxes_are_full_a_call_goes_to_its_designated_ones_and_to_any_if_those_are_down() {
+    let mut world = strict();
+    assert_eq!(world.ask(finish(1)).0, answer());
+    assert_eq!(called(&mut world), [2]);
+    for seat in [2, 11, 20, 29] {
+        world.policy.link_down(seat, world.now);
+    }
+    assert_eq!(world.ask(finish(2)).0, answer());
+    assert_eq!(called(&mut world), [38]);
+    world.policy.link_down(38, world.now);
+    assert_eq!(world.ask(finish(3)).0, answer());
+}
+
+#[test]
+fn a_call_that_a_box_has_shed_goes_on_to_a_designated_one() {
+    let mut world = World::new();
+    world.change(3..45, |fake| fake.hint = Some(Hint::Overload));
+    assert_eq!(world.ask(finish(1)).0, answer());
+    assert_eq!(called(&mut world), [2, 8]);
+}
+
+#[test]
+fn one_blamed_pass_gets_only_a_ration_once_boxes_refuse_suspects() {
+    let mut world = World::new();
+    world.change(0..45, |fake| {
+        (fake.blame, fake.hint) = (Blame::Sender, Some(Hint::Overload))
+    });
+    for id in 0..5000 {
+        world.send(Call { id, ..finish(1) });
+        world.wait(1);
+    }
+    let calls = world.calls(0..45);
+    assert!((50..100).contains(&calls), "{calls}");
+}

@@ -6,16 +6,17 @@ use hushvault_link::Blame;
 
 use super::recent::{MOST_COPIES, Name};
 use super::{Rank, Recent};
-use crate::kernel::{Usage, calls};
-use crate::policy::tuning::{HOSTILE_CALLS, REPEATED_CALLS};
+use crate::kernel::Usage;
+use crate::kernel::calls::{self, Kind};
+use crate::policy::tuning::{FLOODED_TOKENS, HOSTILE_CALLS, REPEATED_CALLS};
 
 /// Who sent a call, as far as a valid token says.
 #[derive(Clone, Copy)]
 pub struct Caller {
     token: Name,
-    /// A byte of a keyed hash of the call's bytes.
-    call: u8,
-    finishing: bool,
+    account: Name,
+    call: Name,
+    kind: Kind,
     /// The call's ticket has expired. Anyone can hoard those, and this box has long forgotten their tokens.
     expired: bool,
 }
@@ -24,43 +25,60 @@ impl Caller {
     pub fn new(of: calls::Caller) -> Self {
         Self {
             token: std::array::from_fn(|at| of.token.0[at]),
+            account: of.account,
             call: of.call,
-            finishing: of.finishing,
+            kind: of.kind,
             expired: of.expired,
         }
+    }
+
+    /// Tells senders apart for [`super::Queue::push`].
+    pub fn sender(&self) -> u8 {
+        self.token[0]
     }
 
     /// Notes the call, and adds what the other boxes should hear of it to `news`.
     ///
     /// Also says whether the call is to its link's credit. No copy is, or whoever has overheard many calls could
-    /// have each served once by every box, ahead of all honest opens.
+    /// have each served once by its designated boxes, ahead of all honest opens.
     pub fn arrive(
         &self,
         now: Duration,
         recent: &Recent,
         news: &mut Vec<Usage>,
     ) -> (Rank, Blame, bool) {
-        // The two kinds share no bit, or replays of an `open` could sink the `finish` that follows it.
-        let usage = Usage {
-            name: self.token,
-            call: self.call << 1 | u8::from(self.finishing),
+        let mut tell = |usage| {
+            let (_, is_new) = recent.note(now, usage);
+            news.extend(is_new.then_some(usage));
+            is_new
         };
-        let (calls, is_new) = recent.note(now, usage);
+        let usage = self.usage();
+        let is_new = tell(usage);
+        let kinds = self.names().map(|name| recent.count(now, name));
+        let calls: u32 = kinds.as_flattened().iter().sum();
+        if is_new && calls == 1 {
+            let (name, call) = (self.account, self.token[0]);
+            tell(Usage { name, call });
+        }
         // Copies sink only copies, or a gateway could replay one call until its owner's token looked hostile.
         // The first keeps its rank, since a phone may send a call through a second gateway.
         let copies = if is_new {
-            news.push(usage);
             0
         } else {
-            recent.count_copies(self.token, 1)
+            recent.count_copies(usage.name, 1)
         };
-        let (rank, blame) = if recent.most_of_a_kind(self.token) >= HOSTILE_CALLS {
+        // Among ten tries, several new calls in a row may pick bits that are set. Those are no replays.
+        let name = self.call;
+        let has_come_before = copies > 1 && !recent.note(now, Usage { name, ..usage }).1;
+        let (rank, blame) = if kinds.as_flattened().iter().any(|it| *it >= HOSTILE_CALLS) {
             (Rank::Hostile, Blame::Sender)
-        } else if copies == MOST_COPIES {
+        } else if copies == MOST_COPIES && has_come_before {
             (Rank::Hostile, Blame::Copy)
         } else if copies > 1 || calls >= REPEATED_CALLS || self.expired {
             (Rank::Repeated, Blame::Nobody)
-        } else if self.finishing {
+        } else if recent.count(now, self.account).iter().sum::<u32>() >= FLOODED_TOKENS {
+            (Rank::Common, Blame::Nobody)
+        } else if self.kind == Kind::Finish {
             (Rank::Finishing, Blame::Nobody)
         } else {
             (Rank::Opening, Blame::Nobody)
@@ -68,26 +86,43 @@ impl Caller {
         (rank, blame, is_new && rank < Rank::Repeated)
     }
 
+    /// A token's opens and finishes are counted under one name, and its statuses and recalls under another.
+    fn names(&self) -> [Name; 2] {
+        let [a, b, c, d, e] = self.token;
+        [self.token, [a, b, c, !d, e]]
+    }
+
+    /// No two kinds share a bit, or replays of an `open` could sink the `finish` that follows it.
+    fn usage(&self) -> Usage {
+        let kind = self.kind as u8;
+        Usage {
+            name: self.names()[usize::from(kind / 2)],
+            call: (self.call[0] << 1) | (kind % 2),
+        }
+    }
+
     /// The box refused the call or gave it up. That is the fleet's failing, so the retry does not sink.
     ///
     /// A call that had sunk already stays counted, or a box too busy to serve replays would never blame them.
     pub fn unserved(&self, rank: Rank, recent: &Recent) {
         if rank < Rank::Repeated {
-            recent.count_copies(self.token, -1);
+            recent.count_copies(self.usage().name, -1);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::Rank::{Finishing, Hostile, Opening, Repeated};
+    use super::Rank::{Common, Finishing, Hostile, Opening, Repeated};
     use super::*;
+    use crate::policy::admission::Standing;
 
     fn caller(token: u8, call: u8, finishing: bool) -> Caller {
         Caller {
             token: [token, 0, 0, 1, 1],
-            call,
-            finishing,
+            account: [token, 0, 0, 2, 2],
+            call: [call, token, 0, 3, 3],
+            kind: if finishing { Kind::Finish } else { Kind::Open },
             expired: false,
         }
     }
@@ -119,17 +154,64 @@ mod tests {
         }
     }
 
-    /// See `journal/bugs/one-pass-starves-last-guesses.md`.
     #[test]
-    #[should_panic(expected = "known issue")]
     fn ten_tries_that_each_follow_a_status_are_not_hostile() {
         let recent = Recent::default();
         for call in 0..10 {
-            for (call, kind) in [(call + 10, false), (call, false), (call, true)] {
-                let rank = arrive(&recent, caller(1, call, kind));
-                assert!(rank < Hostile, "known issue: the owner has sunk");
+            for kind in [Kind::Recall, Kind::Status, Kind::Open, Kind::Finish] {
+                let call = caller(1, call + 10 * u8::from(kind == Kind::Status), false);
+                assert!(arrive(&recent, Caller { kind, ..call }) < Hostile);
             }
         }
+    }
+
+    #[test]
+    fn statuses_sink_their_token_as_other_calls_do() {
+        let (recent, kind) = (Recent::default(), Kind::Status);
+        let status = |call| Caller {
+            kind,
+            ..caller(1, call, false)
+        };
+        (0..6).for_each(|call| assert_eq!(arrive(&recent, status(call)), Opening));
+        assert_eq!(arrive(&recent, caller(1, 0, true)), Repeated);
+        (6..13).for_each(|call| _ = arrive(&recent, status(call)));
+        assert_eq!(arrive(&recent, caller(1, 1, true)), Hostile);
+    }
+
+    #[test]
+    fn ten_tries_whose_calls_all_pick_the_same_bits_are_not_hostile() {
+        let recent = Recent::default();
+        for call in (0..10).flat_map(|call| [false, true].map(|kind| caller(1, 16 * call, kind))) {
+            assert!(arrive(&recent, call) < Hostile);
+        }
+    }
+
+    /// The next try picks the typo's bit, as it does once in 16 times. See `journal/bugs/replays-lower-the-next-try.md`.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn replays_of_a_typo_leave_the_next_try_its_rank() {
+        let recent = Recent::default();
+        (0..100).for_each(|_| _ = arrive(&recent, caller(1, 0, true)));
+        let next = arrive(&recent, caller(1, 16, true));
+        assert!(next < Hostile);
+        assert_eq!(next, Finishing, "known issue: it is taken for a copy");
+    }
+
+    #[test]
+    fn a_flood_with_a_fresh_token_for_every_call_ranks_below_people_whose_accounts_it_leaves_alone()
+    {
+        let (here, there, mut news) = (Recent::default(), Recent::default(), Vec::new());
+        let flooder = |token| Caller {
+            account: [9; 5],
+            ..caller(token, 0, false)
+        };
+        let ranks = [1, 2, 3, 4, 5].map(|it| flooder(it).arrive(Duration::ZERO, &here, &mut news));
+        assert_eq!(ranks[2].0, Opening);
+        // The owner looks the same, so nothing is held against the call.
+        assert_eq!(ranks[3..], [(Common, Blame::Nobody, true); 2]);
+        there.note_all(Duration::ZERO, &news);
+        assert_eq!(arrive(&there, flooder(6)), Common);
+        assert_eq!(arrive(&there, caller(7, 0, false)), Opening);
     }
 
     #[test]
@@ -168,6 +250,7 @@ mod tests {
     fn stranger() -> Caller {
         Caller {
             token: rand::random(),
+            account: rand::random(),
             call: rand::random(),
             ..caller(0, 0, true)
         }
@@ -203,7 +286,7 @@ mod tests {
     fn a_link_that_brings_each_overheard_call_once_loses_its_standing_and_one_with_hedges_does_not()
     {
         let stays_proven = [1, 3].map(|one_copy_in| {
-            let (recent, link) = (Recent::default(), super::super::Standing::default());
+            let (recent, link) = (Recent::default(), Standing::default());
             (0..2000).for_each(|_| link.carried(true));
             for number in 0..1000 {
                 let call = stranger();
@@ -230,20 +313,33 @@ mod tests {
         }
     }
 
+    /// The ranks of one call at each of 45 boxes, on a proven link, before any box has heard of another's.
+    fn at_every_box(call: impl Fn(u8) -> (Caller, u8)) -> [Rank; 45] {
+        let link = Standing::default();
+        (0..2000).for_each(|_| link.carried(true));
+        std::array::from_fn(|seat| {
+            let (caller, mark) = call(seat as u8);
+            let is_designated = hushvault_link::is_designated(mark, seat as u8, 45);
+            link.rank_of_opened(arrive(&Recent::default(), caller), true, is_designated)
+        })
+    }
+
+    #[test]
+    fn one_call_outranks_people_at_no_more_boxes_than_a_phone_would_try() {
+        for site in at_every_box(|_| (caller(1, 0, true), 200)).chunks(9) {
+            let count = |rank| site.iter().filter(|it| **it == rank).count();
+            assert_eq!([Finishing, Common].map(count), [1, 8]);
+        }
+    }
+
+    /// See `journal/bugs/a-burst-of-opens.md`.
     #[test]
     #[should_panic(expected = "known issue")]
-    fn one_call_outranks_people_at_no_more_boxes_than_a_phone_would_try() {
-        let (call, mut news) = (caller(1, 0, true), Vec::new());
-        let ranks = [(); 9].map(|()| {
-            let recent = Recent::default();
-            recent.note_all(Duration::ZERO, &news);
-            call.arrive(Duration::ZERO, &recent, &mut news).0
-        });
-        assert_eq!(ranks[..2], [Finishing; 2]);
-        assert!(
-            ranks[8] > Opening,
-            "known issue: every box gives its first copy the top rank"
-        );
+    fn one_tokens_opens_rank_as_peoples_at_no_more_boxes_than_a_phone_would_try() {
+        let ranks = at_every_box(|seat| (caller(1, seat, false), seat));
+        let as_people = ranks.iter().filter(|rank| **rank == Opening).count();
+        assert!(as_people > 0);
+        assert!(as_people <= 5, "known issue: each open picks its own boxes");
     }
 
     #[test]
@@ -283,7 +379,8 @@ mod tests {
         for call in (0..13).chain(0..13) {
             caller(1, call, false).arrive(Duration::ZERO, &here, &mut news);
         }
-        assert_eq!(news.len(), 13);
+        // Once more of its token, under the account's name.
+        assert_eq!(news.len(), 13 + 1);
         there.note_all(Duration::ZERO, &news);
         assert_eq!(arrive(&there, caller(1, 20, false)), Hostile);
     }

@@ -1,8 +1,8 @@
 //! Admission: whom a box serves first when it is short of time.
 //!
 //! A call gets a [`Rank`] twice. Before any cryptography it has that of its link ([`Standing`]). Once it has
-//! opened it has that of its [`Caller`], from what the whole fleet has seen lately ([`Recent`]). The [`Queue`]
-//! serves the best rank first, and refuses whoever has waited too long.
+//! opened it has that of its [`Caller`], from what the whole fleet has seen lately ([`Recent`]). Only a few boxes give
+//! it the best ranks ([`hushvault_link::is_designated`]). The [`Queue`] serves the best rank first, and refuses whoever has waited too long.
 //!
 //! Nothing here sees a share, a proof or which way a verdict went, and nothing here matters for safety.
 

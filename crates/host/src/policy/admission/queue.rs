@@ -1,4 +1,6 @@
 //! The one queue in which calls wait for a thread: best rank first, and oldest first within a rank.
+//!
+//! The ranks in the middle take turns. A flood can fill any of them, and each has honest people too.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -6,7 +8,9 @@ use std::time::Duration;
 use hushvault_link::Room;
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 
-use crate::policy::tuning::{FULL_WAIT, HOSTILE_PER_SECOND, LONGEST_WAIT, MAX_WAITING};
+use crate::policy::tuning::{
+    FINISHES_IN_A_TURN, FULL_WAIT, HOSTILE_PER_SECOND, HOSTILE_SHARES, LONGEST_WAIT, MAX_WAITING,
+};
 
 /// Best first.
 #[derive(
@@ -18,12 +22,23 @@ pub enum Rank {
     Finishing,
     /// An `open` on a proven link, which could be anyone's.
     Opening,
-    /// A token that has had more than a few tries, a call that this box has served before, or a stranger's `finish`.
+    /// Either, at a box that is not designated for it, or for an account that is being flooded.
+    Common,
+    /// A token that has had more than a few tries, or a call that this box has served before.
     Repeated,
-    /// An `open` on a link that is new, or has carried too much junk.
+    /// A `finish` that has yet to be opened, on a link that is new or has carried too much junk.
+    StrangersFinish,
+    /// Likewise an `open`.
     Stranger,
     Hostile,
 }
+
+const IN_TURN: [Rank; 4] = [
+    Rank::Common,
+    Rank::Repeated,
+    Rank::Stranger,
+    Rank::StrangersFinish,
+];
 
 /// What the vault says of itself. The default is that of a box which does not serve yet.
 #[derive(Clone, Copy, Default)]
@@ -38,6 +53,9 @@ pub struct Queue<T> {
     waiting: [VecDeque<(Duration, T)>; Rank::COUNT],
     /// When the hostile calls so far will have been paid for, at their fixed rate.
     hostile_until: Duration,
+    /// The same for each sender, at the rate of one share.
+    senders_until: [Duration; 256],
+    turn: usize,
     pub pressure: Pressure,
 }
 
@@ -46,6 +64,8 @@ impl<T> Default for Queue<T> {
         Self {
             waiting: Default::default(),
             hostile_until: Duration::ZERO,
+            senders_until: [Duration::ZERO; _],
+            turn: 0,
             pressure: Pressure::default(),
         }
     }
@@ -53,20 +73,33 @@ impl<T> Default for Queue<T> {
 
 impl<T> Queue<T> {
     /// Gives the call that must be refused to make room, which may be this one.
-    pub fn push(&mut self, now: Duration, rank: Rank, call: T) -> Option<(Rank, T)> {
-        if rank == Rank::Hostile {
-            if self.hostile_until > now + LONGEST_WAIT {
-                return Some((rank, call));
-            }
-            self.hostile_until =
-                self.hostile_until.max(now) + Duration::from_secs(1) / HOSTILE_PER_SECOND;
+    ///
+    /// `sender` stands for the call's token, or for its link while the token is unknown.
+    pub fn push(&mut self, now: Duration, rank: Rank, sender: u8, call: T) -> Option<(Rank, T)> {
+        if rank == Rank::Hostile && !self.pay_for_hostile(now, sender) {
+            return Some((rank, call));
         }
         self.waiting[rank as usize].push_back((now, call));
         if self.waiting.iter().map(VecDeque::len).sum::<usize>() <= MAX_WAITING {
             return None;
         }
-        let mut worst_first = Rank::VARIANTS.iter().rev();
-        worst_first.find_map(|rank| Some((*rank, self.waiting[*rank as usize].pop_front()?.1)))
+        let longest = IN_TURN.map(|rank| (self.waiting[rank as usize].len(), rank));
+        let (_, longest) = longest.into_iter().max()?;
+        let mut worst_first = [Rank::Hostile, longest, Rank::Opening, Rank::Finishing].into_iter();
+        worst_first.find_map(|rank| Some((rank, self.waiting[rank as usize].pop_front()?.1)))
+    }
+
+    /// Only half of what may be owed is open to a sender who has had more than a share.
+    fn pay_for_hostile(&mut self, now: Duration, sender: u8) -> bool {
+        let price = Duration::from_secs(1) / HOSTILE_PER_SECOND;
+        let own = &mut self.senders_until[usize::from(sender)];
+        let is_heavy = *own > now + LONGEST_WAIT;
+        if self.hostile_until > now + LONGEST_WAIT / (1 + u32::from(is_heavy)) {
+            return false;
+        }
+        self.hostile_until = self.hostile_until.max(now) + price;
+        *own = (*own).clamp(now, now + 2 * LONGEST_WAIT) + price * HOSTILE_SHARES;
+        true
     }
 
     pub fn has_none_of(&self, rank: Rank) -> bool {
@@ -75,16 +108,30 @@ impl<T> Queue<T> {
 
     /// The next call to serve. While the logs are behind there is none, since it would only put them further behind.
     pub fn pop(&mut self) -> Option<(Rank, T)> {
-        Rank::VARIANTS.iter().find_map(|&rank| {
-            // What was opened is finished. Hostile calls must not be what keeps the logs behind.
-            let most = match rank {
-                Rank::Finishing => 2.0,
-                Rank::Hostile => 0.25,
-                _ => 1.0,
-            };
-            let next = self.waiting[rank as usize].pop_front_if(|_| self.pressure.backlog < most);
-            Some((rank, next?.1))
+        self.pop_of(Rank::Finishing)
+            .or_else(|| self.pop_of(Rank::Opening))
+            .or_else(|| self.pop_in_turn())
+            .or_else(|| self.pop_of(Rank::Hostile))
+    }
+
+    fn pop_in_turn(&mut self) -> Option<(Rank, T)> {
+        let last = IN_TURN.len() - 1;
+        let turns = last + FINISHES_IN_A_TURN;
+        (0..turns).find_map(|_| {
+            self.turn = (self.turn + 1) % turns;
+            self.pop_of(IN_TURN[self.turn.min(last)])
         })
+    }
+
+    fn pop_of(&mut self, rank: Rank) -> Option<(Rank, T)> {
+        // What was opened is finished. Hostile calls must not be what keeps the logs behind.
+        let most = match rank {
+            Rank::Finishing => 2.0,
+            Rank::Hostile => 0.25,
+            _ => 1.0,
+        };
+        let next = self.waiting[rank as usize].pop_front_if(|_| self.pressure.backlog < most);
+        Some((rank, next?.1))
     }
 
     /// A call that has waited too long, and must be refused.
@@ -119,7 +166,7 @@ impl<T> Queue<T> {
 
 #[cfg(test)]
 mod tests {
-    use super::Rank::{Finishing, Hostile, Opening, Repeated, Stranger};
+    use super::Rank::{Common, Finishing, Hostile, Opening, Repeated, Stranger, StrangersFinish};
     use super::*;
 
     fn serving() -> Queue<usize> {
@@ -136,7 +183,7 @@ mod tests {
             let now = Duration::from_millis(ms as u64);
             for (at, (rank, rate)) in rates.into_iter().enumerate() {
                 (ms * rate / 1000..(ms + 1) * rate / 1000)
-                    .for_each(|_| _ = queue.push(now, rank, at));
+                    .for_each(|_| _ = queue.push(now, rank, at as u8, at));
             }
             while queue.pop_overdue(now).is_some() {}
             std::iter::from_fn(|| queue.pop())
@@ -174,14 +221,33 @@ mod tests {
     }
 
     #[test]
+    fn one_sender_does_not_take_all_hostile_calls() {
+        let [flood, owner] = offer(&mut serving(), [(Hostile, 20_000), (Hostile, 20)]);
+        assert_eq!(owner, 20);
+        assert!((flood + owner).abs_diff(HOSTILE_PER_SECOND as usize) < 20);
+    }
+
+    /// An honest gateway is a stranger when it is new, and once it has carried a flood's copies.
+    #[test]
+    fn no_flood_of_another_rank_shuts_out_a_gateway_without_standing_or_an_owners_last_guess() {
+        for honest in IN_TURN {
+            for flood in IN_TURN.into_iter().filter(|rank| *rank != honest) {
+                let [_, served] = offer(&mut serving(), [(flood, 100_000), (honest, 100)]);
+                assert_eq!(served, 100, "{honest:?} in a flood of {flood:?}");
+            }
+        }
+        let rates = [(Common, 50_000), (StrangersFinish, 50_000), (Opening, 1900)];
+        assert_eq!(offer(&mut serving(), rates)[2], 1900);
+    }
+
+    /// The flood's calls are `Common` once it has come round its accounts, and so are those of their owners.
+    #[test]
     #[should_panic(expected = "known issue")]
     fn people_are_served_in_a_flood_that_has_a_fresh_token_for_every_call() {
-        assert_eq!(
-            offer(&mut serving(), [(Opening, 600), (Opening, 1000)])[0],
-            600
-        );
-        let [people, _] = offer(&mut serving(), [(Opening, 600), (Opening, 20_000)]);
-        assert_eq!(people, 600, "known issue: the flood ranks as people do");
+        let rates = [(Opening, 600), (Common, 100), (Common, 20_000)];
+        let [others, owners, _] = offer(&mut serving(), rates);
+        assert_eq!(others, 600);
+        assert_eq!(owners, 100, "known issue: the flood ranks as owners do");
     }
 
     #[test]
@@ -202,7 +268,7 @@ mod tests {
     fn gateways_hear_of_a_queue_before_any_honest_call_is_refused() {
         assert_eq!(Queue::<()>::default().room(FULL_WAIT), Room::NoMajority);
         let mut queue = serving();
-        queue.push(Duration::ZERO, Opening, 7);
+        queue.push(Duration::ZERO, Opening, 0, 7);
         assert_eq!(queue.room(FULL_WAIT), Room::Everyone);
         assert_eq!(queue.room(LONGEST_WAIT), Room::Full);
         assert_eq!(queue.pop_overdue(LONGEST_WAIT), None);

@@ -4,6 +4,8 @@
 //! twice changes nothing, and a call may go uncounted but is never counted twice. A call whose bit is set already
 //! is taken for a copy, and the token also keeps how many of those this box has had since its last new call.
 //!
+//! An account's tokens are counted in the same way, and so is a call that keeps coming.
+//!
 //! The table has a fixed size, and when it is full it forgets the old and little used. So a flood of new names cannot
 //! make an honest one look used, as it would in a count-min sketch, and cannot push out the much used either.
 
@@ -19,8 +21,8 @@ pub(super) type Name = [u8; 5];
 
 /// The count of copies stops here, and then does not go down again.
 pub(super) const MOST_COPIES: u32 = 3;
-/// An `open` sets one of these bits, and a `finish` one of the others.
-const OPENS: u32 = 0x5555_5555;
+/// A name counts two kinds of call. One kind sets these bits, and the other the rest.
+const EVEN: u32 = 0x5555_5555;
 /// A slot's time is in seconds, and wraps around at this.
 const CLOCK: u32 = 1 << 12;
 
@@ -59,9 +61,7 @@ impl Recent {
     pub(super) fn note(&self, now: Duration, Usage { name, call }: Usage) -> (u32, bool) {
         let (bucket, tag) = self.bucket(name);
         let found = self.find(name);
-        let known = found
-            .filter(|(_, entry)| entry.age(now) < TOKEN_MEMORY_S)
-            .map_or(0, |(_, entry)| entry.calls);
+        let known = found.map_or(0, |(_, entry)| entry.known(now));
         let calls = known | 1 << (call % 32);
         if calls != known {
             let least_worth = || {
@@ -81,11 +81,10 @@ impl Recent {
         (calls.count_ones(), calls != known)
     }
 
-    /// How many different opens the token has had, or how many different finishes if those are more.
-    pub(super) fn most_of_a_kind(&self, token: Name) -> u32 {
-        let calls = self.find(token).map_or(0, |(_, entry)| entry.calls);
-        let opens = (calls & OPENS).count_ones();
-        opens.max(calls.count_ones() - opens)
+    /// How many different calls of each kind the name has had.
+    pub(super) fn count(&self, now: Duration, name: Name) -> [u32; 2] {
+        let calls = self.find(name).map_or(0, |(_, entry)| entry.known(now));
+        [EVEN, !EVEN].map(|kind| (calls & kind).count_ones())
     }
 
     /// Changes a token's count of copies by one, and gives the new count.
@@ -134,6 +133,10 @@ impl Entry {
 
     fn age(self, now: Duration) -> u32 {
         (now.as_secs() as u32).wrapping_sub(self.last_new_call) % CLOCK
+    }
+
+    fn known(self, now: Duration) -> u32 {
+        self.calls * u32::from(self.age(now) < TOKEN_MEMORY_S)
     }
 
     /// An entry of this very second goes last, however little it is used. Otherwise a full bucket could leave its

@@ -21,13 +21,24 @@ impl Standing {
     /// The rank of a call that has cost nothing yet. Junk in the shape of a `finish` must not outrank a gateway's opens.
     ///
     /// `suspect` is the gateway's word. It sinks only this delivery, so a false gateway can brand no token.
-    pub fn rank(&self, envelope: &Envelope, suspect: bool) -> Rank {
+    pub fn rank(&self, envelope: &Envelope, suspect: bool, is_designated: bool) -> Rank {
         match envelope {
             _ if suspect => Rank::Hostile,
-            Envelope::Finish(_) if self.is_proven() => Rank::Finishing,
-            Envelope::Finish(_) => Rank::Repeated,
-            Envelope::Open(_) if self.is_proven() => Rank::Opening,
-            Envelope::Open(_) => Rank::Stranger,
+            Envelope::Finish(_) if !self.is_proven() => Rank::StrangersFinish,
+            Envelope::Open(_) if !self.is_proven() => Rank::Stranger,
+            _ if !is_designated => Rank::Common,
+            Envelope::Finish(_) => Rank::Finishing,
+            Envelope::Open(_) => Rank::Opening,
+        }
+    }
+
+    /// The rank of a call that has opened. A stranger's good call has its caller's, so that a gateway serves its people
+    /// while it earns its place.
+    pub fn rank_of_opened(&self, callers: Rank, is_good: bool, is_designated: bool) -> Rank {
+        if is_designated && (is_good || self.is_proven()) {
+            callers
+        } else {
+            callers.max(Rank::Common)
         }
     }
 
@@ -62,7 +73,10 @@ mod tests {
         let open = Envelope::of(&[1; 1649]).unwrap();
         let finish = Envelope::of(&[2; 609]).unwrap();
         let ranks =
-            [&gateway, &stranger].map(|link| [&finish, &open].map(|it| link.rank(it, false)));
+            [&gateway, &stranger].map(|link| [&finish, &open].map(|it| link.rank(it, false, true)));
         assert!(ranks.as_flattened().is_sorted_by(|a, b| a < b), "{ranks:?}");
+        let opened = [true, false].map(|it| stranger.rank_of_opened(Rank::Finishing, it, true));
+        assert_eq!(opened, [Rank::Finishing, Rank::Common]);
+        assert_eq!(gateway.rank(&finish, false, false), Rank::Common);
     }
 }
