@@ -35,3 +35,24 @@ came back by itself after SIGKILL, and ran with no capabilities, in its own user
 - `OOMScoreAdjust`, `MemorySwapMax` and the full `LimitNOFILE` had no effect, for want of a capability and of a memory controller. No stop ran into `TimeoutStopSec`, and no credential was bound to a TPM.
 - Real `ssh` and `sudo`, the gateway's `sysctl`, the Debian packages, nginx, Prometheus, and a smart card.
 - A box that is truly stranded, a box that saves its tables, an upgrade that changes a format, `pepper restore --out`, the Node example, and a flood itself.
+
+## On software TPMs
+
+We followed [tpm.md](../docs/tpm.md), and the founding's and the runbook's steps that it points to, on five boxes with an address and a `swtpm` each. `hushvault tpm boot` stood in for the machines, so neither systemd, an image nor `ssh` took part.
+One account had one wrong guess, and gave its key with nine left after each reopening that we checked, and at the end.
+
+| procedure | how we interrupted it | outcome |
+|---|---|---|
+| attesting and founding | a power cut between the two; one as the others joined; one before the first opening | finished |
+| each custodian's `found` | seat 0 restarted first | **No way on was written.** Clearing every TPM and beginning again works, and the docs now say so. |
+| reopening after a warned cut | another cut between signing and submitting | The old order is refused with advice, and a new one opens. |
+| reopening after an unwarned cut | three more such cuts, 0.15, 0.3 and 0.6 s into `submit` | An ordinary order is refused with advice. The fourth that gave up exactness opened. |
+| approving a release | one box off | It followed once it was back. |
+| upgrading | an unwarned cut with two of four boxes upgraded | The mixed fleet reopened, and the upgrade finished. |
+| upgrading | `fleet restart` killed after four boxes | A second run waited 30 s for the lock, and finished. |
+| retiring a release | submitted with one box upgraded | **[The vault closed](bugs/early-retirement-closes-the-vault.md), and [boxes crashed as they stopped](bugs/crash-at-exit-on-a-tpm.md).** Both are mended. |
+| retiring a release | one box off during both orders | `submit` named it. It had to boot the old release once, which the list of errors did not say, and now does. |
+| replacing a chip | power cuts before the order, and as the box started after it | finished |
+| moving a box | the whole fleet stopped just after the order | It reopened, and all five became ready. |
+
+The inspectors' commands run in a test, and were not walked again.

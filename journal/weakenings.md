@@ -7,8 +7,8 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 
 | # | the weaker words | how it ended | where |
 |---|---|---|---|
-| W1 | A reopening on TPMs can undo 25 minutes, and a restored stand-in everything. | open | |
-| W2 | Whoever copies a stand-in has the secrets, and on TPMs root has them. | open | |
+| W1 | A reopening on TPMs can undo 25 minutes, and a restored stand-in everything. | Mended for an ordinary reopening. Beyond any fix after an unwarned power cut, and for a stand-in's file. | [the last write](bugs/tpm-rollback-gives-guesses.md), [giving up exactness](bugs/giving-up-exactness.md), [a restored stand-in](bugs/restored-stand-in.md) |
+| W2 | Whoever copies a stand-in has the secrets, and on TPMs root has them. | Mended for a copy. Beyond any fix for root. | [sealing](bugs/stand-in-is-not-sealed.md), [the host](bugs/a-tpm-believes-its-host.md) |
 | W3 | A call can end `unknown` while other devices rewrite its account. | open | |
 | W4 | A flood that looks like people gets honest people refused. | open | |
 | W5 | `refused` is not prompt, and a box that lags may answer an `open`. | open | |
@@ -16,7 +16,7 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 | W7 | Spent budgets refuse writes and deletions. | No breach: a million accounts can spend neither the writes nor the deletions. The extra writes are a bug of their own, a change that is overtaken is W3, and `most_cost` is with W13. | [the argument](weakenings-argued.md#w7-the-budgets-for-writes-and-deletions), [the extra writes](bugs/extra-writes.md) |
 | W8 | A token deletes an account, a broken box can lock or erase, and a lost pepper secret loses every key. | No breach. | [the argument](weakenings-argued.md#w8-deletion-by-a-token-a-broken-box-a-lost-pepper-secret) |
 | W9 | A broken box and a broken account service together get most keys. | No breach, and beyond any fix. | [the argument](weakenings-argued.md#w9-a-broken-box-and-a-broken-account-service) |
-| W10 | A retired release or chip, or a TPM outside a sound host, can get the secrets. | open | |
+| W10 | A retired release or chip, or a TPM outside a sound host, can get the secrets. | An open bug for a retired release, also on a chip that has lost its seat. Beyond any fix for the host. Mended for a blank chip. Retired custodians need the hosts of a majority, who could close the vault anyway. | [a retired release](bugs/retired-release-unseals.md), [the host](bugs/a-tpm-believes-its-host.md), [a blank chip](bugs/retired-blank-chip-gets-the-secrets.md) |
 | W11 | Old disks keep erased records, encrypted. | Mended for a box's own files, whose journal kept them. Earlier copies are no breach. | [the bug](bugs/journal-keeps-erased-records.md), [the argument](weakenings-argued.md#w11-copies-of-erased-records) |
 | W12 | The full scale was not measured, and some targets were missed. | No breach is known. The full size is still not measured. | [the argument](weakenings-argued.md#w12-scale) |
 | W13 | A wrong pepper can pass its check of three bytes. | Mended: the check has 16 bytes. | [the bug](bugs/a-wrong-pepper-passes.md) |
@@ -27,7 +27,7 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 | W18 | Replays can make a call look like a copy. | open | |
 | W19 | With a plain `cargo build`, whoever writes the config can have the secrets. | No breach: no TPM unseals for that build. Stand-ins are W2. | [the argument](weakenings-argued.md#w19-a-plain-cargo-build) |
 | W20 | A host can set its clock back, and use an expired token. | Mended: the logs keep a floor under the time. It lags by minutes, or by 24 hours if tokens have no `nbf`, and no fix exists for hosts that serve nobody. | [the clock](bugs/clock-set-back-revives-tokens.md), [retired issuers](bugs/retired-issuer-outlives-its-order.md) |
-| W21 | A stranger can spoil a blank chip. Nothing has run on phones or on real TPMs. | open | |
+| W21 | A stranger can spoil a blank chip. Nothing has run on phones or on real TPMs. | Mended for the stranger. The rest is no bug that we know of, and stays untested: we have no such hardware. | [a stranger](bugs/stranger-spoils-a-blank-chip.md) |
 
 ## What the journal left unmended
 

@@ -64,6 +64,9 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A blank copy could link with its original by sending its proof back](reflected-proof.md)
 - [Silent callers kept a box from linking with other sites](silent-callers-keep-links-down.md)
 - [A release was called retired while a box still unsealed for it](retired-release-unseals.md) \*
+- [A TPM believes its host](a-tpm-believes-its-host.md) \*
+- [A retirement halfway through an upgrade closed the vault](early-retirement-closes-the-vault.md)
+- [A box on a TPM could crash as it stopped](crash-at-exit-on-a-tpm.md)
 
 ## A majority that did not serve
 

@@ -14,5 +14,14 @@ and a fleet that was down for longer would lose every key. A chip that has lost 
 
 **Test.** `a_release_runs_only_between_its_approval_and_its_retirement` has the report. `a_box_that_was_off_while_its_release_was_retired_is_named_and_unseals_nothing` is expected to fail, at its last line.
 
-**Review.** An independent review holds that this shows only that one TPM cannot be made to forget, and not that no fix exists. If each TPM held a share of the secrets, dealt anew at each retirement, and a box got the rest from attested peers at each start,
-a few boxes that were kept back would yield nothing. That is a new design for starting and reopening, and nobody has tried it.
+**A fix may exist, so this stays open.** An independent review suggested that each TPM hold only a share of the secrets, dealt anew at each retirement, and that a box get the rest from attested peers at each start. We thought that through, and built nothing.
+
+- No design helps against a flaw that the operator knows while the release is approved. He takes the secrets then, and they never change. What is at stake is a flaw that is found later.
+- Promise 5 lets any 23 boxes reopen, so at most 23 shares may be needed. It also lets 23 commit a retirement, so 22 can be kept back. With exactly 23 needed, those 22 would yield nothing. So the idea is sound, and would raise the attacker's need from one box to 23.
+- But he can also keep one box *running* the old release, with the whole secrets in its memory. So a box that is cut off would have to forget them by a clock. A long partition would then cost a closed vault, where today it heals by itself.
+- He can cut the power of a 23rd between its vote and its erasure, or collect old shares from chips that lose their seats. So every new chip would need a new dealing too.
+- The 23 that commit must erase their old shares, though any 22 boxes may be lost the next moment. So the new shares of the absent boxes must already lie with them, sealed to those boxes, and survive a power cut at any step. A mistake there loses every key.
+
+That is a new protocol for starting, reopening, seating and retiring, and far more than a few hundred lines. A flaw in it would be worse than this bug.
+
+A chip that has lost its seat is the same case. It unseals only for the releases that it last knew, and those give nothing away unless they have a flaw. So destroy it.

@@ -28,6 +28,7 @@ use crate::sockets::Port;
 use crate::stalls::{DiskWatch, PatientDisk};
 use crate::tuning::{
     ADMIN_CONNECTIONS, HANDSHAKES, MAX_LINKS, MIN_LINKS, OWN_FILES, PORT_PATIENCE, STOP_PATIENCE,
+    TPM_PARTING,
 };
 use crate::{disk_format, process, tpm};
 
@@ -44,7 +45,7 @@ pub fn run(config: Config, config_file: PathBuf) -> Result<(), BoxError> {
     }
     let (booting, admin_port) = Booting::new(config)?;
     let admin = booting.admin.clone();
-    one_thread_runtime()?.block_on(async {
+    let ending = one_thread_runtime()?.block_on(async {
         let (mut terminate, mut interrupt) = (
             signal(SignalKind::terminate())?,
             signal(SignalKind::interrupt())?,
@@ -68,7 +69,9 @@ pub fn run(config: Config, config_file: PathBuf) -> Result<(), BoxError> {
             _ = interrupt.recv() => tracing::info!("stopping on SIGINT"),
         }
         Ok(())
-    })
+    });
+    admin.platform.leave_tpm(TPM_PARTING);
+    ending
 }
 
 /// Runs the keeper of a TPM's marks. It ends just after its box, and no signal that stops a box may end it sooner.

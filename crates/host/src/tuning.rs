@@ -65,6 +65,8 @@ pub const MAX_ADMIN_REQUEST_BYTES: usize = 64 << 10;
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 /// How often a box looks for new approvals to give its TPM, and counts the TPM's writes.
 pub const TPM_GLANCE: Duration = Duration::from_millis(100);
+/// How long a box that ends waits for a command that its TPM is working on.
+pub const TPM_PARTING: Duration = Duration::from_millis(500);
 /// A box whose keeper has died acknowledges nothing more. It stays this long before the reboot, to tell its monitors why.
 pub const KEEPERLESS: Duration = Duration::from_secs(5);
 
@@ -142,6 +144,7 @@ const _: () = {
     // A stopping box ends the last request that came, and writes its answer, whatever `tick_ms` is.
     let draining = ms(LAST_ARRIVALS) + ms(LONGEST_WAIT_WHEN_LEAVING) + 2 * ms(DRAIN_POLL);
     assert!(draining < ms(STOP_PATIENCE) && ms(STOP_PATIENCE) + 1000 <= 5000);
+    assert!(ms(TPM_PARTING) < 1000);
     // A successor that starts at once outwaits that stop.
     assert!(ms(STOP_PATIENCE) < ms(CHIP_PATIENCE));
 

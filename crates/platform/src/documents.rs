@@ -5,11 +5,13 @@
 //! another box's, which then names that other box.
 
 use hushvault_chip::certificates::SigningKey;
+use hushvault_chip::tpm::TpmHandle;
 use hushvault_kernel::amendment::Amendment;
 use hushvault_kernel::charter::{Charter, PublicKey};
 use hushvault_kernel::host::Host;
 use hushvault_kernel::keys::Keys;
 use hushvault_kernel::order::Signed;
+use hushvault_kernel::releases::Measurement;
 use hushvault_kernel::{Outcome, Request, Status, Vault};
 use hushvault_protocol::FleetId;
 use hushvault_protocol::envelope::FleetKey;
@@ -86,6 +88,8 @@ pub struct Report {
     pub status: Status,
     /// The serial of the approvals that this box's TPM holds. It has erased the root of every release that they omit.
     pub unseals_for: Option<u32>,
+    /// The release that its TPM has measured.
+    pub runs: Option<Measurement>,
     /// The first few of those that were asked for.
     pub amendments: Vec<Signed<Amendment>>,
 }
@@ -118,7 +122,7 @@ impl Question {
 pub fn report(
     keys: &Keys,
     vault: &Vault<impl Host>,
-    unseals_for: Option<u32>,
+    tpm: Option<&TpmHandle>,
     Asked(question): Asked,
 ) -> SignedFile<Report> {
     let amendments = vault.amendments(question.after.unwrap_or(u32::MAX));
@@ -126,7 +130,8 @@ pub fn report(
         question,
         fleet: Fleet::of(keys),
         status: vault.status(),
-        unseals_for,
+        unseals_for: tpm.map(|tpm| tpm.anchor().carried_out()),
+        runs: tpm.map(TpmHandle::measurement),
         amendments: amendments.take(AMENDMENTS_IN_A_REPORT).cloned().collect(),
     };
     signed_by_root(keys, &report)

@@ -20,6 +20,7 @@ mod tls;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
 use std::time::{Instant, SystemTime};
 
 pub use hushvault_chip::files::{open_plain, sync_folder};
@@ -126,6 +127,11 @@ impl Platform {
     /// Of the running release, if a TPM has measured it.
     pub fn measurement(&self) -> Option<Measurement> {
         self.tls.tpm.as_ref().map(|tpm| tpm.measurement())
+    }
+
+    /// For a process that is about to exit. It returns once the TPM has no work under way, and it then gets no more.
+    pub fn leave_tpm(&self, patience: Duration) {
+        self.tls.tpm.iter().for_each(|tpm| tpm.leave(patience));
     }
 
     pub fn member(&self) -> Option<&Arc<Member>> {
@@ -354,9 +360,8 @@ impl Member {
 
     /// Signed by the root.
     pub fn report(&self, vault: &Vault<impl Host>, asked: Asked) -> SignedFile<Report> {
-        let tpm = self.credentials.tls.tpm.as_ref();
-        let unseals_for = tpm.map(|tpm| tpm.anchor().carried_out());
-        documents::report(self.keys(), vault, unseals_for, asked)
+        let tpm = self.credentials.tls.tpm.as_deref();
+        documents::report(self.keys(), vault, tpm, asked)
     }
 
     fn is_founder(&self) -> bool {

@@ -18,7 +18,8 @@ pub mod evidence;
 mod keeper;
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
+use std::time::Duration;
 use std::{fs, io};
 
 use hushvault_kernel::charter::PublicKey;
@@ -189,6 +190,16 @@ impl TpmHandle {
             opened,
             signature: witness.sign(&claim.digest(&opened)),
         })
+    }
+
+    /// Takes the bus for good. OpenSSL frees its state as the process exits, and a command under way would crash it.
+    pub fn leave(&self, patience: Duration) {
+        let (bus, (taken, is_taken)) = (self.bus.clone(), mpsc::channel());
+        std::thread::spawn(move || {
+            std::mem::forget(lock(&bus.tpm));
+            taken.send(()).ok();
+        });
+        is_taken.recv_timeout(patience).ok();
     }
 
     /// How often this process has written the TPM's non-volatile memory, which wears out.

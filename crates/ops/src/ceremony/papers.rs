@@ -377,6 +377,9 @@ async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
                 ensure!(Instant::now() < deadline, OrderError::TooFewVotes)
             }
             None => {
+                if !was_taken {
+                    check_upgraded(admins, &signed.order, &in_force.charter, &statuses).await?;
+                }
                 let answers =
                     join_all(admins.ports.iter().map(|admin| admin.amendment(signed))).await;
                 // Boxes also turn it down while their TPMs hold it up, and once they have carried it out.
@@ -409,6 +412,28 @@ fn retires_a_release(amendment: &Amendment, before: &InForce) -> bool {
         return false;
     };
     !(old.approvals.releases.iter()).all(|release| next.cover(release.measurement))
+}
+
+/// Any box that runs a release which stays can take the amendment, and the others stop as soon as it commits.
+async fn check_upgraded(
+    admins: &Admins,
+    amendment: &Amendment,
+    charter: &Charter,
+    statuses: &[Status],
+) -> Result<()> {
+    let Provision::Releases(next) = &amendment.change else {
+        return Ok(());
+    };
+    let reports = admins.signed_reports(None).await.into_iter();
+    let behind = reports.filter(|(_, it)| it.runs.is_some_and(|release| !next.cover(release)));
+    let behind = BTreeSet::from_iter(behind.map(|(_, it)| it.status.incarnation.seat()));
+    ensure!(
+        behind.is_empty() || has_seated_majority(charter, &all_but(&behind, statuses)),
+        "seats {:?} still run a release that this retires, and without them the vault would close; \
+         upgrade the boxes first",
+        Vec::from_iter(&behind)
+    );
+    Ok(())
 }
 
 /// One TPM that still unseals for a retired release is enough to exploit it, so every seat must say that its own does not.

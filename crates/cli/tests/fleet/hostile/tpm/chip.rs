@@ -615,6 +615,26 @@ async fn a_maker_vouches_for_a_tpm_on_a_workbench_and_an_inspector_only_for_thos
     }
 }
 
+/// No fix exists: see `journal/bugs/a-tpm-believes-its-host.md`.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_genuine_tpm_outside_a_sound_host_gives_its_owner_nothing() {
+    let mut bought = Workbench::new();
+    let (mut chip, evidence) = bought.evidence(1);
+    let pending = evidence.check(&[bought.maker.clone()], &approved(0, &[1]).approvals);
+    let (pending, claim) = (pending.unwrap(), Claim::Requesting([1; 32]));
+    let answer = chip.handle().answer(pending.challenge.clone(), claim).await;
+    pending.conclude(answer.unwrap(), claim).unwrap();
+    chip.join(bought.membership.clone(), Some(approved(0, &[1])), false)
+        .unwrap();
+    drop(chip);
+
+    // Its owner tells it that the release has booted, and runs none.
+    bought.power_on(1);
+    let is_kept = !gives_its_root(&bought.emulator);
+    assert!(is_kept, "known issue: a TPM believes its host");
+}
+
 #[tokio::test]
 async fn challenges_from_strangers_neither_wear_a_tpm_nor_lock_it() {
     let mut bench = Workbench::new();

@@ -1,5 +1,7 @@
 //! Every way for a machine to end, and what a reopening can make of it.
 
+use std::process::Stdio;
+
 use hushvault_kernel::hardware::Recall;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -22,6 +24,26 @@ async fn all_stop(rig: &Rig) {
         !rig.boxes().iter().any(LocalBox::is_alive)
     })
     .await;
+}
+
+/// OpenSSL frees its state as the process exits, under any thread that is talking to the TPM.
+#[tokio::test]
+async fn a_box_that_stops_while_its_tpm_is_at_work_does_not_crash() {
+    let rig = Rig::five().await;
+    let one = &rig.boxes()[4];
+    one.kill();
+    edit_config(&rig, 4, |tpm| tpm.advance_ms = Some(0));
+    let words = tpm::boot_command(PROGRAM.as_ref(), rig.folder(), 4);
+    for _ in 0..20 {
+        let mut command = Command::new(&words[0]);
+        command.args(&words[1..]).arg("--config");
+        command.arg(rig.folder().config(4)).stderr(Stdio::null());
+        let mut running = command.spawn().unwrap();
+        eventually("it has started", async || one.status().await.is_ok()).await;
+        kill_process(Pid::from_child(&running), Signal::INT).unwrap();
+        let status = running.wait().unwrap();
+        assert!(status.success(), "{status}");
+    }
 }
 
 #[tokio::test]

@@ -1,10 +1,11 @@
 //! Programs that the custodians did not approve, and then did, and then retired.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use hushvault_ops::ceremony::KeyKind;
 
 use super::*;
+use crate::custodians::{signed, submit};
 
 /// The fleet's release with one more byte. It runs the same, but measures differently.
 fn altered(rig: &Rig) -> (PathBuf, String) {
@@ -18,6 +19,19 @@ fn altered(rig: &Rig) -> (PathBuf, String) {
         "!",
     );
     (path, say(rig, "tpm measure altered"))
+}
+
+async fn upgrade(rig: &Rig, boxes: &[LocalBox], program: &Path) {
+    for one in boxes {
+        eventually("the TPM follows", async || {
+            one.log().contains("now unseals")
+        })
+        .await;
+        rig.all_seated().await;
+        tpm::install(rig.folder(), one.number, program).unwrap();
+        one.restart().unwrap();
+    }
+    rig.all_seated().await;
 }
 
 #[tokio::test]
@@ -71,7 +85,7 @@ async fn a_release_runs_only_between_its_approval_and_its_retirement() {
     assert_stops_saying(last, "not a release that the custodians approve").await;
     boot(4, &program);
     rig.all_seated().await;
-    stdout_of(crate::custodians::submit(&rig, "order"));
+    stdout_of(submit(&rig, "order"));
 
     followed(&rig.boxes()[0], 2).await;
     rig.boxes()[0].restore(&old_disk).unwrap();
@@ -87,6 +101,23 @@ async fn a_release_runs_only_between_its_approval_and_its_retirement() {
     people.recover(0..1, 10, Some(4));
 }
 
+/// One box that runs the new release is enough to take the order, and all the others would then stop.
+#[tokio::test]
+async fn a_retirement_halfway_through_an_upgrade_does_not_close_the_vault() {
+    let rig = Rig::five().await;
+    let (first, (program, second)) = (say(&rig, "tpm measure hushvault-box"), altered(&rig));
+    let both = format!("releases --release 1:{first} --release 2:{second}");
+    stdout_of(order(&rig, &both, &FOUNDERS));
+    upgrade(&rig, &rig.boxes()[..2], &program).await;
+    let retire = format!("releases --release 2:{second}");
+    let files = signed(&rig, "order", &retire, &FOUNDERS);
+    assert_fails(&submit(&rig, &files), "seats [2, 3, 4] still run");
+    rig.people().enroll(0..1);
+
+    upgrade(&rig, &rig.boxes()[2..], &program).await;
+    stdout_of(submit(&rig, &files));
+}
+
 /// Only a new design would mend it: see `journal/bugs/retired-release-unseals.md`.
 #[tokio::test]
 #[should_panic(expected = "known issue")]
@@ -95,16 +126,7 @@ async fn a_box_that_was_off_while_its_release_was_retired_is_named_and_unseals_n
     let (first, (program, second)) = (say(&rig, "tpm measure hushvault-box"), altered(&rig));
     let both = format!("releases --release 1:{first} --release 2:{second}");
     stdout_of(order(&rig, &both, &FOUNDERS));
-    for one in &rig.boxes()[..4] {
-        eventually("the TPM follows", async || {
-            one.log().contains("now unseals")
-        })
-        .await;
-        rig.all_seated().await;
-        tpm::install(rig.folder(), one.number, &program).unwrap();
-        one.restart().unwrap();
-    }
-    rig.all_seated().await;
+    upgrade(&rig, &rig.boxes()[..4], &program).await;
     rig.boxes()[4].kill();
     let retire = format!("releases --release 2:{second}");
     assert_fails(
