@@ -108,7 +108,7 @@ pub struct Found {
     /// For each log, the last entry that the disk shows to be committed.
     pub(crate) committed: [Position; LOGS],
     /// It is empty but at the start.
-    pub(crate) salvage: [Salvage; LOGS],
+    pub(crate) salvage: Box<[Salvage; LOGS]>,
 }
 
 impl Found {
@@ -163,7 +163,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         };
         let mut names = journal.disk.list()?;
         names.sort();
-        let mut salvage: [Salvage; LOGS] = Default::default();
+        let mut salvage: Box<[Salvage; LOGS]> = Default::default();
         for name in names.into_iter().filter(|name| name.starts_with(PREFIX)) {
             // The last incarnation may have died before its sync, and we are about to count on these bytes.
             if journal.disk.sync(&name).is_ok() {
