@@ -69,8 +69,8 @@ pub enum LinkError {
     Chip(#[from] ChipError),
 }
 
-pub enum Caller {
-    Member(Link),
+pub enum Greeted {
+    Linked(Link),
     Blank(Applicant),
 }
 
@@ -136,7 +136,7 @@ impl Credentials {
         expect(tenure.seat).map(|()| self.link(peer, tenure))
     }
 
-    pub async fn answer(&self, tcp: TcpStream, in_force: &InForce) -> Result<Caller, LinkError> {
+    pub async fn answer(&self, tcp: TcpStream, in_force: &InForce) -> Result<Greeted, LinkError> {
         let mut peer = self.tls.accept(tcp).await?;
         let hello = hear(&mut peer.stream).await;
         if let Err(LinkError::Version(_)) = hello {
@@ -148,7 +148,7 @@ impl Credentials {
             Hello::Member(proof, tenure) if tenure.seat < self.seat() => {
                 self.check(&peer, proof, tenure, in_force)?;
                 self.prove(&mut peer).await?;
-                Ok(Caller::Member(self.link(peer, tenure)))
+                Ok(Greeted::Linked(self.link(peer, tenure)))
             }
             blank @ (Hello::Unfounded(..) | Hello::Attested(_)) => {
                 // A genuine chip is not enough, or an operator could buy one and ask for the secrets. Nor is a
@@ -170,7 +170,7 @@ impl Credentials {
                     }
                     _ => return Err(LinkError::Unexpected),
                 };
-                Ok(Caller::Blank(Applicant {
+                Ok(Greeted::Blank(Applicant {
                     peer,
                     tenure: in_force.tenure(seat),
                     claim,

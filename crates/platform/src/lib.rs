@@ -47,7 +47,7 @@ use tokio::sync::watch;
 
 pub use self::documents::{Asked, Fleet, Question, Report};
 use self::hello::Credentials;
-pub use self::hello::{Applicant, Caller, LinkError, Welcome};
+pub use self::hello::{Applicant, Greeted, LinkError, Welcome};
 pub use self::link::{Link, PEER_SILENCE, Receiver, Sender};
 pub use self::process::{CHIP_PATIENCE, keep_marks};
 use self::roll::Roll;
@@ -308,7 +308,7 @@ impl Member {
         self.credentials.dial(tcp, seat, &in_force).await
     }
 
-    pub async fn answer(&self, tcp: TcpStream) -> Result<Caller, LinkError> {
+    pub async fn answer(&self, tcp: TcpStream) -> Result<Greeted, LinkError> {
         let (in_force, _) = self.known();
         self.credentials.answer(tcp, &in_force).await
     }

@@ -96,8 +96,8 @@ async fn meet_under<T>(
     let (listener, address) = listen().await;
     let answer = async {
         match host.answer(listener.accept().await?.0, in_force).await? {
-            Caller::Member(link) => Ok(Some(link.seat())),
-            Caller::Blank(applicant) => {
+            Greeted::Linked(link) => Ok(Some(link.seat())),
+            Greeted::Blank(applicant) => {
                 host.admit(applicant, false, |_, _| Ok(()))?.give().await?;
                 Ok(None)
             }
@@ -199,7 +199,7 @@ async fn frames_and_pings_cross_a_link_whole_and_in_order() {
     };
     let receive = async {
         let caller = host.answer(listener.accept().await.unwrap().0, keys.founding());
-        let Ok(Caller::Member(link)) = caller.await else {
+        let Ok(Greeted::Linked(link)) = caller.await else {
             panic!("a member gets a link");
         };
         let mut receiver = link.split().1;

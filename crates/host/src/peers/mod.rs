@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hushvault_link::dial::Name;
-use hushvault_platform::{Caller, Link, LinkError, Member, Offer, Platform, Receiver, Sender};
+use hushvault_platform::{Greeted, Link, LinkError, Member, Offer, Platform, Receiver, Sender};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -120,8 +120,8 @@ impl Peers {
     /// `None` means that the caller was a blank chip, and has been given the secrets.
     async fn greet(&self, tcp: TcpStream) -> Result<Option<Link>, LinkError> {
         let applicant = match self.member.answer(tcp).await? {
-            Caller::Member(link) => return Ok(Some(link)),
-            Caller::Blank(applicant) => applicant,
+            Greeted::Linked(link) => return Ok(Some(link)),
+            Greeted::Blank(applicant) => applicant,
         };
         let seat = applicant.seat();
         let admit = self

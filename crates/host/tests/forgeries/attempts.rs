@@ -2,7 +2,7 @@
 //!
 //! A line that ends in a comment must get that error, and no other line may get any.
 
-use hushvault_platform::{Member, Offer};
+use hushvault_platform::{Applicant, Member, Offer, Welcome};
 
 use crate::kernel::calls::{Call, Reading, Step};
 use crate::kernel::host::{Lead, Pace};
@@ -28,6 +28,13 @@ fn logging_the_seed(cx: &Situation, vault: &Vault<Policy>, member: &Member, offe
     format!("{vault:?}"); // E0277 doesn't implement
     format!("{member:?}"); // E0277 doesn't implement
     format!("{offer:?}"); // E0277 doesn't implement
+}
+
+fn diverting_a_welcome(welcome: Welcome, applicant: Applicant) {
+    let _ = &welcome.hello; // E0616 field `hello` of struct
+    let _ = &welcome.peer; // E0616 field `peer` of struct
+    let _ = &applicant.peer; // E0616 field `peer` of struct
+    format!("{welcome:?}"); // E0277 doesn't implement
 }
 
 fn borrowing_the_keys(files: Files, store: Store<()>, call: Call, reading: Reading) {
