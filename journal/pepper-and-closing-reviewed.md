@@ -10,7 +10,7 @@ An independent review attacked [the pepper](pepper.md), the closing of locked ac
 | **Junk in the shape of a `finish` starved a box.** Any link's `finish` had the best rank, so it pushed every honest call out of the queue. | 300 strangers' links to a real box with one thread for calls: 60 of 60 recoveries through it were refused, in each of three runs. | A stranger's `finish` now ranks below a gateway's opens. 60 of 60 were served, in each of three runs. Such junk can still shut out much-used tokens and links that are not yet proven. |
 | **The Rust client could send the pepper to a box.** It sent all that follows the first `~`, unless that spoiled the claims. | Credentials that were wrapped twice, or had a note after them, reached a real box. TypeScript refused them. | A token may hold only a JWT's characters. Kotlin and Swift share the mend. |
 | `--token-file CREDENTIALS` printed them. | The error for the old `--token` suggests that option. | The error no longer quotes the path. |
-| A rollback can undo a lockout, change or deletion at home, and leave another log's fence. No try on that account is then answered. | A test of requests. Closing adds lockouts to the two older cases. | Not mended, and in the threat model. |
+| A rollback can undo a lockout, change or deletion at home, and leave another log's fence. No try on that account is then answered. | A test of requests. Closing adds lockouts to the two older cases. | It has since been [mended](bugs/uneven-rollback.md). |
 | The simulator forgave too much. A slow try that heard `locked` for a closed account became `unknown`, even with the right password, and nothing checked that `locked`. | By reading. | A plain right try is no longer forgiven, and each forgiven try adds a `status` that heard `locked`. |
 
 The threat model also now says that a broken box sees when a password is used again, since an account's salt never changes.

@@ -60,3 +60,39 @@ That build can be told where its TPM is, since a local fleet runs 45 software TP
 On TPMs this gains an operator nothing. A TPM unseals only for a release that custodians have approved, by its measurement, and this build is another program (`a_chip_with_a_seat_gets_no_secrets_unless_it_proves_its_maker_and_release`).
 Custodians rebuild what they approve with `deploy/build`, and `.ci/release` checks that its box refuses each of those fields. Custodians who approve something else could approve any program, so no change to this one would help.
 On stand-ins, whoever chooses the program has the secrets already, which is W2.
+
+## A refusal is prompt
+
+Promise 6 asks that a request be refused promptly without a majority, and the fleet does so: the check of the promises demands `no_majority` or `no_box` from every gateway within a second.
+The libraries pass that to the app within two seconds, by `on_obstacle`, and the app may cancel there. `no_majority_is_told_before_the_deadline_and_costs_nothing` in `clients/cases` holds every client to it.
+
+The call itself retries until the deadline that its caller chose, as [the interface](../docs/interface.md) says. It must. A gateway in a minority says the same while a majority serves elsewhere, any gateway says it during an election,
+and a hostile one can forge it. A client that stopped there would break promise 5.
+
+A box that lags may answer an `open`, but that answer has no count, no verdict and no key, and the app never sees it as a result. Whatever follows is judged by a majority.
+
+## A late retry hears `locked`
+
+Ten minutes after a lockout or a deletion the fleet forgets the account's tries. A retry then costs nothing, so promise 2 holds, and `locked` is true for ever.
+Its first answer would be the misleading one: `wrong` with guesses left, or `changed` for a record that is gone. And if it was `key`, promise 3 forbids giving it again, at any time after the lockout.
+
+## The fleet file is the anchor
+
+To verify the fleet is to compare it with something already trusted, and `fleet.json` is that thing. Whoever can replace it inside the signed app can replace the code that would check it.
+Later files are checked against it.
+
+The first call is sealed to the file's key, so only that fleet can read the name and the token. An impostor gets a ciphertext and a pass, which names nobody, and can make no answer that opens.
+No proof or record leaves before a sealed answer has come. A handshake first would hide nothing more.
+
+## A record above `most_cost`
+
+A library writes a record only at the cost of a fleet file, or of the record before it. Boxes sign no file above 256 MiB and 12 passes, which is the default `most_cost`, and the shipped file's own cost always passes.
+So with the default no such record is refused. An app that lowers the option has chosen a refusal, which costs no guess, over running out of memory.
+
+## What the review of sealed calls left
+
+- **Churn, junk and bandwidth at a box's port.** Only gateways reach that port, behind the operators' firewall. Whoever is there can also switch the box off, and no promise of service holds against that. The same goes for
+  [junk in the shape of a `finish`](pepper-and-closing-reviewed.md) on strangers' links.
+- **Aiming at one box.** Such calls pass the same admission as any, and gateways move other calls away. At worst that box serves nobody, and promise 5 holds without it. A flood of all boxes is W4.
+- **The backup key as a credential.** A reset needs the token and the key, and returns no key. So it gives away nothing that the caller lacks, and the token alone can already delete. It says nothing of any password,
+  and to find the key by trying takes 2^128 calls.

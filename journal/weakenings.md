@@ -11,19 +11,19 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 | W2 | Whoever copies a stand-in has the secrets, and on TPMs root has them. | Mended for a copy. Beyond any fix for root. | [sealing](bugs/stand-in-is-not-sealed.md), [the host](bugs/a-tpm-believes-its-host.md) |
 | W3 | A call can end `unknown` while other devices rewrite its account. | open | |
 | W4 | A flood that looks like people gets honest people refused. | open | |
-| W5 | `refused` is not prompt, and a box that lags may answer an `open`. | open | |
+| W5 | `refused` is not prompt, and a box that lags may answer an `open`. | No breach: gateways refuse within a second, and the app hears why within two. | [the argument](weakenings-argued.md#a-refusal-is-prompt) |
 | W6 | A spent allowance withholds guesses, and then refuses right passwords. | open | |
-| W7 | Spent budgets refuse writes and deletions. | No breach: a million accounts can spend neither the writes nor the deletions. The extra writes are a bug of their own, a change that is overtaken is W3, and `most_cost` is with W13. | [the argument](weakenings-argued.md#w7-the-budgets-for-writes-and-deletions), [the extra writes](bugs/extra-writes.md) |
+| W7 | Spent budgets refuse writes and deletions. | No breach: a million accounts can spend neither the writes nor the deletions. The extra writes are a bug of their own, a change that is overtaken is W3, and by default no record is above `most_cost`. | [`most_cost`](weakenings-argued.md#a-record-above-most_cost), [the argument](weakenings-argued.md#w7-the-budgets-for-writes-and-deletions), [the extra writes](bugs/extra-writes.md) |
 | W8 | A token deletes an account, a broken box can lock or erase, and a lost pepper secret loses every key. | No breach. | [the argument](weakenings-argued.md#w8-deletion-by-a-token-a-broken-box-a-lost-pepper-secret) |
 | W9 | A broken box and a broken account service together get most keys. | No breach, and beyond any fix. | [the argument](weakenings-argued.md#w9-a-broken-box-and-a-broken-account-service) |
 | W10 | A retired release or chip, or a TPM outside a sound host, can get the secrets. | An open bug for a retired release, also on a chip that has lost its seat. Beyond any fix for the host. Mended for a blank chip. Retired custodians need the hosts of a majority, who could close the vault anyway. | [a retired release](bugs/retired-release-unseals.md), [the host](bugs/a-tpm-believes-its-host.md), [a blank chip](bugs/retired-blank-chip-gets-the-secrets.md) |
 | W11 | Old disks keep erased records, encrypted. | Mended for a box's own files, whose journal kept them. Earlier copies are no breach. | [the bug](bugs/journal-keeps-erased-records.md), [the argument](weakenings-argued.md#w11-copies-of-erased-records) |
 | W12 | The full scale was not measured, and some targets were missed. | No breach is known. The full size is still not measured. | [the argument](weakenings-argued.md#w12-scale) |
 | W13 | A wrong pepper can pass its check of three bytes. | Mended: the check has 16 bytes. | [the bug](bugs/a-wrong-pepper-passes.md) |
-| W14 | Only the same `Account` knows a retry, and a late retry hears `locked`. | open | |
+| W14 | Only the same `Account` knows a retry, and a late retry hears `locked`. | A reset now has a receipt. The rest is no breach, and beyond any fix. | [restarts](bugs/a-new-process-forgets.md), [a late retry](weakenings-argued.md#a-late-retry-hears-locked) |
 | W15 | A chosen share makes a box multiply the identity exactly when the guess is right. | Mended: the point is blinded. A power meter at the box is the hardware's to defeat. | [the bug](bugs/right-guess-multiplies-the-identity.md) |
 | W16 | A change of voters can stick, and a stranded box needs an order. | No breach by a change of voters, which cannot stick while 23 seated boxes stay up. A stranded box is an open bug. | [the argument](weakenings-argued.md#w16-a-change-of-voters-that-sticks), [the bug](bugs/stranded-box-needs-an-order.md) |
-| W17 | A client cannot check its `fleet.json`, and sends before it has heard from the fleet. | open | |
+| W17 | A client cannot check its `fleet.json`, and sends before it has heard from the fleet. | No breach: the file is the trust anchor, and only its fleet can read a call. | [the argument](weakenings-argued.md#the-fleet-file-is-the-anchor) |
 | W18 | Replays can make a call look like a copy. | open | |
 | W19 | With a plain `cargo build`, whoever writes the config can have the secrets. | No breach: no TPM unseals for that build. Stand-ins are W2. | [the argument](weakenings-argued.md#w19-a-plain-cargo-build) |
 | W20 | A host can set its clock back, and use an expired token. | Mended: the logs keep a floor under the time. It lags by minutes, or by 24 hours if tokens have no `nbf`, and no fix exists for hosts that serve nobody. | [the clock](bugs/clock-set-back-revives-tokens.md), [retired issuers](bugs/retired-issuer-outlives-its-order.md) |
@@ -38,6 +38,6 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 | [late additions](late-additions-reviewed.md) | A change of password in doubt is known only by its stretched passwords. | Mended: a repeat is known by its text, and recalls its try. | [Rust](bugs/rust-repeated-change-costs-a-guess.md), [TypeScript](bugs/ts-repeated-change-costs-a-guess.md) |
 | [late additions](late-additions-reviewed.md) | A box that has heard only one peer goes by that peer's clock. | Mended: it goes by its own. | [the review](late-additions-reviewed.md#mended-later) |
 | [tokens and names](tokens-and-names.md) | A forged token costs a signature check before admission charges for it. | Mended: a call is ranked by its link before any cryptography. A flood of fresh passes is W4. | [the entry](tokens-and-names.md#any-host-could-mint-tokens) |
-| [the pepper and closing](pepper-and-closing-reviewed.md) | A rollback can leave another log's fence, and no try on that account is answered. | open | |
-| [sealed calls](sealed-calls-reviewed.md) | Churn and bandwidth at a box's port, replays in a flood, aiming at one box, and the backup key as a credential. | open | |
+| [the pepper and closing](pepper-and-closing-reviewed.md) | A rollback can leave another log's fence, and no try on that account is answered. | Mended: home skips to the fence, or locks the account again. | [the bug](bugs/uneven-rollback.md) |
+| [sealed calls](sealed-calls-reviewed.md) | Churn and bandwidth at a box's port, replays in a flood, aiming at one box, and the backup key as a credential. | Replays are W18. The others are no breach. | [the argument](weakenings-argued.md#what-the-review-of-sealed-calls-left) |
 | [the TPM's bound](tpm-bound-reviewed.md) | A history can fork within an era. | mended | [the fork within an era](bugs/fork-within-an-era.md) |

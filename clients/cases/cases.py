@@ -342,13 +342,13 @@ def a_write_that_is_repeated_with_new_credentials_and_at_a_new_cost_hears_its_re
 @case
 def a_receipt_tells_a_new_phone_what_became_of_a_write(stage):
     stage.enroll()
-    for outcome, *request in [("wrong 9", "erase", TYPO), *WRITES]:
+    for outcome, *request in [("wrong 9", "erase", TYPO), ("changed", "reset_password", stage.key, PASSWORD), *WRITES]:
         relay, receipt = hold_back(stage, *request), stage.phone.ask("receipt")
         # It is as docs/protocol.md says, so any client can take up another's.
         entry, fleet = bytes.fromhex(receipt)[:37], bytes.fromhex(stage.fleet.file["fleet"])
         check = hashlib.sha256(b"hushvault v3 receipt" + fleet + entry + stage.name.encode()).digest()[:4]
         same(receipt, (entry + check).hex())
-        same(entry[0] - 128, ["change_password", "replace_key", "erase"].index(request[0]))
+        same(entry[0] - 128, ["change_password", "replace_key", "erase", "reset_password"].index(request[0]))
         stage.new_phone()
         stage.expect("invalid", "resume", receipt[2:])
         stage.expect("unknown not_yet", "resume", receipt)

@@ -1,20 +1,39 @@
 # A new process can spend a guess that the old one would have saved
 
-This is open.
+The reset is mended. No fix exists for the other two.
 
 **How it showed.** An independent review wrote three tests, each with a call that ends as `unknown` and then a restart.
 
-1. A gateway holds a typo back, `status` shows no loss, and the person makes the same typo again. Both are counted.
-2. A reset has taken effect, and the new process tries the old password. It is counted.
+1. A reset has taken effect, and the new process tries the old password. It is counted.
+2. A gateway holds a typo back, `status` shows no loss, and the person makes the same typo again. Both are counted.
 3. A change has taken effect, and the new process repeats it without its receipt, as `change-password` does without `--after`. The old password is counted.
 
-None breaks a promise: each count is of a wrong password that was typed anew. The second and the third go against what the guide and the command line say.
-But the same `Account` would have spared the guess in all three, and with one left it is the key.
+None breaks a promise: a try is one typed password, and each count is of a wrong password that was typed anew. But the same `Account` would have spared the guess, and with one left it is the key.
 
-**Cause.** A process knows only what a receipt tells it. That has no `x`, which makes a retyped password the same try, and no reset, since no box can be asked about one.
+**Cause.** A process knows only what a receipt tells it. That had no reset, since no box could be asked about one. It has no `x`, which makes a retyped password the same try.
 
-**What was considered.** A stored `x` would let whoever reads it test passwords against `X`. To void a try in doubt, the fleet would have to remember tries that it has never seen.
-A receipt for a reset needs a new kind of entry and of recall in every client, and was not built. The command line could keep receipts in a file, but it keeps no state, and a second machine would lack it.
-The advice after `unknown` now names the first two.
+**Fix.** A box answers a recall for a reset's id, and a reset has an entry in the receipt, as a change has. `resume` gives its result, and no proof goes to a later version until the reset has been recalled.
+That replaces a blind warning, which also came when another device had written. `reset-password` and `repair` take `--after`.
 
-**Test.** The last three in `crates/client/tests/virtual_time/repeats.rs`, which are expected to fail. TypeScript has the same three gaps, by reading.
+**Cost.** A new purpose of an `open`, and a new kind of entry. A repeated reset waits for one more commit, and so may a try while a reset is in doubt. It was not measured.
+
+**Test.** `a_new_process_does_not_try_the_password_that_a_reset_in_doubt_has_replaced` and the next in `crates/client/tests/virtual_time/repeats.rs`, a case that all clients run, and both clients' random stories, which now leave resets in doubt across restarts.
+In TypeScript a second run of them resets to new passwords; without the fix its story 1 costs a guess.
+The last two tests in that file show 2 and 3, and are expected to fail.
+
+## Why the typo cannot be spared
+
+*To void the try, or to learn of it, does not help.* The gateway that holds it also carries the new process's first packet, and can deliver the try just before. The typo is then counted, whatever the receipt holds.
+So the second typing is free only if it is recognised as the same password.
+
+*To recognise it is to test it.* No box can: it sees only a share, which hides the password. So the phone must keep something that, with the password, gives the old try again. The least is a random seed, with `x` derived from seed and password.
+That tests nothing offline. But a retry must hear its result for nothing, even once its ticket has expired (promise 2). So whoever picks up the signed-in phone derives the share for each word of a dictionary, and asks the fleet about it.
+The one that hears `wrong` is the typo, and the password is a letter away. None of that is counted, which breaks promise 1.
+
+## Why the change cannot be spared without its receipt
+
+A process with no receipt has only the two passwords, so anyone with a token can send what it sends. The fleet would have to answer "that change is made" for nothing, and so say whether the new password is the right one.
+A wrong pair must therefore cost a guess, and the same try must also work as an ordinary change, which says whether the *old* password is the right one. One guess would then test two passwords, which breaks promise 1.
+The fleet would also have to keep old verifiers, and accept a password that has been replaced.
+
+Asking the two questions in turn is no better: whichever comes first costs a guess when the other is the true one. The libraries hand over the receipt before the change leaves, and the command line prints it then.

@@ -29,7 +29,7 @@ export class Attempt {
   inDoubt = 0;
   /** Another write has left the phone since this one did, and may have replaced its record. */
   isFollowed = false;
-  /** The lowest version that a try may have replaced. */
+  /** The lowest version that it may have replaced. */
   #lowestVersion?: number;
 
   constructor(
@@ -46,29 +46,37 @@ export class Attempt {
     return this.deed.kind !== "try" || this.deed.aim.kind !== "recover";
   }
 
-  /** What a receipt keeps of a try that writes, once it has left. */
+  /** What a receipt keeps of a reset or a try that writes, once it has left. */
   get entry(): Entry | undefined {
-    const { deed } = this;
+    const [{ deed }, version] = [this, this.last?.version ?? 0];
+    if (deed.kind === "reset")
+      return {
+        kind: "reset",
+        version,
+        earliest: this.#lowestVersion!,
+        share: deed.id,
+        isLatest: true,
+      };
     if (deed.kind !== "try" || !this.writes) return undefined;
     const kind = deed.aim.kind === "erase" ? "erase" : deed.onlyFrom === undefined ? "key" : "password";
-    return { kind, version: this.last!.version!, share: deed.exchange.share, isLatest: true };
+    return { kind, version, earliest: version, share: deed.exchange.share, isLatest: true };
   }
 
   has({ share }: Entry): boolean {
-    return this.deed.kind === "try" && equalBytes(this.deed.exchange.share, share);
+    return equalBytes(this.entry?.share ?? new Uint8Array(), share);
   }
 
   leaves(sealed: Sealed): void {
     if (this.last !== sealed) [this.last, this.inDoubt] = [sealed, this.inDoubt + 1];
-    if (this.deed.kind === "try") this.#lowestVersion ??= sealed.version;
+    this.#lowestVersion ??= sealed.version;
   }
 
   /** Another write leaves. Of two that name one version, only one can take effect. */
   follow({ version = Infinity }: Sealed): void {
-    this.isFollowed ||= version > (this.#lowestVersion ?? 0);
+    this.isFollowed ||= this.deed.kind !== "try" || version > this.#lowestVersion!;
   }
 
-  /** The record is at `version` and this try has had no effect, so whatever it does comes after all writes so far. */
+  /** The record is at `version` and this has had no effect, so whatever it does comes after all writes so far. */
   foundUnseenAt(version: number): void {
     [this.isFollowed, this.#lowestVersion] = [false, version];
   }

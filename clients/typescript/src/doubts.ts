@@ -13,10 +13,8 @@ export type Intent = { whole: string; current: string; next: string };
 export class Doubts {
   /** The same request takes its attempt up again, at no second guess. The oldest is first. */
   #attempts: { intent: Intent; attempt: Attempt }[] = [];
-  /** The writing tries, of this process and of earlier ones. The oldest is first. */
+  /** The writing tries and resets, of this process and of earlier ones. The oldest is first. */
   #entries: Entry[] = [];
-  /** The resets that the app has been warned of. */
-  readonly #toldOf = new WeakSet<Sealed>();
   /** The app has been told that the password of this version still holds, and not since that it may be another. */
   resumedAt?: number;
 
@@ -63,23 +61,14 @@ export class Doubts {
   changesBefore(version: number, { whole, current }: Intent): Entry[] {
     return this.#entries.filter((entry) => {
       const known = this.#attempts.find(({ attempt }) => attempt.has(entry))?.intent;
-      const mayMatter = !known || (known.current === current && known.whole !== whole);
-      return (
-        (entry.kind === "password" || this.isPastResuming(version)) && entry.version < version && mayMatter
-      );
+      const mayMatter =
+        !known ||
+        (entry.kind === "reset"
+          ? known.next !== current
+          : known.current === current && known.whole !== whole);
+      const setsPassword = entry.kind === "password" || entry.kind === "reset";
+      return (setsPassword || this.isPastResuming(version)) && entry.earliest < version && mayMatter;
     });
-  }
-
-  /** The same for resets, of which the app has not been warned. No box can be asked what became of one. */
-  resetsBefore(version: number, { current }: Intent): Sealed[] {
-    return this.#attempts
-      .filter(({ intent, attempt }) => attempt.deed.kind === "reset" && intent.next !== current)
-      .map(({ attempt }) => attempt.last!)
-      .filter((sealed) => sealed.version! < version && !this.#toldOf.has(sealed));
-  }
-
-  toldOf(resets: Sealed[]): void {
-    for (const sealed of resets) this.#toldOf.add(sealed);
   }
 
   forget(attempt: Attempt): void {

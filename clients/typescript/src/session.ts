@@ -126,7 +126,7 @@ export class Session {
     this.#doubts.adopt(entries);
     try {
       for (const entry of this.#doubts.entries.reverse()) {
-        const fate = await this.#tickets.recall(entry.share, this.#credentials, call);
+        const fate = await this.#tickets.recall(entry, this.#credentials, call);
         if (fate.kind === "unseen" && fate.version <= entry.version) {
           this.#doubts.resumedAt = fate.version;
           throw new Stop("not_yet");
@@ -236,7 +236,7 @@ export class Session {
     const { deed } = attempt;
     let resent = attempt.last;
     // A box would say the same to the old `Finish`, but with the count of that day, and not whether it is dead.
-    const recalled = resent && deed.kind === "try" && (await this.#recall(attempt, run));
+    const recalled = resent && attempt.purpose === "exchange" && (await this.#recall(attempt, run));
     if (recalled) return recalled;
     // A reset answers no share, and goes on until its deadline.
     for (let agains = 0; run.finishes < MOST_FINISHES || deed.kind === "reset"; agains++) {
@@ -291,14 +291,12 @@ export class Session {
       throw stop;
     }
     if (attempt.deed.kind === "try" && opened.kind === "exchange") {
-      const resets = this.#doubts.resetsBefore(opened.version, run.intent);
-      const isStale = resets.length > 0 || this.#doubts.isPastResuming(opened.version);
+      const isStale = this.#doubts.isPastResuming(opened.version);
       const mayBeStale = run.isRepeat || isStale || this.#changesBefore(run).length > 0;
       const isBehind = attempt.last && attempt.last.version! < opened.version;
       const recalled = isBehind && mayBeStale && (await this.#recall(attempt, run));
       if (recalled) return recalled;
       if (await this.#hasEarlierChange(run)) throw new Stop("earlier_change");
-      this.#doubts.toldOf(resets);
       if (isStale) throw this.#warning();
       if (opened.version < this.#tickets.highestVersion) return this.#seal(attempt, run);
       if (attempt.isOutdatedBy(opened))
@@ -317,15 +315,16 @@ export class Session {
     }
   }
 
-  /** Asks what became of a try that has left. Gives nothing if it has had no effect, and still may. */
+  /** Asks what became of a try or reset that has left. Gives nothing if it has had no effect, and still may. */
   async #recall(attempt: Attempt, run: Run): Promise<Ending | undefined> {
     const fate = await this.#tickets.recall(
-      (attempt.deed as Try).exchange.share,
+      attempt.entry ?? { share: (attempt.deed as Try).exchange.share },
       this.#credentials,
       run.call,
     );
     if (fate.kind !== "unseen") return this.#take(attempt, fate);
-    if (fate.version <= attempt.last!.version!) return void attempt.foundUnseenAt(fate.version);
+    if (fate.version <= attempt.last!.version! || attempt.deed.kind === "reset")
+      return void attempt.foundUnseenAt(fate.version);
     // A repeated write goes no further: its password was right for a record that is gone, and may be wrong for this
     // one. Any other request goes on as if it began now.
     const isWrite = run.isRepeat && run.request.name !== "recover";
@@ -345,11 +344,12 @@ export class Session {
     return this.#doubts.changesBefore(this.#tickets.highestVersion, intent);
   }
 
-  /** Whether a change of password that this phone never heard the end of has taken effect. */
+  /** Whether a change or reset of the password that this phone never heard the end of has taken effect. */
   async #hasEarlierChange(run: Run): Promise<boolean> {
     for (const entry of this.#changesBefore(run).reverse()) {
-      const fate = await this.#tickets.recall(entry.share, this.#credentials, run.call);
-      this.#doubts.strike(entry, fate.kind === "changed");
+      const fate = await this.#tickets.recall(entry, this.#credentials, run.call);
+      if (fate.kind === "unseen" && fate.version <= entry.version) entry.earliest = fate.version;
+      else this.#doubts.strike(entry, fate.kind === "changed");
       if (fate.kind === "changed") return true;
     }
     return false;
@@ -367,7 +367,7 @@ export class Session {
       // It has taken effect, but perhaps before the other write. Its key need not be the one in force.
       this.#tickets.drop();
       // These stay in doubt, or the next repeat would try a password that they have taken out of force.
-      if (entry && entry.kind !== "key") throw new Stop("earlier_change");
+      if (entry?.kind === "password" || entry?.kind === "erase") throw new Stop("earlier_change");
       return toFailure(new Stop(entry ? "earlier_change" : "overtaken"), true);
     }
     const asked = deed.kind === "try" ? deed.aim.kind : deed.kind;

@@ -8,6 +8,7 @@ import type { Credentials } from "./protocol/credentials.js";
 import { sealOpen, shows } from "./protocol/envelope.js";
 import type { Fleet } from "./protocol/fleet.js";
 import type { Answer, Purpose } from "./protocol/messages.js";
+import type { Entry } from "./protocol/receipt.js";
 
 /** A box honours a ticket for ten minutes. */
 const TICKET_LIFE_MS = 9 * 60_000;
@@ -19,6 +20,7 @@ const ANSWERS_TO: Record<Purpose, Answer["kind"][]> = {
   status: ["active"],
   current_exchange: ["exchange"],
   recall: ["changed", "wrong", "unseen"],
+  recall_reset: ["changed", "unseen"],
 };
 
 export type Opened = Extract<Answer, { kind: "exchange" | "ticket" }>;
@@ -73,9 +75,13 @@ export class Tickets {
     return this.#highestVersion;
   }
 
-  /** Asks what became of the try that has this share. It needs no password, and is never a guess. */
-  async recall(share: Uint8Array, credentials: Credentials, call: Call): Promise<Answer> {
-    const fate = await this.open("recall", credentials, call, share);
+  /** Asks what became of the try that has this share, or of the reset with this id. It is never a guess. */
+  async recall(
+    { share, kind }: Pick<Entry, "share"> & Partial<Entry>,
+    credentials: Credentials,
+    call: Call,
+  ): Promise<Answer> {
+    const fate = await this.open(kind === "reset" ? "recall_reset" : "recall", credentials, call, share);
     if (fate.kind === "unseen") this.#highestVersion = Math.max(this.#highestVersion, fate.version);
     const opened = this.#held?.opened;
     const isOutdated = opened?.kind === "exchange" && opened.version < this.#highestVersion;

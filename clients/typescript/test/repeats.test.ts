@@ -130,9 +130,35 @@ test("a password that a reset in doubt may have replaced is not tried before the
     phone.vault.store(OLD, KEY, DEAR);
     await phone.doubt((account) => account.resetPassword(KEY, NEW), how, isFinish);
     const recover: Request = (account) => account.recover(OLD);
-    assert.equal(await phone.ask(recover, phone.atTheWorstMoment), "refused overtaken");
+    assert.equal(await phone.ask(recover, phone.atTheWorstMoment), "refused earlier_change");
     assert.equal(await phone.ask((account) => account.recover(NEW)), "key 10");
     assert.equal(await phone.ask(recover), "wrong 9");
+  }
+});
+
+test("a reset that was sent again under the version that it made is recalled too, also by a new process", async () => {
+  for (const restarts of [false, true]) {
+    const phone = new Phone();
+    // One copy takes effect, and another is answered after a reopening.
+    const said = await phone.ask(
+      (account) => account.resetPassword(KEY, NEW),
+      (heard) => {
+        const [isFirst, answer] = [phone.vault.version === 1, phone.vault.serve(heard)];
+        return !isFinish(heard) ? answer : isFirst ? ANSWER.again : "silence";
+      },
+    );
+    assert.match(said, /^unknown/);
+    if (restarts) {
+      phone.restart();
+      assert.match(
+        await phone.ask(
+          (account) => account.resume(phone.receipt!),
+          () => "silence",
+        ),
+        /^unknown/,
+      );
+    }
+    assert.equal(await phone.ask((account) => account.recover(OLD)), "refused earlier_change");
   }
 });
 

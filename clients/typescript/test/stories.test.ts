@@ -54,7 +54,10 @@ class Story {
   #receipt?: string;
   #serial = 0;
 
-  constructor(private readonly random: () => number) {
+  constructor(
+    private readonly random: () => number,
+    private readonly isForgetful: boolean,
+  ) {
     this.#fleet.seals = false;
     this.#fleet.stretchMs = STRETCH_MS;
     this.#vault.store(this.#believed, this.#newKey());
@@ -122,8 +125,13 @@ class Story {
       free(`enroll ${key[0]}`, (account, options) => account.enroll(believed, key, options));
     const reset = (held = this.#truth!.key) =>
       free(`reset ${held[0]}`, (account, options) => account.resetPassword(held, believed, options));
+    const forget = (held = this.#truth!.key, next = this.#newPassword()) =>
+      free(`reset ${held[0]} to ${next} from`, (account, options) =>
+        account.resetPassword(held, next, options),
+      );
+    const resets = this.isForgetful ? [forget, forget, forget, forget] : [reset];
     const kinds = this.#vault.record
-      ? [recover, recover, change, change, change, replace, replace, erase, reset]
+      ? [recover, recover, change, change, change, replace, replace, erase, ...resets]
       : [enroll, enroll, recover];
     const chosen = this.#pick(kinds)();
     return this.#pending.find(({ name }) => name === chosen.name) ?? chosen;
@@ -162,9 +170,6 @@ class Story {
     const onReceipt = (receipt: string) => void (this.#receipt = receipt);
     this.#account = this.#fleet.account({ deadlineMs: DEADLINE_MS, onReceipt }, this.#pick(COSTS), COST);
     this.#pending = [];
-    // A reset has no receipt. The guide has a new process repeat it until it is settled, and this stands for that.
-    this.#held = this.#held.filter((heard) => !this.#owners.get(idIn(heard))!.name.startsWith("reset"));
-    this.#learnOfAReset();
     const receipt = this.#receipt;
     if (!receipt) return;
     const latest = decodeReceipt(receipt, { fleet: FLEET_ID, account: "ana" })!.find(
@@ -208,9 +213,9 @@ class Story {
     this.#pending = this.#pending.filter((other) => other !== wish);
     const obstacle = "obstacle" in outcome ? outcome.obstacle : undefined;
     // A write that another has followed is over, and to ask again is to ask for a new one.
-    const isOver = wish.isFree
+    const isOver = wish.name.startsWith("enroll")
       ? obstacle === "overtaken"
-      : obstacle === "earlier_change" && wish.name.startsWith("key");
+      : obstacle === "earlier_change" && /^(key|reset)/.test(wish.name);
     if (outcome.result === "unknown" && !isOver) this.#pending.push(wish);
     this.#hear(`${wish.name} (${fault}, ${end})`, outcome, wish, guessesBefore);
     if (wasPending && fault === "none" && end === "wait" && outcome.result === "unknown") {
@@ -258,12 +263,6 @@ class Story {
         if (wish) wish.isVoid = true;
     }
     if (obstacle === "earlier_change") this.#learn();
-    if (outcome.result === "refused" && obstacle === "overtaken") this.#learnOfAReset();
-  }
-
-  #learnOfAReset(): void {
-    const last = this.#vault.done.findLast((id) => id !== "rival");
-    if (last && this.#owners.get(last)!.isFree) this.#learn();
   }
 
   /** Those that the record has had since the present wish's call began. */
@@ -305,14 +304,19 @@ function seeded(state: number): () => number {
   };
 }
 
-test("in random stories no right password costs a guess, no typed one costs two, and every result is true", async () => {
+test("in random stories no right password costs a guess, no typed one costs two, and every result is true", () =>
+  tellStories(false));
+
+test("nor in those of a person who often resets to a new password", () => tellStories(true));
+
+async function tellStories(isForgetful: boolean): Promise<void> {
   const { STORY, STORIES = STORY ? 1 : 40 } = process.env;
   for (let seed = Number(STORY ?? 0), left = Number(STORIES); left-- > 0; seed++) {
     // The client's jitter is part of the story. This file has a process to itself.
     Math.random = seeded(seed);
-    const story = new Story(Math.random);
+    const story = new Story(Math.random, isForgetful);
     await story.tell().catch((cause) => {
       throw new Error(`story ${seed}: ${cause.message}\n${story.log.join("\n")}`, { cause });
     });
   }
-});
+}

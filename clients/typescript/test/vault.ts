@@ -26,7 +26,7 @@ import {
 
 const [TRY, ENROLL, RESET] = [0, 1, 2];
 const [RECOVER, CHANGE] = [0, 1];
-const [WRITE, STATUS, RECALL] = [1, 2, 4];
+const [WRITE, STATUS, RECALL, RECALL_RESET] = [1, 2, 4, 5];
 
 export function secretsOf(password: string, cost = COST): Secrets {
   const pepper = new Pepper(PEPPER, OWNER);
@@ -79,8 +79,8 @@ export class Vault {
   #open(reader: Reader): Uint8Array {
     for (const _ of ["account", "token"]) reader.bytes(reader.varint());
     const [purpose, ticket] = [reader.byte(), ticketWith(this.record?.pepperCheck, this.era, this.version)];
-    if (purpose === RECALL) {
-      const id = hex(reader.bytes(32));
+    if (purpose === RECALL || purpose === RECALL_RESET) {
+      const id = hex(reader.bytes(purpose === RECALL ? 32 : 16));
       if (this.done.includes(id)) return ANSWER.changed;
       if (this.wrong.includes(id)) return join(3, this.guessesLeft);
       return this.guessesLeft === 0 ? ANSWER.locked : ANSWER.unseen(this.version);

@@ -121,6 +121,8 @@ pub struct ResetArgs {
     /// The backup key that the account holds, as 64 hex digits or 32 bytes.
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
+    #[arg(long, value_name = "RECEIPT", help = AFTER)]
+    after: Option<String>,
 }
 
 pub fn enroll(args @ EnrollArgs { person, .. }: &EnrollArgs) -> Result<ExitCode> {
@@ -156,22 +158,34 @@ pub fn change_password(ChangeArgs { person, after }: &ChangeArgs) -> Result<Exit
     person.report(&person.call_after(after, change)?, None)
 }
 
-pub fn reset_password(ResetArgs { person, key_file }: &ResetArgs) -> Result<ExitCode> {
+pub fn reset_password(
+    ResetArgs {
+        person,
+        key_file,
+        after,
+    }: &ResetArgs,
+) -> Result<ExitCode> {
     let key = read_key(key_file)?;
     let reset = async |account: &mut Account| {
         let new = person.password(account, NEW_PASSWORD).await?;
         Ok(account.reset_password(&key, new).await)
     };
-    person.report(&person.call(reset)?, None)
+    person.report(&person.call_after(after, reset)?, None)
 }
 
-pub fn repair(ResetArgs { person, key_file }: &ResetArgs) -> Result<ExitCode> {
+pub fn repair(
+    ResetArgs {
+        person,
+        key_file,
+        after,
+    }: &ResetArgs,
+) -> Result<ExitCode> {
     let key = read_key(key_file)?;
     let repair = async |account: &mut Account| {
         let new = person.password(account, NEW_PASSWORD).await?;
         Ok(account.repair(&key, new).await)
     };
-    person.report(&person.call(repair)?, None)
+    person.report(&person.call_after(after, repair)?, None)
 }
 
 pub fn erase(ChangeArgs { person, after }: &ChangeArgs) -> Result<ExitCode> {
@@ -403,7 +417,7 @@ impl fmt::Display for Ended {
             ),
             (None, Outcome::Unknown { .. }) => write!(
                 f,
-                "\nYou may run this again, and should if it sets a password: until then either one may be in force. \
+                "\nYou may run this again. \
                 A mistyped password may be counted even after `status` says it was not, and to mistype again is another guess."
             ),
             (None, _) => Ok(()),

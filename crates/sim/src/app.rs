@@ -40,6 +40,8 @@ pub struct Apps {
     senders: BTreeMap<usize, (usize, CallId, Option<Way>)>,
     /// For each envelope that is a recall, the share that it asks about.
     recalls: BTreeMap<usize, Share>,
+    /// The envelopes that ask what became of a reset.
+    pub reset_recalls: BTreeSet<usize>,
     /// The tries of which an app has heard that they had no effect, and never will.
     pub dead: BTreeSet<Share>,
 }
@@ -117,6 +119,7 @@ impl Apps {
             phones: Vec::new(),
             senders: BTreeMap::new(),
             recalls: BTreeMap::new(),
+            reset_recalls: BTreeSet::new(),
             dead: BTreeSet::new(),
         }
     }
@@ -300,6 +303,10 @@ impl World {
             Asking::Finish(ref finish, version) if let Finish::Try(typed) = &**finish => {
                 self.apps.phones[index].proved = version;
                 Some(self.follow_try(index, call, typed.clone())?)
+            }
+            Asking::Open(Purpose::RecallReset(_)) => {
+                self.apps.reset_recalls.insert(self.clients.envelopes.len());
+                None
             }
             Asking::Open(Purpose::Recall(share)) => {
                 let envelope = self.clients.envelopes.len();

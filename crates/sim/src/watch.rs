@@ -393,7 +393,7 @@ impl World {
         let resets = matches!(
             self.clients.calls[self.clients.envelopes[envelope].call].op,
             Op::Reset(_)
-        );
+        ) || self.apps.reset_recalls.contains(&envelope);
         match answer {
             Answer::Exchange { .. }
             | Answer::Ticket(_)

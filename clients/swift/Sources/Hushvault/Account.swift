@@ -14,7 +14,7 @@ public final class Account: Sendable {
     ///   - name: What the app itself knows and remembers, never something that came with the credentials. Whoever
     ///     can change the name under which an app enrolls gets ten more guesses at its password.
     ///   - onObstacle: Hears within two seconds why a call is still waiting, off the main thread.
-    ///   - onReceipt: Gets a receipt before a change or an erasure leaves the phone, off the main thread. It must have
+    ///   - onReceipt: Gets a receipt before a change, reset or erasure leaves the phone, off the main thread. It must have
     ///     stored it when it returns. With it a later process can `resume`. It holds no secret.
     public init(
         client: Client,

@@ -4,7 +4,7 @@ import { Reader, text, varint } from "./encoding.js";
 import type { Stretching } from "./fleet.js";
 import { join } from "./primitives.js";
 
-const PURPOSES = ["exchange", "write", "status", "current_exchange", "recall"] as const;
+const PURPOSES = ["exchange", "write", "status", "current_exchange", "recall", "recall_reset"] as const;
 const FINISHES = ["try", "enroll", "reset", "delete"] as const;
 const AIMS = ["recover", "change", "erase"] as const;
 // prettier-ignore
@@ -26,7 +26,7 @@ export type Purpose = (typeof PURPOSES)[number];
 export type Denial = (typeof DENIALS)[number];
 export type Objection = (typeof OBJECTIONS)[number];
 
-/** Only a recall has a `share`. */
+/** Only a recall has a `share`, which for a reset is its id. */
 export type Open = { account: string; token: string; purpose: Purpose; share?: Uint8Array };
 
 export type NewRecord = {

@@ -1,4 +1,4 @@
-// A receipt: the writing tries that are not settled, as text that an app keeps for its next process. It has no secret.
+// A receipt: the unsettled writing tries and resets, as text that an app keeps for its next process. It has no secret.
 
 import { equalBytes, bytesToNumberBE, numberToBytesBE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
@@ -7,15 +7,18 @@ import { Reader } from "./encoding.js";
 import type { Owner } from "./fleet.js";
 import { join } from "./primitives.js";
 
-const KINDS = ["password", "key", "erase"] as const;
+const KINDS = ["password", "key", "erase", "reset"] as const;
 const LATEST = 128;
 const CHECK_BYTES = 4;
 export const MOST_ENTRIES = 10;
 
 export type Entry = {
   kind: (typeof KINDS)[number];
-  /** The last version under which it was proved. */
+  /** The last version under which it was sent. */
   version: number;
+  /** It has replaced no earlier one. A reset goes from version to version with no recall, so this may be lower. */
+  earliest: number;
+  /** Or a reset's id. */
   share: Uint8Array;
   /** No other write has left the phone since. */
   isLatest: boolean;
@@ -26,7 +29,12 @@ const checkOf = (entries: Uint8Array, { fleet, account }: Owner) =>
 
 export function encodeReceipt(entries: Entry[], owner: Owner): string {
   const encode = ({ kind, version, share, isLatest }: Entry) =>
-    join(KINDS.indexOf(kind) + (isLatest ? LATEST : 0), numberToBytesBE(version, 4), share);
+    join(
+      KINDS.indexOf(kind) + (isLatest ? LATEST : 0),
+      numberToBytesBE(version, 4),
+      share,
+      new Uint8Array(32 - share.length),
+    );
   const bytes = join(...entries.map(encode));
   return bytesToHex(join(bytes, checkOf(bytes, owner)));
 }
@@ -42,7 +50,9 @@ export function decodeReceipt(text: string, owner: Owner): Entry[] | undefined {
       const kind = KINDS[first % LATEST];
       if (!kind || entries.length === MOST_ENTRIES) return undefined;
       const version = Number(bytesToNumberBE(reader.bytes(4)));
-      entries.push({ kind, version, share: reader.bytes(32), isLatest: first >= LATEST });
+      const [earliest, length] = kind === "reset" ? [0, 16] : [version, 32];
+      entries.push({ kind, version, earliest, share: reader.bytes(length), isLatest: first >= LATEST });
+      if (reader.bytes(32 - length).some(Boolean)) return undefined;
     } while (reader.rest.length > 0);
     return entries;
   } catch {

@@ -112,7 +112,7 @@ impl Account {
         self.tell = Some(Box::new(tell));
     }
 
-    /// `keep` gets a receipt before a change or an erasure leaves the phone, and must have stored it when it returns.
+    /// `keep` gets a receipt before a change, reset or erasure leaves the phone, and must have stored it when it returns.
     /// With it a later process can [`resume`](Self::resume). It holds no secret.
     pub fn on_receipt(&mut self, keep: impl FnMut(&str) + Send + 'static) {
         self.keep = Some(Box::new(keep));

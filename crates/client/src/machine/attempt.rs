@@ -6,7 +6,7 @@ use hushvault_protocol::Version;
 use hushvault_protocol::exchange::{Binding, Share};
 use hushvault_protocol::wire::{self, Aim, Enroll, Finish, Reset};
 
-use super::receipt::{Entry, Kind};
+use super::receipt::{Entry, Kind, padded};
 use crate::Stretching;
 
 /// A false box gets one uncounted guess for each share that it has answered, so a call answers no more.
@@ -24,8 +24,6 @@ pub struct Attempt {
     pub first_version: Option<Version>,
     /// Another write has left the phone since this one did, and may have replaced its record.
     pub is_followed: bool,
-    /// Since this reset last left the phone, a try has been refused on its account.
-    pub has_warned: bool,
 }
 
 pub enum Deed {
@@ -59,7 +57,6 @@ impl Attempt {
             version: 0,
             first_version: None,
             is_followed: false,
-            has_warned: false,
         }
     }
 
@@ -71,10 +68,20 @@ impl Attempt {
         }
     }
 
-    /// Only a try that writes has one.
+    /// Only a reset has one, or a try that writes.
     pub fn entry(&self) -> Option<Entry> {
-        let Deed::Try { aim, only_from, .. } = &self.deed else {
-            return None;
+        let (aim, only_from) = match &self.deed {
+            Deed::Try { aim, only_from, .. } => (aim, only_from),
+            Deed::Reset(reset) => {
+                return Some(Entry {
+                    kind: Kind::Reset,
+                    is_latest: true,
+                    version: self.version,
+                    earliest: self.first_version?,
+                    share: padded(reset.id),
+                });
+            }
+            Deed::Enroll(_) | Deed::Delete => return None,
         };
         let kind = match aim {
             Aim::Recover => return None,
@@ -86,6 +93,7 @@ impl Attempt {
             kind,
             is_latest: true,
             version: self.version,
+            earliest: self.version,
             share: self.share()?,
         })
     }

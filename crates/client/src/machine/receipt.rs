@@ -1,8 +1,10 @@
-//! The writing tries that are not settled, in a form that may outlive the app's process.
+//! The writing tries and the resets that are not settled, in a form that may outlive the app's process.
 //!
 //! Nothing here is secret. A share tells nothing of its password without `x`, which stays in memory.
 
 use hushvault_protocol::exchange::{Binding, Share};
+use hushvault_protocol::reset::ResetId;
+use hushvault_protocol::wire::Purpose;
 use hushvault_protocol::{GUESSES, Version};
 use sha2::{Digest, Sha256};
 
@@ -10,12 +12,13 @@ const ENTRY: usize = 37;
 const CHECK: usize = 4;
 const LATEST: u8 = 128;
 
-/// What a try replaces, if its password is right.
+/// What a try replaces, if its password is right. Or else the entry is a reset's.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
     Password,
     Key,
     Erasure,
+    Reset,
 }
 
 #[derive(Clone, Copy)]
@@ -23,9 +26,27 @@ pub struct Entry {
     pub kind: Kind,
     /// No other write has left the phone since, so this is the one that the app asks about.
     pub is_latest: bool,
-    /// The highest that it was proved against.
+    /// The highest that it was sent against.
     pub version: Version,
+    /// It has replaced no earlier one. A reset goes from version to version with no recall, so this may be lower.
+    pub earliest: Version,
     pub share: Share,
+}
+
+impl Entry {
+    pub fn recall(&self) -> Purpose {
+        match self.kind {
+            Kind::Reset => {
+                Purpose::RecallReset(ResetId(std::array::from_fn(|at| self.share.0[at])))
+            }
+            _ => Purpose::Recall(self.share),
+        }
+    }
+}
+
+/// What a reset's entry has in place of a share.
+pub fn padded(id: ResetId) -> Share {
+    Share(std::array::from_fn(|at| *id.0.get(at).unwrap_or(&0)))
 }
 
 /// The oldest first.
@@ -37,7 +58,7 @@ impl Receipt {
         self.0.iter().rev().copied()
     }
 
-    /// A write is about to leave. Only a try has an entry.
+    /// A write is about to leave. An enrollment or a deletion has no entry.
     pub fn note(&mut self, entry: Option<Entry>) {
         self.0.iter_mut().for_each(|old| old.is_latest = false);
         if let Some(entry) = entry {
@@ -49,6 +70,14 @@ impl Receipt {
 
     pub fn remove(&mut self, share: Share) -> Option<Entry> {
         self.0.extract_if(.., |entry| entry.share == share).next()
+    }
+
+    /// The account is at this version, and that write has had no effect. Whether it still may.
+    pub fn keep_if_alive(&mut self, share: Share, version: Version) -> bool {
+        self.0
+            .retain(|entry| entry.share != share || entry.version >= version);
+        let alive = self.0.iter_mut().find(|entry| entry.share == share);
+        alive.map(|entry| entry.earliest = version).is_some()
     }
 
     /// A write has replaced this version, so none that was made against it or an earlier one matters any more.
@@ -93,11 +122,18 @@ impl Receipt {
             return None;
         }
         let entry = |&[flags, a, b, c, d, ref share @ ..]: &[u8; ENTRY]| {
-            let kinds = [Kind::Password, Kind::Key, Kind::Erasure];
+            let kinds = [Kind::Password, Kind::Key, Kind::Erasure, Kind::Reset];
+            let kind = *kinds.get(usize::from(flags % LATEST))?;
+            let version = u32::from_be_bytes([a, b, c, d]).try_into().ok()?;
+            // No answer would settle such an entry.
+            if kind == Kind::Reset && !share.ends_with(&[0; 16]) {
+                return None;
+            }
             Some(Entry {
-                kind: *kinds.get(usize::from(flags % LATEST))?,
+                kind,
                 is_latest: flags >= LATEST,
-                version: u32::from_be_bytes([a, b, c, d]).try_into().ok()?,
+                version,
+                earliest: if kind == Kind::Reset { 0 } else { version },
                 share: Share(*share),
             })
         };

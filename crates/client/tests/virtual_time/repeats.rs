@@ -5,7 +5,7 @@ use hushvault_client::{BackupKey, Obstacle, Options, Outcome, Stretching};
 use hushvault_protocol::wire::{Aim, Answer};
 
 use crate::hostile::{at_finish, deliver_everything, is_unknown};
-use crate::requests::{DEARER, change_to, key_of};
+use crate::requests::{DEARER, change_to, key_of, reset_to};
 use crate::vault::{KEY, PASSWORD, record};
 use crate::world::{Conduct, NONE, World, at_home, credentials, honest, is_finish, ms, typed};
 
@@ -24,6 +24,10 @@ fn replace() -> AppRequest {
         password: typed(PASSWORD),
         key: BackupKey::new([6; 32]),
     }
+}
+
+fn reset() -> AppRequest {
+    reset_to(NEW)
 }
 
 fn erase() -> AppRequest {
@@ -295,14 +299,13 @@ fn a_write_that_was_proved_against_two_versions_is_followed_by_one_to_the_second
 
 #[test]
 fn the_password_that_a_reset_in_doubt_may_have_replaced_is_not_tried_before_the_app_is_warned() {
-    let reset = || AppRequest::ResetPassword {
-        key: BackupKey::new(KEY),
-        new: typed(NEW),
-    };
     let mut world = World::usual();
     lose_the_answer(&mut world, reset());
     assert_eq!(key_of(world.recover(NEW)), KEY);
-    assert!(is_refused(&world.recover(PASSWORD), Obstacle::Overtaken));
+    assert!(is_refused(
+        &world.recover(PASSWORD),
+        Obstacle::EarlierChange
+    ));
     assert_eq!(world.call(reset()).name(), "changed");
     assert!(world.vault.wrong.is_empty());
 
@@ -314,8 +317,53 @@ fn the_password_that_a_reset_in_doubt_may_have_replaced_is_not_tried_before_the_
         .vault
         .write(Some(record(PASSWORD, Stretching::CHEAP, KEY)));
     world.conduct = honest();
-    assert!(is_refused(&world.recover(PASSWORD), Obstacle::Overtaken));
     assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+    assert!(world.session.receipt().is_none());
+}
+
+#[test]
+fn a_new_process_does_not_try_the_password_that_a_reset_in_doubt_has_replaced() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, reset());
+    world.restart(Stretching::CHEAP);
+    assert_eq!(resume(&mut world).name(), "changed");
+
+    let mut world = World::usual();
+    let held = resume_too_early(&mut world, reset());
+    assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+    world.vault.serve(&held);
+    assert!(is_refused(
+        &world.recover(PASSWORD),
+        Obstacle::EarlierChange
+    ));
+    assert_eq!(key_of(world.recover(NEW)), KEY);
+    assert!(world.vault.wrong.is_empty());
+}
+
+#[test]
+fn a_reset_that_was_sent_again_under_the_version_that_it_made_is_recalled_too() {
+    for restarts in [false, true] {
+        let mut world = World::usual();
+        // One copy takes effect, and another is answered after a reopening.
+        world.conduct = at_finish(|vault, call, _| {
+            (vault.version == 1).then(|| {
+                vault.serve(call);
+                vault.say = Some(Answer::Again);
+                vault.serve(call).1
+            })
+        });
+        assert_eq!(world.call(reset()).name(), "unknown");
+        if restarts {
+            world.restart(Stretching::CHEAP);
+            world.conduct = Box::new(|_, _| Vec::new());
+            assert_eq!(resume(&mut world).name(), "unknown");
+        }
+        world.conduct = honest();
+        assert!(is_refused(
+            &world.recover(PASSWORD),
+            Obstacle::EarlierChange
+        ));
+    }
 }
 
 /// A gateway keeps the write, and a new process hears that it has not taken effect. Gives the call that is kept.
@@ -355,7 +403,7 @@ fn a_new_key_that_arrives_after_a_restart_is_not_taken_for_another_devices() {
     assert_eq!(key_of(world.recover(PASSWORD)), [6; 32]);
 }
 
-/// See `journal/bugs/a-new-process-forgets.md`, for this and the next two.
+/// See `journal/bugs/a-new-process-forgets.md`, for this and the next.
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_typo_that_is_held_back_and_typed_again_in_a_new_process_is_one_guess() {
@@ -369,20 +417,6 @@ fn a_typo_that_is_held_back_and_typed_again_in_a_new_process_is_one_guess() {
     assert_eq!(world.recover("typo").name(), "wrong");
     deliver_everything(&mut world);
     assert!(world.vault.wrong.len() == 1, "known issue: it cost two");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_new_process_does_not_try_the_password_that_a_reset_in_doubt_has_replaced() {
-    let mut world = World::usual();
-    let (key, new) = (BackupKey::new(KEY), typed(NEW));
-    lose_the_answer(&mut world, AppRequest::ResetPassword { key, new });
-    world.restart(Stretching::CHEAP);
-    if world.seen.receipt.is_some() {
-        let _ = resume(&mut world);
-    }
-    let _ = world.recover(PASSWORD);
-    assert!(world.vault.wrong.is_empty(), "known issue: it cost a guess");
 }
 
 #[test]

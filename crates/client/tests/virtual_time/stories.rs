@@ -12,14 +12,14 @@ use hushvault_client::machine::AppRequest;
 use hushvault_client::{BackupKey, Obstacle, Outcome, Password, Stretching};
 use hushvault_edge::packet::Packet;
 use hushvault_protocol::exchange::Share;
-use hushvault_protocol::wire::{Aim, NewRecord, Reply};
+use hushvault_protocol::wire::{Aim, Finish, NewRecord, Reply};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::hostile::deliver_everything;
 use crate::requests::DEARER;
-use crate::vault::{FLEET, KEY, PASSWORD, Vault, binding, pepper, record};
+use crate::vault::{FLEET, KEY, PASSWORD, Vault, binding, name_of, pepper, record};
 use crate::world::{NONE, World, at_home, credentials, is_finish, ms, typed};
 
 const PASSWORDS: [&str; 3] = [PASSWORD, "quince-hedge-7", "medlar-row-9"];
@@ -135,7 +135,7 @@ struct Story {
     /// The password, as far as the person has been told.
     believed: Text,
     typed: Vec<Typed>,
-    /// The typed password and the share of the latest write to have left, if it was a try.
+    /// The typed password and the share of the latest write to have left, if it was a try or a reset.
     latest_write: Option<(usize, Share)>,
     log: Vec<String>,
     results: BTreeSet<String>,
@@ -177,8 +177,8 @@ impl Story {
             self.between_calls();
             let wish = self.wish();
             let mut outcome = self.make(wish);
-            // Neither tries a password, and a reset that arrived unknown to the person would make theirs wrong.
-            while matches!(wish, Wish::Reset(..) | Wish::Enroll(..))
+            // It has no receipt, and tries no password.
+            while matches!(wish, Wish::Enroll(..))
                 && matches!(outcome, None | Some(Outcome::Unknown { .. }))
             {
                 outcome = self.make(wish);
@@ -334,14 +334,18 @@ impl Story {
             let call = Packet::decode(packet)
                 .filter(|it| it.count == 1)
                 .map(|it| it.piece);
-            match call.and_then(|call| self.world.vault.try_in(call)) {
-                Some(Some(tried)) => {
+            match call.and_then(|call| self.world.vault.finish_in(call)) {
+                Some(Finish::Reset(reset)) => {
+                    self.typed[at].shares.push(name_of(&reset.id));
+                    self.latest_write = Some((at, name_of(&reset.id)));
+                }
+                Some(Finish::Try(tried)) => {
                     self.typed[at].shares.push(tried.share);
                     if !matches!(tried.aim, Aim::Recover) {
                         self.latest_write = Some((at, tried.share));
                     }
                 }
-                Some(None) => self.latest_write = None,
+                Some(_) => self.latest_write = None,
                 None => {}
             }
         }
@@ -401,7 +405,7 @@ impl Story {
     fn close(&mut self, at: usize, outcome: &Outcome) {
         use Outcome::{Changed, Enrolled, Erased, Locked, NoAccount, Refused, Unknown};
         self.typed[at].is_open = matches!(outcome, Unknown { reason }
-            if *reason != Obstacle::EarlierChange || !matches!(self.typed[at].wish, Wish::Replace(..)));
+            if *reason != Obstacle::EarlierChange || !matches!(self.typed[at].wish, Wish::Replace(..) | Wish::Reset(..)));
         self.typed[at].is_refused = matches!(outcome, Refused { .. } | NoAccount);
         // After a write of its own is acknowledged, an account starts afresh.
         if matches!(outcome, Changed | Erased | Enrolled { .. } | Locked) {

@@ -8,6 +8,7 @@ use hushvault_client::{AccountId, BackupKey, Password, Stretching};
 use hushvault_edge::password::NewRecordExt;
 use hushvault_protocol::envelope::{Envelope, TicketKey, Unsealer};
 use hushvault_protocol::exchange::{Binding, BoxExchange, Proof, Share};
+use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::{
     Aim, Answer, Finish, Hint, NewRecord, Objection, Purpose, Reply, Try,
@@ -88,6 +89,11 @@ pub fn unsealer(seed: u8) -> Unsealer {
     Unsealer::new(FLEET, &[seed; 32], [seed; 32].into())
 }
 
+/// What stands for a reset among the shares of the writes.
+pub fn name_of(id: &ResetId) -> Share {
+    Share(std::array::from_fn(|at| id.0[at / 2]))
+}
+
 pub fn denied() -> Answer {
     Answer::Denied(Denial::Expired)
 }
@@ -127,12 +133,16 @@ impl Vault {
         self.locked = self.guesses_left() == 0;
     }
 
-    /// `None` unless it is a `Finish`.
-    pub fn try_in(&self, call: &[u8]) -> Option<Option<Try>> {
+    pub fn finish_in(&self, call: &[u8]) -> Option<Finish> {
         let Envelope::Finish(envelope) = Envelope::of(call)? else {
             return None;
         };
-        match self.unsealer.finish::<Contents>(envelope)?.1.message? {
+        self.unsealer.finish::<Contents>(envelope)?.1.message
+    }
+
+    /// `None` unless it is a `Finish`.
+    pub fn try_in(&self, call: &[u8]) -> Option<Option<Try>> {
+        match self.finish_in(call)? {
             Finish::Try(tried) => Some(Some(tried)),
             _ => Some(None),
         }
@@ -213,8 +223,9 @@ impl Vault {
                 guesses_left: self.guesses_left(),
             },
             (Purpose::Recall(share), _) if self.changed.contains(&share) => Answer::Changed,
+            (Purpose::RecallReset(id), _) if self.done.contains(&id.0) => Answer::Changed,
             _ if self.locked => Answer::Locked,
-            (Purpose::Recall(_), _) => Answer::Unseen {
+            (Purpose::Recall(_) | Purpose::RecallReset(_), _) => Answer::Unseen {
                 version: self.version,
             },
             (Purpose::Write, _) => Answer::Ticket(issue(None)),
@@ -271,6 +282,8 @@ impl Vault {
                 }
                 self.write(Some(reset.record));
                 self.done.insert(reset.id.0);
+                self.changed
+                    .insert(*self.last_change.insert(name_of(&reset.id)));
                 Answer::Changed
             }
             Finish::Delete => {

@@ -20,11 +20,7 @@ use crate::{Obstacle, Outcome};
 impl State {
     pub(super) fn answered(&mut self, answer: Answer, turn: &mut Turn) -> Option<Ending> {
         let asked = self.asked.take()?;
-        if let Asked::Open {
-            purpose: Purpose::Recall(share),
-            ..
-        } = asked
-        {
+        if let Some(share) = asked.recalled() {
             match answer {
                 Answer::Unseen { version } => return self.unseen(share, version),
                 Answer::Wrong { .. } | Answer::Changed if self.is_own(share) => {
@@ -40,10 +36,7 @@ impl State {
         }
         match (asked, answer) {
             (Asked::Open { .. }, answer) if let Some(finish) = self.finish_to_repeat(&answer) => {
-                self.courier
-                    .send(finish, COMMIT, self.credentials.clone(), turn);
-                self.asked = Some(Asked::Finish { exchange: None });
-                None
+                self.send_finish(finish, COMMIT, None, turn)
             }
             // The vault may have lost its majority between then and the start of this request, so ask again.
             (Asked::Open { early: true, .. }, Answer::Locked) => None,
@@ -148,7 +141,7 @@ impl State {
             // It has taken effect, but perhaps before the other write. Its key need not be the one in force.
             (deed, Answer::Changed | Answer::Enrolled { .. }) if *is_followed => {
                 let reason = match deed {
-                    Deed::Try { .. } => Obstacle::EarlierChange,
+                    Deed::Try { .. } | Deed::Reset(_) => Obstacle::EarlierChange,
                     _ => Obstacle::Overtaken,
                 };
                 self.ticket = None;
@@ -234,11 +227,11 @@ impl State {
                 Some(self.fail(Obstacle::Overtaken))
             }
             // A reset hears this only if no copy of it is done, and every version that it named is gone.
-            // Earlier tries stay in doubt: one of them may be what erased the record.
+            // Earlier tries and resets stay in doubt: they may have come before the erasure, or be it.
             (_, Answer::NoAccount) => {
                 self.ticket = None;
                 self.doubted
-                    .retain(|(_, earlier)| earlier.share().is_some());
+                    .retain(|(_, earlier)| earlier.share().is_some() || earlier.entry().is_some());
                 self.settle(Outcome::NoAccount)
             }
             (_, Answer::Invalid(flaw)) => {
@@ -309,8 +302,8 @@ impl State {
     pub(super) fn settle(&mut self, outcome: Outcome) -> Option<Ending> {
         let running = self.running.as_mut()?;
         if let Some(attempt) = running.attempt.take() {
-            if let Some(share) = attempt.share() {
-                self.receipt.remove(share);
+            if let Some(entry) = attempt.entry() {
+                self.receipt.remove(entry.share);
             }
             // A right password that only recovers leaves nothing to learn, and must not linger.
             if !matches!(outcome, Outcome::Key { .. }) {

@@ -1,15 +1,15 @@
-//! Learning what became of an earlier try, which takes no password and so can cost no guess.
+//! Learning what became of an earlier try or reset, which takes no password and so can cost no guess.
 //!
-//! A change of password makes its own password wrong. So no proof goes to a later version of the record until the
+//! A change or a reset makes the old password wrong. So no proof goes to a later version of the record until the
 //! phone knows whether a change of its own has made that version.
 
 use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Share;
+use hushvault_protocol::wire::Purpose;
 
-use super::{Ending, Running, State};
-use crate::machine::attempt::Deed;
+use super::{Asked, Ending, Running, State};
 use crate::machine::operation::Goal;
-use crate::machine::receipt::{Entry, Kind};
+use crate::machine::receipt::{Entry, Kind, padded};
 use crate::{Obstacle, Outcome};
 
 /// What a request knows of the attempt that it carries.
@@ -25,25 +25,48 @@ pub(super) enum Standing {
     Dead,
 }
 
+impl Asked {
+    pub(super) fn recalled(&self) -> Option<Share> {
+        match *self {
+            Self::Open {
+                purpose: Purpose::Recall(share),
+                ..
+            } => Some(share),
+            Self::Open {
+                purpose: Purpose::RecallReset(id),
+                ..
+            } => Some(padded(id)),
+            _ => None,
+        }
+    }
+}
+
 impl Running {
     fn share_in_doubt(&self) -> Option<(Share, Version)> {
         let attempt = self.attempt.as_ref().filter(|it| it.unsettled > 0)?;
         Some((attempt.share()?, attempt.version))
     }
+
+    /// A reset is recalled once, when it is taken up. From then on its `Finish` hears all that there is to know.
+    fn reset_taken_up(&self) -> Option<Entry> {
+        let entry = self.attempt.as_ref()?.entry()?;
+        (entry.kind == Kind::Reset && self.standing == Standing::TakenUp).then_some(entry)
+    }
 }
 
 impl State {
-    /// The try to ask about before the request goes on.
-    pub(super) fn to_recall(&self) -> Option<Share> {
+    /// What to ask about before the request goes on.
+    pub(super) fn to_recall(&self) -> Option<Purpose> {
         let running = self.running.as_ref()?;
+        if let Some(reset) = running.reset_taken_up() {
+            return Some(reset.recall());
+        }
         let own = running.share_in_doubt();
         let earlier = self.receipt.newest_first().find(|entry| {
             let is_own = own.is_some_and(|(share, _)| share == entry.share);
             running.operation.goal == Goal::Resume || !is_own && self.may_outdate(running, entry)
         });
-        let is_unsure = earlier.is_some()
-            || self.is_past_resuming(running)
-            || !self.resets_passed(running).is_empty();
+        let is_unsure = earlier.is_some() || self.is_past_resuming(running);
         let own = own.filter(|(_, version)| match running.standing {
             _ if running.is_stuck => true,
             Standing::New => *version < self.highest_version && is_unsure,
@@ -51,7 +74,7 @@ impl State {
             Standing::Alive => *version < self.highest_version,
             Standing::Dead => false,
         });
-        (own.map(|(share, _)| share)).or(earlier.map(|entry| entry.share))
+        (own.map(|(share, _)| Purpose::Recall(share))).or(earlier.map(|entry| entry.recall()))
     }
 
     /// Whether this request would try a password on a later record than `not_yet` spoke of.
@@ -63,13 +86,18 @@ impl State {
     /// Whether that write may have replaced the password that this request is about to try, or be taken for another
     /// device's that has.
     fn may_outdate(&self, running: &Running, entry: &Entry) -> bool {
-        let had_another = self.doubted.iter().any(|(intent, attempt)| {
-            attempt.share() == Some(entry.share) && !intent.tries_as(&running.operation.intent)
+        let is_harmless = self.doubted.iter().any(|(intent, attempt)| {
+            attempt.entry().is_some_and(|it| it.share == entry.share)
+                && match entry.kind {
+                    Kind::Reset => intent.leads_to(&running.operation.intent),
+                    _ => !intent.tries_as(&running.operation.intent),
+                }
         });
         running.operation.tries_a_password()
-            && (entry.kind == Kind::Password || self.is_past_resuming(running))
-            && entry.version < self.highest_version
-            && !had_another
+            && (matches!(entry.kind, Kind::Password | Kind::Reset)
+                || self.is_past_resuming(running))
+            && entry.earliest < self.highest_version
+            && !is_harmless
     }
 
     /// Another write is in the way. The fleet knows whether a try that has left came first, so ask it.
@@ -79,29 +107,12 @@ impl State {
         (!running.is_stuck).then(|| self.fail(Obstacle::Overtaken))
     }
 
-    /// The same for the resets in doubt, by their place. No box can be asked about one, so the app is warned, once.
-    fn resets_passed(&self, running: &Running) -> Vec<usize> {
-        let has_passed = |at: &usize| {
-            let (intent, attempt) = &self.doubted[*at];
-            running.operation.tries_a_password()
-                && matches!(attempt.deed, Deed::Reset(_))
-                && attempt.version < self.highest_version
-                && !attempt.has_warned
-                && !intent.leads_to(&running.operation.intent)
-        };
-        (0..self.doubted.len()).filter(has_passed).collect()
-    }
-
     /// With nothing left to recall, a request stops if its password may be wrong by now.
     pub(super) fn refuse_if_overtaken(&mut self) -> Option<Ending> {
         let (running, reason) = (self.running.as_ref()?, Obstacle::Overtaken);
         let is_over = running.standing == Standing::Dead || running.operation.goal == Goal::Resume;
-        let resets = self.resets_passed(running);
-        let is_stale = self.is_past_resuming(running) || !resets.is_empty();
+        let is_stale = self.is_past_resuming(running);
         self.resumed_at.take_if(|_| is_over || is_stale);
-        for at in &resets {
-            self.doubted[*at].1.has_warned = true;
-        }
         match is_over {
             true => self.settle(Outcome::Refused { reason }),
             false => is_stale.then(|| self.fail(reason)),
@@ -109,8 +120,12 @@ impl State {
     }
 
     pub(super) fn is_own(&self, share: Share) -> bool {
-        let own = self.running.as_ref().and_then(Running::share_in_doubt);
-        own.is_some_and(|(own, _)| own == share)
+        self.running.as_ref().is_some_and(|running| {
+            running
+                .share_in_doubt()
+                .is_some_and(|(own, _)| own == share)
+                || running.reset_taken_up().is_some()
+        })
     }
 
     /// The try has had no effect so far, and the account is at this version.
@@ -120,12 +135,12 @@ impl State {
         self.ticket
             .take_if(|held| held.record.is_some_and(|record| record.version < highest));
         if !self.is_own(share) {
-            let is_alive = |entry: Entry| entry.share == share && entry.version >= highest;
-            if self.receipt.newest_first().any(is_alive) {
+            if self.receipt.keep_if_alive(share, highest)
+                && self.running.as_ref()?.operation.goal == Goal::Resume
+            {
                 self.resumed_at = Some(highest);
                 return Some(self.fail(Obstacle::NotYet));
             }
-            self.receipt.remove(share);
             return None;
         }
         let running = self.running.as_mut()?;
@@ -133,7 +148,7 @@ impl State {
         if std::mem::take(&mut running.is_stuck) && attempt.version >= highest {
             return Some(self.fail(Obstacle::Overtaken));
         }
-        if attempt.version >= highest {
+        if attempt.version >= highest || attempt.share().is_none() {
             // If it takes effect from here on, it does so after every write that has.
             (running.standing, attempt.is_followed) = (Standing::Alive, false);
             attempt.first_version = Some(highest);
@@ -154,7 +169,7 @@ impl State {
             .then_some(Ending::With(Outcome::Wrong { guesses_left }))
     }
 
-    /// A try of the receipt's has taken effect.
+    /// A write of the receipt's has taken effect.
     pub(super) fn earlier_took_effect(&mut self, share: Share) -> Option<Ending> {
         let (entry, running) = (self.receipt.remove(share)?, self.running.as_ref()?);
         self.receipt.remove_through(entry.version);

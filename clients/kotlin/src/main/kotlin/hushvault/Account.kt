@@ -8,7 +8,7 @@ package hushvault
  *
  * @param name what the app itself knows and remembers, never something that came with the credentials. Whoever can
  *   change the name under which an app enrolls gets ten more guesses at its password.
- * @param onReceipt gets a receipt before a change or an erasure leaves the phone, on that call's thread. It must have
+ * @param onReceipt gets a receipt before a change, reset or erasure leaves the phone, on that call's thread. It must have
  *   stored it when it returns, and must not throw. With it a later process can [resume]. It holds no secret.
  * @param onObstacle hears within two seconds why a call is still waiting, on that call's thread. It must not throw.
  * @throws SetupException if the credentials are for another name or fleet. Nothing is sent.
