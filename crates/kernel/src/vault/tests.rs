@@ -4,7 +4,7 @@ use std::rc::Rc;
 use super::*;
 use crate::base::hardware::{Marks, Position};
 use crate::base::{PublicKey, Signature};
-use crate::charter::amendment::CharterCommand;
+use crate::charter::amendment::{Amendment, CharterCommand, Provision};
 use crate::charter::order::{OrderId, SignedOrder};
 use crate::disk::journal::{Done, Job, JournalJob, LogCopy};
 use crate::fixtures::{context, incarnation, order};
@@ -275,7 +275,7 @@ fn a_chip_is_admitted_only_on_the_first_claim_that_is_committed_for_it() {
 }
 
 #[test]
-fn a_stand_in_is_not_awaited_once_it_votes_nor_after_a_reopening() {
+fn a_stand_in_is_not_awaited_once_it_votes_nor_after_a_reopening_unless_its_seat_changes_hands() {
     let (mut vault, mut signed, _) = box_with(NAMED, Rc::default());
     let claim = PublicKey([1; 32]);
     vault.enter(1);
@@ -301,6 +301,15 @@ fn a_stand_in_is_not_awaited_once_it_votes_nor_after_a_reopening() {
         vault.admit_by_log(SEAT_1, claim),
         Err(Unwelcome::NotAwaited)
     );
+    let (seat, chip) = (1, PublicKey([7; 32]));
+    vault.logs[0].ledger.assume_amended(&Amendment {
+        fleet: vault.cx.keys.fleet(),
+        serial: 1,
+        change: Provision::NewChip { seat, chip },
+    });
+    let new = vault.in_force().tenure(seat);
+    enact(&mut vault, CharterCommand::Claimed(new, claim));
+    assert_eq!(vault.admit_by_log(new, claim), Ok(()));
 }
 
 /// Its links stay up, so a new chip's order would count on its vote.

@@ -142,6 +142,10 @@ impl Ledgers {
 }
 
 impl Ledger {
+    pub(crate) fn assume_amended(&mut self, amendment: &crate::charter::amendment::Amendment) {
+        self.in_force = self.in_force.preview(amendment).unwrap();
+    }
+
     pub(crate) fn begin_next_entry(&mut self) {
         self.tip.through.index += 1;
     }
