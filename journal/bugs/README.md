@@ -96,10 +96,10 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 ## Right passwords that were refused
 
 - [Calls ended `unknown` on an account that was being rewritten](rewritten-account.md)
-- [A reset in doubt can outlast one that was under way beside it](joined-reset-is-outlasted.md) \*
+- [A reset in doubt could outlast one that was under way beside it](joined-reset-is-outlasted.md)
 - [The loser of two changes of password ended `unknown`](rival-password-change.md)
 - [A call that raced an erasure ended `unknown`](overtaken-by-erase.md)
-- [A write can lose every race on an account that others keep rewriting](writes-that-lose-every-race.md) \*
+- [A call could lose every race on an account that others kept rewriting](writes-that-lose-every-race.md)
 - [Strangers spend the allowance for good](spent-allowance.md)
 - [A spent allowance refuses resets](spent-allowance-refuses-resets.md)
 - [One wrong try is charged by every lane](charged-five-times.md)

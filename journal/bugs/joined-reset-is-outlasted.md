@@ -1,15 +1,15 @@
-# A reset in doubt can outlast one that was under way beside it
+# A reset in doubt could outlast one that was under way beside it
 
-**This is open.** It came with [the joining of resets](rewritten-account.md).
+**How it showed.** By reading, and in a kernel test. Two devices reset one account at once. The first one's `finish` was held up, and its call ended `unknown`. The old password was then seen to work.
+Then both `finish` calls arrived, and the second [joined](rewritten-account.md) the first. The second heard `changed`, and the first's password stayed. That is linearizable, but
+[the rule for histories](../../docs/history.md) is stricter: a call in doubt takes effect before the record's next version, or never.
 
-**How it shows.** By reading, and in a kernel test. Two devices reset one account at once, just after a third write. The first one's `finish` is held up, and its call ends `unknown`. The old password is then seen to work.
-Then both `finish` calls arrive, and the second joins the first. The second hears `changed`, and the first's password stays. The key and the count are safe, and either device can reset again.
+**Cause.** A reset that joined counted as the earlier of the two. Nothing showed that the other's phone was still there when the old record went.
 
-The calls overlap, so this is linearizable. But [the rule for histories](../../docs/history.md) is stricter: a call in doubt takes effect before the record's next version, or never. Here it took effect just after it.
+**Fix.** Joins are gone, with their facts in the ledger. A [line](writes-that-lose-every-race.md) alone would not do, since resets may come faster than they settle.
+So the reset that wins is asked for one more `finish`, under a ticket for the version that it made. Only then may those that were under way beside it hear `changed`, as having come just before it.
+They write nothing, and take no version. Meanwhile they race for the next version, in case its phone is gone: a first design had them wait for it, and the older audit found seven calls unserved on slow disks. [The proofs](../../docs/proofs.md#changes) have the conditions.
 
-**Cause.** A reset that joins counts as the earlier of the two. Its ticket shows that it began before the other's phone left. Nothing shows that the old record was gone by then.
+**Cost.** A reset that another has waited for takes one more round trip and commit. An `open` has a new purpose, `reset`: the simulator's seed 30 showed that a ticket which waited for another kind of call must not count. An account's past has lost a field, within version 3 of the disk and the links.
 
-**What was tried.** Nothing was built. If the one that joins counted as the later, a reset that was given up could outlast any other. No box knows whether a phone still waits, and hosts set the clocks.
-Without joins the rule holds, but resets on an account that is being rewritten end `unknown` with no fault at all. We kept the joins, since that was the worse bug: this one takes two calls that a gateway holds back, and leaves a history that is linearizable.
-
-**Test.** `a_reset_in_doubt_does_not_outlast_one_that_took_effect_after_its_phone_had_left` in the kernel's `requests/tests/rewriting.rs`, which is expected to fail.
+**Test.** `a_reset_in_doubt_does_not_outlast_one_that_took_effect_after_its_phone_had_left` and `resets_that_wait_count_as_just_before_one_whose_phone_is_still_there_afterwards`, in the kernel's `requests/tests/turns.rs`.

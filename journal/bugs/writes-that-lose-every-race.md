@@ -1,14 +1,23 @@
-# A write can lose every race on an account that others keep rewriting
+# A call could lose every race on an account that others kept rewriting
 
-**This is open.**
+**How it showed.** Several devices changed one account's password or key again and again, faster than a change settles. A new key or an erasure that lost four races was `refused`, and a change of password ran to its deadline.
+On slow links a recovery with the right password now and then used up its four shares. These were the last failures of [the check of the promises](../check-of-promises.md).
 
-**How it shows.** Several devices change one account's password or key again and again, faster than a change settles. A new key or an erasure that loses four races is `refused`, with nothing in doubt and no guess spent.
-A change of password goes on, but may reach its deadline and end `unknown`, above all on slow links. Statuses and resets on such an account are served. So are recoveries, but for one to three in a run of [the check](../check-of-promises.md), which on slow links used up their four shares and were `refused`.
-In one 94-second outside audit of five boxes, 3 of 208 changes of password that raced another write were not served.
+**Cause.** Writes run one at a time, and the first to reach home won. A loser had to hear `again` and open anew, while the winner's next call was on its way, so the same phone lost again. Each round cost it a share.
 
-**Cause.** Writes that a password earns run one at a time, at four or five commits each, and the first to reach home wins. There is no queue. Each new try answers another share, and a call answers four.
+**Fix.** [Writes wait in line](../../docs/proofs.md#changes), in the order of the home log.
 
-**What was tried.** [Resets join one another](rewritten-account.md), and [a loser goes on after its rival](rival-password-change.md). A change of password cannot join: whichever came second would have been earned by a password that was gone.
-A new key could join another, but only if a box knew that both keep the password, and boxes do not compare verifiers. A queue at home would be fair, but would have to hold the account for a phone that may be gone. Neither was built.
+- A write that waits is not compared, and its phone gets a ticket only for its own turn. So a race costs it one share, however many writes are ahead. The bound of four stays.
+- That ticket answers the `finish`, so no `open` or recall is needed. A change of password keeps the key that it recovered, if the box says that the record still holds it.
+- A recovery that loses twice gets the next ticket in the same way, and the writes rest for 0.8 s.
+- A phone may be gone. A turn that is not used in 2.2 s lapses for everyone at once, and a place that no copy renews is lost after 4.4 s. A line has 64 places, and a log 32,768 lines. Beyond those, writes race as before.
 
-**Test.** `a_new_key_outlasts_four_rivals`, which is expected to fail.
+Lines are in memory only, count their own box's ticks, and decide no ruling.
+
+A box could have carried a loser over to the next version without its phone. But a call in doubt would then take effect [after the next version](../../docs/history.md), and the box would have to compare verifiers, which after a reset is a guess that nobody counts.
+
+**Cost.** A write that waits takes one more commit, and a reset one more small command. Whoever has the account's token, or replays a `finish` for one of its last 32 versions, can hold each write up by 2.2 s, and make rivals race as before.
+Writes still run one at a time. On the check's slow links each takes about 2.1 s, and three devices waited up to 7 s, so five would reach a deadline of 10 s.
+The protocol has a new aim and a new answer, and the logs a new command, within version 3 of the disk and the links.
+
+**Test.** `a_new_key_outlasts_four_rivals` and the others in the kernel's `requests/tests/turns.rs`, and `rivals` in each client.

@@ -119,8 +119,9 @@ export class Attempt {
     if (this.isOutdatedBy(opened)) throw new Stop("overtaken");
     const proved = fromTrueFleet(() => deed.exchange.prove(opened.share));
     const [share, proof] = [deed.exchange.share, proved.proof];
+    const aim: Aim = !this.writes && this.last ? { kind: "recover_again" } : deed.aim;
     return {
-      call: sealFinish(ticket, { kind: "try", account, share, proof, aim: deed.aim, earlier }),
+      call: sealFinish(ticket, { kind: "try", account, share, proof, aim, earlier }),
       version,
       proved,
     };

@@ -148,7 +148,7 @@ export class Session {
     const { pepper } = this.#credentials;
     const intent = intentOf(request, pepper);
     const isInDoubt = () => this.#doubts.attemptFor(intent) !== undefined;
-    // Under an older ticket a reset could join one that was given up before it, whose password would then stay.
+    // An older ticket could pass it off as earlier than a reset that ended before it, whose password would then stay.
     if (request.name === "reset" || request.name === "repair") this.#tickets.drop();
     try {
       return await this.#run({ request, call, intent, pepper, isRepeat: isInDoubt(), finishes: 0 });
@@ -261,7 +261,13 @@ export class Session {
       const outcome = this.#take(attempt, answer);
       if (outcome) return outcome;
       this.#tickets.drop();
-      if (deed.kind === "reset" && answer.kind === "exchange") this.#tickets.hold(answer);
+      if (answer.kind === "exchange" && answer.version > (sealed.version ?? Infinity)) {
+        this.#tickets.hold(answer);
+        if (answer.isSameKey && deed.kind === "try") deed.onlyFrom &&= answer.version;
+        // The answer says all that a recall would.
+        if (attempt.isOutdatedBy(answer)) return this.#bury(attempt, run);
+        continue;
+      }
       if (agains > 0) await this.#tickets.waitOutLag(agains - 1, run.call);
     }
     return this.#overtaken(attempt, run);
@@ -325,6 +331,11 @@ export class Session {
     if (fate.kind !== "unseen") return this.#take(attempt, fate);
     if (fate.version <= attempt.last!.version! || attempt.deed.kind === "reset")
       return void attempt.foundUnseenAt(fate.version);
+    return this.#bury(attempt, run);
+  }
+
+  /** The try has had no effect, and every version that it named is gone. */
+  async #bury(attempt: Attempt, run: Run): Promise<Ending> {
     // A repeated write goes no further: its password was right for a record that is gone, and may be wrong for this
     // one. Any other request goes on as if it began now.
     const isWrite = run.isRepeat && run.request.name !== "recover";

@@ -19,6 +19,7 @@ const ANSWERS_TO: Record<Purpose, Answer["kind"][]> = {
   write: ["ticket"],
   status: ["active"],
   current_exchange: ["exchange"],
+  reset: ["exchange"],
   recall: ["changed", "wrong", "unseen"],
   recall_reset: ["changed", "unseen"],
 };
@@ -48,16 +49,17 @@ export class Tickets {
       const since = this.platform.now();
       return { opened: (await this.open(purpose, credentials, call)) as Opened, since };
     };
+    const isReset = isNoGuess && purpose === "exchange";
     let held = this.#held;
     if (
       !held ||
       !ANSWERS_TO[purpose].includes(held.opened.kind) ||
       this.platform.now() - held.since >= TICKET_LIFE_MS
     )
-      held = this.#held = await open(purpose).catch((stop: unknown) => {
+      held = this.#held = await open(isReset ? "reset" : purpose).catch((stop: unknown) => {
         // A reset needs no allowance, and a current exchange is opened whatever is left of it.
         const isSpent = stop instanceof Stop && stop.why === "allowance_spent";
-        if (isSpent && isNoGuess && purpose === "exchange") return open("current_exchange");
+        if (isSpent && isReset) return open("current_exchange");
         throw stop;
       });
     // The ticket may be from before a repair, or from a box that has missed one.
@@ -66,7 +68,7 @@ export class Tickets {
     return held.opened;
   }
 
-  /** A reset that had to wait for another write gets its next ticket unasked. */
+  /** A `Finish` that another write has overtaken gets its next ticket unasked. */
   hold(opened: Opened): void {
     if (this.#isCurrent(opened)) this.#held = { opened, since: this.platform.now() };
   }

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Account, Outcome } from "../src/index.js";
 import { ANSWER, COST, FakeFleet, type Heard } from "./fake-fleet.js";
-import { Vault, isWritingTry } from "./vault.js";
+import { RECOVER_AGAIN, Vault, isWritingTry } from "./vault.js";
 
 const [OLD, NEW, RIVALS] = ["plum-tree-41", "pear-orchard-77", "quince-hedge-7"];
 const [KEY, NEW_KEY] = [new Uint8Array(32).fill(1), new Uint8Array(32).fill(2)];
@@ -89,7 +89,45 @@ test("a reset takes the ticket that answers its finish", async () => {
   assert.deepEqual([(await fleet.run(reset(fleet.account()))).result, opens.length], ["changed", 1]);
 });
 
-// Under an older ticket it could join a reset that another device has given up since, whose password would then stay.
+/** A rival stores this key just before that `Finish`, which is answered with the next ticket, as answer `number`. */
+async function handed(request: Request, finish: number, key: Uint8Array, number = 0) {
+  const vault = new Vault().store(OLD, KEY);
+  const opens: Heard[] = [];
+  let finishes = 0;
+  const fleet = new FakeFleet([
+    (heard) => {
+      if (heard.kind === "open") opens.push(heard);
+      if (heard.kind !== "finish" || finishes++ !== finish) return vault.serve(heard);
+      return Uint8Array.of(number, ...(vault.store(OLD, key).serve(opens[0]!) as Uint8Array).subarray(1));
+    },
+  ]);
+  const { result } = await fleet.run(request(fleet.account()));
+  return { seen: [result, opens.length, finishes], vault };
+}
+
+test("a try takes the ticket that answers its finish", async () => {
+  const replace: Request = (account) => account.replaceKey(OLD, NEW_KEY);
+  assert.deepEqual((await handed(replace, 0, KEY)).seen, ["changed", 1, 2]);
+  assert.deepEqual((await handed(recover, 0, KEY)).seen, ["key", 1, 2]);
+});
+
+test("a change of password recovers the key anew, under the ticket that it is given, unless the key is the same", async () => {
+  const same = await handed(change, 1, KEY, 16);
+  assert.deepEqual([same.seen, same.vault.keyUnder(NEW)], [["changed", 1, 3], KEY]);
+  const other = await handed(change, 1, NEW_KEY);
+  assert.deepEqual([other.seen, other.vault.keyUnder(NEW)], [["changed", 1, 4], NEW_KEY]);
+});
+
+test("a recovery says so when it has lost before", async () => {
+  const aims: unknown[] = [];
+  await race(
+    recover,
+    (vault, earlier, heard) => aims.push(heard.message[69]) && earlier < 2 && vault.store(OLD, KEY),
+  );
+  assert.deepEqual(aims, [0, RECOVER_AGAIN, RECOVER_AGAIN]);
+});
+
+// Under an older ticket it could count as before a reset that another device has made since, whose password would then stay.
 test("a reset takes no ticket that was asked for before it", async () => {
   const vault = new Vault().store(OLD, KEY);
   let opens = 0;

@@ -37,6 +37,8 @@ export function secretsOf(password: string, cost = COST): Secrets {
 export const idIn = (finish: Heard) =>
   finish.message[0] === TRY ? shareIn(finish) : hex(finish.message.subarray(1, 17));
 
+export const RECOVER_AGAIN = 3;
+
 export class Vault {
   record?: NewRecord;
   version = 0;
@@ -139,7 +141,7 @@ export class Vault {
       return join(3, this.guessesLeft);
     }
     const aim = reader.byte();
-    if (aim !== RECOVER) return this.#write(id, aim === CHANGE ? readRecord(reader) : undefined);
+    if (isWriting(aim)) return this.#write(id, aim === CHANGE ? readRecord(reader) : undefined);
     const parcel = seal(kdf(main, "SharedKey", 32), wrappedKey);
     return join(2, hmac(sha256, confirmation.subarray(32), X), parcel, this.guessesLeft);
   }
@@ -157,6 +159,8 @@ function readRecord(reader: Reader): NewRecord {
   };
 }
 
+const isWriting = (aim: number) => aim !== RECOVER && aim !== RECOVER_AGAIN;
+
 /** Whether it is the `Finish` of a try that changes or erases the record. */
 export const isWritingTry = ({ kind, message }: Heard) =>
-  kind === "finish" && message[0] === TRY && message[69] !== RECOVER;
+  kind === "finish" && message[0] === TRY && isWriting(message[69]!);

@@ -34,6 +34,10 @@ impl ResetSecret {
 
 impl ResetCheck {
     pub fn accepts(&self, secret: &ResetSecret) -> bool {
-        self.0.ct_eq(&secret.check().0).into()
+        self.is(&secret.check())
+    }
+
+    pub fn is(&self, other: &Self) -> bool {
+        self.0.ct_eq(&other.0).into()
     }
 }

@@ -343,7 +343,10 @@ impl World {
             &mut self.clients.calls[call],
             &mut self.apps.phones[index].proofs,
         );
-        let recovers = matches!(aim, Aim::Recover);
+        let recovers = matches!(aim, Aim::Recover | Aim::RecoverAgain);
+        if is_cleared && own.share != share {
+            self.apps.dead.insert(own.share);
+        }
         // A change of password is two tries, of which the first recovers the key.
         let has_key = own.progress.in_doubt && proofs.1 && !recovers;
         if has_key {
@@ -395,18 +398,31 @@ impl World {
             return Ok(());
         };
         let (index, bytes) = (*index, reply.encode(*id));
-        let Envelope { call, sealed, .. } = &self.clients.envelopes[envelope];
+        let Envelope {
+            call,
+            sealed,
+            guess,
+            ..
+        } = &self.clients.envelopes[envelope];
+        let recalled = self.apps.recalled(envelope);
         if let Reply::Answer(answer) = reply
-            && self.apps.recalled(envelope) == Some(self.clients.calls[*call].share)
+            && recalled.or(guess.as_ref().map(|it| it.share))
+                == Some(self.clients.calls[*call].share)
             && let phone = &mut self.apps.phones[index]
             && matches!(phone.state, State::Calling { call: own, .. } if own == *call)
         {
             match sealed.answers.open(answer) {
                 Some(Answer::Unseen { version }) if Some(version) > phone.proved => {
                     phone.is_cleared = true;
-                    self.apps.dead.extend(self.apps.recalled(envelope));
+                    self.apps.dead.extend(recalled);
                 }
-                Some(Answer::Wrong { .. }) => phone.recalled_wrong = true,
+                // The next ticket says as much, but the phone may go on with the same `x`.
+                Some(Answer::Exchange { version, .. } | Answer::SameKey { version, .. })
+                    if Some(version) > phone.proved =>
+                {
+                    phone.is_cleared = true
+                }
+                Some(Answer::Wrong { .. }) if recalled.is_some() => phone.recalled_wrong = true,
                 _ => {}
             }
         }

@@ -128,7 +128,8 @@ impl World {
             let purpose = match op {
                 Op::Status => Purpose::Status,
                 Op::Enroll | Op::Delete => Purpose::Write,
-                Op::Try(_) | Op::Owner(..) | Op::Reset(_) => Purpose::Exchange,
+                Op::Try(_) | Op::Owner(..) => Purpose::Exchange,
+                Op::Reset(_) => Purpose::Reset,
             };
             let sealed = self
                 .service
@@ -350,13 +351,22 @@ impl World {
                 share,
                 version,
                 ..
+            }
+            | Answer::SameKey {
+                ticket,
+                share,
+                version,
+                ..
             } => {
                 let opened = Rc::new(Opened {
                     ticket,
                     share,
                     version,
                 });
-                self.clients.tickets.insert(account, opened.clone());
+                // A ticket that was opened for a reset serves that reset alone.
+                if !matches!(op, Op::Reset(_)) || sent_for.is_some() {
+                    self.clients.tickets.insert(account, opened.clone());
+                }
                 return self.prove(index, &opened);
             }
             _ if result.is_some() => {}

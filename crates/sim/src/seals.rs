@@ -61,7 +61,10 @@ impl Seals {
             self.tags.insert(tag(&sealed.0)),
             "under a key and nonce that were used before",
         )?;
-        let (Answer::Exchange { ticket, .. } | Answer::Ticket(ticket)) = answer else {
+        let (Answer::Exchange { ticket, .. }
+        | Answer::SameKey { ticket, .. }
+        | Answer::Ticket(ticket)) = answer
+        else {
             return Ok(());
         };
         rule(
@@ -74,7 +77,7 @@ impl Seals {
             self.tags.insert(head(&ticket.sealed.0)),
             "with a ticket whose salt was used before",
         )?;
-        let Answer::Exchange { share, .. } = answer else {
+        let (Answer::Exchange { share, .. } | Answer::SameKey { share, .. }) = answer else {
             return Ok(());
         };
         let fresh = if changes {

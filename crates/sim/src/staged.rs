@@ -72,7 +72,7 @@ impl World {
             return Ok(());
         }
         self.note("in the end, an account was reset again and again");
-        let mut resets = Vec::new();
+        let (mut resets, stored) = (Vec::new(), self.wiretap.changes.len());
         for _ in 0..12 {
             let reset = self.call(REWRITTEN, Op::Reset(RIGHT), Manner::default(), seconds(10));
             self.clients.calls[reset].key = self.clients.calls[enrollment].key;
@@ -82,7 +82,11 @@ impl World {
         self.demand(
             &broken(5, "a reset was not served in a calm fleet"),
             |world| (resets.iter()).all(|it| world.clients.calls[*it].result == Some(Got::Changed)),
-        )
+        )?;
+        if self.wiretap.changes.len() - stored < resets.len() {
+            self.note("in the end, a reset counted as just before another");
+        }
+        Ok(())
     }
 
     /// A box dies as soon as its lane has found a try wrong. So does the lane's leader, just before it would look back.

@@ -34,7 +34,7 @@ fn five_boxes_keep_the_promises_under_every_fault() {
     for situation in [
         "lanes compared a tenth wrong password",
         "a password was reset",
-        "a reset joined another",
+        "in the end, a reset counted as just before another",
         "an account was deleted",
         "a typo was refunded",
         "a copy was refunded",

@@ -337,8 +337,13 @@ impl World {
     /// no log, or whose every copy got a sealed refusal, must cost nothing all the same. So must one that a recall has
     /// found dead, since its phone may then take a second `x`.
     fn check_guesses_spent(&mut self, envelope: usize, account: usize, answer: &Answer) -> Kept {
-        if let (Answer::Again | Answer::AllowanceSpent, Some(guess)) =
-            (answer, &self.clients.envelopes[envelope].guess)
+        if let (
+            Answer::Again
+            | Answer::Exchange { .. }
+            | Answer::SameKey { .. }
+            | Answer::AllowanceSpent,
+            Some(guess),
+        ) = (answer, &self.clients.envelopes[envelope].guess)
         {
             self.watch
                 .unrefused
@@ -396,6 +401,7 @@ impl World {
         ) || self.apps.reset_recalls.contains(&envelope);
         match answer {
             Answer::Exchange { .. }
+            | Answer::SameKey { .. }
             | Answer::Ticket(_)
             | Answer::Again
             | Answer::AllowanceSpent => {

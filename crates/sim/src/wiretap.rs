@@ -50,7 +50,7 @@ pub struct Wiretap {
     locked: BTreeSet<usize>,
     /// The accounts for which some leader has appended a fence that closes them.
     pub closed: BTreeSet<[u8; 12]>,
-    changes: BTreeSet<TryId>,
+    pub changes: BTreeSet<TryId>,
 }
 
 struct Followed {
@@ -259,7 +259,6 @@ impl World {
                 found_wrong,
                 found_right,
                 changes,
-                has_join,
                 refunds,
                 refilled,
                 erasures,
@@ -285,9 +284,6 @@ impl World {
                         5,
                         "a change or a reset took effect twice, which may undo a later one",
                     ));
-                }
-                if has_join {
-                    self.note("a reset joined another");
                 }
                 for attempt in refunds {
                     let what = self.wiretap.refund(log, attempt.as_deref())?;

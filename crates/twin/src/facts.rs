@@ -25,7 +25,7 @@ pub struct Account<'a> {
 impl Ledger {
     /// How many versions the account has taken, if more than one.
     pub(crate) fn writes(&self, account: AccountHash) -> Option<Version> {
-        self.accounts.past(account).map(|past| past.writes())
+        self.accounts.past(account).map(|past| past.version)
     }
 
     /// Begins an entry with the account in it, and returns its record if this log keeps it.

@@ -56,8 +56,6 @@ pub struct Applied {
     pub found_right: Vec<AttemptBytes>,
     /// The tries and resets that replaced or erased a record.
     pub changes: Vec<TryId>,
-    /// Whether one of those was a reset that joined another.
-    pub has_join: bool,
     /// An attempt of each try that was refunded, unless this lane never compared that try.
     pub refunds: Vec<Option<AttemptBytes>>,
     /// By this lane, since founding.
@@ -216,7 +214,6 @@ fn batches(entry: &Entry) -> impl Iterator<Item = Batch> + use<> {
 fn apply(ledger: &mut Ledger, charged: &mut Charged, keys: &Keys, entry: &Entry) -> Applied {
     let (mut found_wrong, mut found_right, mut changes) = (Vec::new(), Vec::new(), Vec::new());
     let (mut erasures, mut writes) = (Vec::new(), Vec::new());
-    let mut has_join = false;
     let mut refunds = Vec::new();
     ledger.begin_entry(entry.at);
     for batch in batches(entry) {
@@ -232,8 +229,7 @@ fn apply(ledger: &mut Ledger, charged: &mut Charged, keys: &Keys, entry: &Entry)
             };
             let changing = match &command {
                 Command::Change(Change { account, by, .. }) => {
-                    let is_unsettled = ledger.locate(*account).is_err();
-                    Some((*account, *by, ledger.writes(*account), is_unsettled))
+                    Some((*account, *by, ledger.writes(*account)))
                 }
                 _ => None,
             };
@@ -273,10 +269,9 @@ fn apply(ledger: &mut Ledger, charged: &mut Charged, keys: &Keys, entry: &Entry)
                     _ => {}
                 }
             }
-            if let Some((account, by, before, was_unsettled)) = changing
+            if let Some((account, by, before)) = changing
                 && ledger.writes(account) != before
             {
-                has_join |= was_unsettled;
                 changes.push(by);
                 writes.extend(ledger.writes(account).filter(|_| !erases));
             }
@@ -289,7 +284,6 @@ fn apply(ledger: &mut Ledger, charged: &mut Charged, keys: &Keys, entry: &Entry)
         found_wrong,
         found_right,
         changes,
-        has_join,
         refunds,
         refilled: ledger.totals.refilled,
         erasures,

@@ -4,13 +4,21 @@ import { Reader, text, varint } from "./encoding.js";
 import type { Stretching } from "./fleet.js";
 import { join } from "./primitives.js";
 
-const PURPOSES = ["exchange", "write", "status", "current_exchange", "recall", "recall_reset"] as const;
+const PURPOSES = [
+  "exchange",
+  "write",
+  "status",
+  "current_exchange",
+  "recall",
+  "recall_reset",
+  "reset",
+] as const;
 const FINISHES = ["try", "enroll", "reset", "delete"] as const;
-const AIMS = ["recover", "change", "erase"] as const;
+const AIMS = ["recover", "change", "erase", "recover_again"] as const;
 // prettier-ignore
 const ANSWERS = [
   "exchange", "ticket", "key", "wrong", "enrolled", "exists", "vacant", "changed", "active", "locked",
-  "no_account", "again", "allowance_spent", "denied", "invalid", "unseen",
+  "no_account", "again", "allowance_spent", "denied", "invalid", "unseen", "same_key",
 ] as const;
 // prettier-ignore
 const DENIALS = [
@@ -36,7 +44,7 @@ export type NewRecord = {
   resetCheck: Uint8Array;
   pepperCheck?: Uint8Array;
 };
-export type Aim = { kind: "recover" | "erase" } | { kind: "change"; record: NewRecord };
+export type Aim = { kind: "recover" | "erase" | "recover_again" } | { kind: "change"; record: NewRecord };
 
 export type Write =
   | { kind: "enroll"; id: Uint8Array; version: number; record: NewRecord }
@@ -56,6 +64,8 @@ export type Answer =
       share: Uint8Array;
       version: number;
       cost: Stretching;
+      /** To a change that keeps the backup key: this record holds that key too. */
+      isSameKey?: true;
     }
   | { kind: "ticket"; ticket: Ticket }
   | { kind: "key"; proof: Uint8Array; parcel: Uint8Array; guessesLeft: number }
@@ -112,8 +122,10 @@ function readAnswer(reader: Reader): Answer {
   const cost = () => ({ memory_kib: reader.varint(), passes: reader.varint(), lanes: reader.varint() });
   switch (kind) {
     case "exchange":
+    case "same_key":
       return {
-        kind,
+        kind: "exchange",
+        ...(kind === "same_key" && { isSameKey: true }),
         ticket: ticket(),
         share: reader.bytes(32),
         version: reader.varint(),

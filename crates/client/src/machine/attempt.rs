@@ -84,7 +84,7 @@ impl Attempt {
             Deed::Enroll(_) | Deed::Delete => return None,
         };
         let kind = match aim {
-            Aim::Recover => return None,
+            Aim::Recover | Aim::RecoverAgain => return None,
             Aim::Change(_) if only_from.is_some() => Kind::Password,
             Aim::Change(_) => Kind::Key,
             Aim::Erase => Kind::Erasure,
@@ -102,6 +102,17 @@ impl Attempt {
     pub fn is_outdated_by(&self, record: &Record) -> bool {
         matches!(self.deed, Deed::Try { cost, only_from, .. }
             if cost != record.cost || only_from.is_some_and(|version| version != record.version))
+    }
+
+    /// A box has said that the record of this version holds the same key.
+    pub fn carry_key_to(&mut self, version: Version) {
+        if let Deed::Try {
+            only_from: Some(from),
+            ..
+        } = &mut self.deed
+        {
+            *from = version;
+        }
     }
 
     pub fn writes(&self) -> bool {
@@ -129,7 +140,10 @@ impl Attempt {
                     account,
                     share,
                     proof,
-                    aim: aim.clone(),
+                    aim: match aim {
+                        Aim::Recover if self.unsettled > 0 => Aim::RecoverAgain,
+                        aim => aim.clone(),
+                    },
                     earlier: earlier.to_vec(),
                 };
                 (Finish::Try(body), Some(exchange))

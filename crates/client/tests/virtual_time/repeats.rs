@@ -369,7 +369,7 @@ fn a_reset_that_was_sent_again_under_the_version_that_it_made_is_recalled_too() 
 /// A gateway keeps the write, and a new process hears that it has not taken effect. Gives the call that is kept.
 fn resume_too_early(world: &mut World, request: AppRequest) -> Vec<u8> {
     world.conduct = at_finish(|vault, call, _| {
-        let recovers = matches!(vault.try_in(call)??.aim, Aim::Recover);
+        let recovers = matches!(vault.try_in(call)??.aim, Aim::Recover | Aim::RecoverAgain);
         recovers.then(|| vault.serve(call).1)
     });
     assert_eq!(world.call(request).name(), "unknown");

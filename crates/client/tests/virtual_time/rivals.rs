@@ -2,7 +2,7 @@
 
 use hushvault_client::machine::AppRequest;
 use hushvault_client::{BackupKey, Outcome, Stretching};
-use hushvault_protocol::wire::{Answer, NewRecord};
+use hushvault_protocol::wire::{Aim, Answer, NewRecord, Purpose};
 
 use crate::hostile::{at_finish, deliver_everything};
 use crate::requests::{DEARER, change_to, key_of};
@@ -81,19 +81,64 @@ fn a_change_of_password_outlasts_more_than_four_rivals() {
     assert_eq!(world.call(change_to(NEW)).name(), "changed");
 }
 
-/// See journal/bugs/writes-that-lose-every-race.md.
+/// Rivals write these just before one `Finish`, which waits in line meanwhile and is answered with the next ticket.
+fn waiting_at(finish: usize, writes: Vec<Option<NewRecord>>, is_same_key: bool) -> World {
+    let mut world = World::usual();
+    world.conduct = at_finish(move |vault, call, earlier| {
+        if earlier == finish {
+            writes.iter().for_each(|it| vault.write(it.clone()));
+            vault.say = Some(match vault.open(Purpose::Exchange) {
+                Answer::Exchange {
+                    ticket,
+                    share,
+                    version,
+                    cost,
+                } if is_same_key => Answer::SameKey {
+                    ticket,
+                    share,
+                    version,
+                    cost,
+                },
+                other => other,
+            });
+        }
+        Some(vault.serve(call).1)
+    });
+    world
+}
+
+/// The kernel's test of this name shows that a box lets it wait so.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_new_key_outlasts_four_rivals() {
-    let mut world = with_rival(vec![Some(usual()); 4]);
+    let mut world = waiting_at(0, vec![usual(); 4], false);
     let (password, key) = (typed(PASSWORD), BackupKey::new([6; 32]));
     let outcome = world.call(AppRequest::ReplaceKey { password, key });
-    assert!(["changed", "refused"].contains(&outcome.name()) && world.vault.wrong.is_empty());
-    assert_eq!(
-        outcome.name(),
-        "changed",
-        "known issue: a write that loses four races is refused"
-    );
+    assert_eq!(outcome.name(), "changed");
+    assert_eq!((world.vault.opens, world.vault.tries.len()), (1, 2));
+    assert_eq!(key_of(world.call(recover())), [6; 32]);
+}
+
+#[test]
+fn a_change_of_password_recovers_the_key_anew_under_the_ticket_that_it_is_given_unless_the_key_is_the_same()
+ {
+    for (key, tries) in [(KEY, 3), ([6; 32], 4)] {
+        let rivals = record(PASSWORD, Stretching::CHEAP, key);
+        let mut world = waiting_at(1, vec![Some(rivals)], key == KEY);
+        assert_eq!(world.call(change_to(NEW)).name(), "changed");
+        assert_eq!((world.vault.opens, world.vault.tries.len()), (1, tries));
+        deliver_everything(&mut world);
+        let password = typed(NEW);
+        assert_eq!(key_of(world.call(AppRequest::Recover { password })), key);
+        assert!(world.vault.wrong.is_empty());
+    }
+}
+
+#[test]
+fn a_recovery_says_so_when_it_has_lost_before() {
+    let mut world = with_rival(vec![Some(usual()); 2]);
+    assert_eq!(key_of(world.call(recover())), KEY);
+    let again = (world.vault.tries.iter()).map(|it| matches!(it.aim, Aim::RecoverAgain));
+    assert_eq!(Vec::from_iter(again), [false, true, true]);
 }
 
 #[test]
@@ -118,19 +163,12 @@ fn a_reset_that_loses_race_after_race_does_not_back_off() {
 
 #[test]
 fn a_reset_takes_the_ticket_that_answers_its_finish() {
-    let mut world = World::usual();
-    world.conduct = at_finish(|vault, call, earlier| {
-        if earlier == 0 {
-            vault.write(usual());
-            vault.say = Some(vault.open(hushvault_protocol::wire::Purpose::Exchange));
-        }
-        Some(vault.serve(call).1)
-    });
+    let mut world = waiting_at(0, vec![usual()], false);
     assert_eq!(world.call(reset(NEW)).name(), "changed");
     assert_eq!(world.vault.opens, 1);
 }
 
-/// Under the same ticket it could join the first, whose password would then stay.
+/// Under the same ticket it could count as before the first, whose password would then stay.
 #[test]
 fn a_reset_that_follows_one_in_doubt_opens_anew() {
     let mut world = World::usual();
@@ -142,7 +180,7 @@ fn a_reset_that_follows_one_in_doubt_opens_anew() {
     assert_eq!(world.vault.opens, opens + 1);
 }
 
-/// Under an older ticket it could join a reset that another device has given up since, whose password would then stay.
+/// Under an older ticket it could count as before a reset that another device has made since, whose password would then stay.
 #[test]
 fn a_reset_takes_no_ticket_that_was_asked_for_before_it() {
     for typing in [ms(1), ms(3000)] {

@@ -341,7 +341,7 @@ impl Story {
                 }
                 Some(Finish::Try(tried)) => {
                     self.typed[at].shares.push(tried.share);
-                    if !matches!(tried.aim, Aim::Recover) {
+                    if !matches!(tried.aim, Aim::Recover | Aim::RecoverAgain) {
                         self.latest_write = Some((at, tried.share));
                     }
                 }

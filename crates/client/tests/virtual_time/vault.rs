@@ -164,7 +164,10 @@ impl Vault {
         let served = match Envelope::of(call) {
             Some(Envelope::Open(envelope)) => self.unsealer.open(envelope).map(|open| {
                 self.opens += 1;
-                let purpose = open.message.unwrap().purpose;
+                let purpose = match open.message.unwrap().purpose {
+                    Purpose::Reset => Purpose::Exchange,
+                    other => other,
+                };
                 if self.refuses.contains(&purpose) {
                     self.say = Some(Answer::AllowanceSpent);
                 }
@@ -233,7 +236,7 @@ impl Vault {
             (Purpose::Status, Some(_)) => Answer::Active {
                 guesses_left: self.guesses_left(),
             },
-            (Purpose::Exchange | Purpose::CurrentExchange, Some(record)) => {
+            (Purpose::Exchange | Purpose::CurrentExchange | Purpose::Reset, Some(record)) => {
                 let exchange = BoxExchange::open(record.verifier.clone(), &entropy);
                 let (share, version, cost) = (exchange.share(), self.version, record.cost);
                 Answer::Exchange {
@@ -304,7 +307,7 @@ impl Vault {
             };
         }
         match tried.aim {
-            Aim::Recover => {
+            Aim::Recover | Aim::RecoverAgain => {
                 let (proof, parcel) = reply.release(&self.record.as_ref().unwrap().wrapped_key);
                 let proof = if self.forges_its_proof {
                     Proof::new([0; 32])

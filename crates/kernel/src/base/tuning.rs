@@ -110,11 +110,23 @@ pub(crate) const CHARTER_COMMAND_TICKS: u32 = 10;
 /// Held tries that wait to be checked for a tally. Only a ledger that is loading or catching up
 /// has so many.
 pub(crate) const MAX_NEWLY_HELD: usize = 1 << 15;
-/// The resets that may join one other. More wait for the next settling, so that an app which resets in a loop does not
-/// use up the account's versions within seconds.
-pub(crate) const MAX_JOINED: usize = 8;
 /// Locked accounts that wait to be closed: ten minutes of 400 lockouts a second. Any more keep their bytes.
 pub(crate) const MAX_UNCLOSED: usize = 1 << 18;
+
+// The lines in which rival writes wait.
+
+/// How long a version is kept for the write whose turn it is: a phone's round trip and two commits, on slow links.
+pub(crate) const TURN_TICKS: u64 = 110;
+/// How long writes leave a version alone for a recovery: a round trip on a poor link, and as much again.
+pub(crate) const REST_TICKS: u64 = 40;
+/// A place is lost unless a copy of its `finish` comes this often.
+pub(crate) const PLACE_TICKS: u64 = 220;
+/// More writes wait without a place.
+pub(crate) const MAX_IN_LINE: usize = 64;
+/// In one log. Writes on any more accounts race.
+pub(crate) const MAX_LINES: usize = 1 << 15;
+/// A `finish` for an older record than this gets no place and no rest. Its phone has long given up.
+pub(crate) const MAX_VERSIONS_BEHIND: u16 = 32;
 
 // Elections and seats.
 
@@ -210,6 +222,9 @@ const _: () = {
     // A request outlasts an election and a resend, and is given up in time even if its tick comes late.
     assert!(LATE_TICKS < RESEND_TICKS && INTERRUPTED_TICKS + RESEND_TICKS < PATIENCE_TICKS);
     assert!(PATIENCE_TICKS + 2 <= OUTCOME_TICKS);
+    // A request outlasts a turn that nobody takes, and a place outlasts its request.
+    let patience = PATIENCE_TICKS as u64;
+    assert!(2 * REST_TICKS < TURN_TICKS && TURN_TICKS < patience && patience < PLACE_TICKS);
     // At the usual tick, stopping cuts no request short.
     assert!(
         usual.tick.as_millis() * OUTCOME_TICKS as u128 <= LONGEST_WAIT_WHEN_LEAVING.as_millis()

@@ -1,19 +1,31 @@
 //! The second call: a try, or a write. Each becomes a command that is harmless to repeat.
 
 use hushvault_protocol::exchange::{Binding, BoxReply, WrappedKey};
+use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::wire::{
     Aim, Answer, Enroll, Finish, MAX_EARLIER, NewRecord, Objection, Reset, Try,
 };
 use hushvault_protocol::{EnrollmentId, MAX_VERSION, Version};
 
-use super::ticket::{Opened, Ticket};
+use super::ticket::{Opened, Precedence, Ticket};
 use super::{Line, Step, Waiting};
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::command::{Attempt, Change, Enrollment, Matched, Milestone, Successor};
 use crate::ledger::record::{Record, Sealed};
 use crate::requests::{Operation, Read, Resetting, Trying};
 
-pub(super) fn start(line: Line, mut ticket: Ticket, finish: Finish, current: bool) -> Step {
+pub(super) fn start(mut line: Line, mut ticket: Ticket, finish: Finish, current: bool) -> Step {
+    line.goes_first = match &finish {
+        Finish::Try(Try {
+            aim: Aim::Recover, ..
+        }) => false,
+        Finish::Try(Try {
+            aim: Aim::RecoverAgain,
+            ..
+        }) => true,
+        _ => ticket.precedence == Precedence::HasTurn,
+    };
+    line.has_waited = ticket.precedence == Precedence::HasWaited;
     let (keys, account) = (&*line.keys, ticket.account);
     let request = match (finish, ticket.record.take()) {
         (Finish::Try(_) | Finish::Reset(_), None)
@@ -27,7 +39,7 @@ pub(super) fn start(line: Line, mut ticket: Ticket, finish: Finish, current: boo
             Waiting::Answer,
         )),
         _ if !current => return line.answer(Answer::Again),
-        (Finish::Try(typed), Some(opened)) => attempt(keys, account, *opened, typed),
+        (Finish::Try(typed), Some(opened)) => attempt(keys, ticket, *opened, typed),
         (Finish::Reset(new), Some(opened)) => reset(keys, ticket, &opened, new),
         (Finish::Enroll(enroll), None) => enrollment(keys, account, enroll),
         (Finish::Delete, None) => Ok((Operation::Delete, Waiting::Answer)),
@@ -42,7 +54,7 @@ pub(super) fn start(line: Line, mut ticket: Ticket, finish: Finish, current: boo
 /// nothing depends on the password. No objection does either.
 fn attempt(
     keys: &Keys,
-    account: AccountHash,
+    ticket: Ticket,
     opened: Opened,
     typed: Try,
 ) -> Result<(Operation, Waiting), Objection> {
@@ -51,13 +63,15 @@ fn attempt(
         exchange,
         enrollment_id,
         wrapped_key,
-        ..
+        reset_check,
     } = opened;
+    let account = ticket.account;
     if typed.earlier.len() > MAX_EARLIER {
         return Err(Objection::Malformed);
     }
+    let keeps_key = matches!(&typed.aim, Aim::Change(new) if new.reset_check.is(&reset_check));
     let successor = match typed.aim {
-        Aim::Recover => None,
+        Aim::Recover | Aim::RecoverAgain => None,
         Aim::Change(new) => Some(Successor::Record(seal(
             keys,
             account,
@@ -79,9 +93,12 @@ fn attempt(
     // The id leaves out the ticket, or a retry under a new one would be another guess.
     let try_id = keys.try_id(account, &typed.share);
     let attempt = Attempt::new(keys, (account, version, try_id), &expected, &typed.proof);
-    let waiting = match successor {
-        None => Waiting::Verdict(Unjudged { reply, wrapped_key }),
-        Some(_) => Waiting::Answer,
+    let waiting = Waiting::Finish {
+        ticket,
+        verdict: successor
+            .is_none()
+            .then_some(Unjudged { reply, wrapped_key }),
+        kept_key: keeps_key.then_some(reset_check),
     };
     let earlier = typed
         .earlier
@@ -116,8 +133,6 @@ impl Unjudged {
 }
 
 /// It never looks at the old verifier, so it says nothing of the old password, even if the new one is the same.
-///
-/// If it has to wait for another change, it gets this ticket back for the next record, with no more time to live.
 fn reset(
     keys: &Keys,
     ticket: Ticket,
@@ -125,15 +140,25 @@ fn reset(
     reset: Reset,
 ) -> Result<(Operation, Waiting), Objection> {
     let (account, version) = (ticket.account, opened.version);
-    let may_join = ticket.has_waited && reset.record.reset_check.accepts(&reset.secret);
+    let keeps_key = reset.record.reset_check.accepts(&reset.secret);
+    let key = keeps_key.then(|| keys.reset(account, &ResetId(*reset.secret.check().expose())));
     let of = Milestone { account, version };
     let id = keys.reset(account, &reset.id);
     let record = seal(keys, account, version, opened.enrollment_id, reset.record)?;
     let change = Change::reset(of, id, (&opened.reset_check, &reset.secret), record);
-    let change = change.map(|change| change.joining_if(may_join));
+    let waiting = Waiting::Finish {
+        ticket,
+        verdict: None,
+        kept_key: None,
+    };
     Ok((
-        Operation::Reset(Resetting { of, id, change }),
-        Waiting::Locator(ticket),
+        Operation::Reset(Resetting {
+            of,
+            id,
+            change,
+            key,
+        }),
+        waiting,
     ))
 }
 

@@ -16,12 +16,14 @@ use std::time::SystemTime;
 
 use hushvault_protocol::EnrollmentId;
 use hushvault_protocol::envelope::{AnswerKey, Envelope, Unsealed};
+use hushvault_protocol::reset::ResetCheck;
 use hushvault_protocol::token::{Denial, Fingerprint, Issuers};
 use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose, Reply};
 use serde::Serialize;
 use zeroize::Zeroizing;
 
 use self::finish::Unjudged;
+use self::ticket::Precedence;
 pub(crate) use self::ticket::Ticket;
 use crate::base::encode;
 use crate::context::{Decision, Outcome, Receipt};
@@ -107,6 +109,8 @@ struct Line {
     era: u32,
     /// If the call counts on its token or ticket.
     grant: Option<Grant>,
+    goes_first: bool,
+    has_waited: bool,
     entropy: Zeroizing<[u8; 32]>,
 }
 
@@ -123,6 +127,8 @@ impl Call {
             answers,
             era: circumstances.era,
             grant: None,
+            goes_first: false,
+            has_waited: false,
             entropy: keys.harden(&entropy, bytes),
         };
         let (line, content) = match Envelope::of(bytes).ok_or(Hint::Unreadable)? {
@@ -240,6 +246,7 @@ impl Line {
         let (mut request, receipt) = Request::new(account, operation);
         request.era = Some(self.era);
         request.grant = self.grant;
+        (request.goes_first, request.has_waited) = (self.goes_first, self.has_waited);
         Step::Request(request, Requesting(receipt, Box::new((self, waiting))))
     }
 }
@@ -250,7 +257,15 @@ pub struct Requesting(Receipt, Box<(Line, Waiting)>);
 enum Waiting {
     /// For an answer that it only has to pass on.
     Answer,
-    Verdict(Unjudged),
+    /// A try or a reset. If another write overtakes it, it may get its ticket back for the next record, with no
+    /// more time to live.
+    Finish {
+        ticket: Ticket,
+        /// Only a recovery has one.
+        verdict: Option<Unjudged>,
+        /// Only a change that keeps the key has one.
+        kept_key: Option<ResetCheck>,
+    },
     /// For an answer, or else for where the account's record is.
     Locator(Ticket),
     /// For an answer, or else for where the record is that was there first.
@@ -259,7 +274,7 @@ enum Waiting {
 
 /// Why a call needs a record.
 enum Reader {
-    Open(Ticket),
+    Open(Ticket, Option<ResetCheck>),
     Enrollment { id: EnrollmentId, guesses_left: u8 },
 }
 
@@ -268,7 +283,10 @@ impl Requesting {
         let (line, waiting) = *self.1;
         match (waiting, self.0.redeem(outcome)) {
             (
-                Waiting::Verdict(unjudged),
+                Waiting::Finish {
+                    verdict: Some(unjudged),
+                    ..
+                },
                 Decision::Right {
                     matched,
                     guesses_left,
@@ -278,13 +296,30 @@ impl Requesting {
                 let reader = Reader::Enrollment { id, guesses_left };
                 Step::Read(at, Box::new(Reading { line, at, reader }))
             }
-            (Waiting::Locator(ticket), Decision::Located(at)) => {
-                let reader = Reader::Open(ticket);
+            (
+                Waiting::Locator(mut ticket),
+                found @ (Decision::Located(at) | Decision::Settled(at)),
+            ) => {
+                if let Decision::Settled(_) = found {
+                    ticket.precedence = Precedence::HasWaited;
+                }
+                let reader = Reader::Open(ticket, None);
                 Step::Read(at, Box::new(Reading { line, at, reader }))
             }
-            (Waiting::Locator(mut ticket), Decision::Settled(at)) => {
-                ticket.has_waited = true;
-                let reader = Reader::Open(ticket);
+            (
+                Waiting::Finish {
+                    mut ticket,
+                    kept_key,
+                    ..
+                },
+                Decision::Next { at, has_turn },
+            ) => {
+                ticket.precedence = if has_turn {
+                    Precedence::HasTurn
+                } else {
+                    Precedence::None
+                };
+                let reader = Reader::Open(ticket, kept_key);
                 Step::Read(at, Box::new(Reading { line, at, reader }))
             }
             (_, Decision::Answer(answer)) => line.answer(answer),
@@ -309,7 +344,9 @@ impl Reading {
             return Err(self);
         };
         Ok(match self.reader {
-            Reader::Open(ticket) => open::exchange(self.line, ticket, self.at.version, record),
+            Reader::Open(ticket, kept_key) => {
+                open::exchange(self.line, ticket, self.at.version, record, kept_key)
+            }
             // Comparing verifiers instead of ids would be a guess that nobody counts.
             Reader::Enrollment { id, guesses_left } if id == record.enrollment_id => {
                 self.line.answer(Answer::Enrolled { guesses_left })

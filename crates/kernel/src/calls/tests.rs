@@ -174,6 +174,24 @@ impl Scene {
         version: Version,
         found: fn(Locator) -> Decision,
     ) -> Opened {
+        match self.located(call, self.record(number), version, found) {
+            Answer::Exchange {
+                ticket,
+                share,
+                version: told,
+                cost: COST,
+            } if told == version && ticket.shows(None) => Opened { ticket, share },
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn located(
+        &self,
+        call: &SealedCall,
+        body: NewRecord,
+        version: Version,
+        found: fn(Locator) -> Decision,
+    ) -> Answer {
         let Step::Request(request, requesting) = self.deliver(&call.bytes) else {
             panic!("the box did not look")
         };
@@ -189,20 +207,12 @@ impl Scene {
         };
         let record = Record {
             enrollment_id: EnrollmentId([1; 16]),
-            body: self.record(number),
+            body,
         };
-        match answer(
+        answer(
             call,
             reading.read(&at.seal(&self.keys, &record).0).ok().unwrap(),
-        ) {
-            Answer::Exchange {
-                ticket,
-                share,
-                version: told,
-                cost: COST,
-            } if told == version && ticket.shows(None) => Opened { ticket, share },
-            other => panic!("{other:?}"),
-        }
+        )
     }
 
     fn opened(&self) -> Opened {
@@ -284,7 +294,7 @@ fn entropy_that_repeats_gives_no_y_and_no_tickets_key_to_two_calls_or_two_record
 }
 
 #[test]
-fn a_reset_may_join_another_only_if_it_has_waited_for_its_record_and_keeps_the_key() {
+fn a_reset_names_its_key_to_the_line_only_if_it_keeps_it_and_has_waited_only_if_its_ticket_has() {
     let scene = Scene::new();
     let resetting = |ticket: &envelope::Ticket, key| {
         let (key, binding) = (BackupKey::new([key; 32]), scene.binding());
@@ -295,14 +305,68 @@ fn a_reset_may_join_another_only_if_it_has_waited_for_its_record_and_keeps_the_k
         };
         ticket.seal(&Finish::Reset(reset), rand::random())
     };
-    let may_join = |call: &SealedCall| match operation(scene.deliver(&call.bytes)) {
-        Operation::Reset(resetting) => resetting.change.unwrap().may_join(),
+    let ticket = scene.opened().ticket;
+    let named = |key| match operation(scene.deliver(&resetting(&ticket, key).bytes)) {
+        Operation::Reset(resetting) => resetting.key,
         _ => panic!("the call is not a reset"),
     };
-    let first = resetting(&scene.opened().ticket, 5);
-    assert!(!may_join(&first));
-    let next = scene.exchange(&first, RIGHT, 7, Decision::Settled).ticket;
-    assert!(may_join(&resetting(&next, 5)) && !may_join(&resetting(&next, 6)));
+    assert!(named(5).is_some() && named(6).is_none());
+
+    let has_waited = |ticket| matches!(scene.deliver(&resetting(ticket, 5).bytes), Step::Request(it, _) if it.has_waited);
+    let waited = scene
+        .exchange(
+            &scene.opening(Purpose::Exchange),
+            RIGHT,
+            7,
+            Decision::Settled,
+        )
+        .ticket;
+    assert!(has_waited(&waited) && !has_waited(&ticket));
+}
+
+#[test]
+fn a_write_goes_first_by_its_ticket_and_a_recovery_by_its_aim() {
+    let scene = Scene::new();
+    let finishing = |opened: &Opened, aim| {
+        let message = scene.message(opened, &typed(RIGHT));
+        (opened.ticket).seal(&Finish::Try(Try { aim, ..message }), rand::random())
+    };
+    let goes_first = |opened: &Opened| {
+        [Aim::Erase, Aim::Recover, Aim::RecoverAgain].map(|aim| {
+            let step = scene.deliver(&finishing(opened, aim).bytes);
+            matches!(step, Step::Request(request, _) if request.goes_first)
+        })
+    };
+    let first = scene.opened();
+    assert_eq!(goes_first(&first), [false, false, true]);
+    let turn = |at| Decision::Next { at, has_turn: true };
+    let next = scene.exchange(&finishing(&first, Aim::Erase), RIGHT, 7, turn);
+    assert_eq!(goes_first(&next), [true, false, true]);
+}
+
+#[test]
+fn a_change_hears_that_the_key_is_the_same_only_if_it_and_the_next_record_both_keep_it() {
+    let scene = Scene::new();
+    let record = |key| {
+        NewRecord::new(
+            &scene.binding(),
+            &password(RIGHT),
+            COST,
+            None,
+            &BackupKey::new([key; 32]),
+        )
+    };
+    for (own, next, is_same) in [(5, 5, true), (5, 6, false), (6, 5, false), (6, 6, false)] {
+        let (opened, aim) = (scene.opened(), Aim::Change(record(own)));
+        let message = scene.message(&opened, &typed(RIGHT));
+        let call = (opened.ticket).seal(&Finish::Try(Try { aim, ..message }), rand::random());
+        let turn = |at| Decision::Next { at, has_turn: true };
+        let answer = scene.located(&call, record(next), MAX_VERSION - 1, turn);
+        assert_eq!(
+            <&str>::from(answer),
+            if is_same { "same_key" } else { "exchange" }
+        );
+    }
 }
 
 #[test]

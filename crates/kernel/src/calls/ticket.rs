@@ -28,8 +28,16 @@ pub(crate) struct Ticket {
     /// Admission ranks a `finish` by this token's use, so saved-up tickets gain nothing.
     pub token: Fingerprint,
     pub record: Option<Box<Opened>>,
-    /// Its record took effect after the call that it answers had been made.
-    pub has_waited: bool,
+    pub precedence: Precedence,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Precedence {
+    None,
+    /// Its record took effect after the reset's `open` that it answers had been made.
+    HasWaited,
+    /// It answers a write whose turn had come.
+    HasTurn,
 }
 
 /// One version of the record, with the box's half of an exchange for it. The box that finishes reads no disk.
@@ -58,7 +66,7 @@ impl Ticket {
             account,
             token: bearer.fingerprint,
             record: None,
-            has_waited: false,
+            precedence: Precedence::None,
         }
     }
 

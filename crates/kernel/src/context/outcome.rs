@@ -14,6 +14,11 @@ pub(crate) enum Decision {
     Located(Locator),
     /// The same, if it has taken effect since the request was made.
     Settled(Locator),
+    /// The same for a `finish` whose record has been replaced. Its phone gets a ticket for this one.
+    Next {
+        at: Locator,
+        has_turn: bool,
+    },
     /// An enrollment found a record there, which may be its own. With the guesses left.
     Taken(Locator, u8),
     Right {

@@ -168,11 +168,11 @@ impl Accounts {
     pub fn supersede(&mut self, account: AccountHash, by: TryId) -> Option<Slot> {
         self.flush_for(account);
         let slot = self.indexed(account)?;
-        let (from, joined) = (self.rows[slot as usize].version, None);
+        let from = self.rows[slot as usize].version;
         self.rows[slot as usize].version = self.next_version(account);
         self.rows[slot as usize].term = self.terms.len() as u32;
         self.edit_past(account, |past| {
-            past.unsettled = Some(Maker::Change { by, from, joined })
+            past.unsettled = Some(Maker::Change { by, from })
         });
         Some(slot)
     }

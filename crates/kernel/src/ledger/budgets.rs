@@ -56,7 +56,7 @@ impl Ledger {
     /// What the account's next enrollment, change or reset draws on.
     pub(super) fn write_budget(&self, account: AccountHash) -> Budget {
         match self.accounts.past(account) {
-            Some(past) if past.writes() >= ORDINARY_VERSIONS => Budget::ExtraWrites,
+            Some(past) if past.version >= ORDINARY_VERSIONS => Budget::ExtraWrites,
             _ => Budget::Writes,
         }
     }
@@ -79,7 +79,7 @@ impl Ledger {
     }
 
     pub(super) fn can_write(&self, account: AccountHash) -> bool {
-        let writes = self.accounts.past(account).map_or(0, |past| past.writes());
+        let writes = self.accounts.past(account).map_or(0, |past| past.version);
         let most = u64::from(ORDINARY_VERSIONS) + self.granted(Budget::ExtraWrites) / EXTRA_SHARES;
         u64::from(writes) < most && !self.is_spent(self.write_budget(account))
     }

@@ -31,6 +31,8 @@ pub(crate) enum Command {
     /// To any log. It names how many refills came before it.
     Refill(u64),
     Dateline(Dateline),
+    /// It changes no account, and only orders the calls that wait.
+    Wait((AccountHash, Wait)),
 }
 
 impl Command {
@@ -40,6 +42,7 @@ impl Command {
             Self::Attempt(_) | Self::Enroll(_) | Self::Change(_) | Self::Delete(_) => true,
             Self::Tally(_) | Self::Fence(_) | Self::Settle(_) | Self::Skip(_) => false,
             Self::Enact(_) | Self::Refund(_) | Self::Refill(_) | Self::Dateline(_) => false,
+            Self::Wait(_) => false,
         }
     }
 
@@ -114,15 +117,7 @@ pub struct Change {
     pub from: Version,
     pub by: TryId,
     pub successor: Successor,
-    earned: Earned,
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Earned {
-    Password,
-    Key,
-    /// It keeps that key, and was under way before its version took effect.
-    KeyAndMayJoin,
+    earned: (),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -141,7 +136,7 @@ impl Change {
             from: attempt.version,
             by: attempt.try_id,
             successor,
-            earned: Earned::Password,
+            earned: (),
         }
     }
 
@@ -161,26 +156,32 @@ impl Change {
             from,
             by,
             successor: Successor::Record(record),
-            earned: Earned::Key,
+            earned: (),
         })
     }
+}
 
-    /// Only for a reset that keeps the key, and was under way before its version took effect. Every other reset of
-    /// that version was then still alive after this one began, so this one may count as the earlier of the two.
-    pub(crate) fn joining_if(mut self, may_join: bool) -> Self {
-        if may_join && self.is_reset() {
-            self.earned = Earned::KeyAndMayJoin;
-        }
-        self
-    }
+/// What a call asks of its account's line.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Wait {
+    Place(Place),
+    /// That writes rest after each version up to this one.
+    Rest(Version),
+    /// A reset's `open` waits for this version.
+    Open(Version),
+}
 
-    pub(crate) fn is_reset(&self) -> bool {
-        self.earned != Earned::Password
-    }
-
-    pub(crate) fn may_join(&self) -> bool {
-        self.earned == Earned::KeyAndMayJoin
-    }
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub id: TryId,
+    /// Of the ticket that its phone has answered.
+    pub version: Version,
+    /// Names the backup key, if the write is a reset that has shown it and keeps it.
+    pub key: Option<TryId>,
+    /// It has lost its turn, and so goes to the front.
+    pub had_turn: bool,
+    /// Its call was under way before that ticket's version took effect.
+    pub has_waited: bool,
 }
 
 /// One version of an account. It names the change that a `Fence`, a `Settle` or a `Skip` is for.

@@ -1,9 +1,12 @@
 //! The proof that a command is committed. Without it the ledger rules on nothing, and compares no password.
 
-use super::command::{Attempt, Change, Command, Deletion, Enrollment, Milestone, Refund, Tally};
+use super::command::{
+    Attempt, Change, Command, Deletion, Enrollment, Milestone, Refund, Tally, Wait,
+};
 use super::dates::Dateline;
 use crate::base::NeedsWitness;
 use crate::charter::amendment::CharterCommand;
+use crate::keys::AccountHash;
 
 /// What a majority has synced. The ledger knows nothing of Raft, so `consensus/commit.rs` names the witness.
 pub(crate) struct Committed<T>(T);
@@ -30,6 +33,7 @@ pub(crate) enum CommittedCommand {
     Skip(Committed<Milestone>),
     Refill(Committed<u64>),
     Dateline(Committed<Dateline>),
+    Wait(Committed<(AccountHash, Wait)>),
 }
 
 impl Committed<Command> {
@@ -51,6 +55,7 @@ impl Committed<Command> {
             Command::Skip(it) => CommittedCommand::Skip(Committed(it)),
             Command::Refill(it) => CommittedCommand::Refill(Committed(it)),
             Command::Dateline(it) => CommittedCommand::Dateline(Committed(it)),
+            Command::Wait(it) => CommittedCommand::Wait(Committed(it)),
         }
     }
 

@@ -17,6 +17,7 @@ pub(crate) mod dates;
 pub(crate) mod facts;
 mod guesses;
 mod last_tallies;
+pub(crate) mod lines;
 mod packed;
 pub(crate) mod record;
 pub(crate) mod rule;
@@ -40,6 +41,7 @@ use self::committed::CommittedCommand;
 use self::dates::Date;
 use self::guesses::{Edit, Guesses};
 use self::last_tallies::LastTallies;
+use self::lines::Lines;
 use self::rule::WrongTry;
 use self::rulings::Ruling;
 pub(crate) use self::versions::CLOSED;
@@ -95,9 +97,6 @@ pub(crate) enum Fact {
         guesses: u64,
         refunds: u64,
     },
-    /// Follows a `Changed` that a reset has made. Other resets may join it until it is settled.
-    Joinable(AccountHash),
-    Joined(AccountHash, TryId),
     Dated(Date),
     /// The records that follow are written in this term.
     WritingIn(u64),
@@ -136,6 +135,7 @@ pub struct Ledger {
     pub(crate) newly_held: VecDeque<(AccountHash, TryId)>,
     /// Likewise the accounts that this home log has locked or begun to delete.
     pub(crate) newly_locked: VecDeque<AccountHash>,
+    pub(crate) lines: Lines,
     /// Loading stopped before the end of the file.
     pub(crate) found_damage: bool,
     /// How much of the file the saved tables cover.
@@ -176,6 +176,7 @@ impl Ledger {
             totals: Totals::default(),
             newly_held: VecDeque::new(),
             newly_locked: VecDeque::new(),
+            lines: Lines::default(),
             found_damage: false,
             saved_bytes: 0,
         })
@@ -195,6 +196,7 @@ impl Ledger {
             dates: self.dates.clone(),
             newly_held: VecDeque::new(),
             newly_locked: VecDeque::new(),
+            lines: Lines::default(),
             ..*self
         };
         Box::new(std::mem::replace(self, stays))
@@ -341,15 +343,6 @@ impl Ledger {
                     .edit_past(account, |past| past.version = version);
                 None
             }
-            Fact::Joinable(account) => {
-                self.accounts.edit_past(account, |past| past.join(None));
-                None
-            }
-            Fact::Joined(account, by) => {
-                self.spend(self.write_budget(account), 1);
-                self.accounts.edit_past(account, |past| past.join(Some(by)));
-                None
-            }
             Fact::WrittenElsewhere(writes) => {
                 self.totals.extra_writes_elsewhere += u64::from(writes);
                 None
@@ -384,6 +377,7 @@ impl Ledger {
             CommittedCommand::Delete(deletion) => self.delete(deletion, puts),
             CommittedCommand::Skip(fence) => self.skip(fence, puts),
             CommittedCommand::Dateline(line) => self.take_dateline(line),
+            CommittedCommand::Wait(wait) => self.wait(wait),
         }
     }
 

@@ -13,19 +13,17 @@
 //! A reset is such a change, which the backup key earns in place of the password. A deletion is a change to the
 //! version [`DELETED`], which has no record and no successor.
 //!
-//! One at a time, resets would take three commits each, and outwait their phones. So a reset may *join* another of the
-//! same version. It takes effect at the same settling, just before that other, and its record is never stored.
+//! Changes take effect one at a time. Rivals wait in [line](super::lines).
 //!
 //! Some minutes after an account is locked or deleted, every log is fenced at [`CLOSED`], and forgets all else of it.
 //!
 //! A rollback may undo a change at home, and leave its fence in a lane. Home then *skips* to that fence's version.
 
-use hushvault_protocol::{MAX_VERSION, Version};
+use hushvault_protocol::Version;
 use serde::{Deserialize, Serialize};
 
 use super::rulings::{Enrolling, Known, NoRecord, Ruling};
 use super::{Fact, Ledger, Put, SlotChange};
-use crate::base::tuning::MAX_JOINED;
 use crate::charter::budget::Budget;
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::Committed;
@@ -40,7 +38,7 @@ pub(crate) const CLOSED: Version = Version::MAX;
 /// What the home log remembers of an account that has been changed, erased or deleted.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Past {
-    /// The latest. An erasure takes a version too, and after a skip or a join this is above the record's own.
+    /// The latest. An erasure takes a version too, and after a skip this is above the record's own.
     pub version: Version,
     /// What made the latest version, until that is settled.
     pub unsettled: Option<Maker>,
@@ -57,34 +55,14 @@ pub(super) enum Maker {
         by: TryId,
         /// The version of the record that is in force until then.
         from: Version,
-        /// Only if a reset has made it.
-        joined: Option<Vec<TryId>>,
     },
     Deletion,
 }
 
 impl Past {
-    /// Its version once it is settled. Each reset that has joined takes one, for the budgets and `MAX_VERSION`.
-    pub fn writes(&self) -> Version {
-        match &self.unsettled {
-            Some(Maker::Change {
-                joined: Some(joined),
-                ..
-            }) => self.version + joined.len() as Version,
-            _ => self.version,
-        }
-    }
-
-    pub fn join(&mut self, by: Option<TryId>) {
-        if let Some(Maker::Change { joined, .. }) = &mut self.unsettled {
-            joined.get_or_insert_default().extend(by);
-        }
-    }
-
     pub fn settle(&mut self) {
-        self.version = self.writes();
-        if let Some(Maker::Change { by, joined, .. }) = self.unsettled.take() {
-            self.done.extend(joined.into_iter().flatten().chain([by]));
+        if let Some(Maker::Change { by, .. }) = self.unsettled.take() {
+            self.done.push(by);
         }
     }
 }
@@ -134,7 +112,6 @@ impl Ledger {
         let (account, by) = (change.account, change.by);
         let old = match self.comparable(account, by) {
             Ok(old) if old.version == change.from => old,
-            Err(Known::NoRecord(NoRecord::Unsettled(_))) => return self.join(&change),
             _ => return Ruling::Passed,
         };
         match &change.successor {
@@ -143,9 +120,6 @@ impl Ledger {
                 if let Some(record) = sealed.open_proposed(keys, account) {
                     self.store(Fact::Changed { account, by }, &record, keys, puts);
                     self.learn(Fact::Wrote(sealed.digest()));
-                    if change.is_reset() {
-                        self.learn(Fact::Joinable(account));
-                    }
                 }
             }
             &Successor::Nothing { enrollment } => {
@@ -161,22 +135,20 @@ impl Ledger {
         Ruling::Passed
     }
 
-    /// Only a reset can be joined. A change that a password has earned would not be earned after another.
-    fn join(&mut self, change: &Change) -> Ruling {
-        if let Some(past) = self.accounts.past(change.account)
-            && let Some(Maker::Change {
-                by,
-                from,
-                joined: Some(joined),
-            }) = &past.unsettled
-            && (change.may_join() && change.from == *from)
-            && (change.by != *by && !joined.contains(&change.by))
-            && (joined.len() < MAX_JOINED && past.writes() < MAX_VERSION - 2)
-            && self.can_afford(change.account, &change.successor)
-        {
-            self.learn(Fact::Joined(change.account, change.by));
-        }
-        Ruling::Passed
+    pub(crate) fn is_changing_by(&self, account: AccountHash, id: TryId) -> bool {
+        let maker = self.accounts.past(account).and_then(|it| it.unsettled);
+        matches!(maker, Some(Maker::Change { by, .. }) if by == id)
+    }
+
+    /// Whether this is the last change to have taken effect, and this the version of its record.
+    pub(super) fn has_made(&self, account: AccountHash, id: TryId, version: Version) -> bool {
+        self.accounts.past(account).is_some_and(|past| {
+            let in_force = match past.unsettled {
+                Some(Maker::Change { from, .. }) => Some(from),
+                _ => self.locate(account).ok().map(|it| it.version),
+            };
+            past.done.last() == Some(&id) && in_force == Some(version)
+        })
     }
 
     /// Step 1 of a deletion. It overtakes a change that is not yet settled, which then never takes effect.
@@ -220,7 +192,7 @@ impl Ledger {
             && self.locate(account) != Err(NoRecord::Locked)
     }
 
-    fn latest_version(&self, account: AccountHash) -> Version {
+    pub(super) fn latest_version(&self, account: AccountHash) -> Version {
         self.accounts.past(account).map_or(1, |past| past.version)
     }
 
@@ -247,6 +219,7 @@ impl Ledger {
         if matches!(self.locate(change.account), Err(NoRecord::Unsettled(version)) if version == change.version)
         {
             self.learn(Fact::Settled(change.account));
+            self.move_line(*change);
             // Tries that raced an erasure were tallied after its first step.
             if self.locate(change.account) == Err(NoRecord::NoAccount) {
                 self.charge_erasure(change.account);

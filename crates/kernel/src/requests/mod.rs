@@ -25,6 +25,7 @@ mod resetting;
 #[cfg(test)]
 mod tests;
 mod trying;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -52,7 +53,6 @@ use crate::context::{Context, Decision, Receipt};
 use crate::keys::AccountHash;
 use crate::ledger::Ledger;
 use crate::ledger::command::{Enrollment, Matched, Milestone};
-use crate::ledger::record::Locator;
 use crate::ledger::rulings::{Known, NoRecord, Ruling};
 use crate::replica::{Logs, Replica, Rulings};
 
@@ -64,8 +64,12 @@ pub struct Request {
     /// The one in which its ticket was judged. A reopening may be a rollback, which reuses versions.
     pub(crate) era: Option<u32>,
     pub(crate) grant: Option<Grant>,
-    /// It has met a change that was not yet settled.
-    has_waited: bool,
+    /// It is a write whose ticket came with its turn, or a recovery that has lost to a write before.
+    pub(crate) goes_first: bool,
+    /// It is an `open` that has met a change which was not yet settled, or a `finish` under the ticket of one.
+    pub(crate) has_waited: bool,
+    /// It has asked for a place in line, or for a rest.
+    has_asked: bool,
 }
 
 impl Request {
@@ -78,7 +82,9 @@ impl Request {
             receipt: receipt.clone(),
             era: None,
             grant: None,
+            goes_first: false,
             has_waited: false,
+            has_asked: false,
         };
         (request, receipt)
     }
@@ -134,6 +140,8 @@ enum Next {
     CatchUp { lane: usize, matched: Matched },
     /// The change to this version is under way. Help to finish it, and then look again.
     Settle(Version),
+    /// It is another's turn. Look again at the next tick.
+    Queue,
     /// Answer, once every lane has heard of all the tallies that the answer may show.
     Decide(Decision),
     /// Answer now. This is only for what shows nothing of the count.
@@ -173,7 +181,9 @@ struct Scene<'a> {
     logs: &'a mut Logs,
     request_id: RequestId,
     account: AccountHash,
+    goes_first: bool,
     has_waited: bool,
+    has_asked: bool,
 }
 
 impl<'a> Scene<'a> {
@@ -183,7 +193,9 @@ impl<'a> Scene<'a> {
             logs,
             request_id,
             account: of.account,
+            goes_first: of.goes_first,
             has_waited: of.has_waited,
+            has_asked: of.has_asked,
         }
     }
 
@@ -202,12 +214,9 @@ impl<'a> Scene<'a> {
         }
     }
 
-    /// Only for a request that saw a commit of its own at home before it waited, since a ledger may lag.
-    fn located(&self, at: Locator) -> Decision {
-        match self.has_waited {
-            true => Decision::Settled(at),
-            false => Decision::Located(at),
-        }
+    fn milestone(&self, version: Version) -> Milestone {
+        let account = self.account;
+        Milestone { account, version }
     }
 
     fn barrier_at_home(&mut self) -> Next {
@@ -231,7 +240,7 @@ struct Open {
     stage: Stage,
 }
 
-/// What a request waits for: after [`Next::Await`] or [`Next::Settle`], [`Next::CatchUp`] and [`Next::Decide`].
+/// What a request waits for: after [`Next::Await`], [`Next::Settle`] or [`Next::Queue`], [`Next::CatchUp`] and [`Next::Decide`].
 enum Stage {
     Awaiting(usize),
     CatchingUp(Matched),
@@ -248,6 +257,8 @@ pub(crate) struct Requests {
     decided: Queues,
     /// For each home log, those that help to settle a change, and where the log stood when they last looked.
     settling: [(BTreeSet<RequestId>, Position); LOGS],
+    /// Those that wait in line, each with its home log.
+    queued: BTreeMap<RequestId, usize>,
     /// The last amendment that the open requests have been checked against.
     serial: u32,
     witnesses: Witnesses,
@@ -341,6 +352,7 @@ impl Requests {
             };
             let scene = &mut Scene::new(cx, logs, request_id, request);
             let next = match &request.operation {
+                Operation::Reset(it) if let Some(next) = it.turn(scene) => next,
                 _ if scene.home().locate(scene.account).is_err() => {
                     self.settling[home].0.insert(request_id);
                     continue;
@@ -348,7 +360,7 @@ impl Requests {
                 Operation::Read(read) => read.passed_barrier(scene),
                 Operation::Reset(resetting) => resetting.ruled(scene),
                 Operation::Try(it) if let Err(known) = scene.home().review(&it.attempt) => {
-                    known.into()
+                    it.turn(scene).unwrap_or_else(|| known.into())
                 }
                 _ => continue,
             };
@@ -391,8 +403,10 @@ impl Requests {
     fn go_on(&mut self, scene: &mut Scene, mut request: Request, since: Duration, next: Next) {
         let (request_id, account, home) =
             (scene.request_id, request.account, request.account.home());
+        request.has_asked = scene.has_asked;
+        self.queued.remove(&request_id);
         if let Next::Settle(_) = next {
-            request.has_waited = true;
+            request.has_waited |= matches!(request.operation, Operation::Read(_));
             self.settling[home].0.insert(request_id);
         } else {
             self.settling[home].0.remove(&request_id);
@@ -408,6 +422,10 @@ impl Requests {
                 request_id,
                 Milestone { account, version },
             )),
+            Next::Queue => {
+                self.queued.insert(request_id, home);
+                Stage::Awaiting(home)
+            }
             Next::CatchUp { lane, matched } => {
                 self.catching_up[home]
                     .insert((scene.logs[lane].ledger.horizon()[home], request_id));
@@ -443,6 +461,10 @@ impl Requests {
         self.give_up(cx, Hint::GaveUp, |cx, open| {
             cx.is_out_of_patience(PATIENCE_TICKS, open.since)
         });
+        logs.iter_mut().for_each(|log| log.ledger.lines.tick());
+        for (request_id, home) in std::mem::take(&mut self.queued) {
+            self.ruled(cx, logs, home, request_id, Ruling::Passed);
+        }
         let lost = logs
             .each_ref()
             .map(|log| log.consensus.reach(cx) == Reach::Lost);

@@ -5,7 +5,6 @@ use hushvault_protocol::wire::{Answer, Objection};
 use super::{Next, Scene};
 use crate::keys::TryId;
 use crate::ledger::command::{Change, Command, Milestone};
-use crate::ledger::rulings::Known;
 
 pub struct Resetting {
     /// The record that its ticket was for.
@@ -13,25 +12,28 @@ pub struct Resetting {
     pub id: TryId,
     /// There is none if that record holds another key.
     pub change: Option<Change>,
+    /// Names that key, if the new record holds it too.
+    pub key: Option<TryId>,
 }
 
 impl Resetting {
     /// Even a mismatch waits for a barrier. The ticket may be for an old record, and the key right for the new one.
     pub(super) fn begin(&self, scene: &mut Scene) -> Next {
         match &self.change {
-            Some(change) => scene.propose_at_home(Command::Change(change.clone())),
+            Some(_) if let Some(next) = self.turn(scene) => next,
+            Some(change) => {
+                let home = &mut scene.logs[scene.account.home()].proposer;
+                home.commit(scene.cx, None, Command::Change(change.clone()));
+                // Should it lose, it is in line already. Should it win, the line knows its key.
+                scene.take_place(self.of.version, self.id, self.key)
+            }
             None => scene.barrier_at_home(),
         }
     }
 
     pub(super) fn ruled(&self, scene: &mut Scene) -> Next {
         match (scene.home().review_at(self.of, self.id), &self.change) {
-            // A ticket that the phone asked for afterwards could not join, and might lose every race that follows.
-            (Err(Known::Superseded), _)
-                if let (true, Ok(at)) = (scene.has_waited, scene.home().locate(scene.account)) =>
-            {
-                Next::Reply(scene.located(at))
-            }
+            (Err(_), _) if let Some(next) = self.turn(scene) => next,
             (Err(known), _) => scene.afresh(known),
             (Ok(_), None) => Answer::Invalid(Objection::OtherKey).into(),
             (Ok(_), Some(change)) if !scene.home().can_afford(scene.account, &change.successor) => {
@@ -39,5 +41,10 @@ impl Resetting {
             }
             (Ok(_), Some(_)) => self.begin(scene),
         }
+    }
+
+    pub(super) fn turn(&self, scene: &mut Scene) -> Option<Next> {
+        self.change.as_ref()?;
+        scene.in_line(self.of.version, self.id, self.key)
     }
 }

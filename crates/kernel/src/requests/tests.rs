@@ -5,6 +5,7 @@ mod dates;
 mod orphans;
 mod rewriting;
 mod rollback;
+mod turns;
 
 use std::time::Duration;
 
@@ -107,8 +108,13 @@ impl Bench {
         self.outcome()
     }
 
-    /// Commits and applies all that has been proposed in one log.
     fn commit(&mut self, log: usize) -> Option<Decision> {
+        self.apply(log);
+        self.outcome()
+    }
+
+    /// Commits and applies all that has been proposed in one log.
+    fn apply(&mut self, log: usize) {
         let (
             cx,
             Replica {
@@ -129,7 +135,6 @@ impl Bench {
             cx.seen[log] = ledger.tip().through;
         }
         self.requests.poll(cx, &mut self.logs, ruled);
-        self.outcome()
     }
 
     /// Makes a request, and commits in every log until it has an outcome.
@@ -280,6 +285,7 @@ fn a_reset_with_another_key_is_refused_only_after_a_barrier() {
     assert!(
         bench
             .request(Operation::Reset(Resetting {
+                key: None,
                 of,
                 id: TryId([1; _]),
                 change: None

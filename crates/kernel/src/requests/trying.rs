@@ -29,6 +29,9 @@ impl Trying {
         {
             return Next::Reply(Decision::Answer(Answer::AllowanceSpent));
         }
+        if let Some(next) = self.turn(scene) {
+            return next;
+        }
         Next::Await(place(scene.cx, scene.logs, scene.request_id, &self.attempt))
     }
 
@@ -41,6 +44,7 @@ impl Trying {
             (Ruling::Right(matched), Some(successor)) => scene.propose_at_home(Command::Change(
                 Change::new(&self.attempt, matched, successor.clone()),
             )),
+            _ if let Some(next) = self.turn(scene) => next,
             // Nothing but the home ledger says `wrong` or `changed`. Until it does, the try goes round again.
             _ => {
                 match scene.home().review(&self.attempt) {
@@ -57,17 +61,28 @@ impl Trying {
     }
 
     /// The password was right, and the home ledger now shows every tally that anybody had heard of by then.
-    pub(super) fn caught_up(&self, scene: &Scene, matched: Matched) -> Next {
+    pub(super) fn caught_up(&self, scene: &mut Scene, matched: Matched) -> Next {
         let right = |guesses_left| {
             Next::Decide(Decision::Right {
                 matched,
                 guesses_left,
             })
         };
-        scene
-            .home()
-            .review_until_settled(&self.attempt)
-            .map_or_else(Next::from, right)
+        let reviewed = scene.home().review_until_settled(&self.attempt);
+        reviewed.map_or_else(|known| self.turn(scene).unwrap_or(known.into()), right)
+    }
+
+    /// What it does next, if other writes are in its way.
+    pub(super) fn turn(&self, scene: &mut Scene) -> Option<Next> {
+        let attempt = &self.attempt;
+        match self.successor {
+            None => scene.ahead_of_writes(attempt),
+            // One that a lane holds goes on to its tally.
+            Some(_) if is_judged(scene.logs, attempt) && scene.home().review(attempt).is_ok() => {
+                None
+            }
+            Some(_) => scene.in_line(attempt.version, attempt.try_id, None),
+        }
     }
 
     /// Its lane has lost its leader, which holds up nobody who can be judged elsewhere.

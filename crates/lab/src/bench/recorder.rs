@@ -148,7 +148,8 @@ impl Answer {
             Sealed::NoAccount => Got::NoAccount.into(),
             Sealed::Denied(_) => Got::Denied.into(),
             Sealed::Invalid(_) => Got::Invalid.into(),
-            Sealed::Exchange { .. } | Sealed::Ticket(_) | Sealed::Vacant { .. } => return None,
+            Sealed::Exchange { .. } | Sealed::SameKey { .. } => return None,
+            Sealed::Ticket(_) | Sealed::Vacant { .. } => return None,
             Sealed::Again | Sealed::AllowanceSpent | Sealed::Unseen { .. } => return None,
         })
     }

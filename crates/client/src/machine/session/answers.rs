@@ -53,13 +53,30 @@ impl State {
             }
             (_, Answer::AllowanceSpent) => Some(self.fail(Obstacle::AllowanceSpent)),
             (Asked::Open { purpose, early }, answer) => self.opened(purpose, early, answer, turn),
-            // A reset that had to wait for another write gets its next ticket unasked.
-            (Asked::Finish { .. }, answer @ Answer::Exchange { .. }) if self.is_resetting() => {
-                self.ticket = None;
-                self.opened(Purpose::Exchange, false, answer, turn)
+            (Asked::Finish { .. }, answer @ (Answer::Exchange { .. } | Answer::SameKey { .. })) => {
+                self.next_ticket(answer, turn)
             }
             (Asked::Finish { exchange }, answer) => self.finished(exchange, answer, turn),
         }
+    }
+
+    /// A `Finish` that another write has overtaken gets its next ticket unasked.
+    fn next_ticket(&mut self, answer: Answer, turn: &mut Turn) -> Option<Ending> {
+        let is_same_key = matches!(answer, Answer::SameKey { .. });
+        self.ticket = None;
+        if let Some(ending) = self.opened(Purpose::Exchange, false, answer, turn) {
+            return Some(ending);
+        }
+        let attempt = self.running.as_mut()?.attempt.as_mut()?;
+        let record = (self.ticket.as_ref()?.record).filter(|it| it.version > attempt.version)?;
+        if is_same_key {
+            attempt.carry_key_to(record.version);
+        }
+        // The answer says all that a recall would.
+        let share = attempt
+            .share()
+            .filter(|_| attempt.is_outdated_by(&record))?;
+        self.unseen(share, record.version)
     }
 
     fn opened(
@@ -75,6 +92,12 @@ impl State {
             (
                 Purpose::Exchange,
                 Answer::Exchange {
+                    ticket,
+                    share,
+                    version,
+                    cost,
+                }
+                | Answer::SameKey {
                     ticket,
                     share,
                     version,
@@ -259,11 +282,6 @@ impl State {
             (Deed::Reset(_), Answer::NoAccount) => attempt.last_finish.clone(),
             _ => None,
         }
-    }
-
-    fn is_resetting(&self) -> bool {
-        let attempt = self.running.as_ref().and_then(|it| it.attempt.as_ref());
-        attempt.is_some_and(|it| matches!(it.deed, Deed::Reset(_)))
     }
 
     fn hold(&mut self, ticket: Ticket, record: Option<Record>, turn: &Turn) -> Option<Ending> {

@@ -115,6 +115,7 @@ impl Ledger {
             last_tallies: _,
             found_damage: _,
             saved_bytes: _,
+            lines: _,
         } = self;
         parts.write(&Summary {
             tip: tip.clone(),

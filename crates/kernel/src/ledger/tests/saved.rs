@@ -150,7 +150,7 @@ fn the_layout_changes_only_with_the_number_in_the_key_of_the_tables() {
     let (_, disk) = saved(100);
     let mut hasher = blake3::Hasher::new();
     disk.0.values().for_each(|file| _ = hasher.update(file));
-    assert_eq!(&hasher.finalize().to_hex()[..16], "1a36edd179b24652");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "3e2fa2661d5fe1e6");
 }
 
 /// Each file has a fifth of every log's guesses, so one older file among four newer ones would forget wrong guesses that

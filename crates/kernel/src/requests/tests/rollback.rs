@@ -38,10 +38,16 @@ impl Bench {
         self.logs[HOME].ledger.begin_next_era();
     }
 
-    fn resetting(&self, version: Version) -> Operation {
+    pub fn resetting(&self, version: Version) -> Operation {
         let change = self.reset(version, 200 + version as u8);
         let (of, id, change) = (milestone(version), change.by, Some(change));
-        Operation::Reset(Resetting { of, id, change })
+        let key = None;
+        Operation::Reset(Resetting {
+            of,
+            id,
+            change,
+            key,
+        })
     }
 
     pub fn reset(&self, version: Version, number: u8) -> Change {

@@ -1,0 +1,297 @@
+//! Several phones call one box at once, for one account.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::rollback::milestone;
+use super::*;
+use crate::base::tuning::{MAX_VERSIONS_BEHIND, PLACE_TICKS, REST_TICKS, TURN_TICKS};
+use crate::ledger::command::{Place, Wait};
+use crate::ledger::rulings::Known;
+
+#[derive(Debug, PartialEq)]
+enum Heard {
+    Changed,
+    Key,
+    Wrong,
+    Again,
+    /// A ticket for this version, to an `open` that has waited for it.
+    Waited(Version),
+    /// For this version, and whether it comes with the turn.
+    Ticket(Version, bool),
+}
+use Heard::*;
+
+/// Each phone has a number, which is also the id of its try or reset.
+struct Phones {
+    bench: Bench,
+    calls: BTreeMap<RequestId, (u8, Receipt)>,
+    heard: BTreeMap<u8, Heard>,
+    waited: BTreeSet<(u8, Version)>,
+}
+
+impl Phones {
+    fn new() -> Self {
+        Self {
+            bench: Bench::enrolled(),
+            calls: BTreeMap::new(),
+            heard: BTreeMap::new(),
+            waited: BTreeSet::new(),
+        }
+    }
+
+    fn send(&mut self, phone: u8, goes_first: bool, operation: Operation) {
+        let Bench {
+            cx,
+            logs,
+            requests,
+            last_id,
+            ..
+        } = &mut self.bench;
+        let has_waited = matches!(&operation, Operation::Reset(it) if self.waited.contains(&(phone, it.of.version)));
+        let (mut request, receipt) = Request::new(account(), operation);
+        request.has_waited = has_waited;
+        (request.goes_first, *last_id) = (goes_first, *last_id + 1);
+        self.calls.insert(*last_id, (phone, receipt));
+        requests.request(cx, logs, *last_id, request);
+    }
+
+    /// Phone 0 has a wrong password.
+    fn a_try(&self, phone: u8, version: Version, writes: bool) -> Operation {
+        let (expected, presented) = (Proof::new([1; _]), Proof::new([phone.min(1); _]));
+        let id = (account(), version, TryId([phone; _]));
+        Operation::Try(Trying {
+            attempt: Attempt::new(&self.bench.cx.keys, id, &expected, &presented),
+            successor: writes.then(|| self.bench.reset(version, phone).successor),
+            earlier: Vec::new(),
+        })
+    }
+
+    fn change(&mut self, phone: u8, version: Version, has_turn: bool) {
+        self.send(phone, has_turn, self.a_try(phone, version, true));
+    }
+
+    fn recover(&mut self, phone: u8, version: Version, has_lost: bool) {
+        self.send(phone, has_lost, self.a_try(phone, version, false));
+    }
+
+    fn reset(&mut self, phone: u8, version: Version, key: u8) {
+        let resetting = Resetting {
+            of: milestone(version),
+            id: TryId([phone; _]),
+            change: Some(self.bench.reset(version, phone)),
+            key: Some(TryId([key; _])),
+        };
+        self.send(phone, false, Operation::Reset(resetting));
+    }
+
+    /// Every log commits once in each tick. Gives what the phones have heard, by their numbers.
+    fn run(&mut self, ticks: u64) -> Vec<(u8, Heard)> {
+        for _ in 0..ticks {
+            let (cx, began) = (&self.bench.cx, self.bench.cx.now);
+            let ends = began + cx.tuning.tick;
+            for log in 0..LOGS {
+                self.bench.cx.situation.now = ends - self.bench.cx.tuning.batch;
+                self.bench.apply(log);
+            }
+            self.bench
+                .requests
+                .tick(&mut self.bench.cx, &mut self.bench.logs);
+        }
+        for effect in self.bench.cx.host.take_effects() {
+            if let Effect::Outcome(id, outcome) = effect {
+                let (phone, receipt) = self.calls.remove(&id).unwrap();
+                let heard = match receipt.redeem(outcome) {
+                    Decision::Answer(Answer::Changed) => Changed,
+                    Decision::Answer(Answer::Wrong { .. }) => Wrong,
+                    Decision::Answer(Answer::Again) => Again,
+                    Decision::Right { .. } => Key,
+                    Decision::Settled(at) => {
+                        self.waited.insert((phone, at.version));
+                        Waited(at.version)
+                    }
+                    Decision::Next { at, has_turn } => Ticket(at.version, has_turn),
+                    _ => panic!("phone {phone} heard something else"),
+                };
+                self.heard.insert(phone, heard);
+            }
+        }
+        std::mem::take(&mut self.heard).into_iter().collect()
+    }
+
+    fn is_done(&self, phone: u8) -> bool {
+        let home = &self.bench.logs[HOME].ledger;
+        home.comparable(account(), TryId([phone; _])) == Err(Known::Changed)
+    }
+}
+
+/// Time enough for one write.
+const ROUND: u64 = 8;
+
+#[test]
+fn a_new_key_outlasts_four_rivals() {
+    let mut phones = Phones::new();
+    (1..=5).for_each(|phone| phones.change(phone, 1, false));
+    for (winner, version) in (1..=4).zip(2..) {
+        let next = winner + 1;
+        assert_eq!(
+            phones.run(ROUND),
+            [(winner, Changed), (next, Ticket(version, true))]
+        );
+        // A quicker phone comes with a ticket of its own, and goes to the back.
+        phones.change(10 + winner, version, false);
+        assert_eq!(phones.run(ROUND), []);
+        phones.change(next, version, true);
+    }
+    assert_eq!(phones.run(ROUND), [(5, Changed), (11, Ticket(6, true))]);
+}
+
+#[test]
+fn a_turn_that_nobody_takes_lapses_for_all_at_once_and_its_write_never_happens() {
+    let mut phones = Phones::new();
+    (1..=4).for_each(|phone| phones.change(phone, 1, false));
+    assert_eq!(phones.run(ROUND), [(1, Changed), (2, Ticket(2, true))]);
+    phones.change(5, 2, false);
+    assert_eq!(phones.run(TURN_TICKS - ROUND), []);
+    let heard = phones.run(2 * ROUND);
+    assert_eq!(
+        heard,
+        [(3, Ticket(2, false)), (4, Ticket(2, false)), (5, Changed)]
+    );
+
+    // Those phones are gone too, and lose their places.
+    phones.run(PLACE_TICKS);
+    phones.change(6, 3, false);
+    assert_eq!(phones.run(ROUND), [(6, Changed)]);
+    assert!(!(2..=4).any(|phone| phones.is_done(phone)));
+}
+
+#[test]
+fn a_write_is_not_compared_while_it_waits_and_a_wrong_one_ends_its_turn() {
+    let mut phones = Phones::new();
+    phones.reset(1, 1, 7);
+    phones.run(1);
+    phones.change(0, 1, false);
+    phones.change(2, 1, false);
+    assert_eq!(phones.run(ROUND), [(0, Ticket(2, true)), (1, Changed)]);
+    assert_eq!(phones.bench.logs[HOME].ledger.guesses_left(account()), 10);
+    phones.change(0, 2, true);
+    assert_eq!(phones.run(ROUND), [(0, Wrong), (2, Ticket(2, false))]);
+}
+
+#[test]
+fn a_finish_that_is_replayed_long_after_holds_up_nobody() {
+    let mut phones = Phones::new();
+    let latest = MAX_VERSIONS_BEHIND + 2;
+    for version in 1..latest {
+        phones.change(version as u8, version, false);
+        assert_eq!(phones.run(ROUND), [(version as u8, Changed)]);
+    }
+    phones.change(100, 1, true);
+    phones.reset(101, 1, 7);
+    assert_eq!(phones.run(ROUND), [(100, Again), (101, Again)]);
+    phones.change(102, latest, false);
+    assert_eq!(phones.run(ROUND), [(102, Changed)]);
+}
+
+#[test]
+fn writes_rest_for_a_recovery_that_loses_twice_but_only_so_long() {
+    let mut phones = Phones::new();
+    phones.reset(1, 1, 7);
+    phones.run(2);
+    phones.recover(2, 1, false);
+    phones.recover(3, 1, true);
+    assert_eq!(
+        phones.run(4),
+        [(1, Changed), (2, Again), (3, Ticket(2, false))]
+    );
+    phones.reset(4, 2, 7);
+    assert_eq!(phones.run(REST_TICKS - ROUND), []);
+    phones.recover(3, 2, true);
+    assert_eq!(phones.run(1), [(3, Key)]);
+    // Copies of the one that lost get one more rest at most.
+    for _ in 0..REST_TICKS + ROUND {
+        phones.recover(3, 1, true);
+        phones.run(1);
+    }
+    assert!(phones.is_done(4));
+}
+
+#[test]
+fn resets_that_wait_count_as_just_before_one_whose_phone_is_still_there_afterwards() {
+    let mut phones = Phones::new();
+    (1..=3).for_each(|phone| phones.reset(phone, 1, 7));
+    phones.run(1);
+    phones.send(4, false, Operation::Read(Read::LocateForReset));
+    let tickets = [1, 2, 3].map(|phone| (phone, Ticket(2, false)));
+    let heard = phones.run(ROUND);
+    assert!(heard[..3] == tickets && heard[3..] == [(4, Waited(2))]);
+    // They race again. Phone 5 has begun since, and phone 6 names another key.
+    (2..=5).for_each(|phone| phones.reset(phone, 2, 7));
+    phones.reset(6, 2, 8);
+    phones.reset(1, 2, 7);
+    assert_eq!(phones.run(1), [(1, Changed), (3, Changed), (4, Changed)]);
+    assert_eq!(
+        phones.run(ROUND),
+        [(2, Ticket(3, false)), (5, Ticket(3, false))]
+    );
+    assert_eq!(phones.bench.logs[HOME].ledger.tip().records, 3);
+}
+
+#[test]
+fn a_reset_is_asked_for_one_more_finish_only_if_a_call_has_waited_for_it() {
+    let mut phones = Phones::new();
+    phones.reset(1, 1, 7);
+    assert_eq!(phones.run(ROUND), [(1, Changed)]);
+    phones.reset(2, 2, 7);
+    phones.run(1);
+    phones.send(3, false, Operation::Read(Read::LocateForReset));
+    assert_eq!(phones.run(ROUND), [(2, Ticket(3, false)), (3, Waited(3))]);
+}
+
+#[test]
+fn resets_that_keep_coming_leave_a_change_its_turn() {
+    let mut phones = Phones::new();
+    phones.reset(1, 1, 7);
+    phones.run(1);
+    phones.change(2, 1, false);
+    phones.reset(3, 1, 7);
+    assert_eq!(
+        phones.run(ROUND),
+        [(1, Ticket(2, false)), (2, Ticket(2, true))]
+    );
+    phones.reset(4, 2, 7);
+    phones.reset(1, 2, 7);
+    assert_eq!(phones.run(ROUND), [(1, Changed), (3, Changed)]);
+    phones.change(2, 2, true);
+    assert_eq!(phones.run(ROUND), [(2, Changed), (4, Ticket(3, false))]);
+}
+
+#[test]
+fn a_reset_in_doubt_does_not_outlast_one_that_took_effect_after_its_phone_had_left() {
+    let mut phones = Phones::new();
+    // A gateway holds back both resets. The first's phone gives up, and the old password still works after that.
+    phones.recover(3, 1, false);
+    assert_eq!(phones.run(1), [(3, Key)]);
+    phones.reset(1, 1, 7);
+    phones.reset(2, 1, 7);
+    phones.run(ROUND);
+    assert!(phones.is_done(1));
+    // A copy of its `finish` does not show that its phone is there, whether this box gets it or one that lags.
+    let copy = Place {
+        id: TryId([1; _]),
+        version: 1,
+        key: Some(TryId([7; _])),
+        had_turn: false,
+        has_waited: false,
+    };
+    (phones.bench).commit_alone(HOME, Command::Wait((account(), Wait::Place(copy))));
+    phones.reset(1, 1, 7);
+    phones.reset(2, 1, 7);
+    assert_eq!(
+        phones.run(TURN_TICKS),
+        [(1, Ticket(2, false)), (2, Ticket(2, false))]
+    );
+    phones.reset(2, 2, 7);
+    assert_eq!(phones.run(ROUND), [(2, Changed)]);
+    assert_eq!(phones.bench.logs[HOME].ledger.tip().records, 3);
+}

@@ -1,0 +1,110 @@
+//! What a call does when other writes are in its way. `ledger/lines.rs` keeps the order.
+//!
+//! A write waits in line, uncompared, and its phone gets the next ticket only when its turn has come. So a race costs
+//! it one share, however many writes are ahead. No write goes on to a later version without its phone.
+
+use hushvault_protocol::wire::Answer;
+use hushvault_protocol::{MAX_VERSION, Version};
+
+use super::lanes::is_judged;
+use super::{Decision, Next, Scene};
+use crate::base::tuning::MAX_VERSIONS_BEHIND;
+use crate::keys::TryId;
+use crate::ledger::command::{Attempt, Command, Place, Wait};
+use crate::ledger::lines::Turn;
+use crate::ledger::rulings::{Known, NoRecord};
+
+/// Whether a ticket's record has been replaced, and not so long ago that the call can only be a replay.
+fn is_just_behind(version: Version, latest: Version) -> bool {
+    version < latest && latest - version <= MAX_VERSIONS_BEHIND
+}
+
+impl Scene<'_> {
+    /// What a write against this version does next, if the line has a say in that.
+    pub(super) fn in_line(
+        &mut self,
+        version: Version,
+        id: TryId,
+        key: Option<TryId>,
+    ) -> Option<Next> {
+        let (home, account) = (self.home(), self.account);
+        let turn = home.turn(account, id, key);
+        let next = home.locate(account).ok();
+        let next = next.filter(|at| is_just_behind(version, at.version));
+        let ticket = |at, has_turn| Some(Next::Reply(Decision::Next { at, has_turn }));
+        let review = home.review_at(self.milestone(version), id);
+        let has_lost = matches!(review, Err(Known::NoRecord(NoRecord::Unsettled(next))) if is_just_behind(version, next))
+            && !home.is_changing_by(account, id);
+        match (review, next, turn) {
+            (Ok(_), ..)
+                if (self.goes_first || turn != Turn::Others) && !home.is_resting(account) =>
+            {
+                self.has_asked = false;
+                return None;
+            }
+            (Ok(_), ..) => {}
+            // Every copy of it names a version that is gone or going, so none can take effect a second time.
+            (Err(Known::Superseded), Some(_), Turn::Overwritten) if self.has_asked => {
+                return Some(Answer::Changed.into());
+            }
+            (Err(_), _, Turn::Overwritten) if self.has_asked && has_lost => {
+                return Some(Answer::Changed.into());
+            }
+            (Err(Known::Superseded), Some(at), Turn::Own) => return ticket(at, true),
+            (Err(Known::Superseded), Some(at), Turn::Nobodys) if self.has_asked => {
+                return ticket(at, false);
+            }
+            (Err(Known::Superseded), Some(_), _) => {}
+            (Err(Known::Changed), Some(at), _)
+                if at.version < MAX_VERSION - 1
+                    && key.is_some_and(|key| {
+                        home.awaits_word(self.milestone(at.version), id, key)
+                    }) =>
+            {
+                return ticket(at, false);
+            }
+            _ if has_lost && !self.has_asked => {}
+            _ => return None,
+        }
+        Some(match self.has_asked {
+            true => Next::Queue,
+            false => self.take_place(version, id, key),
+        })
+    }
+
+    pub(super) fn take_place(&mut self, version: Version, id: TryId, key: Option<TryId>) -> Next {
+        let had_turn = self.goes_first || self.home().turn(self.account, id, key) == Turn::Own;
+        let place = Place {
+            id,
+            version,
+            key,
+            had_turn,
+            has_waited: self.has_waited,
+        };
+        self.has_asked = true;
+        self.propose_at_home(Command::Wait((self.account, Wait::Place(place))))
+    }
+
+    /// A recovery that has lost before, and loses again, gets the next ticket at once, and the writes rest for it.
+    /// It needs no place, since any number of recoveries can share a version.
+    pub(super) fn ahead_of_writes(&mut self, attempt: &Attempt) -> Option<Next> {
+        if !self.goes_first || !is_judged(self.logs, attempt) {
+            return None;
+        }
+        let (home, account) = (self.home(), self.account);
+        let (next, rests_through) = match (home.review(attempt), home.locate(account)) {
+            // The next write may be on its way already.
+            (Err(Known::Superseded), Ok(at)) => (Some(at), at.version + 1),
+            (Err(Known::NoRecord(NoRecord::Unsettled(version))), _) => (None, version),
+            _ => return None,
+        };
+        if is_just_behind(attempt.version, rests_through)
+            && !std::mem::replace(&mut self.has_asked, true)
+        {
+            let rest = Command::Wait((account, Wait::Rest(rests_through)));
+            (self.logs[account.home()].proposer).commit(self.cx, None, rest);
+        }
+        let (at, has_turn) = (next.filter(|at| at.version > attempt.version)?, false);
+        Some(Next::Reply(Decision::Next { at, has_turn }))
+    }
+}
