@@ -17,7 +17,7 @@ The salt now covers the five heads. Each part is also bound to the one before it
 
 ## Mended later
 
-[The table of weakenings](weakenings.md#what-the-journal-left-unmended) says how each of these ended. The second is no breach, and stays. The last has a case in `a_box_goes_by_the_majority_of_the_clocks`.
+[The table of weakenings](weakenings.md#what-the-journal-left-unmended) says how each of these ended. The last has a case in `a_box_goes_by_the_majority_of_the_clocks`.
 
 - **A box on a TPM cannot save its tables.** A TPM unseals once for each boot, and the image has no shell. So on the only chip that protects anything,
   every start is a whole replay, and the two minutes after ten years are out of reach. The likely cure is to save at the start, from the ledgers that were just loaded. (Read only.)

@@ -9,10 +9,10 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 |---|---|---|---|
 | W1 | A reopening on TPMs can undo 25 minutes, and a restored stand-in everything. | Mended for an ordinary reopening. Beyond any fix after an unwarned power cut, and for a stand-in's file. | [the last write](bugs/tpm-rollback-gives-guesses.md), [giving up exactness](bugs/giving-up-exactness.md), [a restored stand-in](bugs/restored-stand-in.md) |
 | W2 | Whoever copies a stand-in has the secrets, and on TPMs root has them. | Mended for a copy. Beyond any fix for root. | [sealing](bugs/stand-in-is-not-sealed.md), [the host](bugs/a-tpm-believes-its-host.md) |
-| W3 | A call can end `unknown` while other devices rewrite its account. | open | |
-| W4 | A flood that looks like people gets honest people refused. | open | |
+| W3 | A call can end `unknown` while other devices rewrite its account. | Mended: writes wait in line. They still run one at a time, so many rivals on slow links can reach a deadline. | [the bug](bugs/writes-that-lose-every-race.md) |
+| W4 | A flood that looks like people gets honest people refused. | Mended for copies, and for people whose accounts the flood leaves alone. Beyond any fix for a flood of fresh tokens. A burst of opens, and strangers at a box's port, are open bugs. | [copies](bugs/copies-outrank-people.md), [fresh tokens](bugs/fresh-token-flood.md), [a burst](bugs/a-burst-of-opens.md), [strangers](bugs/strangers-turn-out-a-new-gateway.md) |
 | W5 | `refused` is not prompt, and a box that lags may answer an `open`. | No breach: gateways refuse within a second, and the app hears why within two. | [the argument](weakenings-argued.md#a-refusal-is-prompt) |
-| W6 | A spent allowance withholds guesses, and then refuses right passwords. | open | |
+| W6 | A spent allowance withholds guesses, and then refuses right passwords. | Mended for the promised flood: the allowance refills. Beyond any fix for guessing that outruns the refills. | [the refills](bugs/spent-allowance.md), [the argument](bugs/guessing-outruns-the-refills.md) |
 | W7 | Spent budgets refuse writes and deletions. | No breach: a million accounts can spend neither the writes nor the deletions. The extra writes are a bug of their own, a change that is overtaken is W3, and by default no record is above `most_cost`. | [`most_cost`](weakenings-argued.md#a-record-above-most_cost), [the argument](weakenings-argued.md#w7-the-budgets-for-writes-and-deletions), [the extra writes](bugs/extra-writes.md) |
 | W8 | A token deletes an account, a broken box can lock or erase, and a lost pepper secret loses every key. | No breach. | [the argument](weakenings-argued.md#w8-deletion-by-a-token-a-broken-box-a-lost-pepper-secret) |
 | W9 | A broken box and a broken account service together get most keys. | No breach, and beyond any fix. | [the argument](weakenings-argued.md#w9-a-broken-box-and-a-broken-account-service) |
@@ -24,7 +24,7 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 | W15 | A chosen share makes a box multiply the identity exactly when the guess is right. | Mended: the point is blinded. A power meter at the box is the hardware's to defeat. | [the bug](bugs/right-guess-multiplies-the-identity.md) |
 | W16 | A change of voters can stick, and a stranded box needs an order. | No breach by a change of voters, which cannot stick while 23 seated boxes stay up. A stranded box is an open bug. | [the argument](weakenings-argued.md#w16-a-change-of-voters-that-sticks), [the bug](bugs/stranded-box-needs-an-order.md) |
 | W17 | A client cannot check its `fleet.json`, and sends before it has heard from the fleet. | No breach: the file is the trust anchor, and only its fleet can read a call. | [the argument](weakenings-argued.md#the-fleet-file-is-the-anchor) |
-| W18 | Replays can make a call look like a copy. | open | |
+| W18 | Replays can make a call look like a copy. | An open bug. | [the bug](bugs/replays-lower-the-next-try.md) |
 | W19 | With a plain `cargo build`, whoever writes the config can have the secrets. | No breach: no TPM unseals for that build. Stand-ins are W2. | [the argument](weakenings-argued.md#w19-a-plain-cargo-build) |
 | W20 | A host can set its clock back, and use an expired token. | Mended: the logs keep a floor under the time. It lags by minutes, or by 24 hours if tokens have no `nbf`, and no fix exists for hosts that serve nobody. | [the clock](bugs/clock-set-back-revives-tokens.md), [retired issuers](bugs/retired-issuer-outlives-its-order.md) |
 | W21 | A stranger can spoil a blank chip. Nothing has run on phones or on real TPMs. | Mended for the stranger. The rest is no bug that we know of, and stays untested: we have no such hardware. | [a stranger](bugs/stranger-spoils-a-blank-chip.md) |
