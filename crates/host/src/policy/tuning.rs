@@ -137,7 +137,9 @@ pub const MOST_CREDIT_CALLS: i32 = 1024;
 pub const HOSTILE_PER_SECOND: u32 = 300;
 /// A sender who wants more than one in so many of those waits for the others.
 pub const HOSTILE_SHARES: u32 = 8;
-/// Opening a `finish` costs far less than serving any call, so strangers' have this many turns for each other rank's one.
+/// Most honest calls are common, so they get this many for each of a much used token's or a stranger's.
+pub const COMMON_IN_A_TURN: usize = 8;
+/// Opening a `finish` costs far less than serving any call, so strangers get this many opened.
 pub const FINISHES_IN_A_TURN: usize = 16;
 /// When calls with nothing against them wait this long, a box tells gateways that it is full.
 pub const FULL_WAIT: Duration = Duration::from_millis(20);

@@ -9,7 +9,8 @@ use hushvault_link::Room;
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 
 use crate::policy::tuning::{
-    FINISHES_IN_A_TURN, FULL_WAIT, HOSTILE_PER_SECOND, HOSTILE_SHARES, LONGEST_WAIT, MAX_WAITING,
+    COMMON_IN_A_TURN, FINISHES_IN_A_TURN, FULL_WAIT, HOSTILE_PER_SECOND, HOSTILE_SHARES,
+    LONGEST_WAIT, MAX_WAITING,
 };
 
 /// Best first.
@@ -33,11 +34,12 @@ pub enum Rank {
     Hostile,
 }
 
-const IN_TURN: [Rank; 4] = [
-    Rank::Common,
-    Rank::Repeated,
-    Rank::Stranger,
-    Rank::StrangersFinish,
+/// Each with the most calls that it gets in one turn.
+const IN_TURN: [(Rank, usize); 4] = [
+    (Rank::Common, COMMON_IN_A_TURN),
+    (Rank::Repeated, 1),
+    (Rank::StrangersFinish, FINISHES_IN_A_TURN),
+    (Rank::Stranger, 1),
 ];
 
 /// What the vault says of itself. The default is that of a box which does not serve yet.
@@ -55,7 +57,8 @@ pub struct Queue<T> {
     hostile_until: Duration,
     /// The same for each sender, at the rate of one share.
     senders_until: [Duration; 256],
-    turn: usize,
+    /// Whose turn it is, and how many calls it has had in this one.
+    turn: (usize, usize),
     pub pressure: Pressure,
 }
 
@@ -65,7 +68,7 @@ impl<T> Default for Queue<T> {
             waiting: Default::default(),
             hostile_until: Duration::ZERO,
             senders_until: [Duration::ZERO; _],
-            turn: 0,
+            turn: (0, 0),
             pressure: Pressure::default(),
         }
     }
@@ -83,7 +86,7 @@ impl<T> Queue<T> {
         if self.waiting.iter().map(VecDeque::len).sum::<usize>() <= MAX_WAITING {
             return None;
         }
-        let longest = IN_TURN.map(|rank| (self.waiting[rank as usize].len(), rank));
+        let longest = IN_TURN.map(|(rank, _)| (self.waiting[rank as usize].len(), rank));
         let (_, longest) = longest.into_iter().max()?;
         let mut worst_first = [Rank::Hostile, longest, Rank::Opening, Rank::Finishing].into_iter();
         worst_first.find_map(|rank| Some((rank, self.waiting[rank as usize].pop_front()?.1)))
@@ -115,11 +118,15 @@ impl<T> Queue<T> {
     }
 
     fn pop_in_turn(&mut self) -> Option<(Rank, T)> {
-        let last = IN_TURN.len() - 1;
-        let turns = last + FINISHES_IN_A_TURN;
-        (0..turns).find_map(|_| {
-            self.turn = (self.turn + 1) % turns;
-            self.pop_of(IN_TURN[self.turn.min(last)])
+        (0..=IN_TURN.len()).find_map(|_| {
+            let (at, had) = self.turn;
+            let (rank, most) = IN_TURN[at];
+            let next = (had < most).then(|| self.pop_of(rank)).flatten();
+            self.turn = match next {
+                Some(_) => (at, had + 1),
+                None => ((at + 1) % IN_TURN.len(), 0),
+            };
+            next
         })
     }
 
@@ -230,14 +237,16 @@ mod tests {
     /// An honest gateway is a stranger when it is new, and once it has carried a flood's copies.
     #[test]
     fn no_flood_of_another_rank_shuts_out_a_gateway_without_standing_or_an_owners_last_guess() {
-        for honest in IN_TURN {
-            for flood in IN_TURN.into_iter().filter(|rank| *rank != honest) {
+        for (honest, _) in IN_TURN {
+            for (flood, _) in IN_TURN.into_iter().filter(|(rank, _)| *rank != honest) {
                 let [_, served] = offer(&mut serving(), [(flood, 100_000), (honest, 100)]);
                 assert_eq!(served, 100, "{honest:?} in a flood of {flood:?}");
             }
         }
         let rates = [(Common, 50_000), (StrangersFinish, 50_000), (Opening, 1900)];
         assert_eq!(offer(&mut serving(), rates)[2], 1900);
+        let rates = [(Common, 1700), (Repeated, 100_000)];
+        assert_eq!(offer(&mut serving(), rates), [1700, 300]);
     }
 
     /// The flood's calls are `Common` once it has come round its accounts, and so are those of their owners.
