@@ -99,6 +99,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A reset in doubt could outlast one that was under way beside it](joined-reset-is-outlasted.md)
 - [The loser of two changes of password ended `unknown`](rival-password-change.md)
 - [A call that raced an erasure ended `unknown`](overtaken-by-erase.md)
+- [Two wrong tries could report the same count](recalled-try-shares-a-count.md)
 - [A call could lose every race on an account that others kept rewriting](writes-that-lose-every-race.md)
 - [Strangers spend the allowance for good](spent-allowance.md)
 - [A spent allowance refuses resets](spent-allowance-refuses-resets.md)

@@ -328,6 +328,11 @@ export class Session {
       this.#credentials,
       run.call,
     );
+    if (fate.kind === "wrong" && !run.isRepeat) {
+      // That is the present count, which another try may have been told. The `Finish` hears the one that it left.
+      const own = await this.#courier.deliver(attempt.last!.call, this.#credentials, run.call);
+      if (own.kind === "wrong") return this.#take(attempt, own);
+    }
     if (fate.kind !== "unseen") return this.#take(attempt, fate);
     if (fate.version <= attempt.last!.version! || attempt.deed.kind === "reset")
       return void attempt.foundUnseenAt(fate.version);

@@ -136,3 +136,18 @@ test("a reset takes no ticket that was asked for before it", async () => {
   await fleet.run(account.prepare());
   assert.deepEqual([(await fleet.run(reset(account))).result, opens], ["changed", 2]);
 });
+
+// A recall has the present count, which the later try has been told.
+test("a wrong try that is recalled within its call reports the count that it left", async () => {
+  const vault = new Vault().store(OLD, KEY);
+  const fleet = new FakeFleet([
+    (heard) => {
+      const answer = vault.serve(heard);
+      if (heard.kind !== "finish" || !vault.record) return answer;
+      vault.wrong.push("another's");
+      erase(vault);
+      return ANSWER.again;
+    },
+  ]);
+  assert.deepEqual(await fleet.run(fleet.account().recover(NEW)), { result: "wrong", guessesLeft: 9 });
+});

@@ -190,3 +190,21 @@ fn a_reset_takes_no_ticket_that_was_asked_for_before_it() {
         assert_eq!(world.vault.opens, 2, "{typing:?}");
     }
 }
+
+/// A recall has the present count, which the later try has been told.
+#[test]
+fn a_wrong_try_that_is_recalled_within_its_call_reports_the_count_that_it_left() {
+    let mut world = World::usual();
+    world.conduct = at_finish(|vault, call, earlier| {
+        if earlier == 0 {
+            vault.serve(call);
+            vault.count(hushvault_protocol::exchange::Share([1; 32]));
+            vault.write(None);
+            vault.say = Some(Answer::Again);
+        }
+        Some(vault.serve(call).1)
+    });
+    let outcome = world.recover(NEW);
+    assert!(matches!(outcome, Outcome::Wrong { guesses_left: 9 }));
+    assert_eq!(world.vault.wrong.len(), 2);
+}

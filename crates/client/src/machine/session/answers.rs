@@ -9,6 +9,7 @@ use hushvault_edge::exchange::ClientExchange;
 use hushvault_protocol::envelope::Ticket;
 use hushvault_protocol::wire::{Aim, Answer, MAX_EARLIER, Objection, Purpose};
 
+use super::recalls::Standing;
 use super::{Asked, Ending, Held, State};
 use crate::machine::Turn;
 use crate::machine::attempt::{Attempt, Deed, Record};
@@ -23,6 +24,12 @@ impl State {
         if let Some(share) = asked.recalled() {
             match answer {
                 Answer::Unseen { version } => return self.unseen(share, version),
+                Answer::Wrong { .. }
+                    if self.is_own(share)
+                        && let Some(finish) = self.finish_to_repeat(&answer) =>
+                {
+                    return self.send_finish(finish, COMMIT, None, turn);
+                }
                 Answer::Wrong { .. } | Answer::Changed if self.is_own(share) => {
                     return self.finished(None, answer, turn);
                 }
@@ -279,6 +286,10 @@ impl State {
         let attempt = running.attempt.as_ref()?;
         match (&attempt.deed, answer) {
             (Deed::Try { .. }, Answer::Locked) => attempt.last_finish.clone(),
+            // A recall has the present count, which another try may have been told. Only a repeat is meant to hear that.
+            (Deed::Try { .. }, Answer::Wrong { .. }) if running.standing == Standing::New => {
+                attempt.last_finish.clone()
+            }
             (Deed::Reset(_), Answer::NoAccount) => attempt.last_finish.clone(),
             _ => None,
         }
