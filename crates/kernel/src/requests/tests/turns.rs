@@ -295,3 +295,25 @@ fn a_reset_in_doubt_does_not_outlast_one_that_took_effect_after_its_phone_had_le
     assert_eq!(phones.run(ROUND), [(2, Changed)]);
     assert_eq!(phones.bench.logs[HOME].ledger.tip().records, 3);
 }
+
+/// See journal/bugs/rivals-outwait-their-deadline.md. Each tick here is one commit at home.
+#[test]
+#[should_panic(expected = "known issue")]
+fn three_rival_changes_end_within_ten_commits() {
+    let (mut phones, mut changed, mut commits) = (Phones::new(), 0, 0);
+    (1..=3).for_each(|phone| phones.change(phone, 1, false));
+    while changed < 3 {
+        commits += 1;
+        assert!(commits < 3 * ROUND);
+        for (phone, heard) in phones.run(1) {
+            match heard {
+                Ticket(version, has_turn) => phones.change(phone, version, has_turn),
+                heard => changed += u8::from(heard == Changed),
+            }
+        }
+    }
+    assert!(
+        commits <= 10,
+        "known issue: at a second for a commit, the last one outwaits its phone"
+    );
+}
