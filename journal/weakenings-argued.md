@@ -23,7 +23,7 @@ But each name takes memory for good, so without a budget he would stop the boxes
 ## W9: a broken box and a broken account service
 
 A new phone has only the password and a sign-in. So the fleet and the account service together hold all that it takes to tell a right password from a wrong one. Whoever has the secrets of both can run copies of both, and put their counts back.
-No design prevents that. It could only make him break more boxes than one, which no promise asks: promise 8 is about wires, disks and log files, and none of those has a chip's secrets.
+No design prevents that. It could only make him break more boxes than one, which no promise asks: promise 8 is about wires, disks and log files, and none of those has a chip's secrets. A stand-in's file and its key do, which is W2.
 The pepper goes beyond the promises. So would forward secrecy, since recorded calls also open only with a chip's secrets.
 
 ## W11: copies of erased records

@@ -132,6 +132,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [Upgrading a gateway by the runbook replaced the pass secret](upgrade-replaces-the-pass-secret.md)
 - [The runbook's orders for a flood kept the leaked issuer](flood-orders-overwrite.md)
 - [A box that had served in the latest era was called stranded](served-box-called-stranded.md)
+- [An order went back to an abandoned history, with no warning](order-returns-to-an-abandoned-history.md)
 - [`submit` gave wrong advice on a reopening](submit-misleads.md)
 - [An install that was cut short, or repeated for a new chip, left no working box](install-cannot-be-finished.md)
 - [The gateways' procedures undid each other](gateway-procedures-undo-each-other.md)

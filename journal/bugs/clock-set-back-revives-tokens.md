@@ -9,17 +9,21 @@
 - A token's *date* is its `nbf`, and at least 24 hours before its `exp`. A ticket carries its token's.
 - A box believes a date once tokens for 16 accounts have shown it, or for as many as a smaller fleet has boxes. It also believes whatever any of its five ledgers has. It serves no token or ticket that had ended by then.
 - Every batch with an attempt, enrollment, change or deletion carries its box's date, and the earliest expiry behind it. The log keeps the date, and voids a batch that had expired by the date that it had before.
-  So a host cannot serve people and keep their dates from the log, nor gain by a restart, by a lagging ledger or by holding a batch back.
+  So a box that has served 16 accounts cannot keep their dates from the log, and no host lowers a log's floor by a restart, by a lagging ledger or by holding a batch back.
 
 The floor is one for all issuers, or an issuer that has stopped signing would keep its old tokens alive. But each date counts only while the issuer that signed it is in force.
 
 A box takes a token only if its date has come by the host's clock. So with sound clocks no mistake of an issuer puts the floor in the future, and a host cannot raise it without the issuer's signatures.
-It takes both: a false clock, and tokens from the future for 16 accounts. Everyone is then denied as `expired` until the custodians replace that issuer's key.
+It takes both: a false clock, and tokens from the future for 16 accounts, which one server of the account service with a false clock would also sign. Everyone is then denied as `expired` until that date comes, or the custodians replace that issuer's key.
 
-**What is left.** The floor lags. With `nbf`, as the example services now set it, it lags by `nbf`'s own margin and a minute, and a ticket adds its ten minutes. Without, a token can last until the fleet serves tokens that end 24 hours after it,
+**What is left.** The floor lags. With `nbf`, as the example services now set it, it lags by `nbf`'s own margin and a minute, and a ticket adds its ten minutes. In a quiet fleet add the time that one box takes to see 16 accounts, which it forgets at a restart or an amendment. Without, a token can last until the fleet serves tokens that end 24 hours after it,
 since nothing that the issuer signed says that it is later. Hosts that let no newer token reach a log stop its time, and serve nobody there. No fix exists for that: to the boxes, such a run is the same as one in which the time has not passed.
 A box that lags can still open an exchange, which changes nothing.
 
 **Cost.** About 20 bytes in such a batch, and 14 bytes of each ledger for each minute of service. Speed was not measured. The links' and the disk's versions rose to 3, and saved tables are replayed once.
 
 **Test.** `a_host_that_sets_its_clock_back_cannot_use_a_token_that_has_expired`, `a_false_date_ends_with_the_issuer_that_signed_it`, and the three in `requests/tests/dates.rs`.
+
+**Review.** An independent review read the fix and found no fault in the code. A floor is never later than some box's clock, so with sound clocks only a token that has truly expired voids a batch.
+That needs the log's date to rise while the batch is on its way, at most once for each minute, and the box then ends that request and proposes the others again. A request that may have been counted gets a hint, and never `denied`.
+No command that rests on a token reaches a batch without its expiry. It corrected what this file said of restarts, of quiet fleets and of false dates.

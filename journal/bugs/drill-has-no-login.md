@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `the_drill_gives_the_probers_script_its_login`.
+
+**Review.** An independent review took the variable out of the runbook, and saw the test fail.

@@ -9,3 +9,5 @@
 **Cost.** A leader whose disk hangs goes one round trip later. One that the majority cannot do without keeps its log, since another leader would wait for the same disk. No format changed.
 
 **Test.** The simulator's `a_leader_keeps_its_log_if_every_disk_is_as_slow_as_its_own`. `a_leader_hands_its_log_over_if_only_its_own_disk_is_slow` guards the other case.
+
+**Review.** An independent review read the fix and found no fault, and the ignored `ailments` test passed. It tried no slow disk on real processes.

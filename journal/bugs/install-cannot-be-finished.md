@@ -10,3 +10,5 @@ Where the chip's key was lost, or the chip had been shredded but not removed, `p
 **Cost.** One small file on the chip's volume.
 
 **Test.** `an_install_that_was_cut_short_is_finished_by_running_it_again`, `no_chip_is_installed_beneath_a_box_that_still_runs_on_its_old_one`, `a_machine_gives_up_its_chip_for_a_new_one_but_not_while_the_vault_is_closed`.
+
+**Review.** An independent review read the script for a stop after each line, and found none that loses a chip or its key. Once the chip is in place, a second run keeps the first run's program and config.

@@ -19,3 +19,6 @@ The same went for a record that was locked, deleted or replaced. No box would ha
 **Cost.** One flush of each log and one new segment every five minutes, and no write to a TPM. Not measured. No format changed.
 
 **Test.** `a_quiet_box_keeps_an_erased_record_in_none_of_its_files`.
+
+**Review.** An independent review read the fix and found no fault. A new segment begins from the last checkpoint that the store has synced and ends where the old one did, so it holds every copy that a chip could still accept.
+Its bases do not count towards a TPM's advance. A closed vault renews nothing. The journal is now a spare copy of a record for ten minutes only, as it already was under load.

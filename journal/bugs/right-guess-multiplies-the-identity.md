@@ -13,3 +13,5 @@ A phone that is right must know `Z` and `V` to make its proof, so a power meter 
 **Cost.** One more multiplication from a table in each `finish`. Not measured, and the timings were not taken again.
 
 **Test.** `a_right_guess_does_not_choose_the_point_that_a_box_multiplies`.
+
+**Review.** An independent review checked by reading that the two terms in `r` cancel for every share, that a bad point is refused as before, and that no branch was added. It measured nothing.

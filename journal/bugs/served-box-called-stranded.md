@@ -7,6 +7,8 @@ It said the same of a box with the history that a rollback had abandoned. Such a
 
 **Fix.** A box with a commit in its own era `has served in era N`. The runbook says when to name it, and when to stop it. The error says how to get past an abandoned history. The runbook's lines shred no chip unless the vault serves without it.
 
-**Cost.** None. The choice of history stays with the custodians: after stand-in chips [were put back](restored-stand-in.md), an order that names a box of a later, abandoned era still goes back to it, and `order propose` gives no warning of its own.
+**Cost.** None. The choice of history stays with the custodians, and [the tools now warn of it](order-returns-to-an-abandoned-history.md).
 
 **Test.** `a_box_is_not_called_stranded_because_others_missed_its_era`, `an_operator_is_told_how_to_get_past_a_fork_of_a_later_era`.
+
+**Review.** An independent review took the fix out, and saw both tests fail on the word `stranded`. It found that the order which goes back could discard a lockout, and added the warning.

@@ -65,7 +65,7 @@ pub struct Reopen {
     /// Name none of these seats, such as those that show the freshest copy and never open it.
     #[arg(long, value_name = "SEATS", value_delimiter = ',')]
     without: Vec<u8>,
-    /// Go on though that discards entries which only the boxes left out hold. Be sure that no machine was restored.
+    /// Go on though that discards entries which only the boxes left out hold, or may go back to an abandoned history.
     #[arg(long)]
     despite_warnings: bool,
     #[command(flatten)]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hushvault_kernel::amendment::InForce;
 use hushvault_kernel::charter::Charter;
-use hushvault_kernel::hardware::{Position, Recall};
+use hushvault_kernel::hardware::{Marks, Position, Recall};
 use hushvault_kernel::order::Reopening;
 use hushvault_kernel::{LOGS, Seat, Status};
 use hushvault_protocol::FleetId;
@@ -44,6 +44,12 @@ pub enum StaysClosed {
          people's keys and guesses. Mend those boxes, or if no machine was restored, add --despite-warnings"
     )]
     LongerCopies(Vec<Seat>),
+    #[error(
+        "its copies are of a later era or term than boxes {0:?} have heard of. If the vault was once restored from images \
+         and reopened, those may be the history that was abandoned then, and it discards all that boxes {0:?} have \
+         acknowledged since. To keep that, stop the boxes that are ahead. Otherwise add --despite-warnings"
+    )]
+    OtherHistory(Vec<Seat>),
     #[error(
         "the chips of boxes {0:?} lost power with no warning, so they cannot vouch for the last 25 minutes, and too \
          few others can. Nothing is lost. Bring up the boxes that are down, or see \"After a power cut with no \
@@ -119,6 +125,32 @@ pub(super) fn check_copies<'a>(
         true => Ok(()),
         false => Err(StaysClosed::LongerCopies(Vec::from_iter(seats))),
     }
+}
+
+/// A majority of chips acknowledges each commit, so one that a `majority` has not heard of shows that they were put back.
+/// They may have served since, in a history that compares lower than the one which they left.
+pub(super) fn check_history(majority: usize, statuses: &[Status]) -> Result<(), StaysClosed> {
+    let behind = (0..LOGS).map(|log| {
+        let terms = statuses.iter().map(|it| it.logs[log].last_commit.term);
+        let latest = terms.max().unwrap_or_default();
+        reopened_seats(statuses, log, |marks| marks.logs[log].term < latest)
+    });
+    let most = behind.max_by_key(Vec::len).unwrap_or_default();
+    match most.len() < majority {
+        true => Ok(()),
+        false => Err(StaysClosed::OtherHistory(most)),
+    }
+}
+
+/// The seats with such marks that have acknowledged something in that log since a reopening, which alone can fork it.
+pub(super) fn reopened_seats(
+    statuses: &[Status],
+    log: usize,
+    are_such: impl Fn(&Marks) -> bool,
+) -> Vec<Seat> {
+    let counts = |it: &&Status| it.marks.logs[log].era() > 1 && are_such(&it.marks);
+    let counted = statuses.iter().filter(counts);
+    Vec::from_iter(BTreeSet::from_iter(counted.map(|it| it.incarnation.seat())))
 }
 
 /// The highest era of any box, but for those that are absurdly far ahead of the era that a `majority` has reached.
@@ -292,7 +324,6 @@ mod tests {
     use hushvault_edge::token::Issuer;
     use hushvault_kernel::LogStatus;
     use hushvault_kernel::charter::{PublicKey, SeatHolder};
-    use hushvault_kernel::hardware::Marks;
     use hushvault_kernel::order::{EraProof, Incarnation, Roster, RosterProof};
     use hushvault_protocol::fleet::Stretching;
 
@@ -482,6 +513,26 @@ mod tests {
         let warns = |other| crate::ceremony::warnings::of_tails(&order, &[other]).is_some();
         let others = [waiting(3, 5, 5), lost, waiting(3, 6, 5), waiting(3, 0, 6)];
         assert_eq!(others.map(warns), [false, false, true, true]);
+    }
+
+    #[test]
+    fn a_commit_that_a_majority_has_not_heard_of_may_be_of_an_abandoned_fork() {
+        let in_terms = |terms: [(u64, u64); 4]| {
+            let mut statuses = [0, 1, 2, 3].map(|seat| waiting(seat, 5, 5));
+            for (status, (era, term)) in statuses.iter_mut().zip(terms) {
+                let term = (era << 32) + term;
+                let at = Position { term, index: 5 };
+                (status.marks.era, status.marks.logs[1]) = (era as u32, at);
+                (status.logs[1].copy, status.logs[1].last_commit) = (at, at);
+            }
+            let order = draft(FLEET, &five_seats(), &statuses, false).unwrap();
+            let warning = crate::ceremony::warnings::of_history(&order, 3, &statuses);
+            (check_history(3, &statuses).is_err(), warning.is_some())
+        };
+        assert_eq!(in_terms([(2, 1), (2, 1), (2, 1), (2, 7)]), (true, true));
+        assert_eq!(in_terms([(2, 1), (2, 1), (2, 7), (2, 7)]), (false, false));
+        assert_eq!(in_terms([(2, 1), (2, 1), (3, 1), (3, 1)]), (false, true));
+        assert_eq!(in_terms([(1, 1), (1, 1), (1, 1), (2, 1)]), (false, false));
     }
 
     #[test]

@@ -9,7 +9,7 @@ use hushvault_kernel::charter::Charter;
 use hushvault_kernel::order::{Incarnation, Reopening};
 use hushvault_kernel::{LOGS, Seat, Status};
 
-use super::draft::check_copies;
+use super::draft::{check_copies, check_history};
 use super::{
     Custodian, StaysClosed, check_commits, draft, era_to_follow, failed_openers,
     has_seated_majority, latest_in_force, sign, warnings,
@@ -37,7 +37,7 @@ pub struct Ceremony {
     pub custodians: Vec<Custodian>,
     /// Hosts can hide that the vault opened, guess, roll it back and ask again. Only a lab lets them go on unasked.
     pub signs_for_many_eras: bool,
-    /// An order may leave out a box that has a longer copy than it names.
+    /// An order may leave out a box that has a longer copy than it names, or leave the history that most boxes have.
     pub discards_longer_copies: bool,
 }
 
@@ -127,7 +127,8 @@ impl Ceremony {
                         );
                     }
                     let heard = Vec::from_iter(witnesses.values().cloned());
-                    if let Some(warning) = warnings::of_tails(&order, &heard) {
+                    let history = warnings::of_history(&order, self.charter.majority(), &scene.up);
+                    for warning in warnings::of_tails(&order, &heard).iter().chain(&history) {
                         eprintln!("Warning: {warning}.");
                     }
                     opened = Opened::ByOrder { era: order.era };
@@ -156,6 +157,7 @@ impl Ceremony {
             check_commits(&order, witnesses.values())?;
             if !self.discards_longer_copies {
                 check_copies(&order, witnesses.values())?;
+                check_history(self.charter.majority(), statuses)?;
             }
             Ok(order)
         };

@@ -191,6 +191,7 @@ impl OrderFile {
                 check_commits(order, witnesses.iter().chain([&status]))?;
                 let mut warnings = warnings::of_reopening(order, &witnesses);
                 warnings.extend(warnings::of_tails(order, &witnesses));
+                warnings.extend(warnings::of_history(order, charter.majority(), &witnesses));
                 warnings.extend(warnings::of_successions(order, &status.in_force));
                 warnings.extend(warnings::of_inexactness(order));
                 (charter.custodians.into_iter().collect(), warnings)

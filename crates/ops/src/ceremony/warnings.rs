@@ -8,6 +8,8 @@ use hushvault_kernel::order::Reopening;
 use hushvault_kernel::{LOGS, Status};
 use hushvault_protocol::fleet::Stretching;
 
+use super::draft::{StaysClosed, check_history, reopened_seats};
+
 /// A budget below this is spent in the first moments of real service.
 const FEW: u64 = 10_000;
 
@@ -133,6 +135,14 @@ pub fn of_reopening(order: &Reopening, witnesses: &[Status]) -> Vec<String> {
         format!("the boxes' reports do not bear out the order's {what}, so it was edited")
     })
     .collect()
+}
+
+/// A few boxes that only missed a reopening report the same as those that serve beside an abandoned, later era.
+pub fn of_history(order: &Reopening, majority: usize, witnesses: &[Status]) -> Option<String> {
+    let missed = |log| reopened_seats(witnesses, log, |it| it.era < order.copies[log].era());
+    let missed = (0..LOGS).map(missed).find(|seats| !seats.is_empty());
+    let why = check_history(majority, witnesses).err();
+    (why.or(missed.map(StaysClosed::OtherHistory))).map(|why| why.to_string())
 }
 
 /// A box that was cut off or lost power just then cannot know that its last entries were committed. Sound chips would

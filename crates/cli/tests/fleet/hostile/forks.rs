@@ -166,9 +166,8 @@ async fn a_roster_of_an_abandoned_fork_brings_no_retired_custodians_back() {
     stdout_of(order(&rig, "reopen", &["heir"]));
 }
 
-#[tokio::test]
-#[cfg_attr(feature = "tpm", ignore = "a TPM never forgets its era")]
-async fn an_operator_is_told_how_to_get_past_a_fork_of_a_later_era() {
+/// Person 0 is locked out in era 2. The vault is closed, and box 4 is back from an abandoned era 3.
+async fn with_a_fork_of_a_later_era() -> Rig {
     let rig = rig().await;
     let old = copy_machines(&rig);
     for _ in 0..2 {
@@ -187,6 +186,13 @@ async fn an_operator_is_told_how_to_get_past_a_fork_of_a_later_era() {
     rig.boxes()[4].restore(&fork.1[4]).unwrap();
     rig.boxes().iter().for_each(|one| one.restart().unwrap());
     statuses(&rig.layout().admins()).await;
+    rig
+}
+
+#[tokio::test]
+#[cfg_attr(feature = "tpm", ignore = "a TPM never forgets its era")]
+async fn an_operator_is_told_how_to_get_past_a_fork_of_a_later_era() {
+    let rig = with_a_fork_of_a_later_era().await;
     let table = command(&rig, "fleet status --dir .").stdout;
     assert_says(&String::from_utf8(table).unwrap(), "has served in era 3");
     assert_fails(
@@ -196,4 +202,18 @@ async fn an_operator_is_told_how_to_get_past_a_fork_of_a_later_era() {
     rig.boxes()[4].kill();
     stdout_of(order(&rig, "reopen", &FOUNDERS));
     assert_locked(&rig.people(), 0..4);
+}
+
+#[tokio::test]
+#[cfg_attr(feature = "tpm", ignore = "a TPM never forgets its era")]
+async fn no_order_goes_back_to_a_fork_of_a_later_era_unless_people_say_so() {
+    let rig = with_a_fork_of_a_later_era().await;
+    for line in ["order propose --dir . --out order reopen", "reopen --dir ."] {
+        assert_fails(&command(&rig, line), "all that boxes [0, 1, 2, 3] have");
+    }
+    rig.boxes()[..2].iter().for_each(|one| one.kill());
+    assert_fails(
+        &command(&rig, "order propose --dir . --out order reopen"),
+        "all that boxes [2, 3] have",
+    );
 }
