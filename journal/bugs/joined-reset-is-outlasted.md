@@ -13,3 +13,8 @@ They write nothing, and take no version. Meanwhile they race for the next versio
 **Cost.** A reset that another has waited for takes one more round trip and commit. An `open` has a new purpose, `reset`: the simulator's seed 30 showed that a ticket which waited for another kind of call must not count. An account's past has lost a field, within version 3 of the disk and the links.
 
 **Test.** `a_reset_in_doubt_does_not_outlast_one_that_took_effect_after_its_phone_had_left` and `resets_that_wait_count_as_just_before_one_whose_phone_is_still_there_afterwards`, in the kernel's `requests/tests/turns.rs`.
+
+**Review.** An independent review read the conditions against boxes that lag, replays, new keys, erasures, lockouts and rollbacks, and found one false `changed`. A repeat has the id of its first call, and so took over that call's place.
+It could then count as just before a reset that had ended before the repeat began, though its recall had found it not done. The phone heard `changed`, and kept the password of a later write that had ended `unknown`.
+Now a `finish` names the earliest version that it may count as before, and the TypeScript client sends no old `finish` in a repeat. `a_reset_that_is_repeated_does_not_count_as_before_one_that_came_before_the_repeat`, and a test in TypeScript's `repeats`, failed without that.
+A place in the logs has one more field.

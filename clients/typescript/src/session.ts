@@ -234,9 +234,10 @@ export class Session {
   /** Sends the attempt until an answer settles it, or throws a `Stop`. */
   async #settle(attempt: Attempt, run: Run): Promise<Ending> {
     const { deed } = attempt;
-    let resent = attempt.last;
+    // A reset's old `Finish` could count as before a write that ended before this repeat began.
+    let resent = deed.kind === "reset" ? undefined : attempt.last;
     // A box would say the same to the old `Finish`, but with the count of that day, and not whether it is dead.
-    const recalled = resent && attempt.purpose === "exchange" && (await this.#recall(attempt, run));
+    const recalled = attempt.last && attempt.purpose === "exchange" && (await this.#recall(attempt, run));
     if (recalled) return recalled;
     // A reset answers no share, and goes on until its deadline.
     for (let agains = 0; run.finishes < MOST_FINISHES || deed.kind === "reset"; agains++) {

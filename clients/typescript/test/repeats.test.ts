@@ -136,6 +136,18 @@ test("a password that a reset in doubt may have replaced is not tried before the
   }
 });
 
+// A box could count the old one as just before a reset that came before the recall, and so before later writes.
+test("a repeated reset that a recall has not found sends no old finish again", async () => {
+  const [phone, reset] = [new Phone(), (account: Account) => account.resetPassword(KEY, NEW)];
+  await phone.doubt(reset, "hold", isFinish);
+  phone.vault.store(OLD, KEY);
+  const said = await phone.ask(reset, (heard) => {
+    const isOld = isFinish(heard) && phone.held.some((held) => String(held.ticket) === String(heard.ticket));
+    return isOld ? ANSWER.changed : phone.vault.serve(heard);
+  });
+  assert.deepEqual([said, phone.vault.keyUnder(NEW)], ["changed", KEY]);
+});
+
 test("a reset that was sent again under the version that it made is recalled too, also by a new process", async () => {
   for (const restarts of [false, true]) {
     const phone = new Phone();

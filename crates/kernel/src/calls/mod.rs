@@ -317,7 +317,7 @@ impl Requesting {
                 ticket.precedence = if has_turn {
                     Precedence::HasTurn
                 } else {
-                    Precedence::None
+                    Precedence::HandedOn
                 };
                 let reader = Reader::Open(ticket, kept_key);
                 Step::Read(at, Box::new(Reading { line, at, reader }))

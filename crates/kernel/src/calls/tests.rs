@@ -322,6 +322,21 @@ fn a_reset_names_its_key_to_the_line_only_if_it_keeps_it_and_has_waited_only_if_
         )
         .ticket;
     assert!(has_waited(&waited) && !has_waited(&ticket));
+
+    // Only under a plain `open`'s ticket may a repeat have begun after that ticket's version.
+    let after_its_version = |ticket| match operation(scene.deliver(&resetting(ticket, 5).bytes)) {
+        Operation::Reset(resetting) => resetting.earliest - resetting.of.version,
+        _ => panic!("the call is not a reset"),
+    };
+    let next = |at| Decision::Next {
+        at,
+        has_turn: false,
+    };
+    let handed_on = (scene.exchange(&resetting(&ticket, 5), RIGHT, 7, next)).ticket;
+    assert_eq!(
+        [&*ticket, &*waited, &*handed_on].map(after_its_version),
+        [1, 0, 0]
+    );
 }
 
 #[test]

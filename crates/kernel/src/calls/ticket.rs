@@ -34,6 +34,8 @@ pub(crate) struct Ticket {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Precedence {
     None,
+    /// It answers a `finish`, and so its call has named an earlier version.
+    HandedOn,
     /// Its record took effect after the reset's `open` that it answers had been made.
     HasWaited,
     /// It answers a write whose turn had come.

@@ -171,13 +171,21 @@ pub(crate) enum Wait {
     Open(Version),
 }
 
+/// All that a line knows of one `finish`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Place {
+pub(crate) struct Write {
     pub id: TryId,
     /// Of the ticket that its phone has answered.
     pub version: Version,
     /// Names the backup key, if the write is a reset that has shown it and keeps it.
     pub key: Option<TryId>,
+    /// It counts as before no earlier version, which may have taken effect before a repeat of its call began.
+    pub earliest: Version,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub write: Write,
     /// It has lost its turn, and so goes to the front.
     pub had_turn: bool,
     /// Its call was under way before that ticket's version took effect.

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hushvault_protocol::Version;
 
-use super::command::{Milestone, Place, Wait};
+use super::command::{Milestone, Place, Wait, Write};
 use super::rulings::{Known, NoRecord, Ruling};
 use super::{Committed, Ledger};
 use crate::base::tuning::{
@@ -89,18 +89,18 @@ impl Ledger {
     }
 
     fn take_place(&self, account: AccountHash, line: &mut Line, place: Place) {
-        let latest = self.latest_version(account);
-        let next = match self.comparable(account, place.id) {
+        let (write, latest) = (place.write, self.latest_version(account));
+        let next = match self.comparable(account, write.id) {
             // Its phone has answered a ticket for the version that it made.
-            Err(Known::Changed) if self.has_made(account, place.id, place.version) => {
-                line.outlived = place.key.map(|key| (key, place.version));
+            Err(Known::Changed) if self.has_made(account, write.id, write.version) => {
+                line.outlived = write.key.map(|key| (key, write.version));
                 return;
             }
-            _ if latest.saturating_sub(place.version) > MAX_VERSIONS_BEHIND => return,
+            _ if latest.saturating_sub(write.version) > MAX_VERSIONS_BEHIND => return,
             Ok(_)
                 if line
                     .first
-                    .is_some_and(|it| it.id == place.id && it.key.is_none()) =>
+                    .is_some_and(|it| it.id == write.id && it.key.is_none()) =>
             {
                 return;
             }
@@ -147,15 +147,17 @@ impl Ledger {
     }
 
     /// A phone may be gone. If one has not used its turn in time, the version is anybody's.
-    pub(crate) fn turn(&self, account: AccountHash, id: TryId, key: Option<TryId>) -> Turn {
+    pub(crate) fn turn(&self, account: AccountHash, write: Write) -> Turn {
+        let Write { id, key, .. } = write;
         let Some(line) = self.lines.of.get(&account) else {
             return Turn::Nobodys;
         };
         let is_wrong = |id| matches!(self.comparable(account, id), Err(Known::Wrong { .. }));
+        // Its own place may not have committed, or may have lapsed and been taken anew by a replay.
+        let is_overwritten =
+            |it: &Waiter| it.id == id && line.has_overwritten(&it.renewed_by(write));
         match line.first {
-            _ if (line.waiting.iter()).any(|it| it.id == id && line.has_overwritten(it)) => {
-                Turn::Overwritten
-            }
+            _ if line.waiting.iter().any(is_overwritten) => Turn::Overwritten,
             Some(first) if key.is_some() && first.key == key => Turn::Nobodys,
             Some(first) if first.id == id => Turn::Own,
             Some(first) if first.kept_until > self.lines.now && !is_wrong(first.id) => Turn::Others,
@@ -179,6 +181,14 @@ impl Ledger {
     }
 }
 
+impl Waiter {
+    /// A repeat has the id of the call that took the place, but began later.
+    fn renewed_by(self, write: Write) -> Self {
+        let before = self.before.max(write.earliest);
+        Self { before, ..self }
+    }
+}
+
 impl Line {
     /// Both calls were under way when that reset took effect, so this one can come just before it. If that reset's
     /// phone had left by then, it would have to be the very next write: see docs/history.md.
@@ -188,24 +198,27 @@ impl Line {
 
     /// Each copy of a `finish` renews its place. `next` is the next version to take effect.
     fn admit(&mut self, place: Place, next: Version, now: u64) {
-        let kept_until = now + PLACE_TICKS;
+        let (write, kept_until) = (place.write, now + PLACE_TICKS);
         self.waiting.retain(|waiter| waiter.kept_until > now);
-        let mut at = self.waiting.iter().position(|it| it.id == place.id);
+        let mut at = self.waiting.iter().position(|it| it.id == write.id);
         if at.is_none() && self.waiting.len() < MAX_IN_LINE {
             at = Some(self.waiting.len());
             self.waiting.push_back(Waiter {
-                id: place.id,
-                key: place.key,
+                id: write.id,
+                key: write.key,
                 kept_until,
                 before: if place.has_waited {
-                    place.version
+                    write.version
                 } else {
                     next
                 },
             });
         }
         if let Some(at) = at {
-            self.waiting[at].kept_until = kept_until;
+            self.waiting[at] = Waiter {
+                kept_until,
+                ..self.waiting[at].renewed_by(write)
+            };
             if place.had_turn {
                 self.waiting.make_contiguous()[..=at].rotate_right(1);
             }

@@ -1,10 +1,11 @@
 //! A reset: a change that the backup key earns. It makes no attempt, and so leaves the count as it is.
 
+use hushvault_protocol::Version;
 use hushvault_protocol::wire::{Answer, Objection};
 
 use super::{Next, Scene};
 use crate::keys::TryId;
-use crate::ledger::command::{Change, Command, Milestone};
+use crate::ledger::command::{Change, Command, Milestone, Write};
 
 pub struct Resetting {
     /// The record that its ticket was for.
@@ -14,6 +15,8 @@ pub struct Resetting {
     pub change: Option<Change>,
     /// Names that key, if the new record holds it too.
     pub key: Option<TryId>,
+    /// The first version that it may count as just before. Its id may have been in line for an earlier call.
+    pub earliest: Version,
 }
 
 impl Resetting {
@@ -22,10 +25,12 @@ impl Resetting {
         match &self.change {
             Some(_) if let Some(next) = self.turn(scene) => next,
             Some(change) => {
-                let home = &mut scene.logs[scene.account.home()].proposer;
-                home.commit(scene.cx, None, Command::Change(change.clone()));
                 // Should it lose, it is in line already. Should it win, the line knows its key.
-                scene.take_place(self.of.version, self.id, self.key)
+                let place = scene.ask_for_place(self.write());
+                let home = &mut scene.logs[scene.account.home()].proposer;
+                home.commit(scene.cx, None, place);
+                // This comes last, since its batch must bear the ticket's expiry, and it alone can be void.
+                scene.propose_at_home(Command::Change(change.clone()))
             }
             None => scene.barrier_at_home(),
         }
@@ -45,6 +50,15 @@ impl Resetting {
 
     pub(super) fn turn(&self, scene: &mut Scene) -> Option<Next> {
         self.change.as_ref()?;
-        scene.in_line(self.of.version, self.id, self.key)
+        scene.in_line(self.write())
+    }
+
+    fn write(&self) -> Write {
+        Write {
+            id: self.id,
+            version: self.of.version,
+            key: self.key,
+            earliest: self.earliest,
+        }
     }
 }

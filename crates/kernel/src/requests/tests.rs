@@ -286,6 +286,7 @@ fn a_reset_with_another_key_is_refused_only_after_a_barrier() {
         bench
             .request(Operation::Reset(Resetting {
                 key: None,
+                earliest: 2,
                 of,
                 id: TryId([1; _]),
                 change: None

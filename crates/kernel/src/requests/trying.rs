@@ -5,7 +5,7 @@ use hushvault_protocol::wire::Answer;
 use super::lanes::{can_move, is_judged, is_out_of_allowance, place, refund};
 use super::{Decision, Next, Scene};
 use crate::keys::TryId;
-use crate::ledger::command::{Attempt, Change, Command, Matched, Successor};
+use crate::ledger::command::{Attempt, Change, Command, Matched, Successor, Write};
 use crate::ledger::rulings::{Known, Ruling};
 
 pub struct Trying {
@@ -81,7 +81,12 @@ impl Trying {
             Some(_) if is_judged(scene.logs, attempt) && scene.home().review(attempt).is_ok() => {
                 None
             }
-            Some(_) => scene.in_line(attempt.version, attempt.try_id, None),
+            Some(_) => scene.in_line(Write {
+                id: attempt.try_id,
+                version: attempt.version,
+                key: None,
+                earliest: attempt.version,
+            }),
         }
     }
 

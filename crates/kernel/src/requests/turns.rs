@@ -9,8 +9,7 @@ use hushvault_protocol::{MAX_VERSION, Version};
 use super::lanes::is_judged;
 use super::{Decision, Next, Scene};
 use crate::base::tuning::MAX_VERSIONS_BEHIND;
-use crate::keys::TryId;
-use crate::ledger::command::{Attempt, Command, Place, Wait};
+use crate::ledger::command::{Attempt, Command, Place, Wait, Write};
 use crate::ledger::lines::Turn;
 use crate::ledger::rulings::{Known, NoRecord};
 
@@ -21,14 +20,12 @@ fn is_just_behind(version: Version, latest: Version) -> bool {
 
 impl Scene<'_> {
     /// What a write against this version does next, if the line has a say in that.
-    pub(super) fn in_line(
-        &mut self,
-        version: Version,
-        id: TryId,
-        key: Option<TryId>,
-    ) -> Option<Next> {
+    pub(super) fn in_line(&mut self, write: Write) -> Option<Next> {
+        let Write {
+            id, version, key, ..
+        } = write;
         let (home, account) = (self.home(), self.account);
-        let turn = home.turn(account, id, key);
+        let turn = home.turn(account, write);
         let next = home.locate(account).ok();
         let next = next.filter(|at| is_just_behind(version, at.version));
         let ticket = |at, has_turn| Some(Next::Reply(Decision::Next { at, has_turn }));
@@ -66,23 +63,22 @@ impl Scene<'_> {
             _ if has_lost && !self.has_asked => {}
             _ => return None,
         }
-        Some(match self.has_asked {
-            true => Next::Queue,
-            false => self.take_place(version, id, key),
-        })
+        if self.has_asked {
+            return Some(Next::Queue);
+        }
+        let place = self.ask_for_place(write);
+        Some(self.propose_at_home(place))
     }
 
-    pub(super) fn take_place(&mut self, version: Version, id: TryId, key: Option<TryId>) -> Next {
-        let had_turn = self.goes_first || self.home().turn(self.account, id, key) == Turn::Own;
+    pub(super) fn ask_for_place(&mut self, write: Write) -> Command {
+        let had_turn = self.goes_first || self.home().turn(self.account, write) == Turn::Own;
         let place = Place {
-            id,
-            version,
-            key,
+            write,
             had_turn,
             has_waited: self.has_waited,
         };
         self.has_asked = true;
-        self.propose_at_home(Command::Wait((self.account, Wait::Place(place))))
+        Command::Wait((self.account, Wait::Place(place)))
     }
 
     /// A recovery that has lost before, and loses again, gets the next ticket at once, and the writes rest for it.

@@ -4,7 +4,8 @@ use hushvault_edge::token::Issuer;
 use hushvault_protocol::token::{Denial, IssuerName};
 
 use super::*;
-use crate::base::tuning::DATE_WITNESSES;
+use crate::base::tuning::{DATE_WITNESSES, MAX_BATCH_COMMANDS};
+use crate::ledger::command::Wait;
 use crate::ledger::dates::{Date, Dateline};
 use crate::requests::Grant;
 
@@ -32,6 +33,12 @@ impl Bench {
         request.grant = Some(grant);
         (self.requests).request(&mut self.cx, &mut self.logs, self.last_id, request);
         self.outcome()
+    }
+
+    fn hear_the_date_of(&mut self, Grant { date, expiry, .. }: Grant) {
+        let date = Some(date);
+        let of_another_box = Committed::assumed(Command::Dateline(Dateline { date, expiry }));
+        (self.logs[HOME].ledger).rule_on(of_another_box, &self.cx.keys, &mut Vec::new());
     }
 
     fn denies(&mut self, grant: Grant, of: AccountHash) -> bool {
@@ -62,11 +69,7 @@ fn a_date_from_one_lane_outlasts_a_restart_and_ends_tokens_and_tickets_in_every_
 fn a_deletion_that_is_held_back_until_its_log_has_a_later_date_does_nothing() {
     let mut bench = Bench::enrolled();
     bench.request_with(token_of(4), account(), Operation::Delete);
-
-    let Grant { date, expiry, .. } = token_of(5);
-    let date = Some(date);
-    let of_another_box = Committed::assumed(Command::Dateline(Dateline { date, expiry }));
-    (bench.logs[HOME].ledger).rule_on(of_another_box, &bench.cx.keys, &mut Vec::new());
+    bench.hear_the_date_of(token_of(5));
 
     let decision = bench.commit(HOME);
     assert_eq!(bench.logs[HOME].ledger.standing(account()), Ok(10));
@@ -74,6 +77,25 @@ fn a_deletion_that_is_held_back_until_its_log_has_a_later_date_does_nothing() {
         decision,
         Some(Decision::Answer(Answer::Denied(_)))
     ));
+}
+
+/// A host can fill a batch so that it ends between a reset's two commands.
+#[test]
+fn a_reset_that_is_held_back_until_its_log_has_a_later_date_does_nothing_and_ends() {
+    for others in [MAX_BATCH_COMMANDS - 1, 0] {
+        let mut bench = Bench::enrolled();
+        for _ in 0..others {
+            let other = Command::Wait((account(), Wait::Open(0)));
+            bench.logs[HOME].proposer.commit(&bench.cx, None, other);
+        }
+        bench.request_with(token_of(4), account(), bench.resetting(1));
+        bench.hear_the_date_of(token_of(5));
+
+        let decision = bench.commit(HOME);
+        assert_eq!(bench.logs[HOME].ledger.standing(account()), Ok(10));
+        // If it went round again, it would void the commands of others with it.
+        assert!(decision.is_some() && bench.logs[HOME].proposer.is_idle());
+    }
 }
 
 #[test]

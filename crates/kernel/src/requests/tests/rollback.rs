@@ -47,6 +47,7 @@ impl Bench {
             id,
             change,
             key,
+            earliest: version + 1,
         })
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::rollback::milestone;
 use super::*;
 use crate::base::tuning::{MAX_VERSIONS_BEHIND, PLACE_TICKS, REST_TICKS, TURN_TICKS};
-use crate::ledger::command::{Place, Wait};
+use crate::ledger::command::{Place, Wait, Write};
 use crate::ledger::rulings::Known;
 
 #[derive(Debug, PartialEq)]
@@ -27,6 +27,8 @@ struct Phones {
     calls: BTreeMap<RequestId, (u8, Receipt)>,
     heard: BTreeMap<u8, Heard>,
     waited: BTreeSet<(u8, Version)>,
+    /// The tickets that no plain `open` has got.
+    given: BTreeSet<(u8, Version)>,
 }
 
 impl Phones {
@@ -36,6 +38,7 @@ impl Phones {
             calls: BTreeMap::new(),
             heard: BTreeMap::new(),
             waited: BTreeSet::new(),
+            given: BTreeSet::new(),
         }
     }
 
@@ -80,6 +83,7 @@ impl Phones {
             id: TryId([phone; _]),
             change: Some(self.bench.reset(version, phone)),
             key: Some(TryId([key; _])),
+            earliest: version + Version::from(!self.given.contains(&(phone, version))),
         };
         self.send(phone, false, Operation::Reset(resetting));
     }
@@ -112,6 +116,9 @@ impl Phones {
                     Decision::Next { at, has_turn } => Ticket(at.version, has_turn),
                     _ => panic!("phone {phone} heard something else"),
                 };
+                if let Waited(version) | Ticket(version, _) = heard {
+                    self.given.insert((phone, version));
+                }
                 self.heard.insert(phone, heard);
             }
         }
@@ -237,6 +244,27 @@ fn resets_that_wait_count_as_just_before_one_whose_phone_is_still_there_afterwar
     assert_eq!(phones.bench.logs[HOME].ledger.tip().records, 3);
 }
 
+/// A recall has told the repeat that version 2 came without it, and phone 3's call may have ended since.
+#[test]
+fn a_reset_that_is_repeated_does_not_count_as_before_one_that_came_before_the_repeat() {
+    let mut phones = Phones::new();
+    (1..=2).for_each(|phone| phones.reset(phone, 1, 7));
+    let tickets = [1, 2].map(|phone| (phone, Ticket(2, false)));
+    assert_eq!(phones.run(ROUND), tickets);
+    phones.reset(1, 2, 7);
+    assert_eq!(phones.run(ROUND), [(1, Changed)]);
+
+    // Phone 2 never got that ticket, and opens one for its repeat.
+    phones.given.clear();
+    phones.reset(3, 2, 7);
+    phones.reset(2, 2, 7);
+    let tickets = [2, 3].map(|phone| (phone, Ticket(3, false)));
+    assert_eq!(phones.run(ROUND), tickets);
+    phones.reset(2, 3, 7);
+    phones.run(ROUND);
+    assert!(phones.is_done(2));
+}
+
 #[test]
 fn a_reset_is_asked_for_one_more_finish_only_if_a_call_has_waited_for_it() {
     let mut phones = Phones::new();
@@ -278,9 +306,12 @@ fn a_reset_in_doubt_does_not_outlast_one_that_took_effect_after_its_phone_had_le
     assert!(phones.is_done(1));
     // A copy of its `finish` does not show that its phone is there, whether this box gets it or one that lags.
     let copy = Place {
-        id: TryId([1; _]),
-        version: 1,
-        key: Some(TryId([7; _])),
+        write: Write {
+            id: TryId([1; _]),
+            version: 1,
+            key: Some(TryId([7; _])),
+            earliest: 2,
+        },
         had_turn: false,
         has_waited: false,
     };
