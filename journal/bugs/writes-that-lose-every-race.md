@@ -7,7 +7,7 @@ On slow links a recovery with the right password now and then used up its four s
 
 **Fix.** [Writes wait in line](../../docs/proofs.md#changes), in the order of the home log.
 
-- A write that waits is not compared, and its phone gets a ticket only for its own turn. So a race costs it one share, however many writes are ahead. The bound of four stays.
+- The phone of a write that waits gets a ticket only for its own turn. So a race costs it one share, however many writes are ahead. The bound of four stays.
 - That ticket answers the `finish`, so no `open` or recall is needed. A change of password keeps the key that it recovered, if the box says that the record still holds it.
 - A recovery that loses twice gets the next ticket in the same way, and the writes rest for 0.8 s.
 - A phone may be gone. A turn that is not used in 2.2 s lapses for everyone at once, and a place that no copy renews is lost after 4.4 s. A line has 64 places, and a log 32,768 lines. Beyond those, writes race as before.
@@ -17,7 +17,7 @@ Lines are in memory only, count their own box's ticks, and decide no ruling.
 A box could have carried a loser over to the next version without its phone. But a call in doubt would then take effect [after the next version](../../docs/history.md), and the box would have to compare verifiers, which after a reset is a guess that nobody counts.
 
 **Cost.** A write that waits takes one more commit, and a reset one more small command. Whoever has the account's token, or replays a `finish` for one of its last 32 versions, can hold each write up by 2.2 s, and make rivals race as before.
-Writes still run [one at a time](rivals-outwait-their-deadline.md). On the check's slow links each takes about 2.1 s, and three devices waited up to 7 s, so five would reach a deadline of 10 s.
+Writes still run [one at a time](rivals-outwait-their-deadline.md). On the check's slow links each takes about 2.1 s, and three devices waited up to 8 s, so five would reach a deadline of 10 s.
 The protocol has a new aim and a new answer, and the logs a new command, within version 3 of the disk and the links.
 
 **Test.** `a_new_key_outlasts_four_rivals` and the others in the kernel's `requests/tests/turns.rs`, and `rivals` in each client.

@@ -29,7 +29,10 @@ impl Trying {
         {
             return Next::Reply(Decision::Answer(Answer::AllowanceSpent));
         }
-        if let Some(next) = self.turn(scene) {
+        // A write is compared before it waits, if it still can be, so that a typo need not wait for its turn.
+        if is_judged(scene.logs, &self.attempt)
+            && let Some(next) = self.turn(scene)
+        {
             return next;
         }
         Next::Await(place(scene.cx, scene.logs, scene.request_id, &self.attempt))
@@ -41,6 +44,7 @@ impl Trying {
         }
         match (ruling, &self.successor) {
             (Ruling::Right(matched), None) => Next::CatchUp { lane: log, matched },
+            (Ruling::Right(_), Some(_)) if let Some(next) = self.turn(scene) => next,
             (Ruling::Right(matched), Some(successor)) => scene.propose_at_home(Command::Change(
                 Change::new(&self.attempt, matched, successor.clone()),
             )),

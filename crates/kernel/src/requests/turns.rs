@@ -1,6 +1,6 @@
 //! What a call does when other writes are in its way. `ledger/lines.rs` keeps the order.
 //!
-//! A write waits in line, uncompared, and its phone gets the next ticket only when its turn has come. So a race costs
+//! A write waits in line, and its phone gets the next ticket only when its turn has come. So a race costs
 //! it one share, however many writes are ahead. No write goes on to a later version without its phone.
 
 use hushvault_protocol::wire::Answer;

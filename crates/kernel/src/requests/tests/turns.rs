@@ -173,10 +173,19 @@ fn a_turn_that_nobody_takes_lapses_for_all_at_once_and_its_write_never_happens()
 }
 
 #[test]
-fn a_write_is_not_compared_while_it_waits_and_a_wrong_one_ends_its_turn() {
+fn a_wrong_write_that_can_still_be_compared_does_not_wait_for_its_turn() {
+    let mut phones = Phones::new();
+    (1..=2).for_each(|phone| phones.change(phone, 1, false));
+    assert_eq!(phones.run(ROUND), [(1, Changed), (2, Ticket(2, true))]);
+    phones.change(0, 2, false);
+    assert_eq!(phones.run(ROUND), [(0, Wrong)]);
+}
+
+#[test]
+fn a_write_that_comes_after_the_fence_waits_and_a_wrong_one_ends_its_turn() {
     let mut phones = Phones::new();
     phones.reset(1, 1, 7);
-    phones.run(1);
+    phones.run(2);
     phones.change(0, 1, false);
     phones.change(2, 1, false);
     assert_eq!(phones.run(ROUND), [(0, Ticket(2, true)), (1, Changed)]);
