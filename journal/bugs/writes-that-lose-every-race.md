@@ -25,3 +25,14 @@ The protocol has a new aim and a new answer, and the logs a new command, within 
 **Review.** An independent review found by reading that nothing before a commit depends on the password, that a token holds each version up only once, and that no line bears on a ledger. It found one flaw. A reset proposed its change and then its place,
 and only the last command's batch bears the ticket's expiry. So a host that filled a batch between the two could hold the change back past that expiry. And a void reset went round again for 2.8 s, voiding the rest of each batch.
 The change now comes last. `a_reset_that_is_held_back_until_its_log_has_a_later_date_does_nothing_and_ends` failed without that.
+
+**Runs.** All had 15 boxes, on a machine of 32 cores at a load of 50 to 390. The check of the promises failed before the fix, with 17 violations (seed 5001, `calm slow slow`).
+It passed every run while the fix was made: seeds 5003 to 5007 in full, and 5002 and 5008 with `calm` and `slow` alone. The older audit's `rough.py` [still fails](rivals-outwait-their-deadline.md). These are its unserved calls:
+
+| seed | before the fix | with the fix, as it stood at the time |
+|---|---|---|
+| 5101 | 19, at a load of up to 390 | 7 with a first design; 33 at a load of up to 310; 24 beside the run on the left |
+| 5102 | none | |
+| 5103 | | 1 |
+| 5104 | 1 | 4, and [a wrong count](recalled-try-shares-a-count.md); 1 once that was mended; 6 once writes were compared before they wait |
+| 5105 | | 1 |
