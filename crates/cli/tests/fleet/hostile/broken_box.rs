@@ -77,7 +77,8 @@ impl Loot {
                     postcard::to_stdvec(&unsealer.open(envelope).unwrap().message.unwrap())
                 }
                 Envelope::Finish(envelope) => {
-                    let (ticket, finish) = unsealer.finish::<[[u8; 32]; 8]>(envelope).unwrap();
+                    // All 255 bytes that a ticket holds besides its key.
+                    let (ticket, finish) = unsealer.finish::<[[u8; 15]; 17]>(envelope).unwrap();
                     self.tickets.extend(ticket.as_flattened());
                     let finish = finish.message.unwrap();
                     if let Finish::Enroll(enroll) = &finish {
