@@ -13,7 +13,7 @@ only five. With eleven, 1 seed of 16 broke the simulator's bound (`on_tpms_the_b
 
 A box that is not ready asks to join, several times a second. So a leader now stops its clock only while it hears that from enough boxes to make a majority with itself. A closed vault still
 stands still. We did not make a box stop serving when a log's clock stops, because one leader that is cut off could then close the vault. By our reading, an operator who holds back a link's frames and
-feeds them slowly can make a leader hear old requests for longer. Commands are counted even then.
+feeds them slowly can make a leader hear old requests for longer. Commands are counted even then. A later review found that no breach: each command still comes within 10 s of an empty entry, so the time that is gained has nothing in it to undo.
 
 **`order submit` denied an amendment that went through.** With TPMs that take 2.4 s for an advance, no box is ready while it commits. The tool offered it again,
 was refused by all, and said that no box took it. Custodians would have believed that a signed order had failed. It now gives up only if no box ever took it.

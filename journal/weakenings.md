@@ -8,7 +8,7 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 | # | the weaker words | how it ended | where |
 |---|---|---|---|
 | W1 | A reopening on TPMs can undo 25 minutes, and a restored stand-in everything. | Mended for an ordinary reopening. Beyond any fix after an unwarned power cut, and for a stand-in's file. | [the last write](bugs/tpm-rollback-gives-guesses.md), [giving up exactness](bugs/giving-up-exactness.md), [a restored stand-in](bugs/restored-stand-in.md) |
-| W2 | Whoever copies a stand-in has the secrets, and on TPMs root has them. | Mended for a copy. Beyond any fix for root. | [sealing](bugs/stand-in-is-not-sealed.md), [the host](bugs/a-tpm-believes-its-host.md) |
+| W2 | Whoever copies a stand-in has the secrets, and on TPMs root has them. | Mended for a copy. Beyond any fix for root on a majority. That one host is enough follows from the design. | [sealing](bugs/stand-in-is-not-sealed.md), [the host](bugs/a-tpm-believes-its-host.md) |
 | W3 | A call can end `unknown` while other devices rewrite its account. | Mended: writes wait in line. They still run one at a time, so many rivals on slow links can reach a deadline. | [the bug](bugs/writes-that-lose-every-race.md) |
 | W4 | A flood that looks like people gets honest people refused. | Mended for copies, and for people whose accounts the flood leaves alone. Beyond any fix for a flood of fresh tokens. A burst of opens, and strangers at a box's port, are open bugs. | [copies](bugs/copies-outrank-people.md), [fresh tokens](bugs/fresh-token-flood.md), [a burst](bugs/a-burst-of-opens.md), [strangers](bugs/strangers-turn-out-a-new-gateway.md) |
 | W5 | `refused` is not prompt, and a box that lags may answer an `open`. | No breach: gateways refuse within a second, and the app hears why within two. | [the argument](weakenings-argued.md#a-refusal-is-prompt) |
@@ -41,6 +41,9 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 | [the pepper and closing](pepper-and-closing-reviewed.md) | A rollback can leave another log's fence, and no try on that account is answered. | Mended: home skips to the fence, or locks the account again. | [the bug](bugs/uneven-rollback.md) |
 | [sealed calls](sealed-calls-reviewed.md) | Churn and bandwidth at a box's port, replays in a flood, aiming at one box, and the backup key as a credential. | Replays are W18. The others are no breach. | [the argument](weakenings-argued.md#what-the-review-of-sealed-calls-left) |
 | [the TPM's bound](tpm-bound-reviewed.md) | A history can fork within an era. | mended | [the fork within an era](bugs/fork-within-an-era.md) |
+| [the TPM's bound](tpm-bound-reviewed.md) | Frames that are fed slowly can stop an idle log's clock. | No breach: every command is still counted, so that time has nothing to undo. | [the entry](tpm-bound-reviewed.md#found) |
+| [the TPM's bound](tpm-bound-reviewed.md) | A link that keeps forcing snapshots wears a TPM. | An open bug. | [the bug](bugs/forced-snapshots-wear-a-tpm.md) |
 
 **Review.** An independent review checked the arguments of W7 to W9, W11, W12, W15, W16, W19 and W20 by reading them and the code or tests that they name, and also the rows above on one peer's clock and on sealed calls. Of the other rows in that table it read only the words.
 It added the exception for stand-ins to W9. It added to W20 that the floor lags further in a quiet fleet, and that a host needs no stolen key to raise it if the issuer dates tokens ahead. W12 is a gap in the evidence, and no argument closes it.
+Another read W1, W2, W10, W21 and the rows on the TPM's bound against the files that they name. It narrowed W2, and added the rows on slow frames and on snapshots.

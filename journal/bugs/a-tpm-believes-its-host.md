@@ -17,4 +17,7 @@ Nor can the secrets stay inside the TPM. It cannot judge a log or run the exchan
 **What is done.** What tells A from B lies outside the wire, so people must look. The charter can name [inspectors](../../docs/tpm.md#who-vouches-for-a-host) in place of the TPM's maker, and then a bought TPM is refused
 (`a_maker_vouches_for_a_tpm_on_a_workbench_and_an_inspector_only_for_those_inspected`). No chip gets a seat without the custodians. The docs list [what a host must be](../../docs/tpm.md#what-a-real-host-must-do), which includes having no root. This project builds none.
 
-**Test.** `a_genuine_tpm_outside_a_sound_host_gives_its_owner_nothing` is expected to fail. Nobody else has checked this argument yet.
+**Test.** `a_genuine_tpm_outside_a_sound_host_gives_its_owner_nothing` is expected to fail.
+
+**Review.** An independent review read the argument, and found one step missing. It assumes that a box needs the whole secrets. If each held only a share, and they judged passwords jointly, one bought TPM or one root would get only a share.
+But any 23 boxes must serve, so 23 shares must suffice, and the operator has every host. So no fix exists against him. That a single host is enough is this design's doing, and only another design would change it.

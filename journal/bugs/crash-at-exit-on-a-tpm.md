@@ -10,3 +10,5 @@ An answer that comes later, and within the exit itself, could still crash it.
 **Cost.** The last write can come up to half a second later, if the TPM was busy.
 
 **Test.** `a_box_that_stops_while_its_tpm_is_at_work_does_not_crash` stops a box twenty times while its TPM advances without pause.
+
+**Review.** An independent review read the fix. The keeper has its own connection, so it never waits for the one that is taken.

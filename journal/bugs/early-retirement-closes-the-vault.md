@@ -10,3 +10,5 @@ The check is the tool's, since it guards against a slip. Whoever goes round it n
 **Cost.** Reports have one more field.
 
 **Test.** `a_retirement_halfway_through_an_upgrade_does_not_close_the_vault`.
+
+**Review.** An independent review read the fix, and found no fault. While no majority is seated, as just after another amendment, it may refuse an order that would be safe. That order can be submitted again.

@@ -13,3 +13,6 @@ The keeper's sessions have no salt, which would take a slow key generation. The 
 **Cost.** The last write takes two commands in place of one.
 
 **Test.** `a_keeper_that_has_long_been_idle_neither_stops_its_box_nor_misses_the_last_write`. The test that ends a box at every message now covers the two further ones. Nothing has run behind a real resource manager.
+
+**Review.** An independent review found no way to forge, replay or read a last write, by reading: the key is never sent, and each session has a fresh nonce of the TPM's.
+`a_last_write_waits_for_a_free_session_and_can_be_neither_read_nor_replayed` now tries a replay, and a TPM with no room for a session. The keeper asks again for two minutes, but a supply may fail sooner, and the chip is then inexact.

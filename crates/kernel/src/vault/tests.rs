@@ -115,8 +115,22 @@ fn a_chip_accepts_an_order_only_while_a_majority_are_willing_to() {
 /// Each sync with a base takes an advance, and the test of a TPM's wear counts on this.
 #[test]
 fn on_a_tpm_the_logs_of_a_box_that_joins_begin_in_four_syncs_however_far_apart_they_come() {
+    assert_eq!(bases_in_each_sync(false), [2, 1, 1, 1]);
+}
+
+/// The others may get no leader until it has. The test of a TPM's wear pays for that.
+#[test]
+fn in_a_reopening_a_box_on_a_tpm_syncs_its_first_log_at_once() {
+    assert_eq!(bases_in_each_sync(true), [1; LOGS]);
+}
+
+/// Of a box on a TPM, which gets one log's snapshot each minute.
+fn bases_in_each_sync(has_an_order: bool) -> Vec<usize> {
     let clock = Rc::<Cell<Duration>>::default();
-    let (mut vault, _, found) = box_with(Position::GENESIS, clock.clone());
+    let (mut vault, signed, found) = box_with(Position::GENESIS, clock.clone());
+    if has_an_order {
+        vault.follow(signed);
+    }
     vault.cx.charter.tpm = Some(TpmTerms {
         makers: Vec::new(),
         approvals: Approvals {
@@ -164,7 +178,7 @@ fn on_a_tpm_the_logs_of_a_box_that_joins_begin_in_four_syncs_however_far_apart_t
         }
     }
     bases.retain(|count| *count > 0);
-    assert_eq!(bases, [2, 1, 1, 1]);
+    bases
 }
 
 /// If each saved as soon as it served again, all would stop serving together.

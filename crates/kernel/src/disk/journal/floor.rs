@@ -93,6 +93,7 @@ fn amends(entry: &Entry) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
     use std::sync::{Arc, Mutex};
 
     use super::*;
@@ -200,6 +201,29 @@ mod tests {
         assert_eq!(tpm.write(&mut floor, 6, Vec::new()), 0);
         tpm.committed = 2;
         assert_eq!(tpm.write(&mut floor, 8, Vec::new()), 1);
+    }
+
+    /// See `journal/bugs/forced-snapshots-wear-a-tpm.md`.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_box_that_needs_a_snapshot_every_minute_has_a_tpm_for_ten_years() {
+        let (mut floor, mut tpm) = (Floor::new(0), Tpm::default());
+        let mut floors = BTreeSet::new();
+        for minute in 1..=24 * 60 {
+            let (before, index) = (tpm.marks, 6 * minute);
+            let (at, tip) = (Position { term: 2, index }, Tip::genesis());
+            let snapshot = Edit {
+                log: 0,
+                base: Some(Checkpoint { at, tip }),
+                entries: Vec::new(),
+                committed: at,
+            };
+            tpm.marks.logs[0] = at;
+            floor.follow(&tpm, before, &[snapshot]).unwrap();
+            floors.insert(*tpm.floor.lock().unwrap());
+        }
+        let writes = 3653 * floors.len();
+        assert!(writes < 500_000, "known issue: {writes} writes");
     }
 
     #[test]

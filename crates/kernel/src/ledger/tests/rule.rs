@@ -158,6 +158,17 @@ fn a_ledger_that_outran_the_copy_of_a_deposed_leader_is_seen_to_be_a_fork() {
     assert!(!forks(&[(1, 1), (1, 2), (1, 2), (2, 1), (2, 2)]));
 }
 
+/// A box that is taken for a fork halts.
+#[test]
+fn a_ledger_that_only_lags_is_no_fork_by_however_many_eras() {
+    let keys = context(1).keys;
+    let terms = [(1, 1), (1, 1), (1, 3), (2, 0), (2, 2), (4, 1), (5, 1)];
+    let ledgers = Vec::from_iter((0..=terms.len()).map(|end| ledger_through(&keys, &terms[..end])));
+    for one in &ledgers {
+        assert!(!ledgers.iter().any(|it| it.tip().forks_from(one.tip())));
+    }
+}
+
 /// One lane keeps ten tries that the other logs have forgotten. When an entry had room for only fifteen, every box
 /// stopped at the sixteenth.
 #[test]

@@ -1,5 +1,8 @@
 //! What a box's end leaves in its TPM.
 
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, TcpStream};
+
 use super::*;
 
 impl Workbench {
@@ -106,6 +109,43 @@ fn a_keeper_that_has_long_been_idle_neither_stops_its_box_nor_misses_the_last_wr
     drop(chip);
     bench.tap.traffic().context_gap = None;
     assert_eq!(bench.finds_with(&old), (10, Recall::Exact));
+}
+
+/// Its session begins only then, and has no salt.
+#[test]
+fn a_last_write_waits_for_a_free_session_and_can_be_neither_read_nor_replayed() {
+    let mut bench = Workbench::new();
+    let (chip, old) = bench.rise_twice();
+    // `TPM_RC_SESSION_MEMORY` and `TPM_RC_SESSION_HANDLES`.
+    bench.tap.traffic().warnings = vec![Some(0x903), Some(0x905)];
+    drop(chip);
+    assert_eq!(bench.finds_with(&old), (9, Recall::Exact));
+
+    let mut live_to = |index| {
+        let mut chip = bench.boot(1).unwrap();
+        chip.raise(marks(1, index)).unwrap();
+        bench.tap.traffic().overheard.clear();
+        drop(chip);
+        bench.tap.traffic().overheard.clone()
+    };
+    let (overheard, _) = (live_to(10), live_to(11));
+    // In the clear, zeros would fill the place.
+    assert!(!overheard.windows(16).any(|bytes| bytes == [0; 16]));
+    let mut rest = &overheard[..];
+    let [begin, _, write, _] = [(); 4].map(|()| {
+        let size = u32::from_be_bytes(rest[2..6].try_into().unwrap());
+        rest.split_off(..size as usize).unwrap()
+    });
+    let answers = [begin, write].map(|command| {
+        let mut tpm = TcpStream::connect((Ipv4Addr::LOCALHOST, bench.tap.port)).unwrap();
+        let mut answer = Vec::new();
+        tpm.write_all(command).unwrap();
+        tpm.read_to_end(&mut answer).unwrap();
+        u32::from_be_bytes(answer[6..10].try_into().unwrap())
+    });
+    assert_eq!(answers[0], 0);
+    assert_ne!(answers[1], 0);
+    assert_eq!(bench.finds_with(&old), (11, Recall::Exact));
 }
 
 /// The box's end leaves its keeper the power, and a power cut does not.
