@@ -16,4 +16,4 @@ Links between boxes are now version 2. CPU time was not measured.
 **Test.** The simulator's `a_leader_that_lags_is_replaced_and_does_not_get_its_log_straight_back`.
 
 **Review.** An independent review read stepping down against Raft's rules, and found no way to a second leader or vote in one term. It found that the box which lags still told its gateways that it had room, so it went on getting calls that it could not finish.
-Now a box has no room while so many of its links stay too slow to be sound that the rest are no majority (`a_box_that_lags_has_no_room_for_calls_while_that_lasts`). It fails `/ready` meanwhile (`a_box_that_lags_is_not_ready_though_it_hears_its_leaders`). `ready` in its `/status` still means only that it votes and hears its leaders.
+Now a box has no room while so many of its links stay too slow to be sound that the rest are no majority (`a_box_that_lags_has_no_room_for_calls_while_that_lasts`). It fails `/ready` meanwhile (`a_box_that_lags_is_not_ready_though_it_hears_its_leaders`, which a second review saw fail without that). `ready` in its `/status` still means only that it votes and hears its leaders.

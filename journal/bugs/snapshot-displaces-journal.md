@@ -22,10 +22,14 @@ We did not carry the order to latecomers. It would tell them only which entries 
 
 **Cost.** A snapshot that is ignored comes again after 1.5 s, so a reopening can take that much longer for a box that needs one.
 The ledger file grows by 9 bytes for each enrollment or change, which is 5.4 GB for 600 million. A test fleet's filled accounts lack them, and the tables in memory do not grow.
-Each such write costs a hash of 172 bytes. A start parses its journal's entries, and holds their records until it has caught up. Speed was not measured. The disk and the links are now version 3.
+Each such write costs a hash of its record. A start parses its journal's entries, and holds their records until it has caught up. Speed was not measured. The disk and the links are now version 3.
 
 **Test.** In `crates/sim/src/records/tests.rs`, `in_a_reopening_a_snapshot_does_not_displace_the_journal` forces the order in three ways, and the two `records_that_are_only_in_the_journals_…` have the boxes with no order.
 In the kernel, `of_the_records_that_it_never_applied_a_box_stores_the_one_that_won_and_no_other`. The planted bug is `snapshot-displaces-journal`.
 
 **Review.** An independent review read `commit_what_precedes` against Raft's rules. It commits only an entry whose term matches that of a committed one at or after it, and snapshots of earlier eras never reach it.
-Ignoring a snapshot is as safe as losing it. It found no flaw. The digests came after that review.
+Ignoring a snapshot is as safe as losing it. It found no flaw.
+A second review read when salvage is dropped and old segments are removed, and found no way to lose a record between the two, or to store one of an abandoned fork.
+It added `records_that_are_only_in_one_journal_survive_power_cuts_while_its_box_catches_up`, which fails without salvage. The rest is by reading.
+If the box's own ledger file already names a record and the slot is damaged, salvage does not mend it, and that disk counts as lost.
+A record that is salvaged and then erased by later facts stays in its slot [until the scrub comes](journal-keeps-erased-records.md), and is never served.

@@ -183,7 +183,7 @@ impl Folder {
             charter: self.charter()?,
             custodians: self.custodians()?,
             signs_for_many_eras: true,
-            discards_longer_copies: true,
+            discards_longer_copies: false,
         })
     }
 

@@ -113,10 +113,11 @@ impl LocalFleet {
         }
     }
 
-    async fn open(&self) -> Result<()> {
+    /// The rest of a start, once the servers run. Anything may have been done to the folder, so it discards no copy.
+    pub async fn open(&self) -> Result<()> {
         tpm::name_chips(&self.folder).await?;
         self.folder.found().await?;
-        self.reopen().await?;
+        self.folder.ceremony()?.open(Ceremony::PATIENCE).await?;
         self.wait_until_ready(Ceremony::PATIENCE).await
     }
 
@@ -161,9 +162,13 @@ impl LocalFleet {
         &self.arrangement.layout
     }
 
-    /// Leaves a vault that serves alone. The error says why it stays closed.
+    /// Leaves a vault that serves alone. The error says why it stays closed. The caller must have restored no chip.
     pub async fn reopen(&self) -> Result<Opened> {
-        self.folder.ceremony()?.open(Ceremony::PATIENCE).await
+        let ceremony = Ceremony {
+            discards_longer_copies: true,
+            ..self.folder.ceremony()?
+        };
+        ceremony.open(Ceremony::PATIENCE).await
     }
 
     /// Waits until every box is seated and in touch with a majority, and every gateway reaches such a box.

@@ -203,8 +203,8 @@ pub const MAX_USAGES: usize = 4096;
 pub(crate) const MAX_DOUBLE_WRITES: usize = 4096;
 /// A box begins a new journal at least this often. A record stays in the journal for at most twice as long.
 pub(crate) const RENEWAL_TIME: Duration = Duration::from_secs(300);
-/// The most records that one log keeps from entries which it may never apply. A log cannot hold more in memory.
-pub(crate) const MAX_SALVAGED: usize = MAX_LOG_BYTES / 172;
+/// The most bytes of records that one log keeps from entries which it may never apply. A log cannot hold more in memory.
+pub(crate) const MAX_SALVAGED_BYTES: usize = MAX_LOG_BYTES;
 /// Boxes save their tables by turns. The usual `unsaved_bytes` make a turn 100 s and a little more.
 pub(crate) const TURN_BYTES_PER_S: u64 = 10_000_000;
 

@@ -62,7 +62,7 @@ impl Leader {
     }
 
     /// As with a commit, a swap of seats takes a majority of the old voters and of the new.
-    fn count_the_saved(&mut self, cx: &Context, node: &mut Node) {
+    pub fn count_the_saved(&mut self, cx: &Context, node: &mut Node) {
         let seats = &node.memory().seats;
         let sides = [&seats.voters, &seats.voters_outgoing];
         self.saved.insert(cx.me.raft_id(), node.saved_index());

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::base::tuning::MAX_SALVAGED;
+use crate::base::tuning::MAX_SALVAGED_BYTES;
 use crate::frames::{Batch, Entry};
 use crate::keys::Keys;
 use crate::ledger::Put;
@@ -21,7 +21,7 @@ impl Salvage {
         let batches = Batch::all_in(entry).unwrap_or_default();
         let commands = batches.into_iter().flat_map(|batch| batch.commands);
         let records = commands.filter_map(|command| command.into_record());
-        let room = MAX_SALVAGED - self.0.len();
+        let room = MAX_SALVAGED_BYTES / size_of::<Sealed>() - self.0.len();
         (self.0).extend(records.take(room).map(|it| (it.digest(), it)));
     }
 

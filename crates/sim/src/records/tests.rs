@@ -90,6 +90,40 @@ fn records_that_are_only_in_the_journals_of_boxes_that_restart_survive_with_no_r
     }
 }
 
+/// Box 0 loses power at ever later moments of its catching up, and ends its segments as often as it can.
+#[test]
+fn records_that_are_only_in_one_journal_survive_power_cuts_while_its_box_catches_up() {
+    for block_facts in [1, 2048] {
+        in_calm_fleets(block_facts, |world| {
+            world.plan.tuning.segment_bytes = 300;
+            world.restart(0)?;
+            world.process(0).store_stalls = true;
+            let accounts = world.enroll_some()?;
+            let (locked, kept) = accounts.split_at(2);
+            lock(world, locked, 1)?;
+            world.run_for(seconds(1))?;
+            for index in 1..5 {
+                world.process(index).holes.are_excused = true;
+                world.remove_records(index);
+            }
+            let mut life = millis(50);
+            loop {
+                world.kill(0);
+                world.cut_power(0);
+                world.start(0)?;
+                if world.run_until(life, |world| says(world, 0).ready)? {
+                    break;
+                }
+                life += life / 8;
+                assert!(life < seconds(60), "it has no seat");
+            }
+            assert!((0..LOGS).all(|log| world.lacking(0, log).is_empty()));
+            world.demand_keys(kept)?;
+            world.demand_tallies()
+        });
+    }
+}
+
 #[test]
 fn a_box_takes_its_seat_only_when_it_has_read_its_oldest_record() {
     in_calm_fleets(1, World::damage_the_oldest_records);
@@ -373,17 +407,28 @@ fn a_log_goes_on_if_only_its_leader_had_a_block_and_its_disk_has_lost_it() {
 /// The first order may name the leader's copy, which stands on the lost block. The next names another.
 #[test]
 fn a_reopening_brings_back_a_block_that_only_the_leader_had() {
-    in_calm_fleets(1, |world| {
-        let accounts = leave_a_block_to_the_leader(world, true)?;
-        world.run_for(seconds(30))?;
-        world.cut_all_power();
-        world.start_and_order()?;
-        if !world.run_until(seconds(30), World::all_ready)? {
-            world.reopen();
-        }
-        world.demand("the vault stays closed", World::all_ready)?;
-        world.demand_keys(&accounts)?;
-        assert!((0..5).all(|index| says(world, index).total(|log| log.missing_records) == 0));
-        world.demand_tallies()
-    });
+    // Boxes that can reach the leader get its entries, and write the block before the power goes.
+    for is_cut_off in [false, true] {
+        in_calm_fleets(1, |world| {
+            let accounts = leave_a_block_to_the_leader(world, true)?;
+            let lags = |it: &usize| {
+                says(world, *it).logs[0].seated && !world.process(*it).holes.are_excused
+            };
+            let lagging = Vec::from_iter((0..5).filter(|_| is_cut_off).filter(lags));
+            let ways = world.ways_out_of(&lagging);
+            world.network.cut(&ways);
+            world.run_for(seconds(30))?;
+            assert!(!is_cut_off || !world.all_ready());
+            world.cut_all_power();
+            world.heal(&ways);
+            world.start_and_order()?;
+            if !world.run_until(seconds(30), World::all_ready)? {
+                world.reopen();
+            }
+            world.demand("the vault stays closed", World::all_ready)?;
+            world.demand_keys(&accounts)?;
+            assert!((0..5).all(|index| says(world, index).total(|log| log.missing_records) == 0));
+            world.demand_tallies()
+        });
+    }
 }

@@ -362,12 +362,9 @@ async fn reopen_discards_no_longer_copy_unless_it_is_told_to() {
     let after = statuses(&admins).await;
     assert!(before.iter().zip(&after).all(|(a, b)| a.marks == b.marks));
 
-    // Left to itself it names the survivor, however often that fails.
-    let unasked = hushvault_lab::ceremony::Ceremony {
-        discards_longer_copies: false,
-        ..rig.folder().ceremony().unwrap()
-    };
-    assert!(unasked.open(Duration::from_secs(20)).await.is_err());
+    // Left to itself, as in `up`, it names the survivor, however often that fails.
+    let unasked = tokio::time::timeout(Duration::from_secs(20), rig.open()).await;
+    assert!(unasked.is_err(), "{unasked:?}");
     assert!(statuses(&admins).await.iter().all(|it| !it.ready));
 }
 

@@ -247,3 +247,22 @@ fn a_majority_that_has_its_seats_elects_a_leader_though_only_the_newcomer_knows_
     (0..500).for_each(|_| fleet.tick(&[&[LOYAL, WITNESS, NEWCOMER]]));
     assert!(fleet.members[NEWCOMER].committed(end + 2).is_some());
 }
+
+#[test]
+fn during_a_swap_a_block_is_widely_saved_only_with_a_majority_of_the_old_voters_and_of_the_new() {
+    let widely_saved = |stores: &[usize]| {
+        let Member { cx, log, .. } = &mut Member::new(Shape { boxes: 5, ..SMALL }, who(LEADER));
+        let (node, mut leader) = (&mut log.consensus.node, Leader::new(cx, 0, 1));
+        let seats = &mut node.raw.mut_store().seats;
+        seats.voters_outgoing = seats.voters.clone();
+        seats.voters[OUSTED] = who(NEWCOMER).raft_id();
+        leader.saved = stores.iter().map(|it| (who(*it).raft_id(), 9)).collect();
+        leader.count_the_saved(cx, node);
+        node.widely_saved
+    };
+    assert_eq!(widely_saved(&[LOYAL, WITNESS, OUSTED]), 0);
+    assert_eq!(widely_saved(&[LOYAL, WITNESS, NEWCOMER]), 0);
+    assert_eq!(widely_saved(&[LOYAL, OUSTED, NEWCOMER]), 0);
+    assert_eq!(widely_saved(&[LOYAL, WITNESS, OUSTED, NEWCOMER]), 9);
+    assert_eq!(widely_saved(&[LOYAL, WITNESS, USURPER]), 9);
+}
