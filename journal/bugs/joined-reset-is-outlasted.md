@@ -17,4 +17,5 @@ They write nothing, and take no version. Meanwhile they race for the next versio
 **Review.** An independent review read the conditions against boxes that lag, replays, new keys, erasures, lockouts and rollbacks, and found one false `changed`. A repeat has the id of its first call, and so took over that call's place.
 It could then count as just before a reset that had ended before the repeat began, though its recall had found it not done. The phone heard `changed`, and kept the password of a later write that had ended `unknown`.
 Now a `finish` names the earliest version that it may count as before, and the TypeScript client sends no old `finish` in a repeat. `a_reset_that_is_repeated_does_not_count_as_before_one_that_came_before_the_repeat`, and a test in TypeScript's `repeats`, failed without that.
-A place in the logs has one more field.
+A place in the logs has one more field. After that, 500 new seeds passed, and 400 with hosts that lie.
+The simulator is a weak net here: few of its seeds race resets. It caught a `changed` for every loser in 7 of 200 seeds, and one for a reset that began too late in 1 of 500.

@@ -9,3 +9,5 @@
 **Cost.** One more round trip and commit in that case. No format changed.
 
 **Test.** `a_wrong_try_that_is_recalled_within_its_call_reports_the_count_that_it_left`, and its twin in TypeScript.
+
+**Review.** An independent review read both clients against boxes that lag, tickets that have ended and accounts that are closed, and found no flaw. It did not run the audit again.

@@ -22,7 +22,7 @@ The protocol has a new aim and a new answer, and the logs a new command, within 
 
 **Test.** `a_new_key_outlasts_four_rivals` and the others in the kernel's `requests/tests/turns.rs`, and `rivals` in each client.
 
-**Review.** An independent review found by reading that nothing before a commit depends on the password, that a token holds each version up only once, and that no line bears on a ledger. It found one flaw. A reset proposed its change and then its place,
+**Review.** An independent review found by reading that nothing before a commit depends on the password, that a token holds each version up only once, and that no line bears on a ledger. It read the later change that compares a write before it waits, too. It found one flaw. A reset proposed its change and then its place,
 and only the last command's batch bears the ticket's expiry. So a host that filled a batch between the two could hold the change back past that expiry. And a void reset went round again for 2.8 s, voiding the rest of each batch.
 The change now comes last. `a_reset_that_is_held_back_until_its_log_has_a_later_date_does_nothing_and_ends` failed without that.
 

@@ -116,6 +116,19 @@ fn a_new_key_outlasts_four_rivals() {
     assert_eq!(outcome.name(), "changed");
     assert_eq!((world.vault.opens, world.vault.tries.len()), (1, 2));
     assert_eq!(key_of(world.call(recover())), [6; 32]);
+    assert!(world.vault.wrong.is_empty());
+}
+
+/// As when its line is full or lost. It has answered four shares by then.
+#[test]
+fn a_new_key_that_loses_four_races_all_the_same_is_refused_and_costs_nothing() {
+    let mut world = with_rival(vec![Some(usual()); 4]);
+    let (password, key) = (typed(PASSWORD), BackupKey::new([6; 32]));
+    let outcome = world.call(AppRequest::ReplaceKey { password, key });
+    assert_eq!((outcome.name(), world.vault.tries.len()), ("refused", 4));
+    deliver_everything(&mut world);
+    assert_eq!(key_of(world.call(recover())), KEY);
+    assert!(world.vault.wrong.is_empty());
 }
 
 #[test]
