@@ -640,6 +640,22 @@ fn a_ticket_serves_only_the_purpose_that_it_was_opened_for_even_when_it_is_out_o
 }
 
 #[test]
+fn an_account_that_has_had_all_its_writes_can_only_be_erased() {
+    let scene = Scene::new();
+    let opened = scene.open(&scene.opening(Purpose::Exchange), RIGHT, MAX_VERSION - 1);
+    let [change, erasure] = [Aim::Change(scene.record(3)), Aim::Erase].map(|aim| {
+        let message = scene.message(&opened, &typed(RIGHT));
+        (opened.ticket).seal(&Finish::Try(Try { aim, ..message }), rand::random())
+    });
+    let refusal = answer(&change, scene.deliver(&change.bytes));
+    assert!(matches!(
+        refusal,
+        Answer::Invalid(Objection::TooManyChanges)
+    ));
+    trying(scene.deliver(&erasure.bytes));
+}
+
+#[test]
 fn a_bad_share_or_record_is_invalid_and_never_reaches_the_vault() {
     let scene = Scene::new();
     let opened = scene.opened();
