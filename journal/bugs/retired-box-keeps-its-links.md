@@ -17,3 +17,7 @@ The test is `no_chip_is_retired_while_the_majority_needs_its_vote`.
 An order that was posted straight to a box still got only the count of links. Now the box also leaves out each peer that asks to join, as a stranded, unseated or stalled one does, and each that has said that it halted.
 A peer that has just got its vote back is left out for one more second, which `submit` waits for. One that dies as the order is given still counts, as it would if it died just after.
 The tests are `a_box_itself_refuses_to_retire_a_chip_whose_vote_the_majority_needs` and `a_box_that_halts_says_so_on_every_link_old_or_new`.
+
+**Second review.** An independent review found that one host could then block every `new-chip` order, its own chip's too. It only had to send its peers' old requests to join, or their old word that they had halted, [on a detour](detours-speak-for-any-seat.md).
+A kernel test showed both: `no_old_frame_on_a_detour_makes_a_box_seem_to_have_no_vote`. A box now believes either only from the peer's own link.
+So a peer with no vote still counts while its link is so poor that its requests take a detour. `submit` goes by signed reports, and leaves it out.

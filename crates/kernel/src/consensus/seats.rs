@@ -65,9 +65,13 @@ impl Joiners {
     /// Any host can send a box's old request again this way, so the box's own link has the last word.
     pub fn heard_by_detour(&mut self, cx: &Context, join: Join) {
         let seat = join.incarnation.seat();
-        if !(self.direct.get(&seat)).is_some_and(|at| cx.within(JOIN_MEMORY_TICKS, *at)) {
+        if !self.asks_by_its_link(cx, seat) {
             self.last.insert(seat, (join, cx.now));
         }
+    }
+
+    pub fn asks_by_its_link(&self, cx: &Context, seat: Seat) -> bool {
+        (self.direct.get(&seat)).is_some_and(|at| cx.within(JOIN_MEMORY_TICKS, *at))
     }
 
     /// A box that is ready never asks to join.
@@ -80,7 +84,7 @@ impl Joiners {
         self.last.get(&seat).map(|(_, at)| *at)
     }
 
-    pub fn recent(&self, cx: &Context, seat: Seat) -> Option<&Join> {
+    pub(super) fn recent(&self, cx: &Context, seat: Seat) -> Option<&Join> {
         self.last
             .get(&seat)
             .filter(|(_, at)| cx.within(JOIN_MEMORY_TICKS, *at))

@@ -44,7 +44,7 @@ pub trait Host: 'static {
 pub enum Effect {
     /// Frames may be lost, repeated or reordered.
     Send { to: Seat, frame: Wire },
-    /// Another box's frame on its detour. It goes by this box's own link, or not at all.
+    /// Another box's frame on its detour, or one that no box takes from a detour. It goes by this box's own link, or not at all.
     PassOn { to: Seat, frame: Wire },
     /// Raft's messages, to be sent by any route. The last append came through the relay `fed_by`, if any.
     Route {

@@ -154,7 +154,7 @@ impl<H: Host> Vault<H> {
             }
             Event::Linked(seat) if self.halted.is_some() => {
                 self.cx.linked.insert(seat);
-                self.cx.send(seat, &Frame::Halted(self.cx.me.seat()));
+                self.say_halted(seat);
             }
             _ if self.halted.is_some() => {}
             Event::Leave => {
@@ -452,6 +452,8 @@ impl<H: Host> Vault<H> {
             Frame::Detour { from, frame, .. } => match Frame::decode(&frame) {
                 Some(Frame::Detour { .. }) | None => self.cx.notice(Notice::BadFrame(from)),
                 Some(Frame::Join(join)) => self.joiners.heard_by_detour(&self.cx, join),
+                // It may be of an earlier start.
+                Some(Frame::Halted(_)) => {}
                 Some(frame) => self.receive(from, frame),
             },
             Frame::Join(_)
@@ -486,7 +488,15 @@ impl<H: Host> Vault<H> {
     fn halt(&mut self, error: &std::io::Error) {
         self.halted = Some(error.to_string());
         self.cx.notice(Notice::Halted(error.to_string()));
-        self.cx.broadcast(&Frame::Halted(self.cx.me.seat()));
+        for seat in self.cx.linked.clone() {
+            self.say_halted(seat);
+        }
         self.attend_clients();
+    }
+
+    /// On the link itself, however poor.
+    fn say_halted(&mut self, to: Seat) {
+        let frame = Frame::Halted(self.cx.me.seat()).encode();
+        self.cx.tell(Effect::PassOn { to, frame });
     }
 }

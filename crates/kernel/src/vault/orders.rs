@@ -78,9 +78,10 @@ impl<H: Host> Vault<H> {
         Ok(())
     }
 
-    /// A box that is stranded, unseated, out of touch or waiting for its disk keeps asking to join.
+    /// A box that is stranded, unseated, out of touch or waiting for its disk keeps asking to join. Only its own link can
+    /// show that, or one host could block every new chip with old requests.
     pub(super) fn seems_to_vote(&self, linked: Seat) -> bool {
-        !self.halted_peers.contains(&linked) && self.joiners.recent(&self.cx, linked).is_none()
+        !self.halted_peers.contains(&linked) && !self.joiners.asks_by_its_link(&self.cx, linked)
     }
 
     /// By what this box knows log 0 to have committed.

@@ -344,3 +344,22 @@ fn a_box_that_halts_says_so_on_every_link_old_or_new() {
         assert!(!peer.seems_to_vote(1));
     }
 }
+
+/// Otherwise one host could have every box refuse every new chip, and so keep its own from being retired.
+#[test]
+fn no_old_frame_on_a_detour_makes_a_box_seem_to_have_no_vote() {
+    let join = Frame::Join(Join {
+        incarnation: incarnation(1, 0, 0),
+        era: 0,
+        fit: [false; LOGS],
+    });
+    let votes = [join, Frame::Halted(1)].map(|frame| {
+        let (mut vault, ..) = box_with(NAMED, Rc::default());
+        vault.handle(Event::Linked(1));
+        hear_by_detour(&mut vault, &frame.encode(), 1);
+        let after_the_detour = vault.seems_to_vote(1);
+        vault.handle(Event::Frame(1, frame.encode()));
+        (after_the_detour, vault.seems_to_vote(1))
+    });
+    assert_eq!(votes, [(true, false); 2]);
+}
