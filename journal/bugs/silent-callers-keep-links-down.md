@@ -6,11 +6,12 @@
 
 **Fix.** The port turns out the oldest caller of the address that has the most. An honest box has one handshake under way. Under the same attack, at 21,000 a second, the link took 0.4 s, against 0.3 s with none.
 
-A crowd with 128 addresses or more can still do it, as can whoever can cut the link. The port belongs behind a firewall.
+Among equals, it first turns out a caller from where the config has no peer. So a crowd with 128 addresses or more does no better, if boxes call from the addresses in `peers`.
+Whoever can fill or cut the network's link can still part two boxes. The port belongs behind a firewall.
 
-**Cost.** A full port looks at its 128 places for each newcomer. Not measured.
+**Cost.** A full port looks at its 128 places for each newcomer, and a box looks up the names of the lower seats every 10 s. Not measured.
 
-**Test.** `a_crowd_from_one_address_turns_out_no_slow_caller_from_another`.
+**Test.** `a_crowd_from_one_address_turns_out_no_slow_caller_from_another`, `a_crowd_from_any_number_of_addresses_turns_out_no_caller_who_is_expected` and `a_caller_is_no_stranger_where_the_config_now_has_a_peer`.
 
 **Other floods,** against five boxes on one busy machine, for 7 s each and before this fix. Every recovery got its key, the box that took them stayed within 41 MB, and a box that restarted was seated within 1.3 s.
 
@@ -20,3 +21,5 @@ A crowd with 128 addresses or more can still do it, as can whoever can cut the l
 | silence | 22,000 | 25 ms, 54 ms |
 | the start of a huge TLS record | 16,000 | 26 ms, 146 ms |
 | a recorded ClientHello, whose answer costs the vault's thread a signature | 22,000 | 87 ms, 368 ms |
+
+**Review.** An independent review added the rule for strangers. On a running box, a silent caller from a peer's address then kept its place against 400 other addresses, and one from elsewhere lost it.

@@ -36,20 +36,29 @@ struct Waits {
 struct Wait {
     /// Only one that has a start can last too long.
     since: Option<Instant>,
-    from: Option<IpAddr>,
+    from: Option<Origin>,
     _end: oneshot::Sender<()>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Origin {
+    pub address: IpAddr,
+    /// No call is expected from there.
+    pub is_strange: bool,
+}
+
 impl Waits {
-    /// The oldest goes. If waits have addresses, it is the oldest of the address that has the most.
+    /// The oldest goes. If waits have addresses, it is the oldest of the address that has the most. Among
+    /// equals a stranger goes first, so no number of addresses turns out one who is expected.
     fn turn_one_out(&mut self) {
         let mut crowds = BTreeMap::new();
         let addresses = (self.by_age.iter()).map_while(|(number, it)| Some((*number, it.from?)));
         for (number, from) in addresses {
-            crowds.entry(from).or_insert((0, Reverse(number))).0 += 1;
+            let first = (0, from.is_strange, Reverse(number));
+            crowds.entry(from).or_insert(first).0 += 1;
         }
         match crowds.into_values().max() {
-            Some((_, Reverse(oldest))) => drop(self.by_age.remove(&oldest)),
+            Some((.., Reverse(oldest))) => drop(self.by_age.remove(&oldest)),
             None => drop(self.by_age.pop_first()),
         }
     }
@@ -129,10 +138,10 @@ impl Place {
     /// The same, on a port where an honest address has one wait at a time. A crowd from one address then turns out its own.
     pub async fn wait_for<T>(
         &self,
-        from: Option<IpAddr>,
+        from: Origin,
         their_part: impl Future<Output = T>,
     ) -> Option<T> {
-        self.wait_since(Some(Instant::now()), from, their_part)
+        self.wait_since(Some(Instant::now()), Some(from), their_part)
             .await
     }
 
@@ -149,7 +158,7 @@ impl Place {
     async fn wait_since<T>(
         &self,
         since: Option<Instant>,
-        from: Option<IpAddr>,
+        from: Option<Origin>,
         their_part: impl Future<Output = T>,
     ) -> Option<T> {
         let (_end, turned_out) = oneshot::channel();
@@ -216,13 +225,16 @@ mod tests {
         assert!(is_served(&mut busy).await);
     }
 
-    #[tokio::test]
-    async fn a_crowd_from_one_address_turns_out_no_slow_caller_from_another() {
+    /// They call a port of four places in turn. Each byte stands for an address, and only 0 is expected.
+    async fn callers_from(addresses: &[u8]) -> Vec<TcpStream> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        // A caller's first byte stands for its address.
         let echo = async |mut stream: TcpStream, place: Place| {
-            let from = Some([stream.read_u8().await.unwrap(); 4].into());
+            let byte = stream.read_u8().await.unwrap();
+            let from = Origin {
+                address: [byte; 4].into(),
+                is_strange: byte != 0,
+            };
             while let Some(Ok(byte)) = place.wait_for(from, stream.read_u8()).await {
                 stream.write_u8(byte).await.unwrap();
             }
@@ -234,12 +246,25 @@ mod tests {
             echo,
         ));
         let mut callers = Vec::new();
-        for from in [1, 2, 2, 2, 2, 2, 2, 2, 2] {
+        for from in addresses {
             let mut caller = TcpStream::connect(address).await.unwrap();
-            caller.write_u8(from).await.unwrap();
+            caller.write_u8(*from).await.unwrap();
             assert!(is_served(&mut caller).await);
             callers.push(caller);
         }
+        callers
+    }
+
+    #[tokio::test]
+    async fn a_crowd_from_one_address_turns_out_no_slow_caller_from_another() {
+        let mut callers = callers_from(&[1, 2, 2, 2, 2, 2, 2, 2, 2]).await;
+        assert!(is_served(&mut callers[0]).await);
+        assert!(!is_served(&mut callers[1]).await);
+    }
+
+    #[tokio::test]
+    async fn a_crowd_from_any_number_of_addresses_turns_out_no_caller_who_is_expected() {
+        let mut callers = callers_from(&[0, 1, 2, 3, 4, 5, 6, 7, 8]).await;
         assert!(is_served(&mut callers[0]).await);
         assert!(!is_served(&mut callers[1]).await);
     }

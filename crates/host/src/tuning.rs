@@ -116,6 +116,8 @@ pub const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 pub const LONGEST_BACKOFF: Duration = Duration::from_millis(400);
 /// How often the config is read again for the peers' addresses.
 pub const CONFIG_GLANCE: Duration = Duration::from_secs(1);
+/// How often a box looks up the peers that call it, which matters only when its port is full.
+pub const LOCATING_PAUSE: Duration = Duration::from_secs(10);
 /// Between pings, which keep an idle link up and tell the time.
 pub const PING_AFTER: Duration = Duration::from_secs(1);
 /// Frames are gathered into one write until it is this large.

@@ -1,16 +1,27 @@
 //! Where to look for the other boxes. It follows the config file, so that one box can move without all the
 //! others restarting. An address proves nothing: who is there is settled by their chip.
 
+use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
+use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Mutex;
 
+use hushvault_link::dial::look_up;
 use tokio::sync::watch;
 
 use crate::config::Config;
+use crate::connection_limit::Origin;
 use crate::kernel::Seat;
-use crate::tuning::CONFIG_GLANCE;
+use crate::lock;
+use crate::tuning::{CONFIG_GLANCE, LOCATING_PAUSE};
 
-pub struct Addresses(watch::Receiver<Vec<String>>);
+pub struct Addresses {
+    names: watch::Receiver<Vec<String>>,
+    /// What each seat's name last stood for.
+    found: Mutex<BTreeMap<Seat, Vec<SocketAddr>>>,
+}
 
 impl Addresses {
     /// Rereads the file on a thread of its own, since a slow disk must not hold up the vault's.
@@ -32,10 +43,54 @@ impl Addresses {
                 }
             }
         })?;
-        Ok(Self(receiver))
+        Ok(Self {
+            names: receiver,
+            found: Mutex::default(),
+        })
     }
 
     pub fn of(&self, seat: Seat) -> String {
-        self.0.borrow()[usize::from(seat)].clone()
+        self.names.borrow()[usize::from(seat)].clone()
+    }
+
+    /// One name at a time, so that slow name servers hold only one thread.
+    pub async fn keep_locating(&self, seats: impl Iterator<Item = Seat> + Clone) -> Infallible {
+        loop {
+            for seat in seats.clone() {
+                if let Ok(found) = look_up(self.of(seat)).await {
+                    lock(&self.found).insert(seat, found);
+                }
+            }
+            tokio::time::sleep(LOCATING_PAUSE).await;
+        }
+    }
+
+    pub fn origin(&self, caller: SocketAddr) -> Origin {
+        let address = caller.ip().to_canonical();
+        let is_there = |peer: &SocketAddr| peer.ip().to_canonical() == address;
+        Origin {
+            address,
+            is_strange: !lock(&self.found).values().flatten().any(is_there),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_caller_is_no_stranger_where_the_config_now_has_a_peer() {
+        let (config, names) = watch::channel(Vec::new());
+        let found = Mutex::default();
+        let addresses = Addresses { names, found };
+        for (peer, strange) in [("10.0.0.1:1", [false, true]), ("10.0.0.2:1", [true, false])] {
+            config.send_replace(vec![peer.into()]);
+            let locating = tokio::time::timeout(LOCATING_PAUSE, addresses.keep_locating(0..1));
+            locating.await.ok();
+            let callers = ["10.0.0.1:9", "[::ffff:10.0.0.2]:9"];
+            let origins = callers.map(|it| addresses.origin(it.parse().unwrap()));
+            assert_eq!(origins.map(|it| it.is_strange), strange);
+        }
     }
 }

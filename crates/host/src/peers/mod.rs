@@ -43,6 +43,8 @@ impl Peers {
             tokio::spawn(peers.clone().keep_dialing(seat));
         }
         tokio::spawn(peers.clone().miss_callers());
+        let (locator, callers) = (peers.clone(), 0..peers.member.seat());
+        tokio::spawn(async move { locator.addresses.keep_locating(callers).await });
         let answer = move |tcp, place| peers.clone().answer(tcp, place);
         tokio::spawn(ConnectionLimit::run(
             listener,
@@ -97,7 +99,12 @@ impl Peers {
     }
 
     async fn answer(self: Arc<Self>, tcp: TcpStream, place: Place) {
-        let from = tcp.peer_addr().ok().map(|it| it.ip());
+        // It has hung up already.
+        let Ok(caller) = tcp.peer_addr() else {
+            self.metrics.failed_links.inc();
+            return;
+        };
+        let from = self.addresses.origin(caller);
         let outcome = place.wait_for(from, self.greet(tcp)).await;
         drop(place);
         match outcome {
