@@ -61,7 +61,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A record of an abandoned fork opened, if the fork began within an era](fork-within-an-era.md)
 - [One restored machine gave ten more guesses](one-restored-machine.md)
 - [A stand-in whose file is put back forgets](restored-stand-in.md) \*
-- [The stand-in was not sealed](stand-in-is-not-sealed.md)
+- [The stand-in was not sealed](stand-in-is-not-sealed.md) \*
 - [A blank copy could link with its original by sending its proof back](reflected-proof.md)
 - [Silent callers kept a box from linking with other sites](silent-callers-keep-links-down.md)
 - [A release was called retired while a box still unsealed for it](retired-release-unseals.md) \*

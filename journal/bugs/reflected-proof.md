@@ -10,3 +10,5 @@ It got a link with none of the fleet's secrets. Frames on a link are believed, a
 **Cost.** None.
 
 **Test.** `a_new_chip_makes_no_link_with_a_blank_copy_that_sends_its_proof_back`. Beside it in `crates/platform/src/tests/hostile.rs` are the attacks that failed: a proof or a claim that is replayed, two handshakes spliced, hellos out of turn, and false lengths.
+
+**Review.** An independent review read it, and found nothing. A proof names its chip, so only a peer with the same identity could reuse one.

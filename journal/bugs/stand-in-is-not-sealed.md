@@ -15,10 +15,12 @@ The fleet remembers a chip's first claim before it gives anything, and gives to 
 - Even the right claim gets nothing from a box that has linked with that chip, or sees it hold a vote. From the first reopening on, a stand-in is welcomed only while its seat changes hands.
 
 **What remains.** Root on a running machine can read the key, or the box's memory. Without a TPM the credential rests on a secret in `/var/lib/systemd`, so the system's volume and the chip's together open it.
-Whichever of two blank copies asks first is the seat's chip. The other is then refused, and boxes log that. Likewise a blank copy of seat 0 can found the fleet in its place, since nothing but the file tells the two apart. So destroy blank copies, as `provision` does.
+Whichever of two blank copies asks first is the seat's chip. The other is then refused, and boxes log that. Likewise a blank copy of seat 0 can found the fleet in its place. So destroy blank copies, as `provision` does.
+**No fix exists for that** on stand-ins. The two files have the same bytes, so a fleet that gives to the one when it asks first gives to the other. A chip that made its own key would not help, since whoever installs it reports the identity, and could report their own.
+The seat still has one chip, and that person has what root on its machine has. `a_blank_copy_that_asks_before_its_original_gets_nothing` is expected to fail.
 A copy that was made after the first start has the claim, but only with the chip's key, which opens the original too.
 
-**Cost.** Losing the key loses the chip. A chip that is installed anew needs a new identity and an order, and so does a founding stand-in that has not joined by the first reopening, or while the founder's chip lasts. A chip that joins an open fleet waits for one commit and asks twice; not measured. Links are at version 3. An earlier release refuses a sealed file as a later format.
+**Cost.** Losing the key loses the chip. A chip that is installed anew needs a new identity and an order, and so does a founding stand-in that has not joined by the first reopening, or while the founder's chip lasts. A chip that joins an open fleet waits for one commit and asks twice; not measured. Links are at version 3. Chips are at format 2, and no earlier one is read.
 The unit's credential has not run under systemd.
 
 **Test.** `a_sealed_chip_shows_no_secret_and_opens_only_under_its_key`, `a_leftover_blank_copy_of_a_seated_chip_gets_no_secrets`, `a_founder_that_was_kept_out_of_every_opening_welcomes_no_chip_twice`,
@@ -26,3 +28,5 @@ The unit's credential has not run under systemd.
 
 **Review.** Before there were claims, an independent review showed on processes that a blank copy got the secrets, and a seat, after a reopening had left its seat vacant.
 `a_leftover_blank_copy_of_a_seated_chip_gets_no_secrets` has that case. By reading, an interrupted sealing leaves the old file or the new.
+A second review read the claims, and found no second welcome. Only a seated chip can have one proposed, and the ledger keeps one for each tenure. A torn write of the founder's claim, or two power cuts that tear both salts before a chip has joined, cost that seat a new chip and no more.
+Whoever can write the founder's file can erase its claims, as they can put it back. The review added `the_factorys_file_and_the_salt_give_no_claim_without_the_chips_key` and `a_welcome_says_whether_the_fleet_has_opened`, which pass.

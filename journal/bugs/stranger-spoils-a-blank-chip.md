@@ -11,6 +11,10 @@ Every member keeps those signatures, and shows them in its welcome. The shipped 
 
 A chip that the charter does not seat cannot check who offers it. So a chip for a `new-chip` order still wants `fleet`, as the founding's page says.
 
-**Cost.** Two more lines in the config. A config with neither has no protection.
+**Cost.** Two more lines in the config. A release does not start on a config with neither; only the lab's programs do. Chips are at format 2, for the signatures.
 
 **Test.** `a_blank_chip_whose_config_names_its_fleet_founds_and_joins_no_other`, `a_stranger_spoils_no_chip_that_waits_for_its_fleets_founding` and `a_welcome_shows_who_founded_the_fleet_and_no_stranger_can_name_them`.
+
+**Review.** An independent review founded and opened five boxes by the founding's page, with `ssh` and `scp` stubbed. But one mistyped custodian made its `sed` delete the line `founders`, for good, and the loop then installed boxes with no protection.
+The page now stops there, which `the_founding_loop_may_be_run_again` checks, and a release refuses such a config (`a_release_takes_no_config_that_would_let_a_blank_chip_join_any_fleet`).
+The signatures were also read in a way that took any error for an empty list, to suit earlier chips. The chip's format has risen instead.

@@ -31,7 +31,7 @@ pub use self::stand_in::{ChipKey, Claims};
 use self::tpm::TpmHandle;
 
 /// Covers the whole file. Every later format must keep it where it is, at the start of the device.
-type OurFormat = Format<1>;
+type OurFormat = Format<2>;
 
 /// What a chip has before it joins a fleet.
 #[derive(Serialize, Deserialize)]

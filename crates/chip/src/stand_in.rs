@@ -43,7 +43,7 @@ const SALTS: [usize; 2] = [BLOCK / 2, BLOCK + BLOCK / 2];
 pub(crate) const CLAIMS: usize = 16 * BLOCK;
 
 /// In the place of a format, it says that the device and the membership are sealed.
-const SEALED: u16 = 0x8001;
+const SEALED: u16 = 0x8002;
 
 /// AES-GCM-SIV bears a fixed nonce: it shows only whether two sealed values are the same.
 const NONCE: [u8; 12] = [0; 12];

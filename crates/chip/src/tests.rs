@@ -204,14 +204,13 @@ fn a_sealed_chip_shows_no_secret_and_opens_only_under_its_key() {
 }
 
 #[test]
-fn a_chip_in_a_later_format_is_not_called_damaged() {
+fn a_chip_in_an_earlier_or_later_format_is_not_called_damaged() {
     let chip = TestChip::new(&Factory::generate());
-    fs::write(
-        &chip.path,
-        [&[0; 2 * BLOCK][..], &pack(CHECKSUM, &(2u16, "new things"))].concat(),
-    )
-    .unwrap();
-    assert!(matches!(chip.hold(), Err(ChipError::Format(..))));
+    for format in [1_u16, 0x8001, 3, 0x8003] {
+        let device = pack(CHECKSUM, &(format, "other things"));
+        fs::write(&chip.path, [&[0; 2 * BLOCK][..], &device].concat()).unwrap();
+        assert!(matches!(chip.hold(), Err(ChipError::Format(..))));
+    }
 }
 
 #[test]
@@ -256,6 +255,25 @@ fn a_blank_chip_keeps_its_claim_through_damage_and_no_earlier_copy_has_it() {
     assert_ne!(claim(), first);
 }
 
+/// The salt lies in the clear, so a copy of the box's files has it.
+#[test]
+fn the_factorys_file_and_the_salt_give_no_claim_without_the_chips_key() {
+    let chip = TestChip::new(&Factory::generate());
+    let claim_under = |byte| {
+        let key = chip.path.with_file_name("key");
+        fs::write(&key, [byte; 32]).unwrap();
+        let held = HeldChip::stand_in(&chip.path, ChipKey::read(&key).ok(), Duration::ZERO);
+        held.unwrap().claimant().unwrap().public()
+    };
+    let mut spliced = fs::read(&chip.path).unwrap();
+    let first = claim_under(1);
+    spliced[..2 * BLOCK].copy_from_slice(&fs::read(&chip.path).unwrap()[..2 * BLOCK]);
+    for (key, is_the_same) in [(2, false), (1, true)] {
+        fs::write(&chip.path, &spliced).unwrap();
+        assert_eq!(claim_under(key) == first, is_the_same);
+    }
+}
+
 #[test]
 fn a_founder_keeps_each_seats_first_claim_though_it_is_sealed_later_or_damaged() {
     let chip = TestChip::new(&Factory::generate());
@@ -277,12 +295,4 @@ fn a_founder_keeps_each_seats_first_claim_though_it_is_sealed_later_or_damaged()
     bytes[stand_in::CLAIMS + BLOCK..][..BLOCK].fill(0x55);
     fs::write(&chip.path, bytes).unwrap();
     assert!(!keep(1, 3) && keep(2, 3));
-}
-
-#[test]
-fn a_membership_from_before_the_founders_signatures_is_still_read() {
-    let fleet = membership(&[&TestChip::new(&Factory::generate())]);
-    let earlier = hushvault_kernel::encode(&(&fleet.seed, &fleet.charter, fleet.tenure));
-    let read: Membership = postcard::from_bytes(&earlier).unwrap();
-    assert_eq!((read.charter, read.signatures), (fleet.charter, Vec::new()));
 }

@@ -260,7 +260,7 @@ fn with_checksums(clear: &[u8]) -> Vec<u8> {
 impl Target for Chips {
     fn seeds(&self) -> Vec<Vec<u8>> {
         let slot = |writes| tagged(14, [&[writes, 1, 0][..], &[1; 11]].concat());
-        let device = tagged(69, [1; 69]);
+        let device = tagged(69, tagged(2, [1; 68]));
         let membership = tagged(u8::MAX, hushvault_kernel::encode(&*MEMBERSHIP));
         vec![
             vec![RAW, 0, 0, 1],

@@ -40,8 +40,8 @@ pub fn run(config: Config, config_file: PathBuf) -> Result<(), BoxError> {
     // The lab keeps a whole fleet in one folder.
     if !cfg!(feature = "lab") {
         let volume_of = |path: &Path| Ok(std::fs::metadata(path)?.dev());
-        let apart = config.check_apart(volume_of);
-        apart.map_err(|why| ConfigError::Wrong(config_file.clone(), why))?;
+        let checked = (config.check_names_a_fleet()).and(config.check_apart(volume_of));
+        checked.map_err(|why| ConfigError::Wrong(config_file.clone(), why))?;
     }
     let (booting, admin_port) = Booting::new(config)?;
     let admin = booting.admin.clone();

@@ -26,6 +26,7 @@ pub struct Config {
     /// A blank chip joins only this fleet, and founds none.
     pub fleet: Option<FleetId>,
     /// Without `fleet`, a blank chip founds or joins only a fleet whose charter these custodians have signed.
+    /// Only the lab may do without both.
     pub founders: Option<Vec<PublicKey>>,
     #[cfg_attr(not(feature = "lab"), serde(skip))]
     pub tick_ms: Option<u64>,
@@ -91,6 +92,14 @@ impl Config {
 
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
         toml::to_string(self)
+    }
+
+    /// Otherwise a blank chip would take any stranger's offer.
+    pub fn check_names_a_fleet(&self) -> Result<(), String> {
+        match (self.fleet, &self.founders) {
+            (None, None) => Err("it needs `founders` or `fleet`".into()),
+            _ => Ok(()),
+        }
     }
 
     /// A chip joins for good, so a stranger's fleet would spoil it.

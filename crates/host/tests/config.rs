@@ -75,3 +75,14 @@ fn a_release_keeps_a_stand_in_apart_from_the_disk_the_system_and_its_key() {
         assert!(check(&config, &[chip, "/run"]).contains("`chip_key`"));
     }
 }
+
+#[test]
+fn a_release_takes_no_config_that_would_let_a_blank_chip_join_any_fleet() {
+    let check = |text: &str| load(text).unwrap().check_names_a_fleet();
+    let shipped = include_str!("../../../deploy/five-sites/config.toml");
+    let with = |line: &str| check(&shipped.replace("founders = []", line));
+    assert_eq!((check(shipped), check(example())), (Ok(()), Ok(())));
+    let fleet = hushvault_protocol::FleetId([1; 32]);
+    assert_eq!(with(&format!("fleet = \"{fleet}\"")), Ok(()));
+    assert!(with("").unwrap_err().contains("`founders`"));
+}

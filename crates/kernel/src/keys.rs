@@ -32,20 +32,12 @@ pub struct Membership {
     pub charter: Charter,
     pub tenure: Tenure,
     /// The founders', on the charter. They show a blank chip whose fleet this is.
-    #[serde(deserialize_with = "none_in_earlier_chips")]
     pub signatures: Vec<(PublicKey, Signature)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a charter must be marked as a test fleet's if its seed is the public one, and only then")]
 pub struct FalseMark;
-
-/// Their files end where this begins.
-fn none_in_earlier_chips<'de, D: serde::Deserializer<'de>>(
-    from: D,
-) -> Result<Vec<(PublicKey, Signature)>, D::Error> {
-    Ok(Vec::deserialize(from).unwrap_or_default())
-}
 
 impl Seed {
     /// Every test fleet's. A tool that needs a fleet's keys uses these, and so never takes any from a chip.

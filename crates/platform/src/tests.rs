@@ -160,6 +160,36 @@ async fn a_seat_gets_the_secrets_until_its_chip_has_linked() {
 }
 
 #[tokio::test]
+async fn a_welcome_says_whether_the_fleet_has_opened() {
+    let [a, b] = chips();
+    let (host, (listener, at)) = (member(&a, &membership(&[&a, &b])), listen().await);
+    for late in [false, true] {
+        let welcome = async {
+            let caller = host.answer(listener.accept().await?.0, host.keys.founding());
+            let Ok(Greeted::Blank(applicant)) = caller.await else {
+                panic!("a blank chip applies");
+            };
+            let welcome = host.admit(applicant, late, |_, _| Ok(()));
+            welcome.unwrap().give().await
+        };
+        let (offer, _) = tokio::join!(ask_to_join(&b, &at), welcome);
+        assert_eq!(offer.unwrap().late, late);
+    }
+}
+
+/// See `journal/bugs/stand-in-is-not-sealed.md`.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_blank_copy_that_asks_before_its_original_gets_nothing() {
+    let [a, b] = chips();
+    let (host, copy) = (member(&a, &membership(&[&a, &b])), b.copy());
+    assert!(
+        !is_welcomed(&copy, &host).await,
+        "known issue: nothing tells the two apart"
+    );
+}
+
+#[tokio::test]
 async fn a_founder_that_was_kept_out_of_every_opening_welcomes_no_chip_twice() {
     let [a, b] = chips();
     let (fleet, copy) = (membership(&[&a, &b]), b.copy());
@@ -284,6 +314,7 @@ async fn an_unfounded_box_takes_no_charter_that_is_invalid_or_leaves_out_the_sen
         let given = offered(&a, &offer, &b).await;
         assert!(matches!(given, Err(LinkError::BadOffer)));
     }
+    assert!(offered(&a, &membership(&[&a, &b]), &b).await.is_ok());
 }
 
 #[tokio::test]

@@ -177,7 +177,19 @@ fn the_founding_loop_may_be_run_again() {
     let ids = || ["a.id", "b.id"].map(|id| fs::read_to_string(dir.path().join(id)).unwrap());
 
     let a = desk.machine("a");
+    // A mistyped key must leave the config as it was, and no machine installed.
+    let config = dir.path().join("config.toml");
+    fs::copy(repository("deploy/five-sites/config.toml"), &config).unwrap();
+    desk.run(&format!("echo typo > custodians.txt\n{the_loop}"));
+    let has_line = |path, line| fs::read_to_string(path).unwrap().contains(line);
+    assert!(has_line(config, "\nfounders = []") && !a.join(CHIP).exists());
+    stdout_of(desk.run("hushvault make custodian mine.key > custodians.txt"));
+
     assert!(!desk.run(&the_loop).status.success());
+    assert!(has_line(
+        a.join("etc/hushvault/config.toml"),
+        "\nfounders = [\""
+    ));
     let (first, b) = (ids(), desk.machine("b"));
     let waiting = fs::read(dir.path().join("b.chip")).ok();
     let output = desk.run(&the_loop);
