@@ -91,7 +91,7 @@ So with the default no such record is refused. An app that lowers the option has
 
 ## What the review of sealed calls left
 
-- **Churn, junk and bandwidth at a box's port.** Only gateways reach that port, behind the operators' firewall. Whoever is there can also switch the box off, and no promise of service holds against that. The same goes for
+- **Churn, junk and bandwidth at a box's port.** Only gateways reach that port, behind the operators' firewall. Whoever is there has one of the operators' machines, and no promise of service holds against those. What strangers can do there is [a bug of its own](bugs/strangers-turn-out-a-new-gateway.md). The same goes for
   [junk in the shape of a `finish`](pepper-and-closing-reviewed.md) on strangers' links.
 - **Aiming at one box.** Such calls pass the same admission as any, and gateways move other calls away. At worst that box serves nobody, and promise 5 holds without it. A flood of all boxes is W4.
 - **The backup key as a credential.** A reset needs the token and the key, and returns no key. So it gives away nothing that the caller lacks, and the token alone can already delete. It says nothing of any password,

@@ -20,7 +20,7 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 | W11 | Old disks keep erased records, encrypted. | Mended for a box's own files, whose journal kept them. Earlier copies are no breach. | [the bug](bugs/journal-keeps-erased-records.md), [the argument](weakenings-argued.md#w11-copies-of-erased-records) |
 | W12 | The full scale was not measured, and some targets were missed. | No breach is known. The full size is still not measured. | [the argument](weakenings-argued.md#w12-scale) |
 | W13 | A wrong pepper can pass its check of three bytes. | Mended: the check has 16 bytes. | [the bug](bugs/a-wrong-pepper-passes.md) |
-| W14 | Only the same `Account` knows a retry, and a late retry hears `locked`. | A reset now has a receipt. The rest is no breach, and beyond any fix. | [restarts](bugs/a-new-process-forgets.md), [a late retry](weakenings-argued.md#a-late-retry-hears-locked) |
+| W14 | Only the same `Account` knows a retry, and a late retry hears `locked`. | A reset now has a receipt. The rest is no breach: a password that is typed again is another try. | [restarts](bugs/a-new-process-forgets.md), [a late retry](weakenings-argued.md#a-late-retry-hears-locked) |
 | W15 | A chosen share makes a box multiply the identity exactly when the guess is right. | Mended: the point is blinded. A power meter at the box is the hardware's to defeat. | [the bug](bugs/right-guess-multiplies-the-identity.md) |
 | W16 | A change of voters can stick, and a stranded box needs an order. | No breach by a change of voters, which cannot stick while 23 seated boxes stay up. A stranded box is an open bug. | [the argument](weakenings-argued.md#w16-a-change-of-voters-that-sticks), [the bug](bugs/stranded-box-needs-an-order.md) |
 | W17 | A client cannot check its `fleet.json`, and sends before it has heard from the fleet. | No breach: the file is the trust anchor, and only its fleet can read a call. | [the argument](weakenings-argued.md#the-fleet-file-is-the-anchor) |
@@ -47,3 +47,6 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 **Review.** An independent review checked the arguments of W7 to W9, W11, W12, W15, W16, W19 and W20 by reading them and the code or tests that they name, and also the rows above on one peer's clock and on sealed calls. Of the other rows in that table it read only the words.
 It added the exception for stand-ins to W9. It added to W20 that the floor lags further in a quiet fleet, and that a host needs no stolen key to raise it if the issuer dates tokens ahead. W12 is a gap in the evidence, and no argument closes it.
 Another read W1, W2, W10, W21 and the rows on the TPM's bound against the files that they name. It narrowed W2, and added the rows on slow frames and on snapshots.
+
+An independent review checked the arguments for W5, W14, W17, `most_cost` and the rest of the sealed calls, by reading them against the code, and found no breach.
+It withdrew two claims: that [a retyped typo](bugs/a-new-process-forgets.md) is beyond any fix, and that whoever reaches a box's port can switch the box off.

@@ -1,6 +1,6 @@
 # A new process can spend a guess that the old one would have saved
 
-The reset is mended. No fix exists for the other two.
+The reset is mended. No fix exists for the change, and the typo would need another protocol.
 
 **How it showed.** An independent review wrote three tests, each with a call that ends as `unknown` and then a restart.
 
@@ -21,7 +21,7 @@ That replaces a blind warning, which also came when another device had written. 
 In TypeScript a second run of them resets to new passwords; without the fix its story 1 costs a guess.
 The last two tests in that file show 2 and 3, and are expected to fail.
 
-## Why the typo cannot be spared
+## Why this protocol cannot spare the typo
 
 *To void the try, or to learn of it, does not help.* The gateway that holds it also carries the new process's first packet, and can deliver the try just before. The typo is then counted, whatever the receipt holds.
 So the second typing is free only if it is recognised as the same password.
@@ -30,6 +30,9 @@ So the second typing is free only if it is recognised as the same password.
 That tests nothing offline. But a retry must hear its result for nothing, even once its ticket has expired (promise 2). So whoever picks up the signed-in phone derives the share for each word of a dictionary, and asks the fleet about it.
 The one that hears `wrong` is the typo, and the password is a letter away. None of that is counted, which breaks promise 1.
 
+Another protocol might close that. Each try would have a second, random id that stays in memory, and every free answer would go by that id, and never by the share. Only a counted attempt would find that its share
+was counted already. That changes what the ledger keeps of every try, and each path by which a retry is answered. It was neither built nor proved, since no promise is broken.
+
 ## Why the change cannot be spared without its receipt
 
 A process with no receipt has only the two passwords, so anyone with a token can send what it sends. The fleet would have to answer "that change is made" for nothing, and so say whether the new password is the right one.
@@ -37,3 +40,14 @@ A wrong pair must therefore cost a guess, and the same try must also work as an 
 The fleet would also have to keep old verifiers, and accept a password that has been replaced.
 
 Asking the two questions in turn is no better: whichever comes first costs a guess when the other is the true one. The libraries hand over the receipt before the change leaves, and the command line prints it then.
+
+**Review.** An independent review found three flaws in the reset's fix, and mended each, with a test that failed before.
+
+- *News of a reset dropped a later change that was still in doubt,* since a reset may be sent once more under the version that it made. The change then arrived, and the old password cost a guess.
+  Test: `news_of_a_reset_leaves_a_change_of_the_version_that_it_made_in_doubt`, and its twin in TypeScript.
+- *A new reset could hear an old one's `changed`.* The app had been told that the first went through, another device changed the password, and the person reset it to the same one again. Nothing was written, and that password cost a guess.
+  Such a request now ends once as `unknown`, for an earlier change, and is then new. TypeScript's story 410 had shown this, and its kind of story is back. Test: `a_reset_that_the_app_has_heard_of_does_not_answer_for_a_later_one`, and its twin.
+- *Admission counted a reset's recall among the token's opens,* and not among its recalls. Test: the kernel's `no_recall_uses_up_the_open_that_follows_it`.
+
+After that, 8,000 stories passed in Rust, and 900 of each kind in TypeScript. By reading, a recall tells a token's holder only the version, unless he has the reset's random id.
+The review accepts the argument for the change. That for the typo holds only for this protocol, as it now says.

@@ -15,3 +15,7 @@ Nothing new can be tested offline. The check is a MAC under 32 random bytes, and
 A change's `finish` needs a second block of 256 bytes once the name has about 38 bytes, where it was 51. The fleet file is version 4, and the disk's format and the boxes' links are 3. The time was not measured.
 
 **Test.** `a_pepper_chosen_to_pass_the_check_costs_no_guess` and `each_of_the_checks_sixteen_bytes_counts` in `crates/client/tests/virtual_time/pepper.rs`, and the same pepper in `clients/typescript/test/pepper.test.ts`.
+
+**Review.** An independent review found no flaw, by reading. Two tickets share a salt only if they share a key, and the key depends on all that the ticket holds, its mark included.
+A token's holder can test guesses at the 32-byte pepper, and nothing else. A gateway cannot alter what the phone compares, which is inside the sealed answer. The account service's examples compute no check.
+The planted bug `ticket-without-salt`, which had moved, was caught by 40 of 40 seeds.

@@ -14,3 +14,6 @@ Node offers only HTTP/1.1, so HTTP/2's pings and settings are junk to it, and cl
 **Cost.** None is known; it was not measured. Floods of TLS records that carry no data were not tried. A browser's transport is the browser's own.
 
 **Test.** `clients/typescript/test/node.test.ts`, from "a post that is given up ends though the garbage has been collected" on.
+
+**Review.** An independent review found that `request`, unlike `fetch`, ignores its signal until it has a connection. A gateway that never answered the handshake held `refresh` for 10 s in place of 5.
+The post now ends at once ("a post that is given up ends at once, though its handshake is never answered"). 840 further responses, of many statuses, framings, sizes and endings, raised no uncaught error and outlived no signal.

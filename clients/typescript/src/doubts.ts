@@ -78,10 +78,17 @@ export class Doubts {
 
   /** Its attempt stays, so that a repeat still hears what became of it. */
   strike(entry: Entry, tookEffect: boolean): void {
-    // What it has replaced, or has beaten to its version, no longer matters.
-    const isOver = (other: Entry) => other === entry || (tookEffect && other.version <= entry.version);
+    // What it has replaced, or has beaten to its version, no longer matters. But a reset may have been sent once more
+    // under the version that it made, which a later write can still replace.
+    const isReset = entry.kind === "reset";
+    const later = isReset ? this.#entries.slice(this.#entries.indexOf(entry) + 1) : [];
+    const isOver = (other: Entry) =>
+      other === entry || (tookEffect && other.version <= entry.version && !later.includes(other));
     this.#entries = this.#entries.filter((other) => !isOver(other));
     if (tookEffect) this.resumedAt = undefined;
+    // The app now hears of it, and may mean the same request as a new one. An old `changed` would then be false.
+    for (const { attempt } of this.#attempts)
+      attempt.isFollowed ||= tookEffect && isReset && attempt.has(entry);
   }
 
   clear(): void {

@@ -88,6 +88,14 @@ test("a post that is given up ends, before its head and after", async (t) => {
   }
 });
 
+test("a post that is given up ends at once, though its handshake is never answered", async (t) => {
+  const url = (await listen(t, () => {})).replace("http", "https");
+  const stop = new AbortController();
+  const post = platformFor().fetch(url, { method: "POST", body: "call", signal: stop.signal });
+  stop.abort();
+  await assert.rejects(post, (error) => error === stop.signal.reason);
+});
+
 const CHUNKED = `${OK}Transfer-Encoding: chunked\r\n\r\n`;
 const closed = (socket: Socket) => new Promise((resolve) => socket.on("close", resolve));
 /** Only a test that fails waits for this. */

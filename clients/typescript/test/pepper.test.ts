@@ -123,10 +123,15 @@ test("no file that a broken box signs lowers the pepper or the cost", () => {
 
 test("a new password gets the dearer of the file's cost and the record's, even one that rises meanwhile", async () => {
   const next = "quince-hedge-7";
-  for (const [ofFile, ofRecord] of [
+  // Each of these two is higher in one respect.
+  const long = { ...COST, passes: 2 };
+  const wide = { ...COST, memory_kib: 64 };
+  for (const [ofFile, ofRecord, dearer = DEAR] of [
     [COST, DEAR],
     [DEAR, COST],
     [COST, COST],
+    [long, wide, wide],
+    [wide, long, wide],
   ]) {
     for (const isReset of [false, true]) {
       const vault = new Vault().store(PASSWORD, KEY, ofRecord);
@@ -140,7 +145,7 @@ test("a new password gets the dearer of the file's cost and the record's, even o
       const account = fleet.account({}, ofFile, COST);
       const call = isReset ? account.resetPassword(KEY, next) : account.changePassword(PASSWORD, next);
       assert.equal((await fleet.run(call)).result, "changed");
-      assert.deepEqual([vault.record!.cost, vault.keyUnder(next)], [DEAR, KEY]);
+      assert.deepEqual([vault.record!.cost, vault.keyUnder(next)], [dearer, KEY]);
     }
   }
 });

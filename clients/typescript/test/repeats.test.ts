@@ -148,18 +148,45 @@ test("a repeated reset that a recall has not found sends no old finish again", a
   assert.deepEqual([said, phone.vault.keyUnder(NEW)], ["changed", KEY]);
 });
 
+test("a reset that the app has heard of does not answer for a later one", async () => {
+  const phone = new Phone();
+  const reset: Request = (account) => account.resetPassword(KEY, NEW);
+  await phone.doubt(reset, "lose", isFinish);
+  assert.equal(await phone.ask((account) => account.recover(OLD)), "refused earlier_change");
+  phone.vault.store("medlar-row-9", KEY);
+  assert.equal(await phone.ask(reset), "unknown earlier_change");
+  assert.equal(await phone.ask(reset), "changed");
+  assert.equal(await phone.ask((account) => account.recover(NEW)), "key 10");
+});
+
+/** One copy takes effect, and another is answered after a reopening. The next `Finish` gets no answer. */
+async function sendAResetUnderTheVersionThatItMade(phone: Phone): Promise<void> {
+  const said = await phone.ask(
+    (account) => account.resetPassword(KEY, NEW),
+    (heard) => {
+      const [isFirst, answer] = [phone.vault.version === 1, phone.vault.serve(heard)];
+      return !isFinish(heard) ? answer : isFirst ? ANSWER.again : "silence";
+    },
+  );
+  assert.match(said, /^unknown/);
+}
+
+test("news of a reset leaves a change of the version that it made in doubt", async () => {
+  const phone = new Phone();
+  await sendAResetUnderTheVersionThatItMade(phone);
+  await phone.doubt((account) => account.changePassword(NEW, "medlar-row-9"), "hold");
+  phone.restart();
+  assert.equal(await phone.ask((account) => account.resume(phone.receipt!)), "unknown not_yet");
+  const recover: Request = (account) => account.recover(NEW);
+  assert.equal(await phone.ask(recover), "refused earlier_change");
+  phone.held.forEach(phone.vault.serve);
+  assert.equal(await phone.ask(recover), "refused earlier_change");
+});
+
 test("a reset that was sent again under the version that it made is recalled too, also by a new process", async () => {
   for (const restarts of [false, true]) {
     const phone = new Phone();
-    // One copy takes effect, and another is answered after a reopening.
-    const said = await phone.ask(
-      (account) => account.resetPassword(KEY, NEW),
-      (heard) => {
-        const [isFirst, answer] = [phone.vault.version === 1, phone.vault.serve(heard)];
-        return !isFinish(heard) ? answer : isFirst ? ANSWER.again : "silence";
-      },
-    );
-    assert.match(said, /^unknown/);
+    await sendAResetUnderTheVersionThatItMade(phone);
     if (restarts) {
       phone.restart();
       assert.match(

@@ -129,7 +129,7 @@ class Story {
       free(`reset ${held[0]} to ${next} from`, (account, options) =>
         account.resetPassword(held, next, options),
       );
-    const resets = this.isForgetful ? [forget, forget, forget, forget] : [reset];
+    const resets = this.isForgetful ? [reset, forget, forget, forget] : [reset];
     const kinds = this.#vault.record
       ? [recover, recover, change, change, change, replace, replace, erase, ...resets]
       : [enroll, enroll, recover];

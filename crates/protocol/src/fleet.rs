@@ -102,12 +102,12 @@ impl Stretching {
             && self.lanes <= least.lanes
     }
 
-    /// This cost, unless the other is dearer in any respect.
+    /// The one with more work. Of two with the same, the one with more memory, and then with fewer lanes.
     pub fn or_dearer(self, other: Self) -> Self {
-        match self.lies_within(other, self) {
-            true => self,
-            false => other,
-        }
+        std::cmp::max_by_key(self, other, |cost| {
+            let work = u64::from(cost.memory_kib) * u64::from(cost.passes);
+            (work, cost.memory_kib, std::cmp::Reverse(cost.lanes))
+        })
     }
 }
 

@@ -49,9 +49,11 @@ export const liesWithin = (cost: Stretching, least: Stretching, most: typeof MOS
   isWithin(cost.passes, least.passes, most.passes) &&
   cost.lanes <= least.lanes;
 
-/** The first, unless the other is dearer in any respect. */
-export const orDearer = (cost: Stretching, other: Stretching): Stretching =>
-  liesWithin(cost, other, cost) ? cost : other;
+/** The one with more work. Of two with the same, the one with more memory, and then with fewer lanes. */
+export function orDearer(a: Stretching, b: Stretching): Stretching {
+  const moreWork = a.memory_kib * a.passes - b.memory_kib * b.passes;
+  return (moreWork || a.memory_kib - b.memory_kib || b.lanes - a.lanes) > 0 ? a : b;
+}
 
 export const isSameCost = (a: Stretching, b: Stretching): boolean =>
   a.memory_kib === b.memory_kib && a.passes === b.passes && a.lanes === b.lanes;

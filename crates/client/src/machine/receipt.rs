@@ -80,9 +80,16 @@ impl Receipt {
         alive.map(|entry| entry.earliest = version).is_some()
     }
 
-    /// A write has replaced this version, so none that was made against it or an earlier one matters any more.
-    pub fn remove_through(&mut self, version: Version) {
-        self.0.retain(|entry| entry.version > version);
+    /// That write has taken effect, so none that was made against its version or an earlier one matters any more.
+    ///
+    /// But a reset may have been sent once more under the version that it made, which a later write can still replace.
+    pub fn remove_done(&mut self, share: Share) -> Option<Entry> {
+        let at = self.0.iter().position(|entry| entry.share == share)?;
+        let done = self.0[at];
+        let later = (done.kind == Kind::Reset).then(|| self.0.split_off(at + 1));
+        self.0.retain(|entry| entry.version > done.version);
+        self.0.extend(later.unwrap_or_default());
+        Some(done)
     }
 
     /// Adds the entries of an earlier receipt that this one lacks.

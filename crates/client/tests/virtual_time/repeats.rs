@@ -306,7 +306,8 @@ fn the_password_that_a_reset_in_doubt_may_have_replaced_is_not_tried_before_the_
         &world.recover(PASSWORD),
         Obstacle::EarlierChange
     ));
-    assert_eq!(world.call(reset()).name(), "changed");
+    assert!(is_unknown(&world.call(reset()), Obstacle::EarlierChange));
+    assert_eq!(world.vault.version, 2);
     assert!(world.vault.wrong.is_empty());
 
     // Here the reset is lost, and the new version is another device's.
@@ -341,18 +342,50 @@ fn a_new_process_does_not_try_the_password_that_a_reset_in_doubt_has_replaced() 
 }
 
 #[test]
+fn a_reset_that_the_app_has_heard_of_does_not_answer_for_a_later_one() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, reset());
+    assert!(is_refused(
+        &world.recover(PASSWORD),
+        Obstacle::EarlierChange
+    ));
+    let rivals = record("medlar-row-9", Stretching::CHEAP, KEY);
+    world.vault.write(Some(rivals));
+    assert!(is_unknown(&world.call(reset()), Obstacle::EarlierChange));
+    assert_eq!(world.call(reset()).name(), "changed");
+    assert_eq!(key_of(world.recover(NEW)), KEY);
+}
+
+/// One copy takes effect, and another is answered after a reopening. The next `Finish` gets no answer.
+fn send_a_reset_under_the_version_that_it_made(world: &mut World) {
+    world.conduct = at_finish(|vault, call, _| {
+        (vault.version == 1).then(|| {
+            vault.serve(call);
+            vault.say = Some(Answer::Again);
+            vault.serve(call).1
+        })
+    });
+    assert_eq!(world.call(reset()).name(), "unknown");
+}
+
+#[test]
+fn news_of_a_reset_leaves_a_change_of_the_version_that_it_made_in_doubt() {
+    let mut world = World::usual();
+    send_a_reset_under_the_version_that_it_made(&mut world);
+    let (current, new) = (typed(NEW), typed("medlar-row-9"));
+    let held = resume_too_early(&mut world, AppRequest::ChangePassword { current, new });
+    assert!(is_refused(&world.recover(NEW), Obstacle::EarlierChange));
+    assert!(world.session.receipt().is_some());
+    world.vault.serve(&held);
+    assert!(is_refused(&world.recover(NEW), Obstacle::EarlierChange));
+    assert!(world.vault.wrong.is_empty());
+}
+
+#[test]
 fn a_reset_that_was_sent_again_under_the_version_that_it_made_is_recalled_too() {
     for restarts in [false, true] {
         let mut world = World::usual();
-        // One copy takes effect, and another is answered after a reopening.
-        world.conduct = at_finish(|vault, call, _| {
-            (vault.version == 1).then(|| {
-                vault.serve(call);
-                vault.say = Some(Answer::Again);
-                vault.serve(call).1
-            })
-        });
-        assert_eq!(world.call(reset()).name(), "unknown");
+        send_a_reset_under_the_version_that_it_made(&mut world);
         if restarts {
             world.restart(Stretching::CHEAP);
             world.conduct = Box::new(|_, _| Vec::new());

@@ -195,14 +195,25 @@ pub fn reset_to(new: &str) -> AppRequest {
 #[test]
 fn a_new_password_gets_the_dearer_of_the_files_cost_and_the_records() {
     let cheap = Stretching::CHEAP;
-    for (of_file, of_record) in [(cheap, DEARER), (DEARER, cheap)] {
+    // Each of these two is higher in one respect.
+    let long = Stretching { passes: 2, ..cheap };
+    let wide = Stretching {
+        memory_kib: 64,
+        ..cheap
+    };
+    for (of_file, of_record, dearer) in [
+        (cheap, DEARER, DEARER),
+        (DEARER, cheap, DEARER),
+        (long, wide, wide),
+        (wide, long, wide),
+    ] {
         for request in [change_to, reset_to] {
             let mut world = World::usual();
             world.restart(of_file);
             world.vault.write(Some(record(PASSWORD, of_record, KEY)));
             assert_eq!(world.call(request("quince-hedge-7")).name(), "changed");
             assert_eq!(key_of(world.recover("quince-hedge-7")), KEY);
-            assert_eq!(world.vault.record.unwrap().cost, DEARER);
+            assert_eq!(world.vault.record.unwrap().cost, dearer);
         }
     }
 }

@@ -209,7 +209,7 @@ impl Content {
             call: keys.short_name(bytes),
             kind: match self {
                 Self::Open(_, Purpose::Status, _) => Kind::Status,
-                Self::Open(_, Purpose::Recall(_), _) => Kind::Recall,
+                Self::Open(_, Purpose::Recall(_) | Purpose::RecallReset(_), _) => Kind::Recall,
                 Self::Open(..) => Kind::Open,
                 Self::Finish { .. } => Kind::Finish,
             },

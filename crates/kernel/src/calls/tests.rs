@@ -537,6 +537,24 @@ fn an_expired_ticket_comes_after_current_ones_and_after_those_that_a_reopening_e
 }
 
 #[test]
+fn no_recall_uses_up_the_open_that_follows_it() {
+    let scene = Scene::new();
+    let circumstances = Circumstances {
+        now: scene.now,
+        era: scene.era,
+        issuers: &scene.keys.founding().charter.issuers,
+    };
+    for purpose in [
+        Purpose::Recall(Share([1; 32])),
+        Purpose::RecallReset(ResetId([1; 16])),
+    ] {
+        let bytes = scene.opening(purpose).bytes;
+        let call = Call::unseal(&scene.keys, circumstances, &bytes, rand::random());
+        assert!(call.ok().unwrap().caller.kind == super::Kind::Recall);
+    }
+}
+
+#[test]
 fn all_tickets_of_a_token_designate_the_same_boxes() {
     let scene = Scene::new();
     let opening = scene.opening(Purpose::Exchange);

@@ -171,8 +171,12 @@ impl State {
 
     /// A write of the receipt's has taken effect.
     pub(super) fn earlier_took_effect(&mut self, share: Share) -> Option<Ending> {
-        let (entry, running) = (self.receipt.remove(share)?, self.running.as_ref()?);
-        self.receipt.remove_through(entry.version);
+        let (entry, running) = (self.receipt.remove_done(share)?, self.running.as_ref()?);
+        let is_reset = entry.kind == Kind::Reset;
+        // The app now hears of it, and may mean the same request as a new one. An old `changed` would then be false.
+        for (_, attempt) in &mut self.doubted {
+            attempt.is_followed |= is_reset && attempt.entry().is_some_and(|it| it.share == share);
+        }
         self.resumed_at = None;
         let (reason, resumes) = (
             Obstacle::EarlierChange,
