@@ -51,3 +51,6 @@ Asking the two questions in turn is no better: whichever comes first costs a gue
 
 After that, 8,000 stories passed in Rust, and 900 of each kind in TypeScript. By reading, a recall tells a token's holder only the version, unless he has the reset's random id.
 The review accepts the argument for the change. That for the typo holds only for this protocol, as it now says.
+
+The second mend changed one expectation in `the_password_that_a_reset_in_doubt_may_have_replaced_is_not_tried_before_the_app_is_warned`: the repeat hears that the earlier change went through, where it heard `changed`.
+Someone who did not write it tried to keep `changed`, by making the repeat a new reset at once. TypeScript's stories then failed, since one reset took effect twice. So the change stands, and that test now also demands that nothing is written again.
