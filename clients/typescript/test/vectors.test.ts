@@ -95,7 +95,8 @@ test("messages, envelopes, packets, passes and the reset secret have the publish
 
 test("every published answer decodes as what it is, and only with zeros after it", () => {
   for (const [kind, answer] of Object.entries<string>(sealed.answers)) {
-    assert.equal(decodeAnswer(bytes(`${answer}00`)).kind, kind);
+    const heard = decodeAnswer(bytes(`${answer}00`));
+    assert.equal(heard.kind === "exchange" && heard.isSameKey ? "same_key" : heard.kind, kind);
     assert.throws(() => decodeAnswer(bytes(`${answer}0001`)));
   }
   assert.deepEqual(

@@ -8,7 +8,7 @@ import { ml_kem768_x25519 as xWing } from "@noble/post-quantum/hybrid.js";
 import { AEAD_AES_256_GCM, KDF_HKDF_SHA256, KEM_MLKEM768_X25519 } from "@panva/hpke-noble";
 import { CipherSuite } from "hpke";
 import { sealFinish, sealOpen, ticketSalt } from "../src/protocol/envelope.js";
-import { encodeFinish, encodeOpen, type Finish } from "../src/protocol/messages.js";
+import { encodeFinish, encodeOpen, type Finish, type Purpose } from "../src/protocol/messages.js";
 import { pack } from "../src/protocol/packet.js";
 import { Secrets, resetSecret } from "../src/protocol/password.js";
 import { join } from "../src/protocol/primitives.js";
@@ -24,6 +24,10 @@ export function suiteWith(publicKey: Uint8Array, entropy: Uint8Array, aead = AEA
   const kem = () => ({ ...KEM_MLKEM768_X25519(), Encap: async () => ({ enc, shared_secret }) });
   return new CipherSuite(kem, KDF_HKDF_SHA256, aead);
 }
+
+/** It follows the two lengths of an empty account and token. */
+const purpose = (purpose: Purpose, share?: Uint8Array) =>
+  hex(encodeOpen({ account: "", token: "", purpose, share }).subarray(2));
 
 /** Everything here is for the first of `exchanges`, and the first of `tokens`. */
 export async function computeSealed(given: typeof vectors.sealed) {
@@ -56,6 +60,7 @@ export async function computeSealed(given: typeof vectors.sealed) {
       earlier: [bytes(vectors.exchanges[1].client_share)],
     },
     erase: { ...typed, aim: { kind: "erase" }, earlier: [] },
+    recover_again: { ...typed, aim: { kind: "recover_again" }, earlier: [] },
     enroll: { kind: "enroll", id: writeId, version: 300, record },
     reset: { kind: "reset", id: writeId, secret, record },
     delete: { kind: "delete" },
@@ -81,6 +86,16 @@ export async function computeSealed(given: typeof vectors.sealed) {
     credentials: `${Buffer.from(join(pass, passKey)).toString("base64url")}~${token}`,
     fleet_key: hex(key),
     open: hex(encodeOpen(open)),
+    purposes: {
+      exchange: purpose("exchange"),
+      write: purpose("write"),
+      status: purpose("status"),
+      current_exchange: purpose("current_exchange"),
+      recall: purpose("recall", share),
+      recall_reset: purpose("recall_reset", writeId),
+      reset: purpose("reset"),
+    },
+    marks: { open: opening.bytes[1], finish: ticket.sealed.at(-1) },
     open_call: hex(opening.bytes),
     open_answer_secret: hex(opening.answerSecret),
     open_answer: hex(

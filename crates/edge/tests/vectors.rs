@@ -204,6 +204,7 @@ fn every_message_and_the_reset_secret_are_as_published() {
             a_try(first, Aim::Change(record()), &[&vectors["exchanges"][1]]),
         ),
         ("erase", a_try(first, Aim::Erase, &[])),
+        ("recover_again", a_try(first, Aim::RecoverAgain, &[])),
         (
             "enroll",
             Finish::Enroll(Enroll {
@@ -223,6 +224,24 @@ fn every_message_and_the_reset_secret_are_as_published() {
         ("delete", Finish::Delete),
     ] {
         assert_eq!(encoded(&finish), sealed["finishes"][name], "{name}");
+    }
+    for (name, purpose) in [
+        ("exchange", Purpose::Exchange),
+        ("write", Purpose::Write),
+        ("status", Purpose::Status),
+        ("current_exchange", Purpose::CurrentExchange),
+        ("recall", Purpose::Recall(field(first, "client_share"))),
+        (
+            "recall_reset",
+            Purpose::RecallReset(field(sealed, "write_id")),
+        ),
+        ("reset", Purpose::Reset),
+    ] {
+        assert_eq!(encoded(&purpose), sealed["purposes"][name], "{name}");
+    }
+    for (name, mark) in sealed["marks"].as_object().unwrap() {
+        let call: Vec<u8> = bytes(sealed, &format!("{name}_call"));
+        assert_eq!(Envelope::of(&call).unwrap().mark(), *mark, "{name}");
     }
     for (name, published) in sealed["answers"].as_object().unwrap() {
         let answer = answer(sealed, name);
