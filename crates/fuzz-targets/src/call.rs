@@ -64,14 +64,17 @@ impl Target for Links {
 /// the inside of a `Finish` under one of the tickets.
 pub struct Calls {
     fleet: Reused,
-    /// An exchange for each enrolled account, and then a write for one enrolled and one new.
+    /// An exchange for each enrolled account, a write for one enrolled and one new, and a reset.
     tickets: Vec<Ticket>,
     /// The only whole calls that may open.
     genuine: [Vec<u8>; 2],
 }
 
+const LIFETIME: usize = 2000;
 const OPEN: u8 = 1;
 const FIRST_TICKET: u8 = 2;
+/// This account is reset once its ticket has been issued, so calls under that ticket have lost a race.
+const OVERTAKEN: u8 = 4;
 
 impl Default for Calls {
     fn default() -> Self {
@@ -79,6 +82,7 @@ impl Default for Calls {
         let exchanges = (0..ENROLLED).map(|number| (number, Purpose::Exchange));
         let openings = exchanges.chain([0, ENROLLED].map(|number| (number, Purpose::Write)));
         let tickets: Vec<_> = openings
+            .chain([(3, Purpose::Reset)])
             .map(|(number, purpose)| fleet.ticket(number, purpose))
             .collect();
         let finish = tickets[0].seal(&Finish::Try(phone::wrong_try(0)), [0; 16]);
@@ -98,7 +102,7 @@ impl Target for Calls {
                 ..phone::wrong_try(number)
             })
         };
-        let reset = Reset {
+        let reset = || Reset {
             id: ResetId([1; 16]),
             secret: ResetSecret::new([1; 32]),
             record: phone::record(3),
@@ -107,13 +111,29 @@ impl Target for Calls {
             (0, aimed(0, Aim::Recover)),
             (1, aimed(1, Aim::Change(phone::record(1)))),
             (2, aimed(2, Aim::Erase)),
-            (3, Finish::Reset(reset)),
+            (3, Finish::Reset(reset())),
+            (OVERTAKEN, aimed(OVERTAKEN, Aim::RecoverAgain)),
+            (
+                OVERTAKEN,
+                aimed(OVERTAKEN, Aim::Change(phone::record(OVERTAKEN))),
+            ),
+            (OVERTAKEN, Finish::Reset(reset())),
+            (5, aimed(5, Aim::RecoverAgain)),
             (ENROLLED, phone::enrollment(0)),
             (ENROLLED, Finish::Delete),
             (ENROLLED + 1, phone::enrollment(ENROLLED)),
+            (ENROLLED + 2, Finish::Reset(reset())),
         ];
-        let opens = [Purpose::Exchange, Purpose::Write, Purpose::Status]
-            .map(|purpose| phone::open(1, purpose));
+        let opens = [
+            Purpose::Exchange,
+            Purpose::Write,
+            Purpose::Status,
+            Purpose::CurrentExchange,
+            Purpose::Recall(phone::wrong_try(1).share),
+            Purpose::RecallReset(reset().id),
+            Purpose::Reset,
+        ]
+        .map(|purpose| phone::open(1, purpose));
         let whole = self.genuine.iter().map(|call| tagged(RAW, call));
         whole
             .chain(opens.map(|open| tagged(OPEN, encode(&open))))
@@ -131,7 +151,12 @@ impl Target for Calls {
             OPEN => seal_open(rest),
             _ => seal_finish(&self.tickets[usize::from(mode - FIRST_TICKET)], rest),
         };
-        let ending = self.fleet.for_one_of(2000).serve(&call).name;
+        let is_new = self.fleet.inputs.is_multiple_of(LIFETIME);
+        let fleet = self.fleet.for_one_of(LIFETIME);
+        if is_new {
+            fleet.reset(OVERTAKEN, 0);
+        }
+        let ending = fleet.serve(&call).name;
         assert!(
             !matches!(ending, "key" | "changed"),
             "a call succeeded without its password: {ending}"

@@ -15,8 +15,9 @@ use hushvault_ops::factory::Factory;
 use hushvault_protocol::wire::{Finish, Purpose};
 use tempfile::TempDir;
 
-use crate::fleet::{Fleet, KEYS, MEMBERSHIP, first_step};
+use crate::fleet::{ENROLLED, Fleet, KEYS, MEMBERSHIP, first_step};
 use crate::hardware::{Files, NumberedChip};
+use crate::peer::commit_rare_batches;
 use crate::phone::{self, account};
 use crate::{RAW, SEAL, Target, raw_or, tagged};
 
@@ -103,6 +104,10 @@ impl Default for Ledgers {
 impl Target for Ledgers {
     fn seeds(&self) -> Vec<Vec<u8>> {
         let mut fleet = Fleet::default();
+        commit_rare_batches(&mut fleet);
+        // The writes after an account's eighth are noted by the other logs too.
+        let elsewhere = (0..ENROLLED).find(|number| KEYS.hash(&account(*number)).home() != 0);
+        (0..10).for_each(|round| fleet.reset(elsewhere.unwrap(), round));
         for number in (0..u8::MAX)
             .filter(|number| KEYS.hash(&account(*number)).home() == 0)
             .take(4)

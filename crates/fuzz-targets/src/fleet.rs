@@ -180,6 +180,12 @@ impl Fleet {
         assert!(matches!(self.call(&enroll), wire::Answer::Enrolled { .. }));
     }
 
+    pub fn reset(&mut self, number: u8, round: u8) {
+        let ticket = self.ticket(number, Purpose::Reset);
+        let reset = ticket.seal(&phone::reset(number, round), [0; 16]);
+        assert!(matches!(self.call(&reset), wire::Answer::Changed));
+    }
+
     pub fn ticket(&mut self, number: u8, purpose: Purpose) -> Ticket {
         match self.call(&phone::opening(number, purpose)) {
             wire::Answer::Ticket(ticket) | wire::Answer::Exchange { ticket, .. } => *ticket,

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hushvault_kernel::{Event, MAX_FRAME, Seat, Wire, encode};
+use hushvault_kernel::amendment::Tenure;
+use hushvault_kernel::hardware::Position;
+use hushvault_kernel::{Event, LOGS, MAX_FRAME, Seat, Wire, encode};
 use hushvault_platform::parsers;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::fleet::{ENROLLED, ERA, Fleet, KEYS, MEMBERSHIP, Reused, SEATS};
-use crate::{Target, tagged};
+use crate::{Target, phone, tagged};
 
 struct Timers(Runtime);
 
@@ -65,6 +67,46 @@ fn received(from: Seat, frame: Bytes) -> Event {
     Event::Frame(from, Wire::received(&KEYS, frame))
 }
 
+/// Batches for log 0 that enrollments do not make. The kernel keeps its commands to itself, so these are spelled by number.
+fn rare_batches() -> Vec<Vec<u8>> {
+    let is_at_home = |number: &u8| KEYS.hash(&phone::account(*number)).home() == 0;
+    let number = (0..u8::MAX).find(is_at_home).unwrap();
+    let account = KEYS.hash(&phone::account(number));
+    let issuers = &MEMBERSHIP.charter.issuers;
+    let bearer = issuers.verify(&phone::token(0), &KEYS.fleet(), phone::time_of_day());
+    let write = (
+        KEYS.try_id(account, &phone::wrong_try(0).share),
+        1_u8,
+        None::<()>,
+        1_u8,
+    );
+    let commands = [
+        // `Enact` of `Claimed`, and a `Dateline`.
+        encode(&(6_u8, 3_u8, Tenure::default(), [1_u8; 32])),
+        encode(&(11_u8, Some((60_u64, bearer.unwrap().issuer)), 600_u64)),
+        // `Wait`, for a place, for a rest and for an `open`.
+        encode(&(12_u8, account, 0_u8, write, false, true)),
+        encode(&(12_u8, account, 1_u8, 1_u8)),
+        encode(&(12_u8, account, 2_u8, 2_u8)),
+    ];
+    let head = encode(&([0_u8; 8], 0_u8, [Position::GENESIS; LOGS], 1_u8));
+    Vec::from(commands.map(|command| [&head[..], &command, &[0]].concat()))
+}
+
+/// Each goes to every box, since only the leader takes it.
+fn proposals(batch: &[u8]) -> impl Iterator<Item = (Seat, Seat, Bytes)> {
+    let frame = Bytes::from(encode(&(1_u8, 0_u8, 2_u8, ERA, batch)));
+    (0..SEATS).map(move |to| ((to + 1) % SEATS, to, frame.clone()))
+}
+
+pub fn commit_rare_batches(fleet: &mut Fleet) {
+    for (from, to, frame) in rare_batches().iter().flat_map(|batch| proposals(batch)) {
+        fleet.deliver(to, received(from, frame));
+        fleet.tick();
+    }
+}
+
+const HALTED: u8 = 8;
 const LIFETIME: usize = 300;
 const INPUTS_A_TICK: usize = 8;
 
@@ -82,6 +124,13 @@ impl Target for Frames {
         (ENROLLED..2 * ENROLLED).for_each(|number| fleet.enroll(number));
         past.into_values()
             .chain(fleet.sent.into_iter().map(routed))
+            .chain(
+                rare_batches()
+                    .iter()
+                    .flat_map(|batch| proposals(batch))
+                    .map(routed),
+            )
+            .chain([routed((1, 0, vec![HALTED, 1].into()))])
             .collect()
     }
 
@@ -125,6 +174,18 @@ mod tests {
             fleet.deliver(to, received(from, frame));
         }
         assert_eq!(fleet.bad_frames, 0);
+    }
+
+    /// A leader passes on only what it has parsed.
+    #[test]
+    fn the_seeds_that_are_spelled_by_number_still_parse() {
+        let mut fleet = Fleet::default();
+        commit_rare_batches(&mut fleet);
+        for batch in rare_batches() {
+            let holds = |frame: &Bytes| frame.windows(batch.len()).any(|part| part == batch);
+            assert!(fleet.sent.iter().any(|(_, _, frame)| holds(frame)));
+        }
+        assert!(Frames::default().run(&[SEATS, HALTED, 1]));
     }
 
     /// An entry that cannot be read would otherwise be committed, and stop its log at every box for good.

@@ -8,8 +8,9 @@ use hushvault_edge::password::{BackupKey, NewRecordExt, Stretched};
 use hushvault_edge::token::Issuer;
 use hushvault_protocol::exchange::{Binding, Proof};
 use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::token::MAX_LIFETIME;
-use hushvault_protocol::wire::{Aim, Enroll, Finish, NewRecord, Open, Purpose, Try};
+use hushvault_protocol::wire::{Aim, Enroll, Finish, NewRecord, Open, Purpose, Reset, Try};
 use hushvault_protocol::{AccountId, EnrollmentId};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -53,17 +54,24 @@ pub fn opening(number: u8, purpose: Purpose) -> SealedCall {
         .seal(&open(number, purpose), &mut randomness())
 }
 
-pub fn record(number: u8) -> NewRecord {
-    let binding = Binding {
+fn binding(number: u8) -> Binding {
+    Binding {
         fleet: KEYS.fleet(),
         account: account(number),
-    };
+    }
+}
+
+fn backup_key() -> BackupKey {
+    BackupKey::new([5; 32])
+}
+
+pub fn record(number: u8) -> NewRecord {
     NewRecord::new(
-        &binding,
+        &binding(number),
         &Stretched::from_output(&[1; 32]),
         Stretching::CHEAP,
         None,
-        &BackupKey::new([5; 32]),
+        &backup_key(),
     )
 }
 
@@ -71,6 +79,15 @@ pub fn enrollment(number: u8) -> Finish {
     Finish::Enroll(Enroll {
         id: EnrollmentId([1; 16]),
         version: 0,
+        record: record(number),
+    })
+}
+
+/// Its id is none that the fuzzer would come upon.
+pub fn reset(number: u8, round: u8) -> Finish {
+    Finish::Reset(Reset {
+        id: ResetId(std::array::from_fn(|at| round ^ b"a finished reset"[at])),
+        secret: backup_key().reset_secret(&binding(number)),
         record: record(number),
     })
 }
