@@ -149,6 +149,13 @@ tests:
       - {expr: *firing, eval_time: 15m, exp_samples: []}
       - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="ShuttingOutHonestCalls"}', value: 1}]}
 
+  - name: most honest calls rank as common, and are shed before any that are opening
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_shed_total{instance="a", rank="common"}', values: 0x15 0+6000x14}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="ShuttingOutHonestCalls"}', value: 1}]}
+
   - name: a gateway restarts, then stays away, and then its site's other gateway reaches no box
     interval: 1m
     input_series:
