@@ -9,8 +9,8 @@ until it has used that vote. There it serves at once, but fails `/ready` and sho
 
 **Cost.** A restart is longer by one reading of the record files. With two million records, 344 MB, and an empty page cache, `bench/rebuild --sites 3` restarted a box in 3.2 s against 0.8 s.
 That is one run each on a busy machine, and a debug build against a release, so it overstates the cost.
-At 600 million accounts they are 103 GB: by arithmetic, three and a half minutes at 500 MB a second. So a restart no longer meets its goal of two minutes, and a rolling restart of 45 boxes
-takes about two and a half hours more. After a reopening that reading competes with clients.
+At 600 million accounts they are 111 GB: by arithmetic, nearly four minutes at 500 MB a second. So a restart no longer meets its goal of two minutes, and a rolling restart of 45 boxes
+takes nearly three hours more. After a reopening that reading competes with clients.
 
 **Test.** `a_box_takes_its_seat_only_when_it_has_read_its_oldest_record`, in `crates/sim/src/records/tests.rs`. The planted bug is `ready-with-holes`.
 
