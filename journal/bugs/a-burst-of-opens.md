@@ -11,3 +11,5 @@ Then the news arrives, and it is hostile for five minutes. They outrank nobody, 
 - A box that is short of time could hold each opened call until the news is in. That adds 250 ms to every call in an honest overload.
 
 **Test.** `one_tokens_opens_rank_as_peoples_at_no_more_boxes_than_a_phone_would_try` in `crates/host/src/policy/admission/caller.rs`, expected to fail.
+
+**Review.** An independent review read this, agreed that it breaks promise 10, and found no small fix.

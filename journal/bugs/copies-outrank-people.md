@@ -15,12 +15,12 @@ Copies also cost a gateway's link its standing, and honest calls on that link th
 
 Copies still cost a link its standing. A box cannot tell an honest gateway that carries them from an eavesdropper who replays all of peak to each call's five boxes.
 
-**Cost.** In a calm fleet of 45, eight calls in nine are `common`. They get eight turns for each that junk opens and `repeated` calls get, where they came first, until they wait 20 ms and gateways turn to designated boxes.
+**Cost.** In a calm fleet of 45, eight calls in nine are `common`. They used to come first. Now they get eight turns for each `repeated` call, and one for each of a stranger's opens, until they wait 20 ms and gateways turn to designated boxes.
 A `common` finish waits for logs that are behind as an `open` does. While all boxes are full, calls spread over all of them, which batches less. A call that names its box, as the prober's do, is mostly `common`.
 The mark takes a sealed ticket's last byte, which clients do not read, and a token's fingerprint in it is two bytes shorter. An older gateway's calls are only `common` more often.
 
 `local_flood.py` ran on 45 boxes, at a hundredth of `flood.toml`, on 8 cores of a machine with a load of 170 to 310. Only the first row is a release build, and the generator dropped many hostile calls, so this shows no cost exactly.
-But waits in a flood may have doubled, which needs a run on a quiet machine.
+The review below has release builds. Waits in a flood are longer, and by how much needs a run on a quiet machine.
 
 | | cores that the boxes got | recoveries that failed | p50, p99 in ms | the audit's violations |
 |---|---|---|---|---|
@@ -29,8 +29,19 @@ But waits in a flood may have doubled, which needs a run on a quiet machine.
 | the same, later | 3.8 | 0 of 14,306 | 628, 2,380 | 0 |
 | with eight | 3.8 | 0 of 14,915 | 683, 1,640 | 0 |
 
-**What is left.** [A token's different opens](a-burst-of-opens.md) can still reach every box at once.
+**What is left.** [A token's different opens](a-burst-of-opens.md) can still reach every box at once. And every five minutes a token's first six calls have the best ranks at five boxes, twice at each.
+By arithmetic a million tokens so make 200,000 such calls a second, where they made nine times as many. That is more than the fleet has been shown to serve, and is [the flood that looks like people](fresh-token-flood.md).
+While gateways have no standing, people's calls are opened only in proportion to the copies beside them.
 
 **Test.** In `crates/host/src/policy/admission/`: `one_call_outranks_people_at_no_more_boxes_than_a_phone_would_try`, which now lets no box hear of another's copy, and
 `no_flood_of_another_rank_shuts_out_a_gateway_without_standing_or_an_owners_last_guess`. Also `all_tickets_of_a_token_designate_the_same_boxes` in the kernel, and the gateway's
 `when_all_boxes_are_full_a_call_goes_to_its_designated_ones_and_to_any_if_those_are_down` and `a_call_that_a_box_has_shed_goes_on_to_a_designated_one`.
+
+**Review.** An independent review ran release builds alternately, on 15 boxes and a machine with a load of 90 to 240. With the boxes on one core and the flood of copies, 42 and 3 of 100 people got no key before the fix.
+After it one got none, in four runs, but the last took 7 to 10 s. With two cores and a fiftieth of `flood.toml` the median wait was longer in every pair of runs: 450 to 580 ms against 230 to 530, and 730 against 530 on a busier machine. The p99 was between 5% shorter and 60% longer.
+Nobody failed, except 2 of 10,842 in the run in which the boxes got the least CPU, whose median was 1.6 s. Refusals are worse than waits, so the fix stays. Those runs came before or amid the mending of two flaws in it.
+
+- The eight turns for `common` went to the very copies that cost gateways their standing, and left people's opens a tenth of the box. Strangers' turns now grow with those of `common`: `gateways_without_standing_keep_up_with_the_copies_that_are_served`.
+- The names of accounts and calls pushed tokens out of the table. Of a million tokens' replays in a cycle, 11% kept the best rank for good, against 0.5% without those names. The table is now 32 MiB, twice as large, and 0.01% do: `a_million_tokens_in_a_cycle_sink`.
+
+By reading, the mark depends on no password, and tells a gateway nothing that the pass does not.

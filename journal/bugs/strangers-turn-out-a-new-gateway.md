@@ -10,3 +10,5 @@ It now has a rank of its own, and [those ranks take turns](copies-outrank-people
 The firewall that [the threat model](../../docs/threat-model.md#what-is-not-protected) asks for is such a list. None helps against the operators, who have the gateways too.
 
 **Test.** `a_crowd_of_connections_does_not_turn_out_a_gateway_that_has_yet_to_carry_a_call` in `crates/host/src/calls/link.rs`, expected to fail.
+
+**Review.** An independent review read this, agreed that it breaks promise 10, and found no small fix.

@@ -137,7 +137,7 @@ pub const MOST_CREDIT_CALLS: i32 = 1024;
 pub const HOSTILE_PER_SECOND: u32 = 300;
 /// A sender who wants more than one in so many of those waits for the others.
 pub const HOSTILE_SHARES: u32 = 8;
-/// Most honest calls are common, so they get this many for each of a much used token's or a stranger's.
+/// Most honest calls are common, so they get this many for each of a much used token's.
 pub const COMMON_IN_A_TURN: usize = 8;
 /// Opening a `finish` costs far less than serving any call, so strangers get this many opened.
 pub const FINISHES_IN_A_TURN: usize = 16;
@@ -149,10 +149,10 @@ pub const LONGEST_WAIT: Duration = Duration::from_millis(200);
 pub const MAX_WAITING: usize = 4096;
 /// Fewer than this are not worth a batch of their own.
 pub const USAGES_FOR_A_BATCH: usize = 256;
-/// With `RECENT_WAYS`, two million tokens, in 16 MiB.
-pub const RECENT_BUCKETS: usize = 1 << 17;
-/// Names in a bucket. One more than this could keep erasing each other, and it takes about half a
-/// million tokens to find so many for one bucket.
+/// With `RECENT_WAYS`, four million names, in 32 MiB. A million tokens need as many again for their accounts, and more
+/// for their calls.
+pub const RECENT_BUCKETS: usize = 1 << 18;
+/// Names in a bucket. One more than this could keep erasing each other, but nobody can aim a name.
 pub const RECENT_WAYS: usize = 16;
 /// A token is forgotten this long after its last new call. It is one person's for minutes.
 pub const TOKEN_MEMORY_S: u32 = 300;

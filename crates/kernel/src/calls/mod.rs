@@ -17,7 +17,7 @@ use std::time::SystemTime;
 use hushvault_protocol::EnrollmentId;
 use hushvault_protocol::envelope::{AnswerKey, Envelope, Unsealed};
 use hushvault_protocol::reset::ResetCheck;
-use hushvault_protocol::token::{Denial, Fingerprint, Issuers};
+use hushvault_protocol::token::{Denial, Issuers};
 use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose, Reply};
 use serde::Serialize;
 use zeroize::Zeroizing;
@@ -74,8 +74,8 @@ pub struct Call {
 /// All that admission may know of a call.
 #[derive(Clone, Copy)]
 pub struct Caller {
-    pub token: Fingerprint,
-    /// Keyed hashes of its account, and of its bytes.
+    /// Keyed hashes of its token, its account and its bytes.
+    pub token: [u8; 5],
     pub account: [u8; 5],
     pub call: [u8; 5],
     pub kind: Kind,
@@ -204,7 +204,7 @@ impl Content {
     fn caller(&self, keys: &Keys, now: SystemTime, bytes: &[u8]) -> Caller {
         let (Self::Open(ticket, ..) | Self::Finish { ticket, .. }) = self;
         Caller {
-            token: ticket.token,
+            token: keys.short_name(&ticket.token.0),
             account: keys.short_name(&ticket.account.0),
             call: keys.short_name(bytes),
             kind: match self {

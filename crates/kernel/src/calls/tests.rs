@@ -536,6 +536,26 @@ fn an_expired_ticket_comes_after_current_ones_and_after_those_that_a_reopening_e
     assert_eq!(ranks, [Rank::Finishing, Rank::Finishing, Rank::Repeated]);
 }
 
+/// A flood can ask for many tokens, and use only those whose fingerprints begin alike.
+#[test]
+fn tokens_that_were_picked_for_their_fingerprints_still_show_an_account_to_be_flooded() {
+    let (scene, recent) = (Scene::new(), Recent::default());
+    let (fleet, now) = (scene.keys.fleet(), scene.now);
+    let issuers = &scene.keys.founding().charter.issuers;
+    let lives = (60..3000).map(Duration::from_secs);
+    let tokens = lives.map(|life| Issuer::from_seed([9; 32]).mint(&fleet, &ana(), now, life));
+    let picked =
+        tokens.filter(|it| issuers.verify(it, &fleet, now).unwrap().fingerprint.0[0] % 32 == 0);
+    let ranks = picked.take(10).map(|token| {
+        let (open, era) = (scene.seal(ana(), token, Purpose::Exchange), scene.era);
+        let circumstances = Circumstances { now, era, issuers };
+        let call = Call::unseal(&scene.keys, circumstances, &open.bytes, [0; 32]);
+        let caller = admission::Caller::new(call.ok().unwrap().caller);
+        caller.arrive(Duration::ZERO, &recent, &mut Vec::new()).0
+    });
+    assert_eq!(Vec::from_iter(ranks)[9], Rank::Common);
+}
+
 #[test]
 fn no_recall_uses_up_the_open_that_follows_it() {
     let scene = Scene::new();

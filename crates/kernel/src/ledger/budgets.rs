@@ -61,7 +61,7 @@ impl Ledger {
         }
     }
 
-    /// Call before the fence is raised. An enrollment, and resets that join, show only at the account's next fence.
+    /// Call before the fence is raised. An enrollment shows only at the account's next fence.
     pub(super) fn count_writes_elsewhere(&mut self, Milestone { account, version }: Milestone) {
         let counted = self.fence(account).max(ORDINARY_VERSIONS);
         if account.home() != self.log() && counted < version && version < DELETED {

@@ -24,7 +24,7 @@ pub struct Caller {
 impl Caller {
     pub fn new(of: calls::Caller) -> Self {
         Self {
-            token: std::array::from_fn(|at| of.token.0[at]),
+            token: of.token,
             account: of.account,
             call: of.call,
             kind: of.kind,
@@ -56,7 +56,7 @@ impl Caller {
         let is_new = tell(usage);
         let kinds = self.names().map(|name| recent.count(now, name));
         let calls: u32 = kinds.as_flattened().iter().sum();
-        if is_new && calls == 1 {
+        if is_new && calls == 1 && !self.expired {
             let (name, call) = (self.account, self.token[0]);
             tell(Usage { name, call });
         }
@@ -214,6 +214,19 @@ mod tests {
         assert_eq!(arrive(&there, caller(7, 0, false)), Opening);
     }
 
+    /// A ticket opens for ever, so an eavesdropper can collect one from each sign-in.
+    #[test]
+    fn hoarded_tickets_do_not_make_an_account_look_flooded() {
+        let recent = Recent::default();
+        let call = |token, expired| Caller {
+            account: [9; 5],
+            expired,
+            ..caller(token, 0, true)
+        };
+        (1..9).for_each(|token| _ = arrive(&recent, call(token, true)));
+        assert_eq!(arrive(&recent, call(9, false)), Finishing);
+    }
+
     #[test]
     fn saved_up_tickets_sink_their_token_and_not_the_owner() {
         let recent = Recent::default();
@@ -259,10 +272,10 @@ mod tests {
     #[test]
     fn calls_whose_hashes_nearly_agree_do_not_hide_each_other_even_in_a_full_table() {
         let recent = Recent::default();
-        for round in 0..3_000_000 {
+        for round in 0..6_000_000 {
             let name = rand::random();
             let usages = [0, 1].map(|call| Usage { name, call });
-            recent.note_all(Duration::from_millis(round / 100), &usages);
+            recent.note_all(Duration::from_millis(round / 200), &usages);
         }
         let twins = [1, 2, 3, 4, 5, 6].map(|number| Caller {
             token: [9, 9, 9, number, number],
@@ -280,6 +293,24 @@ mod tests {
         let overheard = Vec::from_iter((0..250_000).map(|_| stranger()));
         let rounds = [(); 4].map(|()| unsunk(&recent, overheard.iter().copied()));
         assert!(rounds[2] + rounds[3] < 100, "{rounds:?}");
+    }
+
+    /// Ten times peak, and peak's people. The names of accounts and of calls must leave room for the tokens.
+    #[test]
+    fn a_million_tokens_in_a_cycle_sink() {
+        let (recent, mut now) = (Recent::default(), Duration::ZERO);
+        let flood = Vec::from_iter((0..1_000_000).map(|_| stranger()));
+        let rounds = [(); 4].map(|()| {
+            let ranks = flood.iter().enumerate().map(|(number, caller)| {
+                now += Duration::from_secs(1) / 300_000;
+                if number % 10 == 0 {
+                    stranger().arrive(now, &recent, &mut vec![]);
+                }
+                caller.arrive(now, &recent, &mut vec![]).0
+            });
+            ranks.filter(|rank| *rank < Repeated).count()
+        });
+        assert!(rounds[3] < 5000, "{rounds:?}");
     }
 
     #[test]

@@ -34,7 +34,8 @@ pub enum Rank {
     Hostile,
 }
 
-/// Each with the most calls that it gets in one turn.
+/// Each with the most calls that it gets in one turn. Strangers get so many for each call in `Common`'s last turn,
+/// since the copies which fill that rank also make strangers of honest gateways.
 const IN_TURN: [(Rank, usize); 4] = [
     (Rank::Common, COMMON_IN_A_TURN),
     (Rank::Repeated, 1),
@@ -59,6 +60,7 @@ pub struct Queue<T> {
     senders_until: [Duration; 256],
     /// Whose turn it is, and how many calls it has had in this one.
     turn: (usize, usize),
+    common_in_last_turn: usize,
     pub pressure: Pressure,
 }
 
@@ -69,6 +71,7 @@ impl<T> Default for Queue<T> {
             hostile_until: Duration::ZERO,
             senders_until: [Duration::ZERO; _],
             turn: (0, 0),
+            common_in_last_turn: 0,
             pressure: Pressure::default(),
         }
     }
@@ -120,8 +123,14 @@ impl<T> Queue<T> {
     fn pop_in_turn(&mut self) -> Option<(Rank, T)> {
         (0..=IN_TURN.len()).find_map(|_| {
             let (at, had) = self.turn;
-            let (rank, most) = IN_TURN[at];
+            let (rank, mut most) = IN_TURN[at];
+            if rank >= Rank::StrangersFinish {
+                most *= self.common_in_last_turn.max(1);
+            }
             let next = (had < most).then(|| self.pop_of(rank)).flatten();
+            if rank == Rank::Common {
+                self.common_in_last_turn = had;
+            }
             self.turn = match next {
                 Some(_) => (at, had + 1),
                 None => ((at + 1) % IN_TURN.len(), 0),
@@ -247,6 +256,25 @@ mod tests {
         assert_eq!(offer(&mut serving(), rates)[2], 1900);
         let rates = [(Common, 1700), (Repeated, 100_000)];
         assert_eq!(offer(&mut serving(), rates), [1700, 300]);
+    }
+
+    /// The copies that fill `Common` are what has cost the gateways their standing.
+    #[test]
+    fn gateways_without_standing_keep_up_with_the_copies_that_are_served() {
+        let rates = [(Common, 100_000), (Repeated, 100_000), (Stranger, 900)];
+        assert_eq!(offer(&mut serving(), rates)[2], 900);
+        let rates = [(Common, 100_000), (StrangersFinish, 1800)];
+        assert_eq!(offer(&mut serving(), rates)[1], 1800);
+    }
+
+    /// Many tokens that have each had as many calls as an owner's. See `journal/bugs/fresh-token-flood.md`.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_last_guess_is_served_in_a_flood_of_tokens_that_are_as_much_used() {
+        let [owners] = offer(&mut serving(), [(Repeated, 100)]);
+        assert_eq!(owners, 100);
+        let [owners, _] = offer(&mut serving(), [(Repeated, 100), (Repeated, 20_000)]);
+        assert_eq!(owners, 100, "known issue: the flood ranks as owners do");
     }
 
     /// The flood's calls are `Common` once it has come round its accounts, and so are those of their owners.

@@ -16,7 +16,7 @@ use std::time::Duration;
 use crate::kernel::Usage;
 use crate::policy::tuning::{RECENT_BUCKETS, RECENT_WAYS, TOKEN_MEMORY_S};
 
-/// The start of a hash that only its owner knows, so nobody can aim at someone else's place in the table.
+/// The start of a keyed hash, so nobody can aim at a place in the table.
 pub(super) type Name = [u8; 5];
 
 /// The count of copies stops here, and then does not go down again.
