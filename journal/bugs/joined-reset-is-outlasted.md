@@ -19,3 +19,19 @@ It could then count as just before a reset that had ended before the repeat bega
 Now a `finish` names the earliest version that it may count as before, and the TypeScript client sends no old `finish` in a repeat. `a_reset_that_is_repeated_does_not_count_as_before_one_that_came_before_the_repeat`, and a test in TypeScript's `repeats`, failed without that.
 A place in the logs has one more field. After that, 500 new seeds passed, and 400 with hosts that lie.
 The simulator is a weak net here: few of its seeds race resets. It caught a `changed` for every loser in 7 of 200 seeds, and one for a reset that began too late in 1 of 500.
+
+A second review found one more way to that answer. A repeat whose `open` hears `no_account` sends its first call's `finish` again, in every client. If that ticket had waited, and another device enrolled just then, the repeat heard `changed` for a race before the erasure.
+As one line with its first call, [a history](../../docs/history.md) allows that. But its recall had found it not done, and on its own line it is false: the account had no record, and then another key.
+An erasure now has the line forget its resets, at no cost. `a_reset_that_is_repeated_after_an_erasure_does_not_count_as_before_one_that_was_erased` failed without that.
+
+That review also added the kernel's `requests/tests/races.rs`: 1,000 stories of eight phones at one box, with rival resets, new keys, phones that leave, repeats and replays, which the history checker judges in about two seconds.
+It leaves out sealed calls, the real clients and erasures. The code passes, with 446 resets that heard `changed` and were never stored. Each of these planted flaws failed it:
+
+| flaw | stories that failed |
+|---|---|
+| no `before <= made` | 444 |
+| `before <= made + 1` | 257 |
+| any copy of the winner's `finish` shows that its phone is there | 167 |
+| every ticket counts as having waited | 93 |
+| keys are not compared | 55 |
+| no `earliest` | 26 |

@@ -143,7 +143,7 @@ fn reset(
     let keeps_key = reset.record.reset_check.accepts(&reset.secret);
     let key = keeps_key.then(|| keys.reset(account, &ResetId(*reset.secret.check().expose())));
     let of = Milestone { account, version };
-    let earliest = version + Version::from(ticket.precedence == Precedence::None);
+    let earliest = ticket.precedence.earliest(version);
     let id = keys.reset(account, &reset.id);
     let record = seal(keys, account, version, opened.enrollment_id, reset.record)?;
     let change = Change::reset(of, id, (&opened.reset_check, &reset.secret), record);

@@ -23,8 +23,7 @@ use serde::Serialize;
 use zeroize::Zeroizing;
 
 use self::finish::Unjudged;
-use self::ticket::Precedence;
-pub(crate) use self::ticket::Ticket;
+pub(crate) use self::ticket::{Precedence, Ticket};
 use crate::base::encode;
 use crate::context::{Decision, Outcome, Receipt};
 use crate::keys::{AccountHash, Keys};

@@ -42,6 +42,13 @@ pub(crate) enum Precedence {
     HasTurn,
 }
 
+impl Precedence {
+    /// The first version that cannot have taken effect before the reset began which holds such a ticket for this one.
+    pub fn earliest(self, version: Version) -> Version {
+        version + Version::from(self == Self::None)
+    }
+}
+
 /// One version of the record, with the box's half of an exchange for it. The box that finishes reads no disk.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Opened {

@@ -120,6 +120,10 @@ impl Ledger {
             if version <= line.rests_through {
                 line.rests_until = ledger.lines.now + REST_TICKS;
             }
+            // A repeat that has heard `no_account` sends an old `finish`, which must count as before no erased record.
+            if ledger.locate(account).is_err() {
+                line.outlived = None;
+            }
             ledger.next_turn(account, line);
         });
     }

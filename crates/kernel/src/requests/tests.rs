@@ -3,6 +3,7 @@
 mod allowance;
 mod dates;
 mod orphans;
+mod races;
 mod rewriting;
 mod rollback;
 mod turns;
@@ -135,6 +136,15 @@ impl Bench {
             cx.seen[log] = ledger.tip().through;
         }
         self.requests.poll(cx, &mut self.logs, ruled);
+    }
+
+    fn commit_everywhere_and_tick(&mut self) {
+        let ends = self.cx.now + self.cx.tuning.tick;
+        for log in 0..LOGS {
+            self.cx.situation.now = ends - self.cx.tuning.batch;
+            self.apply(log);
+        }
+        self.requests.tick(&mut self.cx, &mut self.logs);
     }
 
     /// Makes a request, and commits in every log until it has an outcome.

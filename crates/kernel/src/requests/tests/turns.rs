@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::rollback::milestone;
 use super::*;
 use crate::base::tuning::{MAX_VERSIONS_BEHIND, PLACE_TICKS, REST_TICKS, TURN_TICKS};
-use crate::ledger::command::{Place, Wait, Write};
+use crate::ledger::command::{Place, Successor, Wait, Write};
 use crate::ledger::rulings::Known;
 
 #[derive(Debug, PartialEq)]
@@ -90,17 +90,7 @@ impl Phones {
 
     /// Every log commits once in each tick. Gives what the phones have heard, by their numbers.
     fn run(&mut self, ticks: u64) -> Vec<(u8, Heard)> {
-        for _ in 0..ticks {
-            let (cx, began) = (&self.bench.cx, self.bench.cx.now);
-            let ends = began + cx.tuning.tick;
-            for log in 0..LOGS {
-                self.bench.cx.situation.now = ends - self.bench.cx.tuning.batch;
-                self.bench.apply(log);
-            }
-            self.bench
-                .requests
-                .tick(&mut self.bench.cx, &mut self.bench.logs);
-        }
+        (0..ticks).for_each(|_| self.bench.commit_everywhere_and_tick());
         for effect in self.bench.cx.host.take_effects() {
             if let Effect::Outcome(id, outcome) = effect {
                 let (phone, receipt) = self.calls.remove(&id).unwrap();
@@ -272,6 +262,36 @@ fn a_reset_that_is_repeated_does_not_count_as_before_one_that_came_before_the_re
     phones.reset(2, 3, 7);
     phones.run(ROUND);
     assert!(phones.is_done(2));
+}
+
+/// A repeat whose `open` hears `no_account` sends its first call's `finish` again.
+#[test]
+fn a_reset_that_is_repeated_after_an_erasure_does_not_count_as_before_one_that_was_erased() {
+    let mut phones = Phones::new();
+    phones.reset(1, 1, 7);
+    phones.run(1);
+    phones.send(2, false, Operation::Read(Read::LocateForReset));
+    assert_eq!(phones.run(ROUND), [(1, Ticket(2, false)), (2, Waited(2))]);
+    // Phone 2's `finish` is lost, and its call ends.
+    phones.reset(1, 2, 7);
+    assert_eq!(phones.run(ROUND), [(1, Changed)]);
+    let Operation::Try(mut erasure) = phones.a_try(3, 2, true) else {
+        unreachable!()
+    };
+    let enrollment = TryId([9; _]);
+    erasure.successor = Some(Successor::Nothing { enrollment });
+    phones.send(3, false, Operation::Try(erasure));
+    assert_eq!(phones.run(ROUND), [(3, Changed)]);
+
+    // Another device enrolls just before that `finish` comes.
+    let Operation::Enroll(mut other) = phones.bench.enrolling() else {
+        unreachable!()
+    };
+    other.version = 3;
+    phones.bench.commit_alone(HOME, Command::Enroll(other));
+    let record = phones.bench.logs[HOME].ledger.locate(account()).unwrap();
+    phones.reset(2, 2, 7);
+    assert_eq!(phones.run(ROUND), [(2, Ticket(record.version, false))]);
 }
 
 #[test]
