@@ -11,6 +11,8 @@ export class Client {
   #fleet: Fleet;
   #platform: Platform;
 
+  // With `own` the app decides how to connect or to stretch. No gain was measured. It is off because the library brings
+  // both. Give it only where those will not do. It has no journal entry, and no document.
   /** `own` may bring the app's own `fetch`, or its own way to stretch. */
   constructor(fleet: Fleet, own: Partial<Platform> = {}) {
     this.#own = own;

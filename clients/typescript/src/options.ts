@@ -5,6 +5,8 @@ import { MOST_COST, type Stretching } from "./protocol/fleet.js";
 import { DEFAULT_BITS } from "./strength.js";
 
 export type Options = {
+  // `site` spares a new phone the search for its site, a gain that was not measured. It is off because the library
+  // cannot know where the phone is. Set it if the app does. See journal/client-timers.md.
   /** The site nearest to the phone. Without it the client uses the fleet file's `nearest`, or asks every site. */
   site?: number;
   /** How long a call keeps trying, not counting its stretching. */
@@ -15,11 +17,16 @@ export type Options = {
   mostCost?: Omit<Stretching, "lanes">;
   /** Hears within about two seconds why a call is still waiting, and again if a better reason is found. */
   onObstacle?: (obstacle: Obstacle, reason: string) => void;
+  // `onReceipt` spares a guess when the app restarts in the middle of a change, a gain that was not measured. It is off
+  // because only the app can store a receipt. Set it on every screen that changes, resets or erases. See
+  // journal/bugs/cli-says-to-repeat-a-change.md.
   /**
    * Is awaited before each write leaves. Store the text durably, and give it to `resume` if the app ends before it
    * has acted on the result. It has no secret. If this throws, nothing more is sent, and the call throws too.
    */
   onReceipt?: (receipt: string) => void | Promise<void>;
+  // `onlyBox` shows what one box answers, and there is no gain to measure. It is off because no other box can then step
+  // in. Never set it in an app. It has no journal entry: see `box` in docs/interface.md.
   /** Have this box alone take the calls. This is for tests and probers. */
   onlyBox?: number;
 };

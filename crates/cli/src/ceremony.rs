@@ -38,15 +38,26 @@ struct FoundParts {
     #[arg(long = "site", value_name = "URLS")]
     sites: Vec<String>,
     /// A URL whose name DNS resolves to the nearest site.
+    // A phone that does not know its site then need not ask every site, a gain that was not measured. It is off because
+    // it needs geo-DNS. Give it if you have that. It has no journal entry: see docs/founding.md, and
+    // journal/client-timers.md for the asking.
     #[arg(long, value_name = "URL")]
     nearest: Option<String>,
     /// Every gateway also takes datagrams, on this UDP port.
+    // On a link of 70 ms a cold try's p99 was 270 ms with datagrams, and 482 by HTTPS alone, in one run. It is off
+    // because the tool cannot know the port. Give it if every gateway has `listen.datagrams`. See
+    // journal/client-timers.md.
     #[arg(long, value_name = "PORT")]
     datagram_port: Option<u16>,
     /// An IP address of a gateway's name, so that phones need not wait for DNS. Give it once for each address.
+    // That spares a cold try at least one round trip, which was not measured. It is off because addresses go stale, and
+    // then cost a new phone 100 to 200 ms (docs/runbook.md), or a retry. Give it for gateways whose addresses last. See
+    // journal/first-contact.md.
     #[arg(long = "address", value_name = "NAME=IP", value_parser = name_and_address)]
     addresses: Vec<(String, IpAddr)>,
     /// A PEM file with the roots of the gateways' certificates, if they are not the web's usual ones.
+    // It lets gateways use a private CA, and there is no gain to measure. It is off because the usual roots need no
+    // file. Give it only for such a CA. It has no journal entry: see docs/founding.md.
     #[arg(long, value_name = "FILE")]
     gateway_roots: Option<PathBuf>,
     /// Where to write the fleet file.
@@ -60,12 +71,22 @@ pub struct Reopen {
     #[arg(long, conflicts_with = "parts", value_parser = crate::lab_folder)]
     dir: Option<PathBuf>,
     /// Bring back boxes that `fleet status` calls stranded, though that interrupts a vault that serves.
+    // One order then brings back many boxes, where each would need a new chip. That gain was not measured. It is off
+    // because of that interruption. Give it when `fleet status` names stranded boxes and the logs stand still. See
+    // journal/bugs/stale-order-strands-boxes.md.
     #[arg(long)]
     stranded: bool,
     /// Name none of these seats, such as those that show the freshest copy and never open it.
+    // One such host then cannot keep the vault closed, a gain that was not measured. It is off because those seats may
+    // hold entries that the others lack. Give it once an order has failed for their sake. See journal/lying-hosts.md
+    // and journal/bugs/reopening-ignores-survivors.md.
     #[arg(long, value_name = "SEATS", value_delimiter = ',')]
     without: Vec<u8>,
     /// Go on though that discards entries which only the boxes left out hold, or may go back to an abandoned history.
+    // It opens a vault that one box with a longer copy would keep closed, a gain that was not measured. It is off
+    // because, if chips were put back, those entries may be commits, and guesses would come back. Give it only if you
+    // know that no machine was restored. See journal/bugs/reopening-ignores-survivors.md and
+    // journal/bugs/order-returns-to-an-abandoned-history.md.
     #[arg(long)]
     despite_warnings: bool,
     #[command(flatten)]

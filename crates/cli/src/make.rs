@@ -93,6 +93,9 @@ pub struct Charter {
 #[derive(clap::Args)]
 pub struct Cost {
     /// Found the fleet with the least Argon2id cost, for load tests. The boxes' work is the same.
+    // A stretch then takes 21 µs in place of 150 ms (one run), so one machine can play many phones. It is off because
+    // whoever gets at a record could guess that much faster. Never give it for real keys. See
+    // journal/exchange-suite.md.
     #[arg(long)]
     cheap_stretching: bool,
 }

@@ -58,6 +58,9 @@ pub struct Sign {
     #[arg(long)]
     id: Option<String>,
     /// Do not ask. Unless nobody else can write the file, give --id too.
+    // It lets a script sign, and there is no gain to measure. It is off because a person should read what they sign.
+    // Give it only in scripts. It has no journal entry: see docs/custodians.md, and journal/ceremonies.md for what a
+    // hostile folder can do.
     #[arg(long)]
     yes: bool,
     file: PathBuf,
@@ -66,6 +69,9 @@ pub struct Sign {
 #[derive(clap::Args)]
 pub struct Warnings {
     /// Write the file even if its terms draw a warning. Every signer sees the warning too.
+    // It allows terms that can be meant, such as a threshold of all, and there is no gain to measure. It is off because
+    // they are more likely a slip, and some slips are for good. Give it once you have read each warning and mean it.
+    // See journal/ceremonies.md and, for a reopening, journal/bugs/reopening-ignores-survivors.md.
     #[arg(long, global = true)]
     despite_warnings: bool,
 }
@@ -91,12 +97,22 @@ pub enum Proposal {
         #[arg(long, value_name = "FILE")]
         after: Vec<PathBuf>,
         /// Name none of these seats, such as those that show the freshest copy and never open it.
+        // One such host then cannot keep the vault closed, a gain that was not measured. It is off because those seats
+        // may hold entries that the others lack. Give it once an order has failed for their sake. See
+        // journal/lying-hosts.md and journal/bugs/reopening-ignores-survivors.md.
         #[arg(long, value_name = "SEATS", value_delimiter = ',')]
         without: Vec<u8>,
         /// Propose it though the vault serves, to bring back stranded boxes. It lapses as soon as a log grows.
+        // One order then brings back many boxes, where each would need a new chip. That gain was not measured. It is
+        // off because a reopening interrupts a vault that serves. Give it when `fleet status` names stranded boxes and
+        // the logs stand still. See journal/bugs/stale-order-strands-boxes.md.
         #[arg(long)]
         stranded: bool,
         /// On TPMs, after a majority lost power with no warning: open though the last 25 minutes may have been undone.
+        // Nothing else opens such a vault, a gain that was not measured. It is off because, if files were put back, it
+        // gives ten more guesses at any account and loses writes. Give it only when fewer than a majority of the chips
+        // are exact, with every box up, and the custodians know why the power failed. See
+        // journal/bugs/giving-up-exactness.md.
         #[arg(long)]
         give_up_exactness: bool,
     },

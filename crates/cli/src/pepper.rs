@@ -21,9 +21,14 @@ const WITHOUT: &str = "With no pepper there is no such secret to lose. But whoev
 #[derive(clap::Args)]
 #[group(id = "pepper_choice", multiple = false)]
 pub struct Choice {
+    // With a pepper, an attack that had the fleet's seed and tried 10,000 passwords found nothing. Without, it found
+    // the password and the key. Give it whenever the account service can keep that secret for good. See
+    // journal/pepper.md.
     #[arg(long, value_name = "FINGERPRINT", value_parser = fingerprint)]
     #[arg(help = format!("What `make pepper` printed. {WITH}"))]
     pepper: Option<PepperFingerprint>,
+    // It gains only that there is no secret to lose, which was not measured. It is off because one broken box is then
+    // enough. Give it only if nobody can keep that secret. See journal/pepper.md.
     #[arg(long, help = WITHOUT)]
     no_pepper: bool,
 }

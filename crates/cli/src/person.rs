@@ -73,9 +73,14 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     /// The site nearest to you. Without this, it is found.
+    // It spares that search, a gain that was not measured. It is off because the tool cannot know where you are. Give
+    // it if you do. See journal/client-timers.md.
     #[arg(long)]
     site: Option<usize>,
     /// Send no datagrams.
+    // It gains only that no UDP leaves, which was not measured. It is off because it is slower: on a link of 70 ms a
+    // cold try's p99 was 482 ms in place of 270, in one run. Give it to test the way by HTTPS. A network that blocks
+    // datagrams needs no setting. See journal/client-timers.md.
     #[arg(long)]
     https_only: bool,
     /// How long to keep trying.

@@ -57,6 +57,9 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Terms {
     /// For a fleet on TPMs: the root certificate of one maker, in PEM. Give it once for each.
+    // With it only approved releases on vouched TPMs get the secrets, a gain that was not measured. It is off because
+    // that needs TPMs and a measured image, and has run only on `swtpm`. Give it at the founding of any fleet that is
+    // to resist its operators: it cannot be added later. See journal/tpm-chip.md.
     #[arg(long = "tpm-maker", value_name = "FILE", requires = "releases")]
     makers: Vec<PathBuf>,
     /// A release that may hold the secrets. Give it once for each.

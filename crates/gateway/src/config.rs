@@ -16,8 +16,13 @@ pub struct Config {
     /// A JSON list of the secrets that passes may be made with. It is read again when it changes.
     pub pass_secrets: PathBuf,
     /// The signed fleet file to serve to phones. It need not exist yet, and is read again when it changes.
+    // Phones then learn of other gateways or another cost with no release of the app, a gain that was not measured. It
+    // has no default, since there is no later file until custodians order one. Set it on every real gateway, as the
+    // shipped config does. See journal/fleet-file-over-the-air.md.
     pub fleet_file: Option<PathBuf>,
     /// A one-way delay, in both directions, on links to boxes of other sites: for rehearsals on one machine.
+    // It is off because it only slows a real fleet. Set it as the boxes' is. It was not measured, and has no journal
+    // entry: journal/box-threads.md has the boxes' delay, and docs/configuration.md this one.
     #[serde(default)]
     pub site_delay_ms: u64,
     /// Threads for phones. The default is one for each core, up to 8.
@@ -29,9 +34,18 @@ pub struct Config {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Listen {
+    // It serves browsers, and phones whose datagrams are blocked. That gain was not measured. A try by HTTPS costs
+    // gateways 493 to 532 µs of CPU, and one by datagram 163 to 194 (docs/performance.md). It has no default, since it
+    // needs an address and `tls`. Set it on every real gateway that has no proxy. See journal/https-in-a-crowd.md.
     pub https: Option<SocketAddr>,
     /// Plain HTTP, for a proxy that has ended TLS.
+    // A proxy can serve clients that lack TLS 1.3, a gain that was not measured. It is off because it has fewer
+    // defences against floods. Set it only where nothing but the proxy can reach it. It has no journal entry: see
+    // docs/gateway.md and docs/configuration.md.
     pub http: Option<SocketAddr>,
+    // Datagrams spare a phone its handshakes: on a link of 70 ms a cold try's p99 was 270 ms, and 482 by HTTPS alone,
+    // in one run. It has no default, since it needs an address. Set it wherever UDP can reach the gateway, as the
+    // shipped config does. See journal/client-timers.md.
     pub datagrams: Option<SocketAddr>,
     /// Serves `/ready` and `/metrics`.
     pub admin: SocketAddr,

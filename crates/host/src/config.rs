@@ -18,15 +18,22 @@ use crate::kernel::charter::PublicKey;
 pub struct Config {
     pub chip: PathBuf,
     /// The key that a stand-in is sealed under. Only the lab may do without.
+    // With it a copy of the chip's file gives nothing, a gain that was not measured. It has no default, since the
+    // operator must keep the key apart, and losing it loses the chip. Set it for every stand-in: a release demands it.
+    // See journal/bugs/stand-in-is-not-sealed.md.
     pub chip_key: Option<PathBuf>,
     /// The folder for everything else that the box writes.
     pub disk: PathBuf,
     /// Every box's peer address as `host:port`, by seat, this box's included.
     pub peers: Vec<String>,
     /// A blank chip joins only this fleet, and founds none.
+    // No stranger can then spoil a chip that is installed later, a gain that was not measured. It is off because a
+    // fleet has no id until it is founded. Set it then. See journal/bugs/stranger-spoils-a-blank-chip.md.
     pub fleet: Option<FleetId>,
     /// Without `fleet`, a blank chip founds or joins only a fleet whose charter these custodians have signed.
     /// Only the lab may do without both.
+    // No stranger can then spoil a founding chip, a gain that was not measured. It has no default, since the keys are
+    // each fleet's own. Set it before the boxes first start. See journal/bugs/stranger-spoils-a-blank-chip.md.
     pub founders: Option<Vec<PublicKey>>,
     #[cfg_attr(not(feature = "lab"), serde(skip))]
     pub tick_ms: Option<u64>,
@@ -42,10 +49,15 @@ pub struct Config {
     /// Threads for calls. The default is one for each core.
     pub workers: Option<usize>,
     /// A one-way delay on frames to other sites, for rehearsals on one machine.
+    // Asked for 40 ms, frames took 39.3 to 40.9 ms from the 1st to the 99th percentile. It is off because it only slows
+    // a real fleet. Set it when the sites have no distance of their own. See journal/box-threads.md.
     #[cfg_attr(not(feature = "lab"), serde(skip))]
     pub site_delay_ms: Option<u64>,
     pub listen: Listen,
     /// Without it, `chip` is a stand-in file.
+    // With it an unapproved program gets no secrets, and old files open nothing by an ordinary order. That gain was not
+    // measured. It is off because it needs a TPM and a measured image, and has run only on `swtpm`. Set it on every box
+    // of a fleet whose charter names TPMs. See journal/tpm-chip.md and journal/bugs/tpm-rollback-gives-guesses.md.
     pub tpm: Option<TpmConfig>,
 }
 

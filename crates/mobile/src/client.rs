@@ -22,7 +22,13 @@ impl Client {
     #[uniffi::constructor(default(http = None, allow_test_fleets = false))]
     pub fn new(
         fleet_json: String,
+        // The app's stack then decides which certificates to trust, and how to connect. No gain was measured. It is off
+        // because such a stack waits for DNS, races no addresses and sees no acknowledgements. Use it if the app's
+        // HTTPS must go that way. See journal/first-contact.md and journal/https-in-a-crowd.md.
         http: Option<Arc<dyn HttpStack>>,
+        // It lets a load test use a fleet from `fill`, where enrolling 600 million accounts would take three and a half
+        // days, by arithmetic. It is off because that fleet's seed is public. Turn it on only for such tests. See
+        // journal/no-way-out-of-a-chip.md and journal/filling-a-fleet.md.
         allow_test_fleets: bool,
     ) -> Result<Self, SetupError> {
         let fleet = serde_json::from_str(&fleet_json).map_err(|error| {
@@ -94,6 +100,8 @@ impl From<BadAccount> for SetupError {
 #[derive(uniffi::Record)]
 pub struct Options {
     /// The site nearest to the phone, counted from 0.
+    // It spares a new phone the search for its site, a gain that was not measured. It is off because the library cannot
+    // know where the phone is. Set it if the app does. See journal/client-timers.md.
     #[uniffi(default = None)]
     pub site: Option<u32>,
     /// How long a call keeps trying, counted from the end of stretching.
@@ -106,6 +114,9 @@ pub struct Options {
     #[uniffi(default = None)]
     pub most_cost: Option<Stretching>,
     /// Send no datagrams.
+    // It gains only that no UDP leaves, which was not measured. It is off because it is slower: on a link of 70 ms a
+    // cold try's p99 was 482 ms in place of 270, in one run. Set it if all traffic must go through the app's own stack,
+    // or to test HTTPS. A network that blocks datagrams needs no setting. See journal/client-timers.md.
     #[uniffi(default = false)]
     pub https_only: bool,
 }

@@ -22,6 +22,9 @@ public final class Account: Sendable {
         credentials: String,
         options: Options = Options(),
         onObstacle: @escaping @Sendable (Obstacle) -> Void = { _ in },
+        // It spares a guess when the app restarts in the middle of a change, a gain that was not measured. It is off
+        // because only the app can store a receipt. Set it on every screen that changes, resets or erases. See
+        // journal/bugs/cli-says-to-repeat-a-change.md.
         onReceipt: @escaping @Sendable (String) -> Void = { _ in }
     ) throws {
         session = try RawSession(

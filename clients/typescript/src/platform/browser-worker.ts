@@ -7,6 +7,9 @@ import { serve } from "./worker.js";
 const { port1, port2 } = new MessageChannel();
 
 const obey = serve({
+  // In an isolated page four workers stretch together, and a pasted password adds 85 ms in place of 180, at the median.
+  // A typed one gains nothing. It is off until the page is served with the two headers in this package's README, which
+  // no library can set. Set them if the page allows. See journal/typing-in-a-browser.md.
   threads: self.crossOriginIsolated ? navigator.hardwareConcurrency : 1,
   start(hear, fail) {
     const helper = new Worker(location.href, { type: "module" });

@@ -58,6 +58,9 @@ export function orDearer(a: Stretching, b: Stretching): Stretching {
 export const isSameCost = (a: Stretching, b: Stretching): boolean =>
   a.memory_kib === b.memory_kib && a.passes === b.passes && a.lanes === b.lanes;
 
+// `allowTestFleets` lets a load test use a fleet from `fill`, where enrolling 600 million accounts would take three and
+// a half days, by arithmetic. It is off because that fleet's seed is public. Turn it on only for such tests. See
+// journal/no-way-out-of-a-chip.md and journal/filling-a-fleet.md.
 /** Reads the text of `fleet.json`, and throws if it cannot be used. No app may allow test fleets. */
 export function parseFleet(text: string, { allowTestFleets = false } = {}): Fleet {
   try {

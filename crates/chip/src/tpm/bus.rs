@@ -29,13 +29,20 @@ pub struct TpmConfig {
     #[cfg_attr(not(feature = "lab"), serde(skip))]
     pub connection: String,
     /// Another certificate for the endorsement key, in PEM, to show in place of the one in the TPM.
+    // If the charter names only inspectors, a TPM that someone has merely bought is refused. That gain was not
+    // measured. It is off because people must first inspect the host. Set it for real keys. See
+    // journal/bugs/a-tpm-believes-its-host.md.
     pub certificate: Option<PathBuf>,
     /// The maker's certificates between its root and this TPM's own, in PEM.
     pub intermediates: Option<PathBuf>,
     /// Further advances, this far apart, so that tests can cut the power in one.
+    // It is off because each advance is one of a TPM's 500,000 writes, and production gains nothing by it. Set it only
+    // in tests, on a software TPM. No gain was measured. See journal/tpm-host.md.
     #[cfg_attr(not(feature = "lab"), serde(skip))]
     pub advance_ms: Option<u64>,
     /// Shortens what a rollback can undo of the logs that this box leads, so that tests can reach the bound.
+    // It is off, which leaves 25 minutes, because a shorter bound wears a TPM faster. Set it only in tests, on a
+    // software TPM. No gain was measured. See journal/bounding-a-rollback.md.
     #[cfg_attr(not(feature = "lab"), serde(skip))]
     pub rollback_ms: Option<u64>,
 }

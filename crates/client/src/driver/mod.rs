@@ -56,6 +56,9 @@ impl Client {
         Self::with_transport(fleet, System)
     }
 
+    // With it the app's own stack can decide which certificates to trust, and how to connect. No gain was measured. It
+    // is off because such a stack waits for DNS, races no addresses and sees no acknowledgements. Use it if the app's
+    // HTTPS must go that way. See journal/first-contact.md and journal/https-in-a-crowd.md.
     pub fn with_transport(
         fleet: FleetFile,
         transport: impl Transport + 'static,
@@ -64,6 +67,9 @@ impl Client {
     }
 
     /// For load tests, never for an app: anyone can read the keys in a test fleet.
+    // It lets a load test use a fleet from `fill`, where enrolling 600 million accounts would take three and a half
+    // days, by arithmetic. It is off because that fleet's seed is public. Turn it on only for such tests. See
+    // journal/no-way-out-of-a-chip.md and journal/filling-a-fleet.md.
     pub fn allowing_test_fleets(
         fleet: FleetFile,
         transport: impl Transport + 'static,

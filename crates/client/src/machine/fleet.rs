@@ -53,6 +53,9 @@ impl Fleet {
     }
 
     /// For load tests, never for an app: anyone can read the keys in a test fleet.
+    // It lets a load test use a fleet from `fill`, where enrolling 600 million accounts would take three and a half
+    // days, by arithmetic. It is off because that fleet's seed is public. Turn it on only for such tests. See
+    // journal/no-way-out-of-a-chip.md and journal/filling-a-fleet.md.
     pub fn allowing_test_fleets(file: FleetFile) -> Result<Self, BadFleet> {
         file.stretching.validate()?;
         if file.sites.iter().all(Vec::is_empty) && file.nearest.is_none() {

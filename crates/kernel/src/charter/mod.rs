@@ -41,9 +41,14 @@ pub struct Charter {
     /// How many facts close a block of the ledger. Every box must cut its blocks alike.
     pub block_facts: u32,
     /// The fleet's seed is public, so that tools can write its disks. It protects nothing.
+    // `fill` can then write accounts, where enrolling 600 million would take three and a half days, by arithmetic. It
+    // is off because anyone can read such a fleet's keys. Only `fill` should set it. See journal/filling-a-fleet.md and
+    // journal/no-way-out-of-a-chip.md.
     #[serde(default)]
     pub test_fleet: bool,
     /// The fleet's chips are TPMs. Without this they are stand-in files.
+    // Only approved releases then get the secrets, a gain that was not measured. It is off because it has run only on
+    // `swtpm`. Founders who have TPMs and a measured image set it with `--tpm-maker`. See journal/tpm-chip.md.
     #[serde(default)]
     pub tpm: Option<TpmTerms>,
 }

@@ -36,8 +36,13 @@ pub struct Ceremony {
     /// Those who are present. They sign whatever is drafted.
     pub custodians: Vec<Custodian>,
     /// Hosts can hide that the vault opened, guess, roll it back and ask again. Only a lab lets them go on unasked.
+    // It spares a lab a second run, which was not measured. It is off with real keys, since each era could be ten more
+    // guesses. Only a lab's folder turns it on. See journal/eight-holes-again.md.
     pub signs_for_many_eras: bool,
     /// An order may leave out a box that has a longer copy than it names, or leave the history that most boxes have.
+    // It opens a vault that one box would keep closed, which was not measured. It is off because it can discard a
+    // commit if chips were put back. `--despite-warnings` turns it on, and so do the lab's faults, which restore no
+    // chip. See journal/bugs/reopening-ignores-survivors.md.
     pub discards_longer_copies: bool,
 }
 

@@ -18,6 +18,9 @@ class Account(
     name: String,
     credentials: String,
     options: Options = Options(),
+    // It spares a guess when the app restarts in the middle of a change, a gain that was not measured. It is off
+    // because only the app can store a receipt. Set it on every screen that changes, resets or erases. See
+    // journal/bugs/cli-says-to-repeat-a-change.md.
     onReceipt: (String) -> Unit = {},
     onObstacle: (Obstacle) -> Unit = {},
 ) : AutoCloseable {
