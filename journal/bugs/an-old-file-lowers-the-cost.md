@@ -1,6 +1,7 @@
 # An old fleet file lowers a record's cost
 
 **How it showed.** By reading. Gateways keep a later file from a phone, and the phone then changes or resets the password. The record went back to the old file's cost.
+[An independent review](../late-additions-reviewed.md) found this bug.
 
 **Cause.** A new password was always stretched at the file's cost.
 

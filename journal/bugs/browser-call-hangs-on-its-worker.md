@@ -1,6 +1,7 @@
 # A call in a browser waited for ever for its worker
 
 **How it showed.** With the request for `browser-worker.js` stalled, a recovery with a deadline of 10 s had not ended after 60 s, and the app was told nothing.
+An independent review found this bug.
 
 **Cause.** Stretching is outside the deadline, and the wait for the worker's script counted as stretching. The worker that seals had no bound either, so even `status` could send nothing.
 

@@ -1,6 +1,7 @@
 # The ends of a chain of sites tied in elections
 
 **How it showed.** In [the test of every graph of cuts](partial-partition.md), where three sites form only a chain. One graph was not served after 8 s, and which one changed with the code.
+An independent review found this bug.
 
 **Cause.** A box took its turn in an election whatever its links were. The ends of a chain do not hear of each other's logs, so they took the same turn, and votes by detours take longer than a turn.
 An end that won had to step down 1.5 s later, and it all began again.

@@ -1,6 +1,7 @@
 # A change of password could take twice its deadline
 
 **How it showed.** With a deadline of 4 s, `change_password` took 7.1 s (an earlier measurement).
+An independent review found this bug.
 
 **Cause.** Its second try began a new deadline. So did a second stretch in any call, for a record of another cost.
 

@@ -1,6 +1,7 @@
 # One wrong try is charged by every lane
 
 **How it showed.** Ten wrong tries, each sent to a box in every site at once, took 40 from the allowance (earlier measurement).
+An independent review found this bug.
 
 **Cause.** A lane rules from its own ledger, so each that gets a copy charges it.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** It was found by reading, and a test then showed it. Raise the marks, spoil the block with the newer copy, and the chip starts with the
 marks from before. It would accept an order that lacks its last acknowledged entries, or a second order for one era.
+An independent review found this bug.
 
 **Cause.** Each change went to one of two copies. A start cannot tell later damage to that copy from a write that a power cut tore, so it had to believe the other.
 

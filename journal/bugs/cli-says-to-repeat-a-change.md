@@ -2,6 +2,7 @@
 
 **How it showed.** `change-password` ended as `unknown` and said "try again later". The change had taken effect, so the second run had the old password counted wrong.
 With one guess left that erased the key. An app that was restarted had no safe way on either.
+An independent review found this bug.
 
 **Cause.** The advice was written for `refused`. And all that was known of a try in doubt died with the process.
 

@@ -1,6 +1,7 @@
 # A host that set its clock back could use an expired token
 
 **How it showed.** By reading, and in a test of one box: a token that the box had denied as expired was taken once the clock was put back.
+An independent review found this bug.
 
 **Cause.** A box has no trusted time of day.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** Five boxes shared one core, and 2,000 accounts sent each of their calls to every box, twice. Of 30 people, 7 and 5 got no key on a very busy machine, and all got it in a repeat (earlier measurements).
 On another such machine, in one run each, 2 got none before the fix, and afterwards all had theirs within 1.5 s.
+An independent review found this bug.
 
 **Cause.** Every box gave its own first copy of a call the call's rank, since a phone may send it through a second gateway. News cannot stop that, since copies can reach all boxes within a commit's time.
 Copies also cost a gateway's link its standing, and honest calls on that link then waited behind every `repeated` call, or among them.

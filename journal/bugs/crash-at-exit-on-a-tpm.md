@@ -1,6 +1,7 @@
 # A box on a TPM could crash as it stopped
 
 **How it showed.** Three of four boxes that stopped for a retired release ended with a segmentation fault. Nothing was lost, since the keeper writes after any ending.
+[A walk through the procedures](../procedures-walked.md) found this bug.
 
 **Cause.** The TSS uses OpenSSL, which frees its state as the process exits. Another thread was still talking to the TPM.
 

@@ -1,6 +1,7 @@
 # A dead box could not be restarted when it mattered most
 
 **How it showed.** With a quarter of the boxes halted, `fleet restart` refused to restart one of them.
+An independent review found this bug.
 
 **Cause.** It waited for a margin that only such restarts could bring back.
 

@@ -1,6 +1,7 @@
 # A frame on a detour could be passed on again and again
 
 **How it showed.** `simulate --boxes 15 --seed 7500001 --hostile` ran for minutes without ending, and took 800 MB. Its frames multiplied.
+An independent review found this bug.
 
 **Cause.** A box passed on any detour that was not for itself, also one that had been passed on before. Hosts that repeated frames, and fed their own back, kept ever more copies going round. Honest hosts never do that.
 

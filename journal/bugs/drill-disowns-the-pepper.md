@@ -1,6 +1,7 @@
 # The drill said that the right pepper secret was not the one
 
 **How it showed.** While the account service had the wrong secret, `pepper restore` restored the right one, exited 1, and printed the service's complaint.
+An independent review found this bug.
 
 **Cause.** The error of the command for credentials read as a verdict on the shares.
 

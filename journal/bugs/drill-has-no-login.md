@@ -1,6 +1,7 @@
 # The pepper's drill could not sign in
 
 **How it showed.** With the runbook's own script for credentials, the account service answered 401, and the drill failed.
+[A walk through the procedures](../procedures-walked.md) found this bug.
 
 **Cause.** The script reads `$CREDENTIALS_DIRECTORY/login`, and the drill did not set that.
 

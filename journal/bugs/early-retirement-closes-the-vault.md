@@ -1,6 +1,7 @@
 # A retirement halfway through an upgrade closed the vault
 
 **How it showed.** We upgraded one box of five, and submitted the order that retires the old release. The other four stopped at once. Booting them into the new release and reopening lost nothing.
+[A walk through the procedures](../procedures-walked.md) found this bug.
 
 **Cause.** Each box refuses an order that retires its own release, but one box that takes it is enough.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** With a budget of 5,000 writes, twenty accounts that reset themselves stopped everyone who was past their eighth version. At full size it took 15,000 accounts (earlier measurements).
 After a first fix it took 230,000 that were picked for one log.
+An independent review found this bug.
 
 **Cause.** The extra writes were 15 million, and one account can make 991 of them. Each log had a fifth, and could use no other's.
 

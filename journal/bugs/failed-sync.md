@@ -1,6 +1,7 @@
 # After a failed sync, a restarted box vouched for what was only in the page cache
 
 **How it showed.** It was found by reading, and reproduced in the simulator, whose failing disks now behave as Linux does. It was not tried on a real disk that fails.
+An independent review found this bug.
 
 **Cause.** When a sync fails, Linux marks the pages clean and keeps them. The box halts. But its next incarnation read the same bytes from the cache, found them sound, and synced them without an error.
 They were on no disk. That held for records, ledger blocks and the journal alike.

@@ -2,6 +2,7 @@
 
 **How it showed.** Pasted as written, the two proposals left only the top-up in `order.json`. Signing that kept the leaked key, and gave its holder 100 million more guesses.
 Nearby, with the last order's copies still in `signed`, the runbook's `submit` said "the order is carried out" while the new one was unsigned.
+[A walk through the procedures](../procedures-walked.md) found this bug.
 
 **Cause.** Both proposals had one file and one serial. `submit` was never shown the order that was meant.
 

@@ -4,6 +4,7 @@
 
 **How it shows.** A box that is cut off while a log grows by 16 MB needs a snapshot, and each takes a write. Whoever can cut its links once a minute, under load, wears its TPM out within a year, and needs no access to the machine.
 The box must then get a new chip. If that befell a majority before anyone replaced a chip, the keys would be lost. We showed the writes in a unit test, and not on a fleet.
+[An independent review](../tpm-bound-reviewed.md) found this bug.
 
 A start can meet it too. Its first log [waits for a second](tpm-wears-out-early.md), and meanwhile acknowledges nothing. By our reading, if the log grows by 16 MB in that time, it needs another snapshot, and the start takes seven writes.
 At ten such starts a day, ten years take 524,068.

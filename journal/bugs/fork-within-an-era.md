@@ -3,6 +3,7 @@
 **How it showed.** A leader writes an account's record and is deposed before it commits. Its successor commits another record of that version. An order that [gives up exactness](giving-up-exactness.md)
 then names the deposed leader's copy, and the first record is in force. A host that had kept the second could put it in the slot, and it opened. The right password then counted as wrong, and the abandoned one gave its key.
 We reproduced it on ledgers, and not on a fleet. An ordinary reopening cannot do it, since its copy has every commit.
+[An independent review](../tpm-bound-reviewed.md) found this bug.
 
 A box that still had the abandoned ledger, if that was the shorter one, waited for ever for blocks that follow its own, and did not say why.
 

@@ -1,6 +1,7 @@
 # Founding again replaced a later fleet file
 
 **How it showed.** `found` was said to be harmless to repeat. After a `fleet-file` amendment it put the founders' gateways and cost back in `fleet.json`, which apps ship. It also advised `hushvault reopen`, which needs the custodians' keys on one machine.
+[A walk through the procedures](../procedures-walked.md) found this bug.
 
 **Cause.** It wrote `--out` without looking.
 

@@ -1,6 +1,7 @@
 # Running the founding loop again overwrote the chips' identities
 
 **How it showed.** After a failure on one machine, the loop made new chips for all. The installed machines refused them, but their `.id` files now named chips that no longer existed.
+An independent review found this bug.
 
 **Cause.** The loop wrote `$host.id` before it knew whether the machine needed a chip.
 

@@ -1,6 +1,7 @@
 # A flood with a fresh token for every call (open)
 
 **How it shows.** If such calls are more than the boxes' CPU can serve, the owners of the flooded accounts are refused in the same proportion as the flood. So is everyone, if the flood also has fresh accounts, or if merely decrypting it fills the boxes.
+An independent review named this limit.
 
 **Review.** This file used to say that nothing tells such a flood from any person. An independent review found that overstated: a box sees the account, and a million accounts at ten times peak each get a new token every three seconds.
 

@@ -1,6 +1,7 @@
 # A phone that had been frozen no longer left a silent gateway
 
 **How it showed.** The app was frozen for 9 s with its first call under way. Its gateway then fell silent, and every later call on that `Account` waited for it until the deadline.
+An independent review found this bug.
 
 **Cause.** The reply was read after the freeze, so the freeze passed for the round trip. Every wait before a hedge or a move is a multiple of that.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** A write that found no room halted its box, and so cost it its vote. All disks fill at the same rate, so a majority halted together.
 `fleet status` then said that the boxes might still have their votes, and to restart none.
+An independent review found this bug.
 
 **Cause.** Every failure of the disk was taken for one after which nothing is known about it. And `fleet status` counted a halted box's seat as a vote.
 

@@ -1,6 +1,7 @@
 # One gateway's reply ended the app's process
 
 **How it showed.** On Node 20.20, a response with six content encodings and a body that was cut short ended the process with an uncaught `SocketError`.
+An independent review found this bug.
 
 **Cause.** Node's own `fetch` rejects such a response, and then leaves its body with no listener for errors.
 

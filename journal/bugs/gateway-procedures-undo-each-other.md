@@ -2,6 +2,7 @@
 
 **How it showed.** An upgrade from a folder that predated a rotation dropped the new pass secret, and every call was denied. An upgrade also put back the certificate that had just been renewed. Half a `signed-fleet.json`, as a broken connection leaves it, kept a gateway from starting.
 By reading, `passes.json` could be read by every user, a refused install left it and the TLS key in the home folder, and one that was killed could leave `site = 0`.
+[A walk through the procedures](../procedures-walked.md) found this bug.
 
 **Cause.** [The check](upgrade-replaces-the-pass-secret.md) was content with any shared secret, and files were written in place.
 

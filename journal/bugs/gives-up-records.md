@@ -2,6 +2,7 @@
 
 **How it showed.** A power cut took two disks of five, and a third box had been away. While those three fetched the records, the two that had them were silent for eight seconds.
 All five then showed `/ready` and `missing_records: 0`. When the two were lost as well, about 1,200 of 3,000 keys were gone (an earlier measurement).
+An independent review found this bug.
 
 **Cause.** The chips protect the log, but a snapshot only names records. The host asked everyone three times, took "nothing" from any majority for an answer, and forgot the batch.
 Other empty boxes counted, and so did each late reply of one peer. It had to give up some time, since a record can be truly gone, and since in a reopening a record that the

@@ -3,6 +3,7 @@
 **This is open, and no fix exists** on chips that wear out.
 
 **How it shows.** An operator copies the files, guesses, cuts the power of a majority with no warning, and puts the copies back. If custodians then sign `reopen --give-up-exactness`, the guesses are back.
+An independent review named this limit.
 
 **Why no fix exists.** After such a cut a fleet knows only its files, and what its chips wrote to lasting memory. Suppose that no chip writes between the arrival of some wrong try and its verdict.
 

@@ -1,6 +1,7 @@
 # Guessing outruns the refills (open)
 
 **How it shows.** Once over 4,600 wrong guesses a second have used up a lane's 50 million, that lane judges no try for part of each minute. If that happens in all five, right passwords are refused. By arithmetic it takes about 5 million accounts to get there, and about 1,000 more each second to stay.
+An independent review named this limit.
 
 **Why it cannot be mended.** Before it compares, a box cannot tell a bystander's right password from an insider's guess: promise 4 forbids it. So a cap on wrong guesses must refuse both, at whatever rate it sets.
 With no cap, whoever can mint tokens locks every account as fast as the boxes go, and those keys are gone for good. Where safety and service conflict, the vault refuses.

@@ -1,6 +1,7 @@
 # A box with a hung disk said that it was ready, and answered nothing
 
 **How it showed.** In an earlier measurement, the disks of 5 of 15 boxes stopped answering, and all 30 recoveries failed.
+An independent review found this bug.
 
 **Cause.** A call waited for its record without a limit. Nothing watched the disk, so the box went on telling gateways that it had room, and they went on sending it every retry.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** Killed just after it had placed the chip, `install` refused to run again. The founding's advice for that left a box that never started. Where a chip was gone but its box still ran, `provision` succeeded, and the old process kept the seat's address.
 Where the chip's key was lost, or the chip had been shredded but not removed, `provision` was refused, and nothing said how to go on.
+[A walk through the procedures](../procedures-walked.md) found this bug.
 
 **Cause.** `install` took any chip for a finished install, and no chip for a new machine.
 

@@ -3,6 +3,7 @@
 **How it showed.** By reading, and in a kernel test. Two devices reset one account at once. The first one's `finish` was held up, and its call ended `unknown`. The old password was then seen to work.
 Then both `finish` calls arrived, and the second [joined](rewritten-account.md) the first. The second heard `changed`, and the first's password stayed. That is linearizable, but
 [the rule for histories](../../docs/history.md) is stricter: a call in doubt takes effect before the record's next version, or never.
+An independent review found this bug.
 
 **Cause.** A reset that joined counted as the earlier of the two. Nothing showed that the other's phone was still there when the old record went.
 

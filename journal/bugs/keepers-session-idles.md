@@ -3,6 +3,7 @@
 **How it showed.** Only in a model. Linux's resource manager swaps each session out after each command, and a TPM allows only so many swaps since its oldest: the *context gap*, which may be as small as 255.
 A box sends about 125 commands a day, and its keeper's session was never used. So each box would have failed after two days, or at a gap of 65,535 after 17 months, and boxes that started together would have failed together.
 Our software TPMs have no resource manager, so a tap on the wire now refuses commands as we expect one to. The box failed at its 128th advance.
+[An independent review](tpm-rollback-gives-guesses.md) suspected this bug.
 
 **Cause.** The keeper began its session at the start, so that the last write would be a single command.
 

@@ -1,6 +1,7 @@
 # Kotlin reported a cancelled call as refused although it took effect
 
 **How it showed.** A coroutine was cancelled just after `replaceKey` had ended. Its result was dropped and `mayBeCommitted` was false, so the app went on with a key that the vault no longer held.
+An independent review found this bug.
 
 **Cause.** `mayBeCommitted` said whether the call was in doubt, and a call that has ended is not. A `prepare` or a `status` cleared it too. Swift loses a result in the same way if the app drops a task that has ended.
 

@@ -1,6 +1,7 @@
 # Kotlin threw on half a surrogate pair
 
 **How it showed.** `typed`, `checkPassword` and every call with a password threw `MalformedInputException` for text with half a pair, which a keyboard can produce midway.
+An independent review found this bug.
 
 **Cause.** The generated bindings encode each string as UTF-8, strictly, and nothing checked it first.
 

@@ -1,6 +1,7 @@
 # A leader that lagged was never replaced
 
 **How it showed.** One box's uplink slowly fell 3 s behind. It kept its log, and no commit there was over before its request was given up.
+An independent review found this bug.
 
 **Cause.** We measured only silence. Heartbeats and their answers came as evenly as ever, however late.
 

@@ -1,6 +1,7 @@
 # A port that was just leased is in use
 
 **How it showed.** On a busy machine two TPM tests failed with `AddrInUse`, as they bound ports that `Lease::take` had just found free.
+An independent review found this bug.
 
 **Cause.** The lease probed each port by listening on it and closing the socket. Tests run on threads of one process, and start programs all the time. Between its `fork` and its `exec`,
 such a child has a copy of every socket of the process, so the probe went on listening there. On a busy machine that takes milliseconds. The lease's own guard could linger likewise, and move a fleet

@@ -1,6 +1,7 @@
 # A box that started from saved tables did not check the ledger file beneath them
 
 **How it showed.** It was found by reading, and then reproduced in the simulator: a box with a damaged first block took its seat.
+An independent review found this bug.
 
 **Cause.** A start reads only the blocks after its tables. The scrub came to the earlier ones after all the records, a day later. Meanwhile the box counted as a copy of blocks that it could not lend,
 and a new box is built from nothing else.

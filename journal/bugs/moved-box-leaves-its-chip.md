@@ -2,6 +2,7 @@
 
 **How it showed.** The runbook said to stop a box and install its chip on the new machine. The old machine kept its copy and its enabled unit, and at its next boot acknowledged commits that the moved chip never heard of.
 In an earlier measurement a later reopening lost 20 keys of 30.
+An independent review found this bug.
 
 **Cause.** The procedure made two copies of one chip.
 

@@ -1,6 +1,7 @@
 # On Node 26 no gateway was reached
 
 **How it showed.** Every call was `refused` as `unreachable`.
+An independent review found this bug.
 
 **Cause.** The client gave an `Agent` from its own undici 6 to Node's `fetch`, which is another version of undici. Node 26's no longer works with it. Only one version of Node was ever tested.
 

@@ -1,6 +1,7 @@
 # One stranger starves owners on their last guesses
 
 **How it showed.** With one pass and 2,000 datagrams a second, a stranger kept the key from 12 of 16 owners who had mistyped nine times on one sign-in. The boxes were idle (earlier measurements).
+An independent review found this bug.
 
 **Cause.** A box serves 300 `hostile` calls a second, and did so first come first served, so one sender could take them all. And honest owners got into that rank, in three ways.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** Two boxes of five missed a lockout. A third came back from an old image of its files, and the two that knew better were out of reach. `reopen` succeeded, and the account had ten guesses again.
 So it did when the third was installed anew, with its chip's file as the factory made it.
+An independent review found this bug.
 
 **Cause.** The shipped unit kept the chip and the disk in one folder, so one image held both. And a blank chip joined with marks of zero, which it took for exact.
 

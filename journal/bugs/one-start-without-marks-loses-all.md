@@ -1,6 +1,7 @@
 # One start without `chip.marks` destroyed a vault on TPMs
 
 **How it showed.** A majority started once with that file mislaid. With every true file back in place, the vault stayed closed for good.
+An independent review found this bug.
 
 **Cause.** Every start incremented the TPM's counter, which made the true file worthless, though the box acknowledged nothing.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** Five stand-ins reached era 3, were put back to era 1 from images, and reopened in era 2, where an account was locked out. After a power cut one machine came back from era 3.
 `order propose reopen` named its copies and warned of nothing, and `hushvault reopen` gave that order. The other four accepted it, halted, and said to empty their disks, which alone held the lockout.
+An independent review found this bug.
 
 **Cause.** Copies and commits compare by era and term. After a rollback the history in use can have the lower one, and then nothing seemed to be discarded.
 

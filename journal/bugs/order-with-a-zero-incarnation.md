@@ -1,6 +1,7 @@
 # An order that read normally aborted boxes
 
 **How it showed.** A reopening that named the incarnation 0 read like a sound one. Every box that opened it aborted.
+An independent review found this bug.
 
 **Cause.** Raft takes the id 0 for nobody. More widely, several signed fields were in no word that a custodian reads: the incarnations but for their seats, the lower half of each copy's term,
 the era's proof, the roster, the signatures of successions, and a charter's `block_facts`.

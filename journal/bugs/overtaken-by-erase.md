@@ -1,6 +1,7 @@
 # A call that raced an erasure ended `unknown`
 
 **How it showed.** Two devices replaced a key while a third erased it. Some calls ended `unknown` in under 2 s, though the account was plainly empty.
+An independent review found this bug.
 
 **Cause.** `no_account` says nothing of a `finish` that left under an earlier ticket, so the clients gave up.
 

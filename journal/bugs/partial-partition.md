@@ -1,6 +1,7 @@
 # Three failed routes stopped the whole vault
 
 **How it showed.** With three of the ten routes between sites cut, an earlier measurement served 0 of 60 recoveries, though 27 of 45 boxes were all connected.
+An independent review found this bug.
 
 **Cause.** Each leader kept a majority, so none was replaced. But a box serves only if it hears all five leaders, and each box missed one.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** By reading. A pass counts for eight connections, so ten thousand held 80,000 of the 100,000. The gateway then turned away up to three quarters of new phones.
 When it was full it closed the idlest connection, which is that of a person who is typing.
+An independent review found this bug.
 
 **Cause.** A pass's eighth connection counted as much as another's first.
 

@@ -1,6 +1,7 @@
 # A box took its seat after reading only its newest records
 
 **How it showed.** A box lost its record files, fetched the newest, and was restarted. It showed `/ready` while it lacked 60,000 of 100,000 records (an earlier measurement).
+An independent review found this bug.
 
 **Cause.** A start checked from the newest slot down, and stopped hurrying at the first chunk without damage. A repair goes in the same order, so an interrupted one looked whole.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** Three machines of five came back from images, chips included. The other two reported later commits, but had halted, could not be reached by their peers, or were
 left out with `--without`. The ceremony reopened from the old state. An earlier measurement gave 20 verdicts on one account, and a lost enrollment.
+An independent review found this bug.
 
 **Cause.** A draft looked only at the boxes that it named, and relied on their chips to refuse an old copy.
 

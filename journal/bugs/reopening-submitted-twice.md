@@ -1,6 +1,7 @@
 # Submitting a reopening again failed
 
 **How it showed.** The second `order submit` failed although the vault served in that era, and advised a new order.
+An independent review found this bug.
 
 **Cause.** It demanded that some box take the order, and all had reached its era.
 

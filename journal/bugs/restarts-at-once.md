@@ -1,6 +1,7 @@
 # Runs of `fleet restart` together stopped the vault
 
 **How it showed.** Three runs each passed the check of the margin, and each stopped a box.
+An independent review found this bug.
 
 **Cause.** Nothing held between the look and the restart.
 

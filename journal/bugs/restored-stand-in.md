@@ -3,6 +3,7 @@
 **This is open, and no fix exists** without memory outside the files.
 
 **How it shows.** A minority misses some guesses. One more box comes back with an old disk and an old chip file, and the rest are out of reach. The vault reopens without those guesses.
+An independent review named this limit.
 
 **Why no fix exists.** Compare two runs. In A, the boxes that are out of reach were destroyed just when the copy was made, the others lost power, and nobody guessed. In B the guesses happened, and the copy was put back.
 Every box that can be reached has the same bytes in both. Promise 5 demands that A reopens, since only a minority was lost. Then B reopens too, against promise 1.

@@ -1,6 +1,7 @@
 # A retired chip that never joined got the secrets
 
 **How it showed.** An operator emptied one box, cut it off, and let the retired chip call it. Once that was mended, the founder would still do it, if it had been kept out of every opening.
+An independent review found this bug.
 
 **Cause.** The box went by the charter as its disk showed it. And such a founder could not tell that time had passed.
 

@@ -1,6 +1,7 @@
 # A retired box that keeps running keeps its links
 
 **How it showed.** After a `new-chip` order for a box that still ran, the new chip was never seated and healthy boxes dropped out, while `submit` said "carried out".
+An independent review found this bug.
 
 **Cause.** A chip's tenure was checked only as a link was made. The retired box kept its links to the lower seats, and with them its vote and its log. Its successor took over the links to the higher seats, which then heard no leader.
 

@@ -1,6 +1,7 @@
 # A retired issuer's key still deleted accounts
 
 **How it showed.** A host cut its box off from the leader of log 0, and slowed its clock. Ten seconds after the retirement was carried out, the old issuer's tokens locked 22 of 30 accounts (an earlier measurement).
+An independent review found this bug.
 
 **Cause.** Only the box that took a call checked the issuer, once, by its own copy of log 0. A host had three more ways to the same end: not to call `Member::follow`,
 to hold a checked call back, or to hold back the batch that it had become.

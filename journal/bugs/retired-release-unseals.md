@@ -1,6 +1,7 @@
 # A release was called retired while a box still unsealed for it
 
 **How it showed.** One box was off during a retirement. `order submit` said that the order was carried out, and the retired release then got the secrets on that box.
+An independent review found this bug.
 
 **Cause.** The tool waited only for the logs. Nothing signed showed what each TPM held.
 

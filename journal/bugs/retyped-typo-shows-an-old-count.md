@@ -1,6 +1,7 @@
 # A retyped typo showed an old count
 
 **How it showed.** A typo ended as `unknown`, eight more were counted, and the first was typed again. The app heard that nine guesses were left, and one was.
+An independent review found this bug.
 
 **Cause.** A box answers a `finish` with the count that its try left, however late it is sent again.
 

@@ -1,6 +1,7 @@
 # Calls ended `unknown` on an account that was being rewritten
 
 **How it showed.** With no fault at all, on accounts that were reset every 0.7 s. Resets timed out, and recoveries with the right password used up their four shares.
+An independent review found this bug.
 
 **Cause.** There were four.
 

@@ -1,6 +1,7 @@
 # The loser of two changes of password ended `unknown`
 
 **How it showed.** In 10 of 10 pairs, within a second, on a healthy fleet (an earlier measurement).
+An independent review found this bug.
 
 **Cause.** The second half of a change may go only to the version that its key came from. When that version was gone, the client could not tell whether its own try had made the next one, and gave up.
 A try whose record had changed its cost ended in the same way.

@@ -3,6 +3,7 @@
 **How it showed.** A change of password ended as `unknown` and had taken effect. The app renewed its credentials and repeated it, as `docs/apps.md` said to.
 The repeat ended as `unknown` too, and the next one was counted as a wrong guess. If the change had raised the record's cost, the first repeat was counted.
 A repeated `erase` stayed `unknown` for ever. Kotlin and Swift had the same faults.
+An independent review found this bug.
 
 **Cause.** A repeat could learn its result only by sending a proof under a ticket. After `renew` the new ticket was for the record that the change itself had made, or there was none.
 The client took that for another device's write, and forgot the attempt. And it knew a repeat by its stretched passwords, which differ at another cost.

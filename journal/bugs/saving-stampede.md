@@ -2,6 +2,7 @@
 
 **How it showed.** A vault stayed closed for longer than a round of turns. When it reopened, all five boxes stopped taking calls together, to save their tables.
 By an earlier estimate, that is a minute or two without service at full size.
+An independent review found this bug.
 
 **Cause.** A box whose turn had come waited until it served, and all began to serve at the same moment.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** Three boxes of five reopened. Two of them then went down, and the two that had missed the order came back. `fleet status` called the one box with the latest state "stranded, whose order never carried", and the runbook said to shred its chip.
 It said the same of a box with the history that a rollback had abandoned. Such a box also stopped `reopen --without`, and the error said only to name it, which goes back to that history.
+[A walk through the procedures](../procedures-walked.md) found this bug.
 
 **Cause.** Any box ahead of the commonest era counted as stranded. Nothing told of abandoned histories in a reopening.
 

@@ -1,6 +1,7 @@
 # Custodians who signed one file at once lost signatures
 
 **How it showed.** Three each heard "signed", and one signature survived.
+An independent review found this bug.
 
 **Cause.** Each wrote back the file as they had read it.
 

@@ -1,6 +1,7 @@
 # Slow syncs caused endless elections
 
 **How it showed.** In an earlier measurement, syncs of 400 ms on every box left nobody served, though a commit would have taken half a second.
+An independent review found this bug.
 
 **Cause.** A follower held back its answer to a heartbeat until its disk had synced. A leader that hears no majority for 400 ms steps down, and each new term begins with another sync.
 

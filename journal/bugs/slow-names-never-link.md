@@ -1,6 +1,7 @@
 # One dead name server, and no link is ever made again
 
 **How it showed.** With the first of two name servers silent, five boxes that could all reach each other served nobody once their links had lapsed (an earlier measurement).
+An independent review found this bug.
 
 **Cause.** A dial had 1 s for the look-up and all of a name's addresses together. A resolver turns to its second server after 5 s. Boxes, gateways and the operators' tools each had that limit, the tools one of 2 s.
 

@@ -1,6 +1,7 @@
 # A follower answered through a dead relay for ever
 
 **How it showed.** A box came back from a cut and needed a snapshot, and its site's relay had halted meanwhile. In an earlier measurement, six connected boxes of ten served 25 of 120 enrollments.
+An independent review found this bug.
 
 **Cause.** Acknowledgements go back through the relay that brought the last append. A halted box keeps its links, so they were lost there. The leader sends no append until its snapshot is acknowledged,
 so the follower never learned of another way. A follower that had reached a later term than its leader answered heartbeats through that relay too.

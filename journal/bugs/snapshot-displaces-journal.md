@@ -1,6 +1,7 @@
 # A snapshot took the place of a box's own journal
 
 **How it showed.** After a power cut, one box opened first and sent snapshots to boxes with slow disks. It was then lost, and 52 and 159 of 3,000 keys with it (earlier measurements). It was a race.
+An independent review found this bug.
 
 **Cause.** Entries carry records, and a snapshot only names them. A box that learned the facts from a snapshot never applied its own entries, though after the cut they held its only copy.
 The snapshot won if it came before the copy was read, while the copy waited for a flush, or before the copy's entries were known to be committed.

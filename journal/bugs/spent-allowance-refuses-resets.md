@@ -1,6 +1,7 @@
 # A spent allowance refuses resets
 
 **How it showed.** With the allowance spent, a reset with the right backup key was refused, though it is no guess.
+An independent review found this bug.
 
 **Cause.** A box opens no exchange for a try that no lane would judge, and a reset opens the same exchange.
 

@@ -1,6 +1,7 @@
 # Strangers spend the allowance for good
 
 **How it showed.** With an allowance of 100, guesses at an attacker's own accounts got everyone's right password refused until an order. By arithmetic, peak's 1,000 hostile guesses a second spent the real one in 69 hours, or one lane's part in 14.
+An independent review found this bug.
 
 **Cause.** The allowance was a total for all time.
 

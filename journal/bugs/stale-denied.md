@@ -2,6 +2,7 @@
 
 **How it showed.** A record with a wrong pepper was repaired, and the repair was acknowledged. A recovery through a box that lagged then heard `denied`,
 in 19 of 40 rounds (an earlier measurement).
+An independent review found this bug.
 
 **Cause.** A box opens an exchange from its own ledger, with no read index, since a try is judged later anyway. But the client ends a call on the pepper check in that answer, and nothing judged that.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** The vault came back by itself while custodians signed a reopening. A box that was still cut off accepted it, left the era, and never served again.
 The cure, `reopen --stranded`, needed the private keys on one machine, and under traffic its orders were out of date before they arrived.
+An independent review found this bug.
 
 **Cause.** A chip made its promise without knowing whether the order could carry.
 

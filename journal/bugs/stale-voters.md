@@ -2,6 +2,7 @@
 
 **How it showed.** In a kernel test, with honest boxes and lost frames. A box held both entries of a swap of seats, and knew of neither that it was committed.
 The voters from before the swap elected it, among them the replaced incarnation, which still ran. It was never seen on processes.
+An independent review found this bug.
 
 **Cause.** The `raft` crate changes its voters when it applies an entry, and not when it appends one as the paper does. That is safe only while a node that holds a change knows
 that the one before is committed. The append that brings a change always says so. But we took the commit out of a relayed append, to apply it after the sync had begun,

@@ -1,6 +1,7 @@
 # The stand-in was not sealed
 
 **How it showed.** The fleet's seed lay in the chip's file in the clear. And a running box gave it, with no order, to a leftover blank copy of a seated chip.
+An independent review found this bug.
 
 **Cause.** The file had only checksums. A box welcomed any blank chip whose identity had a seat, however often.
 

@@ -1,6 +1,7 @@
 # A stranger could spoil a blank chip
 
 **How it showed.** By reading: whoever reached a blank box's admin port could have it found a fleet of their own, and whoever answered at a peer's address could have it join one.
+An independent review found this bug.
 
 **Cause.** A blank box did not know which fleet it was meant for.
 

@@ -1,6 +1,7 @@
 # `submit` gave wrong advice on a reopening
 
 **How it showed.** Killed and run again at once, it failed and advised a higher era, while the vault was opening. And when one of three named boxes had restarted, it waited a minute, and then advised leaving out the two sound ones.
+[A walk through the procedures](../procedures-walked.md) found this bug.
 
 **Cause.** [A repeat](reopening-submitted-twice.md) was known only by a commit in the order's era, but boxes refuse the order from the moment that they enter it. Nothing checked that the order could still carry.
 

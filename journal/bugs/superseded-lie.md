@@ -2,6 +2,7 @@
 
 **How it showed.** One host told everyone, unasked, that 500 records were superseded. The other boxes' disks were emptied one at a time, each when all were ready.
 Those 500 of 3,000 keys were lost (an earlier measurement).
+An independent review found this bug.
 
 **Cause.** A rebuild reads old blocks, which name records that later ones replace. So a lender may answer "superseded", and the asker dropped such records for good. The scrub's repairs believed it too.
 

@@ -1,6 +1,7 @@
 # In Swift a panic ended the app
 
 **How it showed.** An enrollment whose stretch found no memory ended the process, with "Fatal error: 'try!' expression unexpectedly raised an error". Kotlin threw an exception, as both should.
+An independent review found this bug.
 
 **Cause.** UniFFI turns a panic into an error, but its Swift calls every function that has no `Result` by `try!`.
 

@@ -1,6 +1,7 @@
 # Swift read a reply of any length
 
 **How it showed.** `URLSessionStack` went on reading a reply that was said to have a gigabyte. So one gateway could fill the app's memory.
+An independent review found this bug.
 
 **Cause.** It used `URLSession.data(for:)`, which keeps the whole body.
 

@@ -1,6 +1,7 @@
 # A tenth wrong guess stayed off the count
 
 **How it showed.** Once in 82,704 wrong tries under faults (an earlier measurement), and at will if the lane's next leader was paused. `status` said `active` with one guess left, and the record stayed on the disks. No eleventh guess was compared.
+An independent review found this bug.
 
 **Cause.** When a box dies between a lane's ruling and the tally, the others look back at the held try. They looked once. If the lane had no leader at that moment, or its tally was lost, nobody looked again.
 Saved tables also left out the tries that were waiting for that look.

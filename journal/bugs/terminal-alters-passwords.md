@@ -1,6 +1,7 @@
 # The terminal altered passwords
 
 **How it showed.** A right password that held a tab, or that was typed after Escape, was counted as a wrong guess.
+An independent review found this bug.
 
 **Cause.** The prompt dropped every control character in silence, and after Escape the next key too. It also ignored arrows, so a person who moved back to mend a typo sent another text than they believed.
 

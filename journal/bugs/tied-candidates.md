@@ -1,6 +1,7 @@
 # Two candidates tied for ever
 
 **How it showed.** In an earlier run of the simulator with four boxes, two of them split the vote in step for 50 terms.
+An independent review found this bug.
 
 **Cause.** Only a node that was still a candidate added jitter to its wait. One that had lost outright was a follower again, and added none.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** The power failed while all five boxes were syncing their journals, and spoiled the whole 4 KiB block that each was writing. Every journal then ended
 before its chip's marks, so no order could open the vault.
+An independent review found this bug.
 
 **Cause.** The journal appended into the block that held its last acknowledged frames. Record slots and the ledger's tail share blocks too, with data that the
 journal has long dropped. Every box writes the same block of those files at about the same time, so 45 copies are no protection.

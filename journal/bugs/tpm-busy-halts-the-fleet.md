@@ -1,6 +1,7 @@
 # A TPM's "not now" halted its box
 
 **How it showed.** Each TPM answered one write with `TPM_RC_NV_RATE`. An amendment has all of them write together, so 5 of 5 boxes stopped (an earlier measurement).
+An independent review found this bug.
 
 **Cause.** Every answer but success was taken for a failure.
 

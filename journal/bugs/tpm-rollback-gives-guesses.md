@@ -2,6 +2,7 @@
 
 **How it showed.** An operator stopped the boxes, put back their disks and `chip.marks`, and obtained an ordinary reopening. Three rounds gave 30 verdicts on one account and its key after
 the lockout, and lost three enrollments (an earlier measurement). One restored machine beside a stale minority was enough.
+An independent review found this bug.
 
 **Cause.** The marks lived only in a file, which was believed as far back as the last advance. Neither chips nor custodians could tell that from an honest stop.
 

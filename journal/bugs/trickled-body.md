@@ -1,6 +1,7 @@
 # A body that comes a byte at a time exhausts a gateway's memory
 
 **How it showed.** Four senders with no pass took a gateway from 60 MB to 2.2 GB in 4 s (an earlier measurement).
+An independent review found this bug.
 
 **Cause.** The gateway collected a body's pieces, and limited only their length. Each piece is a slice of a read buffer, which stays allocated for as long as the slice does.
 

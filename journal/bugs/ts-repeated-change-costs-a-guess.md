@@ -1,6 +1,7 @@
 # A repeated change cost a guess in TypeScript
 
 **How it showed.** The fleet's cost had been raised. A change of password took effect and ended as `unknown`, and the app renewed its credentials and repeated it. That was counted as a wrong guess, and with one left it erased the key.
+An independent review found this bug.
 
 **Cause.** The client knew a repeat by its stretched passwords, and the change had itself given the record another cost. Nearby were more faults:
 

@@ -1,6 +1,7 @@
 # Heirs who never took office could reopen the vault
 
 **How it showed.** A change of custodians was signed and dropped. Its heirs gave it with `--after`, and reopened the vault as often as they liked. No statement named them.
+An independent review found this bug.
 
 **Cause.** An order's successions are for boxes and logs that have yet to learn of an amendment. They were believed everywhere, even against the log that decides.
 

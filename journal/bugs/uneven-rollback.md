@@ -2,6 +2,7 @@
 
 **How it showed.** Log 0 was put back by some seconds, and the others were not. Accounts whose password had been changed in that time gave their key to neither password.
 Accounts that nobody had touched got no answer either, except through their home log.
+An independent review found this bug.
 
 **Cause.** Two things in a lane point into an account's home log, and both outlived what they pointed at. A fence declined every try on the record that home had gone back to.
 A horizon named an index beyond home's new end, and right tries waited for it. That horizon also passed for having heard of new tallies, so `guesses_left` could be too high.

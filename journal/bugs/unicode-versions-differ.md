@@ -1,6 +1,7 @@
 # A right password was wrong in the other client
 
 **How it showed.** A password with U+209D that Rust had enrolled was counted as a wrong guess in Node, and the other way round.
+An independent review found this bug.
 
 **Cause.** Each client used its own tables for NFKC: Unicode 18 in Rust, and 17 in Node and Chromium. They differed on 68 characters (an earlier measurement). An update of one client would have done the same.
 

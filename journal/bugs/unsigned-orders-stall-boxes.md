@@ -1,6 +1,7 @@
 # Unsigned orders stop a box
 
 **How it showed.** A hundred orders a second with false signatures, at the admin ports of three boxes in five, stopped the vault (an earlier measurement).
+An independent review found this bug.
 
 **Cause.** One order can hold hundreds of signatures, and the vault checked those of all 64 connections on Raft's thread before it polled once. Reports and the fleet file are signed there too.
 

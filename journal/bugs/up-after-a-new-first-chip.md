@@ -1,6 +1,7 @@
 # `up` never started a fleet again once seat 0 had a new chip
 
 **How it showed.** The second `up` failed on that folder.
+An independent review found this bug.
 
 **Cause.** It repeated the founding, and expected the founder's chip to sign.
 

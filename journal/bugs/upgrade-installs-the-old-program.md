@@ -1,6 +1,7 @@
 # An upgrade could install the old program, and report success
 
 **How it showed.** The copy to one machine failed. All five boxes were reported back, and that one ran the old program.
+[A walk through the procedures](../procedures-walked.md) found this bug.
 
 **Cause.** The loop of copies ignored failures, and the machine still had the copy from its last install.
 

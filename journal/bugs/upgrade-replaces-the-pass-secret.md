@@ -1,6 +1,7 @@
 # Upgrading a gateway by the runbook replaced the pass secret
 
 **How it showed.** By reading: the section for installing and upgrading began with a line that wrote a new `passes.json`. Gateways would then have turned down every pass.
+An independent review found this bug.
 
 **Cause.** A step for a new fleet stood among those for every upgrade, and nothing checked the file.
 

@@ -2,6 +2,7 @@
 
 **How it showed.** By reading, and then in a kernel test. With the same entropy, as on a cloned machine, two accounts got the same `y`. Whoever knows the password of one can then test passwords for the other offline.
 The two tickets also had the same key, so one caller could read the other's `finish`, and send his own under that ticket.
+An independent review found this bug.
 
 **Cause.** `y`, the ticket's key and the salts were a hash of the call's entropy and a label.
 
