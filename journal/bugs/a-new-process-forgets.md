@@ -19,7 +19,7 @@ That replaces a blind warning, which also came when another device had written. 
 
 **Test.** `a_new_process_does_not_try_the_password_that_a_reset_in_doubt_has_replaced` and the next in `crates/client/tests/virtual_time/repeats.rs`, a case that all clients run, and both clients' random stories, which now leave resets in doubt across restarts.
 In TypeScript a second run of them resets to new passwords; without the fix its story 1 costs a guess.
-The last two tests in that file show 2 and 3, and are expected to fail.
+`a_typo_that_is_held_back_and_typed_again_in_a_new_process_is_one_guess` and `a_change_that_a_new_process_repeats_without_its_receipt_costs_no_guess` show 2 and 3, and are expected to fail.
 
 ## Why this protocol cannot spare the typo
 
