@@ -1,5 +1,5 @@
 //! What the ledger has learnt and the store has yet to hold: records, which are written soon, and blocks, which
-//! wait for the next *flush*. One flush is under way at a time.
+//! wait for the next *flush*. One write and one flush are under way at a time, so a slow disk builds no queue.
 //!
 //! The rule: **a block on the disk vouches for its records.** That is what lets a box acknowledge from a flushed
 //! ledger, and a rebuild resume. The host fetches what is missing, through [`Files`], and chooses when to write.
@@ -20,6 +20,9 @@ use crate::ledger::{Ledger, Put};
 #[derive(Default)]
 pub(crate) struct Storage {
     pub records: Vec<Put>,
+    /// The store may hold others that no write has been queued for.
+    are_some_held: bool,
+    pub is_writing: bool,
     pub blocks: Vec<Piece>,
     /// Bytes of log applied since the last flush.
     pub unflushed: usize,
@@ -109,9 +112,20 @@ impl Files<'_> {
     }
 
     /// It must come before any read of the record file, which would take a waiting record for a missing one.
-    pub fn write_records(&mut self) -> Option<StoreJob> {
+    pub fn hand_over_records(&mut self) -> Option<StoreJob> {
         let records = std::mem::take(&mut self.storage.records);
-        (!records.is_empty()).then(|| StoreJob(self.log(), Task::Put(records)))
+        self.storage.are_some_held |= !records.is_empty();
+        (!records.is_empty()).then(|| StoreJob(self.log(), Task::Hold(records)))
+    }
+
+    pub fn write_records(&mut self) -> Option<StoreJob> {
+        let (log, storage) = (self.log(), &mut *self.storage);
+        if storage.is_writing || (storage.records.is_empty() && !storage.are_some_held) {
+            return None;
+        }
+        (storage.is_writing, storage.are_some_held) = (true, false);
+        let records = std::mem::take(&mut storage.records);
+        Some(StoreJob(log, Task::Put(records)))
     }
 
     /// It is due for any block, for the goal, when overdue, or after `most_unflushed` bytes of log.
@@ -135,7 +149,7 @@ impl Files<'_> {
         (self.storage.unflushed, self.storage.is_overdue) = (0, false);
         let blocks = std::mem::take(&mut self.storage.blocks);
         let flush = StoreJob(self.log(), Task::Flush(blocks));
-        self.write_records().into_iter().chain([flush]).collect()
+        Vec::from_iter(self.hand_over_records().into_iter().chain([flush]))
     }
 
     /// The flush comes first, since saved tables vouch for their records as blocks do.

@@ -158,6 +158,17 @@ mod tests {
     }
 
     #[test]
+    fn held_records_cost_no_sync_and_reach_the_disk_with_a_flush_unless_they_are_overwritten() {
+        let [old, new] = [1, 2].map(|byte| Sealed([byte; Locator::LEN]));
+        let mut store = Store::new(TearingDisk::default(), context(1).keys);
+        store.run(StoreJob(0, Task::Hold(vec![(0, old), (1, old)])));
+        assert!(store.disk.files.0.is_empty() && store.held(0, 0) == Some(old));
+        store.put(0, &[(1, new)]).unwrap();
+        store.run(StoreJob(0, Task::Flush(Vec::new())));
+        assert_eq!(store.disk.files.0[RECORD_FILES[0]], [old.0, new.0].concat());
+    }
+
+    #[test]
     fn an_erased_record_stays_in_no_spare() {
         let mut disk = TearingDisk::default();
         for task in [put([0], 0xaa), put(1..50, 1), put([0], 0)] {

@@ -1,14 +1,16 @@
 //! The store: the record files and the ledger files. Nothing read from it is believed until it opens.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use super::double_write;
+use crate::base::LOGS;
 use crate::base::hardware::Disk;
 use crate::keys::Keys;
 use crate::ledger::blocks::{self, LEDGER_FILES, Piece, Written};
 use crate::ledger::chain::Head;
-use crate::ledger::record::{Locator, RECORD_FILES, Sealed, slot_offset};
+use crate::ledger::record::{Locator, RECORD_FILES, Sealed, Slot, slot_offset};
 use crate::ledger::saved::SavedTables;
 use crate::ledger::{Ledger, Put};
 
@@ -22,6 +24,8 @@ impl StoreJob {
 }
 
 pub(crate) enum Task {
+    /// They stay in memory until the next `Put` or `Flush`, which writes all that are held with one pair of syncs.
+    Hold(Vec<Put>),
     Put(Vec<Put>),
     /// Syncs the records and only then writes the blocks, so that a block on the disk vouches for its records.
     Flush(Vec<Piece>),
@@ -36,6 +40,7 @@ pub struct StoreDone(pub(crate) usize, pub(crate) io::Result<Done>);
 
 pub(crate) enum Done {
     Nothing,
+    Put,
     Flushed,
     /// With the blocks that opened, and the records that they name.
     Absorbed(Box<Ledger>, Piece, Vec<Written>),
@@ -49,6 +54,7 @@ pub(crate) enum Done {
 pub struct Store<D> {
     pub disk: D,
     keys: Arc<Keys>,
+    held: [BTreeMap<Slot, Sealed>; LOGS],
     /// After a failed write, a flush would vouch for records that are not there.
     failed: bool,
 }
@@ -58,6 +64,7 @@ impl<D: Disk> Store<D> {
         Self {
             disk,
             keys,
+            held: Default::default(),
             failed: false,
         }
     }
@@ -78,7 +85,14 @@ impl<D: Disk> Store<D> {
 
     fn perform(&mut self, log: usize, task: Task) -> io::Result<Done> {
         match task {
-            Task::Put(puts) => self.put(log, &puts).map(|()| Done::Nothing),
+            Task::Hold(puts) => {
+                self.held[log].extend(puts);
+                Ok(Done::Nothing)
+            }
+            Task::Put(puts) => {
+                self.held[log].extend(puts);
+                self.put_held(log).map(|()| Done::Put)
+            }
             Task::Flush(pieces) => self.flush(log, &pieces).map(|()| Done::Flushed),
             Task::Absorb(mut lent, mut valid) => {
                 let mut records = Vec::new();
@@ -96,7 +110,20 @@ impl<D: Disk> Store<D> {
         }
     }
 
+    /// What this slot is about to get. A read of the record file must ask here too.
+    pub fn held(&self, log: usize, slot: Slot) -> Option<Sealed> {
+        self.held[log].get(&slot).copied()
+    }
+
+    fn put_held(&mut self, log: usize) -> io::Result<()> {
+        let puts = Vec::from_iter(std::mem::take(&mut self.held[log]));
+        self.put(log, &puts)
+    }
+
     pub fn put(&mut self, log: usize, puts: &[Put]) -> io::Result<()> {
+        for (slot, _) in puts {
+            self.held[log].remove(slot);
+        }
         let piece = |run: &[Put]| Piece {
             offset: slot_offset(run[0].0),
             bytes: run.iter().flat_map(|(_, sealed)| sealed.0).collect(),
@@ -107,6 +134,7 @@ impl<D: Disk> Store<D> {
     }
 
     fn flush(&mut self, log: usize, pieces: &[Piece]) -> io::Result<()> {
+        self.put_held(log)?;
         self.disk.sync(RECORD_FILES[log])?;
         double_write::write(&mut self.disk, LEDGER_FILES[log], pieces)?;
         // What was loaded may never have been synced.

@@ -158,6 +158,7 @@ impl Replica {
     pub fn store_done(&mut self, cx: &mut Context, done: Done) {
         match done {
             Done::Nothing | Done::Saved(..) => {}
+            Done::Put => self.storage.is_writing = false,
             Done::Flushed => {
                 if let Some(flushed) = self.storage.flushed().filter(|_| self.agrees()) {
                     self.consensus.checkpoint(flushed);

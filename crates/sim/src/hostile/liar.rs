@@ -89,6 +89,7 @@ impl Liar {
         while self.lies(Lie::MeddleWithFiles) {
             let choice = self.gang().dice.below(6);
             let jobs = match choice {
+                0 if self.gang().dice.below(2) == 0 => Vec::from_iter(files.hand_over_records()),
                 0 => Vec::from_iter(files.write_records()),
                 1 | 2 => files.flush_if_due(0),
                 // The policy would go on to ask a ledger that is lent, which is one of the known panics.

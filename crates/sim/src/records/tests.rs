@@ -37,6 +37,24 @@ fn a_record_that_a_peer_calls_superseded_is_fetched_all_the_same() {
     in_calm_fleets(1, World::call_everything_superseded);
 }
 
+/// Each write takes two syncs, and the reads for clients wait behind them.
+#[test]
+fn records_wait_for_a_slow_write_and_then_share_the_next() {
+    in_calm_fleets(2048, |world| {
+        world.run_for(seconds(3))?;
+        world.process(0).store_stalls = true;
+        for account in ACCOUNTS {
+            world.call_alone(account, Op::Enroll, Manner::default())?;
+            world.run_for(BETWEEN_CHECKS)?;
+        }
+        assert!(world.process(0).store_jobs.len() <= LOGS);
+        world.process(0).store_stalls = false;
+        world.run_for(2 * BETWEEN_CHECKS)?;
+        assert!((0..LOGS).all(|log| world.lacking(0, log).is_empty()));
+        Ok(())
+    });
+}
+
 #[test]
 fn in_a_reopening_a_snapshot_does_not_displace_the_journal() {
     for delay in Delay::ALL {

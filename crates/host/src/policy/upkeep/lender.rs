@@ -43,7 +43,7 @@ impl Lender {
                     found: Bytes::new(),
                     superseded,
                 };
-                cx.queue(files.write_records());
+                cx.queue(files.hand_over_records());
                 cx.store(self.log, Task::ReadRecords(asker, wanted, reply));
             }
             _ => {}

@@ -69,7 +69,7 @@ fn perform(store: &mut Store<impl Disk>, log: usize, task: Task) -> io::Result<D
     Ok(match task {
         Task::ReadRecords(asker, wanted, mut reply) => {
             let mut found = Vec::with_capacity(wanted.len() * FOUND_BYTES);
-            for (at, sealed) in wanted.iter().zip(read_records(&store.disk, log, &wanted)) {
+            for (at, sealed) in wanted.iter().zip(read_records(store, log, &wanted)) {
                 if sealed != Sealed::ERASED {
                     found.extend(at.slot.to_le_bytes());
                     found.extend(sealed.0);
@@ -99,13 +99,16 @@ fn perform(store: &mut Store<impl Disk>, log: usize, task: Task) -> io::Result<D
 }
 
 /// One for each locator. What cannot be read counts as erased, and so as damaged.
-fn read_records(disk: &impl Disk, log: usize, locators: &[Locator]) -> Vec<Sealed> {
+fn read_records(store: &Store<impl Disk>, log: usize, locators: &[Locator]) -> Vec<Sealed> {
     let mut records = Vec::with_capacity(locators.len());
     for run in locators.chunk_by(|a, b| a.slot.checked_add(1) == Some(b.slot)) {
-        let bytes = disk.read(RECORD_FILES[log], run[0].offset(), run.len() * Locator::LEN);
+        let bytes = (store.disk).read(RECORD_FILES[log], run[0].offset(), run.len() * Locator::LEN);
         let slots = bytes.as_deref().unwrap_or_default().chunks(Locator::LEN);
         let erased = std::iter::repeat(Sealed::ERASED);
         records.extend(slots.map(Sealed::from_slice).chain(erased).take(run.len()));
+    }
+    for (at, record) in locators.iter().zip(&mut records) {
+        *record = store.held(log, at.slot).unwrap_or(*record);
     }
     records
 }
@@ -128,7 +131,7 @@ fn take_records(
             .map(|&[a, b, c, d, sealed @ ..]| (Slot::from_le_bytes([a, b, c, d]), Sealed(sealed)))
             .collect(),
         None => (wanted.iter().map(|at| at.slot))
-            .zip(read_records(&store.disk, log, &wanted))
+            .zip(read_records(store, log, &wanted))
             .filter(|(_, sealed)| *sealed != Sealed::ERASED)
             .collect(),
     };
@@ -149,7 +152,7 @@ fn check_records(
     log: usize,
     locators: &[Locator],
 ) -> io::Result<Vec<Locator>> {
-    let (records, mut damaged) = (read_records(&store.disk, log, locators), Vec::new());
+    let (records, mut damaged) = (read_records(store, log, locators), Vec::new());
     let mut erasures = Vec::new();
     for (locator, sealed) in locators.iter().zip(records) {
         if locator.version != NO_VERSION {
