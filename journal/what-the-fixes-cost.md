@@ -13,3 +13,17 @@ The workload was `workloads/peak.toml`, cut to 30 s, with `--boxes-per-site 3 --
 No call failed, and no run had a violation. By medians the wait is 1 ms longer, and the CPU 10% more. We keep the fixes.
 
 This says nothing of 45 boxes, of peak, of TPMs or of disks with slow syncs, where the added syncs would count for more.
+
+## In a flood
+
+`4d1ed8c` and `5277056`, before and after [the later fixes to admission](bugs/copies-outrank-people.md), ran by turns on such a machine. The workload was `workloads/flood.toml`, cut to 30 s,
+with `--rate-scale 0.1 --account-scale 0.004`: 45 boxes, and 30,000 hostile calls a second, of which the generator could send about 17,700.
+
+| | before | after |
+|---|---|---|
+| p50, ms | 113, 107, 109 | 147, 106, 106 |
+| p99, ms | 239, 200, 213 | 332, 193, 196 |
+| p99 of the attacked accounts' owners, ms | 273, 236, 258 | 368, 204, 206 |
+| boxes' CPU for each honest try, µs | 2,602, 2,310, 2,478 | 2,981, 2,279, 2,390 |
+
+No recovery failed. The machine was virtual, and in the first pair its cores waited for their host 12% and 18% of the time. So this shows no cost. It does not show full boxes: they used 7 to 10 of the 32 cores.

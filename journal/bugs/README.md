@@ -75,6 +75,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [Three failed routes stopped the whole vault](partial-partition.md)
 - [A follower answered through a dead relay for ever](snapshot-ack-lost.md)
 - [Slow syncs caused endless elections](slow-disks.md)
+- [With slow syncs, new records queued for ever and right passwords were refused](slow-syncs-queue-records.md)
 - [A leader that lagged was never replaced](lagging-leader.md)
 - [When every link was late, every leader stepped down](all-links-late.md)
 - [When every disk was slow, leaders passed their logs round](futile-handovers.md)

@@ -21,7 +21,7 @@ A `common` finish waits for logs that are behind as an `open` does. While all bo
 The mark takes a sealed ticket's last byte, which clients do not read, and a token's fingerprint in it is two bytes shorter. An older gateway's calls are only `common` more often.
 
 `local_flood.py` ran on 45 boxes, at a hundredth of `flood.toml`, on 8 cores of a machine with a load of 170 to 310. Only the first row is a release build, and the generator dropped many hostile calls, so this shows no cost exactly.
-The review below has release builds. Waits in a flood are longer, and by how much needs a run on a quiet machine.
+The review below has release builds, and [an idle machine](../what-the-fixes-cost.md#in-a-flood) showed no cost while the boxes had CPU to spare.
 
 | | cores that the boxes got | recoveries that failed | p50, p99 in ms | the audit's violations |
 |---|---|---|---|---|
