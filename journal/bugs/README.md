@@ -23,6 +23,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A quiet box kept erased records in its journal](journal-keeps-erased-records.md)
 - [A right guess could make a box multiply the identity](right-guess-multiplies-the-identity.md)
 - [A box's `y` came from entropy alone](y-from-entropy-alone.md)
+- [A repair heard `changed`, and the record kept its wrong pepper](repair-counts-before-a-reset.md)
 - [A try under another account's old ticket heard `locked`](borrowed-ticket-hears-locked.md)
 
 ## Clients
@@ -101,6 +102,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A reset in doubt could outlast one that was under way beside it](joined-reset-is-outlasted.md)
 - [The loser of two changes of password ended `unknown`](rival-password-change.md)
 - [A call that raced an erasure ended `unknown`](overtaken-by-erase.md)
+- [A repeated reset on an erased account never got an answer](stale-reset-never-ends.md)
 - [Two wrong tries could report the same count](recalled-try-shares-a-count.md)
 - [A call could lose every race on an account that others kept rewriting](writes-that-lose-every-race.md)
 - [Calls that race a write can reach their deadline while commits take a second](rivals-outwait-their-deadline.md) \*

@@ -9,6 +9,7 @@ use ed25519_dalek::SigningKey;
 use hushvault_protocol::envelope::{FleetKey, Unsealer};
 use hushvault_protocol::exchange::Share;
 use hushvault_protocol::reset::ResetId;
+use hushvault_protocol::wire::NewRecord;
 use hushvault_protocol::{AccountId, EnrollmentId, FleetId, public_bytes, secret_bytes};
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
@@ -197,6 +198,12 @@ impl Keys {
     /// Likewise for a reset. The label keeps it apart from an enrollment with the same id.
     pub(crate) fn reset(&self, account: AccountHash, id: &ResetId) -> TryId {
         self.name(account, &[b"reset", &id.0[..]].concat())
+    }
+
+    /// All of a reset's record that decides which resets may follow it: its key, its pepper and its cost.
+    pub(crate) fn reset_key(&self, account: AccountHash, new: &NewRecord) -> TryId {
+        let terms = ("reset key", &new.reset_check, new.pepper_check, new.cost);
+        self.name(account, &Zeroizing::new(crate::base::encode(&terms)))
     }
 
     fn name(&self, account: AccountHash, bytes: &[u8]) -> TryId {

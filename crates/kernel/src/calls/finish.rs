@@ -1,7 +1,6 @@
 //! The second call: a try, or a write. Each becomes a command that is harmless to repeat.
 
 use hushvault_protocol::exchange::{Binding, BoxReply, WrappedKey};
-use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::wire::{
     Aim, Answer, Enroll, Finish, MAX_EARLIER, NewRecord, Objection, Reset, Try,
 };
@@ -27,6 +26,7 @@ pub(super) fn start(mut line: Line, mut ticket: Ticket, finish: Finish, current:
     };
     line.has_waited = ticket.precedence == Precedence::HasWaited;
     let (keys, account) = (&*line.keys, ticket.account);
+    let recall = |id| Ok((Operation::Read(Read::Recall(id)), Waiting::Answer));
     let request = match (finish, ticket.record.take()) {
         (Finish::Try(_) | Finish::Reset(_), None)
         | (Finish::Enroll(_) | Finish::Delete, Some(_)) => Err(Objection::OtherTicket),
@@ -34,10 +34,9 @@ pub(super) fn start(mut line: Line, mut ticket: Ticket, finish: Finish, current:
             Err(Objection::OtherTicket)
         }
         // Its try may have been counted while the ticket was current, and the person must hear of that.
-        (Finish::Try(typed), _) if !current => Ok((
-            Operation::Read(Read::Recall(keys.try_id(account, &typed.share))),
-            Waiting::Answer,
-        )),
+        (Finish::Try(typed), _) if !current => recall(keys.try_id(account, &typed.share)),
+        // Its phone can get no later ticket once the record has been erased.
+        (Finish::Reset(new), _) if !current => recall(keys.reset(account, &new.id)),
         _ if !current => return line.answer(Answer::Again),
         (Finish::Try(typed), Some(opened)) => attempt(keys, ticket, *opened, typed),
         (Finish::Reset(new), Some(opened)) => reset(keys, ticket, &opened, new),
@@ -141,7 +140,7 @@ fn reset(
 ) -> Result<(Operation, Waiting), Objection> {
     let (account, version) = (ticket.account, opened.version);
     let keeps_key = reset.record.reset_check.accepts(&reset.secret);
-    let key = keeps_key.then(|| keys.reset(account, &ResetId(*reset.secret.check().expose())));
+    let key = keeps_key.then(|| keys.reset_key(account, &reset.record));
     let of = Milestone { account, version };
     let earliest = ticket.precedence.earliest(version);
     let id = keys.reset(account, &reset.id);

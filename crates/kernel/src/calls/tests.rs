@@ -238,6 +238,15 @@ impl Scene {
         }
     }
 
+    fn resetting(&self, ticket: &envelope::Ticket, record: NewRecord) -> SealedCall {
+        let reset = Reset {
+            id: ResetId([1; _]),
+            secret: BackupKey::new([5; 32]).reset_secret(&self.binding()),
+            record,
+        };
+        ticket.seal(&Finish::Reset(reset), rand::random())
+    }
+
     fn finishing(&self, opened: &Opened, typed: &exchange::Prover) -> SealedCall {
         opened
             .ticket
@@ -298,12 +307,10 @@ fn a_reset_names_its_key_to_the_line_only_if_it_keeps_it_and_has_waited_only_if_
     let scene = Scene::new();
     let resetting = |ticket: &envelope::Ticket, key| {
         let (key, binding) = (BackupKey::new([key; 32]), scene.binding());
-        let reset = Reset {
-            id: ResetId([1; _]),
-            secret: BackupKey::new([5; 32]).reset_secret(&binding),
-            record: NewRecord::new(&binding, &password(RIGHT), COST, None, &key),
-        };
-        ticket.seal(&Finish::Reset(reset), rand::random())
+        scene.resetting(
+            ticket,
+            NewRecord::new(&binding, &password(RIGHT), COST, None, &key),
+        )
     };
     let ticket = scene.opened().ticket;
     let named = |key| match operation(scene.deliver(&resetting(&ticket, key).bytes)) {
@@ -337,6 +344,34 @@ fn a_reset_names_its_key_to_the_line_only_if_it_keeps_it_and_has_waited_only_if_
         [&*ticket, &*waited, &*handed_on].map(after_its_version),
         [1, 0, 0]
     );
+}
+
+/// No phone resets a record that has another pepper, or lowers a cost. So neither reset could follow the other.
+#[test]
+fn resets_with_another_pepper_or_cost_do_not_stand_for_each_other() {
+    let scene = Scene::new();
+    let (ticket, cheaper) = (scene.opened().ticket, Stretching { passes: 3, ..COST });
+    let [one, same, other] = [(1, COST), (2, COST), (1, cheaper)].map(|(number, cost)| {
+        let record = NewRecord {
+            cost,
+            ..scene.record(number)
+        };
+        match operation(scene.deliver(&scene.resetting(&ticket, record).bytes)) {
+            Operation::Reset(resetting) => resetting.key,
+            _ => panic!("the call is not a reset"),
+        }
+    });
+    assert!(one == same && one != other);
+
+    let [right, wrong] = [1, 2].map(|byte| {
+        let pepper_check = Some(PepperCheck([byte; _]));
+        let record = NewRecord {
+            pepper_check,
+            ..scene.record(1)
+        };
+        scene.keys.reset_key(scene.keys.hash(&ana()), &record)
+    });
+    assert_ne!(right, wrong);
 }
 
 #[test]
@@ -497,6 +532,8 @@ fn a_ticket_from_another_era_or_long_ago_compares_nothing_but_still_asks_what_be
         record: scene.record(3),
     });
     let enroll = scene.write_ticket().seal(&enroll, rand::random());
+    let reset = scene.resetting(&opened.ticket, scene.record(3));
+    let reset_id = scene.keys.reset(scene.keys.hash(&ana()), &ResetId([1; _]));
     for later in [
         Scene {
             era: scene.era + 1,
@@ -507,9 +544,11 @@ fn a_ticket_from_another_era_or_long_ago_compares_nothing_but_still_asks_what_be
             ..Scene::new()
         },
     ] {
-        assert!(
-            matches!(operation(later.deliver(&finish.bytes)), Operation::Read(Read::Recall(id)) if id == try_id)
-        );
+        for (call, own) in [(&finish, try_id), (&reset, reset_id)] {
+            assert!(
+                matches!(operation(later.deliver(&call.bytes)), Operation::Read(Read::Recall(id)) if id == own)
+            );
+        }
         assert!(matches!(
             answer(&enroll, later.deliver(&enroll.bytes)),
             Answer::Again

@@ -177,7 +177,7 @@ pub(crate) struct Write {
     pub id: TryId,
     /// Of the ticket that its phone has answered.
     pub version: Version,
-    /// Names the backup key, if the write is a reset that has shown it and keeps it.
+    /// Names the backup key, the pepper and the cost, if the write is a reset that has shown that key and keeps it.
     pub key: Option<TryId>,
     /// It counts as before no earlier version, which may have taken effect before a repeat of its call began.
     pub earliest: Version,

@@ -4,7 +4,8 @@
 //! slowest phone would lose every time. So a write that cannot go ahead takes a *place* through the home log, where
 //! all boxes see the same order, and each version is the *turn* of the first in line.
 //!
-//! Resets may come faster than they settle. Those with one key share a turn, and most of them need never be stored.
+//! Resets may come faster than they settle. Those with one key, pepper and cost share a turn, and most of them
+//! need never be stored.
 //!
 //! No ruling depends on a line, and none is saved. A box only holds its own callers back by it, and not for long.
 //! So a line that is lost, full or out of step with other boxes' makes a race, and the lanes and step 1 decide that.
@@ -186,10 +187,14 @@ impl Ledger {
 }
 
 impl Waiter {
-    /// A repeat has the id of the call that took the place, but began later.
+    /// A repeat has the id of the call that took the place, but began later. It may have another pepper or cost.
     fn renewed_by(self, write: Write) -> Self {
-        let before = self.before.max(write.earliest);
-        Self { before, ..self }
+        let (before, key) = (self.before.max(write.earliest), write.key);
+        Self {
+            before,
+            key,
+            ..self
+        }
     }
 }
 

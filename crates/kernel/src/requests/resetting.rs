@@ -13,7 +13,7 @@ pub struct Resetting {
     pub id: TryId,
     /// There is none if that record holds another key.
     pub change: Option<Change>,
-    /// Names that key, if the new record holds it too.
+    /// Names that key with the new record's pepper and cost, if that record holds it too.
     pub key: Option<TryId>,
     /// The first version that it may count as just before. Its id may have been in line for an earlier call.
     pub earliest: Version,

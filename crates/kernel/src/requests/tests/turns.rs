@@ -264,6 +264,20 @@ fn a_reset_that_is_repeated_does_not_count_as_before_one_that_came_before_the_re
     assert!(phones.is_done(2));
 }
 
+/// Its credentials were renewed with another pepper, or its ticket showed a dearer cost.
+#[test]
+fn a_reset_in_line_is_judged_by_the_key_that_its_latest_finish_names() {
+    let mut phones = Phones::new();
+    phones.reset(1, 1, 7);
+    phones.reset(2, 1, 7);
+    phones.run(ROUND);
+    phones.reset(1, 2, 7);
+    assert_eq!(phones.run(ROUND), [(1, Changed)]);
+    phones.reset(3, 2, 7);
+    phones.reset(2, 2, 8);
+    assert!(!phones.run(2 * ROUND).contains(&(2, Changed)));
+}
+
 /// A repeat whose `open` hears `no_account` sends its first call's `finish` again.
 #[test]
 fn a_reset_that_is_repeated_after_an_erasure_does_not_count_as_before_one_that_was_erased() {

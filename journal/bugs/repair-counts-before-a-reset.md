@@ -1,0 +1,14 @@
+# A repair heard `changed`, and the record kept its wrong pepper
+
+**How it showed.** A record had a wrong pepper. One device repaired it while another, whose credentials were still wrong, reset its password. Both heard `changed`.
+Afterwards the repair's password was `denied`, and only the wrong pepper gave the key: in 41 of 60 such races. An independent tester of the promises found it.
+
+**Cause.** A reset that loses a race [may count as just before the winner](writes-that-lose-every-race.md), and is then never stored. That holds only if the winner could have followed it. The line compared their backup keys alone.
+But no phone resets a record that has another pepper, and none lowers a record's cost.
+
+**Fix.** Two resets stand for each other only if their records have the same key, pepper check and cost. A reset in line is judged by what its latest `finish` names, since a repeat may have new credentials, or a dearer cost.
+
+**Cost.** Resets that differ in those take turns, as other writes do. No format changed.
+
+**Test.** `resets_with_another_pepper_or_cost_do_not_stand_for_each_other` in `crates/kernel/src/calls/tests.rs`, and `a_reset_in_line_is_judged_by_the_key_that_its_latest_finish_names` in `requests/tests/turns.rs`.
+In the tester's script all 60 repairs now hold.
