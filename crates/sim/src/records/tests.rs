@@ -364,6 +364,26 @@ fn a_box_that_is_catching_up_does_not_report_superseded_records_as_unavailable()
     });
 }
 
+/// Nobody can supply those records, and a leader behind a detour cannot say so.
+#[test]
+fn a_box_gets_its_seat_though_its_snapshot_names_erased_records_and_a_route_is_down() {
+    in_calm_fleets(2048, |world| {
+        let accounts = world.enroll_some()?;
+        world.kill(0);
+        world.empty_disk(0);
+        let log = world.keys.hash(&account_id(accounts[0])).home();
+        world.run_for(seconds(5))?;
+        let leader = usize::from(says(world, 1).logs[log].leader.unwrap());
+        world.network.cut(&[(0, leader), (leader, 0)]);
+        world.start(0)?;
+        world.process(0).store_stalls = true;
+        world.run_for(seconds(5))?;
+        lock(world, &accounts, 1)?;
+        world.process(0).store_stalls = false;
+        world.demand("it has no seat", World::all_ready)
+    });
+}
+
 /// Three boxes commit what two miss, and only the log's leader stores it. If `is_damaged`, its ledger file is then
 /// cut short. The other two restart with their disks as they are, and the two that lag come back.
 fn leave_a_block_to_the_leader(world: &mut World, is_damaged: bool) -> Checked<Vec<usize>> {
