@@ -340,6 +340,15 @@ def a_write_that_is_repeated_with_new_credentials_and_at_a_new_cost_hears_its_re
 
 
 @case
+def a_write_that_is_made_again_does_not_claim_a_record_that_the_phone_has_seen_gone(stage):
+    stage.enroll()
+    hold_back(stage, "replace_key", PASSWORD, NEW_KEY).release()
+    same(stage.fleet.rust("erase", stage.name, password=PASSWORD), "erased")
+    stage.expect("no_account", "status")
+    stage.expect("unknown earlier_change", "replace_key", PASSWORD, NEW_KEY)
+
+
+@case
 def a_receipt_tells_a_new_phone_what_became_of_a_write(stage):
     stage.enroll()
     for outcome, *request in [("wrong 9", "erase", TYPO), ("changed", "reset_password", stage.key, PASSWORD), *WRITES]:
@@ -356,6 +365,17 @@ def a_receipt_tells_a_new_phone_what_became_of_a_write(stage):
         stage.new_phone()
         stage.expect(outcome, "resume", receipt)
     stage.expect("enrolled 9", "enroll", PASSWORD, stage.key)
+
+
+@case
+def a_receipt_does_not_answer_for_a_later_change_that_never_left(stage):
+    stage.enroll()
+    relay = hold_back(stage, "replace_key", PASSWORD, NEW_KEY)
+    relay.tamper = lose
+    assert stage.phone.ask("change_password", PASSWORD, NEW_PASSWORD).split()[0] in ("unknown", "refused")
+    relay.release()
+    stage.new_phone()
+    stage.expect("unknown earlier_change", "resume", stage.phone.ask("receipt"))
 
 
 @case

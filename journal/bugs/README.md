@@ -28,6 +28,8 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 
 ## Clients
 
+- [A repeated write claimed a record that the phone had seen go](repeat-claims-a-record-that-is-gone.md)
+- [A receipt answered for another call](receipt-answers-for-another-call.md)
 - [A wrong pepper passed the check, and the right password was counted wrong](a-wrong-pepper-passes.md)
 - [An old fleet file lowered a record's cost](an-old-file-lowers-the-cost.md)
 - [A repeated change cost a guess in the Rust client](rust-repeated-change-costs-a-guess.md)

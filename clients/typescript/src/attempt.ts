@@ -29,6 +29,8 @@ export class Attempt {
   inDoubt = 0;
   /** Another write has left the phone since this one did, and may have replaced its record. */
   isFollowed = false;
+  /** The app has made another call since it left, and so may know that its record is gone. */
+  isDated = false;
   /** The lowest version that it may have replaced. */
   #lowestVersion?: number;
 
@@ -78,7 +80,12 @@ export class Attempt {
 
   /** The record is at `version` and this has had no effect, so whatever it does comes after all writes so far. */
   foundUnseenAt(version: number): void {
-    [this.isFollowed, this.#lowestVersion] = [false, version];
+    [this.isFollowed, this.isDated, this.#lowestVersion] = [false, false, version];
+  }
+
+  /** It has taken effect, and the account is now at `version`. Whether another write may have come after it. */
+  mayBeReplacedAt(version: number): boolean {
+    return version > (this.deed.kind === "enroll" ? this.deed.version : this.#lowestVersion!) + 1;
   }
 
   get purpose(): "exchange" | "write" {

@@ -22,8 +22,28 @@ export class Doubts {
     return [...this.#entries];
   }
 
+  get hasLatest(): boolean {
+    return this.#entries.some(({ isLatest }) => isLatest);
+  }
+
+  /** The app has asked for a write that is none of the entries. */
+  unmark(): void {
+    for (const entry of this.#entries) entry.isLatest = false;
+  }
+
   attemptFor({ whole }: Intent): Attempt | undefined {
     return this.#attempts.find(({ intent }) => intent.whole === whole)?.attempt;
+  }
+
+  /** The app makes a call. A status and a resumption have no intent. */
+  begins(intent?: Intent): void {
+    for (const other of this.#attempts) other.attempt.isDated ||= other.intent.whole !== intent?.whole;
+  }
+
+  /** A reset that lost a race is done, though it made no version and its password is not in force. */
+  foundWrong({ current }: Intent): void {
+    for (const { intent, attempt } of this.#attempts)
+      attempt.isFollowed ||= attempt.deed.kind === "reset" && intent.next === current;
   }
 
   /** This `Finish` is about to leave, for the first time or again. */
@@ -32,7 +52,7 @@ export class Doubts {
     this.forget(attempt);
     if (attempt.writes) {
       for (const other of this.#attempts) other.attempt.follow(sealed);
-      for (const entry of this.#entries) entry.isLatest = false;
+      this.unmark();
     }
     this.#attempts = [...this.#attempts, { intent, attempt }].slice(-MOST_ATTEMPTS);
     if (attempt.entry) this.#entries = [...this.#entries, attempt.entry].slice(-MOST_ENTRIES);
@@ -40,7 +60,7 @@ export class Doubts {
 
   /** Adds what an earlier process left. */
   adopt(entries: Entry[]): void {
-    const hasLatest = this.#entries.some(({ isLatest }) => isLatest);
+    const { hasLatest } = this;
     const lacking = entries
       .filter(({ share }) => !this.#entries.some((own) => equalBytes(own.share, share)))
       .map((entry) => ({ ...entry, isLatest: entry.isLatest && !hasLatest }));

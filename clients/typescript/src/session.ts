@@ -1,7 +1,7 @@
 // Section 9 of docs/protocol.md: the rules that keep the promises, whatever the gateways do.
 
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { Attempt, fromTrueFleet, type Sealed, type Try } from "./attempt.js";
 import type { Call } from "./call.js";
 import { Courier } from "./courier.js";
@@ -111,6 +111,7 @@ export class Session {
   }
 
   async status(call: Call): Promise<Outcome> {
+    this.#doubts.begins();
     const answer = await this.#tickets.open("status", this.#credentials, call).catch(toFailure);
     return "guessesLeft" in answer
       ? { result: "active", guessesLeft: answer.guessesLeft }
@@ -123,7 +124,10 @@ export class Session {
   }
 
   async resume(entries: Entry[], call: Call): Promise<Outcome> {
+    this.#doubts.begins();
     this.#doubts.adopt(entries);
+    // A receipt without the latest write cannot show that it had no effect. It may have been an enrollment.
+    const staysInDoubt = !this.#doubts.hasLatest;
     try {
       for (const entry of this.#doubts.entries.reverse()) {
         const fate = await this.#tickets.recall(entry, this.#credentials, call);
@@ -132,13 +136,14 @@ export class Session {
           throw new Stop("not_yet");
         }
         this.#doubts.strike(entry, fate.kind === "changed");
-        if (fate.kind === "changed" && !entry.isLatest) return toFailure(new Stop("earlier_change"));
+        if (fate.kind === "changed" && !entry.isLatest)
+          return toFailure(new Stop("earlier_change"), staysInDoubt);
         if (fate.kind === "changed")
           return this.#wrote({ result: entry.kind === "erase" ? "erased" : "changed" });
         if (fate.kind === "wrong" && entry.isLatest)
           return { result: "wrong", guessesLeft: fate.guessesLeft };
       }
-      return toFailure(this.#warning());
+      return toFailure(this.#warning(), staysInDoubt);
     } catch (error) {
       return this.#failed(error, true);
     }
@@ -148,6 +153,7 @@ export class Session {
     const { pepper } = this.#credentials;
     const intent = intentOf(request, pepper);
     const isInDoubt = () => this.#doubts.attemptFor(intent) !== undefined;
+    this.#doubts.begins(intent);
     // An older ticket could pass it off as earlier than a reset that ended before it, whose password would then stay.
     if (request.name === "reset" || request.name === "repair") this.#tickets.drop();
     try {
@@ -162,6 +168,11 @@ export class Session {
   async #run(run: Run): Promise<Outcome> {
     const { request } = run;
     let attempt = this.#doubts.attemptFor(run.intent);
+    // It may be cut off before its write leaves, and `resume` must not then give it another's result.
+    if (request.name !== "recover" && (!attempt || attempt.isDated) && this.#doubts.hasLatest) {
+      this.#doubts.unmark();
+      await run.call.race(this.#handOverReceipt());
+    }
     for (;;) {
       attempt ??= request.attempt(await this.#stretchWhileOpening(run));
       const ending = await this.#settle(attempt, run);
@@ -179,6 +190,10 @@ export class Session {
         return ending;
       }
     }
+  }
+
+  async #handOverReceipt(): Promise<void> {
+    if (this.receipt) await this.settings.onReceipt?.(this.receipt);
   }
 
   async #stretchWhileOpening(run: Run): Promise<Passwords> {
@@ -248,18 +263,19 @@ export class Session {
       [resent, run.finishes] = [undefined, run.finishes + 1];
       const answer = await this.#courier.deliver(sealed.call, this.#credentials, run.call, async () => {
         this.#doubts.leaves(run.intent, attempt, sealed);
-        if (attempt.writes && this.receipt) await this.settings.onReceipt?.(this.receipt);
+        if (attempt.writes) await this.#handOverReceipt();
       });
       if (deed.kind === "enroll" && answer.kind === "vacant" && answer.version > deed.version) {
         // Every copy so far names an earlier version, and versions only rise.
         [deed.version, attempt.inDoubt] = [answer.version, 0];
+        attempt.foundUnseenAt(answer.version);
         this.#doubts.forget(attempt);
         continue;
       }
       // This speaks for one `Finish` alone. An earlier one, under another ticket, may have done more.
       if (deed.kind === "try" && answer.kind === "no_account" && attempt.inDoubt > 1)
         return this.#overtaken(attempt, run);
-      const outcome = this.#take(attempt, answer);
+      const outcome = await this.#take(attempt, answer, run);
       if (outcome) return outcome;
       this.#tickets.drop();
       if (answer.kind === "exchange" && answer.version > (sealed.version ?? Infinity)) {
@@ -332,9 +348,9 @@ export class Session {
     if (fate.kind === "wrong" && !run.isRepeat) {
       // That is the present count, which another try may have been told. The `Finish` hears the one that it left.
       const own = await this.#courier.deliver(attempt.last!.call, this.#credentials, run.call);
-      if (own.kind === "wrong") return this.#take(attempt, own);
+      if (own.kind === "wrong") return this.#take(attempt, own, run);
     }
-    if (fate.kind !== "unseen") return this.#take(attempt, fate);
+    if (fate.kind !== "unseen") return this.#take(attempt, fate, run);
     if (fate.version <= attempt.last!.version! || attempt.deed.kind === "reset")
       return void attempt.foundUnseenAt(fate.version);
     return this.#bury(attempt, run);
@@ -372,7 +388,14 @@ export class Session {
     return false;
   }
 
-  #take(attempt: Attempt, answer: Answer): Outcome | undefined {
+  async #take(attempt: Attempt, answer: Answer, run: Run): Promise<Outcome | undefined> {
+    // The app may mean this as a new request, having seen that another device has undone the first.
+    if (attempt.isDated && !attempt.isFollowed && (answer.kind === "changed" || answer.kind === "enrolled")) {
+      const unused = { kind: "reset", share: randomBytes(16) } as const;
+      const now = await this.#tickets.recall(unused, this.#credentials, run.call);
+      attempt.isFollowed = now.kind !== "unseen" || attempt.mayBeReplacedAt(now.version);
+    }
+    if (answer.kind === "wrong") this.#doubts.foundWrong(run.intent);
     const outcome = this.#read(attempt, answer);
     if (outcome) this.#doubts.forget(attempt);
     return outcome;

@@ -159,6 +159,44 @@ test("a reset that the app has heard of does not answer for a later one", async 
   assert.equal(await phone.ask((account) => account.recover(NEW)), "key 10");
 });
 
+test("a write that is made again after another call does not claim a record that is gone", async () => {
+  const reset: Request = (account) => account.resetPassword(KEY, NEW);
+  for (const [request, result] of [...WRITES, [reset, "changed"] as const]) {
+    for (const isReplaced of [false, true]) {
+      const phone = new Phone();
+      await phone.doubt(request, "lose", request === reset ? isFinish : isWritingTry);
+      if (isReplaced) phone.vault.store("medlar-row-9", KEY);
+      await phone.ask((account) => account.status());
+      assert.equal(await phone.ask(request), isReplaced ? "unknown earlier_change" : result);
+      assert.equal(phone.vault.guessesLeft, 10);
+    }
+  }
+});
+
+test("an enrollment that is made again after no_account is enrolled only if the key is stored", async () => {
+  const enroll: Request = (account) => account.enroll(OLD, KEY);
+  for (const how of ["lose", "hold"] as const) {
+    const phone = new Phone();
+    [phone.vault.record, phone.vault.version] = [undefined, 0];
+    await phone.doubt(enroll, how, isFinish);
+    if (how === "lose") [phone.vault.record, phone.vault.version] = [undefined, 2];
+    assert.equal(await phone.ask((account) => account.status()), "no_account");
+    if (how === "lose") assert.equal(await phone.ask(enroll), "unknown overtaken");
+    assert.deepEqual([await phone.ask(enroll), phone.vault.keyUnder(OLD)], ["enrolled 10", KEY]);
+  }
+});
+
+test("a reset whose password was found wrong does not answer for a later one", async () => {
+  const phone = new Phone();
+  const reset: Request = (account) => account.resetPassword(KEY, NEW);
+  await phone.doubt(reset, "lose", isFinish);
+  // Racing resets take effect together, and make one version.
+  phone.vault.store("medlar-row-9", KEY).version--;
+  assert.equal(await phone.ask((account) => account.recover(NEW)), "wrong 9");
+  assert.deepEqual([await phone.ask(reset), await phone.ask(reset)], ["unknown earlier_change", "changed"]);
+  assert.deepEqual(phone.vault.keyUnder(NEW), KEY);
+});
+
 /** One copy takes effect, and another is answered after a reopening. The next `Finish` gets no answer. */
 async function sendAResetUnderTheVersionThatItMade(phone: Phone): Promise<void> {
   const said = await phone.ask(
@@ -233,6 +271,37 @@ test("a new process learns from a receipt what a write did", async () => {
     assert.equal(await phone.ask(resume), "unknown not_yet");
     phone.vault.serve(phone.held[0]!);
     assert.deepEqual([await phone.ask(resume), phone.account.receipt], [result, undefined]);
+  }
+});
+
+test("a receipt does not answer for a later call that has no entry in it", async () => {
+  const laterCalls: Request[] = [
+    (account) => account.changePassword(OLD, "medlar-row-9"),
+    (account) => account.enroll(OLD, KEY),
+    (account) => account.delete(),
+  ];
+  for (const later of laterCalls) {
+    for (const obstacle of ["earlier_change", "overtaken"]) {
+      const phone = new Phone();
+      await phone.doubt(change, "hold");
+      await phone.doubt(later, "hold", isFinish);
+      assert.equal(phone.account.receipt, phone.receipt);
+      obstacle === "overtaken" ? phone.vault.store(NEW, KEY) : phone.vault.serve(phone.held[0]!);
+      phone.restart();
+      assert.equal(await phone.ask((account) => account.resume(phone.receipt!)), `unknown ${obstacle}`);
+    }
+  }
+});
+
+test("a receipt answers for a repeat that was cut off only if no other call came between", async () => {
+  const replace: Request = (account) => account.replaceKey(OLD, NEW_KEY);
+  for (const result of ["changed", "unknown earlier_change"]) {
+    const phone = new Phone();
+    await phone.doubt(replace, "lose");
+    if (result !== "changed") await phone.doubt((account) => account.erase(OLD), "lose");
+    await phone.doubt(replace, "hold", () => true);
+    phone.restart();
+    assert.equal(await phone.ask((account) => account.resume(phone.receipt!)), result);
   }
 });
 

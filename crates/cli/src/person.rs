@@ -420,6 +420,13 @@ impl fmt::Display for Ended {
                 "\nA change is not settled, and to repeat it blindly could cost a guess. \
                 Run the same command with --after {receipt}"
             ),
+            // The password may be another now.
+            (
+                None,
+                Outcome::Unknown {
+                    reason: Obstacle::EarlierChange | Obstacle::Overtaken,
+                },
+            ) => Ok(()),
             (None, Outcome::Unknown { .. }) => write!(
                 f,
                 "\nYou may run this again. \

@@ -20,7 +20,7 @@ export type Entry = {
   earliest: number;
   /** Or a reset's id. */
   share: Uint8Array;
-  /** No other write has left the phone since. */
+  /** The app has asked for no other write since. */
   isLatest: boolean;
 };
 

@@ -112,8 +112,8 @@ impl Account {
         self.tell = Some(Box::new(tell));
     }
 
-    /// `keep` gets a receipt before a change, reset or erasure leaves the phone, and must have stored it when it returns.
-    /// With it a later process can [`resume`](Self::resume). It holds no secret.
+    /// `keep` gets a receipt before a change, reset or erasure leaves the phone, and again when another write begins.
+    /// It must have stored it when it returns. With it a later process can [`resume`](Self::resume). It holds no secret.
     // It spares a guess when the app restarts in the middle of a change, a gain that was not measured. It is off
     // because only the app can store a receipt. Set it on every screen that changes, resets or erases. See
     // journal/bugs/cli-says-to-repeat-a-change.md.

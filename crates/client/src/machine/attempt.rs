@@ -24,6 +24,8 @@ pub struct Attempt {
     pub first_version: Option<Version>,
     /// Another write has left the phone since this one did, and may have replaced its record.
     pub is_followed: bool,
+    /// The app has made another call since it left, and so may know that its record is gone.
+    pub is_dated: bool,
 }
 
 pub enum Deed {
@@ -57,6 +59,7 @@ impl Attempt {
             version: 0,
             first_version: None,
             is_followed: false,
+            is_dated: false,
         }
     }
 
@@ -102,6 +105,15 @@ impl Attempt {
     pub fn is_outdated_by(&self, record: &Record) -> bool {
         matches!(self.deed, Deed::Try { cost, only_from, .. }
             if cost != record.cost || only_from.is_some_and(|version| version != record.version))
+    }
+
+    /// It has taken effect, and the account is now at this version. Whether another write may have come after it.
+    pub fn may_be_replaced_at(&self, version: Version) -> bool {
+        let replaced = match &self.deed {
+            Deed::Enroll(enroll) => enroll.version,
+            _ => self.first_version.unwrap_or(self.version),
+        };
+        version.saturating_sub(replaced) > 1
     }
 
     /// A box has said that the record of this version holds the same key.

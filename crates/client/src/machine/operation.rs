@@ -227,6 +227,11 @@ impl Operation {
         }
     }
 
+    pub fn writes(&self) -> bool {
+        use Goal::{Prepare, Recover, Resume, Status};
+        !matches!(self.goal, Prepare | Recover | Status | Resume)
+    }
+
     pub fn tries_a_password(&self) -> bool {
         self.passwords[Field::Current as usize].is_some()
     }

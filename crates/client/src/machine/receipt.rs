@@ -24,7 +24,7 @@ pub enum Kind {
 #[derive(Clone, Copy)]
 pub struct Entry {
     pub kind: Kind,
-    /// No other write has left the phone since, so this is the one that the app asks about.
+    /// The app has asked for no other write since, so this is the one that it asks about.
     pub is_latest: bool,
     /// The highest that it was sent against.
     pub version: Version,
@@ -58,9 +58,18 @@ impl Receipt {
         self.0.iter().rev().copied()
     }
 
+    pub fn has_latest(&self) -> bool {
+        self.0.iter().any(|entry| entry.is_latest)
+    }
+
+    /// The app has asked for a write that is none of these.
+    pub fn unmark(&mut self) {
+        self.0.iter_mut().for_each(|old| old.is_latest = false);
+    }
+
     /// A write is about to leave. An enrollment or a deletion has no entry.
     pub fn note(&mut self, entry: Option<Entry>) {
-        self.0.iter_mut().for_each(|old| old.is_latest = false);
+        self.unmark();
         if let Some(entry) = entry {
             self.remove(entry.share);
             self.0.push(entry);
@@ -94,7 +103,7 @@ impl Receipt {
 
     /// Adds the entries of an earlier receipt that this one lacks.
     pub fn add(&mut self, Self(mut earlier): Self) {
-        let has_latest = self.0.iter().any(|own| own.is_latest);
+        let has_latest = self.has_latest();
         earlier.retain(|entry| self.0.iter().all(|own| own.share != entry.share));
         earlier
             .iter_mut()

@@ -35,6 +35,11 @@ fn erase() -> AppRequest {
     AppRequest::Erase { password }
 }
 
+fn enroll() -> AppRequest {
+    let (password, key) = (typed(PASSWORD), BackupKey::new(KEY));
+    AppRequest::Enroll { password, key }
+}
+
 fn resume(world: &mut World) -> Outcome {
     let receipt = world.seen.receipt.clone().unwrap();
     world.call(AppRequest::Resume { receipt })
@@ -158,6 +163,48 @@ fn a_receipt_keeps_the_earlier_of_two_changes_that_are_in_doubt() {
     world.restart(Stretching::CHEAP);
     world.conduct = deliver(0);
     assert!(is_refused(&resume(&mut world), Obstacle::EarlierChange));
+}
+
+#[test]
+fn a_receipt_does_not_answer_for_a_later_call_that_has_no_entry_in_it() {
+    let delete = || AppRequest::Delete;
+    for later in [|| change_to("medlar-row-9"), enroll, delete] {
+        for has_arrived in [false, true] {
+            let mut world = World::usual();
+            let deliver = hold_back_a_change(&mut world);
+            world.conduct = at_finish(|_, _, _| None);
+            assert_eq!(world.call(later()).name(), "unknown");
+            assert_eq!(world.session.receipt(), world.seen.receipt);
+            world.restart(Stretching::CHEAP);
+            world.conduct = deliver(0);
+            let reason = if has_arrived {
+                Obstacle::EarlierChange
+            } else {
+                world.vault.write(Some(record(NEW, Stretching::CHEAP, KEY)));
+                Obstacle::Overtaken
+            };
+            assert!(is_unknown(&resume(&mut world), reason));
+        }
+    }
+}
+
+#[test]
+fn a_receipt_answers_for_a_repeat_that_was_cut_off_only_if_no_other_call_came_between() {
+    for is_followed in [false, true] {
+        let mut world = World::usual();
+        lose_the_answer(&mut world, replace());
+        if is_followed {
+            lose_the_answer(&mut world, erase());
+        }
+        world.conduct = Box::new(|_, _| Vec::new());
+        assert_eq!(world.call(replace()).name(), "unknown");
+        world.restart(Stretching::CHEAP);
+        world.conduct = honest();
+        match is_followed {
+            true => assert!(is_unknown(&resume(&mut world), Obstacle::EarlierChange)),
+            false => assert_eq!(resume(&mut world).name(), "changed"),
+        }
+    }
 }
 
 #[test]
@@ -351,6 +398,61 @@ fn a_reset_that_the_app_has_heard_of_does_not_answer_for_a_later_one() {
     ));
     let rivals = record("medlar-row-9", Stretching::CHEAP, KEY);
     world.vault.write(Some(rivals));
+    assert!(is_unknown(&world.call(reset()), Obstacle::EarlierChange));
+    assert_eq!(world.call(reset()).name(), "changed");
+    assert_eq!(key_of(world.recover(NEW)), KEY);
+}
+
+#[test]
+fn a_write_that_is_made_again_after_another_call_does_not_claim_a_record_that_is_gone() {
+    for (write, result) in WRITES.into_iter().chain([(reset as Write, "changed")]) {
+        for is_replaced in [false, true] {
+            let mut world = World::usual();
+            lose_the_answer(&mut world, write());
+            if is_replaced {
+                let rivals = record("medlar-row-9", Stretching::CHEAP, KEY);
+                world.vault.write((result == "erased").then_some(rivals));
+            }
+            let _ = world.call(AppRequest::Status);
+            let outcome = world.call(write());
+            match is_replaced {
+                true => assert!(is_unknown(&outcome, Obstacle::EarlierChange), "{outcome:?}"),
+                false => assert_eq!(outcome.name(), result),
+            }
+            assert!(world.vault.wrong.is_empty());
+        }
+    }
+}
+
+#[test]
+fn an_enrollment_that_is_made_again_after_no_account_is_enrolled_only_if_the_key_is_stored() {
+    for was_erased in [false, true] {
+        let mut world = World::usual();
+        world.vault.write(None);
+        if was_erased {
+            lose_the_answer(&mut world, enroll());
+            world.vault.write(None);
+        } else {
+            world.conduct = at_finish(|_, _, _| None);
+            assert_eq!(world.call(enroll()).name(), "unknown");
+            world.conduct = honest();
+        }
+        assert_eq!(world.call(AppRequest::Status).name(), "no_account");
+        if was_erased {
+            assert!(is_unknown(&world.call(enroll()), Obstacle::Overtaken));
+        }
+        assert_eq!(world.call(enroll()).name(), "enrolled");
+        assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+    }
+}
+
+/// Racing resets take effect together, and make one version.
+#[test]
+fn a_reset_whose_password_was_found_wrong_does_not_answer_for_a_later_one() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, reset());
+    world.vault.record = Some(record("medlar-row-9", Stretching::CHEAP, KEY));
+    assert_eq!(world.recover(NEW).name(), "wrong");
     assert!(is_unknown(&world.call(reset()), Obstacle::EarlierChange));
     assert_eq!(world.call(reset()).name(), "changed");
     assert_eq!(key_of(world.recover(NEW)), KEY);

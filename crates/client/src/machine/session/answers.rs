@@ -7,6 +7,7 @@
 use hushvault_edge::envelope::SealedCall;
 use hushvault_edge::exchange::ClientExchange;
 use hushvault_protocol::envelope::Ticket;
+use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::wire::{Aim, Answer, MAX_EARLIER, Objection, Purpose};
 
 use super::recalls::Standing;
@@ -23,6 +24,15 @@ impl State {
         let asked = self.asked.take()?;
         if let Some(share) = asked.recalled() {
             match answer {
+                Answer::Unseen { version }
+                    if let Some(running) = &mut self.running
+                        && let Some((answer, _)) = running.unconfirmed.take() =>
+                {
+                    let attempt = running.attempt.as_mut()?;
+                    attempt.is_followed = attempt.may_be_replaced_at(version);
+                    attempt.is_dated = false;
+                    return self.finished(None, answer, turn);
+                }
                 Answer::Unseen { version } => return self.unseen(share, version),
                 Answer::Wrong { .. }
                     if self.is_own(share)
@@ -165,6 +175,7 @@ impl State {
             deed,
             unsettled,
             is_followed,
+            is_dated,
             ..
         } = running.attempt.as_mut()?;
         match (deed, answer) {
@@ -180,6 +191,11 @@ impl State {
                     Goal::ChangePassword | Goal::Erase => Some(self.fail(reason)),
                     _ => self.settle(Outcome::Unknown { reason }),
                 }
+            }
+            // The app may mean this as a new request, having seen that another device has undone the first.
+            (_, answer @ (Answer::Changed | Answer::Enrolled { .. })) if *is_dated => {
+                running.unconfirmed = Some((answer, ResetId(turn.bytes())));
+                None
             }
             (
                 Deed::Try {
@@ -212,6 +228,11 @@ impl State {
                 if self.wrong.len() < MAX_EARLIER && !self.wrong.contains(&typed.share()) {
                     self.wrong.push(typed.share());
                 }
+                // A reset that lost a race is done, though it made no version and its password is not in force.
+                for (intent, attempt) in &mut self.doubted {
+                    attempt.is_followed |= matches!(attempt.deed, Deed::Reset(_))
+                        && intent.leads_to(&running.operation.intent);
+                }
                 self.settle(Outcome::Wrong { guesses_left })
             }
             (
@@ -235,6 +256,7 @@ impl State {
             // Every copy so far names an earlier version, and versions only rise.
             (Deed::Enroll(enroll), Answer::Vacant { version }) if version > enroll.version => {
                 (enroll.version, *unsettled, running.finishes) = (version, 0, 0);
+                (*is_followed, *is_dated) = (false, false);
                 None
             }
             // The box has seen that this reset is not done, and that the ticket's version is in force. Every copy

@@ -58,6 +58,9 @@ impl State {
     /// What to ask about before the request goes on.
     pub(super) fn to_recall(&self) -> Option<Purpose> {
         let running = self.running.as_ref()?;
+        if let Some((_, unused)) = running.unconfirmed {
+            return Some(Purpose::RecallReset(unused));
+        }
         if let Some(reset) = running.reset_taken_up() {
             return Some(reset.recall());
         }
@@ -114,8 +117,17 @@ impl State {
         let is_stale = self.is_past_resuming(running);
         self.resumed_at.take_if(|_| is_over || is_stale);
         match is_over {
-            true => self.settle(Outcome::Refused { reason }),
+            true => self.refuse(reason),
             false => is_stale.then(|| self.fail(reason)),
+        }
+    }
+
+    /// A receipt without the latest write cannot show that it had no effect. It may have been an enrollment.
+    fn refuse(&mut self, reason: Obstacle) -> Option<Ending> {
+        let running = self.running.as_ref()?;
+        match running.operation.goal == Goal::Resume && !running.knows_latest {
+            true => Some(self.fail(reason)),
+            false => self.settle(Outcome::Refused { reason }),
         }
     }
 
@@ -151,7 +163,7 @@ impl State {
         if attempt.version >= highest || attempt.share().is_none() {
             // If it takes effect from here on, it does so after every write that has.
             (running.standing, attempt.is_followed) = (Standing::Alive, false);
-            attempt.first_version = Some(highest);
+            (attempt.first_version, attempt.is_dated) = (Some(highest), false);
         } else if running.standing == Standing::New || running.operation.goal == Goal::Recover {
             // It was never counted, so a second `x` is no second guess. The request goes on as if it began now.
             self.receipt.remove(share);
@@ -185,9 +197,7 @@ impl State {
         match entry.kind {
             Kind::Erasure if resumes && entry.is_latest => self.wrote(Outcome::Erased),
             _ if resumes && entry.is_latest => self.wrote(Outcome::Changed),
-            _ if resumes || running.standing == Standing::Dead => {
-                self.settle(Outcome::Refused { reason })
-            }
+            _ if resumes || running.standing == Standing::Dead => self.refuse(reason),
             _ => Some(self.fail(reason)),
         }
     }
