@@ -11,3 +11,4 @@ The snapshot had come by [a detour](partial-partition.md), but hosts' own messag
 **Cost.** If the box between lacks the record too, and so does a majority, a box acknowledges its snapshot without it, as it does when it has no leader. It counts the record as missing, asks again each second, and is not whole.
 
 **Test.** `a_box_gets_its_seat_though_its_snapshot_names_erased_records_and_a_route_is_down` in `crates/sim/src/records/tests.rs`.
+The tester's script has ten restarts, with the route down or a leader's disk slow, and each is now ready within 6 s.
