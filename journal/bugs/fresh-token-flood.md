@@ -5,7 +5,7 @@ An independent review named this limit.
 
 **Review.** This file used to say that nothing tells such a flood from any person. An independent review found that overstated: a box sees the account, and a million accounts at ten times peak each get a new token every three seconds.
 
-**What was mended.** The fleet counts each account's tokens as it counts each token's calls. From about the fourth within five minutes, the account's calls are `common`, and wait behind everyone else's.
+**What was mended.** The fleet counts each account's tokens as it counts each token's calls. From about the fourth within five minutes, the account's calls are [`flooded`](copies-starve-flooded-owners.md), and wait behind everyone else's at their designated boxes.
 Its owner pays for that: their `finish` now waits among the flood's calls as their `open` does, and that rank takes turns with `repeated`, which it used to precede. It also costs 6 bytes in a log and one entry in the table for each token.
 A million accounts first get three or four tokens each at people's rank, which is 10 to 15 s of that flood, and again whenever the fleet has forgotten them. None of this was measured.
 
@@ -19,5 +19,5 @@ And until a box has decrypted an `open`, in about 70 µs, it knows neither token
 `people_are_served_in_a_flood_that_has_a_fresh_token_for_every_call` is expected to fail, for the owners, and so is `a_last_guess_is_served_in_a_flood_of_tokens_that_are_as_much_used`.
 
 **Review.** A second review found two flaws in the count of tokens, and mended both. A flood could hide by using only tokens whose signatures begin alike, so a token's name is now a keyed hash:
-`tokens_that_were_picked_for_their_fingerprints_still_show_an_account_to_be_flooded`. And an eavesdropper could make an account `common` with four old tickets, so expired ones no longer count: `hoarded_tickets_do_not_make_an_account_look_flooded`.
+`tokens_that_were_picked_for_their_fingerprints_still_show_an_account_to_be_flooded`. And an eavesdropper could make an account look flooded with four old tickets, so expired ones no longer count: `hoarded_tickets_do_not_make_an_account_look_flooded`.
 By reading, an owner's call that is refused after it has been opened counts as a copy when it comes again, and the fourth is `hostile`. That takes a flood which already has owners refused.

@@ -137,7 +137,7 @@ pub const MOST_CREDIT_CALLS: i32 = 1024;
 pub const HOSTILE_PER_SECOND: u32 = 300;
 /// A sender who wants more than one in so many of those waits for the others.
 pub const HOSTILE_SHARES: u32 = 8;
-/// Most honest calls are common, so they get this many for each of a much used token's.
+/// Most honest calls are common, so they get this many for each of a much used token's. So do flooded accounts'.
 pub const COMMON_IN_A_TURN: usize = 8;
 /// Opening a `finish` costs far less than serving any call, so strangers get this many opened.
 pub const FINISHES_IN_A_TURN: usize = 16;

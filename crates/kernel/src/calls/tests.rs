@@ -592,7 +592,7 @@ fn tokens_that_were_picked_for_their_fingerprints_still_show_an_account_to_be_fl
         let caller = admission::Caller::new(call.ok().unwrap().caller);
         caller.arrive(Duration::ZERO, &recent, &mut Vec::new()).0
     });
-    assert_eq!(Vec::from_iter(ranks)[9], Rank::Common);
+    assert_eq!(Vec::from_iter(ranks)[9], Rank::Flooded);
 }
 
 #[test]

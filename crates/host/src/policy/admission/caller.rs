@@ -77,7 +77,7 @@ impl Caller {
         } else if copies > 1 || calls >= REPEATED_CALLS || self.expired {
             (Rank::Repeated, Blame::Nobody)
         } else if recent.count(now, self.account).iter().sum::<u32>() >= FLOODED_TOKENS {
-            (Rank::Common, Blame::Nobody)
+            (Rank::Flooded, Blame::Nobody)
         } else if self.kind == Kind::Finish {
             (Rank::Finishing, Blame::Nobody)
         } else {
@@ -113,7 +113,7 @@ impl Caller {
 
 #[cfg(test)]
 mod tests {
-    use super::Rank::{Common, Finishing, Hostile, Opening, Repeated};
+    use super::Rank::{Common, Finishing, Flooded, Hostile, Opening, Repeated};
     use super::*;
     use crate::policy::admission::Standing;
 
@@ -208,9 +208,9 @@ mod tests {
         let ranks = [1, 2, 3, 4, 5].map(|it| flooder(it).arrive(Duration::ZERO, &here, &mut news));
         assert_eq!(ranks[2].0, Opening);
         // The owner looks the same, so nothing is held against the call.
-        assert_eq!(ranks[3..], [(Common, Blame::Nobody, true); 2]);
+        assert_eq!(ranks[3..], [(Flooded, Blame::Nobody, true); 2]);
         there.note_all(Duration::ZERO, &news);
-        assert_eq!(arrive(&there, flooder(6)), Common);
+        assert_eq!(arrive(&there, flooder(6)), Flooded);
         assert_eq!(arrive(&there, caller(7, 0, false)), Opening);
     }
 
@@ -361,6 +361,24 @@ mod tests {
             let count = |rank| site.iter().filter(|it| **it == rank).count();
             assert_eq!([Finishing, Common].map(count), [1, 8]);
         }
+    }
+
+    /// Each rank has turns of its own, and a flood of copies fills `Common` at every box.
+    #[test]
+    fn the_owner_of_a_flooded_account_does_not_wait_among_copies_at_a_designated_box() {
+        let (recent, link) = (Recent::default(), Standing::default());
+        let ranks = [1, 2, 3, 4, 5].map(|token| {
+            let account = [9; 5];
+            arrive(
+                &recent,
+                Caller {
+                    account,
+                    ..caller(token, 0, false)
+                },
+            )
+        });
+        let [here, elsewhere] = [true, false].map(|it| link.rank_of_opened(ranks[4], true, it));
+        assert!(Opening < here && here < Common && elsewhere == Common);
     }
 
     /// See `journal/bugs/a-burst-of-opens.md`.

@@ -23,7 +23,9 @@ pub enum Rank {
     Finishing,
     /// An `open` on a proven link, which could be anyone's.
     Opening,
-    /// Either, at a box that is not designated for it, or for an account that is being flooded.
+    /// Either, for an account that many tokens have lately been used on.
+    Flooded,
+    /// Any of those, at a box that is not designated for it.
     Common,
     /// A token that has had more than a few tries, or a call that this box has served before.
     Repeated,
@@ -36,7 +38,8 @@ pub enum Rank {
 
 /// Each with the most calls that it gets in one turn. Strangers get so many for each call in `Common`'s last turn,
 /// since the copies which fill that rank also make strangers of honest gateways.
-const IN_TURN: [(Rank, usize); 4] = [
+const IN_TURN: [(Rank, usize); 5] = [
+    (Rank::Flooded, COMMON_IN_A_TURN),
     (Rank::Common, COMMON_IN_A_TURN),
     (Rank::Repeated, 1),
     (Rank::StrangersFinish, FINISHES_IN_A_TURN),
@@ -182,7 +185,7 @@ impl<T> Queue<T> {
 
 #[cfg(test)]
 mod tests {
-    use super::Rank::{Common, Finishing, Hostile, Opening, Repeated, Stranger, StrangersFinish};
+    use super::Rank::*;
     use super::*;
 
     fn serving() -> Queue<usize> {
@@ -277,11 +280,11 @@ mod tests {
         assert_eq!(owners, 100, "known issue: the flood ranks as owners do");
     }
 
-    /// The flood's calls are `Common` once it has come round its accounts, and so are those of their owners.
+    /// The flood's calls are `Flooded` once it has come round its accounts, and so are those of their owners.
     #[test]
     #[should_panic(expected = "known issue")]
     fn people_are_served_in_a_flood_that_has_a_fresh_token_for_every_call() {
-        let rates = [(Opening, 600), (Common, 100), (Common, 20_000)];
+        let rates = [(Opening, 600), (Flooded, 100), (Flooded, 20_000)];
         let [others, owners, _] = offer(&mut serving(), rates);
         assert_eq!(others, 600);
         assert_eq!(owners, 100, "known issue: the flood ranks as owners do");
