@@ -46,3 +46,7 @@ Nobody failed, except 2 of 10,842 in the run in which the boxes got the least CP
 - The names of accounts and calls pushed tokens out of the table. Of a million tokens' replays in a cycle, 11% kept the best rank for good, against 0.5% without those names. The table is now 32 MiB, twice as large, and 0.01% do: `a_million_tokens_in_a_cycle_sink`.
 
 By reading, the mark depends on no password, and tells a gateway nothing that the pass does not.
+
+An independent tester then compared `4d1ed8c` and `5277056` on 15 boxes with two cores. Under 16,000 copies a second, 35 of 60 bystanders got no key before, and none after. Under a fiftieth of `flood.toml` nobody failed, and the median wait was 471 ms against 380.
+At 3.5% of it, which fills those boxes, 63, 43 and 0 of 28,000 failed against 0, 0 and 3, most often on accounts with many tokens: [a new bug](copies-starve-flooded-owners.md), since mended.
+The tester also noted that `nothing_from_a_stranger_comes_before_a_proven_links_open` now holds only at designated boxes. That is the cost above.

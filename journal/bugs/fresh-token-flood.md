@@ -17,6 +17,7 @@ And until a box has decrypted an `open`, in about 70 µs, it knows neither token
 
 **Test.** In `crates/host/src/policy/admission/`: `a_flood_with_a_fresh_token_for_every_call_ranks_below_people_whose_accounts_it_leaves_alone`.
 `people_are_served_in_a_flood_that_has_a_fresh_token_for_every_call` is expected to fail, for the owners, and so is `a_last_guess_is_served_in_a_flood_of_tokens_that_are_as_much_used`.
+`people_are_served_in_a_flood_that_has_a_fresh_account_for_every_call` is expected to fail for everyone. A tester found that this case had lost its test, and it is back as it was.
 
 **Review.** A second review found two flaws in the count of tokens, and mended both. A flood could hide by using only tokens whose signatures begin alike, so a token's name is now a keyed hash:
 `tokens_that_were_picked_for_their_fingerprints_still_show_an_account_to_be_flooded`. And an eavesdropper could make an account look flooded with four old tickets, so expired ones no longer count: `hoarded_tickets_do_not_make_an_account_look_flooded`.

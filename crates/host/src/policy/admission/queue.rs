@@ -280,6 +280,15 @@ mod tests {
         assert_eq!(owners, 100, "known issue: the flood ranks as owners do");
     }
 
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn people_are_served_in_a_flood_that_has_a_fresh_account_for_every_call() {
+        let [people, _] = offer(&mut serving(), [(Opening, 600), (Opening, 1000)]);
+        assert_eq!(people, 600);
+        let [people, _] = offer(&mut serving(), [(Opening, 600), (Opening, 20_000)]);
+        assert_eq!(people, 600, "known issue: the flood ranks as people do");
+    }
+
     /// The flood's calls are `Flooded` once it has come round its accounts, and so are those of their owners.
     #[test]
     #[should_panic(expected = "known issue")]

@@ -1,0 +1,13 @@
+# Copies starved the owners of flooded accounts
+
+**How it showed.** A stranger used five tokens on each victim's account. Then 8,000 other accounts sent copies to every box, 32,000 a second, while 15 boxes had two cores.
+Of 60 victims, 12 to 18 got no key for their first try. Bystanders all got theirs, and at `4d1ed8c` so did the victims. An independent tester of the floods found it.
+
+**Cause.** Two fixes shared one queue. Calls for [an account with many tokens](fresh-token-flood.md) were `common`, and so were [copies at a box that is not designated](copies-outrank-people.md). A bystander goes on to a designated box, but a victim was `common` there too.
+
+**Fix.** At a designated box such an account's calls have a rank of their own, `flooded`, with as many turns as `common`.
+
+**Cost.** While a flood fills both ranks, each of the lower ones gets about half the turns that it got. The metrics have one more rank, and `ShuttingOutHonestCalls` counts it.
+
+**Test.** `the_owner_of_a_flooded_account_does_not_wait_among_copies_at_a_designated_box` in `crates/host/src/policy/admission/caller.rs`. In one run of the tester's script all 60 victims had their key within 2 s.
+Of 60 owners who had made five typos on one sign-in, 7 had none, against 9 to 16 at `4d1ed8c`. That is [the flood of much used tokens](fresh-token-flood.md).
