@@ -12,3 +12,6 @@ But no phone resets a record that has another pepper, and none lowers a record's
 
 **Test.** `resets_with_another_pepper_or_cost_do_not_stand_for_each_other` in `crates/kernel/src/calls/tests.rs`, and `a_reset_in_line_is_judged_by_the_key_that_its_latest_finish_names` in `requests/tests/turns.rs`.
 In the tester's script all 60 repairs now hold.
+
+**Review.** A second tester raced resets and repairs with two peppers and three costs. None of 883 stories broke, against 48 of 452 before the fix. But the slowest reset took 7.3 s where it took 3.3:
+one that had been overwritten got a turn, which nobody took, once a reset of another cost had won. It now leaves the line then: `a_reset_that_was_overwritten_gets_no_turn_once_one_of_another_cost_has_won`.

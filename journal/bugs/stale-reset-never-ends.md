@@ -10,3 +10,5 @@ An independent tester of the promises found it.
 **Cost.** Such a `finish` waits for one commit. No format changed.
 
 **Test.** `a_ticket_from_another_era_or_long_ago_compares_nothing_but_still_asks_what_became_of_its_try` in `crates/kernel/src/calls/tests.rs` now has a reset too. In the tester's script all 8 hear `no_account`.
+
+**Review.** A second tester repeated 144 resets across reopenings, after erasures, enrollments, deletions and changes. Every answer was right.

@@ -94,8 +94,7 @@ impl Ledger {
         let next = match self.comparable(account, write.id) {
             // Its phone has answered a ticket for the version that it made.
             Err(Known::Changed) if self.has_made(account, write.id, write.version) => {
-                line.outlived = write.key.map(|key| (key, write.version));
-                return;
+                return line.outlive(write);
             }
             _ if latest.saturating_sub(write.version) > MAX_VERSIONS_BEHIND => return,
             Ok(_)
@@ -203,6 +202,13 @@ impl Line {
     /// phone had left by then, it would have to be the very next write: see docs/history.md.
     fn has_overwritten(&self, waiter: &Waiter) -> bool {
         (self.outlived).is_some_and(|(key, made)| waiter.key == Some(key) && waiter.before <= made)
+    }
+
+    /// Those that a reset of another kind had overwritten have heard so, and would be given turns that nobody takes.
+    fn outlive(&mut self, write: Write) {
+        let mut waiting = std::mem::take(&mut self.waiting);
+        waiting.retain(|it| it.key == write.key || !self.has_overwritten(it));
+        (self.waiting, self.outlived) = (waiting, write.key.map(|key| (key, write.version)));
     }
 
     /// Each copy of a `finish` renews its place. `next` is the next version to take effect.

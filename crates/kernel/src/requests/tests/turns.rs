@@ -278,6 +278,25 @@ fn a_reset_in_line_is_judged_by_the_key_that_its_latest_finish_names() {
     assert!(!phones.run(2 * ROUND).contains(&(2, Changed)));
 }
 
+#[test]
+fn a_reset_that_was_overwritten_gets_no_turn_once_one_of_another_cost_has_won() {
+    let mut phones = Phones::new();
+    (1..=2).for_each(|phone| phones.reset(phone, 1, 7));
+    phones.run(ROUND);
+    phones.reset(1, 2, 7);
+    assert_eq!(phones.run(ROUND), [(1, Changed)]);
+    // Phone 2 is gone. Its turn lapses, and it stays in line.
+    phones.run(TURN_TICKS);
+    (3..=4).for_each(|phone| phones.reset(phone, 2, 8));
+    phones.run(ROUND);
+    phones.reset(3, 3, 8);
+    assert_eq!(phones.run(ROUND), [(3, Changed)]);
+    for phone in 5..=6 {
+        phones.reset(phone, Version::from(phone) - 2, 8);
+        assert_eq!(phones.run(ROUND), [(phone, Changed)]);
+    }
+}
+
 /// A repeat whose `open` hears `no_account` sends its first call's `finish` again.
 #[test]
 fn a_reset_that_is_repeated_after_an_erasure_does_not_count_as_before_one_that_was_erased() {
