@@ -27,6 +27,8 @@ const EARLIEST_HEDGE_MS = 100;
 const COMMIT_MS = 190;
 /** While the person types, the gateway is probed this often, and for so long. Each probe is a request. */
 const PROBE = { everyMs: 1000, forMs: 15_000 };
+/** After so much silence the gateways are probed in turn. It outlasts an election, and leaves time for some twenty. */
+const SEARCH = { afterMs: 3000, everyMs: 250 };
 const MOST_AT_ONCE = 3;
 /** One gateway may lie about the pass or the fleet. When this many say the same, asking on is useless. */
 const ENOUGH_WITNESSES = 3;
@@ -50,6 +52,9 @@ type Post = {
   isAcknowledged: boolean;
   result: Promise<[Post, Answer | Obstacle]>;
 };
+
+/** `found` gives the first gateway that would serve the call. */
+type Search = { found: Promise<string>; hasBegun: boolean; end(): void };
 
 export class Courier {
   readonly #budget = new RetryBudget();
@@ -84,6 +89,7 @@ export class Courier {
     // Only a call's first gateway is left early: if the next is silent too, the phone's link is the likelier cause.
     const mayLeaveEarly = isFinish(sealed) && this.#tour.length > 1;
     let acknowledgedBy = mayLeaveEarly ? this.platform.now() + this.#hedgeMs : Infinity;
+    let search = this.#search(credentials);
     try {
       for (;;) {
         if (dueAt !== undefined && dueAt <= this.platform.now()) {
@@ -92,9 +98,18 @@ export class Courier {
           const slack = stalls < this.#tour.length ? 1 : 1.5;
           [dueAt, stalledAt] = [undefined, this.platform.now() + this.#patienceMs * slack];
         }
-        const first = Promise.race([...posts].map((post) => post.result));
+        const first = Promise.race([...[...posts].map((post) => post.result), search.found]);
         const wakeAt = dueAt ?? Math.min(stalledAt, acknowledgedBy);
         const heard = await call.race(first, Math.ceil(wakeAt - this.platform.now()));
+        if (typeof heard === "string" || (heard && !search.hasBegun)) {
+          search.end();
+          search = this.#search(credentials);
+        }
+        if (typeof heard === "string") {
+          if (heard !== this.#tour[0]) dueAt ??= this.platform.now();
+          this.#goTo(heard);
+          continue;
+        }
         const isInTime = wakeAt === acknowledgedBy && [...posts].some((post) => post.isAcknowledged);
         acknowledgedBy = Infinity;
         if (!heard && isInTime) {
@@ -126,8 +141,37 @@ export class Courier {
         dueAt ??= this.platform.now() + Math.max(pauseMs, this.#budget.take(this.platform.now()));
       }
     } finally {
+      search.end();
       for (const post of posts) post.stop.abort();
     }
+  }
+
+  /**
+   * A deadline has room to wait for only a few silent gateways. So after a silence this probes them all in turn, and
+   * waits for none. The current one comes first, so a phone that only waits for a slow fleet stays where it is.
+   */
+  #search(credentials: Credentials): Search {
+    const probes: AbortController[] = [];
+    let cancel: () => void;
+    const found = new Promise<string>((resolve) => {
+      const probe = ([gateway, ...rest]: string[]) => {
+        const stop = new AbortController();
+        probes.push(stop);
+        search.hasBegun = true;
+        if (rest.length > 0) cancel = this.platform.after(SEARCH.everyMs, () => probe(rest));
+        this.#serves(gateway!, credentials, stop.signal).then(
+          (serves) => serves && resolve(gateway!),
+          () => {},
+        );
+      };
+      cancel = this.platform.after(SEARCH.afterMs, () => probe(this.#tour));
+    });
+    const search: Search = {
+      found,
+      hasBegun: false,
+      end: () => (cancel(), probes.forEach((it) => it.abort())),
+    };
+    return search;
   }
 
   /**

@@ -14,6 +14,14 @@ test("four silent gateways do not keep the client from a fifth", async () => {
   assert.equal((await recover(new FakeFleet([...always("silence", 4), working()]))).result, "wrong");
 });
 
+test("the one gateway of fifteen that is not silent is found within the deadline", async () => {
+  for (let silent = 5; silent < 15; silent++) {
+    const fleet = new FakeFleet([]);
+    fleet.scripts = always("silence", 15).with(silent, after(fleet, 300));
+    assert.equal((await recover(fleet)).result, "wrong");
+  }
+});
+
 test("dead gateways cost no waiting, and the one that answers is kept", async () => {
   const fleet = new FakeFleet([...always("reset", 4), working()]);
   assert.equal((await recover(fleet)).result, "wrong");

@@ -206,7 +206,10 @@ impl Courier {
                     .heard(gateway, heard, self.call.as_ref()?, turn);
             }
             Event::SocketFailed(gateway) => self.datagrams.as_mut()?.failed(gateway, turn),
-            Event::Connected { connection, timed } => self.https.connected(connection, timed, turn),
+            Event::Connected { connection, timed } => {
+                self.https
+                    .connected(connection, timed, self.call.as_ref(), turn)
+            }
             Event::Acknowledged(connection) => self.https.acknowledged(connection),
             Event::Response { connection, bytes } => {
                 let (gateway, took) = self.https.responded(connection, turn.now)?;

@@ -2,11 +2,13 @@
 //!
 //! TCP is slow to repair a loss, so on a mobile link a late `open` is posted once more on a second connection, and
 //! on a long link every call is. A `finish` that is not acknowledged in a round trip goes to another site too, once.
-//! That is the whole budget: two posts of a call for each gateway, and one early move.
+//! That is the whole budget: two posts of a call for each gateway, and one early move. After a long silence
+//! `search.rs` looks for a gateway.
 
 use std::time::Duration;
 
 use super::courier::{Call, Heard};
+use super::search::Search;
 use super::timing::{
     EARLIEST_HEDGE, FAR, HEAD_START, LOSSY, UNMEASURED, clearly_under, doubled, https_stall,
     patience,
@@ -34,6 +36,7 @@ pub struct Https {
     sees_acknowledgements: bool,
     pub is_preparing: bool,
     visit: Visit,
+    search: Search,
 }
 
 #[derive(Clone, Copy)]
@@ -84,6 +87,7 @@ impl Https {
             sees_acknowledgements: false,
             is_preparing: false,
             visit: Visit::default(),
+            search: Search::default(),
         }
     }
 
@@ -100,6 +104,7 @@ impl Https {
             .any(|connection| connection.state != State::Connecting);
         self.race = (racing && !has_posted).then_some(turn.now);
         self.tour.begin_call();
+        self.search.put_off(turn);
         self.visit = Visit {
             begins: self.race.map_or(turn.now, |race| race + HEAD_START),
             ..Visit::default()
@@ -108,15 +113,26 @@ impl Https {
 
     pub fn disconnect(&mut self, turn: &mut Turn) {
         self.close(|_| true, turn);
+        self.search.put_off(turn);
     }
 
     pub fn wake_at(&self, call: &Call) -> Option<Duration> {
-        earliest([self.post_at(), self.connect_at(), Some(self.leave_at(call))])
+        earliest([
+            self.post_at(),
+            self.connect_at(),
+            Some(self.leave_at(call)),
+            self.search_at(),
+        ])
     }
 
     pub fn advance(&mut self, call: &Call, turn: &mut Turn) {
         if turn.now >= self.leave_at(call) {
             self.set_back(Setback::Stalled, turn);
+        }
+        if turn.is_past(self.search_at()) {
+            self.next_id += 1;
+            self.search
+                .probe_next(&self.tour, ConnectionId(self.next_id), turn);
         }
         while turn.is_past(self.post_at()) {
             self.post(call, turn);
@@ -133,7 +149,24 @@ impl Https {
         }
     }
 
-    pub fn connected(&mut self, id: ConnectionId, timed: bool, turn: &mut Turn) {
+    pub fn connected(
+        &mut self,
+        id: ConnectionId,
+        timed: bool,
+        call: Option<&Call>,
+        turn: &mut Turn,
+    ) {
+        if !timed {
+            call.inspect(|call| self.search.post_probe(id, call, turn));
+        } else if let Some(gateway) = self.search.release(id) {
+            self.sees_acknowledgements = true;
+            if self.is_reached() {
+                return turn.emit(Effect::Disconnect(id));
+            }
+            self.adopt(id, gateway, State::Cold, turn.now);
+            self.go_to_the_found(gateway, turn);
+            return self.search.put_off(turn);
+        }
         let Some(connection) = self.find(id) else {
             return;
         };
@@ -177,6 +210,10 @@ impl Https {
         id: ConnectionId,
         now: Duration,
     ) -> Option<(GatewayId, Option<Duration>)> {
+        if let Some(gateway) = self.search.release(id) {
+            self.adopt(id, gateway, State::Warm, now);
+            return Some((gateway, None));
+        }
         let connection = self.find(id)?;
         let was_warm =
             std::mem::replace(&mut connection.state, State::Warm) == State::Posting { warm: true };
@@ -199,6 +236,9 @@ impl Https {
         let is_current = gateway == self.tour.current() && self.visit.posts > 0;
         match heard {
             Heard::Answer => self.tour.answered_by(gateway),
+            Heard::Ready if self.search.has_begun() && gateway != self.tour.current() => {
+                self.go_to_the_found(gateway, turn);
+            }
             Heard::Ready if is_current && self.visit.probing => {
                 self.visit = Visit {
                     begins: turn.now,
@@ -209,6 +249,12 @@ impl Https {
             Heard::Setback(setback) if is_current => self.set_back(setback, turn),
             Heard::Ready | Heard::Working | Heard::Setback(_) => {}
         }
+        if self.search.has_begun() {
+            self.close_idle_elsewhere(turn);
+        }
+        if matches!(heard, Heard::Answer | Heard::Ready) {
+            self.search.put_off(turn);
+        }
     }
 
     /// Gives the current gateway, if it has refused the connection.
@@ -218,6 +264,7 @@ impl Https {
         failure: Failure,
         turn: &mut Turn,
     ) -> Option<GatewayId> {
+        self.search.release(id);
         let connection = self
             .connections
             .extract_if(.., |connection| connection.id == id)
@@ -247,13 +294,11 @@ impl Https {
         let left = self.tour.current();
         let next = self.tour.set_back(setback, STAY, turn);
         let current = self.tour.current();
-        // A post that has stalled may still be answered.
-        let is_idle = |connection: &Connection| !matches!(connection.state, State::Posting { .. });
         if !self.must_locate {
-            self.close(
-                |connection| connection.gateway != current && is_idle(connection),
-                turn,
-            );
+            self.close_idle_elsewhere(turn);
+        }
+        if setback != Setback::Stalled && !self.search.has_begun() {
+            self.search.put_off(turn);
         }
         let probing = next.probe || (setback == Setback::Stalled && self.visit.probing);
         let stays = current == left && setback != Setback::Stalled;
@@ -263,6 +308,47 @@ impl Https {
             probing,
             ..Visit::default()
         };
+    }
+
+    /// The gateway's machine is known to have taken a connection.
+    fn is_reached(&self) -> bool {
+        self.sees_acknowledgements && self.here().any(|it| it.state != State::Connecting)
+    }
+
+    fn search_at(&self) -> Option<Duration> {
+        self.search.wake_at().filter(|_| !self.is_reached())
+    }
+
+    fn adopt(&mut self, id: ConnectionId, gateway: GatewayId, state: State, since: Duration) {
+        self.connections.push(Connection {
+            id,
+            gateway,
+            state,
+            since,
+        });
+    }
+
+    fn go_to_the_found(&mut self, gateway: GatewayId, turn: &mut Turn) {
+        self.tour.go_to(gateway);
+        self.must_locate = false;
+        self.visit = Visit {
+            begins: turn.now,
+            ..Visit::default()
+        };
+        self.close(
+            |it| it.gateway != gateway && it.state == State::Connecting,
+            turn,
+        );
+    }
+
+    /// A post that has stalled may still be answered.
+    fn close_idle_elsewhere(&mut self, turn: &mut Turn) {
+        let current = self.tour.current();
+        let is_idle = |connection: &Connection| !matches!(connection.state, State::Posting { .. });
+        self.close(
+            |connection| connection.gateway != current && is_idle(connection),
+            turn,
+        );
     }
 
     fn waited(&self, now: Duration) -> Duration {
@@ -423,7 +509,7 @@ impl Https {
     }
 
     fn connect(&mut self, gateway: GatewayId, turn: &mut Turn) {
-        if self.connections.len() == MOST_CONNECTIONS {
+        if self.connections.len() >= MOST_CONNECTIONS {
             turn.emit(Effect::Disconnect(self.connections.remove(0).id));
         }
         self.next_id += 1;

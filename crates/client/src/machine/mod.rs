@@ -20,6 +20,7 @@ mod https;
 mod lookout;
 mod operation;
 mod receipt;
+mod search;
 mod session;
 mod timing;
 mod tour;

@@ -32,6 +32,10 @@ pub const HEAD_START: Duration = ms(30);
 pub const LOSSY: Duration = ms(30);
 /// On a longer one there is no time to find out about a loss, so every call is posted on two connections.
 pub const FAR: Duration = ms(150);
+/// After so much silence by HTTPS the gateways are probed in turn, this far apart. It outlasts an election, and leaves
+/// time for some twenty gateways.
+pub const SEARCH_AFTER: Duration = ms(3000);
+pub const SEARCH_SPACING: Duration = ms(250);
 
 /// When the app hears why it is still waiting.
 pub const TELL_AFTER: Duration = ms(1500);

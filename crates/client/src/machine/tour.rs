@@ -116,10 +116,12 @@ impl Tour {
     /// The gateways of other sites, in their turn.
     pub fn elsewhere(&self) -> impl Iterator<Item = GatewayId> + Clone {
         let here = self.current().site;
-        self.stops
-            .iter()
-            .map(|stop| stop.gateway)
-            .filter(move |gateway| gateway.site != here)
+        self.in_turn().filter(move |gateway| gateway.site != here)
+    }
+
+    /// The current one first.
+    pub fn in_turn(&self) -> impl Iterator<Item = GatewayId> + Clone {
+        self.stops.iter().map(|stop| stop.gateway)
     }
 
     /// One gateway of each other site.

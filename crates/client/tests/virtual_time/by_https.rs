@@ -5,7 +5,7 @@ use std::time::Duration;
 use hushvault_client::machine::GatewayId;
 use hushvault_client::{Options, Outcome};
 
-use crate::world::{HOME, Link, Mood, NONE, World, at_home, is_finish, ms};
+use crate::world::{GOOD, HOME, Link, Mood, NONE, POOR, Udp, World, at_home, is_finish, ms};
 
 const TYPING: Duration = ms(3000);
 
@@ -84,5 +84,42 @@ fn a_gateway_that_acknowledges_and_drops_gains_no_time_by_it() {
     assert!(
         wait <= ms(5 * 70 + 600 + 110) + ms(3 * 150 + 100),
         "{wait:?}"
+    );
+}
+
+/// Whether the key comes back, whichever one of the ten gateways serves.
+fn finds_the_one_that_serves(others: Mood, has_own_stack: bool) -> bool {
+    let phones = [(GOOD, Some(HOME)), (POOR, Some(HOME)), (GOOD, None)];
+    phones.into_iter().all(|(mut link, site)| {
+        (link.udp, link.loss) = (Udp::Dropped, 0.0);
+        (0..10).all(|serving| {
+            let mut world = World::new(1, link.clone(), Options { site, ..at_home() });
+            world.has_own_stack = has_own_stack;
+            world.mood = Box::new(move |it, _| match it.site * 2 + it.number == serving {
+                true => Mood::Serving,
+                false => others,
+            });
+            world.wait_for_key() < Duration::MAX
+        })
+    })
+}
+
+#[test]
+fn the_one_gateway_of_ten_that_has_power_is_found_within_the_deadline() {
+    assert!(finds_the_one_that_serves(Mood::Off, false));
+}
+
+#[test]
+fn an_apps_own_stack_finds_the_one_gateway_of_ten_that_is_not_silent() {
+    assert!(finds_the_one_that_serves(Mood::Paused, true));
+}
+
+/// See `journal/bugs/silent-gateways-outlast-the-deadline.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_one_gateway_of_ten_that_is_not_paused_is_found_within_the_deadline() {
+    assert!(
+        finds_the_one_that_serves(Mood::Paused, false),
+        "known issue"
     );
 }

@@ -74,6 +74,8 @@ pub enum Mood {
     Dead,
     /// Dead, on a host that has been sent too many datagrams to say so for each.
     DeadInACrowd,
+    /// Its machine has no power, so nothing comes back at all.
+    Off,
     /// Its kernel still accepts connections.
     Paused,
     /// It takes calls and says that all is well, but its boxes cannot commit.
@@ -151,6 +153,8 @@ pub struct World {
     pub mood: Box<dyn Fn(GatewayId, Duration) -> Mood>,
     /// How long the home site waits on purpose before it accepts a connection, and before each reply.
     pub home_dawdles: Duration,
+    /// The app's own HTTP stack does not show when a gateway has taken a connection.
+    pub has_own_stack: bool,
     pub conduct: Conduct,
     pub stretching_takes: Duration,
     pub session: Session,
@@ -223,6 +227,7 @@ impl World {
             link,
             mood: Box::new(|_, _| Mood::Serving),
             home_dawdles: Duration::ZERO,
+            has_own_stack: false,
             conduct: honest(),
             stretching_takes: Duration::ZERO,
             session: Session::new(
@@ -485,9 +490,10 @@ impl World {
             {
                 self.happen(Happening::Fails(Way::Post(connection, gateway)));
             }
+            Happening::Connected(_, gateway) if (self.mood)(gateway, self.now) == Mood::Off => {}
             Happening::Connected(connection, _) => self.tell(Event::Connected {
                 connection,
-                timed: true,
+                timed: !self.has_own_stack,
             }),
         }
     }
@@ -508,7 +514,7 @@ impl World {
                 let back = self.one_way(gateway);
                 return self.after(back, Happening::Fails(way));
             }
-            Mood::Paused => return,
+            Mood::Off | Mood::Paused => return,
             // A call that is under way is seen through, whatever new ones hear.
             _ if self
                 .carried
@@ -570,7 +576,7 @@ impl World {
         let callers = self.carried.remove(&key).unwrap_or_default().callers;
         if matches!(
             (self.mood)(gateway, self.now),
-            Mood::Dead | Mood::DeadInACrowd | Mood::Paused
+            Mood::Dead | Mood::DeadInACrowd | Mood::Off | Mood::Paused
         ) {
             return;
         }
