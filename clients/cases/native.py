@@ -124,6 +124,21 @@ def a_call_that_is_cancelled_as_it_ends_is_unknown_and_gives_its_result_again_at
 
 
 @case
+def a_call_that_is_cancelled_before_it_begins_does_not_get_the_result_of_the_one_before(stage):
+    stage.enroll()
+    stage.expect("ok", "start", "replace_key", PASSWORD, NEW_KEY)
+    stage.expect("ok", "join")
+    stage.expect("none", "unsettled")
+    # The library never hears of the next call, and so is only asked whether it may be committed.
+    stage.expect("unknown", "cancel")
+    receipt = stage.phone.ask("unsettled")
+    stage.expect("active 10", "status")
+    same(stage.phone.ask("unsettled"), receipt)
+    stage.new_phone()
+    stage.expect("unknown earlier_change", "resume", receipt)
+
+
+@case
 def the_apps_own_stack_carries_every_call_and_may_throw(stage):
     relay = stage.relay()
     sites = [[{"url": site[0]["url"].replace("127.0.0.1", "127.0.0.1.invalid")}] for site in relay.file["sites"]]

@@ -14,4 +14,4 @@ A stored "last outcome" would have been simpler, and false for a call that was c
 
 **Test.** `a_call_that_is_cancelled_as_it_ends_is_unknown_and_gives_its_result_again_at_no_cost` in `clients/cases/native.py`, and `a_write_whose_outcome_never_reached_the_app_gives_it_again_for_nothing` in `repeats.rs`.
 
-**Review.** An independent review read it, and found nothing that costs a guess. A call that is cancelled before it begins reads as `Unknown` if the one before had an effect, which errs on the safe side.
+**Review.** An independent review read it, and found nothing that costs a guess. A call that is cancelled before it begins reads as `Unknown` if the one before had an effect, which errs on the safe side. [Its receipt did not.](cancel-revives-a-receipt.md)

@@ -42,6 +42,7 @@ private suspend fun CoroutineScope.obey(fields: List<String>): List<Any> {
         "delete" -> fieldsOf(account.delete())
         "resume" -> fieldsOf(account.resume(first))
         "receipt" -> listOf(receipt)
+        "unsettled" -> listOf(account.receipt ?: "none")
         "refresh" -> listOf(client.refresh()?.toHexString() ?: "none")
         "adopt" -> listOf(orObjection { client.adopt(first.hexToByteArray()) })
         "told" -> listOf("told") + told.map { it.name.lowercase() }

@@ -323,7 +323,9 @@ export class Courier {
       throw new Error("this site does not serve");
     });
     const quickest = Promise.any(asked).catch(() => undefined);
-    return (await call.race(quickest, this.#patienceMs).finally(() => stop.abort())) ?? 0;
+    const site = await call.race(quickest, this.#patienceMs).finally(() => stop.abort());
+    if (site === undefined) call.met("unreachable");
+    return site ?? 0;
   }
 }
 

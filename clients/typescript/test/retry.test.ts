@@ -67,6 +67,12 @@ test("the app hears of no majority within two seconds, and the call still ends w
   assert.deepEqual([told, outcome.result], [[["no_majority", 1500]], "wrong"]);
 });
 
+test("the app hears of silence within two seconds, though no site is named", async () => {
+  const [fleet, told] = [new FakeFleet(always("silence")), [] as [string, number][]];
+  await recover(fleet, { site: undefined, onObstacle: (obstacle) => told.push([obstacle, fleet.now]) });
+  assert.deepEqual(told, [["unreachable", 1800]]);
+});
+
 test("one gateway's lie does not end a call, but three that agree do", async () => {
   for (const [hint, result] of [
     [HINT.badPass, "denied"],

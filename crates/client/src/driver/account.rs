@@ -46,9 +46,14 @@ struct Watched {
     is_in_doubt: bool,
     took_effect: bool,
     outcome_was_lost: bool,
+    is_acted_on: bool,
+    /// An outcome was lost after that, so it may be that of a call which was dropped before it began.
+    missed_a_call: bool,
     receipt: Option<String>,
     /// The same, with what the call has settled.
     receipt_if_lost: Option<String>,
+    /// The same again, with no write marked as the latest.
+    receipt_if_missed: Option<String>,
 }
 
 impl Watch {
@@ -63,13 +68,21 @@ impl Watch {
     pub fn outcome_was_lost(&self) -> bool {
         let mut watched = self.lock();
         watched.outcome_was_lost = true;
+        watched.missed_a_call |= watched.is_acted_on;
         watched.is_in_doubt || watched.took_effect
+    }
+
+    /// The app seems to have acted on the latest call. If it then says that an outcome was lost, it may mean a later
+    /// call that never began, and the receipt will not give this one's result for that.
+    pub fn acted_on(&self) {
+        self.lock().is_acted_on = true;
     }
 
     /// As [`Account::receipt`].
     pub fn receipt(&self) -> Option<String> {
         let watched = self.lock();
         match watched.outcome_was_lost {
+            true if watched.missed_a_call => watched.receipt_if_missed.clone(),
             true => watched.receipt_if_lost.clone(),
             false => watched.receipt.clone(),
         }
@@ -261,6 +274,9 @@ impl Account {
             && std::mem::take(&mut watch.lock().outcome_was_lost)
         {
             self.session.outcome_arrived(false);
+            if std::mem::take(&mut watch.lock().missed_a_call) {
+                self.session.missed_a_request();
+            }
         }
         let (mut request, mut stretching) = (Some(request), None);
         let mut timer = pin!(sleep(LONGEST_SLEEP));
@@ -360,9 +376,11 @@ impl Account {
             return;
         };
         watched.receipt = self.session.receipt();
-        watched.receipt_if_lost = self.session.receipt_if_lost();
+        watched.receipt_if_lost = self.session.receipt_if_lost(false);
+        watched.receipt_if_missed = self.session.receipt_if_lost(true);
         if !self.only_looks {
             (watched.is_in_doubt, watched.took_effect) = (is_in_doubt, took_effect);
+            watched.is_acted_on = false;
         }
     }
 }
