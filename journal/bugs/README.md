@@ -10,6 +10,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A box gave up on records, and then said that it had them](gives-up-records.md)
 - [One host's word that a record was superseded kept it off other boxes](superseded-lie.md)
 - [A box took its seat after reading only its newest records](ready-with-holes.md)
+- [A box with an emptied disk was ready before its journal had caught up](ready-before-its-journal.md)
 - [A snapshot took the place of a box's own journal](snapshot-displaces-journal.md)
 - [A torn block closed the vault for good](torn-block.md)
 - [After a failed sync, a restarted box vouched for what was only in the page cache](failed-sync.md)
@@ -154,3 +155,4 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 ## Tests
 
 - [A port that was just leased is in use](leased-ports-in-use.md)
+- [A test took "not ready" for the ruling on an amendment](not-ready-is-no-ruling.md)

@@ -300,6 +300,7 @@ impl<H: Host> Vault<H> {
                 && self.stall.is_none()
                 && !self.cx.leaving
                 && recall == Recall::Exact
+                && !self.journal.found.is_stale()
                 && self.logs.iter().all(in_touch),
             whole: self.logs.iter().all(|log| log.is_whole(&self.cx)),
             halted: self.halted.clone(),

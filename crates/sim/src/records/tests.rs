@@ -62,6 +62,23 @@ fn in_a_reopening_a_snapshot_does_not_displace_the_journal() {
     }
 }
 
+/// A reopening seats it at once, and whoever sees it ready may take the next disk away.
+#[test]
+fn a_box_with_an_emptied_disk_is_not_ready_until_its_journal_has_caught_up_too() {
+    in_calm_fleets(2048, |world| {
+        let era = says(world, 0).era;
+        world.enroll_some()?;
+        world.cut_all_power();
+        world.empty_disk(0);
+        world.start_and_order()?;
+        world.process(0).journal_stalls_in = Some(era + 1);
+        world.demand("the vault stays closed", |world| says(world, 1).ready)?;
+        assert!(!world.run_until(seconds(10), |world| says(world, 0).ready)?);
+        world.process(0).journal_stalls_in = None;
+        world.demand("it is never ready", World::all_ready)
+    });
+}
+
 #[test]
 fn records_that_are_only_in_the_journals_of_boxes_that_miss_a_reopening_survive_it() {
     in_calm_fleets(1, |world| {
