@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::process::Output;
 
 use hushvault_kernel::amendment::{Amendment, Provision};
-use hushvault_kernel::order::SignedOrder;
+use hushvault_kernel::order::{OrderError, SignedOrder};
 use hushvault_lab::ceremony::{Ceremony, Custodian, OrderFile, Paper, Words};
 use hushvault_lab::files;
 use hushvault_platform::Report;
@@ -49,8 +49,14 @@ async fn amend(rig: &Rig, change: Provision, signers: &[Custodian]) -> Result<()
         change,
     };
     let signed = sign(amendment, signers);
-    let taken = admin.amendment(&signed).await;
-    taken.map_err(|refusal| refusal.to_string())?;
+    // A box that has had no CPU for 400 ms is not ready for a moment, and has not looked at the order.
+    let (not_ready, mut taken) = (OrderError::NotReady.to_string(), Ok(()));
+    eventually("box 0 rules on the order", async || {
+        taken = (admin.amendment(&signed).await).map_err(|refusal| refusal.to_string());
+        !taken.as_ref().is_err_and(|why| why.contains(&not_ready))
+    })
+    .await;
+    taken?;
     eventually("the amendment is carried out", async || {
         admin.amendment(&signed).await.ok();
         in_force().await.serial() == signed.order.serial
