@@ -43,6 +43,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A right password was wrong in the other client](unicode-versions-differ.md)
 - [The terminal altered passwords](terminal-alters-passwords.md)
 - [A right password heard `denied` after a repair](stale-denied.md)
+- [A reset that lost to a repair stayed `unknown`](reset-loses-to-a-repair.md)
 - [A retyped typo showed an old count](retyped-typo-shows-an-old-count.md)
 - [A change of password could take twice its deadline](change-password-deadline.md)
 - [A call in a browser waited for ever for its worker](browser-call-hangs-on-its-worker.md)

@@ -325,6 +325,13 @@ export class Session {
       if (attempt.isOutdatedBy(opened))
         return attempt.last ? this.#overtaken(attempt, run) : { result: "dead" };
     }
+    // What has left for a record that had our pepper may have come before this one.
+    if (!attempt.mayTouch(opened) && attempt.last && attempt.last.version! < this.#tickets.highestVersion) {
+      if (attempt.deed.kind === "try") return this.#overtaken(attempt, run);
+      const recalled = await this.#recall(attempt, run);
+      if (recalled) return recalled;
+      if (attempt.entry!.earliest > attempt.last.version!) this.#doubts.forget(attempt);
+    }
     // A reset outlives the record that it was made for, and the next may have another cost.
     if (attempt.deed.kind === "reset" && !isSameCost(attempt.deed.record.cost, this.#newCost))
       attempt.deed.record = (await this.#stretchNew(run))!.record(run.request.key!, this.owner);

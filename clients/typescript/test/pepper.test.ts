@@ -65,6 +65,21 @@ test("a retry sends no finish once the record has another pepper", async () => {
   }
 });
 
+test("a call that loses to a repair is denied, and leaves nothing in doubt", async () => {
+  for (const call of CALLS) {
+    const vault = new Vault().store(PASSWORD, KEY);
+    const fleet = new FakeFleet([
+      (heard) => {
+        if (heard.kind === "finish") vault.store(PASSWORD, KEY).record!.pepperCheck = new Uint8Array(16);
+        return vault.serve(heard);
+      },
+    ]);
+    const account = fleet.account();
+    assert.ok(isOtherPepper(await fleet.run(call(account))));
+    assert.deepEqual([fleet.finishes.length, account.receipt], [1, undefined]);
+  }
+});
+
 test("a box that has missed a repair denies nobody, whatever cost the repair gave", async () => {
   for (const cost of [COST, DEAR]) {
     for (const call of CALLS) {

@@ -109,7 +109,8 @@ fn a_retry_sends_no_finish_once_the_record_has_another_pepper() {
             serve(vault, call)
         });
         let outcome = world.call(request);
-        assert!(matches!(outcome.name(), "denied" | "unknown"), "{outcome}");
+        assert!(outcome.is_other_pepper(), "{outcome}");
+        assert_eq!(world.session.receipt(), None);
         assert_eq!((world.vault.version, world.vault.wrong.len()), (2, 0));
     }
 }

@@ -8,6 +8,7 @@ use hushvault_protocol::exchange::Share;
 use hushvault_protocol::wire::Purpose;
 
 use super::{Asked, Ending, Running, State};
+use crate::machine::attempt::Attempt;
 use crate::machine::operation::Goal;
 use crate::machine::receipt::{Entry, Kind, padded};
 use crate::{Obstacle, Outcome};
@@ -108,6 +109,25 @@ impl State {
         let running = self.running.as_mut()?;
         running.is_stuck = running.share_in_doubt().is_some();
         (!running.is_stuck).then(|| self.fail(Obstacle::Overtaken))
+    }
+
+    /// The record has another pepper. What has left for an earlier one is recalled first, as it may have come before.
+    pub(super) fn deny_for_the_pepper(&mut self) -> Option<Ending> {
+        let (running, reason) = (self.running.as_mut()?, Obstacle::OtherPepper);
+        let is_behind = |it: &&Attempt| it.unsettled > 0 && it.version < self.highest_version;
+        match running.attempt.as_ref().filter(is_behind) {
+            None => Some(self.fail(reason)),
+            Some(attempt) if attempt.share().is_some() => self.overtaken(),
+            // A recall has not found this reset, and every version that it named is gone.
+            Some(reset) if reset.first_version > Some(reset.version) => {
+                let reason = reason.to_string();
+                self.settle(Outcome::Denied { reason })
+            }
+            Some(_) => {
+                running.standing = Standing::TakenUp;
+                None
+            }
+        }
     }
 
     /// With nothing left to recall, a request stops if its password may be wrong by now.
