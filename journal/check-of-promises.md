@@ -4,6 +4,8 @@ An independent review, which read only the promises, the documents and `--help`,
 [check of the promises](../verification/promises/README.md), [further scenes](../verification/faults/README.md) with the faults behind the known bugs, and [the older audit](../verification/audit/README.md).
 Every run is below, and no limit, timing or workload was changed. All shared one machine of 32 cores with much other work. *Load* is its load average, from the least to the most that was seen.
 
+The findings and the first tables end at 9932876. [The later runs](#the-later-runs) are of 23c7c7d, 5277056 and c8f0508.
+
 ## What they found
 
 **No run on the fixed code showed an eleventh guess, a guess lost or a lost write. One showed a wrong answer,** which is the fourth finding, and is mended at 9932876. Most runs still fail, on service, which is promises 5 and 7.
@@ -86,6 +88,58 @@ These ran on 565bd16, before the fixes, at a load of 105 to 225. Each also had t
 | `dead_name_server` | 5 | 4302 | 11,032 | rejoin 1: no link was made again, and the run ended |
 
 `rebuilds`, `lost_in_the_dark`, `amendments`, `lost_answers` and `old_files` were not run there. So for those, and for slow and hung disks, a pass is weaker evidence.
+
+## The later runs
+
+Independent reviews ran the same tools, unchanged, after rival writes were made to [wait in line](bugs/writes-that-lose-every-race.md).
+**None of their runs showed a wrong answer, a lost write or an extra guess. Six on that code failed, all on service.**
+
+### At 23c7c7d
+
+These records are gone, so only the results can be given.
+
+| tool | boxes | seed | result |
+|---|---|---|---|
+| `promises` | 15 | 5101 | passed |
+| `faults --chip tpm` | 5 | 5201 | passed |
+| `faults` | 15 | 5202 | failed in `slow_disks`: rivals 7, changes 6, serve 4 |
+| `local.py` | | | passed, and so did `hushvault check` and `doctor.py` |
+| the probes | | | all 51 held |
+| `rough.py` | | 5402 | failed: 386 not served, at a load of 97–153 |
+
+A developer also ran `slow_disks` with seed 6001. It gave 16 violations at 4d1ed8c, which is before the line, and 16 at 23c7c7d.
+
+### At 5277056 and c8f0508
+
+These ran one at a time, in this order, on eight cores that were set aside for them. The disk was shared. *Load* is still the whole machine's,
+and *disk* is the greatest share of any 10 s in which some task on it waited for I/O. The two runs of 4d1ed8c are for comparison, with the same scripts.
+
+| commit | tool | boxes | seed | load | disk | calls | result |
+|---|---|---|---|---|---|---|---|
+| 5277056 | `operator_probes.py`, `charter_probes.py`, `allowance_probes.py` | 5 | | 20–80 | 14% | | all 51 held |
+| 5277056 | `promises` | 15 | 7001 | 65–95 | 27% | 80,280 | passed |
+| 5277056 | `promises` | 45 | 7002 | 70–130 | 56% | 84,078 | passed |
+| 5277056 | `local.py` | 15 | 7003 | 75–115 | 12% | 35,828 | passed, and so did `hushvault check` and `doctor.py` |
+| 5277056 | `rough.py` | 15 | 7004 | 75–155 | 36% | 32,384 | failed: 1 not served |
+| 4d1ed8c | `rough.py` | 15 | 7004 | 130–190 | 26% | 32,346 | passed |
+| 5277056 | `rough.py` | 15 | 7005 | 105–200 | 51% | 32,409 | passed |
+| 4d1ed8c | `rough.py` | 15 | 7005 | 70–110 | 19% | 32,485 | failed: 1 not served, a reset among resets, while a site and eight disks were slow |
+| 5277056 | `faults` | 15 | 7006 | 110–245 | 63% | 102,729 | failed in `slow_disks`: rivals 2, changes 2 |
+| 5277056 | `faults --chip tpm` | 5 | 7007 | 125–280 | 52% | 21,314 | passed |
+| c8f0508 | `promises` | 15 | 7008 | 105–310 | 49% | 79,848 | failed: rivals 1 |
+| c8f0508 | `faults` | 15 | 7009 | 25–105 | 13% | 102,032 | failed in `slow_disks`: rivals 2, changes 1 |
+
+Each unserved call was a write that raced another, and ended `unknown` after 10 s. That is [an open bug](bugs/rivals-outwait-their-deadline.md), and breaks promise 5.
+
+1. **In `slow_disks` the fault is cause enough.** All seven calls began while every box's syncs took 400 ms more. With seed 7006 no leader changed meanwhile, a status took 0.8 s, and each of the two accounts
+   finished a write every 3.2 s with three writers waiting. With seed 7009 the load was 35 at the time.
+2. **The line does not keep the order in which calls began.** With seeds 7006 and 7008, a write that began later was served while an earlier one ran out of time.
+3. **`promises` can fail too.** With seed 7008 a `replace_key` began 2.4 s before the leaders were killed. New ones led 1.1 s after the kill, but the account then finished a write only every 3.5 to 5 s.
+   Calls were slow before the kill as well, at a load of 275 to 310. The shared disk is the likely cause, which is not shown.
+4. **In `rough.py` old and new code could not be told apart:** each left one call unserved in two runs. At 5277056 it was a change of password that raced `replace_key`, while a site, eight disks and then three leaders were slow.
+   The 386 of seed 5402 did not recur. That seed was not run again, and their cause is not known.
+
+`hedges.py`, `stalling.py`, `local_flood.py` and the older audit's 45-box forms were not run.
 
 ## Not covered
 
