@@ -101,3 +101,14 @@ After the last change to a box, 1,000 seeds of five boxes passed, as did 200 wit
 
 At `7708ade`, all of these passed: 20,000 seeds of five boxes, 3,000 with amendments, 1,000 on TPMs, 3,000 with hostile hosts and 60 of 45 boxes. The timing of a million tries before their commit
 gave |t| ≤ 1.8 in every stage, and a shorter run before it |t| ≤ 2.3. `.ci/run` passed from a fresh clone of `46a0e75`, one change to the clients earlier, in 1,294 s on 32 shared cores.
+
+## New seeds after the fixes
+
+At `4d1ed8c`, 6,084 new seeds passed, and so did the models' ignored scopes, with 111,723,923 states.
+
+| boxes | seeds |
+|---|---|
+| 5 | 1,800 with hostile hosts; 800 with those, TPMs and amendments |
+| 10 | 1,080 plain; 540 with amendments; 216 with those and TPMs |
+| 15 | 720 plain; 360 with amendments; 360 with those and hostile hosts; 72 under load |
+| 45 | 72 plain; 64 with amendments and hostile hosts |
