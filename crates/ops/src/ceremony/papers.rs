@@ -306,7 +306,7 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
         ensure!(
             taken > 0,
             "no box took the order; for example, {}",
-            commonest_refusal(&answers)
+            with_advice_on_signers(&commonest_refusal(&answers))
         );
         let named = &signed.order.incarnations;
         let others = since.iter().filter(|status| !is_named(status));
@@ -332,7 +332,8 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
             .flat_map(|status| &status.logs)
             .filter_map(|log| log.objection.as_ref());
         if let Some(objection) = objections.find(|objection| objection.era == signed.order.era) {
-            bail!("the vault stays closed: {}", objection.why);
+            let why = with_advice_on_signers(&objection.why);
+            bail!("the vault stays closed: {why}");
         }
         let why = statuses
             .iter()
@@ -349,6 +350,19 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
             ))
         );
         tokio::time::sleep(GLANCE).await;
+    }
+}
+
+/// A reopening carries out all that its copy of log 0 holds. Reports show only what is committed, so after a power
+/// cut nobody can tell beforehand whether a change of custodians is among it.
+fn with_advice_on_signers(why: &str) -> String {
+    let advice = ". If that many have signed, a change of custodians is in doubt, as after a power cut during its \
+                  `submit`. If this order has no `--after`, propose again with \
+                  `--after FILE` for each signed copy of that change, and have the new ones sign. If that is what \
+                  failed, the change was lost: propose without `--after`, and have the old ones sign";
+    match why.contains("different custodians") {
+        true => format!("{why}{advice}"),
+        false => why.into(),
     }
 }
 
@@ -379,7 +393,7 @@ async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
             }
             None => {
                 if !was_taken {
-                    check_upgraded(admins, &signed.order, &in_force.charter, &statuses).await?;
+                    check_upgraded(admins, &signed.order, &in_force).await?;
                 }
                 let answers =
                     join_all(admins.ports.iter().map(|admin| admin.amendment(signed))).await;
@@ -416,23 +430,37 @@ fn retires_a_release(amendment: &Amendment, before: &InForce) -> bool {
 }
 
 /// Any box that runs a release which stays can take the amendment, and the others stop as soon as it commits.
-async fn check_upgraded(
-    admins: &Admins,
-    amendment: &Amendment,
-    charter: &Charter,
-    statuses: &[Status],
-) -> Result<()> {
-    let Provision::Releases(next) = &amendment.change else {
-        return Ok(());
+async fn check_upgraded(admins: &Admins, amendment: &Amendment, in_force: &InForce) -> Result<()> {
+    let next = match &amendment.change {
+        Provision::Releases(next) if retires_a_release(amendment, in_force) => next,
+        _ => return Ok(()),
     };
-    let reports = admins.signed_reports(None).await.into_iter();
-    let behind = reports.filter(|(_, it)| it.runs.is_some_and(|release| !next.cover(release)));
-    let behind = BTreeSet::from_iter(behind.map(|(_, it)| it.status.incarnation.seat()));
+    // A box that is silent may serve all the same, on the release that goes.
+    let mut silent = BTreeSet::from_iter(in_force.charter.all_seats());
+    let (mut behind, mut upgraded) = (BTreeSet::new(), Vec::new());
+    for (_, report) in admins.signed_reports(None).await {
+        let seat = report.status.incarnation.seat();
+        silent.remove(&seat);
+        if report.runs.is_some_and(|release| next.cover(release)) {
+            upgraded.push(report.status);
+        } else {
+            behind.insert(seat);
+        }
+    }
+    if has_seated_majority(&in_force.charter, &upgraded) {
+        return Ok(());
+    }
     ensure!(
-        behind.is_empty() || has_seated_majority(charter, &all_but(&behind, statuses)),
+        behind.is_empty(),
         "seats {:?} still run a release that this retires, and without them the vault would close; \
          upgrade the boxes first",
-        Vec::from_iter(&behind)
+        Vec::from_iter(behind)
+    );
+    ensure!(
+        silent.is_empty(),
+        "seats {:?} do not answer, and if they run a release that this retires, the vault would close; \
+         give every box's admin address, from a machine that reaches them",
+        Vec::from_iter(silent)
     );
     Ok(())
 }

@@ -112,6 +112,11 @@ async fn a_retirement_halfway_through_an_upgrade_does_not_close_the_vault() {
     let retire = format!("releases --release 2:{second}");
     let files = signed(&rig, "order", &retire, &FOUNDERS);
     assert_fails(&submit(&rig, &files), "seats [2, 3, 4] still run");
+    let unseen = format!("order submit --admins {} {files}", rig.boxes()[0].admin.0);
+    assert_fails(
+        &crate::custodians::command(&rig, &unseen),
+        "seats [1, 2, 3, 4] do not answer",
+    );
     rig.people().enroll(0..1);
 
     upgrade(&rig, &rig.boxes()[2..], &program).await;
