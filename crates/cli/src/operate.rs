@@ -77,7 +77,7 @@ async fn status(boxes: &Boxes, json: bool) -> Result<ExitCode> {
             standing.to_string()
         }
     );
-    Ok(if standing.spare >= 0 {
+    Ok(if standing.serves {
         ExitCode::SUCCESS
     } else {
         ExitCode::FAILURE

@@ -169,7 +169,7 @@ impl Admin {
         }
     }
 
-    async fn signed_report(
+    pub(crate) async fn signed_report(
         &self,
         fleet: FleetId,
         after: Option<u32>,

@@ -4,6 +4,8 @@
 //! The admin port is plain HTTP on a host that anyone may own. A host can still withhold a report, or pass on
 //! another box's, which then names that other box.
 
+use std::time::Duration;
+
 use hushvault_chip::certificates::SigningKey;
 use hushvault_chip::tpm::TpmHandle;
 use hushvault_kernel::amendment::Amendment;
@@ -90,6 +92,8 @@ pub struct Report {
     pub unseals_for: Option<u32>,
     /// The release that its TPM has measured.
     pub runs: Option<Measurement>,
+    /// How long its process has run.
+    pub age: Option<Duration>,
     /// The first few of those that were asked for.
     pub amendments: Vec<Signed<Amendment>>,
 }
@@ -123,6 +127,7 @@ pub fn report(
     keys: &Keys,
     vault: &Vault<impl Host>,
     tpm: Option<&TpmHandle>,
+    age: Duration,
     Asked(question): Asked,
 ) -> SignedFile<Report> {
     let amendments = vault.amendments(question.after.unwrap_or(u32::MAX));
@@ -132,6 +137,7 @@ pub fn report(
         status: vault.status(),
         unseals_for: tpm.map(|tpm| tpm.anchor().carried_out()),
         runs: tpm.map(TpmHandle::measurement),
+        age: Some(age),
         amendments: amendments.take(AMENDMENTS_IN_A_REPORT).cloned().collect(),
     };
     signed_by_root(keys, &report)

@@ -80,6 +80,7 @@ pub struct Platform {
     /// Until it joins. A join that fails does not give it back.
     blank: Mutex<Option<HeldChip>>,
     member: OnceLock<Arc<Member>>,
+    started: Instant,
 }
 
 /// What a blank chip joins on. A fleet on TPMs has approvals, and no other does.
@@ -107,11 +108,13 @@ impl Platform {
         key: Option<&Path>,
         tpm: Option<&TpmConfig>,
     ) -> Result<Self, ChipError> {
+        let started = Instant::now();
         let chip = process::take_chip(path, key, tpm)?;
         let platform = Self {
             tls: ChipTls::new(&chip.device, chip.tpm())?,
             blank: Mutex::default(),
             member: OnceLock::new(),
+            started,
         };
         match chip.membership().cloned() {
             Some(membership) => drop(platform.become_member(chip, membership)),
@@ -190,6 +193,7 @@ impl Platform {
         let member = Member {
             fleet: SignedFile::new(&Fleet::of(&keys), |digest| chip.sign(digest).0),
             chip: Mutex::new(Some(chip)),
+            started: self.started,
             known: watch::Sender::new((keys.founding().clone().into(), 0)),
             credentials: Credentials {
                 tls: self.tls.clone(),
@@ -208,6 +212,8 @@ pub struct Member {
     fleet: SignedFile<Fleet>,
     /// Until the journal takes it.
     chip: Mutex<Option<HeldChip>>,
+    /// When the process did.
+    started: Instant,
     /// What is in force, and the era, as the vault last told them.
     known: watch::Sender<(Arc<InForce>, u32)>,
 }
@@ -361,7 +367,7 @@ impl Member {
     /// Signed by the root.
     pub fn report(&self, vault: &Vault<impl Host>, asked: Asked) -> SignedFile<Report> {
         let tpm = self.credentials.tls.tpm.as_deref();
-        documents::report(self.keys(), vault, tpm, asked)
+        documents::report(self.keys(), vault, tpm, self.started.elapsed(), asked)
     }
 
     fn is_founder(&self) -> bool {

@@ -321,6 +321,44 @@ async fn a_restart_goes_no_further_if_a_box_is_not_back_or_the_majority_is_at_st
     assert_eq!(fs::read_to_string(asked).unwrap(), "1 127.0.0.1\n");
 }
 
+/// A command such as `reboot` returns while the old process still runs.
+#[tokio::test]
+async fn a_process_that_was_silent_before_the_command_is_not_taken_for_a_new_one() {
+    let rig = Rig::five().await;
+    rig.boxes()[0].pause();
+    let wake = format!("kill -CONT {}", rig.boxes()[0].pid());
+    let arguments = ["restart", "--only=0", "--patience=15", "--command", &wake];
+    let woken = once_safe(|| fleet(&rig, &arguments)).await;
+    assert_fails(&woken, "box 0 was not restarted");
+}
+
+#[tokio::test]
+async fn a_vault_that_lacks_a_record_serves_but_no_command_is_run_on_the_box_that_has_it() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..40);
+    rig.people().recover(0..40, 10, Some(4));
+    let (last, others) = rig.boxes().split_last().unwrap();
+    last.stop().await;
+    for one in others {
+        let path = one.disk().join("records-0");
+        let mut records = fs::File::options().write(true).open(path).unwrap();
+        std::io::Write::write_all(&mut records, &[b'x'; 100]).unwrap();
+    }
+    eventually("all the others miss it", async || {
+        let recoveries = (0..40).map(|one| with(recover(one), "deadline_ms", BRIEF_MS));
+        rig.people().ask(recoveries);
+        let table = fleet(&rig, &["status"]).stdout;
+        String::from_utf8_lossy(&table).matches("lacks 1 ").count() == 4
+    })
+    .await;
+    let table = stdout_of(fleet(&rig, &["status"]));
+    assert!(table.contains("the vault serves"), "{table}");
+    let arguments = ["restart", "--only=4", "--patience=1", "--command=false"];
+    assert_fails(&fleet(&rig, &arguments), "systemctl start");
+    last.restart().unwrap();
+    rig.all_seated().await;
+}
+
 #[tokio::test]
 async fn a_restart_says_at_once_that_a_box_was_started_by_hand() {
     let rig = Rig::five().await;

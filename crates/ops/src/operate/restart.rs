@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 
-use super::{Operator, Standing};
+use super::{BoxStanding, Operator, Standing};
 
 const GLANCE: Duration = Duration::from_millis(100);
 /// Well within the 30 s for which a box keeps the lock.
@@ -84,14 +84,20 @@ impl Restart<'_> {
         restart: impl AsyncFnOnce() -> Result<()>,
     ) -> Result<()> {
         let before = self.until_safe(seat).await?;
+        let commanded = Instant::now();
         restart().await?;
+        // A box that did not answer may have been running all the same, and the command may return before it stops.
+        let is_new = |new: &BoxStanding| match &before.boxes[seat].incarnation {
+            Some(old) => new.incarnation.as_ref() != Some(old),
+            None => new.started > Some(commanded),
+        };
         let back = |standing: &Standing| {
-            let (old, new) = (&before.boxes[seat], &standing.boxes[seat]);
-            new.ready && new.incarnation != old.incarnation && !standing.swapping
+            let new = &standing.boxes[seat];
+            new.ready && is_new(new) && !standing.swapping
         };
         let otherwise = |standing: &Standing| {
-            let (old, new) = (&before.boxes[seat], &standing.boxes[seat]);
-            if new.incarnation.is_some() && new.incarnation == old.incarnation {
+            let new = &standing.boxes[seat];
+            if new.incarnation.is_some() && !is_new(new) {
                 format!(
                     "box {seat} was not restarted by the command: the same process still answers"
                 )
@@ -147,7 +153,6 @@ impl Standing {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::operate::BoxStanding;
 
     /// Five boxes, of which the first few are ready.
     fn five(ready: usize) -> Standing {
@@ -161,6 +166,7 @@ mod tests {
         Standing {
             majority: 3,
             ready,
+            serves: ready >= 3,
             spare: ready as isize - 3,
             swapping: false,
             closed: false,

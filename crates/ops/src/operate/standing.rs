@@ -2,14 +2,15 @@
 
 use std::fmt;
 use std::ops::RangeInclusive;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::select_ok;
+use futures_util::future::{join_all, select_ok};
 use hushvault_kernel::Locator;
 use hushvault_kernel::{LOGS, LogStatus, Status};
 use serde::Serialize;
 
-use crate::admin::{AdminError, Admins};
+use crate::admin::{Admin, AdminError, Admins};
 use crate::ceremony::era_to_follow;
 
 /// Someone who reaches every box's admin port.
@@ -23,7 +24,9 @@ pub struct Operator {
 pub struct Standing {
     pub majority: usize,
     pub ready: usize,
-    /// How many more boxes may be lost. It is negative when too few are ready to serve.
+    /// A majority takes calls, though some of them may be checking their disks, or lack records.
+    pub serves: bool,
+    /// How many more boxes may be lost. It is negative when too few are ready.
     pub spare: isize,
     /// A change of seats is unfinished in some log.
     pub swapping: bool,
@@ -50,6 +53,9 @@ pub struct BoxStanding {
     /// `ready`, or why it is not.
     pub state: String,
     pub incarnation: Option<String>,
+    /// When its process started, by the operator's clock.
+    #[serde(skip)]
+    pub started: Option<Instant>,
     pub release: Option<String>,
     /// Entries behind the freshest box, in the log where it is furthest behind.
     pub lag: Option<u64>,
@@ -85,15 +91,18 @@ impl Operator {
         })
     }
 
+    /// A box's status, and when its process started.
+    async fn ask(&self, admin: &Admin) -> (Result<Status, AdminError>, Option<Instant>) {
+        let answer = admin.signed_report(self.admins.fleet, None).await;
+        let age = answer.as_ref().ok().and_then(|(_, report)| report.age);
+        let started = age.and_then(|age| Instant::now().checked_sub(age));
+        (answer.map(|(_, report)| report.status), started)
+    }
+
     pub async fn look(&self) -> Standing {
-        let answers: Vec<_> = self
-            .admins
-            .reports()
-            .await
-            .into_iter()
-            .enumerate()
-            .map(in_its_seat)
-            .collect();
+        let asked = self.admins.ports.iter().map(|admin| self.ask(admin));
+        let (answers, started): (Vec<_>, Vec<_>) = join_all(asked).await.into_iter().unzip();
+        let answers = Vec::from_iter(answers.into_iter().enumerate().map(in_its_seat));
         let (statuses, majority) = (|| answers.iter().flatten(), answers.len() / 2 + 1);
         // The era of most boxes, since a few may have been left in any.
         let company = |one: &Status| statuses().filter(|other| other.era == one.era).count();
@@ -110,6 +119,7 @@ impl Operator {
                 seat,
                 site: self.sites[seat],
                 admin,
+                started: started[seat],
                 ..BoxStanding::default()
             };
             boxes.push(match answer {
@@ -135,6 +145,7 @@ impl Operator {
         Standing {
             majority,
             ready,
+            serves: statuses().filter(|it| it.ready && it.era == era).count() >= majority,
             spare: ready as isize - majority as isize,
             swapping,
             closed: (0..LOGS).any(|log| answers.len() - voteless(log) < majority),
@@ -297,6 +308,12 @@ impl fmt::Display for Standing {
             count(|it| it.has_vote),
         );
         match spare {
+            ..0 if self.serves => write!(
+                f,
+                "the vault serves, but too few boxes are known to hold every record.\n\
+                 Take no box away, and empty no disk: a box that is down may have the last copy of a record.\n\
+                 Start such boxes with `systemctl start`. `fleet restart` runs no command now, since that might empty a disk."
+            ),
             ..0 if self.closed => write!(
                 f,
                 "the vault is closed.\n\
