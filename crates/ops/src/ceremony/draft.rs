@@ -87,7 +87,19 @@ pub fn draft(
             named.retain(|_, status| latest.counted.contains(&status.incarnation.tenure()));
         }
     }
-    draft_for(may_be_inexact, fleet, charter, statuses, &named).or(all)
+    let order = draft_for(may_be_inexact, fleet, charter, statuses, &named).or(all)?;
+    // Nor has a seat that is changing hands. The copies may know of a swap that no report does, so nothing is given up for this.
+    named.retain(|seat, _| may_count(*seat, statuses));
+    let fewer = draft_for(may_be_inexact, fleet, charter, statuses, &named).ok();
+    let is_as_good = |it: &Reopening| it.copies == order.copies && it.inexact == order.inexact;
+    Ok(fewer.filter(is_as_good).unwrap_or(order))
+}
+
+/// One box's word is enough, or a host with an old disk could keep a sound chip out of every order.
+fn may_count(seat: Seat, statuses: &[Status]) -> bool {
+    let latest = latest_in_force(statuses).map(InForce::serial);
+    let mut known = statuses.iter().map(|status| &status.in_force);
+    known.any(|it| Some(it.serial()) == latest && !it.changing_hands.contains(&seat))
 }
 
 /// Chips that were put back accept an order that discards a commit. So every box is a witness against one, even if
@@ -148,7 +160,8 @@ pub(super) fn reopened_seats(
     log: usize,
     are_such: impl Fn(&Marks) -> bool,
 ) -> Vec<Seat> {
-    let counts = |it: &&Status| it.marks.logs[log].era() > 1 && are_such(&it.marks);
+    let is_reopened = |at: Position| at != Position::UNKNOWN && at.era() > 1;
+    let counts = |it: &&Status| is_reopened(it.marks.logs[log]) && are_such(&it.marks);
     let counted = statuses.iter().filter(counts);
     Vec::from_iter(BTreeSet::from_iter(counted.map(|it| it.incarnation.seat())))
 }
@@ -491,6 +504,34 @@ mod tests {
             counted: Vec::from_iter(statuses[..4].iter().map(|it| it.incarnation.tenure())),
         });
         assert_eq!(drafts(&statuses)[1], Ok(true));
+    }
+
+    #[test]
+    fn a_seat_that_is_changing_hands_is_left_out_unless_the_order_needs_it() {
+        let mut statuses = [0, 1, 2, 3, 4].map(|seat| waiting(seat, 9, 9));
+        let named = |statuses: &[Status]| {
+            let order = draft(FLEET, &five_seats(), statuses, false).unwrap();
+            order.incarnations.len()
+        };
+        for status in &mut statuses[1..] {
+            status.in_force.changing_hands.push(4);
+        }
+        assert_eq!(named(&statuses), 5, "box 0 has seen the swap end");
+        assert_eq!((named(&statuses[1..]), named(&statuses[2..])), (3, 3));
+        statuses[4].logs[1].copy.index += 1;
+        assert_eq!(named(&statuses[1..]), 4, "it has the longest copy");
+    }
+
+    #[test]
+    fn a_chip_with_no_marks_is_no_witness_of_another_history() {
+        let mut statuses = [0, 1, 2, 3].map(|seat| waiting(seat, 5, 5));
+        statuses[3].marks = Marks {
+            era: 0,
+            logs: [Position::UNKNOWN; LOGS],
+        };
+        let order = draft(FLEET, &five_seats(), &statuses, false).unwrap();
+        let warning = crate::ceremony::warnings::of_history(&order, 3, &statuses);
+        assert_eq!(warning, None);
     }
 
     #[test]
