@@ -57,6 +57,11 @@ pub enum LinkError {
     Unwelcome(#[from] Unwelcome),
     #[error("that address belongs to seat {0}; correct `peers` in the config")]
     OtherSeat(Seat),
+    #[error(
+        "the peer's chip is from another factory, or of another kind; a new stand-in must be made with the \
+         `factory.key` that made the fleet's first chips"
+    )]
+    OtherFactory,
     #[error("the peer does not hold this fleet's secrets")]
     OtherFleet,
     #[error("the peer's hello is malformed or out of turn")]
@@ -319,7 +324,12 @@ pub async fn ask_to_join(
     claimant: &SigningKey,
     tcp: TcpStream,
 ) -> Result<Offer, LinkError> {
-    let mut peer = tls.connect(tcp).await?;
+    let mut peer = tls.connect(tcp).await.map_err(|error| {
+        match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+            Some(rustls::Error::InvalidCertificate(_)) => LinkError::OtherFactory,
+            _ => error.into(),
+        }
+    })?;
     match &tls.tpm {
         None => {
             let signature = claimant.sign(&claim_on(&peer));

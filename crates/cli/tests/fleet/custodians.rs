@@ -230,10 +230,12 @@ async fn retired_custodians_reopen_nothing_even_at_boxes_that_have_forgotten_the
     let ledgers = rig.boxes().iter().map(|one| one.disk().join("ledger-0"));
     ledgers.for_each(|ledger| fs::write(ledger, "").unwrap());
     power_cut(&rig).await;
+    let refused = order(&rig, "reopen", &FOUNDERS);
     assert_fails(
-        &order(&rig, "reopen", &FOUNDERS),
+        &refused,
         "stays closed: the order needs the signatures of 2",
     );
+    assert_fails(&refused, "with `--after FILE`");
     assert_eq!(
         rig.people()
             .ask_one(with(recover(0), "deadline_ms", BRIEF_MS))["result"],
@@ -250,6 +252,18 @@ async fn retired_custodians_reopen_nothing_even_at_boxes_that_have_forgotten_the
         &["ann", "bo"],
     ));
     rig.people().recover(0..3, 10, None);
+}
+
+#[tokio::test]
+async fn a_chip_of_another_factory_says_why_it_cannot_join() {
+    let rig = Rig::on_files().await;
+    fs::remove_file(path(&rig, "factory.key")).unwrap();
+    say(&rig, "make factory factory.key");
+    swap_hardware(&rig, 4).await;
+    eventually("it says why", async || {
+        rig.boxes()[4].log().contains("another factory")
+    })
+    .await;
 }
 
 #[tokio::test]
