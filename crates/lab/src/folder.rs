@@ -126,7 +126,7 @@ impl Folder {
         HeldChip::stand_in(&self.chip(number), key, patience)
     }
 
-    /// Founds the fleet, unless that is done, and writes `fleet.json`. The first box must be running.
+    /// Founds the fleet, unless that is done, and writes `fleet.json`, unless that is a later edition. The first box must be running.
     pub async fn found(&self) -> Result<FleetFile> {
         let layout = self.layout()?;
         let first = layout
@@ -136,13 +136,24 @@ impl Folder {
             .admin();
         let roots = fs::read_to_string(self.gateway_roots_path())
             .context("cannot read the gateways' root")?;
-        let proven = self.fleet_file().ok().map(|file| file.fleet);
+        let known = self.fleet_file().ok();
+        let proven = known.as_ref().map(|file| file.fleet);
         let charter = ceremony::sign(self.charter()?, &self.custodians()?);
         let sites = layout.gateways_by_site();
         let fleet = match ceremony::found(&charter, &first, sites.clone(), proven).await {
             Ok(fleet) => fleet,
             Err(error) => self.as_founded(&charter.order, sites).await.ok_or(error)?,
         };
+        if let Some(later) = known.filter(|it| it.fleet == fleet.fleet && it.serial > 0) {
+            if later.sites != fleet.sites {
+                eprintln!(
+                    "Warning: fleet.json is of amendment {}, and is kept, but names other gateways than layout.json. \
+                     If they have moved, order a new fleet file, or remove this one to get the founders' again.",
+                    later.serial
+                );
+            }
+            return Ok(later);
+        }
         let fleet = FleetFile {
             gateway_roots: Some(roots),
             ..fleet

@@ -389,4 +389,8 @@ async fn founding_again_does_not_replace_a_later_file() {
     assert_fails(&command(&rig, &found), "amendment 1");
     let kept: FleetFile = files::read(&rig.folder().path().join("plain.json")).unwrap();
     assert_eq!(kept.stretching, DEARER);
+
+    files::publish(&rig.folder().fleet_path(), &kept).unwrap();
+    say(&rig, "found --dir .");
+    assert_eq!(rig.folder().fleet_file().unwrap(), kept);
 }
