@@ -152,6 +152,13 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [An upgrade could install the old program, and report success](upgrade-installs-the-old-program.md)
 - [The pepper's drill could not sign in](drill-has-no-login.md)
 - [Founding again replaced a later fleet file](found-replaces-a-later-file.md)
+- [A retirement that was submitted to a few boxes closed the vault](retirement-unseen-boxes.md)
+- [`fleet restart` took the old process for a new one](restart-takes-old-process-for-back.md)
+- [For one missing record, `fleet status` said that the vault did not serve](lost-record-blocks-the-tools.md)
+- [A reopening was drafted to fail while a new chip caught up](reopening-drafted-to-fail.md)
+- [A chip from another factory never joined, and nothing said why](chip-of-another-factory.md)
+- [`up` replaced a later fleet file](up-replaces-a-later-file.md)
+- [After a change of custodians was cut short, a reopening failed with no advice](succession-in-doubt.md)
 
 ## Tests
 
