@@ -36,8 +36,8 @@ pub enum Rank {
     Hostile,
 }
 
-/// Each with the most calls that it gets in one turn. Strangers get so many for each call in `Common`'s last turn,
-/// since the copies which fill that rank also make strangers of honest gateways.
+/// Each with the most calls that it gets in one turn. Strangers get so many for each call in the last turn of the busier
+/// of the first two, since the copies which fill those ranks also make strangers of honest gateways.
 const IN_TURN: [(Rank, usize); 5] = [
     (Rank::Flooded, COMMON_IN_A_TURN),
     (Rank::Common, COMMON_IN_A_TURN),
@@ -63,7 +63,8 @@ pub struct Queue<T> {
     senders_until: [Duration; 256],
     /// Whose turn it is, and how many calls it has had in this one.
     turn: (usize, usize),
-    common_in_last_turn: usize,
+    /// How many calls each of the first two had in its last turn.
+    in_last_turn: [usize; 2],
     pub pressure: Pressure,
 }
 
@@ -74,7 +75,7 @@ impl<T> Default for Queue<T> {
             hostile_until: Duration::ZERO,
             senders_until: [Duration::ZERO; _],
             turn: (0, 0),
-            common_in_last_turn: 0,
+            in_last_turn: [0; 2],
             pressure: Pressure::default(),
         }
     }
@@ -128,11 +129,11 @@ impl<T> Queue<T> {
             let (at, had) = self.turn;
             let (rank, mut most) = IN_TURN[at];
             if rank >= Rank::StrangersFinish {
-                most *= self.common_in_last_turn.max(1);
+                most *= self.in_last_turn.into_iter().fold(1, usize::max);
             }
             let next = (had < most).then(|| self.pop_of(rank)).flatten();
-            if rank == Rank::Common {
-                self.common_in_last_turn = had;
+            if let Some(last) = self.in_last_turn.get_mut(at) {
+                *last = had;
             }
             self.turn = match next {
                 Some(_) => (at, had + 1),
@@ -257,6 +258,8 @@ mod tests {
         }
         let rates = [(Common, 50_000), (StrangersFinish, 50_000), (Opening, 1900)];
         assert_eq!(offer(&mut serving(), rates)[2], 1900);
+        let rates = [(Common, 100_000), (Flooded, 900)];
+        assert_eq!(offer(&mut serving(), rates)[1], 900);
         let rates = [(Common, 1700), (Repeated, 100_000)];
         assert_eq!(offer(&mut serving(), rates), [1700, 300]);
     }
@@ -268,6 +271,8 @@ mod tests {
         assert_eq!(offer(&mut serving(), rates)[2], 900);
         let rates = [(Common, 100_000), (StrangersFinish, 1800)];
         assert_eq!(offer(&mut serving(), rates)[1], 1800);
+        let rates = [(Flooded, 100_000), (Stranger, 900)];
+        assert_eq!(offer(&mut serving(), rates)[1], 900);
     }
 
     /// Many tokens that have each had as many calls as an owner's. See `journal/bugs/fresh-token-flood.md`.
