@@ -5,7 +5,7 @@
 **Cause.** By the boxes' logs, amendments then took up to four seconds, and no leader changed. A box that has heard nothing from four logs for 400 ms sends its callers elsewhere, as it should, and that is the likely reason here.
 `order submit` then asks again. The test asked once.
 
-**Fix.** It now asks until the box has ruled on the order. Every ruling is judged as before, and a box that stays unready fails the test.
+**Fix.** It now asks until the box has ruled on the order. Every ruling is judged as before, and a box that stays unready for 5 s fails the test. An independent tester checked the change, and asked for that bound.
 
 **Cost.** None.
 

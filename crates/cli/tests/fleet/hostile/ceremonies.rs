@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::process::Output;
+use std::time::Instant;
 
 use hushvault_kernel::amendment::{Amendment, Provision};
 use hushvault_kernel::order::{OrderError, SignedOrder};
@@ -51,7 +52,9 @@ async fn amend(rig: &Rig, change: Provision, signers: &[Custodian]) -> Result<()
     let signed = sign(amendment, signers);
     // A box that has had no CPU for 400 ms is not ready for a moment, and has not looked at the order.
     let (not_ready, mut taken) = (OrderError::NotReady.to_string(), Ok(()));
+    let asked = Instant::now();
     eventually("box 0 rules on the order", async || {
+        assert!(asked.elapsed().as_secs() < 5, "it stays unready");
         taken = (admin.amendment(&signed).await).map_err(|refusal| refusal.to_string());
         !taken.as_ref().is_err_and(|why| why.contains(&not_ready))
     })
