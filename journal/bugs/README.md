@@ -95,6 +95,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [Unsigned orders stop a box](unsigned-orders-stall-boxes.md)
 - [A retired box that keeps running keeps its links](retired-box-keeps-its-links.md)
 - [An order that came late stranded boxes](stale-order-strands-boxes.md)
+- [A box that had just resumed dropped a reopening's order](resumed-box-drops-the-order.md)
 - [A stranded box does not come back by itself](stranded-box-needs-an-order.md) \*
 - [An order that read normally aborted boxes](order-with-a-zero-incarnation.md)
 - [After an outage, all boxes saved their tables at once](saving-stampede.md)

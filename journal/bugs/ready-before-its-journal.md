@@ -10,3 +10,5 @@ A power cut just then would have left its journal behind its chip's marks. It ha
 **Cost.** Such a box is ready one sync later.
 
 **Test.** `a_box_with_an_emptied_disk_is_not_ready_until_its_journal_has_caught_up_too` in `crates/sim/src/records/tests.rs`. Seed 610 now passes, unchanged.
+
+**Review.** An independent tester made 105 restarts and reopenings with empty and old disks, on both kinds of chip. Every box became ready, and all 2,250 keys came back.

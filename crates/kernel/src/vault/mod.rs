@@ -19,7 +19,7 @@ use self::journaling::Journaling;
 use self::saving::Saving;
 pub use self::welcoming::Unwelcome;
 use crate::base::hardware::Recall;
-use crate::base::tuning::{ANNOUNCE_TICKS, Tuning};
+use crate::base::tuning::{ANNOUNCE_TICKS, ORDER_TICKS, Tuning};
 use crate::base::{LOGS, RequestId, Seat};
 use crate::charter::amendment::Tenure;
 use crate::charter::order::{Incarnation, OrderError, Roster};
@@ -96,6 +96,8 @@ pub struct Vault<H> {
     canvass: Canvass,
     refused_order: Option<OrderError>,
     opening: Option<Opening>,
+    /// When it last began to follow an order that its chip has not accepted.
+    followed_at: Duration,
     /// For each seat, when this box may propose another claim.
     next_claims: BTreeMap<Seat, Duration>,
 }
@@ -135,6 +137,7 @@ impl<H: Host> Vault<H> {
             canvass: Canvass::default(),
             refused_order: None,
             opening: None,
+            followed_at: now,
             next_claims: BTreeMap::new(),
         }
     }
@@ -368,7 +371,10 @@ impl<H: Host> Vault<H> {
         self.attend_clients();
         // No leader hands its log to a box that has lately announced itself, so one that is leaving does.
         if !self.cx.leaving && self.logs_in_touch(Touch::Interrupted) == LOGS && self.is_seated() {
-            (self.last_join, self.opening) = (None, None);
+            // A box that has just resumed seems in touch, by the frames that waited for it, and may be needed for an order.
+            let is_fresh = self.cx.within(ORDER_TICKS, self.followed_at);
+            self.opening.take_if(|it| it.era() <= self.era || !is_fresh);
+            self.last_join = None;
             return;
         }
         let join = Join {

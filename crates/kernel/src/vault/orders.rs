@@ -103,7 +103,7 @@ impl<H: Host> Vault<H> {
                 .as_ref()
                 .is_none_or(|opening| opening.era() < era)
         {
-            self.opening = Some(Opening::new(signed, None));
+            (self.opening, self.followed_at) = (Some(Opening::new(signed, None)), self.cx.now);
         }
     }
 

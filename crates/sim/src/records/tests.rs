@@ -1,4 +1,5 @@
 use hushvault_kernel::{Stall, Tuning};
+use hushvault_ops::ceremony::draft;
 use hushvault_twin::inside;
 
 use super::*;
@@ -60,6 +61,33 @@ fn in_a_reopening_a_snapshot_does_not_displace_the_journal() {
     for delay in Delay::ALL {
         in_calm_fleets(2048, |it| it.offer_a_snapshot_before_the_copy_opens(delay));
     }
+}
+
+/// The frames that waited for it make it seem in touch. It leads a log, and appends beyond the order's copy.
+#[test]
+fn a_box_that_has_just_resumed_opens_the_copy_that_only_it_has() {
+    in_calm_fleets(2048, |world| {
+        let era = says(world, 0).era;
+        world.enroll_some()?;
+        world.process(0).backlog = Some(Vec::new());
+        world.run_for(millis(100))?;
+        (1..5).for_each(|index| world.kill(index));
+        (1..5).try_for_each(|index| world.start(index))?;
+        world.run_for(seconds(3))?;
+        world.resume(0);
+        let append = |world: &mut World| {
+            for account in 60..80 {
+                world.call(account, Op::Status, Manner::only_at(0), millis(100));
+            }
+            world.run_for(millis(150))
+        };
+        append(world)?;
+        let order = draft(world.keys.fleet(), &world.charter, &world.statuses(), true);
+        append(world)?;
+        world.sign_and_submit(order.unwrap(), world.running());
+        let is_open = |world: &World| says(world, 1).ready && says(world, 1).era == era + 1;
+        world.demand("one order is not enough", is_open)
+    });
 }
 
 /// A reopening seats it at once, and whoever sees it ready may take the next disk away.
@@ -384,7 +412,7 @@ fn a_box_that_is_catching_up_does_not_report_superseded_records_as_unavailable()
 /// Nobody can supply those records, and a leader behind a detour cannot say so.
 #[test]
 fn a_box_gets_its_seat_though_its_snapshot_names_erased_records_and_a_route_is_down() {
-    in_calm_fleets(2048, |world| {
+    let story = |world: &mut World, hung: Option<usize>| {
         let accounts = world.enroll_some()?;
         world.kill(0);
         world.empty_disk(0);
@@ -395,10 +423,21 @@ fn a_box_gets_its_seat_though_its_snapshot_names_erased_records_and_a_route_is_d
         world.start(0)?;
         world.process(0).store_stalls = true;
         world.run_for(seconds(5))?;
-        lock(world, &accounts, 1)?;
+        let Some(hung) = hung.filter(|it| *it != leader) else {
+            lock(world, &accounts, 1)?;
+            world.process(0).store_stalls = false;
+            return world.demand("it has no seat", World::all_ready);
+        };
+        lock(world, &accounts[..1], 1)?;
         world.process(0).store_stalls = false;
-        world.demand("it has no seat", World::all_ready)
-    });
+        world.process(hung).store_stalls = true;
+        let has_caught_up = |world: &World| says(world, 0).logs[log].missing_records == 0;
+        world.run_for(seconds(1))?;
+        world.demand("it waits for a hung box between", has_caught_up)
+    };
+    for hung in [None, Some(1), Some(2), Some(3), Some(4)] {
+        in_calm_fleets(2048, |world| story(world, hung));
+    }
 }
 
 /// Three boxes commit what two miss, and only the log's leader stores it. If `is_damaged`, its ledger file is then

@@ -167,7 +167,12 @@ impl Repair {
 
     /// Ends the rounds that are over. New records are not given up until the `leader` has answered: the other peers may
     /// all be rebuilding too.
-    pub fn review(&mut self, cx: &Situation, leader: Option<Seat>) {
+    pub fn review(&mut self, cx: &Context, leader: Option<Seat>) {
+        // Hosts' own messages take no detour. But any majority has a box that reaches the leader, and answers for it.
+        let is_distant = leader.is_some_and(|it| cx.shared.links.detour(cx, it).is_some());
+        let has_spoken = |leader: Seat, among: &BTreeSet<Seat>| {
+            among.contains(&leader) || (is_distant && !among.is_empty())
+        };
         for batch in self.batches.values_mut() {
             let (replies, asks_all) = (batch.replies.len(), batch.round >= ASK_ALL_ROUND);
             let all_have_answered = asks_all && replies + 1 >= cx.charter.seats.len();
@@ -183,7 +188,7 @@ impl Repair {
             // Silence proves nothing: a box that is cut off keeps asking.
             let awaited = leader.filter(|_| batch.reason.holds_up_blocks());
             let heard = replies + 1 >= cx.charter.majority()
-                && awaited.is_none_or(|it| batch.replies.contains(&it));
+                && awaited.is_none_or(|it| has_spoken(it, &batch.replies));
             batch.round = match batch.reason {
                 _ if all_have_answered => REPAIR_ROUNDS,
                 Reason::Again if !asks_all => REPAIR_ROUNDS - 1,
@@ -194,7 +199,8 @@ impl Repair {
                 (batch.wanted.drain(..)).for_each(|at| self.unavailable.insert(at.slot));
                 if batch.reason == Reason::Again {
                     // A box that is catching up has yet to apply what replaced them.
-                    let are_superseded = leader.is_some_and(|it| batch.superseded_by.contains(&it));
+                    let are_superseded =
+                        leader.is_some_and(|it| has_spoken(it, &batch.superseded_by));
                     self.unavailable.denied(replies, are_superseded);
                 }
             }
