@@ -170,9 +170,7 @@ impl RawSession {
         self.watch.outcome_was_lost()
     }
 
-    /// An app reads this once it has acted on a call.
     pub fn receipt(&self) -> Option<String> {
-        self.watch.acted_on();
         self.watch.receipt()
     }
 }

@@ -46,14 +46,9 @@ struct Watched {
     is_in_doubt: bool,
     took_effect: bool,
     outcome_was_lost: bool,
-    is_acted_on: bool,
-    /// An outcome was lost after that, so it may be that of a call which was dropped before it began.
-    missed_a_call: bool,
     receipt: Option<String>,
-    /// The same, with what the call has settled.
+    /// The same, with what the call has settled, and with no write marked as the latest.
     receipt_if_lost: Option<String>,
-    /// The same again, with no write marked as the latest.
-    receipt_if_missed: Option<String>,
 }
 
 impl Watch {
@@ -65,24 +60,19 @@ impl Watch {
 
     /// The same, for whoever may have lost the outcome of a call that had ended. That call then counts as `unknown`
     /// if it had an effect, and a repeat of it costs no guess.
+    ///
+    /// The call that is meant may also be a later one, dropped before it began. So a repeat then succeeds only if its
+    /// record is still in force, and the receipt gives no write's result as the latest one's.
     pub fn outcome_was_lost(&self) -> bool {
         let mut watched = self.lock();
         watched.outcome_was_lost = true;
-        watched.missed_a_call |= watched.is_acted_on;
         watched.is_in_doubt || watched.took_effect
-    }
-
-    /// The app seems to have acted on the latest call. If it then says that an outcome was lost, it may mean a later
-    /// call that never began, and the receipt will not give this one's result for that.
-    pub fn acted_on(&self) {
-        self.lock().is_acted_on = true;
     }
 
     /// As [`Account::receipt`].
     pub fn receipt(&self) -> Option<String> {
         let watched = self.lock();
         match watched.outcome_was_lost {
-            true if watched.missed_a_call => watched.receipt_if_missed.clone(),
             true => watched.receipt_if_lost.clone(),
             false => watched.receipt.clone(),
         }
@@ -274,9 +264,7 @@ impl Account {
             && std::mem::take(&mut watch.lock().outcome_was_lost)
         {
             self.session.outcome_arrived(false);
-            if std::mem::take(&mut watch.lock().missed_a_call) {
-                self.session.missed_a_request();
-            }
+            self.session.missed_a_request();
         }
         let (mut request, mut stretching) = (Some(request), None);
         let mut timer = pin!(sleep(LONGEST_SLEEP));
@@ -348,7 +336,15 @@ impl Account {
                 Effect::Post { connection, bytes } => self.wires.post(connection, bytes),
                 Effect::Disconnect(connection) => self.wires.disconnect(connection),
                 Effect::Obstacle(obstacle) => self.tell.iter_mut().for_each(|tell| tell(obstacle)),
-                Effect::Receipt(receipt) => self.keep.iter_mut().for_each(|keep| keep(&receipt)),
+                Effect::Receipt(receipt) => {
+                    // The watch knows if a call that waited behind this one has been dropped.
+                    let receipt = self
+                        .watch
+                        .as_ref()
+                        .and_then(Watch::receipt)
+                        .unwrap_or(receipt);
+                    self.keep.iter_mut().for_each(|keep| keep(&receipt));
+                }
                 Effect::Prepared => ending = Poll::Ready(None),
                 Effect::Done(outcome) => {
                     self.ended(&outcome);
@@ -376,11 +372,9 @@ impl Account {
             return;
         };
         watched.receipt = self.session.receipt();
-        watched.receipt_if_lost = self.session.receipt_if_lost(false);
-        watched.receipt_if_missed = self.session.receipt_if_lost(true);
+        watched.receipt_if_lost = self.session.receipt_if_lost();
         if !self.only_looks {
             (watched.is_in_doubt, watched.took_effect) = (is_in_doubt, took_effect);
-            watched.is_acted_on = false;
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hushvault_client::transport::{Connection, Datagrams, Pending, Post, Route, Transport};
 use hushvault_client::{
-    Account, BadFleet, Client, FleetFile, Obstacle, Options, Outcome, Password,
+    Account, BackupKey, BadFleet, Client, FleetFile, Obstacle, Options, Outcome, Password,
 };
 use hushvault_edge::packet::{Packet, ReplyExt};
 use rustls::ServerConfig;
@@ -16,6 +16,7 @@ use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWrite
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use crate::hostile::is_unknown;
 use crate::requests::key_of;
 use crate::vault::{KEY, PASSWORD, Vault};
 use crate::world::{HOME, at_home, credentials, fleet_file, ms};
@@ -262,12 +263,55 @@ async fn the_watch_has_the_receipt_of_a_write_whose_call_was_dropped_or_whose_ou
         );
         assert_eq!(account.status().await.name(), "no_account");
         assert!(watch.outcome_was_lost());
-        assert_eq!(watch.receipt(), Some(kept.try_recv().unwrap()));
+        // It is the same entry, less the mark of the latest write. The last four bytes are a check.
+        let (kept, now) = (kept.try_recv().unwrap(), watch.receipt().unwrap());
+        assert_eq!((&kept[..2], &now[..2]), ("82", "02"));
+        assert_eq!(kept[2..kept.len() - 8], now[2..now.len() - 8]);
         assert_eq!(
             account.erase(Password::new(PASSWORD)).await.name(),
             "erased"
         );
         assert_eq!(watch.receipt(), None);
+    }
+}
+
+/// The app has had the first outcome. What it reports as lost is that of a call which never began.
+#[tokio::test(start_paused = true)]
+async fn a_write_that_is_made_again_after_a_lost_outcome_does_not_claim_a_record_that_is_gone() {
+    let (mut account, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
+    let (watch, key) = (account.watch(), BackupKey::new([6; 32]));
+    for (other_writes, result) in [(0, "changed"), (0, "changed"), (1, "unknown")] {
+        network.vault.lock().unwrap().version += other_writes;
+        let outcome = account.replace_key(Password::new(PASSWORD), &key).await;
+        assert_eq!(outcome.name(), result);
+        assert!(watch.outcome_was_lost());
+    }
+}
+
+/// The lost outcome is that of a call which waited behind this one.
+#[tokio::test(start_paused = true)]
+async fn no_receipt_gives_the_result_of_a_write_during_which_an_outcome_was_lost() {
+    let (mut account, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
+    let (watch, (keep, kept)) = (account.watch(), std::sync::mpsc::channel());
+    account.on_receipt(move |receipt| keep.send(receipt.to_owned()).unwrap());
+    let mut erasing = Box::pin(account.erase(Password::new(PASSWORD)));
+    assert!(timeout(ms(1), &mut erasing).await.is_err());
+    watch.outcome_was_lost();
+    assert_eq!(erasing.await.name(), "erased");
+    for receipt in [kept.try_recv().unwrap(), watch.receipt().unwrap()] {
+        let (mut later, its) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
+        let swap = || {
+            std::mem::swap(
+                &mut *network.vault.lock().unwrap(),
+                &mut *its.vault.lock().unwrap(),
+            )
+        };
+        swap();
+        assert!(is_unknown(
+            &later.resume(&receipt).await,
+            Obstacle::EarlierChange
+        ));
+        swap();
     }
 }
 
