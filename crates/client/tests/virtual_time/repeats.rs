@@ -528,6 +528,25 @@ fn a_write_that_is_made_again_after_a_restart_is_refused_once_if_another_has_got
     }
 }
 
+#[test]
+fn a_refusal_that_never_reached_the_app_is_given_again() {
+    for (has_arrived, reason) in [
+        (false, Obstacle::Overtaken),
+        (true, Obstacle::EarlierChange),
+    ] {
+        let mut world = World::usual();
+        let held = resume_too_early(&mut world, replace());
+        if has_arrived {
+            world.vault.serve(&held);
+        }
+        world.vault.write(Some(record(NEW, Stretching::CHEAP, KEY)));
+        assert!(is_refused(&world.call(replace()), reason));
+        world.session.outcome_arrived(false);
+        assert_eq!(world.call(replace()).name(), "refused");
+        assert!(world.vault.wrong.is_empty());
+    }
+}
+
 /// An app that heard `overtaken` would keep the old key.
 #[test]
 fn a_new_key_that_arrives_after_a_restart_is_not_taken_for_another_devices() {

@@ -135,7 +135,9 @@ impl State {
         let (running, reason) = (self.running.as_ref()?, Obstacle::Overtaken);
         let is_over = running.standing == Standing::Dead || running.operation.goal == Goal::Resume;
         let is_stale = self.is_past_resuming(running);
-        self.resumed_at.take_if(|_| is_over || is_stale);
+        if is_over || is_stale {
+            self.undo.resumed_at = self.resumed_at.take();
+        }
         match is_over {
             true => self.refuse(reason),
             false => is_stale.then(|| self.fail(reason)),
@@ -209,7 +211,7 @@ impl State {
         for (_, attempt) in &mut self.doubted {
             attempt.is_followed |= is_reset && attempt.entry().is_some_and(|it| it.share == share);
         }
-        self.resumed_at = None;
+        self.undo.resumed_at = self.resumed_at.take();
         let (reason, resumes) = (
             Obstacle::EarlierChange,
             running.operation.goal == Goal::Resume,
