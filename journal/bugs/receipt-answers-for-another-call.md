@@ -10,3 +10,6 @@ and after a restart `resume` said `changed`, so the person took the second passw
 **Cost.** The app stores one more receipt when a write begins while another is in doubt. If that write then fails, `resume` reports the first as an earlier change, and not as `changed`.
 
 **Test.** `a_receipt_does_not_answer_for_a_later_call_that_has_no_entry_in_it` and the next in `crates/client/tests/virtual_time/repeats.rs`, their twins in TypeScript, and a case that all clients run.
+
+**Review.** A second independent tester made 7,114 calls in 281 histories against the repeats and receipts, with no violation. It found that [`--after` passed a receipt on](after-passes-a-receipt-on.md),
+and that the guide told an app to treat `Unknown` for `EarlierChange` as if no change had left the phone. That is false after an offline repeat of a write that took effect, and the app could have forgotten the new key. The guide now says to keep both.

@@ -13,3 +13,5 @@ A change of password or an erasure then ends so for as long as that `Account` li
 A repeat with no call in between still gives the first one's result.
 
 **Test.** `a_write_that_is_made_again_after_another_call_does_not_claim_a_record_that_is_gone` and the next two in `crates/client/tests/virtual_time/repeats.rs`, their twins in TypeScript, and a case that all clients run.
+
+**Review.** A second independent tester made 7,114 calls in 281 histories against the repeats and receipts, with no violation. In Kotlin, [a cancel could still bring a settled write back](cancel-revives-a-receipt.md).

@@ -9,3 +9,5 @@
 **Cost.** Such a call waits for up to two more commits.
 
 **Test.** `a_retry_sends_no_finish_once_the_record_has_another_pepper` in `crates/client/tests/virtual_time/pepper.rs`, which used to allow `unknown`, and "a call that loses to a repair is denied" in TypeScript's `pepper.test.ts`.
+
+**Review.** A second independent tester ran 96 stories of a call that loses to a repair, and all ended rightly.

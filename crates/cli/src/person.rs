@@ -292,7 +292,10 @@ impl Args {
     ) -> Result<Ended> {
         self.call(async |account| {
             if let Some(receipt) = receipt {
-                match account.resume(receipt).await {
+                let outcome = account.resume(receipt).await;
+                // Nothing shows that this run has the same passwords and key as that one.
+                account.intend_another_write();
+                match outcome {
                     Outcome::Unknown {
                         reason: Obstacle::NotYet,
                     } => {}

@@ -195,6 +195,31 @@ async fn an_erasure_whose_answer_is_lost_gives_a_receipt_and_no_advice_to_try_ag
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_receipt_of_a_run_that_sent_no_change_does_not_give_the_result_of_the_run_before() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..1);
+    let deaf = going_deaf(&rig);
+    let lost = deaf.expect(&["erase"], &password(0), "unknown", 15);
+    eventually("it is committed", async || {
+        rig.people().ask_one(recover(0))["result"] == "no_account"
+    })
+    .await;
+    let other = [
+        "change-password",
+        "--after",
+        lost["receipt"].as_str().unwrap(),
+    ];
+    let unsent = deaf.expect(&other, "", "unknown", 15);
+    let again = [
+        "change-password",
+        "--after",
+        unsent["receipt"].as_str().unwrap(),
+    ];
+    let found = Phone::of(&rig, 0).expect(&again, "", "unknown", 15);
+    assert!(found["reason"].as_str().unwrap().contains("earlier change"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn an_enrollment_whose_answer_is_lost_is_unknown_and_may_be_committed() {
     let rig = Rig::five().await;
     going_deaf(&rig).expect(&["enroll"], &password(0), "unknown", 15);

@@ -138,6 +138,12 @@ impl Account {
         self.call(AppRequest::Resume { receipt }).await
     }
 
+    /// The person has asked for a write that may never be made. No later [`resume`](Self::resume) of this account's
+    /// [`receipt`](Self::receipt) will then give an earlier write's result as that one's.
+    pub fn intend_another_write(&mut self) {
+        self.session.missed_a_request();
+    }
+
     /// Takes newer credentials for the same account, and keeps what is known of tries in doubt.
     pub fn renew(&mut self, credentials: Credentials) -> Result<(), BadAccount> {
         self.session.renew(credentials)?;
