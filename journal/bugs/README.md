@@ -42,6 +42,8 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A cancel spent the one warning that the password may have changed](cancel-spends-the-warning.md)
 - [`--after` passed one run's receipt on as the next one's](after-passes-a-receipt-on.md)
 - [TypeScript was late to say why it waited](typescript-tells-late.md)
+- [One account's cancel had the others' calls refused](cancel-closes-the-worker.md)
+- [Two sites could have a call denied](two-sites-deny.md)
 - [A right password was wrong in the other client](unicode-versions-differ.md)
 - [The terminal altered passwords](terminal-alters-passwords.md)
 - [A right password heard `denied` after a repair](stale-denied.md)

@@ -30,7 +30,7 @@ const PROBE = { everyMs: 1000, forMs: 15_000 };
 /** After so much silence the gateways are probed in turn. It outlasts an election, and leaves time for some twenty. */
 const SEARCH = { afterMs: 3000, everyMs: 250 };
 const MOST_AT_ONCE = 3;
-/** One gateway may lie about the pass or the fleet. When this many say the same, asking on is useless. */
+/** One gateway may lie about the pass or the fleet. When this many sites agree, asking on is useless. */
 const ENOUGH_WITNESSES = 3;
 const AFTER_OVERLOAD_MS = { first: 100, longest: 1600 };
 
@@ -254,9 +254,11 @@ export class Courier {
   }
 
   #isHopeless(said: Map<string, Obstacle>, obstacle: Obstacle): boolean {
-    const witnesses = [...said.values()].filter((other) => other === obstacle).length;
+    // The file's `nearest` leads to one of its sites, so it is no further witness. With no sites, its word will do.
+    const sites = this.fleet.sites.filter((gateways) => gateways.length > 0);
+    const witnesses = sites.filter((gateways) => gateways.some((url) => said.get(url) === obstacle)).length;
     const isLasting = ["bad_pass", "credentials", "false_fleet"].includes(obstacle);
-    return isLasting && witnesses >= Math.min(ENOUGH_WITNESSES, this.#tour.length);
+    return isLasting && witnesses >= Math.min(ENOUGH_WITNESSES, sites.length);
   }
 
   #send(posts: Set<Post>, sealed: SealedCall, packet: Uint8Array): void {

@@ -176,6 +176,19 @@ test("a stretch fails if its worker or a helper dies in silence, and not for bei
   }
 });
 
+test("a worker that is loading is given up only by the last call that waits for it", async (t) => {
+  let terminated = 0;
+  const { prepare, loaded } = stretcher(() => ({ post() {}, terminate: () => void terminated++ }));
+  prepare(t.signal);
+  const calls = [new AbortController(), new AbortController()];
+  const waits = calls.map(({ signal }) => loaded(signal));
+  for (const [earlier, call] of calls.entries()) {
+    call.abort();
+    assert.equal(terminated, earlier);
+  }
+  await Promise.all(waits);
+});
+
 test("real threads give the right tag after one is stopped, and a stretch alone loads none", async (t) => {
   const platform = platformFor();
   const cost = { memory_kib: 16384, passes: 3, lanes: 4 };

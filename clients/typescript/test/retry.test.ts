@@ -85,6 +85,15 @@ test("one gateway's lie does not end a call, but three that agree do", async () 
   }
 });
 
+test("the gateway that the file calls nearest is no third site to deny a call", async () => {
+  const fleet = new FakeFleet([...always(HINT.badPass, 3), working(), working(), working()]);
+  const file = fleet.fleet();
+  fleet.fleet = () => ({ ...file, nearest: file.sites[0]![0]!, sites: file.sites.slice(1) });
+  assert.equal((await recover(fleet, { site: undefined })).result, "wrong");
+  fleet.fleet = () => ({ ...file, nearest: file.sites[0]![0]!, sites: [] });
+  assert.equal((await recover(fleet, { site: undefined })).result, "denied");
+});
+
 test("junk, an error page and a body without end are no answers", async () => {
   const endless = new ReadableStream({ pull: (body) => body.enqueue(new Uint8Array(100)) });
   const junk = [new Response("junk"), new Response(null, { status: 502 }), new Response(endless)];

@@ -13,6 +13,7 @@ export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "lo
   let worker: Thread | undefined;
   /** It lasts until the worker's first reply. */
   let loading: AbortController | undefined;
+  let awaitingLoad = 0;
   let users = 0;
   let lastId = 0;
   let replies = 0;
@@ -36,6 +37,7 @@ export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "lo
       );
       started.post({ kind: "ping" });
       loading = own;
+      awaitingLoad = 0;
       return started;
     } catch {
       return undefined; // The page's policy forbids it.
@@ -82,7 +84,8 @@ export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "lo
       const until = loading?.signal;
       if (!until || until.aborted) return;
       // A request that has stalled may never end, and the next call deserves a new one.
-      signal.addEventListener("abort", close, { signal: until });
+      awaitingLoad += 1;
+      signal.addEventListener("abort", () => --awaitingLoad === 0 && close(), { signal: until });
       await new Promise((resolve) => until.addEventListener("abort", resolve));
     },
 

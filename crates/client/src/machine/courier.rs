@@ -87,6 +87,8 @@ pub struct Courier {
     /// The sites that have found the pass or the seal bad.
     rejected_by: Vec<usize>,
     sites_to_give_up: usize,
+    /// The file's `nearest` leads to one of its sites, so it is no further witness, unless there is no other.
+    no_witness: Option<usize>,
 }
 
 impl Courier {
@@ -114,6 +116,7 @@ impl Courier {
             obstacle: Obstacle::Unreachable,
             rejected_by: Vec::new(),
             sites_to_give_up: sites.len().clamp(1, SITES_TO_GIVE_UP),
+            no_witness: (!sites.is_empty()).then_some(file.sites.len()),
         }
     }
 
@@ -296,6 +299,7 @@ impl Courier {
         };
         self.obstacle = self.obstacle.max(obstacle);
         if matches!(hint, Hint::Unreadable | Hint::BadPass | Hint::ExpiredPass)
+            && self.no_witness != Some(from.site)
             && !self.rejected_by.contains(&from.site)
         {
             self.rejected_by.push(from.site);

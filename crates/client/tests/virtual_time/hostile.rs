@@ -1,7 +1,9 @@
 //! Gateways that replay, splice, delay, reorder, drop and lie.
 
-use hushvault_client::machine::AppRequest;
-use hushvault_client::{BackupKey, Obstacle, Outcome, Stretching};
+use std::sync::Arc;
+
+use hushvault_client::machine::{AppRequest, Fleet, Session};
+use hushvault_client::{BackupKey, Obstacle, Options, Outcome, Stretching};
 use hushvault_protocol::envelope::SealedAnswer;
 use hushvault_protocol::wire::{Answer, Hint, Objection, Purpose, Reply};
 use rand::rngs::StdRng;
@@ -11,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use crate::requests::{DEARER, change_to, enroll, key_of};
 use crate::vault::{KEY, PASSWORD, Vault, WRONG, denied, record, unsealer};
 use crate::world::{
-    Conduct, GOOD, Mood, World, at_home, credentials, honest, is_finish, ms, typed,
+    Conduct, GOOD, Mood, World, at_home, credentials, fleet_file, honest, is_finish, ms, typed,
 };
 
 const HINTS: [(Hint, Obstacle); 8] = [
@@ -165,6 +167,34 @@ fn before_any_finish_every_hint_is_a_refusal_and_nothing_can_be_delivered_later(
         }
         deliver_everything(&mut world);
         assert!(world.vault.tries.is_empty());
+    }
+}
+
+#[test]
+fn the_nearest_gateway_is_no_third_site_to_deny_a_call() {
+    let mut file = fleet_file();
+    file.nearest = Some(file.sites[0][0].clone());
+    let fleet = Arc::new(Fleet::new(file).unwrap());
+    for honest_from in [2, 5] {
+        for seed in 0..100 {
+            let mut world = World::usual();
+            let options = Options {
+                https_only: seed % 2 == 0,
+                ..Options::default()
+            };
+            let random = &mut StdRng::seed_from_u64(seed);
+            world.session =
+                Session::new(fleet.clone(), "ana", credentials(), options, random).unwrap();
+            world.mood =
+                Box::new(
+                    move |gateway, _| match (honest_from..5).contains(&gateway.site) {
+                        true => Mood::Serving,
+                        false => Mood::Says(Hint::BadPass),
+                    },
+                );
+            let result = if honest_from < 5 { "key" } else { "denied" };
+            assert_eq!(world.recover(PASSWORD).name(), result);
+        }
     }
 }
 
