@@ -10,3 +10,4 @@ Nothing was lost, and a second order opened the vault. An independent tester of 
 **Cost.** For those 5 s it follows no other order of that era or an earlier one. Its chip can still accept one.
 
 **Test.** `a_box_that_has_just_resumed_opens_the_copy_that_only_it_has` in `crates/sim/src/records/tests.rs`.
+The tester's script now opens the vault with one order.
