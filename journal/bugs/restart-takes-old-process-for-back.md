@@ -10,3 +10,6 @@ An independent tester of the operator's tools found it.
 **Cost.** Reports have one more field. A box that was silent, and comes back on a release without that field, is reported as not restarted.
 
 **Test.** `a_process_that_was_silent_before_the_command_is_not_taken_for_a_new_one`.
+
+**Review.** A second tester had a box crash just before its turn, and systemd's new process passed for the reboot. The tool cannot know who started a process, so [the procedure](../../docs/tpm.md#releases) now has the command stop the box before it returns.
+A slow answer also made a process seem younger, so its age now counts from the question.

@@ -10,3 +10,6 @@ An independent tester of the operator's tools found it.
 **Cost.** A retirement needs the admin ports of a majority.
 
 **Test.** `a_retirement_halfway_through_an_upgrade_does_not_close_the_vault`.
+
+**Review.** A second tester found that a box which was cut off, or whose disk was full, still counted, since it keeps its seat. The retirement then stopped the vault, and so did a `new-chip` order for a running seat.
+Both checks now count only boxes that are ready: `a_box_that_has_its_seat_and_is_not_ready_makes_no_serving_majority`.

@@ -318,6 +318,12 @@ pub fn has_seated_majority(charter: &Charter, statuses: &[Status]) -> bool {
     voters().any(|status| (0..LOGS).all(|log| seated(status.era, log) >= charter.majority()))
 }
 
+/// A box that is cut off, or waits for its disk, keeps its seat and is of no use to the others.
+pub(super) fn has_serving_majority(charter: &Charter, mut statuses: Vec<Status>) -> bool {
+    statuses.retain(|status| status.ready);
+    has_seated_majority(charter, &statuses)
+}
+
 fn sound_boxes<'a>(charter: &Charter, statuses: &'a [Status]) -> BTreeMap<Seat, &'a Status> {
     let latest = latest_in_force(statuses);
     let retired = |status: &Status| {
@@ -532,6 +538,17 @@ mod tests {
         let order = draft(FLEET, &five_seats(), &statuses, false).unwrap();
         let warning = crate::ceremony::warnings::of_history(&order, 3, &statuses);
         assert_eq!(warning, None);
+    }
+
+    #[test]
+    fn a_box_that_has_its_seat_and_is_not_ready_makes_no_serving_majority() {
+        let mut statuses = [0, 1, 2].map(|seat| Status {
+            ready: true,
+            ..seated(seat)
+        });
+        assert!(has_serving_majority(&five_seats(), statuses.to_vec()));
+        statuses[2].ready = false;
+        assert!(!has_serving_majority(&five_seats(), statuses.to_vec()));
     }
 
     #[test]

@@ -15,8 +15,9 @@ use hushvault_protocol::format::Format;
 use hushvault_protocol::signed_file::SignedFile;
 use serde::{Deserialize, Serialize};
 
+use super::draft::has_serving_majority;
 use super::open::{advice_to_go_without, all_but};
-use super::{check_commits, draft, failed_openers, has_seated_majority, latest_in_force, warnings};
+use super::{check_commits, draft, failed_openers, latest_in_force, warnings};
 use crate::admin::{Admins, commonest_refusal, genuine_report, one_for_each_seat};
 
 const GLANCE: Duration = Duration::from_millis(100);
@@ -447,13 +448,13 @@ async fn check_upgraded(admins: &Admins, amendment: &Amendment, in_force: &InFor
             behind.insert(seat);
         }
     }
-    if has_seated_majority(&in_force.charter, &upgraded) {
+    if has_serving_majority(&in_force.charter, upgraded) {
         return Ok(());
     }
     ensure!(
         behind.is_empty(),
         "seats {:?} still run a release that this retires, and without them the vault would close; \
-         upgrade the boxes first",
+         upgrade the boxes first, and see that they are ready",
         Vec::from_iter(behind)
     );
     ensure!(
@@ -498,9 +499,9 @@ fn ends_the_majority(amendment: &Amendment, charter: &Charter, statuses: &[Statu
     let Provision::NewChip { seat, .. } = amendment.change else {
         return false;
     };
-    // If none has a seat, their own refusal says more.
-    statuses.iter().any(|status| status.logs[0].seated)
-        && !has_seated_majority(charter, &all_but(&[seat].into(), statuses))
+    // If none is ready, their own refusal says more.
+    statuses.iter().any(|status| status.ready)
+        && !has_serving_majority(charter, all_but(&[seat].into(), statuses))
 }
 
 async fn look(admins: &Admins) -> Result<(Vec<Status>, InForce)> {

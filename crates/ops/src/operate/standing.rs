@@ -91,11 +91,12 @@ impl Operator {
         })
     }
 
-    /// A box's status, and when its process started.
+    /// A box's status, and when its process started, at the earliest.
     async fn ask(&self, admin: &Admin) -> (Result<Status, AdminError>, Option<Instant>) {
+        let asked = Instant::now();
         let answer = admin.signed_report(self.admins.fleet, None).await;
         let age = answer.as_ref().ok().and_then(|(_, report)| report.age);
-        let started = age.and_then(|age| Instant::now().checked_sub(age));
+        let started = age.and_then(|age| asked.checked_sub(age));
         (answer.map(|(_, report)| report.status), started)
     }
 
