@@ -112,3 +112,6 @@ At `4d1ed8c`, 6,084 new seeds passed, and so did the models' ignored scopes, wit
 | 10 | 1,080 plain; 540 with amendments; 216 with those and TPMs |
 | 15 | 720 plain; 360 with amendments; 360 with those and hostile hosts; 72 under load |
 | 45 | 72 plain; 64 with amendments and hostile hosts |
+
+At `d445a52`, from seed 700,000, these passed: on five boxes 1,000 plain, 300 with amendments, 300 with hostile hosts and 100 on TPMs; 100 on ten; 120 on fifteen, half with hostile hosts; and 8 on 45.
+Just before, seed 610 had failed on [a bug](bugs/ready-before-its-journal.md). Nine planted bugs in records and resets were caught. `gives-up-records` survived 100 seeds, and was caught by 1 of 500.

@@ -14,6 +14,19 @@ No call failed, and no run had a violation. By medians the wait is 1 ms longer, 
 
 This says nothing of 45 boxes, of peak, of TPMs or of disks with slow syncs, where the added syncs would count for more.
 
+## With the later fixes
+
+`565bd16` and `e3c3a5a` then ran in the same way.
+
+| | before | after |
+|---|---|---|
+| p50, ms | 95.3, 95.6, 95.6 | 96.2, 96.7, 96.4 |
+| p99, ms | 179, 180, 180 | 180, 181, 180 |
+| p99 of enrollments, ms | 191, 191, 191 | 192, 193, 192 |
+| boxes' CPU for each try, µs | 1,096, 1,135, 1,120 | 1,267, 1,313, 1,292 |
+
+No call failed, and no run had a violation. All the fixes together make the wait up to 1 ms longer, and take 15% more CPU. We keep them.
+
 ## In a flood
 
 `4d1ed8c` and `5277056`, before and after [the later fixes to admission](bugs/copies-outrank-people.md), ran by turns on such a machine. The workload was `workloads/flood.toml`, cut to 30 s,
