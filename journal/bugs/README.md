@@ -156,6 +156,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [The gateways' procedures undid each other](gateway-procedures-undo-each-other.md)
 - [An upgrade could install the old program, and report success](upgrade-installs-the-old-program.md)
 - [The pepper's drill could not sign in](drill-has-no-login.md)
+- [An order can stop the box that connects the others](order-stops-the-box-between.md) \*
 - [Founding again replaced a later fleet file](found-replaces-a-later-file.md)
 - [A retirement that was submitted to a few boxes closed the vault](retirement-unseen-boxes.md)
 - [`fleet restart` took the old process for a new one](restart-takes-old-process-for-back.md)

@@ -134,6 +134,8 @@ impl World {
 
 #[cfg(test)]
 pub mod tests {
+    use hushvault_kernel::amendment::Provision;
+    use hushvault_ops::ceremony::Custodian;
     use rayon::prelude::*;
 
     use super::*;
@@ -186,6 +188,23 @@ pub mod tests {
         let at_ten = [3, 292, 493, 670, 718].map(|seed| (10, seed));
         let once_failed = at_ten.into_iter().chain([(15, 82), (15, 411), (45, 7)]);
         assert_all_serve(once_failed.map(|(boxes, seed)| (boxes, seed..seed + 1)));
+    }
+
+    /// See `journal/bugs/order-stops-the-box-between.md`.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn no_box_takes_a_new_chip_for_the_one_box_that_connects_the_majority() {
+        let mut world = calm(0, 5);
+        world.kill(4);
+        world.network.cut(&[(0, 2), (2, 0), (0, 3), (3, 0)]);
+        assert_eq!(world.demand_lasting_service(&[0, 1, 2, 3]), Ok(()));
+        let (seat, chip) = (1, Custodian::generate().public_key());
+        let signed = world.sign_amendment(Provision::NewChip { seat, chip });
+        let is_taken = world.process(1).engine.vault.amend(signed).is_ok();
+        assert!(
+            !is_taken,
+            "known issue: the three that stay are not connected"
+        );
     }
 
     /// Where all boxes are as bad, no other leader would do better.
