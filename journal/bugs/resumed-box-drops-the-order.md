@@ -7,7 +7,10 @@ Nothing was lost, and a second order opened the vault. An independent tester of 
 
 **Fix.** Such a box keeps an order for a later era for 5 s, which is longer than it can seem in touch.
 
-**Cost.** For those 5 s it follows no other order of that era or an earlier one. Its chip can still accept one.
+**Cost.** None is known. A box follows one order at a time, so two that are submitted at once can still need a third.
 
 **Test.** `a_box_that_has_just_resumed_opens_the_copy_that_only_it_has` in `crates/sim/src/records/tests.rs`.
 The tester's script now opens the vault with one order.
+
+**Review.** A second tester found that the fix had brought a bug. If the vault closed within those 5 s, a box kept a lapsed order for good, and did not follow the next, which has the same era.
+An order that a box only follows, and that has no majority yet, now gives way to another of its era: `an_order_that_has_lapsed_does_not_hide_the_next_of_its_era_and_one_that_has_carried_stays`.

@@ -14,3 +14,4 @@ The snapshot had come by [a detour](partial-partition.md), but hosts' own messag
 The tester's script has ten restarts, with the route down or a leader's disk slow, and each is now ready within 6 s.
 
 **Review.** The first fix waited for the one box that the detour goes through. A second tester hung that box's disk, and the seat stayed empty again. The test now hangs each box's store in turn.
+A third had boxes rebuild together behind failed routes, 27 times, and then wiped the holders' disks. None of 55,000 checks of keys failed.

@@ -72,6 +72,13 @@ impl Opening {
         (self.signed.order).is_carried_by(&cx.charter, self.accepted.keys().copied())
     }
 
+    /// One that this box only follows may have lapsed, and the next order then has the same era.
+    pub fn gives_way_to(&self, cx: &Context, other: &SignedOrder) -> bool {
+        let may_have_lapsed = self.own.is_none() && !self.has_majority(cx);
+        let is_rival = self.era() == other.order.era && self.id != other.order.id();
+        self.era() < other.order.era || (may_have_lapsed && is_rival)
+    }
+
     /// Returns true once: for the acceptance that completes the majority.
     pub fn count(&mut self, cx: &Context, seat: Seat, signature: Signature) -> bool {
         !self.has_majority(cx)

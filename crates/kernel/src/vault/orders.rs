@@ -96,13 +96,8 @@ impl<H: Host> Vault<H> {
 
     /// Counts others' acceptances of an order that this chip has not accepted.
     pub(super) fn follow(&mut self, signed: SignedOrder) {
-        let era = signed.order.era;
-        if era >= self.era
-            && self
-                .opening
-                .as_ref()
-                .is_none_or(|opening| opening.era() < era)
-        {
+        let gives_way = |opening: &Opening| opening.gives_way_to(&self.cx, &signed);
+        if signed.order.era >= self.era && self.opening.as_ref().is_none_or(gives_way) {
             (self.opening, self.followed_at) = (Some(Opening::new(signed, None)), self.cx.now);
         }
     }

@@ -78,6 +78,21 @@ fn a_box_that_lacks_the_named_copy_opens_its_older_one() {
 }
 
 #[test]
+fn an_order_that_has_lapsed_does_not_hide_the_next_of_its_era_and_one_that_has_carried_stays() {
+    let (mut vault, next, _) = box_with(NAMED, Rc::default());
+    let lapsed = order(&vault.cx, [Position { index: 5, ..NAMED }; LOGS]);
+    let id = next.order.id();
+    vault.follow(lapsed.clone());
+    vault.follow(next.clone());
+    vault.count_acceptance(id, 1, Signature([0; 64]));
+    vault.follow(next);
+    vault.count_acceptance(id, 2, Signature([0; 64]));
+    vault.follow(lapsed);
+    let opening = vault.opening.as_ref().unwrap();
+    assert!(opening.id == id && opening.has_majority(&vault.cx));
+}
+
+#[test]
 fn a_chip_accepts_an_order_only_while_a_majority_are_willing_to() {
     let clock = Rc::<Cell<Duration>>::default();
     let (mut vault, signed, found) = box_with(NAMED, clock.clone());
