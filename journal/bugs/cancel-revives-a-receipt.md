@@ -18,3 +18,6 @@ A repeat after a cancel may wait for one more commit, which was not measured.
 **Review.** The first fix guessed which call was meant from whether the app had read `receipt`, and mended only the receipt. A second independent tester broke it twice, with no fault.
 After such a cancel, the same write heard `Enrolled` or `Changed` although another device had undone the first, and nothing was written. And a call that was cancelled while it waited behind another still got that one's result from `resume`.
 The fix above replaced it. That tester also found that [a cancel could spend a warning](cancel-spends-the-warning.md).
+
+A third independent tester judged the changed test, `the_watch_has_the_receipt_of_a_write_whose_call_was_dropped_or_whose_outcome_was_lost`, wrong before and as strict now.
+That tester ran 262 Kotlin histories, with 989 early cancels, and 1,570 stories of racing resets, with no false `changed`, but found that [a cancel could revive a `Wrong`](cancel-revives-a-wrong.md).

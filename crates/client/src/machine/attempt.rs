@@ -26,6 +26,8 @@ pub struct Attempt {
     pub is_followed: bool,
     /// The app has made another call since it left, and so may know that its record is gone.
     pub is_dated: bool,
+    /// It has ended as `wrong`, which the app may have heard.
+    pub was_wrong: bool,
 }
 
 pub enum Deed {
@@ -60,6 +62,7 @@ impl Attempt {
             first_version: None,
             is_followed: false,
             is_dated: false,
+            was_wrong: false,
         }
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use hushvault_client::transport::{Connection, Datagrams, Pending, Post, Route, Transport};
 use hushvault_client::{
     Account, BackupKey, BadFleet, Client, FleetFile, Obstacle, Options, Outcome, Password,
+    Stretching,
 };
 use hushvault_edge::packet::{Packet, ReplyExt};
 use rustls::ServerConfig;
@@ -18,7 +19,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::hostile::is_unknown;
 use crate::requests::key_of;
-use crate::vault::{KEY, PASSWORD, Vault};
+use crate::vault::{KEY, PASSWORD, Vault, record};
 use crate::world::{HOME, at_home, credentials, fleet_file, ms};
 
 /// A network without datagrams.
@@ -286,6 +287,24 @@ async fn a_write_that_is_made_again_after_a_lost_outcome_does_not_claim_a_record
         assert_eq!(outcome.name(), result);
         assert!(watch.outcome_was_lost());
     }
+}
+
+/// The app may have had the first `wrong`, or not. So the repeat can neither say it again nor be a second guess.
+#[tokio::test(start_paused = true)]
+async fn a_wrong_try_that_is_made_again_after_a_lost_outcome_does_not_speak_for_a_later_record() {
+    let (mut account, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
+    let (watch, next) = (account.watch(), "pear-bush-52");
+    for _ in 0..3 {
+        assert_eq!(account.recover(Password::new(next)).await.name(), "wrong");
+        assert!(watch.outcome_was_lost());
+    }
+    let changed = record(next, Stretching::CHEAP, KEY);
+    network.vault.lock().unwrap().write(Some(changed));
+    for _ in 0..3 {
+        let outcome = account.recover(Password::new(next)).await;
+        assert!(is_unknown(&outcome, Obstacle::Overtaken), "{outcome}");
+    }
+    assert_eq!(network.vault.lock().unwrap().shares().len(), 1);
 }
 
 /// The lost outcome is that of a call which waited behind this one.

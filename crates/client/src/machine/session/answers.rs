@@ -29,6 +29,10 @@ impl State {
                         && let Some((answer, _)) = running.unconfirmed.take() =>
                 {
                     let attempt = running.attempt.as_mut()?;
+                    // The password may be right by now. The try stays in doubt, since a new one could be a second guess.
+                    if attempt.was_wrong && version > attempt.version {
+                        return Some(self.fail(Obstacle::Overtaken));
+                    }
                     attempt.is_followed = attempt.may_be_replaced_at(version);
                     attempt.is_dated = false;
                     return self.finished(None, answer, turn);
@@ -176,6 +180,7 @@ impl State {
             unsettled,
             is_followed,
             is_dated,
+            was_wrong,
             ..
         } = running.attempt.as_mut()?;
         match (deed, answer) {
@@ -193,7 +198,14 @@ impl State {
                 }
             }
             // The app may mean this as a new request, having seen that another device has undone the first.
-            (_, answer @ (Answer::Changed | Answer::Enrolled { .. })) if *is_dated => {
+            (_, answer)
+                if *is_dated
+                    && match answer {
+                        Answer::Changed | Answer::Enrolled { .. } => true,
+                        Answer::Wrong { guesses_left } => *was_wrong && guesses_left > 0,
+                        _ => false,
+                    } =>
+            {
                 running.unconfirmed = Some((answer, ResetId(turn.bytes())));
                 None
             }
@@ -225,6 +237,7 @@ impl State {
                 None
             }
             (Deed::Try { typed, .. }, Answer::Wrong { guesses_left }) => {
+                *was_wrong = true;
                 if self.wrong.len() < MAX_EARLIER && !self.wrong.contains(&typed.share()) {
                     self.wrong.push(typed.share());
                 }
