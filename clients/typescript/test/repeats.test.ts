@@ -239,6 +239,15 @@ test("a reset that was sent again under the version that it made is recalled too
   }
 });
 
+test("a resume whose signal is already aborted keeps the receipt", async () => {
+  const phone = new Phone();
+  await phone.doubt(change, "lose");
+  const [stored, account] = [phone.receipt!, phone.restart()];
+  assert.equal((await account.resume(stored, { signal: AbortSignal.abort() })).result, "unknown");
+  assert.equal(account.receipt, stored);
+  assert.equal(await phone.ask((account) => account.resume(stored)), "changed");
+});
+
 test("a write that is taken up again does not claim a record that a later write may have replaced", async () => {
   const phone = new Phone();
   const replace: Request = (account) => account.replaceKey(OLD, NEW_KEY);

@@ -98,11 +98,15 @@ impl RawSession {
         name: String,
         credentials: String,
         options: Options,
+        stored_receipt: Option<String>,
         listener: Arc<dyn RawListener>,
     ) -> Result<Self, SetupError> {
         let mut account = client
             .0
             .account(&name, parse(&credentials)?, options.into())?;
+        if let Some(receipt) = stored_receipt {
+            account.restore_receipt(&receipt);
+        }
         let keeper = listener.clone();
         account.on_receipt(move |receipt| keeper.keep(receipt.into()));
         account.on_obstacle(move |obstacle| listener.tell(obstacle));

@@ -13,6 +13,8 @@ public final class Account: Sendable {
     /// - Parameters:
     ///   - name: What the app itself knows and remembers, never something that came with the credentials. Whoever
     ///     can change the name under which an app enrolls gets ten more guesses at its password.
+    ///   - storedReceipt: The receipt that the app has stored, if any. Without it a `resume` that is cancelled before it
+    ///     begins would leave `receipt` nil, as if all were settled.
     ///   - onObstacle: Hears within two seconds why a call is still waiting, off the main thread.
     ///   - onReceipt: Gets a receipt before a change, reset or erasure leaves the phone, off the main thread. It must have
     ///     stored it when it returns. With it a later process can `resume`. It holds no secret.
@@ -21,6 +23,7 @@ public final class Account: Sendable {
         name: String,
         credentials: String,
         options: Options = Options(),
+        storedReceipt: String? = nil,
         onObstacle: @escaping @Sendable (Obstacle) -> Void = { _ in },
         // It spares a guess when the app restarts in the middle of a change, a gain that was not measured. It is off
         // because only the app can store a receipt. Set it on every screen that changes, resets or erases. See
@@ -28,7 +31,7 @@ public final class Account: Sendable {
         onReceipt: @escaping @Sendable (String) -> Void = { _ in }
     ) throws {
         session = try RawSession(
-            client: client, name: name, credentials: credentials, options: options,
+            client: client, name: name, credentials: credentials, options: options, storedReceipt: storedReceipt,
             listener: Listener(onObstacle: onObstacle, onReceipt: onReceipt))
     }
 

@@ -101,6 +101,10 @@ impl Account {
     }
 
     pub fn watch(&mut self) -> Watch {
+        if self.watch.is_none() {
+            self.watch = Some(Watch::default());
+            self.set_watch(self.receipt().is_some(), false);
+        }
         self.watch.get_or_insert_default().clone()
     }
 
@@ -127,6 +131,13 @@ impl Account {
     /// Store this in place of the last receipt once you have acted on an outcome. There is none if all is settled.
     pub fn receipt(&self) -> Option<String> {
         self.session.receipt()
+    }
+
+    /// Give a new account the stored receipt before any call. A [`resume`](Self::resume) that is dropped before it
+    /// begins then counts as `unknown`, and [`receipt`](Self::receipt) does not say that all is settled.
+    pub fn restore_receipt(&mut self, receipt: &str) {
+        self.session.restore_receipt(receipt);
+        self.set_watch(self.receipt().is_some(), false);
     }
 
     /// Learns the outcome of the write that a receipt is for. It takes no password, and costs no guess.

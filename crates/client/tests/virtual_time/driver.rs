@@ -8,7 +8,7 @@ use std::time::Duration;
 use hushvault_client::transport::{Connection, Datagrams, Pending, Post, Route, Transport};
 use hushvault_client::{
     Account, BackupKey, BadFleet, Client, FleetFile, Obstacle, Options, Outcome, Password,
-    Stretching,
+    Stretching, Watch,
 };
 use hushvault_edge::packet::{Packet, ReplyExt};
 use rustls::ServerConfig;
@@ -305,6 +305,30 @@ async fn a_wrong_try_that_is_made_again_after_a_lost_outcome_does_not_speak_for_
         assert!(is_unknown(&outcome, Obstacle::Overtaken), "{outcome}");
     }
     assert_eq!(network.vault.lock().unwrap().shares().len(), 1);
+}
+
+/// An account with an erasure in doubt, which has taken effect.
+async fn erasure_in_doubt() -> (Account, Watch) {
+    let (mut account, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
+    let watch = account.watch();
+    let mut erasing = Box::pin(account.erase(Password::new(PASSWORD)));
+    while network.vault.lock().unwrap().record.is_some() {
+        assert!(timeout(ms(1), &mut erasing).await.is_err());
+    }
+    drop(erasing);
+    (account, watch)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resume_that_is_dropped_before_it_begins_keeps_the_stored_receipt() {
+    let (_, earlier) = erasure_in_doubt().await;
+    let (mut account, _) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
+    let stored = earlier.receipt().unwrap();
+    account.restore_receipt(&stored);
+    let watch = account.watch();
+    drop(account.resume(&stored));
+    assert_eq!(watch.receipt(), Some(stored));
+    assert!(watch.outcome_was_lost() && watch.receipt().is_some());
 }
 
 /// The lost outcome is that of a call which waited behind this one.

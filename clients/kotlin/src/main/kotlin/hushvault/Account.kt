@@ -10,6 +10,8 @@ package hushvault
  *   change the name under which an app enrolls gets ten more guesses at its password.
  * @param onReceipt gets a receipt before a change, reset or erasure leaves the phone, on that call's thread. It must have
  *   stored it when it returns, and must not throw. With it a later process can [resume]. It holds no secret.
+ * @param storedReceipt the receipt that the app has stored, if any. Without it a [resume] that is cancelled before it
+ *   begins would leave [receipt] null, as if all were settled.
  * @param onObstacle hears within two seconds why a call is still waiting, on that call's thread. It must not throw.
  * @throws SetupException if the credentials are for another name or fleet. Nothing is sent.
  */
@@ -22,9 +24,10 @@ class Account(
     // because only the app can store a receipt. Set it on every screen that changes, resets or erases. See
     // journal/bugs/cli-says-to-repeat-a-change.md.
     onReceipt: (String) -> Unit = {},
+    storedReceipt: String? = null,
     onObstacle: (Obstacle) -> Unit = {},
 ) : AutoCloseable {
-    private val session = RawSession(client, name.wholeOrEmpty(), credentials.wholeOrEmpty(), options, object : RawListener {
+    private val session = RawSession(client, name.wholeOrEmpty(), credentials.wholeOrEmpty(), options, storedReceipt?.wholeOrEmpty(), object : RawListener {
         override fun tell(obstacle: Obstacle) = onObstacle(obstacle)
         override fun keep(receipt: String) = onReceipt(receipt)
     })
