@@ -189,6 +189,21 @@ test("a worker that is loading is given up only by the last call that waits for 
   await Promise.all(waits);
 });
 
+test("a call that has yet to wait for the worker gets another if a cancel has closed it", async (t) => {
+  let started = 0;
+  const { prepare, loaded } = stretcher((hear) => {
+    if (++started > 1) queueMicrotask(() => hear({}));
+    return { post() {} };
+  });
+  prepare(t.signal);
+  const other = new AbortController();
+  const wait = loaded(other.signal);
+  other.abort();
+  await wait;
+  await loaded(t.signal);
+  assert.equal(started, 2);
+});
+
 test("real threads give the right tag after one is stopped, and a stretch alone loads none", async (t) => {
   const platform = platformFor();
   const cost = { memory_kib: 16384, passes: 3, lanes: 4 };

@@ -15,6 +15,8 @@ export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "lo
   let loading: AbortController | undefined;
   let awaitingLoad = 0;
   let users = 0;
+  /** The worker did not fail: the calls that waited for it left, and others may still need one. */
+  let wasGivenUp = false;
   let lastId = 0;
   let replies = 0;
 
@@ -51,7 +53,13 @@ export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "lo
     // One that has loaded is left to finish its wipe.
     if (!loading?.signal.aborted) worker?.terminate?.();
     loading?.abort();
-    worker = undefined;
+    [worker, wasGivenUp] = [undefined, false];
+  }
+
+  function stopAwaitingLoad(): void {
+    if (--awaitingLoad > 0) return;
+    close();
+    wasGivenUp = users > 0;
   }
 
   /** Gives up a worker that has loaded and falls silent, until the function that this returns is called. */
@@ -81,11 +89,12 @@ export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "lo
     },
 
     async loaded(signal) {
+      if (wasGivenUp) worker ??= load();
       const until = loading?.signal;
       if (!until || until.aborted) return;
       // A request that has stalled may never end, and the next call deserves a new one.
       awaitingLoad += 1;
-      signal.addEventListener("abort", () => --awaitingLoad === 0 && close(), { signal: until });
+      signal.addEventListener("abort", stopAwaitingLoad, { signal: until });
       await new Promise((resolve) => until.addEventListener("abort", resolve));
     },
 
