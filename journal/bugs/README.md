@@ -41,6 +41,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A call that was cancelled before it began got the result of the one before](cancel-revives-a-receipt.md)
 - [After a cancel, the right password heard an old `Wrong`](cancel-revives-a-wrong.md)
 - [A cancelled `resume` had the app delete its receipt](cancel-drops-the-receipt.md)
+- [The watch kept an old receipt after `intend_another_write`](watch-keeps-an-old-receipt.md)
 - [A cancel spent the one warning that the password may have changed](cancel-spends-the-warning.md)
 - [`--after` passed one run's receipt on as the next one's](after-passes-a-receipt-on.md)
 - [TypeScript was late to say why it waited](typescript-tells-late.md)

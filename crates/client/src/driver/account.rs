@@ -153,6 +153,7 @@ impl Account {
     /// [`receipt`](Self::receipt) will then give an earlier write's result as that one's.
     pub fn intend_another_write(&mut self) {
         self.session.missed_a_request();
+        self.show_receipt();
     }
 
     /// Takes newer credentials for the same account, and keeps what is known of tries in doubt.
@@ -385,13 +386,18 @@ impl Account {
     }
 
     fn set_watch(&self, is_in_doubt: bool, took_effect: bool) {
-        let Some(mut watched) = self.watch.as_ref().map(Watch::lock) else {
-            return;
-        };
-        watched.receipt = self.session.receipt();
-        watched.receipt_if_lost = self.session.receipt_if_lost();
-        if !self.only_looks {
+        if let Some(mut watched) = self.show_receipt()
+            && !self.only_looks
+        {
             (watched.is_in_doubt, watched.took_effect) = (is_in_doubt, took_effect);
         }
+    }
+
+    /// Brings the watch's receipt up to date, and gives the watch still locked.
+    fn show_receipt(&self) -> Option<MutexGuard<'_, Watched>> {
+        let mut watched = self.watch.as_ref()?.lock();
+        watched.receipt = self.session.receipt();
+        watched.receipt_if_lost = self.session.receipt_if_lost();
+        Some(watched)
     }
 }

@@ -331,6 +331,15 @@ async fn a_resume_that_is_dropped_before_it_begins_keeps_the_stored_receipt() {
     assert!(watch.outcome_was_lost() && watch.receipt().is_some());
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_watch_hears_that_another_write_is_intended() {
+    let (mut account, watch) = erasure_in_doubt().await;
+    let marked = watch.receipt();
+    account.intend_another_write();
+    assert_ne!(watch.receipt(), marked);
+    assert_eq!(watch.receipt(), account.receipt());
+}
+
 /// The lost outcome is that of a call which waited behind this one.
 #[tokio::test(start_paused = true)]
 async fn no_receipt_gives_the_result_of_a_write_during_which_an_outcome_was_lost() {
