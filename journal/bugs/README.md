@@ -39,7 +39,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A new process can spend a guess that the old one would have saved](a-new-process-forgets.md) \*
 - [Kotlin reported a cancelled call as refused although it took effect](kotlin-cancel-says-refused.md)
 - [A call that was cancelled before it began got the result of the one before](cancel-revives-a-receipt.md)
-- [After a cancel, the right password heard an old `Wrong`](cancel-revives-a-wrong.md)
+- [After a cancel, the right password heard an old `Wrong`](cancel-revives-a-wrong.md) \*
 - [A cancelled `resume` had the app delete its receipt](cancel-drops-the-receipt.md)
 - [The watch kept an old receipt after `intend_another_write`](watch-keeps-an-old-receipt.md)
 - [A cancel spent the one warning that the password may have changed](cancel-spends-the-warning.md)

@@ -10,3 +10,4 @@
 The first `Wrong` may really have been lost, and the password may still be wrong, so a new try would charge one typo twice.
 
 **Test.** `a_wrong_try_that_is_made_again_after_a_lost_outcome_does_not_speak_for_a_later_record` in `crates/client/tests/virtual_time/driver.rs`.
+The next test there shows the cost, and is expected to fail.

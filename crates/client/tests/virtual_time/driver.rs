@@ -289,22 +289,37 @@ async fn a_write_that_is_made_again_after_a_lost_outcome_does_not_claim_a_record
     }
 }
 
-/// The app may have had the first `wrong`, or not. So the repeat can neither say it again nor be a second guess.
-#[tokio::test(start_paused = true)]
-async fn a_wrong_try_that_is_made_again_after_a_lost_outcome_does_not_speak_for_a_later_record() {
+const NEXT: &str = "pear-bush-52";
+
+/// `NEXT` was wrong, which the app may have heard or not, and another device has since made it right.
+async fn wrong_then_made_right() -> (Account, Arc<Mutex<Vault>>) {
     let (mut account, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
-    let (watch, next) = (account.watch(), "pear-bush-52");
+    let watch = account.watch();
     for _ in 0..3 {
-        assert_eq!(account.recover(Password::new(next)).await.name(), "wrong");
+        assert_eq!(account.recover(Password::new(NEXT)).await.name(), "wrong");
         assert!(watch.outcome_was_lost());
     }
-    let changed = record(next, Stretching::CHEAP, KEY);
+    let changed = record(NEXT, Stretching::CHEAP, KEY);
     network.vault.lock().unwrap().write(Some(changed));
+    (account, network.vault.clone())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_try_that_is_made_again_after_a_lost_outcome_does_not_speak_for_a_later_record() {
+    let (mut account, vault) = wrong_then_made_right().await;
     for _ in 0..3 {
-        let outcome = account.recover(Password::new(next)).await;
+        let outcome = account.recover(Password::new(NEXT)).await;
         assert!(is_unknown(&outcome, Obstacle::Overtaken), "{outcome}");
     }
-    assert_eq!(network.vault.lock().unwrap().shares().len(), 1);
+    assert_eq!(vault.lock().unwrap().shares().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn a_password_that_has_become_right_since_a_lost_outcome_gets_the_key() {
+    let (mut account, _) = wrong_then_made_right().await;
+    let outcome = account.recover(Password::new(NEXT)).await;
+    assert_eq!(outcome.name(), "key", "known issue");
 }
 
 /// An account with an erasure in doubt, which has taken effect.
