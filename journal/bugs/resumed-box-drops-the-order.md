@@ -14,3 +14,4 @@ The tester's script now opens the vault with one order.
 
 **Review.** A second tester found that the fix had brought a bug. If the vault closed within those 5 s, a box kept a lapsed order for good, and did not follow the next, which has the same era.
 An order that a box only follows, and that has no majority yet, now gives way to another of its era: `an_order_that_has_lapsed_does_not_hide_the_next_of_its_era_and_one_that_has_carried_stays`.
+That tester's script then opened the vault in 4 of 4 runs, against 0 of 2. One more run failed in its set-up, since its first order did not lapse.
