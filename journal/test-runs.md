@@ -115,3 +115,10 @@ At `4d1ed8c`, 6,084 new seeds passed, and so did the models' ignored scopes, wit
 
 At `d445a52`, from seed 700,000, these passed: on five boxes 1,000 plain, 300 with amendments, 300 with hostile hosts and 100 on TPMs; 100 on ten; 120 on fifteen, half with hostile hosts; and 8 on 45.
 Just before, seed 610 had failed on [a bug](bugs/ready-before-its-journal.md). Nine planted bugs in records and resets were caught. `gives-up-records` survived 100 seeds, and was caught by 1 of 500.
+
+## The scripts that first showed the bugs
+
+At `d445a52` an independent reviewer reran the 56 scripts from the review of `565bd16`. Eight needed a new set-up, for the larger record, the sealed chip, or a fault that the vault now rides out, and their checks stayed as they were.
+Then 54 passed. The other two show [a restored stand-in](bugs/restored-stand-in.md) and [guessing beyond the refills](bugs/guessing-outruns-the-refills.md). The script of [the retired release](bugs/retired-release-unseals.md) passes only because `submit` names the seat.
+
+`.ci/run` failed at `5277056`, on a busy machine, in [one test](bugs/not-ready-is-no-ruling.md), and at `0c823bb`, where a planted bug no longer built. It passed at `c914940`, from a fresh clone, in 1,704 s.
