@@ -4,7 +4,7 @@ An independent review, which read only the promises, the documents and `--help`,
 [check of the promises](../verification/promises/README.md), [further scenes](../verification/faults/README.md) with the faults behind the known bugs, and [the older audit](../verification/audit/README.md).
 Every run is below, and no limit, timing or workload was changed. All shared one machine of 32 cores with much other work. *Load* is its load average, from the least to the most that was seen.
 
-The findings and the first tables end at 9932876. [The later runs](#the-later-runs) are of 23c7c7d, 5277056 and c8f0508.
+The findings and the first tables end at 9932876. [The later runs](#the-later-runs) are of 23c7c7d, 5277056, c8f0508, e3c3a5a and 4eab6a9.
 
 ## What they found
 
@@ -92,7 +92,7 @@ These ran on 565bd16, before the fixes, at a load of 105 to 225. Each also had t
 ## The later runs
 
 Independent reviews ran the same tools, unchanged, after rival writes were made to [wait in line](bugs/writes-that-lose-every-race.md).
-**None of their runs showed a wrong answer, a lost write or an extra guess. Six on that code failed, all on service.**
+**None of their runs showed a wrong answer, a lost write or an extra guess. Seven on that code failed, all on service.**
 
 ### At 23c7c7d
 
@@ -140,6 +140,27 @@ Each unserved call was a write that raced another, and ended `unknown` after 10 
    The 386 of seed 5402 did not recur. That seed was not run again, and their cause is not known.
 
 `hedges.py`, `stalling.py`, `local_flood.py` and the older audit's 45-box forms were not run.
+
+### At e3c3a5a and 4eab6a9
+
+Another independent review ran these with new seeds, each once. Two ran at a time, each on eight cores of its own. *Load* and *disk* are as above.
+4eab6a9 has the last fixes: one to how a box follows orders, and four to the clients.
+
+| commit | tool | boxes | seed | load | disk | calls | result |
+|---|---|---|---|---|---|---|---|
+| e3c3a5a | `faults` | 15 | 8001 | 20–165 | 35% | 103,065 | failed in `slow_disks`: changes 1 |
+| e3c3a5a | `faults --chip tpm` | 5 | 8002 | 5–20 | 3% | 21,026 | passed |
+| e3c3a5a | `rough.py` | 15 | 8003 | 40–165 | 35% | 32,456 | passed |
+| e3c3a5a | `local.py` | 15 | 8004 | 40–90 | 15% | 35,741 | passed, and so did `hushvault check` and `doctor.py` |
+| e3c3a5a | `operator_probes.py`, `charter_probes.py`, `allowance_probes.py` | 5 | | 5–40 | 7% | | all 51 held |
+| 4eab6a9 | `promises` | 15 | 8005 | 5–45 | 54% | 79,355 | passed |
+| 4eab6a9 | `promises` | 45 | 8006 | 5–45 | 54% | 82,915 | passed |
+
+**The one failure is [the same open bug](bugs/rivals-outwait-their-deadline.md), and breaks promise 5.** A `change_password` began just as every box's syncs came to take 400 ms more, and ended `unknown` after 10 s.
+Two changes of that account had begun before it. They were served in order, 3.7 s apart, which left it 1 s. A status took 0.8 s, and no box logged anything meanwhile.
+`slow_disks` has so failed in all four runs of `faults` on 15 boxes since the line was added.
+
+Only `promises` ran at 4eab6a9, and it does not slow the disks. `hedges.py`, `stalling.py`, `local_flood.py` and the older audit's 45-box forms were not run at either commit.
 
 ## Not covered
 
