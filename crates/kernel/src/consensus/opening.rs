@@ -73,10 +73,9 @@ impl Opening {
     }
 
     /// One that this box only follows may have lapsed, and the next order then has the same era.
-    pub fn gives_way_to(&self, cx: &Context, other: &SignedOrder) -> bool {
+    pub fn gives_way_to(&self, cx: &Context, other: &Self) -> bool {
         let may_have_lapsed = self.own.is_none() && !self.has_majority(cx);
-        let is_rival = self.era() == other.order.era && self.id != other.order.id();
-        self.era() < other.order.era || (may_have_lapsed && is_rival)
+        may_have_lapsed && self.era() == other.era() && self.id != other.id
     }
 
     /// Returns true once: for the acceptance that completes the majority.

@@ -96,6 +96,8 @@ pub struct Vault<H> {
     canvass: Canvass,
     refused_order: Option<OrderError>,
     opening: Option<Opening>,
+    /// The order that it followed before, which may yet be the one that carries.
+    displaced: Option<Opening>,
     /// When it last began to follow an order that its chip has not accepted.
     followed_at: Duration,
     /// For each seat, when this box may propose another claim.
@@ -137,6 +139,7 @@ impl<H: Host> Vault<H> {
             canvass: Canvass::default(),
             refused_order: None,
             opening: None,
+            displaced: None,
             followed_at: now,
             next_claims: BTreeMap::new(),
         }

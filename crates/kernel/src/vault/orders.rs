@@ -96,13 +96,20 @@ impl<H: Host> Vault<H> {
 
     /// Counts others' acceptances of an order that this chip has not accepted.
     pub(super) fn follow(&mut self, signed: SignedOrder) {
-        let gives_way = |opening: &Opening| opening.gives_way_to(&self.cx, &signed);
-        if signed.order.era >= self.era && self.opening.as_ref().is_none_or(gives_way) {
-            (self.opening, self.followed_at) = (Some(Opening::new(signed, None)), self.cx.now);
+        let new = Opening::new(signed, None);
+        let gives_way = |old: &Opening| old.era() < new.era() || old.gives_way_to(&self.cx, &new);
+        if new.era() >= self.era && self.opening.as_ref().is_none_or(gives_way) {
+            (self.displaced, self.followed_at) = (self.opening.replace(new), self.cx.now);
         }
     }
 
     pub(super) fn count_acceptance(&mut self, order: OrderId, seat: Seat, signature: Signature) {
+        if let (Some(opening), Some(displaced)) = (&mut self.opening, &mut self.displaced)
+            && displaced.id == order
+            && opening.gives_way_to(&self.cx, displaced)
+        {
+            std::mem::swap(opening, displaced);
+        }
         if let Some(opening) = &mut self.opening
             && opening.id == order
             && opening.count(&self.cx, seat, signature)

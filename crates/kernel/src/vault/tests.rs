@@ -93,6 +93,20 @@ fn an_order_that_has_lapsed_does_not_hide_the_next_of_its_era_and_one_that_has_c
 }
 
 #[test]
+fn of_two_orders_for_one_era_a_box_follows_the_one_that_carries_though_the_other_came_last() {
+    let (mut vault, winner, _) = box_with(NAMED, Rc::default());
+    let loser = order(&vault.cx, [Position { index: 5, ..NAMED }; LOGS]);
+    let (id, other) = (winner.order.id(), loser.order.id());
+    vault.follow(winner);
+    vault.follow(loser);
+    for (order, seat) in [(id, 1), (other, 0), (id, 2), (other, 0)] {
+        vault.count_acceptance(order, seat, Signature([0; 64]));
+    }
+    let opening = vault.opening.as_ref().unwrap();
+    assert!(opening.id == id && opening.has_majority(&vault.cx));
+}
+
+#[test]
 fn a_chip_accepts_an_order_only_while_a_majority_are_willing_to() {
     let clock = Rc::<Cell<Duration>>::default();
     let (mut vault, signed, found) = box_with(NAMED, clock.clone());
