@@ -40,6 +40,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [Kotlin reported a cancelled call as refused although it took effect](kotlin-cancel-says-refused.md)
 - [A call that was cancelled before it began got the result of the one before](cancel-revives-a-receipt.md)
 - [After a cancel, the right password heard an old `Wrong`](cancel-revives-a-wrong.md) \*
+- [A `wrong` that `resume` had reported was said again](resumed-wrong-is-said-again.md)
 - [A cancelled `resume` had the app delete its receipt](cancel-drops-the-receipt.md)
 - [The watch kept an old receipt after `intend_another_write`](watch-keeps-an-old-receipt.md)
 - [A cancel spent the one warning that the password may have changed](cancel-spends-the-warning.md)

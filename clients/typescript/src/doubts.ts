@@ -96,6 +96,11 @@ export class Doubts {
     this.#entries = this.#entries.filter((entry) => !attempt.has(entry));
   }
 
+  /** The app has heard of it, so the same request is a new try. */
+  reportedWrong(entry: Entry): void {
+    this.#attempts = this.#attempts.filter(({ attempt }) => !attempt.has(entry));
+  }
+
   /** Its attempt stays, so that a repeat still hears what became of it. */
   strike(entry: Entry, tookEffect: boolean): void {
     // What it has replaced, or has beaten to its version, no longer matters. But a reset may have been sent once more

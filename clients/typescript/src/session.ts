@@ -140,8 +140,10 @@ export class Session {
           return toFailure(new Stop("earlier_change"), staysInDoubt);
         if (fate.kind === "changed")
           return this.#wrote({ result: entry.kind === "erase" ? "erased" : "changed" });
-        if (fate.kind === "wrong" && entry.isLatest)
+        if (fate.kind === "wrong" && entry.isLatest) {
+          this.#doubts.reportedWrong(entry);
           return { result: "wrong", guessesLeft: fate.guessesLeft };
+        }
       }
       return toFailure(this.#warning(), staysInDoubt);
     } catch (error) {

@@ -283,6 +283,16 @@ test("a new process learns from a receipt what a write did", async () => {
   }
 });
 
+test("a wrong that resume has reported is not said again of a later record", async () => {
+  const phone = new Phone();
+  const erase: Request = (account) => account.erase(NEW);
+  await phone.doubt(erase, "hold");
+  phone.vault.serve(phone.held[0]!);
+  assert.equal(await phone.ask((account) => account.resume(phone.receipt!)), "wrong 9");
+  phone.vault.store(NEW, KEY);
+  assert.deepEqual([await phone.ask(erase), phone.vault.guessesLeft], ["erased", 9]);
+});
+
 test("a receipt does not answer for a later call that has no entry in it", async () => {
   const laterCalls: Request[] = [
     (account) => account.changePassword(OLD, "medlar-row-9"),

@@ -110,6 +110,22 @@ fn a_repeated_write_is_refused_for_nothing_if_another_device_has_changed_the_pas
 }
 
 #[test]
+fn a_wrong_that_resume_has_reported_is_not_said_again_of_a_later_record() {
+    let mut world = World::usual();
+    let erase = || AppRequest::Erase {
+        password: typed(NEW),
+    };
+    world.conduct = at_finish(|_, _, _| None);
+    assert_eq!(world.call(erase()).name(), "unknown");
+    world.conduct = honest();
+    deliver_everything(&mut world);
+    assert_eq!(resume(&mut world).name(), "wrong");
+    world.vault.write(Some(record(NEW, Stretching::CHEAP, KEY)));
+    assert_eq!(world.call(erase()).name(), "erased");
+    assert_eq!(world.vault.wrong.len(), 1);
+}
+
+#[test]
 fn a_receipt_tells_a_new_process_what_became_of_a_write() {
     for (write, result) in WRITES {
         let mut world = World::usual();

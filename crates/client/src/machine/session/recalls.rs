@@ -199,8 +199,16 @@ impl State {
     /// A try of the receipt's was counted as wrong.
     pub(super) fn earlier_was_wrong(&mut self, share: Share, guesses_left: u8) -> Option<Ending> {
         let is_latest = self.receipt.remove(share)?.is_latest;
-        (is_latest && self.running.as_ref()?.operation.goal == Goal::Resume)
-            .then_some(Ending::With(Outcome::Wrong { guesses_left }))
+        if !is_latest || self.running.as_ref()?.operation.goal != Goal::Resume {
+            return None;
+        }
+        // The app now hears of it, so the same request is a new try, as after any `wrong`.
+        let mut settled = (self.doubted).extract_if(.., |(_, it)| it.share() == Some(share));
+        if let Some((intent, mut attempt)) = settled.next() {
+            attempt.was_wrong = true;
+            self.undo.attempt = Some((intent, attempt));
+        }
+        Some(Ending::With(Outcome::Wrong { guesses_left }))
     }
 
     /// A write of the receipt's has taken effect.
