@@ -41,6 +41,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A call that was cancelled before it began got the result of the one before](cancel-revives-a-receipt.md)
 - [After a cancel, the right password heard an old `Wrong`](cancel-revives-a-wrong.md) \*
 - [A `wrong` that `resume` had reported was said again](resumed-wrong-is-said-again.md)
+- [A typo that `resume` reports is not refunded](resumed-typo-is-not-refunded.md) \*
 - [A cancelled `resume` had the app delete its receipt](cancel-drops-the-receipt.md)
 - [The watch kept an old receipt after `intend_another_write`](watch-keeps-an-old-receipt.md)
 - [A cancel spent the one warning that the password may have changed](cancel-spends-the-warning.md)
@@ -104,6 +105,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A retired box that keeps running keeps its links](retired-box-keeps-its-links.md)
 - [An order that came late stranded boxes](stale-order-strands-boxes.md)
 - [A box that had just resumed dropped a reopening's order](resumed-box-drops-the-order.md)
+- [Rival orders can leave the vault closed](rival-orders.md) \*
 - [A stranded box does not come back by itself](stranded-box-needs-an-order.md) \*
 - [An order that read normally aborted boxes](order-with-a-zero-incarnation.md)
 - [After an outage, all boxes saved their tables at once](saving-stampede.md)

@@ -7,7 +7,7 @@ Nothing was lost, and a second order opened the vault. An independent tester of 
 
 **Fix.** Such a box keeps an order for a later era for 5 s, which is longer than it can seem in touch.
 
-**Cost.** None is known. A box counts for two orders of an era at most.
+**Cost.** A box counts for two orders of an era at most. With [three at once](rival-orders.md) it can lose the first, which it used to keep.
 
 **Test.** `a_box_that_has_just_resumed_opens_the_copy_that_only_it_has` in `crates/sim/src/records/tests.rs`.
 The tester's script now opens the vault with one order.
@@ -18,3 +18,4 @@ That tester's script then opened the vault in 4 of 4 runs, against 0 of 2. One m
 
 A third tester found that a losing order could then displace the one that was carrying, which kept the vault closed in 3 of 4 runs. A box now keeps the displaced order, and goes back to it when a chip accepts it:
 `of_two_orders_for_one_era_a_box_follows_the_one_that_carries_though_the_other_came_last`.
+A fourth tester reran all three scripts, and the vault opened every time.

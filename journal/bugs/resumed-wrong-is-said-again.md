@@ -10,3 +10,5 @@ An independent tester of the clients' fixes found it, in Kotlin and TypeScript.
 **Cost.** To type the same wrong password after that is another guess, as after any `wrong`.
 
 **Test.** `a_wrong_that_resume_has_reported_is_not_said_again_of_a_later_record` in `crates/client/tests/virtual_time/repeats.rs`, and its twin in TypeScript's `repeats.test.ts`.
+
+**Review.** Another tester reran that script, and about 40 more stories, in Kotlin and TypeScript. No answer was wrong.

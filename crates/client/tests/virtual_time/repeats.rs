@@ -125,6 +125,21 @@ fn a_wrong_that_resume_has_reported_is_not_said_again_of_a_later_record() {
     assert_eq!(world.vault.wrong.len(), 1);
 }
 
+/// See `journal/bugs/resumed-typo-is-not-refunded.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_right_try_names_a_typo_that_resume_has_reported() {
+    let (mut world, password) = (World::usual(), typed(NEW));
+    world.conduct = at_finish(|_, _, _| None);
+    assert_eq!(world.call(AppRequest::Erase { password }).name(), "unknown");
+    world.conduct = honest();
+    deliver_everything(&mut world);
+    assert_eq!(resume(&mut world).name(), "wrong");
+    assert_eq!(world.call(erase()).name(), "erased");
+    let named = world.vault.tries.last().unwrap().earlier.len();
+    assert_eq!(named, 1, "known issue: the typo is not refunded");
+}
+
 #[test]
 fn a_receipt_tells_a_new_process_what_became_of_a_write() {
     for (write, result) in WRITES {

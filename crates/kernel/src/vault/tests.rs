@@ -106,6 +106,37 @@ fn of_two_orders_for_one_era_a_box_follows_the_one_that_carries_though_the_other
     assert!(opening.id == id && opening.has_majority(&vault.cx));
 }
 
+/// The winner comes after what `before` does and ahead of so many losers. See `journal/bugs/rival-orders.md`.
+fn assert_follows_the_winner(before: impl Fn(&mut Vault<Policy>, SignedOrder), losers: u64) {
+    let (mut vault, winner, _) = box_with(NAMED, Rc::default());
+    let loser =
+        |vault: &Vault<Policy>, index| order(&vault.cx, [Position { index, ..NAMED }; LOGS]);
+    let (id, first) = (winner.order.id(), loser(&vault, 0));
+    before(&mut vault, first);
+    vault.follow(winner);
+    (1..=losers).for_each(|index| vault.follow(loser(&vault, index)));
+    (1..3).for_each(|seat| vault.count_acceptance(id, seat, Signature([0; 64])));
+    assert!(
+        vault.opening.unwrap().id == id,
+        "known issue: it keeps to a loser"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_box_whose_chip_accepted_a_losing_order_follows_the_winner() {
+    let accept = |vault: &mut Vault<Policy>, loser| {
+        vault.opening = Some(Opening::new(loser, Some(Signature([0; 64]))));
+    };
+    assert_follows_the_winner(accept, 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn of_three_orders_for_one_era_a_box_follows_the_first_if_that_carries() {
+    assert_follows_the_winner(|_, _| (), 2);
+}
+
 #[test]
 fn a_chip_accepts_an_order_only_while_a_majority_are_willing_to() {
     let clock = Rc::<Cell<Duration>>::default();
