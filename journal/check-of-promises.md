@@ -4,7 +4,7 @@ An independent review, which read only the promises, the documents and `--help`,
 [check of the promises](../verification/promises/README.md), [further scenes](../verification/faults/README.md) with the faults behind the known bugs, and [the older audit](../verification/audit/README.md).
 Every run is below, and no limit, timing or workload was changed. All shared one machine of 32 cores with much other work. *Load* is its load average, from the least to the most that was seen.
 
-The findings and the first tables end at 9932876. [The later runs](#the-later-runs) are of 23c7c7d, 5277056, c8f0508, e3c3a5a and 4eab6a9.
+The findings and the first tables end at 9932876. [The later runs](#the-later-runs) are of 23c7c7d, 5277056, c8f0508, e3c3a5a, 4eab6a9 and 66d9075.
 
 ## What they found
 
@@ -144,7 +144,7 @@ Each unserved call was a write that raced another, and ended `unknown` after 10 
 ### At e3c3a5a and 4eab6a9
 
 Another independent review ran these with new seeds, each once. Two ran at a time, each on eight cores of its own. *Load* and *disk* are as above.
-4eab6a9 has the last fixes: one to how a box follows orders, and four to the clients.
+4eab6a9 has five more fixes: one to how a box follows orders, and four to the clients.
 
 | commit | tool | boxes | seed | load | disk | calls | result |
 |---|---|---|---|---|---|---|---|
@@ -161,6 +161,19 @@ Two changes of that account had begun before it. They were served in order, 3.7 
 `slow_disks` has so failed in all four runs of `faults` on 15 boxes since the line was added.
 
 Only `promises` ran at 4eab6a9, and it does not slow the disks. `hedges.py`, `stalling.py`, `local_flood.py` and the older audit's 45-box forms were not run at either commit.
+
+### At 66d9075
+
+66d9075 has two more fixes: one to [how a box follows orders](bugs/resumed-box-drops-the-order.md), and one to [the clients](bugs/resumed-wrong-is-said-again.md).
+An independent review ran these with new seeds, each once, side by side: 15 boxes on eight cores, and 45 on twelve. *Load* and *disk* are as above.
+
+| commit | tool | boxes | seed | load | disk | calls | result |
+|---|---|---|---|---|---|---|---|
+| 66d9075 | `promises` | 15 | 9001 | 20–60 | 56% | 82,004 | passed |
+| 66d9075 | `promises` | 45 | 9002 | 20–60 | 56% | 88,695 | passed |
+
+In each, the judge noticed all 20 kinds of lie. On 45 boxes the tool itself stalled four times, and no call is owed service during a stall.
+Only `promises` ran. It does not slow the disks, so these passes do not close [the open bug](bugs/rivals-outwait-their-deadline.md). Nor has it a scene aimed at either fix.
 
 ## Not covered
 
