@@ -121,4 +121,4 @@ Just before, seed 610 had failed on [a bug](bugs/ready-before-its-journal.md). N
 At `d445a52` an independent reviewer reran the 56 scripts from the review of `565bd16`. Eight needed a new set-up, for the larger record, the sealed chip, or a fault that the vault now rides out, and their checks stayed as they were.
 Then 54 passed. The other two show [a restored stand-in](bugs/restored-stand-in.md) and [guessing beyond the refills](bugs/guessing-outruns-the-refills.md). The script of [the retired release](bugs/retired-release-unseals.md) passes only because `submit` names the seat.
 
-`.ci/run` failed at `5277056`, on a busy machine, in [one test](bugs/not-ready-is-no-ruling.md), and at `0c823bb`, where a planted bug no longer built. It passed at `c914940`, from a fresh clone, in 1,704 s.
+`.ci/run` failed at `5277056`, on a busy machine, in [one test](bugs/not-ready-is-no-ruling.md), and at `0c823bb`, where a planted bug no longer built. It passed from a fresh clone at `c914940`, in 1,704 s, and at `66d9075`, in 2,179 s, beside an audit.
