@@ -8,6 +8,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
+use strum::VariantArray;
 
 use crate::kernel::budget::Budget;
 use crate::kernel::{LogStatus, Status};
@@ -107,7 +108,9 @@ impl Metrics {
             registry,
         };
         // A rate needs a series that began at zero, or an alert would miss the first burst.
-        metrics.shed.of(Rank::Opening.into());
+        for rank in Rank::VARIANTS {
+            metrics.shed.of(rank.into());
+        }
         metrics.responses.of(Hint::NoMajority.into());
         metrics
     }
@@ -297,4 +300,18 @@ fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &
 fn keep<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
     registry.register(name, help, metric.clone());
     metric
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_refusals_of_every_rank_start_at_zero() {
+        let text = Metrics::new(1, ".".as_ref()).render(None);
+        for rank in Rank::VARIANTS.iter().map(<&str>::from) {
+            let line = format!("hushvault_shed_total{{rank=\"{rank}\"}} 0\n");
+            assert!(text.contains(&line), "{rank}");
+        }
+    }
 }

@@ -12,7 +12,7 @@ use super::link::Delivery;
 use crate::handle::VaultHandle;
 use crate::kernel::calls::Call;
 use crate::metrics::Metrics;
-use crate::policy::admission::{Caller, Queue, Rank};
+use crate::policy::admission::{Queue, Rank};
 use crate::tuning::{CALLS_IN_A_BATCH, LOAD_SPAN, QUEUE_GLANCE};
 use crate::{lock, process};
 
@@ -46,8 +46,7 @@ impl Admission {
     }
 
     pub fn enter(&self, rank: Rank, delivery: Delivery, opened: Option<Box<Call>>) {
-        let by_token = opened.as_ref().map(|it| Caller::new(it.caller).sender());
-        let sender = by_token.unwrap_or(delivery.sender());
+        let sender = delivery.sender();
         let waiting = Waiting { delivery, opened };
         let mut queue = lock(&self.queue);
         // Waking a thread for each call would cost more than the call. A thread with a full batch wakes the next.

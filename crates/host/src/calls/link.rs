@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hushvault_link::{self as link, Blame, GREETING, Room, SILENCE_S, ToBox, ToGateway};
 use hushvault_protocol::envelope::Envelope;
-use hushvault_protocol::wire::Hint;
+use hushvault_protocol::wire::{Hint, Reply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -14,10 +14,12 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Calls;
+use crate::admission_state::AdmissionState;
 use crate::connection_limit::Place;
+use crate::kernel::Usage;
 use crate::kernel::calls::Ending;
 use crate::lock;
-use crate::policy::admission::{Rank, Standing};
+use crate::policy::admission::{Caller, Rank, Standing};
 use crate::tuning::{
     IDLE_AT_ONCE, IDLE_CREDIT, IDLE_FRAME, MAX_UNDER_WAY_IN_ALL, MAX_UNSENT_BYTES, READ_BYTES,
     STRANGERS_PAUSE,
@@ -46,6 +48,8 @@ pub struct Delivery {
     is_designated: bool,
     /// This box's word, for the reply.
     blame: Blame,
+    /// Once it has opened: who sent it, its rank, and where it was counted.
+    counted: Option<(Caller, Rank, Arc<AdmissionState>)>,
 }
 
 pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Option<()> {
@@ -225,6 +229,7 @@ impl Delivery {
             suspect,
             is_designated,
             blame: Blame::Nobody,
+            counted: None,
         }
     }
 
@@ -232,13 +237,24 @@ impl Delivery {
         std::mem::take(&mut self.bytes)
     }
 
+    /// Stands for the call's token, or for its link while the token is unknown.
     pub fn sender(&self) -> u8 {
-        self.link.sender
+        (self.counted.as_ref()).map_or(self.link.sender, |(caller, ..)| caller.sender())
     }
 
-    pub fn rank_of_opened(&self, callers: Rank, is_good: bool) -> Rank {
+    /// Counts a call that has opened, and gives its rank from now on.
+    pub fn count(
+        &mut self,
+        caller: Caller,
+        state: &Arc<AdmissionState>,
+        news: &mut Vec<Usage>,
+    ) -> Rank {
+        let (callers, blame, is_good) = caller.arrive(state.now(), &state.recent, news);
+        self.judge(is_good, blame);
         let standing = &self.link.standing;
-        standing.rank_of_opened(callers, is_good, self.is_designated)
+        let rank = standing.rank_of_opened(callers, is_good, self.is_designated);
+        self.counted = Some((caller, rank, state.clone()));
+        rank
     }
 
     /// Credits or blames the link for a call. A gateway that gave warning is not blamed.
@@ -253,6 +269,9 @@ impl Delivery {
     }
 
     pub fn end(self, ending: Ending) {
+        if let (Some((caller, rank, state)), Reply::Hint(_)) = (&self.counted, &ending.reply) {
+            caller.unserved(*rank, &state.recent);
+        }
         let histograms = &self.link.calls.metrics.call_seconds;
         let histogram = histograms.get_or_create_owned(&[("result", ending.name)]);
         histogram.observe(self.arrived.elapsed().as_secs_f64());
@@ -268,13 +287,16 @@ impl Drop for Delivery {
 
 #[cfg(test)]
 mod tests {
+    use std::iter::{once, repeat_with};
     use std::net::SocketAddr;
 
     use tokio::net::TcpListener;
 
     use super::*;
     use crate::connection_limit::ConnectionLimit;
+    use crate::kernel::calls;
     use crate::metrics::Metrics;
+    use crate::policy::tuning::MAX_WAITING;
 
     fn calls() -> Arc<Calls> {
         Arc::new(Calls::new(
@@ -301,6 +323,26 @@ mod tests {
         };
         (0..100).for_each(|_| link.standing.carried(true));
         link.into()
+    }
+
+    #[tokio::test]
+    async fn a_call_that_is_opened_queued_again_and_shed_keeps_its_rank_when_it_returns() {
+        let (link, state) = (proven_link(), Arc::new(AdmissionState::new()));
+        let delivery = || Delivery::new(&link, 0, &[], false, true);
+        let caller = Caller::new(calls::Caller {
+            token: [1; 5],
+            account: [2; 5],
+            call: [3; 5],
+            kind: calls::Kind::Open,
+            expired: false,
+        });
+        for _ in 0..5 {
+            let mut owners = delivery();
+            assert_eq!(owners.count(caller, &state, &mut vec![]), Rank::Opening);
+            for call in once(owners).chain(repeat_with(delivery).take(MAX_WAITING)) {
+                link.calls.admission.enter(Rank::Flooded, call, None);
+            }
+        }
     }
 
     async fn port_with_two_places<F: Future<Output: Send> + Send + 'static>(

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use hushvault_link::{Blame, Room, SILENCE_S, State};
-use hushvault_protocol::wire::{Hint, Reply};
+use hushvault_protocol::wire::Hint;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
 use tokio::task::{JoinHandle, yield_now};
@@ -32,7 +32,7 @@ use crate::sockets::Port;
 use crate::stalls::DiskWatch;
 use crate::tuning::{DISK_READERS, DRAIN_POLL, LAST_ARRIVALS, REOPEN_FILES};
 
-type Started = (Delivery, Caller, Rank, Step);
+type Started = (Delivery, Step);
 
 pub struct Calls {
     seat: u8,
@@ -132,7 +132,6 @@ impl Calls {
     /// Does the cryptography of the whole batch first, so that the vault's thread is woken once for all of it.
     fn begin(&self, vault: &VaultHandle, batch: Vec<(Rank, Waiting)>) -> Vec<Started> {
         let (time_of_day, mut news) = (vault.admission.clock.now(), Vec::new());
-        let (now, recent) = (vault.admission.now(), &vault.admission.recent);
         let mut started = Vec::with_capacity(batch.len());
         for (
             mut rank,
@@ -154,10 +153,8 @@ impl Calls {
                         continue;
                     }
                 };
-                let (callers_rank, blame, is_good) =
-                    Caller::new(call.caller).arrive(now, recent, &mut news);
-                delivery.judge(is_good, blame);
-                let callers_rank = delivery.rank_of_opened(callers_rank, is_good);
+                let caller = Caller::new(call.caller);
+                let callers_rank = delivery.count(caller, &vault.admission, &mut news);
                 // A stranger's turn pays only for the opening, unless the call proves to be of the best.
                 let is_strangers = matches!(rank, Rank::StrangersFinish | Rank::Stranger);
                 if callers_rank > if is_strangers { Rank::Opening } else { rank } {
@@ -169,13 +166,13 @@ impl Calls {
                 call
             };
             self.metrics.admitted.of(rank.into()).inc();
-            started.push((delivery, Caller::new(call.caller), rank, call.start()));
+            started.push((delivery, call.start()));
         }
         vault.admission.report(news);
         started
     }
 
-    async fn complete(&self, (delivery, caller, rank, mut step): Started) {
+    async fn complete(&self, (delivery, mut step): Started) {
         let vault = self.vault.wait().await;
         let ending = loop {
             step = match step {
@@ -198,9 +195,6 @@ impl Calls {
                 },
             };
         };
-        if matches!(ending.reply, Reply::Hint(_)) {
-            caller.unserved(rank, &vault.admission.recent);
-        }
         delivery.end(ending);
     }
 
