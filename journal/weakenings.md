@@ -24,7 +24,7 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 | W15 | A chosen share makes a box multiply the identity exactly when the guess is right. | Mended: the point is blinded. A power meter at the box is the hardware's to defeat. | [the bug](bugs/right-guess-multiplies-the-identity.md) |
 | W16 | A change of voters can stick, and a stranded box needs an order. | No breach by a change of voters, which cannot stick while 23 seated boxes stay up. A stranded box is an open bug. | [the argument](weakenings-argued.md#w16-a-change-of-voters-that-sticks), [the bug](bugs/stranded-box-needs-an-order.md) |
 | W17 | A client cannot check its `fleet.json`, and sends before it has heard from the fleet. | No breach: the file is the trust anchor, and only its fleet can read a call. | [the argument](weakenings-argued.md#the-fleet-file-is-the-anchor) |
-| W18 | Replays can make a call look like a copy. | An open bug. | [the bug](bugs/replays-lower-the-next-try.md) |
+| W18 | Replays can make a call look like a copy. | Mended, but for copies that outrun the phone. | [the bug](bugs/replays-lower-the-next-try.md) |
 | W19 | With a plain `cargo build`, whoever writes the config can have the secrets. | No breach: no TPM unseals for that build. Stand-ins are W2. | [the argument](weakenings-argued.md#w19-a-plain-cargo-build) |
 | W20 | A host can set its clock back, and use an expired token. | Mended: the logs keep a floor under the time. It lags by minutes, or by 24 hours if tokens have no `nbf`, and no fix exists for hosts that serve nobody. | [the clock](bugs/clock-set-back-revives-tokens.md), [retired issuers](bugs/retired-issuer-outlives-its-order.md) |
 | W21 | A stranger can spoil a blank chip. Nothing has run on phones or on real TPMs. | Mended for the stranger. The rest is no bug that we know of, and stays untested: we have no such hardware. | [a stranger](bugs/stranger-spoils-a-blank-chip.md) |

@@ -1,17 +1,17 @@
-# Replays of a typo can lower the next try's rank (open)
+# Replays of a typo could lower the next try's rank
 
-**How it shows.** By reading. An eavesdropper replays a person's typo to the boxes. The next try on that token picks the same bit once in 16 times for each earlier try, and is then taken for one more copy.
-It matters only while a flood fills the rank that it gets, and it costs no guess. Typing again makes a new call.
+**How it showed.** By reading, in an independent review. An eavesdropper replays a person's typo to the boxes. The next try on that token picks the same bit once in 16 times for each earlier try, and was then taken for one more copy.
+It was `hostile` at first, and `repeated` after a first fix. That mattered while a flood filled that rank.
 
-**What was mended.** Such a try was `hostile`, where one stranger could starve it on idle boxes, and its pass was blamed. It is now `repeated`, which [has a share of the box](copies-outrank-people.md).
-It becomes `hostile` only if it comes to the same box again.
+**Cause.** A box counted copies for each token, and not for each call. It could not simply trust every call that it does not remember, since a flood with more calls than it remembers would outrank people in a cycle for ever.
 
-**What was considered.** A box could give every call that it does not remember its full rank. But it remembers four million names, and a million tokens have six million calls, which would then outrank people in a cycle for ever.
-A wider entry for each token would make the case rarer, and not end it.
+**Fix.** A box counts the copies of each call, in a table of their own. The first keeps its rank, whatever has been replayed beside it. A token gets six such copies at a box, which is one for each call that it has at its full rank.
+That count is in the token's entry, so a cycle gains nothing by being forgotten. The first attempt kept calls in the tokens' table, where a million of each pushed each other out, and `a_million_tokens_in_a_cycle_sink` failed.
 
-**What cannot be mended.** An eavesdropper whose copies arrive *before* the phone's own sends the same bytes, so no box can tell which is the original. A box must lower copies, or one overheard call could fill it.
+**Cost.** Each box has 32 MiB more. A tag is one bit shorter, so in a full table one new token in 8,000 is taken for another, where it was one in 16,000. A token still has at most twelve opens and finishes at its full rank at one box.
+
+**What is left.** A call that picks a bit which is set earns its link no credit, and so is `common` on a link without standing. That is so with or without replays.
+And an eavesdropper whose copies arrive *before* the phone's own sends the same bytes, so no box can tell which is the original. A box must lower copies, or one overheard call could fill it.
 Whoever can outrun a phone on its own path is part of the network, which is trusted for availability.
 
-**Test.** `replays_of_a_typo_leave_the_next_try_its_rank` in `crates/host/src/policy/admission/caller.rs`, expected to fail.
-
-**Review.** An independent review read this, agreed that it breaks promise 10, and found no small fix.
+**Test.** In `crates/host/src/policy/admission/caller.rs`: `replays_of_a_typo_leave_the_next_try_its_rank`, `replays_of_all_of_a_tokens_calls_leave_each_of_its_first_six_its_rank` and `a_token_has_only_so_many_copies_at_its_rank_however_new_they_look`.

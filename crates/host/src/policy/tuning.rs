@@ -124,6 +124,8 @@ pub const SCRUB_PASS_TICKS: u32 = 500;
 pub const REPEATED_CALLS: u32 = 7;
 /// A token with this many calls of one kind is hostile. Ten guesses take ten of each at most.
 pub const HOSTILE_CALLS: u32 = 13;
+/// A call of which one box has had this many copies is being replayed.
+pub const HOSTILE_COPIES: u32 = 3;
 /// An account with this many tokens is being flooded. A person signs in on a device or two.
 pub const FLOODED_TOKENS: u32 = 4;
 /// So many more good calls than bad ones show a link to be worth the cost of opening its calls.
@@ -149,8 +151,8 @@ pub const LONGEST_WAIT: Duration = Duration::from_millis(200);
 pub const MAX_WAITING: usize = 4096;
 /// Fewer than this are not worth a batch of their own.
 pub const USAGES_FOR_A_BATCH: usize = 256;
-/// With `RECENT_WAYS`, four million names, in 32 MiB. A million tokens need as many again for their accounts, and more
-/// for their calls.
+/// With `RECENT_WAYS`, four million names, in 32 MiB, for each of two tables. A million tokens need as many again for
+/// their accounts.
 pub const RECENT_BUCKETS: usize = 1 << 18;
 /// Names in a bucket. One more than this could keep erasing each other, but nobody can aim a name.
 pub const RECENT_WAYS: usize = 16;

@@ -8,7 +8,7 @@ use super::recent::{MOST_COPIES, Name};
 use super::{Rank, Recent};
 use crate::kernel::Usage;
 use crate::kernel::calls::{self, Kind};
-use crate::policy::tuning::{FLOODED_TOKENS, HOSTILE_CALLS, REPEATED_CALLS};
+use crate::policy::tuning::{FLOODED_TOKENS, HOSTILE_CALLS, HOSTILE_COPIES, REPEATED_CALLS};
 
 /// Who sent a call, as far as a valid token says.
 #[derive(Clone, Copy)]
@@ -48,35 +48,37 @@ impl Caller {
         news: &mut Vec<Usage>,
     ) -> (Rank, Blame, bool) {
         let mut tell = |usage| {
-            let (_, is_new) = recent.note(now, usage);
+            let (_, is_new) = recent.users.note(now, usage);
             news.extend(is_new.then_some(usage));
             is_new
         };
         let usage = self.usage();
         let is_new = tell(usage);
-        let kinds = self.names().map(|name| recent.count(now, name));
+        let kinds = self.names().map(|name| recent.users.count(now, name));
         let calls: u32 = kinds.as_flattened().iter().sum();
         if is_new && calls == 1 && !self.expired {
             let (name, call) = (self.account, self.token[0]);
             tell(Usage { name, call });
         }
-        // Copies sink only copies, or a gateway could replay one call until its owner's token looked hostile.
-        // The first keeps its rank, since a phone may send a call through a second gateway.
+        // Copies sink only copies of the same bytes, or an eavesdropper could sink the owner's next call.
         let copies = if is_new {
             0
         } else {
-            recent.count_copies(usage.name, 1)
+            let name = self.call;
+            recent.calls.note(now, Usage { name, ..usage });
+            recent.calls.count_copies(name, 1)
         };
-        // Among ten tries, several new calls in a row may pick bits that are set. Those are no replays.
-        let name = self.call;
-        let has_come_before = copies > 1 && !recent.note(now, Usage { name, ..usage }).1;
+        // The first keeps its rank: it may be a phone's hedge, or a new call that picked a bit which is set.
+        // It may also be one that this box has forgotten, so a token has only so many.
+        let is_spared =
+            is_new || (copies == 1 && recent.users.count_copies(usage.name, 1) < MOST_COPIES);
         let (rank, blame) = if kinds.as_flattened().iter().any(|it| *it >= HOSTILE_CALLS) {
             (Rank::Hostile, Blame::Sender)
-        } else if copies == MOST_COPIES && has_come_before {
+        } else if copies >= HOSTILE_COPIES {
             (Rank::Hostile, Blame::Copy)
-        } else if copies > 1 || calls >= REPEATED_CALLS || self.expired {
+        } else if !is_spared || calls >= REPEATED_CALLS || self.expired {
             (Rank::Repeated, Blame::Nobody)
-        } else if recent.count(now, self.account).iter().sum::<u32>() >= FLOODED_TOKENS {
+        } else if recent.users.count(now, self.account).iter().sum::<u32>() >= FLOODED_TOKENS {
             (Rank::Flooded, Blame::Nobody)
         } else if self.kind == Kind::Finish {
             (Rank::Finishing, Blame::Nobody)
@@ -106,7 +108,8 @@ impl Caller {
     /// A call that had sunk already stays counted, or a box too busy to serve replays would never blame them.
     pub fn unserved(&self, rank: Rank, recent: &Recent) {
         if rank < Rank::Repeated {
-            recent.count_copies(self.usage().name, -1);
+            recent.calls.count_copies(self.call, -1);
+            recent.users.count_copies(self.usage().name, -1);
         }
     }
 }
@@ -186,15 +189,32 @@ mod tests {
         }
     }
 
-    /// The next try picks the typo's bit, as it does once in 16 times. See `journal/bugs/replays-lower-the-next-try.md`.
+    /// The next try picks the typo's bit, as it does once in 16 times.
     #[test]
-    #[should_panic(expected = "known issue")]
     fn replays_of_a_typo_leave_the_next_try_its_rank() {
         let recent = Recent::default();
         (0..100).for_each(|_| _ = arrive(&recent, caller(1, 0, true)));
         let next = arrive(&recent, caller(1, 16, true));
         assert!(next < Hostile);
-        assert_eq!(next, Finishing, "known issue: it is taken for a copy");
+        assert_eq!(next, Finishing, "it is taken for a copy");
+    }
+
+    #[test]
+    fn replays_of_all_of_a_tokens_calls_leave_each_of_its_first_six_its_rank() {
+        let recent = Recent::default();
+        let calls = [0, 16, 32, 48, 64, 80].map(|call| caller(1, call, true));
+        for (before, next) in calls.into_iter().enumerate() {
+            assert_eq!(arrive(&recent, next), Finishing, "after {before}");
+            let replays = calls[..=before].iter().cycle().take(100);
+            replays.for_each(|replay| _ = arrive(&recent, *replay));
+        }
+    }
+
+    /// A box that has forgotten a call's name cannot tell it from another that picks the same bit.
+    #[test]
+    fn a_token_has_only_so_many_copies_at_its_rank_however_new_they_look() {
+        let calls = (0..16).map(|call| caller(1, 16 * call, true));
+        assert_eq!(unsunk(&Recent::default(), calls), 1 + 6);
     }
 
     #[test]

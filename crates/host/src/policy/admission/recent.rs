@@ -2,11 +2,11 @@
 //!
 //! A token keeps a set of 32 bits, of which each call sets the one that its hash picks. So hearing of a call
 //! twice changes nothing, and a call may go uncounted but is never counted twice. A call whose bit is set already
-//! is taken for a copy, and the token also keeps how many of those this box has had since its last new call.
+//! is taken for a copy, and the token also keeps how many different calls this box has had copies of.
 //!
-//! An account's tokens are counted in the same way, and so is a call that keeps coming.
+//! An account's tokens are counted in the same way. The copies of each call are counted in a second table.
 //!
-//! The table has a fixed size, and when it is full it forgets the old and little used. So a flood of new names cannot
+//! A table has a fixed size, and when it is full it forgets the old and little used. So a flood of new names cannot
 //! make an honest one look used, as it would in a count-min sketch, and cannot push out the much used either.
 
 use std::sync::atomic::AtomicU64;
@@ -14,22 +14,34 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::kernel::Usage;
-use crate::policy::tuning::{RECENT_BUCKETS, RECENT_WAYS, TOKEN_MEMORY_S};
+use crate::policy::tuning::{
+    HOSTILE_COPIES, RECENT_BUCKETS, RECENT_WAYS, REPEATED_CALLS, TOKEN_MEMORY_S,
+};
 
 /// The start of a keyed hash, so nobody can aim at a place in the table.
 pub(super) type Name = [u8; 5];
 
 /// The count of copies stops here, and then does not go down again.
-pub(super) const MOST_COPIES: u32 = 3;
+pub(super) const MOST_COPIES: u32 = 7;
+// Each of the calls that a token has at its full rank may be copied.
+const _: () = assert!(REPEATED_CALLS <= MOST_COPIES && HOSTILE_COPIES <= MOST_COPIES);
 /// A name counts two kinds of call. One kind sets these bits, and the other the rest.
 const EVEN: u32 = 0x5555_5555;
 /// A slot's time is in seconds, and wraps around at this.
 const CLOCK: u32 = 1 << 12;
 
-/// Any thread reads and writes it without a lock. A race can only lose a usage.
-pub struct Recent(Box<[AtomicU64]>);
+#[derive(Default)]
+pub struct Recent {
+    /// Tokens and accounts, from the whole fleet's news.
+    pub(super) users: Table,
+    /// Calls that this box has had copies of. In one table, a flood's calls and tokens would push each other out.
+    pub(super) calls: Table,
+}
 
-/// One name's entry, which takes 18, 12, 2 and 32 bits.
+/// Any thread reads and writes it without a lock. A race can only lose a usage.
+pub(super) struct Table(Box<[AtomicU64]>);
+
+/// One name's entry, which takes 17, 12, 3 and 32 bits.
 #[derive(Clone, Copy)]
 struct Entry {
     tag: u32,
@@ -38,7 +50,7 @@ struct Entry {
     calls: u32,
 }
 
-impl Default for Recent {
+impl Default for Table {
     fn default() -> Self {
         let cells = 0..RECENT_BUCKETS * RECENT_WAYS;
         Self(cells.map(|_| AtomicU64::new(0)).collect())
@@ -50,13 +62,17 @@ impl Recent {
     pub fn note_all(&self, now: Duration, usages: &[Usage]) {
         for Usage { name, .. } in usages {
             // A bucket may lie across three cache lines.
-            let (bucket, _) = self.bucket(*name);
+            let (bucket, _) = self.users.bucket(*name);
             let cells = [0, RECENT_WAYS / 2, RECENT_WAYS - 1];
             std::hint::black_box(cells.map(|at| bucket[at].load(Relaxed)));
         }
-        usages.iter().for_each(|usage| _ = self.note(now, *usage));
+        usages
+            .iter()
+            .for_each(|usage| _ = self.users.note(now, *usage));
     }
+}
 
+impl Table {
     /// Says how many different calls the name has had, and whether this one was news.
     pub(super) fn note(&self, now: Duration, Usage { name, call }: Usage) -> (u32, bool) {
         let (bucket, tag) = self.bucket(name);
@@ -73,7 +89,7 @@ impl Recent {
             let entry = Entry {
                 tag,
                 last_new_call: now.as_secs() as u32 % CLOCK,
-                copies: 0,
+                copies: found.filter(|_| known != 0).map_or(0, |(_, it)| it.copies),
                 calls,
             };
             entry.write(cell.expect("a bucket has cells"));
@@ -87,9 +103,9 @@ impl Recent {
         [EVEN, !EVEN].map(|kind| (calls & kind).count_ones())
     }
 
-    /// Changes a token's count of copies by one, and gives the new count.
-    pub(super) fn count_copies(&self, token: Name, change: i32) -> u32 {
-        let Some((cell, mut entry)) = self.find(token) else {
+    /// Changes a name's count of copies by one, and gives the new count.
+    pub(super) fn count_copies(&self, name: Name, change: i32) -> u32 {
+        let Some((cell, mut entry)) = self.find(name) else {
             return 0;
         };
         if entry.copies < MOST_COPIES {
@@ -109,7 +125,7 @@ impl Recent {
         let bucket = u32::from_le_bytes([a, b, c, 0]) as usize % RECENT_BUCKETS;
         (
             &self.0[bucket * RECENT_WAYS..][..RECENT_WAYS],
-            u32::from_le_bytes([c, d, e, 0]) >> 6,
+            u32::from_le_bytes([c, d, e, 0]) >> 7,
         )
     }
 }
@@ -119,15 +135,15 @@ impl Entry {
         let bits = cell.load(Relaxed);
         let high = (bits >> 32) as u32;
         Self {
-            tag: high >> 14,
-            last_new_call: (high >> 2) % CLOCK,
+            tag: high >> 15,
+            last_new_call: (high >> 3) % CLOCK,
             copies: high & MOST_COPIES,
             calls: bits as u32,
         }
     }
 
     fn write(self, cell: &AtomicU64) {
-        let high = self.tag << 14 | self.last_new_call << 2 | self.copies;
+        let high = self.tag << 15 | self.last_new_call << 3 | self.copies;
         cell.store(u64::from(high) << 32 | u64::from(self.calls), Relaxed);
     }
 
@@ -170,7 +186,7 @@ mod tests {
                 &[0, 1, 1, 2, 0].map(|call| Usage { name: NAME, call }),
             );
             assert_eq!(
-                [0, 299, 300, 9999].map(|then| recent.note(at(then), token(NAME))),
+                [0, 299, 300, 9999].map(|then| recent.users.note(at(then), token(NAME))),
                 [(3, false), (3, false), (1, true), (1, true)]
             );
         }
@@ -181,18 +197,23 @@ mod tests {
         let (recent, name) = (Recent::default(), |number| [1, 2, 3, 4, number]);
         for (number, call) in (0..100).flat_map(|number| (0..20).map(move |call| (number, call))) {
             let name = name(number);
-            recent.note(Duration::ZERO, Usage { name, call });
+            recent.users.note(Duration::ZERO, Usage { name, call });
         }
-        let is_new = |number| recent.note(Duration::from_secs(1), token(name(number))).1;
+        let is_new = |number| {
+            recent
+                .users
+                .note(Duration::from_secs(1), token(name(number)))
+                .1
+        };
         assert_eq!([200, 201, 200, 201].map(is_new), [true, true, false, false]);
     }
 
     #[test]
     fn a_flood_of_names_neither_hides_a_used_one_nor_uses_a_strangers() {
         let (recent, now) = (Recent::default(), Duration::ZERO);
-        (0..10).for_each(|call| _ = recent.note(now, Usage { name: NAME, call }));
+        (0..10).for_each(|call| _ = recent.users.note(now, Usage { name: NAME, call }));
         (0..=255).for_each(|call| {
-            _ = recent.note(
+            _ = recent.users.note(
                 now,
                 Usage {
                     name: [1, 2, 3, call, 9],
@@ -201,7 +222,7 @@ mod tests {
             )
         });
         assert_eq!(
-            [NAME, [1, 2, 3, 7, 7]].map(|name| recent.note(now, token(name))),
+            [NAME, [1, 2, 3, 7, 7]].map(|name| recent.users.note(now, token(name))),
             [(10, false), (1, true)]
         );
     }
