@@ -1,14 +1,19 @@
-# Strangers at a box's port can turn out a new gateway (open)
+# Strangers at a box's port can turn out a new gateway (open for a crowd with very many addresses)
 
-**How it shows.** By reading. The port for gateways has no login. When its 2,048 places are full, it closes the link that has gone longest without a good call, unless that link is proven and has a reservation.
-So whoever reaches the port and keeps connecting turns out a gateway that has no standing, which dials again after 200 ms. And junk opens share the rank `stranger` with that gateway's opens, in proportion to their number.
+**How it shows.** By reading, in an independent review. The port for gateways has no login. When its 2,048 places were full, it closed the link that had gone longest without a good call, unless that link was proven and had a reservation.
+So one machine that kept connecting turned out a gateway that had no standing, which dials again after 200 ms.
 
-**What was mended.** Junk in the shape of a `finish` ranked as `repeated`. It could crowd out owners on their last guesses, and shut out every `open` of a gateway without standing, which then could never earn any.
-It now has a rank of its own, and [those ranks take turns](copies-outrank-people.md). The test is `no_flood_of_another_rank_shuts_out_a_gateway_without_standing_or_an_owners_last_guess`.
+**What was mended.**
 
-**What was considered.** Until it has carried good calls, a gateway sends nothing that a stranger cannot. So only a login would mend the rest: a key that gateways and boxes share, or a list of addresses. Neither was built.
-The firewall that [the threat model](../../docs/threat-model.md#what-is-not-protected) asks for is such a list. None helps against the operators, who have the gateways too.
+- The link that goes is now from the address that has the most, and an IPv6 /48 counts as one address. So a crowd turns out its own. It costs a pass over all links for each one that is turned out.
+- Junk in the shape of a `finish` ranked as `repeated`. It could crowd out owners on their last guesses, and shut out every `open` of a gateway without standing. It now has a rank of its own, and [those ranks take turns](copies-outrank-people.md).
 
-**Test.** `a_crowd_of_connections_does_not_turn_out_a_gateway_that_has_yet_to_carry_a_call` in `crates/host/src/calls/link.rs`, expected to fail.
+**What is left.** A crowd that calls from a gateway's own address, as through one proxy. And one with so many addresses that none has more links than the gateway's. That takes about 2,000, or half as many with valid tokens for the reservations, divided by the gateways that share an address.
 
-**Review.** An independent review read this, agreed that it breaks promise 10, and found no small fix.
+**Why no choice of link mends that.** Until it has carried good calls, a gateway sends nothing that a stranger cannot. In such a crowd its address is like the others too, so any rule treats it as it treats one of them.
+A port that lets newcomers in must turn out as many, and so turns out the gateway as often as a stranger. One that keeps those it has keeps the gateway out.
+Only something that the box is told beforehand tells them apart: a key that gateways and boxes share, or a list of addresses. The key was not built.
+The list is the firewall that [the threat model](../../docs/threat-model.md#what-is-not-protected) asks for. Neither helps against the operators, who have the gateways too.
+
+**Test.** `a_crowd_from_elsewhere_does_not_turn_out_a_gateway_that_has_yet_to_carry_a_call` in `crates/host/src/calls/link.rs`, `one_subscribers_addresses_are_one_crowd`, and `no_flood_of_another_rank_shuts_out_a_gateway_without_standing_or_an_owners_last_guess`.
+`a_crowd_of_connections_does_not_turn_out_a_gateway_that_has_yet_to_carry_a_call` has the gateway's own address, and is expected to fail.

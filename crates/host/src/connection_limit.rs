@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -45,6 +45,20 @@ pub struct Origin {
     pub address: IpAddr,
     /// No call is expected from there.
     pub is_strange: bool,
+}
+
+impl Origin {
+    /// For a port that expects nobody in particular. One subscriber can have all of an IPv6 /48.
+    pub fn network_of(address: IpAddr) -> Self {
+        let address = match address.to_canonical() {
+            IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() & !0 << 80).into(),
+            v4 => v4,
+        };
+        Self {
+            address,
+            is_strange: true,
+        }
+    }
 }
 
 impl Waits {
@@ -135,7 +149,7 @@ impl Place {
             .await
     }
 
-    /// The same, on a port where an honest address has one wait at a time. A crowd from one address then turns out its own.
+    /// The same, on a port where an honest address has few waits at a time. A crowd from one address then turns out its own.
     pub async fn wait_for<T>(
         &self,
         from: Origin,
@@ -146,8 +160,8 @@ impl Place {
     }
 
     /// The same, for as long as nobody else needs the place.
-    pub async fn linger<T>(&self, their_part: impl Future<Output = T>) -> Option<T> {
-        self.wait_since(None, None, their_part).await
+    pub async fn linger<T>(&self, from: Origin, their_part: impl Future<Output = T>) -> Option<T> {
+        self.wait_since(None, Some(from), their_part).await
     }
 
     /// The right to stay without waiting in the port's sight, and so without being turned out.
@@ -267,6 +281,15 @@ mod tests {
         let mut callers = callers_from(&[0, 1, 2, 3, 4, 5, 6, 7, 8]).await;
         assert!(is_served(&mut callers[0]).await);
         assert!(!is_served(&mut callers[1]).await);
+    }
+
+    #[test]
+    fn one_subscribers_addresses_are_one_crowd() {
+        let network = |address: &str| Origin::network_of(address.parse().unwrap()).address;
+        assert_eq!(network("2001:db8:1:2::3"), network("2001:db8:1:ffff::4"));
+        assert_ne!(network("2001:db8:1::"), network("2001:db8:2::"));
+        assert_eq!(network("::ffff:192.0.2.1"), network("192.0.2.1"));
+        assert_ne!(network("::ffff:192.0.2.1"), network("::ffff:192.0.2.2"));
     }
 
     #[tokio::test]

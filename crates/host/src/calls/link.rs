@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Calls;
 use crate::admission_state::AdmissionState;
-use crate::connection_limit::Place;
+use crate::connection_limit::{Origin, Place};
 use crate::kernel::Usage;
 use crate::kernel::calls::Ending;
 use crate::lock;
@@ -53,9 +53,11 @@ pub struct Delivery {
 }
 
 pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Option<()> {
+    let peer = tcp.peer_addr().ok()?;
+    let from = Origin::network_of(peer.ip());
     let mut greeting = [0; GREETING.len()];
     place
-        .wait(tcp.read_exact(&mut greeting))
+        .wait_for(from, tcp.read_exact(&mut greeting))
         .await?
         .ok()
         .filter(|_| greeting == *GREETING)?;
@@ -63,7 +65,7 @@ pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Optio
     let link = Arc::new(Link {
         calls,
         standing,
-        sender: tcp.peer_addr().ok()?.port() as u8,
+        sender: peer.port() as u8,
         unsent,
         posted,
         written,
@@ -76,16 +78,16 @@ pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Optio
         biased;
         ended = link.write(writer) => ended,
         ended = link.read(reader) => ended,
-        ended = link.keep_place(&place) => ended,
+        ended = link.keep_place(&place, from) => ended,
     };
     links.dec();
     ended
 }
 
 impl Link {
-    /// A full port turns out the link that has gone longest without a good call. Going by its last byte instead
-    /// would let a trickle of junk hold every place.
-    async fn keep_place(&self, place: &Place) -> Option<()> {
+    /// A full port turns out, from the network with the most links, the one that has gone longest without a good call.
+    /// Going by its last byte instead would let a trickle of junk hold every place.
+    async fn keep_place(&self, place: &Place, from: Origin) -> Option<()> {
         loop {
             // No crowd of new connections can turn out a proven link, while there is a reservation for it.
             if let Some(_reserved) = self.standing.is_proven().then(|| place.reserve()).flatten() {
@@ -93,7 +95,7 @@ impl Link {
                     sleep(Duration::from_secs(1)).await;
                 }
             }
-            place.linger(self.was_useful.notified()).await?;
+            place.linger(from, self.was_useful.notified()).await?;
         }
     }
 
@@ -290,7 +292,7 @@ mod tests {
     use std::iter::{once, repeat_with};
     use std::net::SocketAddr;
 
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpSocket};
 
     use super::*;
     use crate::connection_limit::ConnectionLimit;
@@ -345,14 +347,15 @@ mod tests {
         }
     }
 
-    async fn port_with_two_places<F: Future<Output: Send> + Send + 'static>(
+    async fn port<F: Future<Output: Send> + Send + 'static>(
+        places: usize,
         serve: impl Fn(TcpStream, Place) -> F + Send + Sync + 'static,
     ) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         tokio::spawn(ConnectionLimit::run(
             listener,
-            2,
+            places,
             Duration::from_secs(3600),
             serve,
         ));
@@ -360,7 +363,24 @@ mod tests {
     }
 
     async fn enter(address: SocketAddr) -> TcpStream {
-        let mut tcp = TcpStream::connect(address).await.unwrap();
+        enter_from(1, address).await
+    }
+
+    fn socket_at(host: u8) -> TcpSocket {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        socket
+    }
+
+    async fn is_served(link: &mut TcpStream) -> bool {
+        let mut pings = Vec::new();
+        (0..10).for_each(|ping| link::write(&ToBox::Ping(ping), &mut pings));
+        link.write_all(&pings).await.ok();
+        link.read_exact(&mut [0; 64]).await.is_ok()
+    }
+
+    async fn enter_from(host: u8, address: SocketAddr) -> TcpStream {
+        let mut tcp = socket_at(host).connect(address).await.unwrap();
         tcp.write_all(GREETING).await.unwrap();
         timeout(Duration::from_secs(20), tcp.read_u8())
             .await
@@ -371,9 +391,10 @@ mod tests {
 
     #[tokio::test]
     async fn proven_links_cannot_hold_every_place() {
-        let address = port_with_two_places(|mut tcp, place| async move {
+        let address = port(2, |mut tcp, place| async move {
             tcp.write_u8(0).await.unwrap();
-            proven_link().keep_place(&place).await
+            let from = Origin::network_of([127, 0, 0, 1].into());
+            proven_link().keep_place(&place, from).await
         })
         .await;
         let _all_let_in = [
@@ -383,27 +404,34 @@ mod tests {
         ];
     }
 
-    /// See `journal/bugs/strangers-turn-out-a-new-gateway.md`.
+    #[tokio::test]
+    async fn a_crowd_from_elsewhere_does_not_turn_out_a_gateway_that_has_yet_to_carry_a_call() {
+        let calls = calls();
+        let address = port(8, move |tcp, place| serve(calls.clone(), tcp, place)).await;
+        let (mut gateway, mut crowd) = (enter(address).await, Vec::new());
+        for _ in 0..20 {
+            let silent = socket_at(2).connect(address).await.unwrap();
+            crowd.push([silent, enter_from(2, address).await]);
+        }
+        assert!(is_served(&mut gateway).await);
+    }
+
+    /// This crowd has the gateway's own address. See `journal/bugs/strangers-turn-out-a-new-gateway.md`.
     #[tokio::test]
     #[should_panic(expected = "known issue")]
     async fn a_crowd_of_connections_does_not_turn_out_a_gateway_that_has_yet_to_carry_a_call() {
         let calls = calls();
-        let address =
-            port_with_two_places(move |tcp, place| serve(calls.clone(), tcp, place)).await;
+        let address = port(2, move |tcp, place| serve(calls.clone(), tcp, place)).await;
         let mut gateway = enter(address).await;
         let _crowd = [enter(address).await, enter(address).await];
-        let mut pings = Vec::new();
-        (0..10).for_each(|ping| link::write(&ToBox::Ping(ping), &mut pings));
-        gateway.write_all(&pings).await.ok();
-        let pongs = gateway.read_exact(&mut [0; 64]).await;
-        assert!(pongs.is_ok(), "known issue: its link has been closed");
+        let is_served = is_served(&mut gateway).await;
+        assert!(is_served, "known issue: its link has been closed");
     }
 
     #[tokio::test]
     async fn links_that_never_stop_sending_junk_make_way_for_a_gateway() {
         let calls = calls();
-        let address =
-            port_with_two_places(move |tcp, place| serve(calls.clone(), tcp, place)).await;
+        let address = port(2, move |tcp, place| serve(calls.clone(), tcp, place)).await;
         let mut junk = Vec::new();
         link::write(
             &ToBox::Call {
