@@ -7,15 +7,15 @@ Nothing was lost, and a second order opened the vault. An independent tester of 
 
 **Fix.** Such a box keeps an order for a later era for 5 s, which is longer than it can seem in touch.
 
-**Cost.** A box counts for two orders of an era at most. With [three at once](rival-orders.md) it can lose the first, which it used to keep.
+**Cost.** None now. For a while a box counted for two orders of an era at most, and with [three at once](rival-orders.md) could lose the first.
 
 **Test.** `a_box_that_has_just_resumed_opens_the_copy_that_only_it_has` in `crates/sim/src/records/tests.rs`.
 The tester's script now opens the vault with one order.
 
 **Review.** A second tester found that the fix had brought a bug. If the vault closed within those 5 s, a box kept a lapsed order for good, and did not follow the next, which has the same era.
-An order that a box only follows, and that has no majority yet, now gives way to another of its era: `an_order_that_has_lapsed_does_not_hide_the_next_of_its_era_and_one_that_has_carried_stays`.
+It now follows both: `an_order_that_has_lapsed_does_not_hide_the_next_of_its_era_and_one_that_has_carried_stays`.
 That tester's script then opened the vault in 4 of 4 runs, against 0 of 2. One more run failed in its set-up, since its first order did not lapse.
 
-A third tester found that a losing order could then displace the one that was carrying, which kept the vault closed in 3 of 4 runs. A box now keeps the displaced order, and goes back to it when a chip accepts it:
+A third tester found that a losing order could then displace the one that was carrying, which kept the vault closed in 3 of 4 runs. A box now [counts for each of them](rival-orders.md):
 `of_two_orders_for_one_era_a_box_follows_the_one_that_carries_though_the_other_came_last`.
 A fourth tester reran all three scripts, and the vault opened every time.

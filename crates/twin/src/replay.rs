@@ -91,7 +91,7 @@ impl Replay {
     }
 
     pub fn see_order(&mut self, signed: SignedOrder) {
-        let (copies, opening) = (signed.order.copies, Opening::new(signed, None));
+        let (copies, opening) = (signed.order.copies, Opening::new(signed));
         for (log, overheard) in self.logs.iter_mut().enumerate() {
             let first = opening.first_entry(log);
             (overheard.unspoken).extend(first.map(|entry| (entry.at, (copies[log], entry))));

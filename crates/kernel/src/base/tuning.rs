@@ -132,6 +132,8 @@ pub(crate) const MAX_VERSIONS_BEHIND: u16 = 32;
 
 /// A box that a reopening names waits this long for the order, to open its own copy, before it takes a snapshot.
 pub(crate) const ORDER_TICKS: u32 = 250;
+/// A box counts acceptances for this many reopening orders at once. Each takes a ceremony, and names this very start.
+pub(crate) const FOLLOWED_ORDERS: usize = 16;
 /// Between the heartbeats of a leader that has nothing to append.
 pub(crate) const HEARTBEAT_TICKS: usize = 5;
 /// A follower refuses other candidates for this long after it last heard its leader.

@@ -18,21 +18,18 @@ pub(crate) struct Opening {
     pub signed: SignedOrder,
     pub id: OrderId,
     /// A box whose chip has not accepted still follows the count, as it may be the only one with a named copy.
-    own: Option<Signature>,
+    pub own: Option<Signature>,
     /// Not yet verified: only a copy can say whose chips count.
     accepted: BTreeMap<Seat, Signature>,
-    /// Logs whose copy waits to be read from this disk.
-    pub to_open: Vec<usize>,
 }
 
 impl Opening {
-    pub fn new(signed: SignedOrder, own: Option<Signature>) -> Self {
+    pub fn new(signed: SignedOrder) -> Self {
         Self {
             id: signed.order.id(),
             signed,
-            own,
+            own: None,
             accepted: BTreeMap::new(),
-            to_open: Vec::new(),
         }
     }
 
@@ -72,10 +69,9 @@ impl Opening {
         (self.signed.order).is_carried_by(&cx.charter, self.accepted.keys().copied())
     }
 
-    /// One that this box only follows may have lapsed, and the next order then has the same era.
-    pub fn gives_way_to(&self, cx: &Context, other: &Self) -> bool {
-        let may_have_lapsed = self.own.is_none() && !self.has_majority(cx);
-        may_have_lapsed && self.era() == other.era() && self.id != other.id
+    /// Others may need this chip's acceptance, so that comes before any number of theirs.
+    pub fn support(&self) -> (bool, usize) {
+        (self.own.is_some(), self.accepted.len())
     }
 
     /// Returns true once: for the acceptance that completes the majority.

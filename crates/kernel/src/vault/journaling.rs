@@ -7,7 +7,6 @@ use super::Vault;
 use crate::base::LOGS;
 use crate::base::hardware::{Position, Recall};
 use crate::base::tuning::{LOGS_IN_FIRST_SYNC, ORDER_TICKS, RENEWAL_TIME};
-use crate::consensus::opening::Opening;
 use crate::context::host::{Effect, Host};
 use crate::disk::journal::{Done, Found, Job, JournalDone, JournalJob};
 use crate::frames::{Frame, Kind, RaftFrame};
@@ -93,7 +92,7 @@ impl<H: Host> Vault<H> {
     fn spares_its_tpm(&self) -> bool {
         let begun = (self.logs.iter()).filter(|log| log.consensus.sync_at(&self.cx).is_some());
         self.cx.charter.tpm.is_some()
-            && (!self.journal.has_synced && self.opening.is_none())
+            && (!self.journal.has_synced && self.following.is_empty())
             && begun.count() < LOGS_IN_FIRST_SYNC
     }
 
@@ -106,7 +105,7 @@ impl<H: Host> Vault<H> {
         };
         let (at, own) = (snapshot.checkpoint.at, self.journal.found.copies[log]);
         let is_named = snapshot.voters.contains(&self.cx.me.raft_id());
-        let is_reading = self.opening.iter().any(|it| it.to_open.contains(&log))
+        let is_reading = self.following.to_open.contains(&log)
             || self.journal.underway.iter().any(|it| it.reads == Some(log));
         // The order may never reach this box. Once the era has committed something, a majority has the records.
         let is_needed = at.era() < self.era && own >= at && at > Position::GENESIS;
@@ -126,8 +125,8 @@ impl<H: Host> Vault<H> {
         };
         let job = if let Some(job) = self.canvass.next_job(&self.cx, self.era) {
             job
-        } else if let Some(opening) = &mut self.opening
-            && let Some(log) = opening.to_open.pop()
+        } else if let Some(opening) = &self.following.carried
+            && let Some(log) = self.following.to_open.pop()
         {
             underway.reads = Some(log);
             // An older copy matters too: it may hold enrollments that only a damaged store has taken in.
@@ -219,11 +218,12 @@ impl<H: Host> Vault<H> {
                 self.cx.broadcast(&Frame::Willing(order, seat));
             }
             Done::Accepted(signed, signature) if signed.order.era >= self.era => {
-                let opening = Opening::new(*signed, Some(signature));
-                let (era, order) = (opening.era(), opening.id);
+                let (era, order) = (signed.order.era, signed.order.id());
                 self.cx.notice(Notice::Accepted(era));
                 self.enter(era);
-                self.opening.insert(opening).announce(&mut self.cx);
+                let opening = self.following.follow(&self.cx, *signed);
+                opening.own = Some(signature);
+                opening.announce(&mut self.cx);
                 self.count_acceptance(order, self.cx.me.seat(), signature);
             }
             Done::Accepted(..) => {}
@@ -236,9 +236,8 @@ impl<H: Host> Vault<H> {
                 self.cx.notice(Notice::RefusedOrder(error));
             }
             Done::Read { log, at, copy } => {
-                let carried =
-                    |opening: &&Opening| job.era == self.era && opening.has_majority(&self.cx);
-                let Some(opening) = self.opening.as_ref().filter(carried) else {
+                let carried = self.following.carried.as_ref();
+                let Some(opening) = carried.filter(|_| job.era == self.era) else {
                     return;
                 };
                 self.journal.unread_since[log] = None;

@@ -1,6 +1,7 @@
 //! The vault: one box's five logs, its era and its journal. Events go in and effects come out.
 
 mod canvass;
+mod following;
 mod journaling;
 mod orders;
 mod saving;
@@ -15,15 +16,15 @@ use std::time::Duration;
 use hushvault_protocol::wire::Hint;
 
 use self::canvass::Canvass;
+use self::following::Following;
 use self::journaling::Journaling;
 use self::saving::Saving;
 pub use self::welcoming::Unwelcome;
 use crate::base::hardware::Recall;
-use crate::base::tuning::{ANNOUNCE_TICKS, ORDER_TICKS, Tuning};
+use crate::base::tuning::{ANNOUNCE_TICKS, Tuning};
 use crate::base::{LOGS, RequestId, Seat};
 use crate::charter::amendment::Tenure;
 use crate::charter::order::{Incarnation, OrderError, Roster};
-use crate::consensus::opening::Opening;
 use crate::consensus::{Joiners, Reach, Touch};
 use crate::context::host::{Effect, Host};
 use crate::context::{Context, Decision, Situation};
@@ -95,11 +96,7 @@ pub struct Vault<H> {
     journal: Journaling,
     canvass: Canvass,
     refused_order: Option<OrderError>,
-    opening: Option<Opening>,
-    /// The order that it followed before, which may yet be the one that carries.
-    displaced: Option<Opening>,
-    /// When it last began to follow an order that its chip has not accepted.
-    followed_at: Duration,
+    following: Following,
     /// For each seat, when this box may propose another claim.
     next_claims: BTreeMap<Seat, Duration>,
 }
@@ -138,9 +135,7 @@ impl<H: Host> Vault<H> {
             journal: Journaling::new(found, now),
             canvass: Canvass::default(),
             refused_order: None,
-            opening: None,
-            displaced: None,
-            followed_at: now,
+            following: Following::default(),
             next_claims: BTreeMap::new(),
         }
     }
@@ -374,9 +369,7 @@ impl<H: Host> Vault<H> {
         self.attend_clients();
         // No leader hands its log to a box that has lately announced itself, so one that is leaving does.
         if !self.cx.leaving && self.logs_in_touch(Touch::Interrupted) == LOGS && self.is_seated() {
-            // A box that has just resumed seems in touch, by the frames that waited for it, and may be needed for an order.
-            let is_fresh = self.cx.within(ORDER_TICKS, self.followed_at);
-            self.opening.take_if(|it| it.era() <= self.era || !is_fresh);
+            self.following.serves_in(&self.cx, self.era);
             self.last_join = None;
             return;
         }
@@ -388,9 +381,7 @@ impl<H: Host> Vault<H> {
         if self.last_join.replace(join) != Some(join) || self.cx.now >= self.next_announcement {
             self.next_announcement = self.cx.now + self.cx.ticks(ANNOUNCE_TICKS);
             self.cx.broadcast(&Frame::Join(join));
-            self.opening
-                .iter()
-                .for_each(|opening| opening.announce(&mut self.cx));
+            self.following.announce(&mut self.cx);
         }
     }
 
@@ -485,7 +476,7 @@ impl<H: Host> Vault<H> {
         if era > self.era {
             self.era = era;
             self.journal.enter(self.cx.now);
-            self.opening.take_if(|opening| opening.era() < era);
+            self.following.forget_before(era);
             self.logs
                 .iter_mut()
                 .for_each(|log| log.enter(&self.cx, era));

@@ -3,10 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::Vault;
-use crate::base::{LOGS, Seat, Signature};
+use crate::base::{Seat, Signature};
 use crate::charter::amendment::{Amendment, CharterCommand, InForce, Provision, Tenure};
 use crate::charter::order::{OrderError, OrderId, Signed, SignedOrder};
-use crate::consensus::opening::Opening;
 use crate::context::host::Host;
 use crate::ledger::command::Command;
 
@@ -25,9 +24,9 @@ impl<H: Host> Vault<H> {
         if self.cx.keys.would_skip_eras(&signed.order) {
             return Err(OrderError::SkipsEras);
         }
+        // A rival, or another log's leader, can bring this box into the era before its chip hears of the order.
+        self.follow(signed.clone());
         if signed.order.era <= self.era {
-            // Another log's leader can bring this box into the era before the order reaches it.
-            self.follow(signed);
             return Err(OrderError::OldEra(self.era));
         }
         self.canvass.begin(signed);
@@ -94,28 +93,15 @@ impl<H: Host> Vault<H> {
         self.logs[0].ledger.amendments(after)
     }
 
-    /// Counts others' acceptances of an order that this chip has not accepted.
+    /// Counts others' acceptances of an order, whatever this chip makes of it.
     pub(super) fn follow(&mut self, signed: SignedOrder) {
-        let new = Opening::new(signed, None);
-        let gives_way = |old: &Opening| old.era() < new.era() || old.gives_way_to(&self.cx, &new);
-        if new.era() >= self.era && self.opening.as_ref().is_none_or(gives_way) {
-            (self.displaced, self.followed_at) = (self.opening.replace(new), self.cx.now);
+        if signed.order.era >= self.era {
+            self.following.follow(&self.cx, signed);
         }
     }
 
     pub(super) fn count_acceptance(&mut self, order: OrderId, seat: Seat, signature: Signature) {
-        if let (Some(opening), Some(displaced)) = (&mut self.opening, &mut self.displaced)
-            && displaced.id == order
-            && opening.gives_way_to(&self.cx, displaced)
-        {
-            std::mem::swap(opening, displaced);
-        }
-        if let Some(opening) = &mut self.opening
-            && opening.id == order
-            && opening.count(&self.cx, seat, signature)
-        {
-            opening.to_open = (0..LOGS).collect();
-            let era = opening.era();
+        if let Some(era) = self.following.count(&self.cx, order, seat, signature) {
             self.enter(era);
         }
     }

@@ -6,6 +6,7 @@ use crate::base::hardware::{Marks, Position};
 use crate::base::{PublicKey, Signature};
 use crate::charter::amendment::{Amendment, CharterCommand, Provision};
 use crate::charter::order::{OrderId, SignedOrder};
+use crate::consensus::opening::Opening;
 use crate::disk::journal::{Done, Job, JournalJob, LogCopy};
 use crate::fixtures::{context, incarnation, order};
 use crate::frames::{Checkpoint, Kind, RaftFrame, Snapshot};
@@ -48,7 +49,7 @@ fn copy_read(own: Position) -> Option<Position> {
     let (mut vault, signed, found) = box_with(own, Rc::default());
     vault.canvass.begin(signed.clone());
     vault.poll();
-    let id = Opening::new(signed.clone(), None).id;
+    let id = signed.order.id();
     let result = Ok(Done::Refused(signed.into(), OrderError::MarkAhead(1)));
     vault.handle(Event::Journal(JournalDone { result, found }));
     (1..3).for_each(|seat| vault.count_acceptance(id, seat, Signature([0; 64])));
@@ -88,8 +89,7 @@ fn an_order_that_has_lapsed_does_not_hide_the_next_of_its_era_and_one_that_has_c
     vault.follow(next);
     vault.count_acceptance(id, 2, Signature([0; 64]));
     vault.follow(lapsed);
-    let opening = vault.opening.as_ref().unwrap();
-    assert!(opening.id == id && opening.has_majority(&vault.cx));
+    assert_eq!(vault.following.carried.unwrap().id, id);
 }
 
 #[test]
@@ -102,11 +102,10 @@ fn of_two_orders_for_one_era_a_box_follows_the_one_that_carries_though_the_other
     for (order, seat) in [(id, 1), (other, 0), (id, 2), (other, 0)] {
         vault.count_acceptance(order, seat, Signature([0; 64]));
     }
-    let opening = vault.opening.as_ref().unwrap();
-    assert!(opening.id == id && opening.has_majority(&vault.cx));
+    assert_eq!(vault.following.carried.unwrap().id, id);
 }
 
-/// The winner comes after what `before` does and ahead of so many losers. See `journal/bugs/rival-orders.md`.
+/// The winner comes after what `before` does and ahead of so many losers.
 fn assert_follows_the_winner(before: impl Fn(&mut Vault<Policy>, SignedOrder), losers: u64) {
     let (mut vault, winner, _) = box_with(NAMED, Rc::default());
     let loser =
@@ -116,25 +115,48 @@ fn assert_follows_the_winner(before: impl Fn(&mut Vault<Policy>, SignedOrder), l
     vault.follow(winner);
     (1..=losers).for_each(|index| vault.follow(loser(&vault, index)));
     (1..3).for_each(|seat| vault.count_acceptance(id, seat, Signature([0; 64])));
-    assert!(
-        vault.opening.unwrap().id == id,
-        "known issue: it keeps to a loser"
-    );
+    assert_eq!(vault.following.carried.unwrap().id, id);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_box_whose_chip_accepted_a_losing_order_follows_the_winner() {
     let accept = |vault: &mut Vault<Policy>, loser| {
-        vault.opening = Some(Opening::new(loser, Some(Signature([0; 64]))));
+        vault.following.follow(&vault.cx, loser).own = Some(Signature([0; 64]));
     };
     assert_follows_the_winner(accept, 0);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn of_three_orders_for_one_era_a_box_follows_the_first_if_that_carries() {
     assert_follows_the_winner(|_, _| (), 2);
+}
+
+#[test]
+fn an_order_that_a_chip_has_accepted_outlasts_any_number_that_none_has() {
+    let (mut vault, winner, _) = box_with(NAMED, Rc::default());
+    let id = winner.order.id();
+    vault.follow(winner);
+    vault.count_acceptance(id, 1, Signature([0; 64]));
+    for index in 10..100 {
+        vault.follow(order(&vault.cx, [Position { index, ..NAMED }; LOGS]));
+    }
+    vault.count_acceptance(id, 2, Signature([0; 64]));
+    assert_eq!(vault.following.carried.unwrap().id, id);
+}
+
+/// Retired chips can make up a second majority. To open again would forget the votes of this era.
+#[test]
+fn only_the_first_order_of_an_era_to_carry_has_copies_read() {
+    let (mut vault, first, _) = box_with(NAMED, Rc::default());
+    let second = order(&vault.cx, [Position { index: 5, ..NAMED }; LOGS]);
+    let ids = [&first, &second].map(|it| it.order.id());
+    [first, second].into_iter().for_each(|it| vault.follow(it));
+    for id in ids {
+        vault.following.to_open.clear();
+        (1..3).for_each(|seat| vault.count_acceptance(id, seat, Signature([0; 64])));
+    }
+    assert!(vault.following.to_open.is_empty());
+    assert_eq!(vault.following.carried.unwrap().id, ids[0]);
 }
 
 #[test]
@@ -269,7 +291,9 @@ fn one_chips_acceptance_counts_once_whichever_seats_a_host_sends_it_from() {
     let (mut vault, signed, _) = box_with(NAMED, Rc::default());
     let mut other = context(3);
     (other.me, other.linked) = (incarnation(2, 0, 0), [0].into());
-    Opening::new(signed.clone(), Some(Signature([0; 64]))).announce(&mut other);
+    let mut accepted = Opening::new(signed.clone());
+    accepted.own = Some(Signature([0; 64]));
+    accepted.announce(&mut other);
     let Some(crate::policy::Effect::Send(_, frame)) = other.host.take_effects().pop() else {
         panic!("an acceptance is announced");
     };
@@ -364,7 +388,7 @@ fn a_stand_in_is_not_awaited_once_it_votes_nor_after_a_reopening_unless_its_seat
         base,
         entries: Vec::new(),
     };
-    (vault.logs[0].consensus).open(&mut vault.cx, copy, &Opening::new(signed, None), true);
+    (vault.logs[0].consensus).open(&mut vault.cx, copy, &Opening::new(signed), true);
     assert_eq!(
         vault.admit_by_log(SEAT_1, claim),
         Err(Unwelcome::NotAwaited)

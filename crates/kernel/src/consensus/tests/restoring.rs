@@ -201,7 +201,7 @@ fn a_copy_whose_blocks_are_gone_is_not_offered_for_the_next_order() {
         };
         log.open(Reopened {
             copy,
-            opening: Opening::new(order(&cx, [AT; LOGS]), None),
+            opening: Opening::new(order(&cx, [AT; LOGS])),
             named: true,
         });
         log.status(&cx, Duration::ZERO, AT).copy

@@ -81,13 +81,10 @@ fn opening(cx: &Context, incarnations: Vec<Incarnation>) -> Opening {
         roster: None,
         successions: Vec::new(),
     };
-    Opening::new(
-        Signed {
-            order,
-            signatures: Vec::new(),
-        },
-        None,
-    )
+    Opening::new(Signed {
+        order,
+        signatures: Vec::new(),
+    })
 }
 
 /// How many voters a box with an older copy takes from the order that it accepted, before and after a
