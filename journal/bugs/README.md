@@ -105,7 +105,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A retired box that keeps running keeps its links](retired-box-keeps-its-links.md)
 - [An order that came late stranded boxes](stale-order-strands-boxes.md)
 - [A box that had just resumed dropped a reopening's order](resumed-box-drops-the-order.md)
-- [Rival orders can leave the vault closed](rival-orders.md) \*
+- [Rival orders could leave the vault closed](rival-orders.md)
 - [A stranded box does not come back by itself](stranded-box-needs-an-order.md) \*
 - [An order that read normally aborted boxes](order-with-a-zero-incarnation.md)
 - [After an outage, all boxes saved their tables at once](saving-stampede.md)
@@ -164,7 +164,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [The gateways' procedures undid each other](gateway-procedures-undo-each-other.md)
 - [An upgrade could install the old program, and report success](upgrade-installs-the-old-program.md)
 - [The pepper's drill could not sign in](drill-has-no-login.md)
-- [An order can stop the box that connects the others](order-stops-the-box-between.md) \*
+- [An order could stop the box that connected the others](order-stops-the-box-between.md)
 - [Founding again replaced a later fleet file](found-replaces-a-later-file.md)
 - [A retirement that was submitted to a few boxes closed the vault](retirement-unseen-boxes.md)
 - [`fleet restart` took the old process for a new one](restart-takes-old-process-for-back.md)

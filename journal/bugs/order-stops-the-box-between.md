@@ -1,12 +1,15 @@
-# An order can stop the box that connects the others
+# An order could stop the box that connected the others
 
-**This is open.**
+**How it showed.** Of three boxes, two had no link, and the vault served through the third. A `new-chip` order for that running box was taken, and every recovery was refused until the link healed.
+A retirement did the same if the upgraded boxes reached each other only through the old ones. Nothing was lost. An independent tester found it, while attacking [the check of those orders](retirement-unseen-boxes.md).
+By reading, `fleet restart` had the same flaw, for as long as the box was away.
 
-**How it shows.** Of three boxes, two have no link, and the vault serves through the third. A `new-chip` order for that running box is taken, and every recovery is refused until the link heals.
-A retirement does the same if the upgraded boxes reach each other only through the old ones. Nothing is lost. An independent tester found it, while attacking [the check of those orders](retirement-unseen-boxes.md).
+**Cause.** The tools and the boxes counted those that stay and are ready. A box is ready by [a detour](partial-partition.md) too, and no report showed one.
 
-**Cause.** `order submit` and the boxes count those that stay and are ready. A box is ready by [a detour](partial-partition.md) too, and no report shows one.
+**Fix.** A box's status names the boxes that it could lead by its own links. Boxes, `order submit` and `fleet restart` demand that one of those that stay could lead a majority of them.
+Each list is one host's word. A host that lies can keep only its own box from counting as that one.
 
-**What is left to try.** A report could name the peers to which its box has sound links, and `submit` could demand that a majority of those that stay are connected. That was not built.
+**Cost.** Such an order or restart waits until a link is mended. Reports have one more field.
 
-**Test.** `no_box_takes_a_new_chip_for_the_one_box_that_connects_the_majority` in `crates/sim/src/ailments.rs` is expected to fail.
+**Test.** `no_box_takes_a_new_chip_for_the_one_box_that_connects_the_majority` in `crates/sim/src/ailments.rs`, and in `crates/ops`
+`boxes_that_reach_each_other_only_through_those_that_go_make_no_serving_majority` and `the_one_box_that_connects_the_others_stays`.

@@ -79,7 +79,7 @@ pub use ledger::command::Attempt;
 pub use ledger::record::{Locator, NO_VERSION, RECORD_FILES, Sealed, Slot};
 pub use ledger::saved::{Restored, SavedTables};
 pub use ledger::{Ledger, Put};
-pub use operator::{LogStatus, Notice, RefusedCopy, Stall, Status};
+pub use operator::{LogStatus, Notice, RefusedCopy, Stall, Status, are_connected};
 pub use requests::{Operation, Request, Trying};
 pub use storage::Files;
 pub use vault::{Event, Start, Unwelcome, Vault};

@@ -190,9 +190,7 @@ pub mod tests {
         assert_all_serve(once_failed.map(|(boxes, seed)| (boxes, seed..seed + 1)));
     }
 
-    /// See `journal/bugs/order-stops-the-box-between.md`.
     #[test]
-    #[should_panic(expected = "known issue")]
     fn no_box_takes_a_new_chip_for_the_one_box_that_connects_the_majority() {
         let mut world = calm(0, 5);
         world.kill(4);
@@ -201,10 +199,7 @@ pub mod tests {
         let (seat, chip) = (1, Custodian::generate().public_key());
         let signed = world.sign_amendment(Provision::NewChip { seat, chip });
         let is_taken = world.process(1).engine.vault.amend(signed).is_ok();
-        assert!(
-            !is_taken,
-            "known issue: the three that stay are not connected"
-        );
+        assert!(!is_taken, "the three that stay are not connected");
     }
 
     /// Where all boxes are as bad, no other leader would do better.

@@ -119,6 +119,16 @@ impl Links {
         is_majority(peers.clone().count()) && !peers.any(|it| is_majority(it.reaches.len()))
     }
 
+    /// Late links do where all are late. A box that has yet to report is taken to reach all that this one does.
+    pub fn reached_by(&self, at: &Situation, seat: Seat) -> BTreeSet<Seat> {
+        let own = self.sound(at).chain([at.me.seat()]);
+        match self.peers.get(&seat).filter(|it| it.heard.is_some()) {
+            _ if self.all_lag(at) => at.linked.iter().copied().chain([at.me.seat()]).collect(),
+            Some(peer) => peer.reaches.clone(),
+            None => own.collect(),
+        }
+    }
+
     /// Whether that box would lead, as far as this one can tell.
     pub fn offers(&self, at: &Situation, seat: Seat) -> bool {
         self.is_sound(at, seat) && self.peers.get(&seat).is_none_or(|it| !it.declines_logs)

@@ -29,6 +29,7 @@ pub mod tuning;
 mod upkeep;
 mod words;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use self::beat::Beat;
@@ -221,6 +222,10 @@ impl Host for Policy {
         own.field
             .sort_by_cached_key(|seat| log.leaders.place(*seat));
         log.candidates.rank(&mut self.shared.at(at), own)
+    }
+
+    fn reached_by(&self, at: &Situation, seat: Seat) -> BTreeSet<Seat> {
+        self.shared.links.reached_by(at, seat)
     }
 
     fn poll_files(&mut self, at: &Situation, files: Files) {

@@ -193,7 +193,7 @@ pub enum OrderError {
     )]
     TooManyNewChips,
     #[error(
-        "too few other boxes show a vote, so retiring that chip would close the vault; check the seat, and mend the others first"
+        "too few other boxes show a vote and reach each other, so retiring that chip would close the vault; check the seat, and mend the others first"
     )]
     TooFewVotes,
     #[error("only a box that is ready takes an amendment; try another, or reopen the vault first")]

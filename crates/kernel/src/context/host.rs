@@ -3,6 +3,7 @@
 //! The host may ignore what it is told, and answer anything. That can slow or stop this box, as its network or its
 //! disk could, and no more. Whatever holds a secret crosses as a type that has no public field and no `Serialize`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::{Outcome, Situation};
@@ -33,6 +34,8 @@ pub trait Host: 'static {
     fn pace(&mut self, at: &Situation, log: Lead) -> Vec<(Incarnation, Pace)>;
     /// How many boxes should stand for election before this one.
     fn rank(&mut self, at: &Situation, log: Candidacy) -> usize;
+    /// The boxes that this box, or a linked one, could lead by its own links.
+    fn reached_by(&self, at: &Situation, seat: Seat) -> BTreeSet<Seat>;
 
     /// A chance to fetch what one log's files lack, and to flush them.
     fn poll_files(&mut self, at: &Situation, files: Files);

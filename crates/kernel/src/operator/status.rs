@@ -1,5 +1,7 @@
 //! What a box says about itself, to operators and to the custodians' ceremony. It holds no secret.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 
 use crate::base::hardware::{Marks, Position, Recall};
@@ -22,6 +24,8 @@ pub struct Status {
     pub halted: Option<String>,
     /// Why its disk keeps it waiting, by its host's word.
     pub stall: Option<Stall>,
+    /// The boxes that it could lead by its own links, by its host's word.
+    pub reaches: BTreeSet<Seat>,
     /// The era that this incarnation is in: 0 before the first opening. Its chip's is never higher.
     pub era: u32,
     /// An order for the next era must carry this.
@@ -48,6 +52,15 @@ impl Status {
     pub fn spent(&self, budget: Budget) -> u64 {
         self.total(|log| log.spent[budget as usize])
     }
+}
+
+/// Whether these boxes, each with those that it reaches, could serve alone. One must be able to lead a majority of
+/// them, since any other box that carries their frames now may be the one that goes.
+pub fn are_connected(majority: usize, boxes: &BTreeMap<Seat, BTreeSet<Seat>>) -> bool {
+    boxes.iter().any(|(leader, reaches)| {
+        let follows = |seat: &&Seat| *seat == leader || reaches.contains(seat);
+        boxes.keys().filter(follows).count() >= majority
+    })
 }
 
 /// A box that waits for its disk takes no calls. It keeps its vote, and goes on when the disk does.

@@ -306,6 +306,7 @@ impl<H: Host> Vault<H> {
             whole: self.logs.iter().all(|log| log.is_whole(&self.cx)),
             halted: self.halted.clone(),
             stall: self.stall,
+            reaches: self.cx.host.reached_by(&self.cx, self.cx.me.seat()),
             era: self.era,
             era_proof: self.cx.keys.era_proof(self.era),
             marks: self.journal.found.marks,

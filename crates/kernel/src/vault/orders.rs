@@ -8,6 +8,7 @@ use crate::charter::amendment::{Amendment, CharterCommand, InForce, Provision, T
 use crate::charter::order::{OrderError, OrderId, Signed, SignedOrder};
 use crate::context::host::Host;
 use crate::ledger::command::Command;
+use crate::operator::are_connected;
 
 impl<H: Host> Vault<H> {
     /// Takes an order. `Ok` means that it is well signed; `status` then shows what came of it.
@@ -53,10 +54,11 @@ impl<H: Host> Vault<H> {
         if staying.len() < next.charter.majority() {
             return Err(OrderError::TooManyNewChips);
         }
-        // A retired chip loses its vote at once.
+        // A retired chip loses its vote and its links at once.
         let voting = staying.iter().filter(|it| self.seems_to_vote(it.seat));
+        let links = voting.map(|it| (it.seat, self.cx.host.reached_by(&self.cx, it.seat)));
         if matches!(signed.order.change, Provision::NewChip { .. })
-            && voting.count() < next.charter.majority()
+            && !are_connected(next.charter.majority(), &links.collect())
         {
             return Err(OrderError::TooFewVotes);
         }

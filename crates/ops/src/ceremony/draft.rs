@@ -6,7 +6,7 @@ use hushvault_kernel::amendment::InForce;
 use hushvault_kernel::charter::Charter;
 use hushvault_kernel::hardware::{Marks, Position, Recall};
 use hushvault_kernel::order::Reopening;
-use hushvault_kernel::{LOGS, Seat, Status};
+use hushvault_kernel::{LOGS, Seat, Status, are_connected};
 use hushvault_protocol::FleetId;
 
 /// How far the fleet follows a minority that is ahead of it. Retired custodians can walk a chip up one era at a
@@ -321,7 +321,9 @@ pub fn has_seated_majority(charter: &Charter, statuses: &[Status]) -> bool {
 /// A box that is cut off, or waits for its disk, keeps its seat and is of no use to the others.
 pub(super) fn has_serving_majority(charter: &Charter, mut statuses: Vec<Status>) -> bool {
     statuses.retain(|status| status.ready);
-    has_seated_majority(charter, &statuses)
+    let links = sound_boxes(charter, &statuses).into_iter();
+    let links = links.map(|(seat, status)| (seat, status.reaches.clone()));
+    has_seated_majority(charter, &statuses) && are_connected(charter.majority(), &links.collect())
 }
 
 fn sound_boxes<'a>(charter: &Charter, statuses: &'a [Status]) -> BTreeMap<Seat, &'a Status> {
@@ -390,6 +392,7 @@ mod tests {
             whole: false,
             halted: None,
             stall: None,
+            reaches: (0..5).collect(),
             era: 1,
             era_proof: EraProof([seat; 32]),
             marks: Marks {
@@ -549,6 +552,20 @@ mod tests {
         assert!(has_serving_majority(&five_seats(), statuses.to_vec()));
         statuses[2].ready = false;
         assert!(!has_serving_majority(&five_seats(), statuses.to_vec()));
+    }
+
+    #[test]
+    fn boxes_that_reach_each_other_only_through_those_that_go_make_no_serving_majority() {
+        let serves = |reaches: [&[Seat]; 3]| {
+            let status = |(seat, reaches): (Seat, &[Seat])| Status {
+                ready: true,
+                reaches: reaches.iter().copied().collect(),
+                ..seated(seat)
+            };
+            has_serving_majority(&five_seats(), (0..).zip(reaches).map(status).collect())
+        };
+        assert!(serves([&[1], &[0, 2], &[1]]));
+        assert!(!serves([&[3, 4], &[2, 3, 4], &[1, 3, 4]]));
     }
 
     #[test]

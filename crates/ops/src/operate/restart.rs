@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
+use hushvault_kernel::are_connected;
 
 use super::{BoxStanding, Operator, Standing};
 
@@ -144,7 +145,11 @@ impl Standing {
         let others = self.ready - usize::from(self.boxes[seat].ready);
         // Restarting a box that shows no vote is how a lost margin comes back.
         let margin = if self.boxes[seat].has_vote { margin } else { 0 };
+        let staying = (0..).zip(&self.boxes);
+        let staying = staying.filter(|(at, it)| it.ready && usize::from(*at) != seat);
+        let links = staying.map(|(at, it)| (at, it.reaches.clone()));
         others >= self.majority.saturating_add(margin)
+            && are_connected(self.majority, &links.collect())
             && !self.swapping
             && !self.boxes[seat].misplaced
     }
@@ -160,6 +165,7 @@ mod tests {
             .map(|seat| BoxStanding {
                 ready: seat < ready,
                 has_vote: seat < ready,
+                reaches: (0..5).collect(),
                 ..BoxStanding::default()
             })
             .collect();
@@ -181,6 +187,15 @@ mod tests {
         assert!(five(4).can_do_without(0, 0) && !five(4).can_do_without(0, 1));
         assert!(five(3).can_do_without(4, 0) && !five(3).can_do_without(0, 0));
         assert!(!five(2).can_do_without(4, 0));
+    }
+
+    #[test]
+    fn the_one_box_that_connects_the_others_stays() {
+        let mut standing = five(4);
+        for (seat, reaches) in [(0, &[1][..]), (2, &[1, 3]), (3, &[1, 2])] {
+            standing.boxes[seat].reaches = reaches.iter().copied().collect();
+        }
+        assert!(standing.can_do_without(0, 0) && !standing.can_do_without(1, 0));
     }
 
     #[test]

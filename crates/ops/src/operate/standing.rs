@@ -1,5 +1,6 @@
 //! How a fleet stands, and how many more boxes it can lose.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::time::Instant;
@@ -7,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, select_ok};
 use hushvault_kernel::Locator;
-use hushvault_kernel::{LOGS, LogStatus, Status};
+use hushvault_kernel::{LOGS, LogStatus, Seat, Status};
 use serde::Serialize;
 
 use crate::admin::{Admin, AdminError, Admins};
@@ -50,6 +51,9 @@ pub struct BoxStanding {
     pub halted: bool,
     /// It waits for its disk.
     pub stalled: bool,
+    /// The boxes that it could lead by its own links.
+    #[serde(skip)]
+    pub reaches: BTreeSet<Seat>,
     /// `ready`, or why it is not.
     pub state: String,
     pub incarnation: Option<String>,
@@ -184,6 +188,7 @@ impl BoxStanding {
             ready,
             halted: status.halted.is_some(),
             stalled: status.stall.is_some(),
+            reaches: status.reaches.clone(),
             state: match status.total(|log| log.unavailable_records) {
                 _ if !ready => why_not_ready(status, eras),
                 0 => "ready".into(),

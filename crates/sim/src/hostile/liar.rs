@@ -2,6 +2,7 @@
 
 use std::borrow::{Borrow, BorrowMut};
 use std::cell::RefMut;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hushvault_box::policy::Policy;
@@ -228,6 +229,10 @@ impl Host for Liar {
             true => self.gang().dice.pick(&[0, 0, 1, usize::MAX]),
             false => self.policy.rank(at, own),
         }
+    }
+
+    fn reached_by(&self, at: &Situation, seat: Seat) -> BTreeSet<Seat> {
+        self.policy.reached_by(at, seat)
     }
 
     fn poll_files(&mut self, at: &Situation, mut files: Files) {
