@@ -84,6 +84,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A release was called retired while a box still unsealed for it](retired-release-unseals.md) \*
 - [A TPM believes its host](a-tpm-believes-its-host.md) \*
 - [A retirement halfway through an upgrade closed the vault](early-retirement-closes-the-vault.md)
+- [A release that was listed twice could stop every box for good](repeated-release-stops-tpms.md)
 - [A box on a TPM could crash as it stopped](crash-at-exit-on-a-tpm.md)
 
 ## A majority that did not serve

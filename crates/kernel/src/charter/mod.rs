@@ -115,7 +115,7 @@ impl Charter {
         let approved = self.tpm.iter().all(|terms| terms.approvals.is_valid());
         rule(
             approved,
-            "it must approve 1 to 4 releases, none of them below the least version",
+            "it must approve 1 to 4 releases, each once, and none of them below the least version",
         )?;
         rule(self.guesses == GUESSES, "the limit must be 10 guesses")?;
         rule(

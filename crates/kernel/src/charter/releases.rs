@@ -1,6 +1,8 @@
 //! What the charter of a fleet on TPMs says about its hardware, and about the code that may run on it.
 
 use hushvault_protocol::public_bytes;
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::charter::amendment::InForce;
@@ -49,8 +51,11 @@ impl Approvals {
             .any(|release| release.measurement == measurement)
     }
 
+    /// A TPM would seal a repeated release twice, and in the end have no room for the next approvals.
     pub fn is_valid(&self) -> bool {
+        let different = BTreeSet::from_iter(self.releases.iter().map(|it| it.measurement.0));
         (1..=Self::MAX_RELEASES).contains(&self.releases.len())
+            && different.len() == self.releases.len()
             && self
                 .releases
                 .iter()
@@ -140,5 +145,13 @@ mod tests {
         ] {
             assert!(amended(&later, back).is_err());
         }
+    }
+
+    #[test]
+    fn no_release_is_approved_twice_under_any_version() {
+        let mut twice = approvals(1, &[1, 2, 2]);
+        assert!(!twice.is_valid());
+        twice.releases[2].version = 3;
+        assert!(!twice.is_valid() && approvals(1, &[1, 2, 3]).is_valid());
     }
 }
