@@ -9,7 +9,7 @@ use hushvault_protocol::format::Format;
 
 use crate::kernel::hardware::Disk;
 
-type OurFormat = Format<3>;
+type OurFormat = Format<4>;
 
 const FILE: &str = "version";
 const MAX_LINE: usize = 128;

@@ -348,6 +348,7 @@ async fn a_new_chip_gets_the_secrets_only_once_its_amendment_is_in_force_and_the
         .preview(&Amendment {
             fleet: keys.fleet(),
             serial: 1,
+            nonce: 0,
             change,
         })
         .unwrap();

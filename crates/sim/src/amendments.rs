@@ -130,6 +130,7 @@ impl World {
         Amendment {
             fleet: self.keys.fleet(),
             serial: self.amendments.latest.serial() + 1,
+            nonce: 0,
             change,
         }
     }

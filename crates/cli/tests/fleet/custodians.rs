@@ -203,6 +203,21 @@ async fn an_amendment_that_is_short_of_signatures_edited_or_outrun_changes_nothi
     .await;
 }
 
+/// As one would be that is drafted later, from a box that has missed both.
+#[tokio::test]
+async fn a_stale_draft_does_not_pass_for_an_earlier_amendment_with_the_same_terms() {
+    let rig = Rig::five().await;
+    let budget = |writes| format!("write-budget --writes {writes}");
+    let stale = signed(&rig, "stale", &budget(1000), &FOUNDERS);
+    for writes in [1000, 2000] {
+        stdout_of(order(&rig, &budget(writes), &FOUNDERS));
+    }
+    assert_fails(
+        &submit(&rig, &stale),
+        "another amendment has taken serial 1",
+    );
+}
+
 #[tokio::test]
 async fn retired_custodians_reopen_nothing_even_at_boxes_that_have_forgotten_their_removal() {
     let rig = Rig::five().await;

@@ -20,6 +20,8 @@ pub struct Amendment {
     pub fleet: FleetId,
     /// From 1, with no gaps. Each is used once, so an amendment cannot be replayed.
     pub serial: u32,
+    /// Random. A draft from a box that is behind must not pass for an earlier amendment with the same terms.
+    pub nonce: u32,
     pub change: Provision,
 }
 
@@ -322,6 +324,7 @@ mod tests {
             Amendment {
                 fleet: founding().fleet,
                 serial,
+                nonce: 0,
                 change,
             },
             custodian(by),

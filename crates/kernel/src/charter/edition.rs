@@ -107,6 +107,7 @@ mod tests {
         in_force.preview(&Amendment {
             fleet: in_force.fleet,
             serial: in_force.serial() + 1,
+            nonce: 0,
             change,
         })
     }

@@ -403,6 +403,7 @@ fn a_stand_in_is_not_awaited_once_it_votes_nor_after_a_reopening_unless_its_seat
     vault.logs[0].ledger.assume_amended(&Amendment {
         fleet: vault.cx.keys.fleet(),
         serial: 1,
+        nonce: 0,
         change: Provision::NewChip { seat, chip },
     });
     let new = vault.in_force().tenure(seat);

@@ -27,7 +27,7 @@ const NO_BOX: &str = "no box of this fleet answers; check the admin addresses an
 /// An order with the signatures that it has so far. It holds no secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OrderFile {
-    version: Format<2>,
+    version: Format<3>,
     #[serde(flatten)]
     pub paper: Paper,
     /// How the fleet stood at the proposal, so that a custodian's machine needs no network to know. A charter has none.
@@ -69,6 +69,7 @@ impl OrderFile {
         let order = Amendment {
             fleet: in_force.fleet,
             serial: in_force.serial() + 1,
+            nonce: rand::random(),
             change,
         };
         in_force.preview(&order)?;

@@ -47,6 +47,7 @@ async fn amend(rig: &Rig, change: Provision, signers: &[Custodian]) -> Result<()
     let amendment = Amendment {
         fleet: in_force().await.fleet,
         serial: in_force().await.serial() + 1,
+        nonce: 0,
         change,
     };
     let signed = sign(amendment, signers);
@@ -376,6 +377,7 @@ async fn a_false_succession_makes_nobody_a_signer_of_a_reopening() {
     let succession = Amendment {
         fleet: reopening.order.fleet,
         serial: 1,
+        nonce: 0,
         change: handing_over(&strangers, 1),
     };
     reopening.order.successions.push(sign(succession, &[]));

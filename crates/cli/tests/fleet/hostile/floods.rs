@@ -54,6 +54,7 @@ async fn a_flood_of_false_signatures_at_the_admin_ports_stops_no_box() {
     let succession = Amendment {
         fleet: order.fleet,
         serial: 8,
+        nonce: 0,
         change: Provision::Custodians {
             custodians: Vec::new(),
             threshold: 1,

@@ -287,6 +287,7 @@ async fn a_box_itself_refuses_to_retire_a_chip_whose_vote_the_majority_needs() {
     let amendment = Amendment {
         fleet: first.status().await.unwrap().in_force.fleet,
         serial: 1,
+        nonce: 0,
         change: Provision::NewChip { seat, chip },
     };
     let signed = sign(amendment, &rig.folder().custodians().unwrap());

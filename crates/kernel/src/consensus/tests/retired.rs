@@ -32,6 +32,7 @@ fn is_let_in(generation: u8) -> bool {
         .preview(&Amendment {
             fleet: cx.keys.fleet(),
             serial: 1,
+            nonce: 0,
             change,
         })
         .unwrap();

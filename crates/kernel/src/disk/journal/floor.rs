@@ -170,6 +170,7 @@ mod tests {
         let order = Amendment {
             fleet: cx.keys.fleet(),
             serial: 1,
+            nonce: 0,
             change: Provision::TopUp { guesses: 1 },
         };
         let signatures = Vec::new();

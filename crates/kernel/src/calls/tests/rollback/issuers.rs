@@ -14,6 +14,7 @@ impl OneBox {
         let order = Amendment {
             fleet: self.scene.keys.fleet(),
             serial: self.engine.vault.in_force().serial() + 1,
+            nonce: 0,
             change: Provision::Issuers {
                 issuers: keys.try_into().unwrap(),
             },
