@@ -180,3 +180,4 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 
 - [A port that was just leased is in use](leased-ports-in-use.md)
 - [A test took "not ready" for the ruling on an amendment](not-ready-is-no-ruling.md)
+- [A benchmark's record could miss a short outage](outage-counted-after-the-kills.md)

@@ -226,8 +226,19 @@ impl<'a> Conductor<'a> {
             .iter()
             .map(|member| self.fleet.server(*member))
             .collect();
-        self.begin(fault.kind, &servers);
+        // Killing takes time, so all are frozen first. They then fail at one moment.
+        for one in &servers {
+            let mut holds = lock(&self.holds[&one.member]);
+            holds.paused += 1;
+            one.pause();
+        }
         self.count_outage(members, 1);
+        for one in servers.iter().filter(|_| fault.kind != FaultKind::Pause) {
+            let mut holds = lock(&self.holds[&one.member]);
+            holds.paused -= 1;
+            self.doom(one, &mut holds);
+            one.kill();
+        }
         servers
             .iter()
             .filter(|one| one.member.is_box())
@@ -338,21 +349,6 @@ impl<'a> Conductor<'a> {
         }
         leaders.truncate(count);
         leaders
-    }
-
-    fn begin(&self, kind: FaultKind, servers: &[&Server]) {
-        // Killing takes time, so all are frozen first. They then fail at one moment.
-        for one in servers {
-            let mut holds = lock(&self.holds[&one.member]);
-            holds.paused += 1;
-            one.pause();
-        }
-        for one in servers.iter().filter(|_| kind != FaultKind::Pause) {
-            let mut holds = lock(&self.holds[&one.member]);
-            holds.paused -= 1;
-            self.doom(one, &mut holds);
-            one.kill();
-        }
     }
 
     /// Call it before a server is killed or stopped.
