@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use clap::Parser;
 use hushvault_gateway::Config;
+use hushvault_link::log::Log;
 
 /// Takes sealed calls from phones, and hands each to the nearest box that has room
 #[derive(Parser)]
@@ -33,7 +34,7 @@ fn main() -> anyhow::Result<()> {
     }));
     let logs = tracing_subscriber::fmt()
         .with_target(false)
-        .with_writer(std::io::stderr);
+        .with_writer(Log::start(std::io::stderr())?);
     match logs.log_internal_errors(false) {
         logs if arguments.log_json => logs.json().flatten_event(true).init(),
         logs => logs.init(),

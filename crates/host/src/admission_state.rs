@@ -11,6 +11,7 @@ use crate::kernel::tuning::MAX_USAGES;
 use crate::lock;
 use crate::policy::Engine;
 use crate::policy::admission::{Pressure, Recent};
+use crate::tuning::DISK_PATIENCE;
 
 pub struct AdmissionState {
     epoch: Instant,
@@ -23,6 +24,7 @@ pub struct AdmissionState {
 struct Notes {
     usages: Vec<Usage>,
     pressure: Pressure,
+    noted_at: Duration,
 }
 
 impl AdmissionState {
@@ -47,8 +49,13 @@ impl AdmissionState {
         }
     }
 
+    /// The vault's thread can itself hang with the disk, if its code has to be paged in.
     pub fn pressure(&self) -> Pressure {
-        lock(&self.notes).pressure
+        let notes = lock(&self.notes);
+        match self.now() > notes.noted_at + DISK_PATIENCE {
+            true => Pressure::default(),
+            false => notes.pressure,
+        }
     }
 
     /// For the vault's thread, which comes by so often that it can skip a turn.
@@ -56,6 +63,21 @@ impl AdmissionState {
         if let Ok(mut notes) = self.notes.try_lock() {
             engine.spread(notes.usages.drain(..));
             notes.pressure = engine.pressure();
+            notes.noted_at = self.now();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_box_whose_vault_has_fallen_silent_does_not_say_that_it_serves() {
+        let state = AdmissionState::new();
+        lock(&state.notes).pressure.serving = true;
+        assert!(state.pressure().serving);
+        tokio::time::advance(2 * DISK_PATIENCE).await;
+        assert!(!state.pressure().serving);
     }
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use hushvault_box::Config;
+use hushvault_link::log::Log;
 
 const USAGE: &str = "Usage: hushvault-box --config FILE [--log-json]
 
@@ -38,10 +39,10 @@ fn parse() -> Option<Command> {
     })
 }
 
-fn start_logging(json: bool) {
+fn start_logging(json: bool) -> std::io::Result<()> {
     // Complaining on stderr that stderr is full or closed would panic.
     let logs = tracing_subscriber::fmt()
-        .with_writer(std::io::stderr)
+        .with_writer(Log::start(std::io::stderr())?)
         .with_target(false)
         .log_internal_errors(false);
     if json {
@@ -49,6 +50,7 @@ fn start_logging(json: bool) {
     } else {
         logs.init();
     }
+    Ok(())
 }
 
 fn run(command: Command) -> Result<(), Box<dyn Error>> {
@@ -61,7 +63,7 @@ fn run(command: Command) -> Result<(), Box<dyn Error>> {
             log_json,
         } => {
             let config = Config::load(&file)?;
-            start_logging(log_json);
+            start_logging(log_json)?;
             hushvault_box::run(config, file)?
         }
     }

@@ -1,9 +1,10 @@
 //! Between gateway and box: frames on a standing TCP connection, as many to a write as are ready.
 //!
 //! The link is neither secret nor authenticated. All that matters on it is sealed, and a box judges a link
-//! by what it has carried.
+//! by what it has carried. The two programs also share their way of writing a [`log`].
 
 pub mod dial;
+pub mod log;
 
 use hushvault_protocol::bytes::encoded_size;
 use hushvault_protocol::envelope::MAX_CALL;

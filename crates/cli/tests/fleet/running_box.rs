@@ -1,5 +1,9 @@
 //! A running box, as its operator meets it.
 
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+
 use hushvault_lab::admin::{AdminError, genuine_fleet};
 use hushvault_lab::ceremony::sign;
 use rustix::process::{Pid, Signal, kill_process};
@@ -66,4 +70,21 @@ async fn sigterm_stops_a_box_with_success() {
     eventually("the box is ready", async || first.admin.is_ready().await).await;
     kill_process(Pid::from_child(&started.0), Signal::TERM).unwrap();
     assert!(started.0.wait().unwrap().success());
+}
+
+#[tokio::test]
+async fn a_box_whose_log_nobody_reads_serves() {
+    let rig = Rig::five().await;
+    let first = &rig.boxes()[0];
+    first.kill();
+    let (_unread, mut full) = UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while full.write(b" ").is_ok() {}
+    full.set_nonblocking(false).unwrap();
+    let mut command = crate::chips::by_hand(&rig.folder().home(0));
+    command.arg("--config").arg(rig.folder().config(0));
+    let _started = Started(command.stderr(OwnedFd::from(full)).spawn().unwrap());
+    eventually("the box is ready", async || first.admin.is_ready().await).await;
+    rig.people().enroll(0..1);
+    rig.people().recover(0..1, 10, Some(0));
 }
