@@ -72,17 +72,17 @@ mod tests {
 
     #[test]
     fn a_later_format_is_refused_and_left_alone() {
-        assert_eq!(claim_with(marker(4).as_bytes()), (false, Some(4)));
+        assert_eq!(claim_with(marker(5).as_bytes()), (false, Some(5)));
     }
 
     #[test]
     fn a_marker_that_is_damaged_at_any_byte_is_repaired() {
-        for at in 0..marker(3).len() {
-            let mut bytes = marker(3).into_bytes();
+        for at in 0..marker(4).len() {
+            let mut bytes = marker(4).into_bytes();
             bytes[at] ^= 2;
-            assert_eq!(claim_with(&bytes), (true, Some(3)));
+            assert_eq!(claim_with(&bytes), (true, Some(4)));
         }
-        assert_eq!(claim_with(&[]), (true, Some(3)));
-        assert_eq!(claim_with(&[0xff; 1000]), (true, Some(3)));
+        assert_eq!(claim_with(&[]), (true, Some(4)));
+        assert_eq!(claim_with(&[0xff; 1000]), (true, Some(4)));
     }
 }
