@@ -115,6 +115,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A frame on a detour could be passed on again and again](detours-go-round.md)
 - [A detour let one host speak for any seat](detours-speak-for-any-seat.md)
 - [A log stood still if only its leader had a block, and could not lend it](only-the-leader-has-a-block.md)
+- [Leaders on lossy links, or that stuttered, kept their logs](unsteady-leaders.md)
 - [A box whose log blocked swallowed every call](blocked-log-swallows-calls.md)
 
 ## Right passwords that were refused

@@ -265,6 +265,56 @@ pub mod tests {
         assert_eq!(world.run_until(seconds(60), leads), Ok(true));
     }
 
+    /// Box 2 leads a log, and is given `fit` again and again. None is enough for an election.
+    fn assert_is_replaced_for(fit: impl Fn(&mut World)) {
+        let mut world = calm(0, 5);
+        let leads = |world: &World| leaders(world)[2].0 == Some(2);
+        assert_eq!(world.run_until(seconds(5), leads), Ok(true));
+        let settled = world.now() + SETTLING;
+        while world.now() < settled + seconds(60) {
+            fit(&mut world);
+            assert!(world.now() < settled || !leads(&world));
+        }
+        assert_eq!(world.run_until(seconds(60), leads), Ok(true));
+    }
+
+    /// Its own clock has few ticks, so to itself every round trip seems short.
+    #[test]
+    fn a_leader_that_is_paused_again_and_again_is_replaced() {
+        assert_is_replaced_for(|world| {
+            world.afflict(2, Ailment::Paused).unwrap();
+            world.run_for(millis(160)).unwrap();
+            world.resume(2);
+            world.run_for(millis(20)).unwrap();
+        });
+    }
+
+    /// As they do when packets are lost. A majority hears it all the while.
+    #[test]
+    fn a_leader_whose_links_stall_again_and_again_is_replaced() {
+        assert_is_replaced_for(|world| {
+            for other in [0, 1, 3, 4] {
+                world.network.cut(&[(2, other)]);
+                world.run_for(millis(700)).unwrap();
+                world.heal(&[(2, other)]);
+            }
+        });
+    }
+
+    #[test]
+    fn a_leader_whose_links_close_again_and_again_is_replaced() {
+        assert_is_replaced_for(|world| {
+            for other in [0, 1, 3, 4] {
+                world.network.cut(&[(2, other)]);
+                world.relink();
+                world.run_for(millis(100)).unwrap();
+                world.network.heal(&[(2, other)]);
+                world.relink();
+                world.run_for(millis(200)).unwrap();
+            }
+        });
+    }
+
     /// Its gateways are near, find it quick, and would send it every retry.
     #[test]
     fn a_box_that_lags_has_no_room_for_calls_while_that_lasts() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::context::Context;
-use super::tuning::{APART_TICKS, SETTLE_TICKS, SLOW_DISK_TICKS};
+use super::tuning::{APART_TICKS, LINK_REPORT_TICKS, SETTLE_TICKS, SLOW_DISK_TICKS};
 use super::words::Notice;
 use crate::kernel::charter::Charter;
 use crate::kernel::host::{Follower, Lead};
@@ -14,8 +14,9 @@ pub struct Leaders {
     succession: Vec<Seat>,
     /// When this box last won the log, or tried to pass it on.
     last_handover: Duration,
-    /// For how long it has led on links that do not befit a leader.
-    apart_ticks: u32,
+    /// For how long it has led on links that do not befit a leader, and when it last looked.
+    apart: Duration,
+    last_look: Duration,
     /// A commit that this box's own disk lacks, and when that was first seen.
     outrun: Option<(u64, Duration)>,
 }
@@ -25,16 +26,21 @@ impl Leaders {
         Self {
             succession: succession(&at.charter, log),
             last_handover: at.now,
-            apart_ticks: 0,
+            apart: Duration::ZERO,
+            last_look: at.now,
             outrun: None,
         }
     }
 
     /// Raft deposes only a leader that is silent. One that lags, or leads by detours, is heard as evenly as any.
     pub fn steps_down(&mut self, cx: &mut Context, log: usize) -> bool {
-        let is_apart = !cx.shared.links.befit_a_leader(cx);
-        self.apart_ticks = if is_apart { self.apart_ticks + 1 } else { 0 };
-        let must_go = self.apart_ticks > APART_TICKS;
+        // A box that is starved of time has few ticks. One long pause is not enough.
+        let gap = cx.now - std::mem::replace(&mut self.last_look, cx.now);
+        self.apart = match cx.shared.links.befit_a_leader(cx) {
+            true => Duration::ZERO,
+            false => self.apart + gap.min(cx.ticks(LINK_REPORT_TICKS)),
+        };
+        let must_go = self.apart > cx.ticks(APART_TICKS);
         if must_go {
             cx.shared.links.rest();
             cx.notice(Notice::SteppingDown(log));

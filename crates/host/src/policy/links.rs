@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::messages::Report;
 use super::tuning::{
-    LINK_REPORT_TICKS, QUICK_TRIP_TICKS, SLOW_TRIPS, SOUND_LINK_TICKS, SOUND_TRIP_TICKS,
-    STEPPED_DOWN_TICKS,
+    LINK_REPORT_TICKS, MAX_STRAIN, OVERDUE_TICKS, QUICK_TRIP_TICKS, SLOW_TRIPS, SOUND_LINK_TICKS,
+    SOUND_TRIP_TICKS, STEPPED_DOWN_TICKS, STRAIN_FOR_A_CLOSE, STRAIN_FOR_A_TICK, UNSTEADY_STRAIN,
 };
 use crate::kernel::{Seat, Situation};
 
@@ -21,6 +21,8 @@ pub struct Links {
     clock: u64,
     /// A link that is not here yet is new, and is taken to be sound.
     peers: BTreeMap<Seat, Peer>,
+    /// For each seat, its links' recent stalls and closes. One that loses packets is quick between them.
+    strains: BTreeMap<Seat, u32>,
     /// This box has stepped down, and wants no log until then.
     rests_until: u64,
 }
@@ -36,12 +38,14 @@ struct Peer {
     heard: Option<(u64, u64)>,
     reaches: BTreeSet<Seat>,
     declines_logs: bool,
+    finds_us_unsteady: bool,
 }
 
 impl Links {
     /// Returns the reports that are due.
     pub fn tick(&mut self, at: &Situation) -> Vec<(Seat, Report)> {
         self.clock += 1;
+        self.note_strains(at);
         self.peers.retain(|seat, _| at.linked.contains(seat));
         if !self.clock.is_multiple_of(LINK_REPORT_TICKS.into()) {
             return Vec::new();
@@ -49,6 +53,7 @@ impl Links {
         let (now, reaches) = (self.clock, Vec::from_iter(self.sound(at)));
         let would_lead = self.are_quick(at) && !self.rests();
         let report = |&seat| {
+            let finds_unsteady = self.is_strained(seat);
             let peer = self.peers.entry(seat).or_insert_with(|| Peer {
                 proven: now,
                 ..Peer::default()
@@ -58,10 +63,29 @@ impl Links {
                 echo: peer.heard.map(|(sent, came)| (sent, now - came)),
                 reaches: reaches.clone(),
                 would_lead,
+                finds_unsteady,
             };
             (seat, report)
         };
         at.linked.iter().map(report).collect()
+    }
+
+    fn note_strains(&mut self, at: &Situation) {
+        (self.strains.values_mut()).for_each(|it| *it = it.saturating_sub(1));
+        for (seat, peer) in &self.peers {
+            let due = |(_, came)| came + u64::from(LINK_REPORT_TICKS + OVERDUE_TICKS);
+            let more = match peer.heard.map(due) {
+                _ if !at.linked.contains(seat) => STRAIN_FOR_A_CLOSE,
+                Some(due) if self.clock > due => STRAIN_FOR_A_TICK,
+                _ => continue,
+            };
+            let strain = self.strains.entry(*seat).or_default();
+            *strain = (*strain + more).min(MAX_STRAIN);
+        }
+    }
+
+    fn is_strained(&self, seat: Seat) -> bool {
+        self.strains.get(&seat) > Some(&UNSTEADY_STRAIN)
     }
 
     pub fn hear(&mut self, from: Seat, report: Report) {
@@ -71,6 +95,7 @@ impl Links {
         peer.heard = Some((report.sent, self.clock));
         peer.reaches = report.reaches.into_iter().collect();
         peer.declines_logs = !report.would_lead;
+        peer.finds_us_unsteady = report.finds_unsteady;
         if let Some((sent, held)) = report.echo.filter(|(sent, _)| *sent <= self.clock) {
             // A peer that no longer hears this box echoes one report for ever, and holds it ever longer.
             let back = self.clock.saturating_sub(held).max(sent);
@@ -151,14 +176,16 @@ impl Links {
 
     /// Others should not depend on such a box, if there is a choice.
     pub fn is_slow(&self, at: &Situation, seat: Seat) -> bool {
-        let stays_slow = |it: &Peer| it.slow_trips >= SLOW_TRIPS;
-        !self.is_sound(at, seat) || self.peers.get(&seat).is_some_and(stays_slow)
+        let stays_slow = |it: &Peer| it.slow_trips >= SLOW_TRIPS || it.finds_us_unsteady;
+        !self.is_sound(at, seat)
+            || self.is_strained(seat)
+            || self.peers.get(&seat).is_some_and(stays_slow)
     }
 
     /// Whether that box would take a log, and is quick enough to win and keep it.
     pub fn could_inherit(&self, at: &Situation, seat: Seat) -> bool {
         let is_fit = |it: &Peer| !it.declines_logs && it.slow_trips == 0;
-        self.is_sound(at, seat) && self.peers.get(&seat).is_none_or(is_fit)
+        !self.is_slow(at, seat) && self.peers.get(&seat).is_none_or(is_fit)
     }
 
     /// Its links may seem well again only because it no longer leads.

@@ -45,6 +45,16 @@ pub const SOUND_LINK_TICKS: u32 = 80;
 pub const QUICK_TRIP_TICKS: u32 = 16;
 /// After so many longer ones in a row, a box is the last choice for a relay or a detour. A burst is over sooner.
 pub const SLOW_TRIPS: u32 = 4;
+/// A report that is this late shows a stall, of the link or of its sender.
+pub const OVERDUE_TICKS: u32 = 10;
+/// Each tick that a report is overdue adds this to its link's strain, and each other tick takes one away.
+pub const STRAIN_FOR_A_TICK: u32 = 50;
+/// A link that closes adds this. One restart makes no box slow.
+pub const STRAIN_FOR_A_CLOSE: u32 = 400;
+/// Above this a link counts as slow. One stall that is too short for an election stays below it.
+pub const UNSTEADY_STRAIN: u32 = 500;
+/// So any stall is forgiven 10 s after its end.
+pub const MAX_STRAIN: u32 = 1000;
 /// A leader without sound links to a majority steps down after this long. By then a hiccup is over, and its links
 /// have been proven again.
 pub const APART_TICKS: u32 = 75;
