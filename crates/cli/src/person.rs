@@ -163,34 +163,12 @@ pub fn change_password(ChangeArgs { person, after }: &ChangeArgs) -> Result<Exit
     person.report(&person.call_after(after, change)?, None)
 }
 
-pub fn reset_password(
-    ResetArgs {
-        person,
-        key_file,
-        after,
-    }: &ResetArgs,
-) -> Result<ExitCode> {
-    let key = read_key(key_file)?;
-    let reset = async |account: &mut Account| {
-        let new = person.password(account, NEW_PASSWORD).await?;
-        Ok(account.reset_password(&key, new).await)
-    };
-    person.report(&person.call_after(after, reset)?, None)
+pub fn reset_password(args: &ResetArgs) -> Result<ExitCode> {
+    args.reset(async |account, key, new| account.reset_password(key, new).await)
 }
 
-pub fn repair(
-    ResetArgs {
-        person,
-        key_file,
-        after,
-    }: &ResetArgs,
-) -> Result<ExitCode> {
-    let key = read_key(key_file)?;
-    let repair = async |account: &mut Account| {
-        let new = person.password(account, NEW_PASSWORD).await?;
-        Ok(account.repair(&key, new).await)
-    };
-    person.report(&person.call_after(after, repair)?, None)
+pub fn repair(args: &ResetArgs) -> Result<ExitCode> {
+    args.reset(async |account, key, new| account.repair(key, new).await)
 }
 
 pub fn erase(ChangeArgs { person, after }: &ChangeArgs) -> Result<ExitCode> {
@@ -228,6 +206,20 @@ pub fn status(person: &Args) -> Result<ExitCode> {
         &person.call(async |account| Ok(account.status().await))?,
         None,
     )
+}
+
+impl ResetArgs {
+    fn reset(
+        &self,
+        call: impl AsyncFnOnce(&mut Account, &BackupKey, Password) -> Outcome,
+    ) -> Result<ExitCode> {
+        let (person, key) = (&self.person, read_key(&self.key_file)?);
+        let reset = async |account: &mut Account| {
+            let new = person.password(account, NEW_PASSWORD).await?;
+            Ok(call(account, &key, new).await)
+        };
+        person.report(&person.call_after(&self.after, reset)?, None)
+    }
 }
 
 impl EnrollArgs {

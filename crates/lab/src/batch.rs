@@ -22,7 +22,7 @@ const MOST_CALLS: u64 = 4096;
 const CALLS_PER_CORE: u64 = 256;
 /// A call that fails over has this many sockets open.
 const FILES_PER_CALL: u64 = 6;
-const LONGEST_LINE: u64 = 64 << 10;
+const LONGEST_LINE: usize = 64 << 10;
 
 #[derive(Deserialize)]
 struct BatchRequest {
@@ -98,7 +98,7 @@ impl Batch {
         let turns = Arc::new(Semaphore::new(calls_at_once()));
         let mut input = io::BufReader::new(input);
         while let Some(line) = next_line(&mut input)? {
-            if line.trim_ascii().is_empty() {
+            if line.len() <= LONGEST_LINE && line.trim_ascii().is_empty() {
                 continue;
             }
             let turn = runtime.block_on(turns.clone().acquire_owned())?;
@@ -110,7 +110,7 @@ impl Batch {
 
     /// The answer carries the line's `id`, or null if it has none that can be read.
     pub async fn answer(&self, line: &[u8]) -> Value {
-        let json = serde_json::from_slice::<Value>(line);
+        let json = parse(line);
         let id = json.as_ref().map_or(Value::Null, |json| json["id"].clone());
         let outcome = async { self.call(serde_json::from_value(json?)?).await }.await;
         let mut answer = outcome
@@ -183,11 +183,27 @@ fn calls_at_once() -> usize {
         .clamp(1, MOST_CALLS) as usize
 }
 
-/// Of an overlong line only the start is kept, which is then no valid JSON.
+fn parse(line: &[u8]) -> Result<Value> {
+    ensure!(
+        line.len() <= LONGEST_LINE,
+        "the line is longer than {} KiB; send one request a line",
+        LONGEST_LINE >> 10
+    );
+    let json: Value = serde_json::from_slice(line)?;
+    // Such a number has been rounded, so its answer could be taken for another line's.
+    let id = &json["id"];
+    ensure!(
+        !id.is_f64() || id.as_f64().is_some_and(|id| id.abs() < i64::MAX as f64),
+        "the `id` does not fit in 64 bits; give it as a string"
+    );
+    Ok(json)
+}
+
+/// Of an overlong line only enough is kept to show that it is.
 fn next_line(input: &mut impl BufRead) -> io::Result<Option<Zeroizing<Vec<u8>>>> {
     let mut line = Zeroizing::new(Vec::with_capacity(256));
-    let length = input.take(LONGEST_LINE).read_until(b'\n', &mut line)?;
-    if length as u64 == LONGEST_LINE && !line.ends_with(b"\n") {
+    let length = (input.take(LONGEST_LINE as u64 + 1)).read_until(b'\n', &mut line)?;
+    if line.pop_if(|last| *last == b'\n').is_none() && length > LONGEST_LINE {
         input.skip_until(b'\n')?;
     }
     Ok((length > 0).then_some(line))

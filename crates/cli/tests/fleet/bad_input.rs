@@ -289,6 +289,25 @@ async fn batch_answers_every_bad_line_with_invalid_and_goes_on() {
 }
 
 #[tokio::test]
+async fn batch_says_why_it_cannot_take_an_overlong_line_or_a_huge_id_and_goes_on() {
+    let rig = rig_with_one_person().await;
+    let last = with(status(0), "id", u64::MAX).to_string();
+    let (huge, spaces) = ("18446744073709551617", " ".repeat(64 << 10));
+    for (line, why) in [
+        (last.replace(&u64::MAX.to_string(), huge), "64 bits"),
+        (format!("{last}{spaces}"), "64 KiB"),
+        (format!("{spaces} {last}"), "64 KiB"),
+    ] {
+        let mut answers = rig.people().batch(&format!("{line}\n{last}"));
+        answers.sort_by_key(|answer| answer["id"].is_null());
+        assert_eq!(answers.len(), 2);
+        assert_eq!(answers[0]["id"], u64::MAX);
+        assert_eq!(answers[0]["result"], "active");
+        assert_result(&answers[1], "invalid", why);
+    }
+}
+
+#[tokio::test]
 async fn a_false_fleet_can_read_nothing_and_the_person_is_told() {
     let rig = rig_with_one_person().await;
     let mut file = rig.folder().fleet_file().unwrap();
