@@ -41,7 +41,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A call that was cancelled before it began got the result of the one before](cancel-revives-a-receipt.md)
 - [After a cancel, the right password heard an old `Wrong`](cancel-revives-a-wrong.md) \*
 - [A `wrong` that `resume` had reported was said again](resumed-wrong-is-said-again.md)
-- [A typo that `resume` reports is not refunded](resumed-typo-is-not-refunded.md) \*
+- [A typo that `resume` reported was not refunded](resumed-typo-is-not-refunded.md)
 - [A cancelled `resume` had the app delete its receipt](cancel-drops-the-receipt.md)
 - [The watch kept an old receipt after `intend_another_write`](watch-keeps-an-old-receipt.md)
 - [A cancel spent the one warning that the password may have changed](cancel-spends-the-warning.md)
@@ -146,6 +146,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 
 ## Ceremonies and tools
 
+- [`batch` rounded a huge `id`, and misread an overlong line](batch-rounds-an-id.md)
 - [Heirs who never took office could reopen the vault](uncommitted-heirs-reopen.md)
 - [A retired chip that never joined got the secrets](retired-blank-chip-gets-the-secrets.md)
 - [A host that set its clock back could use an expired token](clock-set-back-revives-tokens.md)

@@ -1,5 +1,6 @@
 // Section 9 of docs/protocol.md: the rules that keep the promises, whatever the gateways do.
 
+import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { Attempt, fromTrueFleet, type Sealed, type Try } from "./attempt.js";
@@ -135,7 +136,7 @@ export class Session {
           this.#doubts.resumedAt = fate.version;
           throw new Stop("not_yet");
         }
-        this.#doubts.strike(entry, fate.kind === "changed");
+        this.#strike(entry, fate.kind);
         if (fate.kind === "changed" && !entry.isLatest)
           return toFailure(new Stop("earlier_change"), staysInDoubt);
         if (fate.kind === "changed")
@@ -391,10 +392,21 @@ export class Session {
     for (const entry of this.#changesBefore(run).reverse()) {
       const fate = await this.#tickets.recall(entry, this.#credentials, run.call);
       if (fate.kind === "unseen" && fate.version <= entry.version) entry.earliest = fate.version;
-      else this.#doubts.strike(entry, fate.kind === "changed");
+      else this.#strike(entry, fate.kind);
       if (fate.kind === "changed") return true;
     }
     return false;
+  }
+
+  #strike(entry: Entry, fate: Answer["kind"]): void {
+    this.#doubts.strike(entry, fate === "changed");
+    if (fate === "wrong") this.#noteWrong(entry.share);
+  }
+
+  /** The next right try names it, which gives it back to the fleet's allowance. */
+  #noteWrong(share: Uint8Array): void {
+    if (this.#wrong.length < GUESSES - 1 && !this.#wrong.some((it) => equalBytes(it, share)))
+      this.#wrong = [...this.#wrong, share];
   }
 
   async #take(attempt: Attempt, answer: Answer, run: Run): Promise<Outcome | undefined> {
@@ -427,7 +439,7 @@ export class Session {
         return recovered(this.#keyIn(answer, last!.proved), answer.guessesLeft);
       case "wrong":
         if (deed.kind !== "try") return undefined;
-        this.#wrong = [...this.#wrong, deed.exchange.share].slice(0, GUESSES - 1);
+        this.#noteWrong(deed.exchange.share);
         return { result: "wrong", guessesLeft: answer.guessesLeft };
       case "changed":
         if (asked !== "change" && asked !== "erase" && asked !== "reset") return undefined;

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Account, Options, Outcome } from "../src/index.js";
 import { ANSWER, COST, FakeFleet, PEPPER, credentialsWith, type Heard, type Script } from "./fake-fleet.js";
 import { Vault, isWritingTry } from "./vault.js";
@@ -291,6 +292,15 @@ test("a wrong that resume has reported is not said again of a later record", asy
   assert.equal(await phone.ask((account) => account.resume(phone.receipt!)), "wrong 9");
   phone.vault.store(NEW, KEY);
   assert.deepEqual([await phone.ask(erase), phone.vault.guessesLeft], ["erased", 9]);
+});
+
+test("a right try names a typo that resume has reported", async () => {
+  const phone = new Phone();
+  await phone.doubt((account) => account.erase(TYPO), "lose");
+  phone.restart();
+  assert.equal(await phone.ask((account) => account.resume(phone.receipt!)), "wrong 9");
+  await phone.doubt((account) => account.recover(OLD), "hold", isFinish);
+  assert.ok(bytesToHex(phone.held[0]!.message).includes(`01${phone.vault.wrong[0]}`));
 });
 
 test("a receipt does not answer for a later call that has no entry in it", async () => {

@@ -125,9 +125,7 @@ fn a_wrong_that_resume_has_reported_is_not_said_again_of_a_later_record() {
     assert_eq!(world.vault.wrong.len(), 1);
 }
 
-/// See `journal/bugs/resumed-typo-is-not-refunded.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_right_try_names_a_typo_that_resume_has_reported() {
     let (mut world, password) = (World::usual(), typed(NEW));
     world.conduct = at_finish(|_, _, _| None);
@@ -137,7 +135,7 @@ fn a_right_try_names_a_typo_that_resume_has_reported() {
     assert_eq!(resume(&mut world).name(), "wrong");
     assert_eq!(world.call(erase()).name(), "erased");
     let named = world.vault.tries.last().unwrap().earlier.len();
-    assert_eq!(named, 1, "known issue: the typo is not refunded");
+    assert_eq!(named, 1, "the typo is not refunded");
 }
 
 #[test]

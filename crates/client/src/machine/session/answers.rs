@@ -7,6 +7,7 @@
 use hushvault_edge::envelope::SealedCall;
 use hushvault_edge::exchange::ClientExchange;
 use hushvault_protocol::envelope::Ticket;
+use hushvault_protocol::exchange::Share;
 use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::wire::{Aim, Answer, MAX_EARLIER, Objection, Purpose};
 
@@ -238,14 +239,13 @@ impl State {
             }
             (Deed::Try { typed, .. }, Answer::Wrong { guesses_left }) => {
                 *was_wrong = true;
-                if self.wrong.len() < MAX_EARLIER && !self.wrong.contains(&typed.share()) {
-                    self.wrong.push(typed.share());
-                }
+                let share = typed.share();
                 // A reset that lost a race is done, though it made no version and its password is not in force.
                 for (intent, attempt) in &mut self.doubted {
                     attempt.is_followed |= matches!(attempt.deed, Deed::Reset(_))
                         && intent.leads_to(&running.operation.intent);
                 }
+                self.note_wrong(share);
                 self.settle(Outcome::Wrong { guesses_left })
             }
             (
@@ -327,6 +327,13 @@ impl State {
             }
             (Deed::Reset(_), Answer::NoAccount) => attempt.last_finish.clone(),
             _ => None,
+        }
+    }
+
+    /// The next right try names it, which gives it back to the fleet's allowance.
+    pub(super) fn note_wrong(&mut self, share: Share) {
+        if self.wrong.len() < MAX_EARLIER && !self.wrong.contains(&share) {
+            self.wrong.push(share);
         }
     }
 

@@ -198,6 +198,7 @@ impl State {
 
     /// A try of the receipt's was counted as wrong.
     pub(super) fn earlier_was_wrong(&mut self, share: Share, guesses_left: u8) -> Option<Ending> {
+        self.note_wrong(share);
         let is_latest = self.receipt.remove(share)?.is_latest;
         if !is_latest || self.running.as_ref()?.operation.goal != Goal::Resume {
             return None;
