@@ -352,6 +352,7 @@ impl Account {
                     gateway,
                 } => self.wires.connect(connection, gateway),
                 Effect::Post { connection, bytes } => self.wires.post(connection, bytes),
+                Effect::Knock(connection) => self.wires.knock(connection),
                 Effect::Disconnect(connection) => self.wires.disconnect(connection),
                 Effect::Obstacle(obstacle) => self.tell.iter_mut().for_each(|tell| tell(obstacle)),
                 Effect::Receipt(receipt) => {

@@ -54,7 +54,8 @@ pub trait Datagrams: Send {
 }
 
 pub enum Connection {
-    /// An established connection, on which the library speaks TLS and HTTP.
+    /// An established connection, on which the library speaks TLS and HTTP. To shut it down must reach the gateway, and
+    /// leave it open for reading.
     Stream(Box<dyn Stream>),
     /// Someone else's HTTP stack, which connects when it is first used.
     Stack(Box<dyn Post>),

@@ -1,11 +1,13 @@
 //! One account's sockets and connections. Nothing here runs unless the account's call is being polled.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use hushvault_edge::packet::{MAX_DATAGRAM, ReplyExt};
 use hushvault_protocol::wire::Reply;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::http::{Line, failure};
 use super::race::{Dialer, Listed, Socket};
@@ -85,11 +87,7 @@ impl Wires {
     }
 
     pub fn post(&mut self, id: ConnectionId, body: Vec<u8>) {
-        let found = self
-            .connections
-            .extract_if(.., |connection| connection.0 == id)
-            .next();
-        if let Some((_, gateway, Stage::Idle(line))) = found {
+        if let Some((gateway, line)) = self.take_idle(id) {
             if self.by_file.contains(&id) && !self.suspects.contains(&gateway) {
                 self.suspects.push(gateway);
             }
@@ -101,6 +99,25 @@ impl Wires {
                 Box::pin(async move { edition.http.post(line, gateway, body, on_head).await });
             self.connections
                 .push((id, gateway, Stage::Posting(posting, has_head)));
+        }
+    }
+
+    pub fn knock(&mut self, id: ConnectionId) {
+        if let Some((gateway, Line::New(Connection::Stream(mut stream)))) = self.take_idle(id) {
+            let closing = Box::pin(async move {
+                stream.shutdown().await?;
+                stream.read_u8().await?;
+                Err(io::ErrorKind::InvalidData.into())
+            });
+            self.connections
+                .push((id, gateway, Stage::Posting(closing, Arc::default())));
+        }
+    }
+
+    fn take_idle(&mut self, id: ConnectionId) -> Option<(GatewayId, Line)> {
+        match self.connections.extract_if(.., |it| it.0 == id).next()? {
+            (_, gateway, Stage::Idle(line)) => Some((gateway, line)),
+            _ => None,
         }
     }
 

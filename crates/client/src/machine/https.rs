@@ -121,7 +121,7 @@ impl Https {
             self.post_at(),
             self.connect_at(),
             Some(self.leave_at(call)),
-            self.search_at(),
+            self.search.wake_at(),
         ])
     }
 
@@ -129,7 +129,7 @@ impl Https {
         if turn.now >= self.leave_at(call) {
             self.set_back(Setback::Stalled, turn);
         }
-        if turn.is_past(self.search_at()) {
+        if turn.is_past(self.search.wake_at()) {
             self.next_id += 1;
             self.search
                 .probe_next(&self.tour, ConnectionId(self.next_id), turn);
@@ -156,17 +156,7 @@ impl Https {
         call: Option<&Call>,
         turn: &mut Turn,
     ) {
-        if !timed {
-            call.inspect(|call| self.search.post_probe(id, call, turn));
-        } else if let Some(gateway) = self.search.release(id) {
-            self.sees_acknowledgements = true;
-            if self.is_reached() {
-                return turn.emit(Effect::Disconnect(id));
-            }
-            self.adopt(id, gateway, State::Cold, turn.now);
-            self.go_to_the_found(gateway, turn);
-            return self.search.put_off(turn);
-        }
+        call.inspect(|call| self.search.connected(id, timed, call, turn));
         let Some(connection) = self.find(id) else {
             return;
         };
@@ -210,8 +200,13 @@ impl Https {
         id: ConnectionId,
         now: Duration,
     ) -> Option<(GatewayId, Option<Duration>)> {
-        if let Some(gateway) = self.search.release(id) {
-            self.adopt(id, gateway, State::Warm, now);
+        if let Some(gateway) = self.search.responded(id) {
+            self.connections.push(Connection {
+                id,
+                gateway,
+                state: State::Warm,
+                since: now,
+            });
             return Some((gateway, None));
         }
         let connection = self.find(id)?;
@@ -264,7 +259,9 @@ impl Https {
         failure: Failure,
         turn: &mut Turn,
     ) -> Option<GatewayId> {
-        self.search.release(id);
+        if let Some(gateway) = self.search.ended(id) {
+            self.found_running(gateway, turn);
+        }
         let connection = self
             .connections
             .extract_if(.., |connection| connection.id == id)
@@ -310,22 +307,17 @@ impl Https {
         };
     }
 
-    /// The gateway's machine is known to have taken a connection.
-    fn is_reached(&self) -> bool {
-        self.sees_acknowledgements && self.here().any(|it| it.state != State::Connecting)
-    }
-
-    fn search_at(&self) -> Option<Duration> {
-        self.search.wake_at().filter(|_| !self.is_reached())
-    }
-
-    fn adopt(&mut self, id: ConnectionId, gateway: GatewayId, state: State, since: Duration) {
-        self.connections.push(Connection {
-            id,
-            gateway,
-            state,
-            since,
-        });
+    /// To go back to a gateway that has left a post unanswered would gain nothing.
+    fn found_running(&mut self, gateway: GatewayId, turn: &mut Turn) {
+        let has_post =
+            |it: &Connection| it.gateway == gateway && matches!(it.state, State::Posting { .. });
+        if gateway != self.tour.current() {
+            if self.connections.iter().any(has_post) {
+                return;
+            }
+            self.go_to_the_found(gateway, turn);
+        }
+        self.search.put_off(turn);
     }
 
     fn go_to_the_found(&mut self, gateway: GatewayId, turn: &mut Turn) {

@@ -97,6 +97,9 @@ pub enum Effect {
         connection: ConnectionId,
         bytes: Vec<u8>,
     },
+    /// Shut down the sending half of a connection that has had no post. Give [`Event::ConnectionFailed`] when the
+    /// gateway closes the other.
+    Knock(ConnectionId),
     Disconnect(ConnectionId),
     /// Have the app store this before the effects that follow are carried out: they send a write.
     Receipt(String),

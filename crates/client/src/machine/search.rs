@@ -1,8 +1,9 @@
 //! Finds a gateway that is up, once a call by HTTPS has met only silence.
 //!
 //! A visit must outlast a slow verdict, so a deadline has room for only a few. The search probes the gateways in turn
-//! and does not wait for any. The first that takes a connection ends it, so a crowd pays for no more handshakes. An
-//! app's own stack hides connections, so there a probe is posted, which no box sees.
+//! and does not wait for any. A connection proves too little, since a paused gateway's kernel takes it. So the phone
+//! *knocks*: it ends its own half of the connection, and only a running process closes the other. That costs a crowd no
+//! handshake. An app's own stack hides connections, so there a probe is posted, which no box sees.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,7 +21,13 @@ pub struct Search {
     due: Duration,
     /// The gateways still to be probed, once it has begun.
     left: Option<VecDeque<GatewayId>>,
-    probes: VecDeque<(ConnectionId, GatewayId)>,
+    probes: VecDeque<Probe>,
+}
+
+struct Probe {
+    connection: ConnectionId,
+    gateway: GatewayId,
+    has_knocked: bool,
 }
 
 impl Search {
@@ -30,8 +37,8 @@ impl Search {
 
     /// Ends the search, if there is one. The next begins after a further silence.
     pub fn put_off(&mut self, turn: &mut Turn) {
-        for (connection, _) in std::mem::take(self).probes {
-            turn.emit(Effect::Disconnect(connection));
+        for probe in std::mem::take(self).probes {
+            turn.emit(Effect::Disconnect(probe.connection));
         }
         self.due = turn.now + SEARCH_AFTER;
     }
@@ -47,11 +54,15 @@ impl Search {
             return;
         };
         if self.probes.len() == MOST_PROBES
-            && let Some((oldest, _)) = self.probes.pop_front()
+            && let Some(oldest) = self.probes.pop_front()
         {
-            turn.emit(Effect::Disconnect(oldest));
+            turn.emit(Effect::Disconnect(oldest.connection));
         }
-        self.probes.push_back((connection, gateway));
+        self.probes.push_back(Probe {
+            connection,
+            gateway,
+            has_knocked: false,
+        });
         self.due = turn.now + SEARCH_SPACING;
         turn.emit(Effect::Connect {
             connection,
@@ -59,16 +70,34 @@ impl Search {
         });
     }
 
-    pub fn post_probe(&self, connection: ConnectionId, call: &Call, turn: &mut Turn) {
-        if self.probes.iter().any(|(id, _)| *id == connection) {
-            let bytes = call.probe();
-            turn.emit(Effect::Post { connection, bytes });
-        }
+    /// If the connection is one of its own, it knocks there, or posts a probe if it cannot.
+    pub fn connected(&mut self, id: ConnectionId, can_knock: bool, call: &Call, turn: &mut Turn) {
+        let Some(probe) = self.probes.iter_mut().find(|it| it.connection == id) else {
+            return;
+        };
+        probe.has_knocked = can_knock;
+        turn.emit(match can_knock {
+            true => Effect::Knock(id),
+            false => Effect::Post {
+                connection: id,
+                bytes: call.probe(),
+            },
+        });
     }
 
-    /// Gives up a connection of its own that is done with its probe, and names its gateway.
-    pub fn release(&mut self, connection: ConnectionId) -> Option<GatewayId> {
-        let at = self.probes.iter().position(|(id, _)| *id == connection)?;
-        self.probes.remove(at).map(|(_, gateway)| gateway)
+    /// Gives up a connection of its own that has had a response, and names its gateway.
+    pub fn responded(&mut self, id: ConnectionId) -> Option<GatewayId> {
+        Some(self.release(id)?.gateway)
+    }
+
+    /// Gives up a connection of its own that has ended, and names its gateway if that has answered a knock.
+    pub fn ended(&mut self, id: ConnectionId) -> Option<GatewayId> {
+        let probe = self.release(id)?;
+        probe.has_knocked.then_some(probe.gateway)
+    }
+
+    fn release(&mut self, id: ConnectionId) -> Option<Probe> {
+        let at = self.probes.iter().position(|it| it.connection == id)?;
+        self.probes.remove(at)
     }
 }

@@ -114,12 +114,7 @@ fn an_apps_own_stack_finds_the_one_gateway_of_ten_that_is_not_silent() {
     assert!(finds_the_one_that_serves(Mood::Paused, true));
 }
 
-/// See `journal/bugs/silent-gateways-outlast-the-deadline.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn the_one_gateway_of_ten_that_is_not_paused_is_found_within_the_deadline() {
-    assert!(
-        finds_the_one_that_serves(Mood::Paused, false),
-        "known issue"
-    );
+    assert!(finds_the_one_that_serves(Mood::Paused, false));
 }

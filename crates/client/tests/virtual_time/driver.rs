@@ -37,6 +37,8 @@ enum Server {
     Tls(TlsAcceptor),
     /// The home site's gateways do this, and the others are plain.
     Hostile(Babble),
+    /// The gateway at this address is plain. The others take connections, and do nothing with them.
+    PausedBut(&'static str),
 }
 
 /// It writes a start, and then one piece again and again.
@@ -126,7 +128,13 @@ impl Transport for Network {
             Server::Hostile(babble) if route.to_site == Some(HOME) => {
                 tokio::spawn(babble.serve(theirs))
             }
-            Server::Plain | Server::Hostile(_) => tokio::spawn(network.serve(theirs, 1)),
+            Server::PausedBut(running) if route.address != running => tokio::spawn(async move {
+                let _open = theirs;
+                std::future::pending().await
+            }),
+            Server::Plain | Server::Hostile(_) | Server::PausedBut(_) => {
+                tokio::spawn(network.serve(theirs, 1))
+            }
             Server::Tls(tls) => {
                 tokio::spawn(async move { network.serve(tls.accept(theirs).await?, 99).await })
             }
@@ -226,6 +234,17 @@ async fn a_certificate_from_another_root_is_named_to_the_app_while_the_call_goes
             }
         ));
         assert_eq!(network.vault.lock().unwrap().opens, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_knock_finds_the_one_gateway_that_closes_its_half_of_a_connection() {
+    for running in 0..10 {
+        let mut fleet = at_url("http://paused.example");
+        fleet.sites[running / 2][running % 2].url = "http://vault.example".into();
+        let (mut account, _) =
+            Network::phone(Server::PausedBut("vault.example:80"), fleet, at_home());
+        assert_eq!(key_of(account.recover(Password::new(PASSWORD)).await), KEY);
     }
 }
 

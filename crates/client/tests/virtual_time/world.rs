@@ -434,6 +434,19 @@ impl World {
                     Happening::Arrives(Way::Post(connection, gateway), bytes),
                 );
             }
+            Effect::Knock(connection) => {
+                let open = self.connections.iter().find(|open| open.0 == connection);
+                let gateway = open.unwrap().1;
+                let mood = (self.mood)(gateway, self.now);
+                if !matches!(mood, Mood::Off | Mood::Paused) {
+                    let takes =
+                        self.by_tcp(gateway, false, false) + self.by_tcp(gateway, false, true);
+                    self.after(
+                        takes + mood.lateness() + self.dawdling(gateway),
+                        Happening::Fails(Way::Post(connection, gateway)),
+                    );
+                }
+            }
             Effect::Disconnect(connection) => self.connections.retain(|open| open.0 != connection),
             Effect::Obstacle(obstacle) => self.seen.obstacles.push((self.now, obstacle)),
             Effect::Receipt(receipt) => self.seen.receipt = Some(receipt),
