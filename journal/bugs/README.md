@@ -57,6 +57,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A change of password could take twice its deadline](change-password-deadline.md)
 - [A call in a browser waited for ever for its worker](browser-call-hangs-on-its-worker.md)
 - [By HTTPS, a few silent gateways used up the deadline](silent-gateways-outlast-the-deadline.md)
+- [A refusal by datagram kept a phone from the gateways that have only HTTPS](datagram-refusal-ends-https.md)
 - [A phone that had been frozen no longer left a silent gateway](frozen-phone-keeps-a-dead-gateway.md)
 - [A gateway could keep a post in Node alive after it was given up](node-outlives-its-signal.md)
 - [On Node 26 no gateway was reached](node-26-reaches-no-gateway.md)

@@ -107,8 +107,14 @@ impl Courier {
             .flatten();
         let https = Tour::new(fleet, home, |_| true, lot).expect("the home site has a gateway");
         Self {
-            datagrams: datagrams
-                .map(|tour| Datagrams::new(tour, options.copies.clamp(1, 4), known.is_none())),
+            datagrams: datagrams.map(|tour| {
+                Datagrams::new(
+                    tour,
+                    options.copies.clamp(1, 4),
+                    known.is_none(),
+                    https.gateways(),
+                )
+            }),
             https: Https::new(https, known.is_none()),
             by_https: false,
             only_box: options.only_box,

@@ -19,6 +19,8 @@ pub struct Datagrams {
     copies: u8,
     /// No site was named, so the first call probes them all.
     must_locate: bool,
+    /// Otherwise some gateways take only HTTPS.
+    reach_all: bool,
     sockets: Vec<Socket>,
     path: Path,
     /// When the oldest datagram left that no reply and no hedge has followed.
@@ -63,9 +65,10 @@ struct Visit {
 }
 
 impl Datagrams {
-    pub fn new(tour: Tour, copies: u8, must_locate: bool) -> Self {
+    pub fn new(tour: Tour, copies: u8, must_locate: bool, gateways: usize) -> Self {
         let (home, sockets, visit) = (tour.current().site, Vec::new(), Visit::default());
         Self {
+            reach_all: tour.gateways() == gateways,
             tour,
             home,
             copies,
@@ -82,7 +85,7 @@ impl Datagrams {
 
     /// Whether there is no need for HTTPS.
     pub fn suffice(&self) -> bool {
-        self.path == Path::Open
+        self.path == Path::Open && (self.reach_all || !self.tour.has_been_round())
     }
 
     pub fn move_on(&mut self) {

@@ -183,6 +183,24 @@ impl Tour {
         self.setbacks = Setbacks::default();
     }
 
+    pub fn gateways(&self) -> usize {
+        self.stops.len()
+    }
+
+    /// Whether this call has met a setback at each gateway, or at enough to have asked three sites.
+    pub fn has_been_round(&self) -> bool {
+        let Setbacks {
+            dead,
+            refused,
+            overloaded,
+            stalled,
+        } = self.setbacks;
+        let met = [dead, refused, overloaded, stalled]
+            .into_iter()
+            .fold(0, u32::saturating_add);
+        met > FREE_REFUSALS || met as usize >= self.gateways()
+    }
+
     pub fn stalls(&self) -> u32 {
         self.setbacks.stalled
     }

@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use hushvault_client::machine::GatewayId;
 use hushvault_client::{Options, Outcome};
+use hushvault_protocol::wire::Hint;
 
-use crate::world::{GOOD, HOME, Link, Mood, NONE, POOR, Udp, World, at_home, is_finish, ms};
+use crate::world::{
+    GOOD, HOME, Link, Mood, NONE, POOR, Udp, World, at_home, fleet_file, is_finish, ms,
+};
 
 const TYPING: Duration = ms(3000);
 
@@ -117,4 +120,19 @@ fn an_apps_own_stack_finds_the_one_gateway_of_ten_that_is_not_silent() {
 #[test]
 fn the_one_gateway_of_ten_that_is_not_paused_is_found_within_the_deadline() {
     assert!(finds_the_one_that_serves(Mood::Paused, false));
+}
+
+#[test]
+fn gateways_that_fail_by_datagram_do_not_keep_a_phone_from_those_that_have_only_https() {
+    let hints = [Hint::NoBox, Hint::NoMajority, Hint::Overload, Hint::BadPass];
+    for mood in hints.map(Mood::Says).into_iter().chain([Mood::Cut]) {
+        let (mut world, mut file) = (phone(mood, ms(0)), fleet_file());
+        for site in (0..5).filter(|site| *site != HOME) {
+            file.sites[site]
+                .iter_mut()
+                .for_each(|it| it.datagrams = None);
+        }
+        world.restart_with(file);
+        assert!(world.wait_for_key() < Duration::MAX, "{mood:?}");
+    }
 }

@@ -251,10 +251,13 @@ impl World {
 
     /// The app's process ends, and another starts, whose fleet file has this cost for new records.
     pub fn restart(&mut self, stretching: Stretching) {
-        let file = FleetFile {
+        self.restart_with(FleetFile {
             stretching,
             ..fleet_file()
-        };
+        });
+    }
+
+    pub fn restart_with(&mut self, file: FleetFile) {
         let (fleet, random) = (Fleet::new(file).unwrap().into(), &mut self.random);
         self.session = Session::new(fleet, "ana", credentials(), at_home(), random).unwrap();
         self.sockets.clear();
