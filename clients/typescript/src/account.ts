@@ -6,7 +6,7 @@ import { Call } from "./call.js";
 import type { CallOptions, Settings } from "./options.js";
 import { denied } from "./outcome.js";
 import type { Active, Changed, Enrolled, Erased, Exists, Failure, Key, Outcome, Wrong } from "./outcome.js";
-import type { Platform } from "./platform/platform.js";
+import { onAbort, type Platform } from "./platform/platform.js";
 import { parseCredentials, type Credentials } from "./protocol/credentials.js";
 import type { Fleet, Owner, Stretching } from "./protocol/fleet.js";
 import { canNormalise, resetSecret } from "./protocol/password.js";
@@ -222,7 +222,7 @@ export class Account {
     if (signal?.aborted) return;
     const earlier = this.#screen;
     const screen = (this.#screen = new AbortController());
-    signal?.addEventListener("abort", () => this.#closeScreen(), { signal: screen.signal });
+    onAbort(signal, () => this.#closeScreen(), screen.signal);
     this.#platform.prepare?.(screen.signal, this.#cost);
     earlier?.abort();
     this.#typing.update();

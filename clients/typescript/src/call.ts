@@ -2,7 +2,7 @@
 
 import type { Settings } from "./options.js";
 import { OBSTACLES, Stop, type Obstacle } from "./outcome.js";
-import type { Platform } from "./platform/platform.js";
+import { onAbort, type Platform } from "./platform/platform.js";
 
 /** An election takes less, and should not alarm anyone. */
 const TELL_AFTER_MS = 1500;
@@ -24,7 +24,7 @@ export class Call {
   constructor(platform: Platform, settings: Settings, signal?: AbortSignal) {
     [this.#platform, this.#settings] = [platform, settings];
     if (signal?.aborted) this.end("cancelled");
-    signal?.addEventListener("abort", () => this.end("cancelled"), { signal: this.signal });
+    onAbort(signal, () => this.end("cancelled"), this.signal);
     this.#after(TELL_AFTER_MS, () => {
       this.#mayTell = true;
       this.#tell();
@@ -72,7 +72,7 @@ export class Call {
     return new Promise<T | undefined>((resolve, reject) => {
       work.then(resolve, reject);
       this.signal.throwIfAborted();
-      this.signal.addEventListener("abort", () => reject(this.signal.reason), { signal: over.signal });
+      onAbort(this.signal, () => reject(this.signal.reason), over.signal);
       if (ms !== undefined) this.#after(ms, () => resolve(undefined), over.signal);
     }).finally(() => over.abort());
   }

@@ -204,6 +204,22 @@ test("a call that has yet to wait for the worker gets another if a cancel has cl
   assert.equal(started, 2);
 });
 
+test("a call that ends after the worker has loaded leaves it to the others", async (t) => {
+  const orders: Order["kind"][] = [];
+  const { prepare, loaded } = stretcher((hear) => {
+    queueMicrotask(() => hear({}));
+    return { post: ({ kind }) => void orders.push(kind) };
+  });
+  prepare(t.signal);
+  // After a garbage collection, Node may fail to remove a listener that was added with a `signal`.
+  const call = new AbortController();
+  const add = call.signal.addEventListener.bind(call.signal);
+  call.signal.addEventListener = (type: string, listener: EventListener) => add(type, listener);
+  await loaded(call.signal);
+  call.abort();
+  assert.deepEqual(orders, ["ping"]);
+});
+
 test("real threads give the right tag after one is stopped, and a stretch alone loads none", async (t) => {
   const platform = platformFor();
   const cost = { memory_kib: 16384, passes: 3, lanes: 4 };

@@ -34,3 +34,15 @@ export const clock: Pick<Platform, "now" | "after"> = {
     return () => clearTimeout(timer);
   },
 };
+
+/**
+ * Listens for one signal until another. The option `signal` of `addEventListener` would not do: after a garbage
+ * collection, Node may leave such a listener in place.
+ */
+export function onAbort(signal: AbortSignal | undefined, listener: () => void, until: AbortSignal): void {
+  if (!signal || until.aborted) return;
+  // A target takes one function only once, and several callers may bring the same.
+  const own = () => listener();
+  signal.addEventListener("abort", own);
+  until.addEventListener("abort", () => signal.removeEventListener("abort", own));
+}

@@ -1,7 +1,7 @@
 // The app's end of worker.ts. A page or a process has one, so it has one working memory.
 
 import { Stop } from "../outcome.js";
-import { clock, type Platform } from "./platform.js";
+import { clock, onAbort, type Platform } from "./platform.js";
 import type { Reply, Start, Thread } from "./worker.js";
 
 /** A worker that the system kills reports no error. Pings are counted, and not time, since a page may be frozen. */
@@ -94,7 +94,7 @@ export function stretcher(start: Start): Required<Pick<Platform, "prepare" | "lo
       if (!until || until.aborted) return;
       // A request that has stalled may never end, and the next call deserves a new one.
       awaitingLoad += 1;
-      signal.addEventListener("abort", stopAwaitingLoad, { signal: until });
+      onAbort(signal, stopAwaitingLoad, until);
       await new Promise((resolve) => until.addEventListener("abort", resolve));
     },
 
