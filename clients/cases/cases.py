@@ -308,6 +308,21 @@ def a_typo_that_is_typed_again_shows_the_guesses_that_are_left_now(stage):
     stage.expect_guesses_left(8)
 
 
+@case
+def a_repeat_says_that_its_wrong_is_outdated_once_the_password_has_been_changed(stage):
+    stage.enroll()
+    relay = stage.relay()
+    relay.tamper = lose
+    stage.new_phone(relay.file, deadline_ms=SHORT_MS)
+    stage.expect("ok", "prepare")
+    same(stage.phone.ask("recover", NEW_PASSWORD).split()[0], "unknown")
+    assert relay.answered.wait(PATIENCE_S)
+    same(stage.fleet.rust("change_password", stage.name, password=PASSWORD, new_password=NEW_PASSWORD), "changed")
+    relay.tamper = lambda answer: answer
+    stage.expect("wrong 9 outdated", "recover", NEW_PASSWORD)
+    stage.expect(f"key {stage.key} 9", "recover", NEW_PASSWORD)
+
+
 def hold_back(stage, *request, file=None):
     """Has a write end as unknown, with its `finish` held by the relay that this gives."""
     relay, receipt = stage.relay(), stage.phone.ask("receipt")

@@ -139,6 +139,20 @@ def a_call_that_is_cancelled_before_it_begins_does_not_get_the_result_of_the_one
 
 
 @case
+def a_call_that_is_cancelled_before_it_begins_leaves_the_one_before_settled(stage):
+    stage.enroll()
+    stage.expect("wrong 9", "recover", NEW_PASSWORD)
+    same(stage.fleet.rust("change_password", stage.name, password=PASSWORD, new_password=NEW_PASSWORD), "changed")
+    for outcome, *request in [(f"key {stage.key} 9", "recover", NEW_PASSWORD), ("erased", "erase", NEW_PASSWORD)]:
+        stage.expect("ok", "withhold", *request)
+        stage.expect("refused", "cancel")
+        stage.expect(outcome, *request)
+    stage.expect("ok", "withhold", "enroll", PASSWORD, stage.key)
+    stage.expect("refused", "cancel")
+    stage.expect("none", "unsettled")
+
+
+@case
 def the_apps_own_stack_carries_every_call_and_may_throw(stage):
     relay = stage.relay()
     sites = [[{"url": site[0]["url"].replace("127.0.0.1", "127.0.0.1.invalid")}] for site in relay.file["sites"]]

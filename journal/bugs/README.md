@@ -39,7 +39,9 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A new process can spend a guess that the old one would have saved](a-new-process-forgets.md) \*
 - [Kotlin reported a cancelled call as refused although it took effect](kotlin-cancel-says-refused.md)
 - [A call that was cancelled before it began got the result of the one before](cancel-revives-a-receipt.md)
-- [After a cancel, the right password heard an old `Wrong`](cancel-revives-a-wrong.md) \*
+- [After a cancel, the right password heard an old `Wrong`](cancel-revives-a-wrong.md)
+- [A repeat called a password wrong that had become right](repeat-says-an-old-wrong.md)
+- [A repeat in TypeScript took an old answer for a new one](ts-repeat-hears-an-old-answer.md)
 - [A `wrong` that `resume` had reported was said again](resumed-wrong-is-said-again.md)
 - [A typo that `resume` reported was not refunded](resumed-typo-is-not-refunded.md)
 - [A cancelled `resume` had the app delete its receipt](cancel-drops-the-receipt.md)
@@ -48,6 +50,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [`--after` passed one run's receipt on as the next one's](after-passes-a-receipt-on.md)
 - [TypeScript was late to say why it waited](typescript-tells-late.md)
 - [One account's cancel had the others' calls refused](cancel-closes-the-worker.md)
+- [In Node, a call that had ended closed the worker under another](gc-closes-the-worker.md)
 - [Two sites could have a call denied](two-sites-deny.md)
 - [A right password was wrong in the other client](unicode-versions-differ.md)
 - [The terminal altered passwords](terminal-alters-passwords.md)

@@ -23,12 +23,18 @@ In TypeScript a second run of them resets to new passwords; without the fix its 
 
 ## Why this protocol cannot spare the typo
 
-*To void the try, or to learn of it, does not help.* The gateway that holds it also carries the new process's first packet, and can deliver the try just before. The typo is then counted, whatever the receipt holds.
-So the second typing is free only if it is recognised as the same password.
+The claim is that no client, whatever it stores, can do all of these with the boxes as they are: charge the same typo once, give the key for the right password, and keep its storage useless for testing passwords (promise 8).
 
-*To recognise it is to test it.* No box can: it sees only a share, which hides the password. So the phone must keep something that, with the password, gives the old try again. The least is a random seed, with `x` derived from seed and password.
-That tests nothing offline. But a retry must hear its result for nothing, even once its ticket has expired (promise 2). So whoever picks up the signed-in phone derives the share for each word of a dictionary, and asks the fleet about it.
-The one that hears `wrong` is the typo, and the password is a letter away. None of that is counted, which breaks promise 1.
+1. *The first try cannot be voided.* The gateway that holds it also carries the new process's first packet, and can deliver the try just before. So take it as counted, under its share `X`.
+2. *The client alone decides whether the second is counted.* A box never compares `X` again, and compares any other share, counting it if it is wrong. It cannot link two shares, since each hides its password.
+   So the new process must send no new share for the same typo, and must send one for the right password.
+3. *So it has a test for "this is what was typed before".* Until it sends that share it has only the typed text, its storage, its credentials, and answers that cost no guess. The test is made of those.
+4. *Whoever picks up the signed-in phone has the same test.* He runs the client on each word of a dictionary, and drops each new share before it leaves. The one word for which none would leave is the one that was typed. Nothing is counted.
+5. *That word is as good as the password.* If the test needs no box, it finds the right password too: the storage was written before any verdict, so it is the same for a right try (promise 4).
+   If it asks a box, as with `x` derived from a stored seed and a recall of each word's share, it finds only a word that was counted. That is a letter away from the password, or is the password before the last change, or after the next.
+
+A short hash of the typing does not get between these. It must not hold back the right password, so a match cannot stop the try, and each bit that it has halves the thief's dictionary.
+To store `x` itself is the offline test of step 5. To recall `X` alone tells the person that *something* was counted, which `status` does already, and not what.
 
 Another protocol might close that. Each try would have a second, random id that stays in memory, and every free answer would go by that id, and never by the share. Only a counted attempt would find that its share
 was counted already. That changes what the ledger keeps of every try, and each path by which a retry is answered. It was neither built nor proved, since no promise is broken.

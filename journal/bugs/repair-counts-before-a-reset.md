@@ -15,3 +15,7 @@ In the tester's script all 60 repairs now hold.
 
 **Review.** A second tester raced resets and repairs with two peppers and three costs. None of 883 stories broke, against 48 of 452 before the fix. But the slowest reset took 7.3 s where it took 3.3:
 one that had been overwritten got a turn, which nobody took, once a reset of another cost had won. It now leaves the line then: `a_reset_that_was_overwritten_gets_no_turn_once_one_of_another_cost_has_won`.
+
+**A later suspicion.** A line goes by the cost in a reset's last `finish`, and not by that of the record that it made. Were the phone to adopt a dearer fleet file between the two, a dearer rival could count as before a cheaper record.
+That cannot happen. An `Account` keeps the file that it was made with, in both clients, and no other can send that id. The last `finish` is under a ticket for the reset's own record, so the dearer of file and record is the same cost again.
+Only a phone that holds the key could name another, and it could as well write a cheap record. `a_new_cost_is_for_new_records_and_no_right_password_costs_a_guess_with_either_file` now resets across a new file.

@@ -6,6 +6,7 @@ import kotlinx.coroutines.*
 private lateinit var client: Client
 private lateinit var account: Account
 private lateinit var started: Job
+private lateinit var watch: Watch
 private var latest: Outcome? = null
 private var stack: HttpStack? = null
 private var receipt = "none"
@@ -48,9 +49,12 @@ private suspend fun CoroutineScope.obey(fields: List<String>): List<Any> {
         "told" -> listOf("told") + told.map { it.name.lowercase() }
         "typed" -> ok.also { account.typed(Field.valueOf(first.uppercase()), second) }
         "renew" -> listOf(orObjection { account.renew(first) })
-        "start" -> ok.also { started = launch(start = CoroutineStart.UNDISPATCHED) { obey(fields.drop(1)) } }
+        "start", "withhold" -> ok.also {
+            watch = account.watch()
+            started = launch(start = if (request == "start") CoroutineStart.UNDISPATCHED else CoroutineStart.LAZY) { obey(fields.drop(1)) }
+        }
         "join" -> ok.also { started.join() }
-        "cancel" -> started.cancelAndJoin().let { listOf(if (account.mayBeCommitted) "unknown" else "refused") }
+        "cancel" -> started.cancelAndJoin().let { listOf(if (watch.mayBeCommitted) "unknown" else "refused") }
         "stack" -> ok.also { stack = if (first == "own") Unmasking else null }
         "weakness" -> listOf(checkPassword(first, second.toUIntOrNull())?.reason ?: "ok")
         "post" -> ok.also { runCatching { PlatformHttp.post(first, ByteArray(1)) } }
@@ -93,7 +97,7 @@ private fun fieldsOf(outcome: Outcome): List<Any> {
         Outcome.Changed -> listOf("changed")
         Outcome.Erased -> listOf("erased")
         is Outcome.Key -> listOf("key", outcome.key.toHexString(), outcome.guessesLeft)
-        is Outcome.Wrong -> listOf("wrong", outcome.guessesLeft)
+        is Outcome.Wrong -> listOfNotNull("wrong", outcome.guessesLeft, "outdated".takeIf { outcome.isOutdated })
         is Outcome.Active -> listOf("active", outcome.guessesLeft)
         Outcome.Locked -> listOf("locked")
         Outcome.NoAccount -> listOf("no_account")

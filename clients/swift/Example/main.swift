@@ -23,7 +23,7 @@ for typed in ["plum-tree-14", "plum-tree-41"] {
     account.typed(.current, text: typed)  // After each key.
     switch try await account.recover(password: typed) {
     case .key(let recovered, _): print(recovered == key ? "The key is back." : "Another key.")
-    case .wrong(let guessesLeft): print("Wrong password. \(guessesLeft) tries left.")
+    case .wrong(let guessesLeft, _): print("Wrong password. \(guessesLeft) tries left.")
     case let other: print(other)
     }
 }

@@ -22,6 +22,7 @@ actor Phone {
     var client: Client!
     var account: Account!
     var started: Task<[String], Error>!
+    var watch: Watch!
     var latest: Outcome!
     var stack: HttpStack?
     var told = Told()
@@ -50,12 +51,16 @@ actor Phone {
         case "told": return ["told"] + told.obstacles.withLock { $0.map(snakeCase) }
         case "typed": account.typed(first == "new" ? .new : .current, text: second)
         case "renew": try await account.renew(credentials: first)
-        case "start": started = Task { try await obey(Array(fields.dropFirst())) }
+        case "start", "withhold":
+            watch = account.watch()
+            started = Task { try await obey(Array(fields.dropFirst())) }
+            // The task cannot run before this actor is free.
+            if fields[0] == "withhold" { started.cancel() }
         case "join": _ = await started.result
         case "cancel":
             started.cancel()
             _ = await started.result
-            return [account.mayBeCommitted ? "unknown" : "refused"]
+            return [watch.mayBeCommitted ? "unknown" : "refused"]
         case "stack": stack = first == "own" ? Unmasking() : nil
         case "weakness": return [checkPassword(password: first, leastBits: UInt32(second))?.reason ?? "ok"]
         case "post": _ = try? await URLSessionStack().post(url: first, body: Data([0]))
@@ -90,7 +95,7 @@ actor Phone {
         case .changed: ["changed"]
         case .erased: ["erased"]
         case .key(let key, let left): ["key", hex(key), "\(left)"]
-        case .wrong(let left): ["wrong", "\(left)"]
+        case .wrong(let left, let isOutdated): ["wrong", "\(left)"] + (isOutdated ? ["outdated"] : [])
         case .active(let left): ["active", "\(left)"]
         case .locked: ["locked"]
         case .noAccount: ["no_account"]

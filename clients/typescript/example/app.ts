@@ -65,6 +65,8 @@ function wordsFor(outcome: Outcome): string {
     case "key":
       return "Right password. It cost no try.";
     case "wrong":
+      if (outcome.isOutdated)
+        return "That password was wrong, but may have been changed since. To type it again is a new try.";
       return `Wrong password. ${outcome.guessesLeft} ${outcome.guessesLeft === 1 ? "try" : "tries"} left.`;
     case "refused":
       return `No try was used, but ${outcome.reason}.`;

@@ -31,7 +31,7 @@ export class Attempt {
   isFollowed = false;
   /** The app has made another call since it left, and so may know that its record is gone. */
   isDated = false;
-  /** The lowest version that it may have replaced. */
+  /** The lowest version that it may have replaced, or been counted on. */
   #lowestVersion?: number;
 
   constructor(
@@ -86,6 +86,11 @@ export class Attempt {
   /** It has taken effect, and the account is now at `version`. Whether another write may have come after it. */
   mayBeReplacedAt(version: number): boolean {
     return version > (this.deed.kind === "enroll" ? this.deed.version : this.#lowestVersion!) + 1;
+  }
+
+  /** It was counted as wrong, and the account is now at `version`. Whether that may be another record. */
+  mayHaveMetAnother(version: number): boolean {
+    return version > this.#lowestVersion!;
   }
 
   get purpose(): "exchange" | "write" {

@@ -8,7 +8,11 @@ export type Exists = { result: "exists" };
 export type Key = { result: "key"; key: Uint8Array; guessesLeft: number };
 export type Changed = { result: "changed" };
 export type Erased = { result: "erased" };
-export type Wrong = { result: "wrong"; guessesLeft: number };
+/**
+ * It is outdated if this call repeated a try that had been counted already, and the record may have been replaced since.
+ * The password may then be right by now. To try it again is a new guess.
+ */
+export type Wrong = { result: "wrong"; guessesLeft: number; isOutdated?: true };
 export type Active = { result: "active"; guessesLeft: number };
 
 /** What any call can come to. Only after `unknown` may something have been counted or stored, even later. */

@@ -8,7 +8,7 @@ import type { Call } from "./call.js";
 import { Courier } from "./courier.js";
 import { Doubts, type Intent } from "./doubts.js";
 import type { Settings } from "./options.js";
-import { OBSTACLES, Stop, objected, recovered, type Failure, type Outcome } from "./outcome.js";
+import { OBSTACLES, Stop, objected, recovered, type Failure, type Outcome, type Wrong } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
 import type { Credentials } from "./protocol/credentials.js";
 import {
@@ -252,18 +252,18 @@ export class Session {
   /** Sends the attempt until an answer settles it, or throws a `Stop`. */
   async #settle(attempt: Attempt, run: Run): Promise<Ending> {
     const { deed } = attempt;
-    // A reset's old `Finish` could count as before a write that ended before this repeat began.
-    let resent = deed.kind === "reset" ? undefined : attempt.last;
     // A box would say the same to the old `Finish`, but with the count of that day, and not whether it is dead.
     const recalled = attempt.last && attempt.purpose === "exchange" && (await this.#recall(attempt, run));
     if (recalled) return recalled;
     // A reset answers no share, and goes on until its deadline.
     for (let agains = 0; run.finishes < MOST_FINISHES || deed.kind === "reset"; agains++) {
-      const sealed = resent ?? (await this.#seal(attempt, run));
+      // A repeat seals anew too. A gateway may have kept an answer to the old `Finish`, and a reset's could count as
+      // before a write that ended before this repeat began.
+      const sealed = await this.#seal(attempt, run);
       if ("result" in sealed) return sealed;
       // If the record has moved on, no box lags, and to wait would only lose the next race too.
       if ((sealed.version ?? 0) > (attempt.last?.version ?? 0)) agains = 0;
-      [resent, run.finishes] = [undefined, run.finishes + 1];
+      run.finishes += 1;
       const answer = await this.#courier.deliver(sealed.call, this.#credentials, run.call, async () => {
         this.#doubts.leaves(run.intent, attempt, sealed);
         if (attempt.writes) await this.#handOverReceipt();
@@ -360,6 +360,12 @@ export class Session {
       const own = await this.#courier.deliver(attempt.last!.call, this.#credentials, run.call);
       if (own.kind === "wrong") return this.#take(attempt, own, run);
     }
+    if (fate.kind === "wrong" && run.isRepeat && fate.guessesLeft > 0) {
+      // It may have been counted before this request began, and its password may have become the right one since.
+      const isOutdated = attempt.mayHaveMetAnother(await this.#presentVersion(run));
+      const wrong = (await this.#take(attempt, fate, run)) as Wrong;
+      return isOutdated ? { ...wrong, isOutdated } : wrong;
+    }
     if (fate.kind !== "unseen") return this.#take(attempt, fate, run);
     if (fate.version <= attempt.last!.version! || attempt.deed.kind === "reset")
       return void attempt.foundUnseenAt(fate.version);
@@ -409,13 +415,17 @@ export class Session {
       this.#wrong = [...this.#wrong, share];
   }
 
+  /** A recall of an unused id hears it. */
+  async #presentVersion({ call }: Run): Promise<number> {
+    const unused = { kind: "reset", share: randomBytes(16) } as const;
+    const now = await this.#tickets.recall(unused, this.#credentials, call);
+    return now.kind === "unseen" ? now.version : Infinity;
+  }
+
   async #take(attempt: Attempt, answer: Answer, run: Run): Promise<Outcome | undefined> {
     // The app may mean this as a new request, having seen that another device has undone the first.
-    if (attempt.isDated && !attempt.isFollowed && (answer.kind === "changed" || answer.kind === "enrolled")) {
-      const unused = { kind: "reset", share: randomBytes(16) } as const;
-      const now = await this.#tickets.recall(unused, this.#credentials, run.call);
-      attempt.isFollowed = now.kind !== "unseen" || attempt.mayBeReplacedAt(now.version);
-    }
+    if (attempt.isDated && !attempt.isFollowed && (answer.kind === "changed" || answer.kind === "enrolled"))
+      attempt.isFollowed = attempt.mayBeReplacedAt(await this.#presentVersion(run));
     if (answer.kind === "wrong") this.#doubts.foundWrong(run.intent);
     const outcome = this.#read(attempt, answer);
     if (outcome) this.#doubts.forget(attempt);

@@ -60,7 +60,8 @@ export type Heard = {
 };
 /** One stretch. `password` and `stretched` are the client's own buffers, to see whether it wipes them. */
 type Run = { text: string; from: number; until?: number; password: Uint8Array; stretched: Uint8Array };
-export type Script = (heard: Heard) => Reply | Promise<Reply>;
+/** All copies of one sealed call have the same `id`. */
+export type Script = (heard: Heard, id?: string) => Reply | Promise<Reply>;
 
 /** The share in a try for the account `ana`. */
 export const shareIn = ({ message }: Heard) => bytesToHex(message.subarray(5, 37));
@@ -183,7 +184,7 @@ export class FakeFleet {
       const { secret, ...call } = await unsealCall(packet.subarray(28, -16));
       const heard = { site, at: this.now, ...call };
       this.heard.push(heard);
-      const reply = await this.scripts[site]!(heard);
+      const reply = await this.scripts[site]!(heard, bytesToHex(packet.subarray(17, 25)));
       if (reply === "reset") throw new TypeError("fetch failed");
       if (reply === "silence") return new Promise(() => {});
       if (reply instanceof Response) return reply;

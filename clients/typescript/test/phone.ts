@@ -78,5 +78,6 @@ const fieldsOf = (outcome: Outcome) => [
   ...("key" in outcome ? [bytesToHex(outcome.key)] : []),
   ...("guessesLeft" in outcome ? [outcome.guessesLeft] : []),
   ...("obstacle" in outcome ? [outcome.obstacle] : []),
+  ...("isOutdated" in outcome ? ["outdated"] : []),
   ...(isOtherPepper(outcome) ? ["other_pepper"] : []),
 ];

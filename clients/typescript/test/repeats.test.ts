@@ -103,6 +103,41 @@ test("a retyped typo hears the present count, and costs one guess though the rec
   assert.equal(phone.vault.guessesLeft, 7);
 });
 
+test("a repeat does not call a password wrong that has become right", async () => {
+  for (const isReplaced of [false, true]) {
+    const [phone, recover] = [new Phone(), (account: Account) => account.recover(NEW)];
+    await phone.doubt(recover, "lose", isFinish);
+    if (isReplaced) phone.vault.store(NEW, KEY);
+    phone.fleet.scripts = [phone.vault.serve];
+    const expected = { result: "wrong", guessesLeft: 9, ...(isReplaced && { isOutdated: true }) };
+    assert.deepEqual(await phone.fleet.run(recover(phone.account)), expected);
+    assert.equal(await phone.ask(recover), isReplaced ? "key 9" : "wrong 8");
+  }
+});
+
+test("a repeat takes no answer that was made for the call before it", async () => {
+  const recover: Request = (account) => account.recover(OLD);
+  const enroll: Request = (account) => account.enroll(OLD, KEY);
+  for (const [request, result] of [
+    [recover, "key 9"],
+    [enroll, "enrolled 9"],
+  ] as const) {
+    const phone = new Phone();
+    if (request === enroll) phone.vault.record = undefined;
+    const kept = new Map<string, ReturnType<Script>>();
+    // The gateway withholds the answers that would end the call, and has them for any copy that comes later.
+    const withholding: Script = (heard, id) => {
+      const answer = phone.vault.serve(heard);
+      if (!isFinish(heard) || !phone.vault.record) return answer;
+      kept.set(id!, answer);
+      return "silence";
+    };
+    assert.match(await phone.ask(request, withholding), /^unknown/);
+    phone.vault.wrong.push("rival");
+    assert.equal(await phone.ask(request, (heard, id) => kept.get(id!) ?? phone.vault.serve(heard)), result);
+  }
+});
+
 test("a typo stays in doubt through a time with no record", async () => {
   const phone = new Phone();
   const typo: Request = (account) => account.recover(TYPO);

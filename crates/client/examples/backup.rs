@@ -73,7 +73,9 @@ pub async fn restore(
                     .map_err(|_| anyhow!("the backup is damaged, or has another key"))?
                     .to_vec());
             }
-            wrong @ Outcome::Wrong { guesses_left: 1.. } => println!("{wrong}"),
+            wrong @ Outcome::Wrong {
+                guesses_left: 1.., ..
+            } => println!("{wrong}"),
             other => bail!("{other}"),
         }
     }

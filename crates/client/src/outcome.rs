@@ -28,6 +28,9 @@ pub enum Outcome {
     },
     Wrong {
         guesses_left: u8,
+        /// This call repeated a try that had been counted already, and the record may have been replaced since. So the
+        /// password may be right by now. To try it again is a new guess.
+        is_outdated: bool,
     },
     Active {
         guesses_left: u8,
@@ -141,7 +144,7 @@ impl Outcome {
                 json["guesses_left"] = (*guesses_left).into();
             }
             Self::Enrolled { guesses_left }
-            | Self::Wrong { guesses_left }
+            | Self::Wrong { guesses_left, .. }
             | Self::Active { guesses_left } => {
                 json["guesses_left"] = (*guesses_left).into();
             }
@@ -172,13 +175,22 @@ impl fmt::Display for Outcome {
             Self::Key { guesses_left, .. } => {
                 write!(f, "Right password. Guesses left: {guesses_left}.")
             }
-            Self::Wrong { guesses_left: 0 } => {
+            Self::Wrong {
+                guesses_left: 0, ..
+            } => {
                 write!(
                     f,
                     "Wrong password. That was the last guess: the key is erased for good."
                 )
             }
-            Self::Wrong { guesses_left } => {
+            Self::Wrong {
+                guesses_left,
+                is_outdated: true,
+            } => write!(
+                f,
+                "That password was wrong when it was first tried, but the record has been changed since. Guesses left: {guesses_left}."
+            ),
+            Self::Wrong { guesses_left, .. } => {
                 write!(f, "Wrong password. Guesses left: {guesses_left}.")
             }
             Self::Active { guesses_left } => write!(f, "Enrolled. Guesses left: {guesses_left}."),

@@ -230,10 +230,10 @@ impl Ana {
                 Expect::Key(guesses_left),
                 format!("key {}, {guesses_left} guesses left", glimpse(&key)),
             ),
-            Outcome::Wrong { guesses_left: 0 } => {
-                (Expect::Wrong(0), "wrong: the key is erased".into())
-            }
-            Outcome::Wrong { guesses_left } => (
+            Outcome::Wrong {
+                guesses_left: 0, ..
+            } => (Expect::Wrong(0), "wrong: the key is erased".into()),
+            Outcome::Wrong { guesses_left, .. } => (
                 Expect::Wrong(guesses_left),
                 format!("wrong, {guesses_left} left"),
             ),

@@ -24,6 +24,9 @@ pub enum Outcome {
     },
     Wrong {
         guesses_left: i32,
+        /// This call repeated a try that had been counted already, and the record may have been replaced since. So the
+        /// password may be right by now. To try it again is a new guess.
+        is_outdated: bool,
     },
     Active {
         guesses_left: i32,
@@ -61,8 +64,12 @@ impl From<rust::Outcome> for Outcome {
                 key,
                 guesses_left: guesses_left.into(),
             },
-            Wrong { guesses_left } => Self::Wrong {
+            Wrong {
+                guesses_left,
+                is_outdated,
+            } => Self::Wrong {
                 guesses_left: guesses_left.into(),
+                is_outdated,
             },
             Active { guesses_left } => Self::Active {
                 guesses_left: guesses_left.into(),

@@ -90,6 +90,19 @@ impl RawCancellation {
     }
 }
 
+/// For `Watch` alone.
+#[derive(uniffi::Object)]
+pub struct RawWatch(Watch);
+
+#[uniffi::export]
+impl RawWatch {
+    /// Only an app that has had no outcome asks this. The call may have had one all the same: Kotlin drops the result
+    /// of a coroutine that is cancelled just as it ends.
+    pub fn may_be_committed(&self) -> bool {
+        self.0.outcome_was_lost()
+    }
+}
+
 #[uniffi::export(async_runtime = "tokio")]
 impl RawSession {
     #[uniffi::constructor]
@@ -168,10 +181,9 @@ impl RawSession {
         Ok(self.turn().await.renew(parse(&credentials)?)?)
     }
 
-    /// Only an app that has had no outcome asks this. The call may have had one all the same: Kotlin drops the result
-    /// of a coroutine that is cancelled just as it ends.
-    pub fn may_be_committed(&self) -> bool {
-        self.watch.outcome_was_lost()
+    /// Waits for no call.
+    pub fn watch(&self) -> RawWatch {
+        RawWatch(self.watch.next_call())
     }
 
     pub fn receipt(&self) -> Option<String> {

@@ -478,7 +478,7 @@ impl World {
                 (Got::Key, Some(guesses_left), Some(*key.expose()))
             }
             Outcome::Wrong { .. } if recalled_wrong => (Got::Wrong, None, None),
-            Outcome::Wrong { guesses_left } => (Got::Wrong, Some(guesses_left), None),
+            Outcome::Wrong { guesses_left, .. } => (Got::Wrong, Some(guesses_left), None),
             Outcome::Active { guesses_left } => (Got::Active, Some(guesses_left), None),
             Outcome::Enrolled { guesses_left } => (Got::Enrolled, Some(guesses_left), None),
             Outcome::Exists => (Got::Exists, None, None),

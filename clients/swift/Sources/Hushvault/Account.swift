@@ -4,7 +4,7 @@ import Foundation
 ///
 /// Calls may be made from any actor, and run one after another. Each call with a password is a guess, so disable
 /// the button while one runs. A call throws `CancellationError` if its task is cancelled, and another error if the
-/// library itself fails, as when there is no memory to stretch with. After either, see `mayBeCommitted`.
+/// library itself fails, as when there is no memory to stretch with. After either, see `watch`.
 public final class Account: Sendable {
     private let session: RawSession
 
@@ -35,9 +35,8 @@ public final class Account: Sendable {
             listener: Listener(onObstacle: onObstacle, onReceipt: onReceipt))
     }
 
-    /// Read this once a cancelled call has ended, and before the next. True means that it counts as `unknown`, and
-    /// false as `refused`. The same call, made again after that, gives its result and costs no second guess.
-    public var mayBeCommitted: Bool { session.mayBeCommitted() }
+    /// Take one just before you start each call that may be cancelled, outside its task.
+    public func watch() -> Watch { Watch(raw: session.watch()) }
 
     /// Store this in place of the last receipt once you have acted on an outcome. It is nil if all is settled.
     public var receipt: String? { session.receipt() }
@@ -121,6 +120,15 @@ public final class Account: Sendable {
         let cancellation = RawCancellation()
         return try await withTaskCancellationHandler { try await work(cancellation) } onCancel: { cancellation.cancel() }
     }
+}
+
+/// Says what became of one call that was cancelled: the one that was started just after `Account.watch`.
+public struct Watch: Sendable {
+    fileprivate let raw: RawWatch
+
+    /// Read this once the cancelled call has ended, and before the next. True means that it counts as `unknown`, and
+    /// false as `refused`. The same call, made again after that, gives its result and costs no second guess.
+    public var mayBeCommitted: Bool { raw.mayBeCommitted() }
 }
 
 private final class Listener: RawListener {

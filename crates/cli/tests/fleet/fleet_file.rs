@@ -172,6 +172,10 @@ async fn a_new_cost_is_for_new_records_and_no_right_password_costs_a_guess_with_
     );
 
     let typed = |person| Password::new(&password(person));
+    // An account keeps its file. Were a reset's cost to rise in mid-call, a dearer rival could count as before it.
+    let held = BackupKey::new(hex::decode(key(0)).unwrap().try_into().unwrap());
+    let reset = mid_screen.reset_password(&held, typed(0)).await;
+    assert!(matches!(reset, Outcome::Changed), "{reset}");
     let key = BackupKey::new(hex::decode(key(2)).unwrap().try_into().unwrap());
     assert!(matches!(
         phone(&rig, &app, 2, Options::default())

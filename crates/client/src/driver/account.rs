@@ -36,50 +36,89 @@ pub struct Account {
     keep: Option<Keep>,
 }
 
-/// Tells whoever drops a call midway whether it was `refused` or `unknown`. It waits for no call.
+/// Tells whoever drops a call whether it was `refused` or `unknown`. It waits for no call.
+///
+/// Take one just before each call that may be dropped. It speaks of the latest call to have begun since, so a call that
+/// is dropped before it begins is not taken for the one before. A preparation or a status does not count as a call.
 #[derive(Clone, Debug, Default)]
-pub struct Watch(Arc<Mutex<Watched>>);
+pub struct Watch {
+    shared: Arc<Mutex<Watched>>,
+    /// How many calls had begun when it was taken.
+    earlier_calls: u64,
+}
 
-/// Of the latest call, those that only look aside.
 #[derive(Debug, Default)]
 struct Watched {
+    calls: u64,
+    /// Of the latest call.
     is_in_doubt: bool,
     took_effect: bool,
-    outcome_was_lost: bool,
-    receipt: Option<String>,
-    /// The same, with what the call has settled, and with no write marked as the latest.
-    receipt_if_lost: Option<String>,
+    /// Of any call.
+    has_doubts: bool,
+    lost: Lost,
+    /// The receipt in each case of `Lost`.
+    receipts: [Option<String>; 3],
+}
+
+/// What a cancel has come between, of which the session has yet to hear.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Lost {
+    #[default]
+    Nothing,
+    /// A call never began.
+    Request,
+    /// The app has not had the latest call's outcome.
+    Outcome,
 }
 
 impl Watch {
-    /// Whether the account's latest call has sent a proof or a write that no answer has settled. A preparation or a
-    /// status does not count as a call.
+    /// A watch on the same account, for the call that is about to be made.
+    #[must_use]
+    pub fn next_call(&self) -> Self {
+        Self {
+            shared: self.shared.clone(),
+            earlier_calls: self.lock().calls,
+        }
+    }
+
+    /// Whether the call has sent a proof or a write that no answer has settled. One that never began may have been
+    /// the repeat of any that is in doubt, and is then in doubt too.
     pub fn may_be_committed(&self) -> bool {
-        self.lock().is_in_doubt
+        let watched = self.lock();
+        match watched.calls > self.earlier_calls {
+            true => watched.is_in_doubt,
+            false => watched.has_doubts,
+        }
     }
 
     /// The same, for whoever may have lost the outcome of a call that had ended. That call then counts as `unknown`
     /// if it had an effect, and a repeat of it costs no guess.
     ///
-    /// The call that is meant may also be a later one, dropped before it began. So a repeat then succeeds only if its
-    /// record is still in force, and the receipt gives no write's result as the latest one's.
+    /// Several calls may have shared a watch. So a repeat then succeeds only if its record is still in force, and the
+    /// receipt gives no write's result as the latest one's.
     pub fn outcome_was_lost(&self) -> bool {
         let mut watched = self.lock();
-        watched.outcome_was_lost = true;
-        watched.is_in_doubt || watched.took_effect
+        let has_begun = watched.calls > self.earlier_calls;
+        watched.lost = (watched.lost).max(if has_begun {
+            Lost::Outcome
+        } else {
+            Lost::Request
+        });
+        if has_begun && watched.took_effect {
+            (watched.is_in_doubt, watched.has_doubts) = (true, true);
+        }
+        drop(watched);
+        self.may_be_committed()
     }
 
     /// As [`Account::receipt`].
     pub fn receipt(&self) -> Option<String> {
         let watched = self.lock();
-        match watched.outcome_was_lost {
-            true => watched.receipt_if_lost.clone(),
-            false => watched.receipt.clone(),
-        }
+        watched.receipts[watched.lost as usize].clone()
     }
 
     fn lock(&self) -> MutexGuard<'_, Watched> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.shared.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -101,11 +140,9 @@ impl Account {
     }
 
     pub fn watch(&mut self) -> Watch {
-        if self.watch.is_none() {
-            self.watch = Some(Watch::default());
-            self.set_watch(self.receipt().is_some(), false);
-        }
-        self.watch.get_or_insert_default().clone()
+        let watch = self.watch.get_or_insert_default().next_call();
+        self.show_doubts();
+        watch
     }
 
     /// Gives the handle that hears each key. From then on [`prepare`](Self::prepare) also gets the memory for
@@ -137,7 +174,7 @@ impl Account {
     /// begins then counts as `unknown`, and [`receipt`](Self::receipt) does not say that all is settled.
     pub fn restore_receipt(&mut self, receipt: &str) {
         self.session.restore_receipt(receipt);
-        self.set_watch(self.receipt().is_some(), false);
+        self.show_doubts();
     }
 
     /// Learns the outcome of the write that a receipt is for. It takes no password, and costs no guess.
@@ -153,7 +190,7 @@ impl Account {
     /// [`receipt`](Self::receipt) will then give an earlier write's result as that one's.
     pub fn intend_another_write(&mut self) {
         self.session.missed_a_request();
-        self.show_receipt();
+        self.show_doubts();
     }
 
     /// Takes newer credentials for the same account, and keeps what is known of tries in doubt.
@@ -278,10 +315,15 @@ impl Account {
 
     async fn run(&mut self, request: AppRequest) -> Option<Outcome> {
         self.only_looks = request.only_looks();
-        if let Some(watch) = &self.watch
-            && std::mem::take(&mut watch.lock().outcome_was_lost)
-        {
+        let lost = self.watch.as_ref().map_or(Lost::Nothing, |watch| {
+            let mut watched = watch.lock();
+            watched.calls += u64::from(!self.only_looks);
+            std::mem::take(&mut watched.lost)
+        });
+        if lost == Lost::Outcome {
             self.session.outcome_arrived(false);
+        }
+        if lost != Lost::Nothing {
             self.session.missed_a_request();
         }
         let (mut request, mut stretching) = (Some(request), None);
@@ -387,18 +429,20 @@ impl Account {
     }
 
     fn set_watch(&self, is_in_doubt: bool, took_effect: bool) {
-        if let Some(mut watched) = self.show_receipt()
+        if let Some(mut watched) = self.show_doubts()
             && !self.only_looks
         {
             (watched.is_in_doubt, watched.took_effect) = (is_in_doubt, took_effect);
         }
     }
 
-    /// Brings the watch's receipt up to date, and gives the watch still locked.
-    fn show_receipt(&self) -> Option<MutexGuard<'_, Watched>> {
+    /// Brings the watch up to date with the session, and gives it still locked.
+    fn show_doubts(&self) -> Option<MutexGuard<'_, Watched>> {
         let mut watched = self.watch.as_ref()?.lock();
-        watched.receipt = self.session.receipt();
-        watched.receipt_if_lost = self.session.receipt_if_lost();
+        let after_a_cancel = |arrived| self.session.receipt_after_a_cancel(arrived);
+        watched.receipts = [self.receipt(), after_a_cancel(true), after_a_cancel(false)];
+        watched.has_doubts =
+            self.session.has_doubts() || (watched.lost == Lost::Outcome && watched.is_in_doubt);
         Some(watched)
     }
 }

@@ -20,14 +20,12 @@ pub struct Attempt {
     pub last_finish: Option<SealedCall>,
     /// Of the record that its last `Finish` was for.
     pub version: Version,
-    /// The earliest that it may have replaced.
+    /// The earliest that it may have replaced, or been counted on.
     pub first_version: Option<Version>,
     /// Another write has left the phone since this one did, and may have replaced its record.
     pub is_followed: bool,
     /// The app has made another call since it left, and so may know that its record is gone.
     pub is_dated: bool,
-    /// It has ended as `wrong`, which the app may have heard.
-    pub was_wrong: bool,
 }
 
 pub enum Deed {
@@ -62,7 +60,6 @@ impl Attempt {
             first_version: None,
             is_followed: false,
             is_dated: false,
-            was_wrong: false,
         }
     }
 

@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::hostile::is_unknown;
+use crate::repeats::is_outdated;
 use crate::requests::key_of;
 use crate::vault::{KEY, PASSWORD, Vault, record};
 use crate::world::{HOME, at_home, credentials, fleet_file, ms};
@@ -310,13 +311,18 @@ async fn a_write_that_is_made_again_after_a_lost_outcome_does_not_claim_a_record
 
 const NEXT: &str = "pear-bush-52";
 
-/// `NEXT` was wrong, which the app may have heard or not, and another device has since made it right.
-async fn wrong_then_made_right() -> (Account, Arc<Mutex<Vault>>) {
+/// `NEXT` was wrong, and another device has since made it right. Each time a cancel came either too late for the app to
+/// hear that, or after it had, for a call that never began.
+async fn wrong_then_made_right(was_heard: bool) -> (Account, Arc<Mutex<Vault>>) {
     let (mut account, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
-    let watch = account.watch();
     for _ in 0..3 {
+        let mut watch = account.watch();
         assert_eq!(account.recover(Password::new(NEXT)).await.name(), "wrong");
-        assert!(watch.outcome_was_lost());
+        if was_heard {
+            watch = account.watch();
+            drop(account.recover(Password::new(NEXT)));
+        }
+        assert_eq!(watch.outcome_was_lost(), !was_heard);
     }
     let changed = record(NEXT, Stretching::CHEAP, KEY);
     network.vault.lock().unwrap().write(Some(changed));
@@ -325,20 +331,42 @@ async fn wrong_then_made_right() -> (Account, Arc<Mutex<Vault>>) {
 
 #[tokio::test(start_paused = true)]
 async fn a_wrong_try_that_is_made_again_after_a_lost_outcome_does_not_speak_for_a_later_record() {
-    let (mut account, vault) = wrong_then_made_right().await;
-    for _ in 0..3 {
+    let (mut account, vault) = wrong_then_made_right(false).await;
+    for is_lost in [true, true, false] {
+        let watch = account.watch();
         let outcome = account.recover(Password::new(NEXT)).await;
-        assert!(is_unknown(&outcome, Obstacle::Overtaken), "{outcome}");
+        assert!(is_outdated(&outcome), "{outcome}");
+        assert!(!is_lost || watch.outcome_was_lost());
     }
     assert_eq!(vault.lock().unwrap().shares().len(), 1);
+    assert_eq!(key_of(account.recover(Password::new(NEXT)).await), KEY);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue")]
-async fn a_password_that_has_become_right_since_a_lost_outcome_gets_the_key() {
-    let (mut account, _) = wrong_then_made_right().await;
+async fn a_password_that_has_become_right_since_a_cancel_gets_the_key() {
+    let (mut account, _) = wrong_then_made_right(true).await;
     let outcome = account.recover(Password::new(NEXT)).await;
-    assert_eq!(outcome.name(), "key", "known issue");
+    assert_eq!(outcome.name(), "key");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_never_began_is_in_doubt_while_it_may_have_been_a_repeat() {
+    let (mut account, _) = erasure_in_doubt().await;
+    assert_eq!(
+        account.recover(Password::new(NEXT)).await.name(),
+        "no_account"
+    );
+    let watch = account.watch();
+    assert!(watch.outcome_was_lost());
+    assert!(
+        watch.receipt().unwrap().starts_with("02"),
+        "it is still marked as the latest"
+    );
+
+    let (mut account, _) = wrong_then_made_right(false).await;
+    assert!(account.watch().outcome_was_lost());
+    assert_eq!(account.status().await.name(), "active");
+    assert!(account.watch().outcome_was_lost());
 }
 
 /// An account with an erasure in doubt, which has taken effect.

@@ -95,7 +95,10 @@ fn the_tenth_wrong_try_hears_wrong_though_another_box_said_again_and_the_next_op
     });
     assert!(matches!(
         world.recover("the tenth"),
-        Outcome::Wrong { guesses_left: 0 }
+        Outcome::Wrong {
+            guesses_left: 0,
+            ..
+        }
     ));
 }
 
@@ -295,16 +298,25 @@ fn the_same_password_typed_again_after_unknown_is_the_same_guess() {
     world.conduct = honest();
     assert!(matches!(
         world.recover("another"),
-        Outcome::Wrong { guesses_left: 8 }
+        Outcome::Wrong {
+            guesses_left: 8,
+            ..
+        }
     ));
     assert!(matches!(
         world.recover("typo"),
-        Outcome::Wrong { guesses_left: 8 }
+        Outcome::Wrong {
+            guesses_left: 8,
+            ..
+        }
     ));
     // It is settled now, so typing it once more is a new guess.
     assert!(matches!(
         world.recover("typo"),
-        Outcome::Wrong { guesses_left: 7 }
+        Outcome::Wrong {
+            guesses_left: 7,
+            ..
+        }
     ));
 }
 
@@ -506,7 +518,7 @@ fn whatever_a_gateway_does_the_outcome_is_true_and_a_typo_costs_one_guess() {
         let (counted, sent) = (world.vault.wrong.len(), world.vault.shares().len());
         match &outcome {
             Outcome::Key { key, .. } => assert!(is_right && *key.expose() == KEY),
-            Outcome::Wrong { guesses_left } => assert_eq!((*guesses_left, counted), (9, 1)),
+            Outcome::Wrong { guesses_left, .. } => assert_eq!((*guesses_left, counted), (9, 1)),
             Outcome::Refused { .. } | Outcome::Denied { .. } => assert_eq!(sent, 0, "seed {seed}"),
             Outcome::Unknown { .. } => {}
             other => panic!("seed {seed}: {other:?}"),

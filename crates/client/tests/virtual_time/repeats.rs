@@ -77,6 +77,16 @@ fn is_refused(outcome: &Outcome, expected: Obstacle) -> bool {
     matches!(outcome, Outcome::Refused { reason } if *reason == expected)
 }
 
+pub fn is_outdated(outcome: &Outcome) -> bool {
+    matches!(
+        outcome,
+        Outcome::Wrong {
+            is_outdated: true,
+            ..
+        }
+    )
+}
+
 #[test]
 fn a_write_that_is_repeated_with_new_credentials_or_at_a_new_cost_hears_its_result_for_nothing() {
     for (write, result) in WRITES {
@@ -271,7 +281,13 @@ fn a_typo_that_is_typed_again_hears_the_present_count() {
     (world.vault, world.conduct) = (other.vault, honest());
     let outcome = world.recover("first typo");
     assert!(
-        matches!(outcome, Outcome::Wrong { guesses_left: 1 }),
+        matches!(
+            outcome,
+            Outcome::Wrong {
+                guesses_left: 1,
+                is_outdated: false
+            }
+        ),
         "{outcome:?}"
     );
 }
@@ -286,6 +302,31 @@ fn a_typo_that_is_typed_again_at_a_new_cost_is_the_same_guess() {
     world.session.renew(credentials()).unwrap();
     assert_eq!(world.recover("typo").name(), "wrong");
     assert_eq!(world.vault.wrong.len(), 1);
+}
+
+#[test]
+fn a_repeat_does_not_call_a_password_wrong_that_has_become_right() {
+    for is_resent in [false, true] {
+        let mut world = World::usual();
+        let made_right = || Some(record(NEW, Stretching::CHEAP, KEY));
+        // It is counted on the first version. Another box may then have it sent again, under the second.
+        world.conduct = at_finish(move |vault, call, earlier| {
+            vault.serve(call);
+            (is_resent && earlier == 0).then(|| {
+                vault.write(made_right());
+                vault.say = Some(Answer::Again);
+                vault.serve(call).1
+            })
+        });
+        assert_eq!(world.recover(NEW).name(), "unknown");
+        if !is_resent {
+            world.vault.write(made_right());
+        }
+        world.conduct = honest();
+        assert!(is_outdated(&world.recover(NEW)));
+        assert_eq!(key_of(world.recover(NEW)), KEY);
+        assert_eq!(world.vault.wrong.len(), 1);
+    }
 }
 
 #[test]

@@ -42,7 +42,13 @@ fn the_loser_of_two_changes_of_password_hears_that_its_password_is_wrong_by_now(
     let rivals = record("medlar-row-9", Stretching::CHEAP, KEY);
     let mut world = with_rival(vec![None, Some(Some(rivals))]);
     let outcome = world.call(change_to(NEW));
-    assert!(matches!(outcome, Outcome::Wrong { guesses_left: 9 }));
+    assert!(matches!(
+        outcome,
+        Outcome::Wrong {
+            guesses_left: 9,
+            ..
+        }
+    ));
     deliver_everything(&mut world);
     assert_eq!((world.vault.version, world.vault.wrong.len()), (2, 1));
     assert_eq!(world.session.receipt(), None);
@@ -218,6 +224,12 @@ fn a_wrong_try_that_is_recalled_within_its_call_reports_the_count_that_it_left()
         Some(vault.serve(call).1)
     });
     let outcome = world.recover(NEW);
-    assert!(matches!(outcome, Outcome::Wrong { guesses_left: 9 }));
+    assert!(matches!(
+        outcome,
+        Outcome::Wrong {
+            guesses_left: 9,
+            ..
+        }
+    ));
     assert_eq!(world.vault.wrong.len(), 2);
 }

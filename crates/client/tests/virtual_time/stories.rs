@@ -366,7 +366,7 @@ impl Story {
     }
 
     fn check_count(&self, outcome: &Outcome, before: u8) {
-        if let Outcome::Key { guesses_left, .. } | Outcome::Wrong { guesses_left } = outcome {
+        if let Outcome::Key { guesses_left, .. } | Outcome::Wrong { guesses_left, .. } = outcome {
             let during = self.world.vault.guesses_left()..=before;
             self.check(during.contains(guesses_left), "a count is old");
         }
@@ -382,7 +382,16 @@ impl Story {
             (Outcome::Key { key, .. }, Wish::Recover(password)) => {
                 during.any(|it| it == Some((password, key.expose()[0])))
             }
-            (Outcome::Wrong { .. }, _) => shares.iter().any(|it| vault.wrong.contains(it)),
+            (
+                Outcome::Wrong { is_outdated, .. },
+                Wish::Recover(tried)
+                | Wish::Change(tried, _)
+                | Wish::Replace(tried, _)
+                | Wish::Erase(tried),
+            ) => {
+                let is_wrong = vault.locked || during.flatten().any(|it| it.0 != tried);
+                shares.iter().any(|it| vault.wrong.contains(it)) && (*is_outdated || is_wrong)
+            }
             // The app will go by this, so no other write of its own may have come after.
             (Outcome::Changed, Wish::Change(..) | Wish::Replace(..))
             | (Outcome::Erased, Wish::Erase(_)) => {

@@ -101,7 +101,13 @@ async fn only_the_text_of_the_tap_is_tried_and_at_the_cost_of_the_record() {
         let (mut account, network) = phone(Ways::Both, HEALTHY, record_cost);
         show_screen(&mut account, &[(Field::Current, PASSWORD, 5)]).await;
         let outcome = account.recover(Password::new("plum-tree-4")).await;
-        assert!(matches!(outcome, Outcome::Wrong { guesses_left: 9 }));
+        assert!(matches!(
+            outcome,
+            Outcome::Wrong {
+                guesses_left: 9,
+                ..
+            }
+        ));
         for typed in ["plum-tree-14", PASSWORD] {
             show_screen(&mut account, &[(Field::Current, typed, 5)]).await;
             assert_eq!(key_of(account.recover(Password::new(PASSWORD)).await), KEY);

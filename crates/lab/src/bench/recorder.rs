@@ -179,7 +179,7 @@ impl From<Outcome> for Answer {
                 key: Some(key),
                 ..Self::counted(Got::Key, guesses_left)
             },
-            Outcome::Wrong { guesses_left } => Self::counted(Got::Wrong, guesses_left),
+            Outcome::Wrong { guesses_left, .. } => Self::counted(Got::Wrong, guesses_left),
             Outcome::Active { guesses_left } => Self::counted(Got::Active, guesses_left),
             Outcome::Enrolled { guesses_left } => Self::counted(Got::Enrolled, guesses_left),
             Outcome::Exists => Got::Exists.into(),

@@ -30,9 +30,9 @@ impl State {
                         && let Some((answer, _)) = running.unconfirmed.take() =>
                 {
                     let attempt = running.attempt.as_mut()?;
-                    // The password may be right by now. The try stays in doubt, since a new one could be a second guess.
-                    if attempt.was_wrong && version > attempt.version {
-                        return Some(self.fail(Obstacle::Overtaken));
+                    if let Answer::Wrong { guesses_left } = answer {
+                        let is_outdated = attempt.first_version < Some(version);
+                        return self.was_wrong(guesses_left, is_outdated);
                     }
                     attempt.is_followed = attempt.may_be_replaced_at(version);
                     attempt.is_dated = false;
@@ -44,6 +44,15 @@ impl State {
                         && let Some(finish) = self.finish_to_repeat(&answer) =>
                 {
                     return self.send_finish(finish, COMMIT, None, turn);
+                }
+                // It was counted before this request began, and its password may have become the right one since.
+                Answer::Wrong { guesses_left: 1.. }
+                    if self.is_own(share)
+                        && let Some(running) = &mut self.running
+                        && running.standing == Standing::TakenUp =>
+                {
+                    running.unconfirmed = Some((answer, ResetId(turn.bytes())));
+                    return None;
                 }
                 Answer::Wrong { .. } | Answer::Changed if self.is_own(share) => {
                     return self.finished(None, answer, turn);
@@ -181,7 +190,6 @@ impl State {
             unsettled,
             is_followed,
             is_dated,
-            was_wrong,
             ..
         } = running.attempt.as_mut()?;
         match (deed, answer) {
@@ -199,14 +207,7 @@ impl State {
                 }
             }
             // The app may mean this as a new request, having seen that another device has undone the first.
-            (_, answer)
-                if *is_dated
-                    && match answer {
-                        Answer::Changed | Answer::Enrolled { .. } => true,
-                        Answer::Wrong { guesses_left } => *was_wrong && guesses_left > 0,
-                        _ => false,
-                    } =>
-            {
+            (_, answer @ (Answer::Changed | Answer::Enrolled { .. })) if *is_dated => {
                 running.unconfirmed = Some((answer, ResetId(turn.bytes())));
                 None
             }
@@ -237,16 +238,8 @@ impl State {
                 (running.attempt, running.finishes) = (Some(Attempt::new(rewrap)), 0);
                 None
             }
-            (Deed::Try { typed, .. }, Answer::Wrong { guesses_left }) => {
-                *was_wrong = true;
-                let share = typed.share();
-                // A reset that lost a race is done, though it made no version and its password is not in force.
-                for (intent, attempt) in &mut self.doubted {
-                    attempt.is_followed |= matches!(attempt.deed, Deed::Reset(_))
-                        && intent.leads_to(&running.operation.intent);
-                }
-                self.note_wrong(share);
-                self.settle(Outcome::Wrong { guesses_left })
+            (Deed::Try { .. }, Answer::Wrong { guesses_left }) => {
+                self.was_wrong(guesses_left, false)
             }
             (
                 Deed::Try {
@@ -328,6 +321,20 @@ impl State {
             (Deed::Reset(_), Answer::NoAccount) => attempt.last_finish.clone(),
             _ => None,
         }
+    }
+
+    fn was_wrong(&mut self, guesses_left: u8, is_outdated: bool) -> Option<Ending> {
+        let running = self.running.as_ref()?;
+        // A reset that lost a race is done, though it made no version and its password is not in force.
+        for (intent, attempt) in &mut self.doubted {
+            attempt.is_followed |= matches!(attempt.deed, Deed::Reset(_))
+                && intent.leads_to(&running.operation.intent);
+        }
+        self.note_wrong(running.attempt.as_ref()?.share()?);
+        self.settle(Outcome::Wrong {
+            guesses_left,
+            is_outdated,
+        })
     }
 
     /// The next right try names it, which gives it back to the fleet's allowance.

@@ -204,12 +204,13 @@ impl State {
             return None;
         }
         // The app now hears of it, so the same request is a new try, as after any `wrong`.
-        let mut settled = (self.doubted).extract_if(.., |(_, it)| it.share() == Some(share));
-        if let Some((intent, mut attempt)) = settled.next() {
-            attempt.was_wrong = true;
-            self.undo.attempt = Some((intent, attempt));
-        }
-        Some(Ending::With(Outcome::Wrong { guesses_left }))
+        self.undo.attempt = (self.doubted)
+            .extract_if(.., |(_, it)| it.share() == Some(share))
+            .next();
+        Some(Ending::With(Outcome::Wrong {
+            guesses_left,
+            is_outdated: false,
+        }))
     }
 
     /// A write of the receipt's has taken effect.

@@ -4,7 +4,7 @@ package hushvault
  * One account on one phone. Keep it for as long as the password screen is shown, and then close it.
  *
  * Calls may be made from any thread, the main one included, and run one after another. Each call with a password is
- * a guess, so disable the button while one runs. To stop a call, cancel its coroutine, and see [mayBeCommitted].
+ * a guess, so disable the button while one runs. To stop a call, cancel its coroutine, and see [watch].
  *
  * @param name what the app itself knows and remembers, never something that came with the credentials. Whoever can
  *   change the name under which an app enrolls gets ten more guesses at its password.
@@ -32,11 +32,8 @@ class Account(
         override fun keep(receipt: String) = onReceipt(receipt)
     })
 
-    /**
-     * Read this once a cancelled call has ended, and before the next. True means that it counts as [Outcome.Unknown],
-     * and false as [Outcome.Refused]. The same call, made again after that, gives its result and costs no second guess.
-     */
-    val mayBeCommitted: Boolean get() = session.mayBeCommitted()
+    /** Take one just before you launch each call that may be cancelled, outside its coroutine, which may never run. */
+    fun watch() = Watch(session.watch())
 
     /** Store this in place of the last receipt once you have acted on an outcome. It is null if all is settled. */
     val receipt: String? get() = session.receipt()
@@ -93,6 +90,15 @@ class Account(
         passwords.any(HALF_PAIR::containsMatchIn) -> Outcome.Invalid("the password is not valid Unicode; type it again")
         else -> checkNotNull(session.call(request, null))
     }
+}
+
+/** Says what became of one call that was cancelled: the one that was launched just after [Account.watch]. */
+class Watch internal constructor(private val raw: RawWatch) {
+    /**
+     * Read this once the cancelled call has ended, and before the next. True means that it counts as [Outcome.Unknown],
+     * and false as [Outcome.Refused]. The same call, made again after that, gives its result and costs no second guess.
+     */
+    val mayBeCommitted: Boolean get() = raw.mayBeCommitted()
 }
 
 /** A keyboard can produce half a surrogate pair midway. It has no form in UTF-8, and the bindings would throw. */
