@@ -45,6 +45,7 @@ export const ANSWER = {
   allowanceSpent: join(12),
   expired: join(13, 6),
   invalid: join(14, 3),
+  tooManyChanges: join(14, 5),
   otherKey: join(14, 6),
 };
 export const HINT = { working: 0, noMajority: 1, overload: 2, unreadable: 4, badPass: 5, expiredPass: 7 };

@@ -40,6 +40,17 @@ test("a change of password goes on as if it had begun after its rival", async ()
   assert.deepEqual([rekeyed.result, rekeyed.vault.keyUnder(NEW)], ["changed", NEW_KEY]);
 });
 
+test("a write that loses the last version to a rival is invalid, unless it made that version", async () => {
+  for (const hasWon of [false, true]) {
+    const { result } = await race((account) => account.replaceKey(OLD, NEW_KEY), (vault, earlier, heard) => {
+      if (earlier > 0) return ANSWER.tooManyChanges;
+      hasWon ? vault.serve(heard) : vault.store(OLD, KEY);
+      return ANSWER.again;
+    });
+    assert.equal(result, hasWon ? "changed" : "invalid");
+  }
+});
+
 test("a recovery goes on at the cost of its rival's record", async () => {
   const { result, vault } = await race(
     recover,

@@ -24,6 +24,9 @@ const DELETE: char = '\x7f';
 pub struct Terminal {
     device: File,
     usual: Termios,
+    /// Keys were waiting when it was opened. They may be stray, or the start of the password, so neither to keep
+    /// them nor to drop them is safe.
+    has_early_keys: bool,
 }
 
 impl Terminal {
@@ -46,7 +49,12 @@ impl Terminal {
         quiet.special_codes[SpecialCodeIndex::VMIN] = 1;
         quiet.special_codes[SpecialCodeIndex::VTIME] = 0;
         tcsetattr(&device, OptionalActions::Now, &quiet)?;
-        Ok(Self { device, usual })
+        let has_early_keys = rustix::io::ioctl_fionread(&device).is_ok_and(|keys| keys > 0);
+        Ok(Self {
+            device,
+            usual,
+            has_early_keys,
+        })
     }
 
     /// `typed` hears the whole text after each key.
@@ -54,11 +62,16 @@ impl Terminal {
         write!(self.device, "{question}: ")?;
         let password = read_line(&mut self.device, typed);
         writeln!(self.device)?;
-        password?.with_context(|| {
+        let password = password?.with_context(|| {
             self.restore();
             let _ = kill_process(getpid(), Signal::INT);
             "interrupted, so nothing was tried or stored"
-        })
+        })?;
+        ensure!(
+            !self.has_early_keys,
+            "keys were pressed before the prompt, so nothing was tried or stored; run this again, and wait for the prompt"
+        );
+        Ok(password)
     }
 
     fn restore(&self) {

@@ -19,10 +19,19 @@ struct Screen {
 
 impl Screen {
     fn run(rig: &Rig, command: &str) -> Self {
+        Self::run_after("", rig, command)
+    }
+
+    /// These keys are waiting when the program starts.
+    fn run_after(keys: &str, rig: &Rig, command: &str) -> Self {
         let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
-        let terminal = File::from(openpt(flags).unwrap());
+        let mut terminal = File::from(openpt(flags).unwrap());
         unlockpt(&terminal).unwrap();
-        let its_end = || ioctl_tiocgptpeer(&terminal, flags).unwrap();
+        let its_end = ioctl_tiocgptpeer(&terminal, flags).unwrap();
+        let its_end = || its_end.try_clone().unwrap();
+        // Their echo shows that they have arrived.
+        terminal.write_all(keys.as_bytes()).unwrap();
+        terminal.read_exact(&mut vec![0; keys.len()]).unwrap();
         let program = Command::new("setsid")
             .args(["--ctty", PROGRAM, command, "--account", account(0).as_str()])
             .args(["--deadline-ms", &PATIENCE.as_millis().to_string(), "--dir"])
@@ -104,4 +113,19 @@ async fn a_person_enrolls_changes_and_recovers_at_the_prompt_and_only_enter_cost
         rig.people().ask_one(crate::rig::status(0))["guesses_left"],
         10
     );
+}
+
+#[tokio::test]
+async fn keys_from_before_the_prompt_cost_no_guess() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..1);
+    for (before, after) in [("x", format!("{}\r", password(0))), ("ls\r", String::new())] {
+        let screen = Screen::run_after(before, &rig, "recover");
+        let (status, shown) = screen.answer("Password: ", &after).end();
+        assert!(
+            !status.success() && shown.contains("nothing was tried"),
+            "{shown}"
+        );
+    }
+    assert_eq!(rig.people().ask_one(status(0))["guesses_left"], 10);
 }

@@ -2,7 +2,7 @@
 
 use hushvault_client::machine::AppRequest;
 use hushvault_client::{BackupKey, Outcome, Stretching};
-use hushvault_protocol::wire::{Aim, Answer, NewRecord, Purpose};
+use hushvault_protocol::wire::{Aim, Answer, NewRecord, Objection, Purpose};
 
 use crate::hostile::{at_finish, deliver_everything};
 use crate::requests::{DEARER, change_to, key_of};
@@ -232,4 +232,26 @@ fn a_wrong_try_that_is_recalled_within_its_call_reports_the_count_that_it_left()
         }
     ));
     assert_eq!(world.vault.wrong.len(), 2);
+}
+
+#[test]
+fn a_write_that_loses_the_last_version_to_a_rival_is_invalid_unless_it_made_that_version() {
+    for (has_won, result) in [(false, "invalid"), (true, "changed")] {
+        let mut world = World::usual();
+        world.conduct = at_finish(move |vault, call, earlier| {
+            match (earlier, has_won) {
+                (0, true) => drop(vault.serve(call)),
+                (0, false) => vault.write(usual()),
+                _ => {}
+            }
+            vault.say = Some(match earlier {
+                0 => Answer::Again,
+                _ => Answer::Invalid(Objection::TooManyChanges),
+            });
+            Some(vault.serve(call).1)
+        });
+        let (password, key) = (typed(PASSWORD), BackupKey::new([6; 32]));
+        let outcome = world.call(AppRequest::ReplaceKey { password, key });
+        assert_eq!((outcome.name(), world.session.receipt()), (result, None));
+    }
 }
