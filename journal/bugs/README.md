@@ -54,6 +54,8 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [Two sites could have a call denied](two-sites-deny.md)
 - [A right password was wrong in the other client](unicode-versions-differ.md)
 - [The terminal altered passwords](terminal-alters-passwords.md)
+- [Keys from before the prompt became part of the password](keys-before-the-prompt.md)
+- [A write that lost the last version ended `unknown`](unknown-at-the-last-version.md)
 - [A right password heard `denied` after a repair](stale-denied.md)
 - [A reset that lost to a repair stayed `unknown`](reset-loses-to-a-repair.md)
 - [A retyped typo showed an old count](retyped-typo-shows-an-old-count.md)

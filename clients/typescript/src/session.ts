@@ -278,6 +278,13 @@ export class Session {
       // This speaks for one `Finish` alone. An earlier one, under another ticket, may have done more.
       if (deed.kind === "try" && answer.kind === "no_account" && attempt.inDoubt > 1)
         return this.#overtaken(attempt, run);
+      const isAtTheLimit = answer.kind === "invalid" && answer.objection === "too_many_changes";
+      if (deed.kind === "try" && isAtTheLimit && attempt.inDoubt > 1) {
+        // Every copy under this version has the same flaw, and a recall shows whether an earlier one did more.
+        const recalled = await this.#recall(attempt, run);
+        if (recalled) return recalled;
+        attempt.inDoubt = 1;
+      }
       const outcome = await this.#take(attempt, answer, run);
       if (outcome) return outcome;
       this.#tickets.drop();

@@ -273,6 +273,11 @@ impl State {
                     reason: flaw.to_string(),
                 })
             }
+            // Every copy under this version has the same flaw, and a recall shows whether an earlier one did more.
+            (Deed::Try { .. }, Answer::Invalid(Objection::TooManyChanges)) if *unsettled > 1 => {
+                (running.is_at_the_limit, self.ticket) = (true, None);
+                self.overtaken()
+            }
             // These two speak for this `Finish` alone. An earlier one, under another ticket, may have done more.
             (Deed::Try { .. }, Answer::NoAccount) if *unsettled > 1 => {
                 self.ticket = None;

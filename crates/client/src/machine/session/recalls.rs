@@ -5,7 +5,7 @@
 
 use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Share;
-use hushvault_protocol::wire::Purpose;
+use hushvault_protocol::wire::{Objection, Purpose};
 
 use super::{Asked, Ending, Running, State};
 use crate::machine::attempt::Attempt;
@@ -180,7 +180,11 @@ impl State {
         let running = self.running.as_mut()?;
         let attempt = running.attempt.as_mut()?;
         if std::mem::take(&mut running.is_stuck) && attempt.version >= highest {
-            return Some(self.fail(Obstacle::Overtaken));
+            let reason = Objection::TooManyChanges.to_string();
+            return match running.is_at_the_limit {
+                true => self.settle(Outcome::Invalid { reason }),
+                false => Some(self.fail(Obstacle::Overtaken)),
+            };
         }
         if attempt.version >= highest || attempt.share().is_none() {
             // If it takes effect from here on, it does so after every write that has.
