@@ -31,6 +31,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 
 - [A repeated write claimed a record that the phone had seen go](repeat-claims-a-record-that-is-gone.md)
 - [A receipt answered for another call](receipt-answers-for-another-call.md)
+- [A write that might yet arrive hid an earlier one from `resume`](not-yet-hides-a-change.md)
 - [A wrong pepper passed the check, and the right password was counted wrong](a-wrong-pepper-passes.md)
 - [An old fleet file lowered a record's cost](an-old-file-lowers-the-cost.md)
 - [A repeated change cost a guess in the Rust client](rust-repeated-change-costs-a-guess.md)
@@ -47,11 +48,13 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A cancelled `resume` had the app delete its receipt](cancel-drops-the-receipt.md)
 - [The watch kept an old receipt after `intend_another_write`](watch-keeps-an-old-receipt.md)
 - [A cancel spent the one warning that the password may have changed](cancel-spends-the-warning.md)
+- [A cancel that lost one result forgot the other doubts](cancel-forgets-the-doubts.md)
 - [`--after` passed one run's receipt on as the next one's](after-passes-a-receipt-on.md)
 - [TypeScript was late to say why it waited](typescript-tells-late.md)
 - [One account's cancel had the others' calls refused](cancel-closes-the-worker.md)
 - [In Node, a call that had ended closed the worker under another](gc-closes-the-worker.md)
 - [Two sites could have a call denied](two-sites-deny.md)
+- [One site could have a call denied at its deadline](one-site-denies.md)
 - [A right password was wrong in the other client](unicode-versions-differ.md)
 - [The terminal altered passwords](terminal-alters-passwords.md)
 - [Keys from before the prompt became part of the password](keys-before-the-prompt.md)
@@ -63,6 +66,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A call in a browser waited for ever for its worker](browser-call-hangs-on-its-worker.md)
 - [By HTTPS, a few silent gateways used up the deadline](silent-gateways-outlast-the-deadline.md)
 - [A refusal by datagram kept a phone from the gateways that have only HTTPS](datagram-refusal-ends-https.md)
+- [Acknowledgements by datagram kept a phone from HTTPS](acknowledgements-end-https.md)
 - [A phone that had been frozen no longer left a silent gateway](frozen-phone-keeps-a-dead-gateway.md)
 - [A gateway could keep a post in Node alive after it was given up](node-outlives-its-signal.md)
 - [On Node 26 no gateway was reached](node-26-reaches-no-gateway.md)

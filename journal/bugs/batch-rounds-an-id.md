@@ -1,6 +1,6 @@
 # `batch` rounded a huge `id`, and misread an overlong line
 
-**How it showed.** A request with an `id` of over 64 bits was run, and its answer had a rounded `id`. A line of over 64 KiB got an error about JSON, or was run if its start was a whole request, or got no answer if its start was blank.
+**How it showed.** A request with an `id` of over 64 bits was run, and its answer had a rounded `id`. A line of over 64 KiB got an error about JSON, or was run if its start was a whole request, or got no answer if its start was blank. An independent tester of the clients found those last two as well.
 
 **Cause.** The parser reads such a number as a float. Of a long line only the start was kept, and taken for the line.
 

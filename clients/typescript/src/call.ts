@@ -9,6 +9,9 @@ const TELL_AFTER_MS = 1500;
 
 const rank = (obstacle?: Obstacle) => Object.keys(OBSTACLES).indexOf(obstacle ?? "");
 
+/** The deadline has come, or the app has cancelled. */
+export class CallEnded extends Stop {}
+
 export class Call {
   readonly #platform: Platform;
   readonly #settings: Settings;
@@ -38,7 +41,7 @@ export class Call {
   }
 
   end(why: Obstacle): void {
-    this.#ended.abort(new Stop(why));
+    this.#ended.abort(new CallEnded(why));
   }
 
   liftDeadline(): void {

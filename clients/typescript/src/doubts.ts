@@ -103,10 +103,10 @@ export class Doubts {
 
   /** Its attempt stays, so that a repeat still hears what became of it. */
   strike(entry: Entry, tookEffect: boolean): void {
-    // What it has replaced, or has beaten to its version, no longer matters. But a reset may have been sent once more
+    // What it has replaced, or has beaten to its version, no longer matters. But it may have been sent once more
     // under the version that it made, which a later write can still replace.
     const isReset = entry.kind === "reset";
-    const later = isReset ? this.#entries.slice(this.#entries.indexOf(entry) + 1) : [];
+    const later = this.#entries.slice(this.#entries.indexOf(entry) + 1);
     const isOver = (other: Entry) =>
       other === entry || (tookEffect && other.version <= entry.version && !later.includes(other));
     this.#entries = this.#entries.filter((other) => !isOver(other));

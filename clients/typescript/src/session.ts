@@ -4,7 +4,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { Attempt, fromTrueFleet, type Sealed, type Try } from "./attempt.js";
-import type { Call } from "./call.js";
+import { CallEnded, type Call } from "./call.js";
 import { Courier } from "./courier.js";
 import { Doubts, type Intent } from "./doubts.js";
 import type { Settings } from "./options.js";
@@ -129,16 +129,20 @@ export class Session {
     this.#doubts.adopt(entries);
     // A receipt without the latest write cannot show that it had no effect. It may have been an enrollment.
     const staysInDoubt = !this.#doubts.hasLatest;
+    /** The version whose password still holds, once a write has been found that may yet arrive. */
+    let notYetAt: number | undefined;
     try {
       for (const entry of this.#doubts.entries.reverse()) {
         const fate = await this.#tickets.recall(entry, this.#credentials, call);
-        if (fate.kind === "unseen" && fate.version <= entry.version) {
-          this.#doubts.resumedAt = fate.version;
-          throw new Stop("not_yet");
+        // Behind a live write, a dead one may be what the app asks about. It stays, so the next try is refused.
+        const mayBeMeant = notYetAt !== undefined && staysInDoubt;
+        if (fate.kind === "unseen" && (mayBeMeant || fate.version <= entry.version)) {
+          notYetAt = Math.min(notYetAt ?? Infinity, entry.version, fate.version);
+          continue;
         }
         this.#strike(entry, fate.kind);
         if (fate.kind === "changed" && !entry.isLatest)
-          return toFailure(new Stop("earlier_change"), staysInDoubt);
+          return toFailure(new Stop("earlier_change"), staysInDoubt || notYetAt !== undefined);
         if (fate.kind === "changed")
           return this.#wrote({ result: entry.kind === "erase" ? "erased" : "changed" });
         if (fate.kind === "wrong" && entry.isLatest) {
@@ -146,7 +150,9 @@ export class Session {
           return { result: "wrong", guessesLeft: fate.guessesLeft };
         }
       }
-      return toFailure(this.#warning(), staysInDoubt);
+      if (notYetAt === undefined) return toFailure(this.#warning(), staysInDoubt);
+      this.#doubts.resumedAt = notYetAt;
+      throw new Stop("not_yet");
     } catch (error) {
       return this.#failed(error, true);
     }
@@ -518,7 +524,8 @@ function toFailure(error: unknown, inDoubt = false): Failure {
     if (!inDoubt || why.result === "locked") return why;
     return toFailure(new Stop(why.result === "denied" ? "credentials" : "overtaken"), true);
   }
-  if (["bad_pass", "credentials", "other_pepper"].includes(why) && !inDoubt)
+  // It takes several sites to deny a call, even at its deadline.
+  if (["bad_pass", "credentials", "other_pepper"].includes(why) && !inDoubt && !(error instanceof CallEnded))
     return { result: "denied", reason: OBSTACLES[why] };
   return { result: inDoubt ? "unknown" : "refused", obstacle: why, reason: OBSTACLES[why] };
 }

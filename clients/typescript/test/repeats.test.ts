@@ -250,7 +250,9 @@ test("news of a reset leaves a change of the version that it made in doubt", asy
   await sendAResetUnderTheVersionThatItMade(phone);
   await phone.doubt((account) => account.changePassword(NEW, "medlar-row-9"), "hold");
   phone.restart();
-  assert.equal(await phone.ask((account) => account.resume(phone.receipt!)), "unknown not_yet");
+  // A resumption that got through would bring the news itself.
+  const resume: Request = (account) => account.resume(phone.receipt!);
+  assert.match(await phone.ask(resume, () => "silence"), /^unknown/);
   const recover: Request = (account) => account.recover(NEW);
   assert.equal(await phone.ask(recover), "refused earlier_change");
   phone.held.forEach(phone.vault.serve);
@@ -399,6 +401,40 @@ test("a new key that arrives after not_yet is not taken for another device's", a
   assert.equal(await phone.ask((account) => account.resume(phone.receipt!)), "unknown not_yet");
   assert.equal(await phone.ask(replace, phone.atTheWorstMoment), "refused earlier_change");
   assert.equal(await phone.ask((account) => account.recover(OLD)), "key 10");
+});
+
+/** A reset is held back, and the app then repeats an earlier write without a network. A new process resumes. */
+async function resumeBehindALiveReset(phone: Phone, repeated?: Request): Promise<string> {
+  await phone.doubt((account) => account.resetPassword(KEY, "medlar-row-9"), "hold", isFinish);
+  if (repeated) assert.match(await phone.ask(repeated, () => "silence"), /^unknown/);
+  return resumeAnew(phone);
+}
+
+async function resumeAnew(phone: Phone): Promise<string> {
+  phone.restart();
+  const said = await phone.ask((account) => account.resume(phone.receipt!));
+  phone.receipt = phone.account.receipt;
+  return said;
+}
+
+test("a write that may yet arrive does not hide an earlier one that has", async () => {
+  for (const [request] of WRITES.slice(0, 2)) {
+    for (const repeated of [undefined, request]) {
+      const phone = new Phone();
+      await phone.doubt(request, "lose");
+      assert.equal(await resumeBehindALiveReset(phone, repeated), "unknown earlier_change");
+      assert.equal(await resumeAnew(phone), "unknown not_yet");
+    }
+  }
+});
+
+test("a write that may yet arrive does not vouch for the password of an earlier one that is dead", async () => {
+  const phone = new Phone();
+  await phone.doubt(change, "hold");
+  phone.vault.store("oak-leaf-74", KEY);
+  assert.equal(await resumeBehindALiveReset(phone, change), "unknown not_yet");
+  assert.equal(await resumeAnew(phone), "unknown not_yet");
+  assert.deepEqual([await phone.ask(change), phone.vault.guessesLeft], ["refused overtaken", 10]);
 });
 
 test("a damaged receipt is invalid", async () => {

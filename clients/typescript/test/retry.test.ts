@@ -253,3 +253,10 @@ test("a link that is truly slow is still served", async () => {
     assert.deepEqual([(await recover(fleet)).result, fleet.now], ["wrong", 2 * ms]);
   }
 });
+
+test("one site cannot have a call denied while the others are silent", async () => {
+  for (const hint of [HINT.badPass, HINT.expiredPass]) {
+    const fleet = new FakeFleet([() => hint, () => "silence", () => "silence"]);
+    assert.equal((await fleet.run(fleet.account().status())).result, "refused");
+  }
+});

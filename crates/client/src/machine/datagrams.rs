@@ -23,6 +23,8 @@ pub struct Datagrams {
     reach_all: bool,
     sockets: Vec<Socket>,
     path: Path,
+    /// Answers are longer than acknowledgements, and a network may drop only them.
+    answers_pass: Option<bool>,
     /// When the oldest datagram left that no reply and no hedge has followed.
     unanswered_since: Option<Duration>,
     /// A call is itself sent as a hedge only once. Later hedges are probes.
@@ -75,6 +77,7 @@ impl Datagrams {
             must_locate,
             sockets,
             path: Path::Unknown,
+            answers_pass: None,
             unanswered_since: None,
             has_hedged: false,
             followed_a_probe: false,
@@ -85,7 +88,9 @@ impl Datagrams {
 
     /// Whether there is no need for HTTPS.
     pub fn suffice(&self) -> bool {
-        self.path == Path::Open && (self.reach_all || !self.tour.has_been_round())
+        self.path == Path::Open
+            && self.answers_pass != Some(false)
+            && (self.reach_all || !self.tour.has_been_round())
     }
 
     pub fn move_on(&mut self) {
@@ -183,6 +188,9 @@ impl Datagrams {
         if self.path == Path::Unknown || heard != Heard::Ready {
             self.path = Path::Open;
         }
+        if heard == Heard::Answer {
+            self.answers_pass = Some(true);
+        }
         if let Some(asked_at) = socket.asked_at.filter(|_| call.times_the_link(heard)) {
             self.tour
                 .measured(gateway, turn.now.saturating_sub(asked_at));
@@ -247,6 +255,9 @@ impl Datagrams {
     fn stall(&mut self, turn: &mut Turn) {
         if !self.visit.call_arrived {
             self.path = Path::LosesCalls;
+        } else if self.tour.stalls() > 0 {
+            // Once an answer has come, it is the fleet that is slow, and handshakes would only burden it.
+            self.answers_pass.get_or_insert(false);
         }
         self.set_back(Setback::Stalled, turn);
     }

@@ -89,15 +89,14 @@ impl Receipt {
         alive.map(|entry| entry.earliest = version).is_some()
     }
 
-    /// That write has taken effect, so none that was made against its version or an earlier one matters any more.
+    /// That write has taken effect, so no earlier one that was made against its version or a lower one matters any more.
     ///
-    /// But a reset may have been sent once more under the version that it made, which a later write can still replace.
+    /// But it may have been sent once more under the version that it made, which a later write can still replace.
     pub fn remove_done(&mut self, share: Share) -> Option<Entry> {
         let at = self.0.iter().position(|entry| entry.share == share)?;
-        let done = self.0[at];
-        let later = (done.kind == Kind::Reset).then(|| self.0.split_off(at + 1));
+        let (done, later) = (self.0[at], self.0.split_off(at + 1));
         self.0.retain(|entry| entry.version > done.version);
-        self.0.extend(later.unwrap_or_default());
+        self.0.extend(later);
         Some(done)
     }
 

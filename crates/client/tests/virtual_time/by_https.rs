@@ -136,3 +136,21 @@ fn gateways_that_fail_by_datagram_do_not_keep_a_phone_from_those_that_have_only_
         assert!(world.wait_for_key() < Duration::MAX, "{mood:?}");
     }
 }
+
+#[test]
+fn acknowledgements_by_datagram_do_not_keep_a_phone_from_https_if_no_answer_follows() {
+    for link in [NONE, GOOD, POOR] {
+        for seed in 0..10 {
+            let udp = Udp::SmallRepliesOnly;
+            let mut world = World::new(
+                seed,
+                Link {
+                    udp,
+                    ..link.clone()
+                },
+                at_home(),
+            );
+            assert!(world.wait_for_key() < Duration::MAX, "{seed}");
+        }
+    }
+}

@@ -13,7 +13,8 @@ use rand::{RngExt, SeedableRng};
 use crate::requests::{DEARER, change_to, enroll, key_of};
 use crate::vault::{KEY, PASSWORD, Vault, WRONG, denied, record, unsealer};
 use crate::world::{
-    Conduct, GOOD, Mood, World, at_home, credentials, fleet_file, honest, is_finish, ms, typed,
+    Conduct, GOOD, HOME, Mood, World, at_home, credentials, fleet_file, honest, is_finish, ms,
+    typed,
 };
 
 const HINTS: [(Hint, Obstacle); 8] = [
@@ -198,6 +199,18 @@ fn the_nearest_gateway_is_no_third_site_to_deny_a_call() {
             let result = if honest_from < 5 { "key" } else { "denied" };
             assert_eq!(world.recover(PASSWORD).name(), result);
         }
+    }
+}
+
+#[test]
+fn one_site_cannot_have_a_call_denied_while_the_others_are_silent() {
+    for hint in [Hint::BadPass, Hint::ExpiredPass] {
+        let mut world = World::usual();
+        world.mood = Box::new(move |gateway, _| match gateway.site == HOME {
+            true => Mood::Says(hint),
+            false => Mood::Paused,
+        });
+        assert_eq!(world.recover(PASSWORD).name(), "refused");
     }
 }
 

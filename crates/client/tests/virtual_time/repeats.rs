@@ -545,7 +545,11 @@ fn news_of_a_reset_leaves_a_change_of_the_version_that_it_made_in_doubt() {
     let mut world = World::usual();
     send_a_reset_under_the_version_that_it_made(&mut world);
     let (current, new) = (typed(NEW), typed("medlar-row-9"));
-    let held = resume_too_early(&mut world, AppRequest::ChangePassword { current, new });
+    let held = hold_back_and_restart(&mut world, AppRequest::ChangePassword { current, new });
+    // A resumption that got through would bring the news itself.
+    world.conduct = Box::new(|_, _| Vec::new());
+    assert_eq!(resume(&mut world).name(), "unknown");
+    world.conduct = honest();
     assert!(is_refused(&world.recover(NEW), Obstacle::EarlierChange));
     assert!(world.session.receipt().is_some());
     world.vault.serve(&held);
@@ -571,8 +575,8 @@ fn a_reset_that_was_sent_again_under_the_version_that_it_made_is_recalled_too() 
     }
 }
 
-/// A gateway keeps the write, and a new process hears that it has not taken effect. Gives the call that is kept.
-fn resume_too_early(world: &mut World, request: AppRequest) -> Vec<u8> {
+/// A gateway keeps the write. Gives the call that is kept.
+fn hold_back_and_restart(world: &mut World, request: AppRequest) -> Vec<u8> {
     world.conduct = at_finish(|vault, call, _| {
         let recovers = matches!(vault.try_in(call)??.aim, Aim::Recover | Aim::RecoverAgain);
         recovers.then(|| vault.serve(call).1)
@@ -581,6 +585,12 @@ fn resume_too_early(world: &mut World, request: AppRequest) -> Vec<u8> {
     let held = world.seen.calls.last().unwrap().clone();
     world.conduct = honest();
     world.restart(Stretching::CHEAP);
+    held
+}
+
+/// The same, and the new process hears that it has not taken effect.
+fn resume_too_early(world: &mut World, request: AppRequest) -> Vec<u8> {
+    let held = hold_back_and_restart(world, request);
     assert!(is_unknown(&resume(world), Obstacle::NotYet));
     held
 }
@@ -615,6 +625,60 @@ fn a_refusal_that_never_reached_the_app_is_given_again() {
         assert_eq!(world.call(replace()).name(), "refused");
         assert!(world.vault.wrong.is_empty());
     }
+}
+
+/// A reset is held back, and the app then repeats an earlier write without a network. A new process resumes.
+fn resume_behind_a_live_reset(world: &mut World, repeated: Option<AppRequest>) -> Outcome {
+    world.conduct = at_finish(|_, _, _| None);
+    assert_eq!(world.call(reset_to("medlar-row-9")).name(), "unknown");
+    world.conduct = Box::new(|_, _| Vec::new());
+    if let Some(repeated) = repeated {
+        assert_eq!(world.call(repeated).name(), "unknown");
+    }
+    world.conduct = honest();
+    world.restart(Stretching::CHEAP);
+    resume(world)
+}
+
+#[test]
+fn a_write_that_may_yet_arrive_does_not_hide_an_earlier_one_that_has() {
+    for write in [change as Write, replace] {
+        for is_repeated in [false, true] {
+            let mut world = World::usual();
+            lose_the_answer(&mut world, write());
+            let outcome = resume_behind_a_live_reset(&mut world, is_repeated.then(write));
+            assert!(is_unknown(&outcome, Obstacle::EarlierChange), "{outcome}");
+            world.seen.receipt = world.session.receipt();
+            assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
+        }
+    }
+}
+
+#[test]
+fn a_write_that_may_yet_arrive_does_not_vouch_for_the_password_of_an_earlier_one_that_is_dead() {
+    let mut world = World::usual();
+    let _ = hold_back_a_change(&mut world);
+    let rivals = record("oak-leaf-74", Stretching::CHEAP, KEY);
+    world.vault.write(Some(rivals));
+    let outcome = resume_behind_a_live_reset(&mut world, Some(change()));
+    assert!(is_unknown(&outcome, Obstacle::NotYet), "{outcome}");
+    world.seen.receipt = world.session.receipt();
+    world.restart(Stretching::CHEAP);
+    assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
+    assert!(is_refused(&world.call(change()), Obstacle::Overtaken));
+    assert!(world.vault.wrong.is_empty());
+}
+
+#[test]
+fn a_write_whose_outcome_never_reached_the_app_leaves_the_other_doubts_as_they_were() {
+    let mut world = World::usual();
+    world.conduct = at_finish(|vault, call, _| Some(vault.serve(call)).and(None));
+    assert_eq!(world.recover("typo").name(), "unknown");
+    world.conduct = honest();
+    assert_eq!(world.call(replace()).name(), "changed");
+    world.session.outcome_arrived(false);
+    assert_eq!(world.recover("typo").name(), "wrong");
+    assert_eq!(world.vault.wrong.len(), 1);
 }
 
 /// An app that heard `overtaken` would keep the old key.

@@ -48,6 +48,8 @@ pub enum Udp {
     /// A firewall says that nothing listens.
     Rejected,
     SmallOnly,
+    /// Acknowledgements come back, and answers do not.
+    SmallRepliesOnly,
 }
 
 pub const NONE: Link = Link {
@@ -620,6 +622,11 @@ impl World {
         let mood = (self.mood)(gateway, self.now);
         self.seen.replies += 1;
         let takes = match way {
+            Way::Datagram(_)
+                if self.link.udp == Udp::SmallRepliesOnly && matches!(reply, Reply::Answer(_)) =>
+            {
+                return;
+            }
             Way::Datagram(_) if mood == Mood::Slow && self.random.random_bool(0.15) => return,
             Way::Datagram(_) if self.link.loses_replies_too && self.is_lost(self.now) => return,
             Way::Datagram(gateway) => self.one_way(gateway),

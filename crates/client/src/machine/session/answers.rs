@@ -377,8 +377,9 @@ impl State {
     /// An old attempt, taken up again, would hear what it did to the old record and not to the new one.
     fn forget_the_record(&mut self) {
         (self.ticket, self.record_cost) = (None, self.fleet.file().stretching);
-        self.doubted.clear();
-        (self.receipt, self.resumed_at) = (Receipt::default(), None);
+        self.undo.attempts.append(&mut self.doubted);
+        self.undo.resumed_at = self.resumed_at.take().or(self.undo.resumed_at);
+        self.receipt = Receipt::default();
         self.wrong.clear();
     }
 
@@ -390,7 +391,9 @@ impl State {
             }
             // A right password that only recovers leaves nothing to learn, and must not linger.
             if !matches!(outcome, Outcome::Key { .. }) {
-                self.undo.attempt = Some((running.operation.intent.clone(), attempt));
+                self.undo
+                    .attempts
+                    .push((running.operation.intent.clone(), attempt));
             }
         }
         Some(Ending::With(outcome))

@@ -68,7 +68,10 @@ impl State {
         let own = running.share_in_doubt();
         let earlier = self.receipt.newest_first().find(|entry| {
             let is_own = own.is_some_and(|(share, _)| share == entry.share);
-            running.operation.goal == Goal::Resume || !is_own && self.may_outdate(running, entry)
+            match running.operation.goal {
+                Goal::Resume => running.not_yet.iter().all(|(it, _)| *it != entry.share),
+                _ => !is_own && self.may_outdate(running, entry),
+            }
         });
         let is_unsure = earlier.is_some() || self.is_past_resuming(running);
         let own = own.filter(|(_, version)| match running.standing {
@@ -133,6 +136,10 @@ impl State {
     /// With nothing left to recall, a request stops if its password may be wrong by now.
     pub(super) fn refuse_if_overtaken(&mut self) -> Option<Ending> {
         let (running, reason) = (self.running.as_ref()?, Obstacle::Overtaken);
+        if let Some(at) = running.not_yet.iter().map(|(_, version)| *version).min() {
+            self.resumed_at = Some(at);
+            return Some(self.fail(Obstacle::NotYet));
+        }
         let is_over = running.standing == Standing::Dead || running.operation.goal == Goal::Resume;
         let is_stale = self.is_past_resuming(running);
         if is_over || is_stale {
@@ -145,9 +152,11 @@ impl State {
     }
 
     /// A receipt without the latest write cannot show that it had no effect. It may have been an enrollment.
+    /// Nor can one with a write that may yet arrive.
     fn refuse(&mut self, reason: Obstacle) -> Option<Ending> {
         let running = self.running.as_ref()?;
-        match running.operation.goal == Goal::Resume && !running.knows_latest {
+        let is_settled = running.knows_latest && running.not_yet.is_empty();
+        match running.operation.goal == Goal::Resume && !is_settled {
             true => Some(self.fail(reason)),
             false => self.settle(Outcome::Refused { reason }),
         }
@@ -169,11 +178,14 @@ impl State {
         self.ticket
             .take_if(|held| held.record.is_some_and(|record| record.version < highest));
         if !self.is_own(share) {
-            if self.receipt.keep_if_alive(share, highest)
-                && self.running.as_ref()?.operation.goal == Goal::Resume
+            let running = self.running.as_mut()?;
+            let entry = self.receipt.newest_first().find(|it| it.share == share)?;
+            // Behind a live write, a dead one may be what the app asks about. It stays, so the next try is refused.
+            let may_be_meant = !running.not_yet.is_empty() && !running.knows_latest;
+            if (may_be_meant || self.receipt.keep_if_alive(share, highest))
+                && running.operation.goal == Goal::Resume
             {
-                self.resumed_at = Some(highest);
-                return Some(self.fail(Obstacle::NotYet));
+                running.not_yet.push((share, entry.version.min(highest)));
             }
             return None;
         }
@@ -208,9 +220,8 @@ impl State {
             return None;
         }
         // The app now hears of it, so the same request is a new try, as after any `wrong`.
-        self.undo.attempt = (self.doubted)
-            .extract_if(.., |(_, it)| it.share() == Some(share))
-            .next();
+        let settled = (self.doubted).extract_if(.., |(_, it)| it.share() == Some(share));
+        self.undo.attempts.extend(settled);
         Some(Ending::With(Outcome::Wrong {
             guesses_left,
             is_outdated: false,

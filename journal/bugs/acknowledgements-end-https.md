@@ -1,0 +1,11 @@
+# Acknowledgements by datagram kept a phone from HTTPS
+
+**How it showed.** An independent tester of the promises found it, on a network that dropped incoming datagrams of over 300 bytes. The fleet was well, and 4 of 10 right passwords got no key in 10 s.
+
+**Cause.** A gateway's acknowledgement is short, and passed for proof that datagrams do. Each one closed the HTTPS connections.
+
+**Fix.** If a call stalls for the second time, at a gateway that has acknowledged it, and no answer has ever come by datagram, HTTPS runs too until one does.
+
+**Cost.** A phone makes handshakes if its very first call is that slow. One that has had an answer by datagram still blames the fleet, so a network that begins to drop answers in mid-screen can still outlast its calls. A new `Account` starts afresh.
+
+**Test.** `acknowledgements_by_datagram_do_not_keep_a_phone_from_https_if_no_answer_follows` in `crates/client/tests/virtual_time/by_https.rs`.
