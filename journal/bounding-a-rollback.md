@@ -15,13 +15,14 @@ the floor, or says that the marks are lost. A chip that has lost its marks accep
 
 1. A leader appends an empty entry every 10 s by its monotonic clock, and Raft begins each term with one. So the empty entries are a clock.
 2. The journal counts, for each log, the empty entries that it has written above the floor. It acknowledges nothing while a count is over 148.
-3. These each count as more than 148: an amendment, an empty entry after an amendment that may be uncommitted, a snapshot, a copy that is opened, and an era's first entry.
+3. These each count as more than 148: an amendment, an empty entry after an amendment that may be uncommitted, a log's first snapshot in a start or an era, a copy that is opened, and an era's first entry.
+   Any other snapshot counts as the empty entries that it skips, [since a later fix](bugs/forced-snapshots-wear-a-tpm.md#why-the-bound-is-as-it-was).
 4. At a count from 138 to 143, drawn at each start, an advance begins in the background.
 
 ## Why it is enough
 
 A reopening needs 23 chips to accept its copy. Take the last committed entry of a log. One of the 23 acknowledged it, so the copy is at or
-above that chip's floor. Each entry above the floor was written by the incarnation that acknowledged, since an incarnation begins with a snapshot
+above that chip's floor. Each entry above the floor was written, or skipped, by the incarnation that acknowledged, since an incarnation begins with a snapshot
 or a copy, and rule 3 then raises the floor. So each was counted. What was served after the copy therefore holds at most 148 empty entries, which part it into
 149 stretches of at most 10 s: **24 minutes 50 seconds.** And it holds no amendment: a majority has a floor at or above the amendment,
 in the term that committed it, and by Raft's rule for elections every such copy has the amendment.
@@ -65,4 +66,4 @@ Only the chosen one was built. The others were weighed by argument.
 ## What it costs
 
 During an amendment every try waits for a few TPM writes, and all TPMs write at once, as they do at a reopening. A power cut then relies on their counters surviving a torn
-write, which the TPM's specification demands and we cannot test. A box that needs snapshots again and again makes a write for each.
+write, which the TPM's specification demands and we cannot test. [Long cuts, again and again,](bugs/long-cuts-wear-a-tpm.md) take more writes.

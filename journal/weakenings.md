@@ -42,7 +42,7 @@ Each must end in one of three ways: mended; no breach, or beyond any fix, by an 
 | [sealed calls](sealed-calls-reviewed.md) | Churn and bandwidth at a box's port, replays in a flood, aiming at one box, and the backup key as a credential. | Replays are W18. The others are no breach. | [the argument](weakenings-argued.md#what-the-review-of-sealed-calls-left) |
 | [the TPM's bound](tpm-bound-reviewed.md) | A history can fork within an era. | mended | [the fork within an era](bugs/fork-within-an-era.md) |
 | [the TPM's bound](tpm-bound-reviewed.md) | Frames that are fed slowly can stop an idle log's clock. | No breach: every command is still counted, so that time has nothing to undo. | [the entry](tpm-bound-reviewed.md#found) |
-| [the TPM's bound](tpm-bound-reviewed.md) | A link that keeps forcing snapshots wears a TPM. | An open bug. | [the bug](bugs/forced-snapshots-wear-a-tpm.md) |
+| [the TPM's bound](tpm-bound-reviewed.md) | A link that keeps forcing snapshots wears a TPM. | Mended for short cuts. [Long ones](bugs/long-cuts-wear-a-tpm.md) are an open bug. | [the bug](bugs/forced-snapshots-wear-a-tpm.md) |
 
 **Review.** An independent review checked the arguments of W7 to W9, W11, W12, W15, W16, W19 and W20 by reading them and the code or tests that they name, and also the rows above on one peer's clock and on sealed calls. Of the other rows in that table it read only the words.
 It added the exception for stand-ins to W9. It added to W20 that the floor lags further in a quiet fleet, and that a host needs no stolen key to raise it if the issuer dates tokens ahead. W12 is a gap in the evidence, and no argument closes it.

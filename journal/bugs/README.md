@@ -83,7 +83,8 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [One start without `chip.marks` destroyed a vault on TPMs](one-start-without-marks-loses-all.md)
 - [A TPM's "not now" halted its box](tpm-busy-halts-the-fleet.md)
 - [The last write wore a TPM out in nine and a half years](tpm-wears-out-early.md)
-- [Snapshots wear a TPM out early](forced-snapshots-wear-a-tpm.md) \*
+- [Snapshots wore a TPM out early](forced-snapshots-wear-a-tpm.md)
+- [Long cuts wear a TPM out early](long-cuts-wear-a-tpm.md) \*
 - [A keeper's idle session would have stopped its box](keepers-session-idles.md)
 - [A record of an abandoned fork opened, if the fork began within an era](fork-within-an-era.md)
 - [One restored machine gave ten more guesses](one-restored-machine.md)

@@ -84,3 +84,83 @@ impl World {
         floors[self.plan.majority() - 1]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hushvault_kernel::Tuning;
+
+    use super::*;
+    use crate::Options;
+    use crate::agenda::seconds;
+    use crate::tests::FIVE;
+
+    /// The logs' clocks run ten times too fast here.
+    const MINUTE: Duration = seconds(6);
+    const RECOVERY: Duration = seconds(3);
+
+    /// A fleet on TPMs, whose leaders keep so little that a short cut takes a snapshot.
+    fn forgetful() -> World {
+        let mut world = World::with_plan(0, Options { tpm: true, ..FIVE }, |plan| {
+            plan.tuning = Tuning {
+                segment_bytes: 300,
+                memory_log_bytes: 100,
+                rollback: 25 * MINUTE,
+                ..Tuning::default()
+            };
+            (plan.latency, plan.disk_latency) = (millis(10), millis(4));
+            (plan.faults_before_opening, plan.probe_at) = (false, None);
+        });
+        world.open_first().unwrap();
+        world.run_for(RECOVERY).unwrap();
+        world
+    }
+
+    /// Cuts these boxes off, one in each `period`. Returns the advances that box 0 would make in ten years of that.
+    fn cut_off(world: &mut World, boxes: &[usize], period: Duration) -> u128 {
+        let snapshots = |world: &World| {
+            world
+                .totals
+                .notices
+                .get("snapshot")
+                .map_or(0, |it| it.times)
+        };
+        let (before, mut floors) = (snapshots(world), vec![world.machines[0].hardware.floor()]);
+        for one in boxes {
+            let ways = world.ways_around(&[*one]);
+            world.network.cut(&ways);
+            world.run_for(period - RECOVERY).unwrap();
+            world.heal(&ways);
+            for _ in 0..RECOVERY.as_millis() {
+                world.run_for(millis(1)).unwrap();
+                floors.push(world.machines[0].hardware.floor());
+            }
+        }
+        assert!(snapshots(world) - before >= boxes.len() as u64);
+        floors.dedup();
+        let lasted = period * boxes.len() as u32;
+        (floors.len() as u128 - 1) * (3653 * 24 * 60 * MINUTE).as_millis() / lasted.as_millis()
+    }
+
+    #[test]
+    fn a_box_that_is_cut_off_every_minute_has_a_tpm_for_ten_years() {
+        let writes = cut_off(&mut forgetful(), &[0; 50], MINUTE);
+        assert!(writes < 500_000, "{writes} writes");
+    }
+
+    /// Each box skips some of the entries, and the world checks the bound all along.
+    #[test]
+    fn the_bound_holds_though_every_box_takes_snapshots_in_its_turn() {
+        let mut world = forgetful();
+        cut_off(&mut world, &[0, 1, 2, 3, 4].repeat(2), 4 * MINUTE);
+        let close = "a rollback could have come close to its bound";
+        assert!(world.totals.situations.contains_key(close));
+    }
+
+    /// See `journal/bugs/long-cuts-wear-a-tpm.md`.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_box_that_is_cut_off_for_25_minutes_at_a_time_has_a_tpm_for_ten_years() {
+        let writes = cut_off(&mut forgetful(), &[0; 2], 26 * MINUTE);
+        assert!(writes < 500_000, "known issue: {writes} writes");
+    }
+}

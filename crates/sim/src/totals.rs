@@ -34,7 +34,7 @@ pub struct Failure {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Count {
-    times: u64,
+    pub times: u64,
     seeds: u64,
 }
 

@@ -86,6 +86,7 @@ impl<D: Disk> Fill<D> {
         let edits = vec![Edit {
             log: self.ledger.log,
             base,
+            skipped: None,
             entries: Vec::new(),
             committed: at,
         }];

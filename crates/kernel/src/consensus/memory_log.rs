@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
+use crate::base::encode;
 use crate::base::hardware::Position;
 
 #[derive(Default)]
@@ -16,6 +17,8 @@ pub(super) struct MemoryLog {
     /// The last entry that Raft has seen applied, and the seats as of that entry.
     pub applied: Position,
     pub seats: ConfState,
+    /// How many this era has committed, through `applied`. Every node of the era has the same count at the same entry.
+    pub empty_entries: u64,
     /// What Raft starts from. It is never written anywhere: a vote lives in memory only.
     pub first_state: HardState,
 }
@@ -29,6 +32,11 @@ pub(super) fn position(entry: &Entry) -> Position {
         term: entry.term,
         index: entry.index,
     }
+}
+
+/// Raft carries the count for us, so that it stays with the position that it is true of.
+pub(super) fn empty_entries(snapshot: &Snapshot) -> u64 {
+    postcard::from_bytes(&snapshot.data).expect("only this kernel fills in Raft's snapshots")
 }
 
 impl MemoryLog {
@@ -121,6 +129,7 @@ impl Storage for MemoryLog {
     /// It is made on demand, so it always names its receiver. The ledger's tip is added as it is sent.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         let mut snapshot = Snapshot::default();
+        snapshot.set_data(encode(&self.empty_entries).into());
         let metadata = snapshot.mut_metadata();
         (metadata.term, metadata.index) = (self.applied.term, self.applied.index);
         metadata.set_conf_state(self.seats.clone());

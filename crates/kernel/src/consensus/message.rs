@@ -2,7 +2,8 @@
 
 use raft::eraftpb::{self, ConfState, EntryType, Message, MessageType};
 
-use super::memory_log::position;
+use super::memory_log::{empty_entries, position};
+use crate::base::encode;
 use crate::base::hardware::Position;
 use crate::charter::order::{Incarnation, OrderId};
 use crate::frames::{Checkpoint, Entry, Kind, Payload, RaftFrame, Snapshot};
@@ -40,6 +41,7 @@ pub(super) fn frame_of(
         MessageType::MsgSnapshot
             if tip.through.index >= message.get_snapshot().get_metadata().index =>
         {
+            let empty_entries = empty_entries(message.get_snapshot());
             let mut metadata = message.take_snapshot().take_metadata();
             let at = Position {
                 term: metadata.term,
@@ -57,6 +59,7 @@ pub(super) fn frame_of(
             };
             Kind::Snapshot(Box::new(Snapshot {
                 checkpoint,
+                empty_entries,
                 voters,
                 outgoing,
                 learners,
@@ -127,10 +130,12 @@ impl From<RaftFrame> for Message {
             Kind::Snapshot(snapshot) => {
                 let Snapshot {
                     checkpoint,
+                    empty_entries,
                     voters,
                     outgoing: voters_outgoing,
                     learners,
                 } = *snapshot;
+                message.mut_snapshot().data = encode(&empty_entries).into();
                 let metadata = message.mut_snapshot().mut_metadata();
                 (metadata.term, metadata.index) = (checkpoint.at.term, checkpoint.at.index);
                 metadata.set_conf_state(ConfState {

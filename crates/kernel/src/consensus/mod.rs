@@ -345,6 +345,7 @@ impl Consensus {
             log: self.log as u8,
             committed: self.node.memory().applied,
             base: Some(base),
+            skipped: None,
             entries,
         })
     }

@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use raft::eraftpb::{self, ConfState, EntryType, HardState, Message, MessageType};
+use raft::eraftpb::{self, ConfState, EntryType, HardState, Message, MessageType, Snapshot};
 use raft::{Progress, ProgressState, RawNode, StateRole};
 
 use super::handover::Handover;
-use super::memory_log::{MemoryLog, position};
+use super::memory_log::{MemoryLog, empty_entries, position};
 use super::message::frame_of;
 use super::seats::SeatChange;
 use crate::base::Seat;
@@ -152,7 +152,7 @@ impl Node {
             saved: Some(base.clone()),
             ..Self::new(cx, self.log, self.era, memory)
         };
-        self.edit(Some(base), entries);
+        self.edit(Some(base), None, entries);
         if named {
             cx.notice(Notice::Opened(self.log));
         }
@@ -262,20 +262,10 @@ impl Node {
             let mut ready = self.raw.ready();
             self.send(cx, ready.take_messages(), tip);
             let base = self.restoring.take();
-            if let Some(base) = &base {
-                *self.raw.mut_store() = MemoryLog::at(
-                    base.at,
-                    ready.snapshot().get_metadata().get_conf_state().clone(),
-                );
-                self.saved = Some(base.clone());
-                cx.notice(Notice::Snapshot {
-                    log: self.log,
-                    index: base.at.index,
-                });
-            }
+            let skipped = (base.as_ref()).and_then(|base| self.restore(cx, base, ready.snapshot()));
             let entries = ready.take_entries();
             if base.is_some() || !entries.is_empty() {
-                self.edit(base, entries.iter().map(Entry::from).collect());
+                self.edit(base, skipped, entries.iter().map(Entry::from).collect());
             }
             for entry in entries {
                 if self.raw.mut_store().push(entry) {
@@ -300,6 +290,20 @@ impl Node {
         }
     }
 
+    /// Replaces the log. Returns how many empty entries that skips, which only a node that has this era can tell.
+    fn restore(&mut self, cx: &mut Context, base: &Checkpoint, from: &Snapshot) -> Option<u64> {
+        let before = self.has_this_era().then_some(self.memory().empty_entries);
+        let memory = self.raw.mut_store();
+        *memory = MemoryLog::at(base.at, from.get_metadata().get_conf_state().clone());
+        memory.empty_entries = empty_entries(from);
+        self.saved = Some(base.clone());
+        cx.notice(Notice::Snapshot {
+            log: self.log,
+            index: base.at.index,
+        });
+        self.memory().empty_entries.checked_sub(before?)
+    }
+
     /// Whether to answer heartbeats ahead of the sync. Such an answer acknowledges no entry, and if slow disks held it
     /// back, no term would last. A box whose disk has hung falls silent, but a term's first entry may wait for a TPM.
     fn shows_life(&self, cx: &Context) -> bool {
@@ -314,21 +318,22 @@ impl Node {
         let is_due = log.committed == log.last_index() && log.committed > self.noted_commit;
         if is_due && self.saved.is_some() {
             // No message waits for it.
-            self.push_edit(None, Vec::new());
+            self.push_edit(None, None, Vec::new());
         }
     }
 
-    fn edit(&mut self, base: Option<Checkpoint>, entries: Vec<Entry>) {
-        self.push_edit(base, entries);
+    fn edit(&mut self, base: Option<Checkpoint>, skipped: Option<u64>, entries: Vec<Entry>) {
+        self.push_edit(base, skipped, entries);
         self.edits_made += 1;
     }
 
-    fn push_edit(&mut self, base: Option<Checkpoint>, entries: Vec<Entry>) {
+    fn push_edit(&mut self, base: Option<Checkpoint>, skipped: Option<u64>, entries: Vec<Entry>) {
         let (index, term) = self.raw.raft.raft_log.commit_info();
         self.noted_commit = index;
         self.edits.push(Edit {
             log: self.log as u8,
             base,
+            skipped,
             entries,
             committed: Position { term, index },
         });
@@ -395,6 +400,11 @@ impl Node {
     /// Only seat changes are applied here. The ledger follows the commit index by itself.
     fn apply(&mut self, cx: &mut Context, entry: &eraftpb::Entry) {
         self.raw.mut_store().applied = position(entry);
+        // Nodes open an era from different copies, and would not agree on a count of earlier entries.
+        if self.has_this_era() && Entry::from(entry).is_empty() {
+            let count = &mut self.raw.mut_store().empty_entries;
+            *count = count.saturating_add(1);
+        }
         if entry.entry_type == EntryType::EntryNormal {
             return;
         }

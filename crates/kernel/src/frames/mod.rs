@@ -91,6 +91,11 @@ pub(crate) enum Payload {
 }
 
 impl Entry {
+    /// On TPMs, such entries are the clock that bounds a rollback.
+    pub fn is_empty(&self) -> bool {
+        matches!(&self.payload, Payload::Batches(bytes) if bytes.is_empty())
+    }
+
     /// Its batches, end to end. A change of seats has none.
     pub fn batches(&self) -> &[u8] {
         match &self.payload {

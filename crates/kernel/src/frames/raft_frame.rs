@@ -42,6 +42,8 @@ pub(crate) enum Kind {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Snapshot {
     pub checkpoint: Checkpoint,
+    /// How many this era has committed, through the checkpoint.
+    pub empty_entries: u64,
     pub voters: Vec<u64>,
     pub outgoing: Vec<u64>,
     pub learners: Vec<u64>,
@@ -178,6 +180,7 @@ mod tests {
             Kind::Snapshot(
                 Snapshot {
                     checkpoint,
+                    empty_entries: 0,
                     voters,
                     outgoing,
                     learners,

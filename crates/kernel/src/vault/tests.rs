@@ -194,7 +194,7 @@ fn a_chip_accepts_an_order_only_while_a_majority_are_willing_to() {
     assert!(accepts(&mut vault));
 }
 
-/// Each sync with a base takes an advance, and the test of a TPM's wear counts on this.
+/// Each sync with a log's first base takes an advance, and the test of a TPM's wear counts on this.
 #[test]
 fn on_a_tpm_the_logs_of_a_box_that_joins_begin_in_four_syncs_however_far_apart_they_come() {
     assert_eq!(bases_in_each_sync(false), [2, 1, 1, 1]);
@@ -228,6 +228,7 @@ fn bases_in_each_sync(has_an_order: bool) -> Vec<usize> {
         tip.through.index = 0;
         let snapshot = Snapshot {
             checkpoint: Checkpoint { at: NAMED, tip },
+            empty_entries: 0,
             voters: vec![leader.raft_id()],
             outgoing: Vec::new(),
             learners: vec![me.raft_id()],

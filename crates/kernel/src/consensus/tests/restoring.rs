@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hushvault_protocol::EnrollmentId;
 
-use crate::base::hardware::Position;
+use crate::base::hardware::{Position, first_term};
 use crate::base::tuning::MAX_LOG_BYTES;
 use crate::base::{LOGS, encode};
 use crate::charter::order::OrderId;
@@ -46,6 +46,7 @@ fn snapshot(missing_bytes: u64) -> Kind {
     Kind::Snapshot(
         Snapshot {
             checkpoint,
+            empty_entries: 0,
             voters,
             outgoing: vec![],
             learners: vec![],
@@ -85,6 +86,33 @@ fn only_a_later_leaders_snapshot_replaces_one_whose_blocks_have_not_come() {
     assert_ne!(log.consensus.view().applied, AT);
     hear(&mut cx, &mut log, 3, snapshot(0));
     assert_eq!(log.consensus.view().applied, AT);
+}
+
+/// A base with no such count takes an advance of a TPM, and the test of its wear counts on one for each log in a start.
+#[test]
+fn only_the_first_snapshot_of_a_start_or_an_era_stands_for_any_length_of_time() {
+    let (mut cx, mut log) = empty();
+    let mut skipped = |log: &mut Replica, era, index, empty_entries| {
+        let (mut offered, term) = (snapshot(0), first_term(era) + 2);
+        if let Kind::Snapshot(snapshot) = &mut offered {
+            snapshot.checkpoint.at = Position { term, index };
+            snapshot.empty_entries = empty_entries;
+        }
+        if log.consensus.view().era != era {
+            log.enter(&cx, era);
+        }
+        hear(&mut cx, log, term, offered);
+        let mut edits = Vec::new();
+        let made = log.consensus.take_edits(&mut edits);
+        log.synced(&mut cx, made);
+        assert!(edits[0].base.is_some());
+        edits[0].skipped
+    };
+    assert_eq!(skipped(&mut log, 1, 100, 20), None);
+    assert_eq!(skipped(&mut log, 1, 5000, 26), Some(6));
+    assert_eq!(skipped(&mut log, 1, 6000, 26), Some(0));
+    assert_eq!(skipped(&mut log, 1, 7000, 25), None, "no leader says that");
+    assert_eq!(skipped(&mut log, 2, 8000, 30), None);
 }
 
 /// An entry that enrolls one account again and again, with records that differ.

@@ -2,8 +2,8 @@
 //! marks, and an operator can put that back as far as the last advance.
 //!
 //! The marks as they were then are the chip's *floor*. A box acknowledges nothing that is more than 25 minutes of service
-//! above its floor, and no amendment that is above it at all. Any majority that accepts a reopening includes a chip
-//! that acknowledged the last commit, and that one refuses a copy below its floor.
+//! above its floor, and helps to commit no amendment that is above it at all. Any majority that accepts a reopening
+//! includes a chip that acknowledged the last commit, and that one refuses a copy below its floor.
 //!
 //! The time is the log's own: its leader appends an empty entry every 10 s, and Raft begins each term with one. A box
 //! that went by its own clock could be kept out of touch, and then be shown a year in a moment.
@@ -15,7 +15,7 @@ use crate::base::LOGS;
 use crate::base::hardware::{Advance, Chip, Marks};
 use crate::base::tuning::{EARLY_EMPTY_ENTRIES, MAX_EMPTY_ENTRIES};
 use crate::charter::amendment::CharterCommand;
-use crate::frames::{Batch, Entry, Payload};
+use crate::frames::{Batch, Entry};
 use crate::ledger::command::Command;
 
 /// What must be below the floor before it is acknowledged counts as this many empty entries.
@@ -61,9 +61,10 @@ impl Floor {
 
     fn count(&mut self, edit: &Edit, before: Marks) {
         let log = usize::from(edit.log);
-        // A base stands for any length of time. Every start has one, whatever marks were put back for that start.
+        // Every start has a base that stands for any length of time, whatever marks were put back for that start.
+        // An amendment in a later one is committed, and so is already below the floors of a majority.
         if edit.base.is_some() {
-            self.above[log] += TOO_MANY;
+            self.above[log] += edit.skipped.unwrap_or(TOO_MANY).min(TOO_MANY);
             self.amendment[log] = 0;
         }
         // Or a second rollback could go over to the fork that the first one left.
@@ -75,7 +76,7 @@ impl Floor {
             if amends(entry) {
                 self.above[log] += TOO_MANY;
                 self.amendment[log] = entry.at.index;
-            } else if matches!(&entry.payload, Payload::Batches(bytes) if bytes.is_empty()) {
+            } else if entry.is_empty() {
                 // This may begin the term that commits the amendment. A copy from a term in between could lack
                 // the amendment and yet be above it, as in figure 8 of Raft's paper.
                 let may_commit_it = self.amendment[log] > edit.committed.index;
@@ -102,7 +103,7 @@ mod tests {
     use crate::charter::amendment::{Amendment, Provision};
     use crate::charter::order::Signed;
     use crate::fixtures::context;
-    use crate::frames::Checkpoint;
+    use crate::frames::{Checkpoint, Payload};
     use crate::ledger::blocks::Tip;
 
     /// It keeps log 0, and its every advance takes as long as it may.
@@ -153,6 +154,7 @@ mod tests {
                     at: Position::default(),
                     tip: Tip::genesis(),
                 }),
+                skipped: None,
                 entries: vec![Entry { at, payload }],
                 committed: Position {
                     term,
@@ -204,9 +206,7 @@ mod tests {
         assert_eq!(tpm.write(&mut floor, 8, Vec::new()), 1);
     }
 
-    /// See `journal/bugs/forced-snapshots-wear-a-tpm.md`.
     #[test]
-    #[should_panic(expected = "known issue")]
     fn a_box_that_needs_a_snapshot_every_minute_has_a_tpm_for_ten_years() {
         let (mut floor, mut tpm) = (Floor::new(0), Tpm::default());
         let mut floors = BTreeSet::new();
@@ -216,15 +216,18 @@ mod tests {
             let snapshot = Edit {
                 log: 0,
                 base: Some(Checkpoint { at, tip }),
+                skipped: Some(6),
                 entries: Vec::new(),
                 committed: at,
             };
             tpm.marks.logs[0] = at;
             floor.follow(&tpm, before, &[snapshot]).unwrap();
-            floors.insert(*tpm.floor.lock().unwrap());
+            let on_the_floor = *tpm.floor.lock().unwrap();
+            assert!(index - on_the_floor.index <= MAX_EMPTY_ENTRIES);
+            floors.insert(on_the_floor);
         }
         let writes = 3653 * floors.len();
-        assert!(writes < 500_000, "known issue: {writes} writes");
+        assert!(writes < 500_000, "{writes} writes");
     }
 
     #[test]

@@ -34,6 +34,9 @@ const PREFIX: &str = "journal-3-";
 pub(crate) struct Edit {
     pub log: u8,
     pub base: Option<Checkpoint>,
+    /// For the floor: the empty entries between what the node had applied and the base, if it can tell.
+    #[serde(skip)]
+    pub skipped: Option<u64>,
     pub entries: Vec<Entry>,
     /// The last entry that the node knew to be committed.
     pub committed: Position,

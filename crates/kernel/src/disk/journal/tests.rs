@@ -93,6 +93,7 @@ fn edit(term: u64, indexes: std::ops::RangeInclusive<u64>) -> Edit {
     Edit {
         log: 0,
         base,
+        skipped: None,
         entries: indexes.map(entry).collect(),
         committed: Position::GENESIS,
     }
