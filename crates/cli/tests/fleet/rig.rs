@@ -83,6 +83,10 @@ impl Rig {
         Self::start(9, 80, false, TempDir::new().unwrap()).await
     }
 
+    pub async fn far_apart(rtt_ms: u64) -> Self {
+        Self::start(1, rtt_ms, false, TempDir::new().unwrap()).await
+    }
+
     async fn start(boxes_per_site: usize, rtt_ms: u64, tpms: bool, dir: TempDir) -> Self {
         Self::start_on(Hosts::Sound, boxes_per_site, rtt_ms, tpms, dir).await
     }

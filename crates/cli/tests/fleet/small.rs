@@ -27,6 +27,12 @@ async fn nine_wrong_tries_and_then_the_right_one_return_the_key() {
     assert_eq!(people.ask_one(recover(0))["result"], "locked");
 }
 
+/// That is longer than an election's usual timeout.
+#[tokio::test]
+async fn a_local_fleet_opens_with_a_second_between_its_sites() {
+    Rig::far_apart(1000).await;
+}
+
 #[tokio::test]
 async fn a_fresh_enrollment_is_recoverable_at_once_at_every_site() {
     let rig = Rig::five().await;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use hushvault_box::Config;
 use hushvault_chip::files::create_private;
+use hushvault_kernel::Tuning;
 use hushvault_protocol::fleet::Stretching;
 
 use super::host::Hosts;
@@ -18,6 +19,8 @@ use crate::tpm::{self, Emulator};
 
 /// How long the boxes of an earlier run may take to die.
 const DYING: Duration = Duration::from_secs(5);
+/// A round trip between sites takes at most this many ticks. A follower waits for 20 before it stands.
+const MAX_TRIP_TICKS: u64 = 12;
 
 /// A folder that already holds a fleet keeps its boxes, its gateways and its stretching, whatever these say.
 #[derive(Clone, Debug)]
@@ -141,7 +144,8 @@ fn write_configs(folder: &Folder, layout: &Layout, relay: Option<&Relay>) -> Res
     }
     for number in 0..layout.boxes.len() {
         let config = folder.box_config(layout, number)?;
-        let mut config = share_cores(config, layout.boxes.len(), machine::cores());
+        let config = share_cores(config, layout.boxes.len(), machine::cores());
+        let mut config = outlast(layout.rtt_ms, config);
         // Of two boxes, the one in the lower seat dials.
         reroute(Member::Box(number), &mut config.peers, number + 1)?;
         if tpm::is_on_tpms(folder) {
@@ -175,5 +179,15 @@ fn share_cores(config: Config, boxes: usize, cores: usize) -> Config {
             tick_ms: Some(40),
             ..config
         },
+    }
+}
+
+/// Every timeout is a number of ticks, and no election ends if a round trip outlasts its timeout.
+fn outlast(rtt_ms: u64, config: Config) -> Config {
+    let usual = Tuning::USUAL.tick.as_millis() as u64;
+    let least = Some(rtt_ms.div_ceil(MAX_TRIP_TICKS)).filter(|it| *it > usual);
+    Config {
+        tick_ms: config.tick_ms.max(least),
+        ..config
     }
 }
