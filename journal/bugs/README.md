@@ -108,6 +108,9 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [With slow syncs, new records queued for ever and right passwords were refused](slow-syncs-queue-records.md)
 - [A leader that lagged was never replaced](lagging-leader.md)
 - [When every link was late, every leader stepped down](all-links-late.md)
+- [A local fleet with distant sites never opened](far-sites-never-open.md)
+- [A sole lender held back while its log waited for the borrowers](sole-lender-holds-back.md)
+- [A busy leader made a box report records as unavailable](false-records-unavailable.md)
 - [When every disk was slow, leaders passed their logs round](futile-handovers.md)
 - [A relay that lagged held its neighbours back](lagging-relay.md)
 - [A box with a hung disk said that it was ready, and answered nothing](hung-disk-swallows-calls.md)

@@ -32,3 +32,6 @@ Under many changes of keys, boxes that had taken a snapshot sometimes logged `re
 A snapshot names records that have been replaced since. The box asked for them again as soon as it had the snapshot, before the entries that replace them had come, and logged the first answers.
 Now it logs nothing while its leader calls them superseded, or if its own ledger drops them meanwhile. It still counts them and asks for them.
 The test is `a_box_that_is_catching_up_does_not_report_superseded_records_as_unavailable`. It shows that cause in the simulator, and the logs of those earlier runs were not checked against it.
+[A busy leader was a second cause](false-records-unavailable.md).
+
+The planted bug `gives-up-records` was caught by only 1 seed of 500. Some seeds now end with a leader whose store stalls while a box rebuilds, and `a_box_acknowledges_no_snapshot_without_its_records_until_its_leader_has_denied_them` tells that story alone.

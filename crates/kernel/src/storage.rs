@@ -85,6 +85,7 @@ pub struct Files<'a> {
     pub(crate) leader: Option<Seat>,
     /// Where a checkpoint would stand.
     pub(crate) applied: Position,
+    pub(crate) awaits_a_commit: bool,
 }
 
 impl Files<'_> {
@@ -104,6 +105,11 @@ impl Files<'_> {
     /// The other box that this one follows, which should have every record that it names.
     pub fn leader(&self) -> Option<Seat> {
         self.leader
+    }
+
+    /// Whether the log ends in an entry that is not known to be committed.
+    pub fn awaits_a_commit(&self) -> bool {
+        self.awaits_a_commit
     }
 
     /// How much of the ledger file has been written.
@@ -219,6 +225,7 @@ mod tests {
                 goal: None,
                 leader: None,
                 applied: Position { term: 1, index },
+                awaits_a_commit: false,
             };
             files.flush();
             storage.flushed().is_some()

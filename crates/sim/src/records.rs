@@ -125,6 +125,7 @@ impl World {
                 let delay = self.dice.pick(&Delay::ALL);
                 self.offer_a_snapshot_before_the_copy_opens(delay)
             }
+            6 => self.stall_the_holders(),
             _ => Ok(()),
         }
     }
@@ -168,6 +169,39 @@ impl World {
             }
         }
         self.heal(&ways);
+        self.demand_keys(&accounts)
+    }
+
+    /// A box rebuilds, and enough peers to make a majority with it have lost their records. The others, and among them
+    /// a log's leader, go on leading and voting, but their stores do not answer.
+    fn stall_the_holders(&mut self) -> Checked {
+        let accounts = self.enroll_some()?;
+        // Each log goes home first.
+        self.run_for(seconds(5))?;
+        let mut all = self.all_boxes();
+        let Some(log) = (0..LOGS).find(|log| !self.in_force(all[0], *log).is_empty()) else {
+            return Ok(());
+        };
+        let leader = self.status(all[0]).and_then(|it| it.logs[log].leader);
+        all.sort_by_key(|it| Some(self.machines[*it].seat) == leader);
+        let (lacking, holders) = all.split_at(self.plan.majority());
+        let newcomer = lacking[0];
+        self.note("in the end, a leader was slow to lend its records");
+        (holders.iter()).for_each(|it| self.process(*it).store_stalls = true);
+        for &one in &lacking[1..] {
+            self.process(one).holes.are_excused = true;
+            self.edit_disk(one, |image| drop(image.remove(RECORD_FILES[log])));
+        }
+        self.kill(newcomer);
+        self.empty_disk(newcomer);
+        self.start(newcomer)?;
+        self.run_for(seconds(8))?;
+        let says = &self.status(newcomer).expect("it runs").logs[log];
+        if says.leader == leader && says.applied > 0 && !self.lacking(newcomer, log).is_empty() {
+            let what = format!("box {newcomer} acknowledged a snapshot without its records");
+            return Err(broken(5, what));
+        }
+        (holders.iter()).for_each(|it| self.process(*it).store_stalls = false);
         self.demand_keys(&accounts)
     }
 

@@ -107,6 +107,8 @@ pub const MAX_LENT_RECORDS: usize = 16_384;
 /// This much of a rebuild's rate may be saved up. So a box that was only restarted is not held back at all, and a busy
 /// lender gives several chunks in a row: each change of lender costs a round trip, and begins on a cold link.
 pub const BURST_TICKS: u32 = 150;
+/// A log that has waited this long for a commit stands still, and its boxes lend with no limit. An election is over sooner.
+pub const STANDSTILL_TICKS: u32 = 50;
 /// A rebuild's rate is taken, and the operator told, this often.
 pub const REPORT_TICKS: u32 = 500;
 /// Round 0 of a repair asks this disk, the rounds before this one ask one peer each, and the rest

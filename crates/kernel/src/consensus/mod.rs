@@ -68,6 +68,7 @@ pub(crate) struct View {
     pub era: u32,
     pub term: u64,
     pub leader: Option<Seat>,
+    pub last_index: u64,
     pub committed: u64,
     /// The last entry that is both committed and on this box's own disk.
     pub applied: Position,
@@ -359,6 +360,7 @@ impl Consensus {
             era: self.node.era,
             term: raft.term,
             leader: self.node.leader(),
+            last_index: raft.raft_log.last_index(),
             committed: raft.raft_log.committed,
             applied: memory.applied,
             swapping: !memory.seats.voters_outgoing.is_empty(),

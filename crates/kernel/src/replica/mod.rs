@@ -116,6 +116,7 @@ impl Replica {
             goal: self.pending.as_ref().map(PendingRestore::tip),
             leader: leader.filter(|_| !self.consensus.leads()),
             applied: view.applied,
+            awaits_a_commit: view.committed < view.last_index,
         }
     }
 

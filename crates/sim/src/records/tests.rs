@@ -33,6 +33,12 @@ fn boxes_that_rebuild_together_do_not_take_each_others_word_that_a_record_is_gon
 }
 
 #[test]
+fn a_box_acknowledges_no_snapshot_without_its_records_until_its_leader_has_denied_them() {
+    in_calm_fleets(2048, World::stall_the_holders);
+    in_calm_fleets(1, World::stall_the_holders);
+}
+
+#[test]
 fn a_record_that_a_peer_calls_superseded_is_fetched_all_the_same() {
     in_calm_fleets(2048, World::call_everything_superseded);
     in_calm_fleets(1, World::call_everything_superseded);
@@ -52,6 +58,33 @@ fn records_wait_for_a_slow_write_and_then_share_the_next() {
         world.process(0).store_stalls = false;
         world.run_for(2 * BETWEEN_CHECKS)?;
         assert!((0..LOGS).all(|log| world.lacking(0, log).is_empty()));
+        Ok(())
+    });
+}
+
+/// The store has it in memory, and no other box answers for it.
+#[test]
+fn a_record_that_waits_for_its_write_is_read_from_memory_and_is_no_damage() {
+    in_calm_fleets(2048, |world| {
+        world.run_for(seconds(3))?;
+        (1..5).for_each(|peer| world.process(peer).store_stalls = true);
+        let at_box_0 = |world: &mut World, account, op| {
+            let call = world.call(account, op, Manner::only_at(0), seconds(3));
+            while world.clients.calls[call].result.is_none() {
+                world.run_for(millis(1))?;
+                assert!(says(world, 0).whole, "it has met damage");
+            }
+            Checked::Ok(world.clients.calls[call].result)
+        };
+        let mut waited = 0;
+        for account in ACCOUNTS {
+            assert_eq!(at_box_0(world, account, Op::Enroll)?, Some(Got::Enrolled));
+            waited += (0..LOGS)
+                .map(|log| world.lacking(0, log).len())
+                .sum::<usize>();
+            at_box_0(world, account, Op::Try(Guess::Right))?;
+        }
+        assert!(waited > 0, "every record was written before it was read");
         Ok(())
     });
 }
@@ -233,6 +266,37 @@ fn a_peer_that_is_too_busy_to_lend_a_block_does_not_count_as_lacking_it() {
     });
 }
 
+/// It leads, and its followers answer, but nothing commits until both have fetched what only it can lend.
+#[test]
+fn a_sole_lender_does_not_hold_back_while_its_log_waits_for_the_borrowers() {
+    in_calm_fleets(1, |world| {
+        let usual = world.plan.tuning;
+        world.plan.tuning.rebuild_bytes_per_s = 100;
+        (
+            world.plan.tuning.memory_log_bytes,
+            world.plan.tuning.segment_bytes,
+        ) = (100, 300);
+        world.restart(0)?;
+        world.plan.tuning = usual;
+        let ways = world.ways_around(&[1, 2]);
+        world.network.cut(&ways);
+        world.run_for(seconds(5))?;
+        let calls = |op| Vec::from_iter(ACCOUNTS.map(|it| (it, op, 0)));
+        world.call_each(calls(Op::Enroll), true)?;
+        world.call_each(calls(Op::Try(Guess::Wrong)), true)?;
+        world.run_for(seconds(1))?;
+        // These ledgers are lent in one piece, so a request stands for the first pieces of a long one.
+        for log in 0..LOGS as u8 {
+            let request = Message::Log(log, LogMessage::GetBlocks { offset: 0 });
+            world.hand(0, Event::Frame(3, Wire::of_host(&request)));
+        }
+        (3..5).for_each(|index| world.kill(index));
+        world.heal(&ways);
+        world.run_for(seconds(10))?;
+        world.call_each(calls(Op::Try(Guess::Right)), true)
+    });
+}
+
 #[test]
 fn a_box_that_lacks_a_block_is_not_whole_while_an_absent_box_might_have_it() {
     in_calm_fleets(1, |world| {
@@ -389,6 +453,16 @@ fn a_leader_whose_store_hangs_keeps_no_box_from_its_seat() {
 /// Its snapshot names records that have been erased since, and it hears why only after it has asked for them again.
 #[test]
 fn a_box_that_is_catching_up_does_not_report_superseded_records_as_unavailable() {
+    catch_up_past_erased_records(None);
+}
+
+/// A lender whose store is busy says nothing, and in five boxes each one leads a log.
+#[test]
+fn nor_does_it_if_its_leader_is_too_busy_to_call_them_superseded() {
+    (1..5).for_each(|busy| catch_up_past_erased_records(Some(busy)));
+}
+
+fn catch_up_past_erased_records(busy: Option<usize>) {
     in_calm_fleets(2048, |world| {
         let accounts = world.enroll_some()?;
         world.kill(0);
@@ -402,6 +476,11 @@ fn a_box_that_is_catching_up_does_not_report_superseded_records_as_unavailable()
         let lacks = |world: &World| says(world, 0).total(|log| log.unavailable_records) > 0;
         world.demand("its snapshot names no old record", lacks)?;
         world.run_for(seconds(1))?;
+        if let Some(busy) = busy {
+            world.process(busy).store_stalls = true;
+            world.run_for(seconds(5))?;
+            world.process(busy).store_stalls = false;
+        }
         world.process(0).journal_stalls_in = None;
         world.demand("it has no seat", World::all_ready)?;
         assert!(!world.totals.notices.contains_key("records_unavailable"));

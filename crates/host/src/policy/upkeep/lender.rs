@@ -1,17 +1,21 @@
 //! Answers peers that ask for blocks and records, straight from the disk. The asker verifies what it gets.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::Task;
 use super::throttle::Throttle;
-use crate::kernel::{Files, Locator, Seat};
+use crate::kernel::{Files, Locator, Seat, Situation};
 use crate::policy::context::Context;
 use crate::policy::messages::{LogMessage, Records};
-use crate::policy::tuning::MAX_LENT_RECORDS;
+use crate::policy::tuning::{MAX_LENT_RECORDS, STANDSTILL_TICKS};
 
 pub(super) struct Lender {
     log: usize,
     throttle: Throttle,
+    /// The ledger's last entry while the log waits for a commit, and since when it has been that one.
+    waits_at: Option<(u64, Duration)>,
 }
 
 impl Lender {
@@ -19,6 +23,20 @@ impl Lender {
         Self {
             log,
             throttle: Throttle::default(),
+            waits_at: None,
+        }
+    }
+
+    /// A log that cannot commit has no clients to make room for, and may be waiting for the very boxes that borrow.
+    pub fn tick(&mut self, cx: &Situation, files: &Files) {
+        let through = files.awaits_a_commit().then(|| files.ledger().through());
+        match self.waits_at {
+            Some((at, since)) if Some(at) == through => {
+                if !cx.within(STANDSTILL_TICKS, since) {
+                    self.throttle = Throttle::default();
+                }
+            }
+            _ => self.waits_at = through.map(|at| (at, cx.now)),
         }
     }
 

@@ -170,9 +170,6 @@ impl Repair {
     pub fn review(&mut self, cx: &Context, leader: Option<Seat>) {
         // Hosts' own messages take no detour. But any majority has a box that reaches the leader, and answers for it.
         let is_distant = leader.is_some_and(|it| cx.shared.links.detour(cx, it).is_some());
-        let has_spoken = |leader: Seat, among: &BTreeSet<Seat>| {
-            among.contains(&leader) || (is_distant && !among.is_empty())
-        };
         for batch in self.batches.values_mut() {
             let (replies, asks_all) = (batch.replies.len(), batch.round >= ASK_ALL_ROUND);
             let all_have_answered = asks_all && replies + 1 >= cx.charter.seats.len();
@@ -188,7 +185,8 @@ impl Repair {
             // Silence proves nothing: a box that is cut off keeps asking.
             let awaited = leader.filter(|_| batch.reason.holds_up_blocks());
             let heard = replies + 1 >= cx.charter.majority()
-                && awaited.is_none_or(|it| has_spoken(it, &batch.replies));
+                && awaited
+                    .is_none_or(|it| batch.replies.contains(&it) || (is_distant && replies > 0));
             batch.round = match batch.reason {
                 _ if all_have_answered => REPAIR_ROUNDS,
                 Reason::Again if !asks_all => REPAIR_ROUNDS - 1,
@@ -198,9 +196,11 @@ impl Repair {
             if batch.round == REPAIR_ROUNDS {
                 (batch.wanted.drain(..)).for_each(|at| self.unavailable.insert(at.slot));
                 if batch.reason == Reason::Again {
-                    // A box that is catching up has yet to apply what replaced them.
-                    let are_superseded =
-                        leader.is_some_and(|it| has_spoken(it, &batch.superseded_by));
+                    // A box that is catching up has yet to apply what replaced them. A busy leader does not say so.
+                    let are_superseded = match leader.filter(|it| batch.replies.contains(it)) {
+                        Some(leader) => batch.superseded_by.contains(&leader),
+                        None => !batch.superseded_by.is_empty(),
+                    };
                     self.unavailable.denied(replies, are_superseded);
                 }
             }

@@ -24,7 +24,7 @@ struct Sweep {
     next_slot: Slot,
     /// The fewest peers that have answered for any part.
     denials: Option<usize>,
-    /// Some part was not found, and the leader did not say that it has been replaced.
+    /// Some part was not found, and was not said to have been replaced.
     has_met_loss: bool,
 }
 
