@@ -150,6 +150,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [One stranger starves owners on their last guesses](one-pass-starves-last-guesses.md)
 - [Copies outrank people](copies-outrank-people.md)
 - [Copies starved the owners of flooded accounts](copies-starve-flooded-owners.md)
+- [A fixed set of tokens starved owners](fixed-tokens-starve-owners.md)
 - [A call that was opened and then shed came back as a copy](a-shed-call-returns-as-a-copy.md)
 - [An alert could miss a rank's first refusals](first-refusals-were-not-counted.md)
 - [A burst of one token's opens ranks as people's](a-burst-of-opens.md) \*

@@ -32,7 +32,7 @@ The review below has release builds, and [an idle machine](../what-the-fixes-cos
 
 **What is left.** [A token's different opens](a-burst-of-opens.md) can still reach every box at once. And every five minutes a token's first six calls have the best ranks at five boxes, twice at each.
 By arithmetic a million tokens so make 200,000 such calls a second, where they made nine times as many. That is more than the fleet has been shown to serve, and is [the flood that looks like people](fresh-token-flood.md).
-While gateways have no standing, people's calls are opened only in proportion to the copies beside them.
+People now [go before a fixed set within their rank](fixed-tokens-starve-owners.md), also while gateways have no standing.
 
 **Test.** In `crates/host/src/policy/admission/`: `one_call_outranks_people_at_no_more_boxes_than_a_phone_would_try`, which now lets no box hear of another's copy, and
 `no_flood_of_another_rank_shuts_out_a_gateway_without_standing_or_an_owners_last_guess`. Also `all_tickets_of_a_token_designate_the_same_boxes` in the kernel, and the gateway's

@@ -10,7 +10,8 @@ Its owner pays for that: their `finish` now waits among the flood's calls as the
 A million accounts first get three or four tokens each at people's rank, which is 10 to 15 s of that flood, and again whenever the fleet has forgotten them. None of this was measured.
 
 **Why the rest cannot be mended.** Whoever has a fresh token for an account sends the same bytes as its owner on a new phone. Nothing that a box or a gateway sees tells them apart,
-so any order of service gives both the same chance. The same goes for a fresh account, and for a token that has had no more calls than an owner's ten tries: such tokens can fill the rank `repeated`, in which an owner is from the fourth try on until they sign in again.
+so any order of service gives both the same chance. The same goes for a fresh account, and for a token that is as new as an owner's and has had no more calls.
+So a fixed set is such a flood only to someone who signed in before it did, and only until its tokens have made more calls than theirs within the fleet's memory. [Everyone else goes first](fixed-tokens-starve-owners.md).
 And until a box has decrypted an `open`, in about 70 µs, it knows neither token nor account. Only the account service, which issues the tokens, knows more.
 
 **What helps.** More boxes, or fewer tokens: see [the runbook](../../docs/runbook.md#a-flood). A refusal costs no guess.

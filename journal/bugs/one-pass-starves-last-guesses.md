@@ -15,7 +15,7 @@ Nor can one sender take the whole rank. At a box, a token or a link that wants m
 the gateway gives a pass that is blamed or much used only ten calls a second.
 
 **Cost.** A hostile token that uses all four kinds gets about 90 calls at the rank `repeated` before it sinks, where it got about 10. Replays in a cycle that is longer than the box's memory stay `repeated`, where they were `hostile`.
-Many senders together can still fill `hostile`, and [many tokens can fill `repeated`](fresh-token-flood.md). An owner who makes over twelve calls of one kind on one token can still become `hostile`.
+Many senders together can still fill `hostile`, and [many tokens can fill `repeated`](fixed-tokens-starve-owners.md). An owner who makes over twelve calls of one kind on one token can still become `hostile`.
 A try that loses races takes four finishes at most, so that needs several such tries, or a reset that keeps losing. Signing in again ends it.
 
 **Test.** In `crates/host/src/policy/admission/`: `ten_tries_that_each_have_their_own_open_are_not_hostile`, `ten_tries_that_each_follow_a_status_are_not_hostile`, `ten_tries_whose_calls_all_pick_the_same_bits_are_not_hostile` and
@@ -24,4 +24,4 @@ A try that loses races takes four finishes at most, so that needs several such t
 **Review.** An independent review of the first fix found the case of the statuses.
 
 A second review read the counts, the shares and the rations, and found no way for one pass. Whoever reaches a box's own port is as many senders as he has links.
-The rank `repeated` is the weaker place, since a fixed million tokens can fill it. That now has [a test that is expected to fail](fresh-token-flood.md).
+The rank `repeated` is the weaker place, since a fixed million tokens can fill it. An owner now [goes before older tokens](fixed-tokens-starve-owners.md), and all links from one address are one sender.

@@ -77,6 +77,10 @@ fn a_frame_is_taken_only_once_it_is_whole_and_an_overlong_one_at_once_ends_the_l
             number: u64::MAX,
             suspect: true,
             call: &[7; MAX_CALL],
+            pass: link::Freshness {
+                date: u64::MAX,
+                calls: 1,
+            },
         },
         Vec::new(),
     );
@@ -87,4 +91,15 @@ fn a_frame_is_taken_only_once_it_is_whole_and_an_overlong_one_at_once_ends_the_l
         link::read::<ToBox>(&mut &b"GET / HTTP/1.1"[..]),
         Err(BadFrame)
     );
+}
+
+#[test]
+fn an_older_gateways_call_says_nothing_of_its_pass_and_is_taken_all_the_same() {
+    let call = ToBox::Call {
+        number: 9,
+        suspect: false,
+        call: &[7],
+        pass: Default::default(),
+    };
+    assert_eq!(link::read(&mut &[0, 5, 0, 9, 0, 1, 7][..]), Ok(Some(call)));
 }

@@ -35,6 +35,7 @@ impl Target for Links {
                 number: 1,
                 suspect: false,
                 call: &open,
+                pass: Default::default(),
             },
             &mut both,
         );

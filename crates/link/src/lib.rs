@@ -9,7 +9,7 @@ pub mod log;
 use hushvault_protocol::bytes::encoded_size;
 use hushvault_protocol::envelope::MAX_CALL;
 use hushvault_protocol::wire::Reply;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A gateway's first bytes.
 pub const GREETING: &[u8; 16] = b"hushvault link 2";
@@ -32,9 +32,31 @@ pub enum ToBox<'a> {
         suspect: bool,
         #[serde(serialize_with = "all_at_once")]
         call: &'a [u8],
+        /// Of the call's pass. It orders calls only within their rank. An older gateway leaves it out.
+        #[serde(deserialize_with = "if_present")]
+        pass: Freshness,
     },
     /// Asks for the box's state. It is answered in turn, so the wait shows the distance and the queue.
     Ping(u64),
+}
+
+/// How new a pass or a token is, and how little used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Freshness {
+    /// A pass's expiry or a token's start, in seconds since the Unix epoch.
+    pub date: u64,
+    /// How many different calls it has made lately, and one more if this is a copy.
+    pub calls: u8,
+}
+
+/// The worst.
+impl Default for Freshness {
+    fn default() -> Self {
+        Self {
+            date: 0,
+            calls: u8::MAX,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +136,10 @@ pub fn read<'a, T: Deserialize<'a>>(unread: &mut &'a [u8]) -> Result<Option<T>, 
     };
     *unread = rest;
     postcard::from_bytes(frame).map(Some).map_err(|_| BadFrame)
+}
+
+fn if_present<'a, D: Deserializer<'a>>(rest: D) -> Result<Freshness, D::Error> {
+    Ok(Freshness::deserialize(rest).unwrap_or_default())
 }
 
 fn all_at_once<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {

@@ -38,6 +38,7 @@ impl Link {
                 number: 0,
                 suspect: false,
                 call,
+                pass: Default::default(),
             },
             &mut frame,
         );

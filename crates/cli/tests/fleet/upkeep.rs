@@ -131,6 +131,7 @@ async fn a_stopping_box_takes_no_new_link_and_goes_though_calls_keep_coming() {
             number: 0,
             suspect: false,
             call: &status.bytes,
+            pass: Default::default(),
         },
         &mut frame,
     );

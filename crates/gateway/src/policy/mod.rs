@@ -19,7 +19,7 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use hushvault_edge::packet::{CallId, Label, MAX_PIECES, Packet};
-use hushvault_link::{Blame, Room, ToBox};
+use hushvault_link::{Blame, Freshness, Room, ToBox};
 use hushvault_protocol::envelope::{Envelope, SealedAnswer};
 use hushvault_protocol::wire::{Hint, Reply};
 use prometheus_client::metrics::histogram::Histogram;
@@ -369,6 +369,10 @@ impl<W: WayBack> Policy<W> {
                 number: call.number,
                 suspect: call.standing.suspect,
                 call: &call.bytes,
+                pass: Freshness {
+                    date: label.pass.expiry_unix_s(),
+                    calls: call.standing.calls,
+                },
             },
             now,
         );

@@ -30,6 +30,8 @@ pub struct Standing {
     pub suspect: bool,
     /// The pass had not made this call before. A repeat may be an eavesdropper's, so only repeats pay for it.
     pub fresh: bool,
+    /// About how many calls the pass has made, this one included.
+    pub calls: u8,
 }
 
 pub struct Suspects {
@@ -111,11 +113,13 @@ impl Suspects {
             *word |= bit;
             *marked |= CROWDED * u32::from(crowded && fresh);
             let blamed = *marked & BLAMED != 0 || (!fresh && *marked & COPIES_BLAMED != 0);
-            let used_much = low.count_ones() + high.count_ones() > BITS_OF_A_PHONE;
+            let bits = low.count_ones() + high.count_ones();
+            let used_much = bits > BITS_OF_A_PHONE;
             (
                 Standing {
                     suspect: crowded || used_much || blamed || *marked & CROWDED != 0,
                     fresh,
+                    calls: bits as u8 + u8::from(!fresh),
                 },
                 blamed,
                 used_much,

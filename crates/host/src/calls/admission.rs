@@ -46,7 +46,7 @@ impl Admission {
     }
 
     pub fn enter(&self, rank: Rank, delivery: Delivery, opened: Option<Box<Call>>) {
-        let sender = delivery.sender();
+        let sender = delivery.sender;
         let waiting = Waiting { delivery, opened };
         let mut queue = lock(&self.queue);
         // Waking a thread for each call would cost more than the call. A thread with a full batch wakes the next.

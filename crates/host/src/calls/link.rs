@@ -1,10 +1,11 @@
 //! One link from a gateway, or from anyone who claims to be one.
 
+use std::hash::BuildHasher;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use hushvault_link::{self as link, Blame, GREETING, Room, SILENCE_S, ToBox, ToGateway};
+use hushvault_link::{self as link, Blame, Freshness, GREETING, Room, SILENCE_S, ToBox, ToGateway};
 use hushvault_protocol::envelope::Envelope;
 use hushvault_protocol::wire::{Hint, Reply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -19,7 +20,7 @@ use crate::connection_limit::{Origin, Place};
 use crate::kernel::Usage;
 use crate::kernel::calls::Ending;
 use crate::lock;
-use crate::policy::admission::{Caller, Rank, Standing};
+use crate::policy::admission::{Caller, Rank, Sender, Standing};
 use crate::tuning::{
     IDLE_AT_ONCE, IDLE_CREDIT, IDLE_FRAME, MAX_UNDER_WAY_IN_ALL, MAX_UNSENT_BYTES, READ_BYTES,
     STRANGERS_PAUSE,
@@ -28,8 +29,8 @@ use crate::tuning::{
 struct Link {
     calls: Arc<Calls>,
     standing: Standing,
-    /// Tells senders apart for the queue.
-    sender: u8,
+    /// Tells senders apart for the queue. All links from one address have the same.
+    name: u8,
     unsent: Mutex<Vec<u8>>,
     posted: Notify,
     written: Notify,
@@ -46,6 +47,7 @@ pub struct Delivery {
     /// The gateway's word.
     suspect: bool,
     is_designated: bool,
+    pub sender: Sender,
     /// This box's word, for the reply.
     blame: Blame,
     /// Once it has opened: who sent it, its rank, and where it was counted.
@@ -53,8 +55,7 @@ pub struct Delivery {
 }
 
 pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Option<()> {
-    let peer = tcp.peer_addr().ok()?;
-    let from = Origin::network_of(peer.ip());
+    let from = Origin::network_of(tcp.peer_addr().ok()?.ip());
     let mut greeting = [0; GREETING.len()];
     place
         .wait_for(from, tcp.read_exact(&mut greeting))
@@ -63,9 +64,9 @@ pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Optio
         .filter(|_| greeting == *GREETING)?;
     let (standing, unsent, posted, written, was_useful) = Default::default();
     let link = Arc::new(Link {
+        name: calls.namer.hash_one(from.address) as u8,
         calls,
         standing,
-        sender: peer.port() as u8,
         unsent,
         posted,
         written,
@@ -150,9 +151,11 @@ impl Link {
                     number,
                     suspect,
                     call,
+                    pass,
                 } => match self.welcome(room, call, suspect) {
                     Ok((rank, is_designated)) => {
-                        let delivery = Delivery::new(self, number, call, suspect, is_designated);
+                        let delivery =
+                            Delivery::new(self, number, call, suspect, pass, is_designated);
                         self.calls.admission.enter(rank, delivery, None);
                     }
                     Err(hint) => {
@@ -220,6 +223,7 @@ impl Delivery {
         number: u64,
         bytes: &[u8],
         suspect: bool,
+        freshness: Freshness,
         is_designated: bool,
     ) -> Self {
         link.calls.under_way.fetch_add(1, Relaxed);
@@ -230,6 +234,10 @@ impl Delivery {
             bytes: bytes.into(),
             suspect,
             is_designated,
+            sender: Sender {
+                name: link.name,
+                freshness,
+            },
             blame: Blame::Nobody,
             counted: None,
         }
@@ -237,11 +245,6 @@ impl Delivery {
 
     pub fn take_bytes(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.bytes)
-    }
-
-    /// Stands for the call's token, or for its link while the token is unknown.
-    pub fn sender(&self) -> u8 {
-        (self.counted.as_ref()).map_or(self.link.sender, |(caller, ..)| caller.sender())
     }
 
     /// Counts a call that has opened, and gives its rank from now on.
@@ -255,6 +258,10 @@ impl Delivery {
         self.judge(is_good, blame);
         let standing = &self.link.standing;
         let rank = standing.rank_of_opened(callers, is_good, self.is_designated);
+        // Most common calls have yet to be opened, and a token's date does not compare with a pass's.
+        if rank != Rank::Common {
+            self.sender = caller.sender(state.now(), &state.recent, is_good);
+        }
         self.counted = Some((caller, rank, state.clone()));
         rank
     }
@@ -317,7 +324,7 @@ mod tests {
         let link = Link {
             calls: calls(),
             standing,
-            sender: 0,
+            name: 0,
             unsent,
             posted,
             written,
@@ -327,20 +334,41 @@ mod tests {
         link.into()
     }
 
-    #[tokio::test]
-    async fn a_call_that_is_opened_queued_again_and_shed_keeps_its_rank_when_it_returns() {
-        let (link, state) = (proven_link(), Arc::new(AdmissionState::new()));
-        let delivery = || Delivery::new(&link, 0, &[], false, true);
-        let caller = Caller::new(calls::Caller {
+    fn caller() -> Caller {
+        Caller::new(calls::Caller {
             token: [1; 5],
             account: [2; 5],
             call: [3; 5],
             kind: calls::Kind::Open,
             expired: false,
+            date: 1000,
+        })
+    }
+
+    #[test]
+    fn a_new_pass_does_not_make_an_old_token_fresh() {
+        let (link, state) = (proven_link(), Arc::new(AdmissionState::new()));
+        let fresh = |date, calls| Freshness { date, calls };
+        let opened = [true, true, false].map(|is_designated| {
+            let state = if is_designated {
+                state.clone()
+            } else {
+                AdmissionState::new().into()
+            };
+            let mut delivery = Delivery::new(&link, 0, &[], false, fresh(2000, 0), is_designated);
+            delivery.count(caller(), &state, &mut vec![]);
+            delivery.sender.freshness
         });
+        assert_eq!(opened, [fresh(1000, 1), fresh(1000, 2), fresh(2000, 0)]);
+    }
+
+    #[tokio::test]
+    async fn a_call_that_is_opened_queued_again_and_shed_keeps_its_rank_when_it_returns() {
+        let (link, state) = (proven_link(), Arc::new(AdmissionState::new()));
+        let delivery = || Delivery::new(&link, 0, &[], false, Freshness::default(), true);
         for _ in 0..5 {
             let mut owners = delivery();
-            assert_eq!(owners.count(caller, &state, &mut vec![]), Rank::Opening);
+            assert_eq!(owners.count(caller(), &state, &mut vec![]), Rank::Opening);
             for call in once(owners).chain(repeat_with(delivery).take(MAX_WAITING)) {
                 link.calls.admission.enter(Rank::Flooded, call, None);
             }
@@ -438,6 +466,7 @@ mod tests {
                 number: 0,
                 suspect: false,
                 call: &[0; 3000],
+                pass: Default::default(),
             },
             &mut junk,
         );

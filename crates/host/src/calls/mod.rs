@@ -4,6 +4,7 @@ mod admission;
 mod link;
 mod records;
 
+use std::hash::RandomState;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -38,6 +39,8 @@ pub struct Calls {
     seat: u8,
     site: u8,
     boxes: usize,
+    /// Names the links' addresses, so that nobody can choose a gateway's name.
+    namer: RandomState,
     records: Arc<Records>,
     admission: Admission,
     /// On all links together.
@@ -60,6 +63,7 @@ impl Calls {
             seat,
             site,
             boxes,
+            namer: RandomState::new(),
             records: Records::new(disk, watch),
             admission: Admission::new(metrics.clone()),
             under_way: AtomicUsize::new(0),

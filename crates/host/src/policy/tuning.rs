@@ -155,11 +155,16 @@ pub const HOSTILE_SHARES: u32 = 8;
 pub const COMMON_IN_A_TURN: usize = 8;
 /// Opening a `finish` costs far less than serving any call, so strangers get this many opened.
 pub const FINISHES_IN_A_TURN: usize = 16;
+/// Opens get one turn in so many, however many finishes wait. People make about one `finish` for each.
+pub const OPENS_TURN: usize = 4;
+/// Owners of flooded accounts get one turn in so many, whatever outranks them, and so do much used tokens. Few people
+/// are either.
+pub const OWNERS_TURN: usize = 32;
 /// When calls with nothing against them wait this long, a box tells gateways that it is full.
 pub const FULL_WAIT: Duration = Duration::from_millis(20);
 /// A call that has waited this long is refused. By then its phone is about to send it elsewhere.
 pub const LONGEST_WAIT: Duration = Duration::from_millis(200);
-/// Past this many calls in the queue, the worst is refused at once. It bounds their memory.
+/// Past this many calls in the queue, a hostile one is refused at once, or one of the longest rank. It bounds their memory.
 pub const MAX_WAITING: usize = 4096;
 /// Fewer than this are not worth a batch of their own.
 pub const USAGES_FOR_A_BATCH: usize = 256;
@@ -199,6 +204,7 @@ const _: () = {
 
     // Nobody is hostile for using all ten guesses, and asking for the status before.
     assert!(REPEATED_CALLS < HOSTILE_CALLS && 1 + (GUESSES as u32) < HOSTILE_CALLS);
+    assert!(OWNERS_TURN.is_multiple_of(OPENS_TURN) && OPENS_TURN > 3);
     assert!(PROVEN_CALLS < MOST_CREDIT_CALLS);
     assert!(FULL_WAIT.as_micros() < LONGEST_WAIT.as_micros());
 };

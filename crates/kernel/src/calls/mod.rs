@@ -80,6 +80,8 @@ pub struct Caller {
     pub kind: Kind,
     /// Its ticket has expired.
     pub expired: bool,
+    /// When its token became valid, in seconds since the Unix epoch.
+    pub date: u64,
 }
 
 /// A person may make one call of each kind for a try.
@@ -213,6 +215,7 @@ impl Content {
                 Self::Finish { .. } => Kind::Finish,
             },
             expired: ticket.has_expired(now),
+            date: ticket.grant().date.seconds,
         }
     }
 }

@@ -114,7 +114,7 @@ impl World {
             };
             self.crowd.retry_at(person, now + SILENCE);
             let queue = &mut self.process(to.machine).door.queue;
-            if let Some((_, refused)) = queue.push(now, Rank::Opening, 0, person) {
+            if let Some((_, refused)) = queue.push(now, Rank::Opening, Default::default(), person) {
                 self.refuse(refused);
             }
         }

@@ -376,3 +376,18 @@ fn one_blamed_pass_gets_only_a_ration_once_boxes_refuse_suspects() {
     let calls = world.calls(0..45);
     assert!((50..100).contains(&calls), "{calls}");
 }
+
+#[test]
+fn a_box_is_told_how_new_a_pass_is_and_how_much_it_has_been_used() {
+    let mut world = World::new();
+    for id in 0..2 {
+        let only_box = Some(0);
+        world.ask(Call {
+            id,
+            only_box,
+            ..finish(1)
+        });
+    }
+    let told = [1, 2].map(|calls| Freshness { date: 60, calls });
+    assert_eq!(world.boxes[0].passes, told);
+}

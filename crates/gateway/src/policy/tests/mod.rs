@@ -31,6 +31,7 @@ struct FakeBox {
     work_ms: u64,
     /// For each call that it got, whether it came as a suspect.
     calls: Vec<bool>,
+    passes: Vec<Freshness>,
     saying: Vec<(Instant, ToGateway)>,
 }
 
@@ -131,6 +132,7 @@ impl World {
             queue_ms: 0,
             work_ms: 90,
             calls: Vec::new(),
+            passes: Vec::new(),
             saying: Vec::new(),
         };
         let passes = Passes::from_json(format!("[\"{}\"]", "07".repeat(32)).as_bytes()).unwrap();
@@ -235,9 +237,13 @@ impl World {
                     )
                 }
                 ToBox::Call {
-                    number, suspect, ..
+                    number,
+                    suspect,
+                    pass,
+                    ..
                 } => {
                     fake.calls.push(suspect);
+                    fake.passes.push(pass);
                     let reply = fake.hint.map_or(answer(), Reply::Hint);
                     let work =
                         Duration::from_millis(if fake.hint.is_some() { 0 } else { fake.work_ms });

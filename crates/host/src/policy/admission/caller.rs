@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use hushvault_link::Blame;
+use hushvault_link::{Blame, Freshness};
 
 use super::recent::{MOST_COPIES, Name};
-use super::{Rank, Recent};
+use super::{Rank, Recent, Sender};
 use crate::kernel::Usage;
 use crate::kernel::calls::{self, Kind};
 use crate::policy::tuning::{FLOODED_TOKENS, HOSTILE_CALLS, HOSTILE_COPIES, REPEATED_CALLS};
@@ -19,6 +19,7 @@ pub struct Caller {
     kind: Kind,
     /// The call's ticket has expired. Anyone can hoard those, and this box has long forgotten their tokens.
     expired: bool,
+    date: u64,
 }
 
 impl Caller {
@@ -29,12 +30,21 @@ impl Caller {
             call: of.call,
             kind: of.kind,
             expired: of.expired,
+            date: of.date,
         }
     }
 
-    /// Tells senders apart for [`super::Queue::push`].
-    pub fn sender(&self) -> u8 {
-        self.token[0]
+    /// For [`super::Queue::push`], once the call has arrived.
+    pub fn sender(&self, now: Duration, recent: &Recent, is_good: bool) -> Sender {
+        let kinds = self.names().map(|name| recent.users.count(now, name));
+        let calls = kinds.as_flattened().iter().sum::<u32>() as u8 + u8::from(!is_good);
+        Sender {
+            name: self.token[0],
+            freshness: Freshness {
+                date: self.date,
+                calls,
+            },
+        }
     }
 
     /// Notes the call, and adds what the other boxes should hear of it to `news`.
@@ -127,6 +137,7 @@ mod tests {
             call: [call, token, 0, 3, 3],
             kind: if finishing { Kind::Finish } else { Kind::Open },
             expired: false,
+            date: 0,
         }
     }
 

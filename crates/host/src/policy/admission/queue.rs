@@ -1,16 +1,16 @@
-//! The one queue in which calls wait for a thread: best rank first, and oldest first within a rank.
+//! The one queue in which calls wait for a thread: best rank first, and a [`Line`] for each rank.
 //!
 //! The ranks in the middle take turns. A flood can fill any of them, and each has honest people too.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use hushvault_link::Room;
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 
+use super::line::{Line, Sender};
 use crate::policy::tuning::{
     COMMON_IN_A_TURN, FINISHES_IN_A_TURN, FULL_WAIT, HOSTILE_PER_SECOND, HOSTILE_SHARES,
-    LONGEST_WAIT, MAX_WAITING,
+    LONGEST_WAIT, MAX_WAITING, OPENS_TURN, OWNERS_TURN,
 };
 
 /// Best first.
@@ -55,8 +55,9 @@ pub struct Pressure {
 }
 
 pub struct Queue<T> {
-    /// By rank, each with the time at which it came.
-    waiting: [VecDeque<(Duration, T)>; Rank::COUNT],
+    waiting: [Line<T>; Rank::COUNT],
+    /// Counts up to [`OWNERS_TURN`].
+    pops: usize,
     /// When the hostile calls so far will have been paid for, at their fixed rate.
     hostile_until: Duration,
     /// The same for each sender, at the rate of one share.
@@ -72,6 +73,7 @@ impl<T> Default for Queue<T> {
     fn default() -> Self {
         Self {
             waiting: Default::default(),
+            pops: 0,
             hostile_until: Duration::ZERO,
             senders_until: [Duration::ZERO; _],
             turn: (0, 0),
@@ -83,20 +85,25 @@ impl<T> Default for Queue<T> {
 
 impl<T> Queue<T> {
     /// Gives the call that must be refused to make room, which may be this one.
-    ///
-    /// `sender` stands for the call's token, or for its link while the token is unknown.
-    pub fn push(&mut self, now: Duration, rank: Rank, sender: u8, call: T) -> Option<(Rank, T)> {
-        if rank == Rank::Hostile && !self.pay_for_hostile(now, sender) {
+    pub fn push(
+        &mut self,
+        now: Duration,
+        rank: Rank,
+        sender: Sender,
+        call: T,
+    ) -> Option<(Rank, T)> {
+        if rank == Rank::Hostile && !self.pay_for_hostile(now, sender.name) {
             return Some((rank, call));
         }
-        self.waiting[rank as usize].push_back((now, call));
-        if self.waiting.iter().map(VecDeque::len).sum::<usize>() <= MAX_WAITING {
+        self.waiting[rank as usize].push(now, sender, call);
+        if self.waiting.iter().map(Line::len).sum::<usize>() <= MAX_WAITING {
             return None;
         }
-        let longest = IN_TURN.map(|(rank, _)| (self.waiting[rank as usize].len(), rank));
-        let (_, longest) = longest.into_iter().max()?;
-        let mut worst_first = [Rank::Hostile, longest, Rank::Opening, Rank::Finishing].into_iter();
-        worst_first.find_map(|rank| Some((rank, self.waiting[rank as usize].pop_front()?.1)))
+        // Going by rank instead would leave no room for those who have turns beside a flood of the best.
+        let ranks = Rank::VARIANTS.iter().copied();
+        let longest = ranks.max_by_key(|rank| self.waiting[*rank as usize].len())?;
+        let mut worst_first = [Rank::Hostile, longest].into_iter();
+        worst_first.find_map(|rank| Some((rank, self.waiting[rank as usize].pop_oldest()?)))
     }
 
     /// Only half of what may be owed is open to a sender who has had more than a share.
@@ -113,12 +120,21 @@ impl<T> Queue<T> {
     }
 
     pub fn has_none_of(&self, rank: Rank) -> bool {
-        self.waiting[rank as usize].is_empty()
+        self.waiting[rank as usize].len() == 0
     }
 
     /// The next call to serve. While the logs are behind there is none, since it would only put them further behind.
     pub fn pop(&mut self) -> Option<(Rank, T)> {
-        self.pop_of(Rank::Finishing)
+        // A fixed set of tokens can fill the best ranks too, so those must not have every turn.
+        self.pops = (self.pops + 1) % OWNERS_TURN;
+        let first = match self.pops {
+            1 => Rank::Flooded,
+            2 => Rank::Repeated,
+            pops if pops.is_multiple_of(OPENS_TURN) => Rank::Opening,
+            _ => Rank::Finishing,
+        };
+        self.pop_of(first)
+            .or_else(|| self.pop_of(Rank::Finishing))
             .or_else(|| self.pop_of(Rank::Opening))
             .or_else(|| self.pop_in_turn())
             .or_else(|| self.pop_of(Rank::Hostile))
@@ -150,26 +166,24 @@ impl<T> Queue<T> {
             Rank::Hostile => 0.25,
             _ => 1.0,
         };
-        let next = self.waiting[rank as usize].pop_front_if(|_| self.pressure.backlog < most);
-        Some((rank, next?.1))
+        let line = (self.pressure.backlog < most).then_some(&mut self.waiting[rank as usize])?;
+        Some((rank, line.pop_next()?))
     }
 
     /// A call that has waited too long, and must be refused.
     pub fn pop_overdue(&mut self, now: Duration) -> Option<(Rank, T)> {
         Rank::VARIANTS.iter().find_map(|&rank| {
-            let is_overdue = |(since, _): &mut (Duration, T)| *since + LONGEST_WAIT < now;
-            Some((
-                rank,
-                self.waiting[rank as usize].pop_front_if(is_overdue)?.1,
-            ))
+            let line = &mut self.waiting[rank as usize];
+            line.since().filter(|since| *since + LONGEST_WAIT < now)?;
+            Some((rank, line.pop_oldest()?))
         })
     }
 
     /// For how long the oldest call with nothing against it has waited.
     pub fn wait(&self, now: Duration) -> Duration {
         let unsuspected = &self.waiting[..Rank::Repeated as usize];
-        let oldest = unsuspected.iter().filter_map(VecDeque::front);
-        now.saturating_sub(oldest.map(|(since, _)| *since).min().unwrap_or(now))
+        let oldest = unsuspected.iter().filter_map(Line::since).min();
+        now.saturating_sub(oldest.unwrap_or(now))
     }
 
     /// What to tell the gateways, so that they send elsewhere before this box has to refuse.
@@ -186,6 +200,8 @@ impl<T> Queue<T> {
 
 #[cfg(test)]
 mod tests {
+    use hushvault_link::Freshness;
+
     use super::Rank::*;
     use super::*;
 
@@ -197,13 +213,16 @@ mod tests {
 
     /// Offers each rank at its rate, for ten seconds, to a box that serves 2,000 calls a second. Gives how many of
     /// each were served in a second.
-    fn offer<const N: usize>(queue: &mut Queue<usize>, rates: [(Rank, usize); N]) -> [usize; N] {
+    fn offer_from<const N: usize>(
+        queue: &mut Queue<usize>,
+        rates: [(Rank, Sender, usize); N],
+    ) -> [usize; N] {
         let mut served = [0; N];
         for ms in 0..10_000 {
             let now = Duration::from_millis(ms as u64);
-            for (at, (rank, rate)) in rates.into_iter().enumerate() {
+            for (at, (rank, sender, rate)) in rates.into_iter().enumerate() {
                 (ms * rate / 1000..(ms + 1) * rate / 1000)
-                    .for_each(|_| _ = queue.push(now, rank, at as u8, at));
+                    .for_each(|_| _ = queue.push(now, rank, sender, at));
             }
             while queue.pop_overdue(now).is_some() {}
             std::iter::from_fn(|| queue.pop())
@@ -211,6 +230,64 @@ mod tests {
                 .for_each(|(_, at)| served[at] += 1);
         }
         served.map(|count| (count + 5) / 10)
+    }
+
+    /// The same, where nothing but their ranks tells calls apart, unless they are hostile.
+    fn offer<const N: usize>(queue: &mut Queue<usize>, rates: [(Rank, usize); N]) -> [usize; N] {
+        let rates = std::array::from_fn(|at| {
+            let (rank, rate) = rates[at];
+            (
+                rank,
+                sender(at as u8 * u8::from(rank == Hostile), 0, 0),
+                rate,
+            )
+        });
+        offer_from(queue, rates)
+    }
+
+    fn sender(name: u8, date: u64, calls: u8) -> Sender {
+        let freshness = Freshness { date, calls };
+        Sender { name, freshness }
+    }
+
+    /// In every rank that people have, 600 of their calls a second meet 30,000 of the flood's.
+    fn assert_served_in_own_rank(people: Sender, flood: Sender) {
+        for &rank in &Rank::VARIANTS[..Hostile as usize] {
+            let rates = [(rank, flood, 30_000), (rank, people, 600)];
+            assert_eq!(offer_from(&mut serving(), rates)[1], 600, "{rank:?}");
+        }
+    }
+
+    #[test]
+    fn no_fixed_set_of_tokens_starves_whoever_has_signed_in_since() {
+        assert_served_in_own_rank(sender(0, 1001, 20), sender(0, 1000, 1));
+    }
+
+    #[test]
+    fn bursts_and_copies_do_not_starve_a_first_try_however_old_its_sign_in() {
+        assert_served_in_own_rank(sender(0, 1000, 2), sender(0, 2000, 3));
+    }
+
+    #[test]
+    fn a_stranger_who_lies_about_his_passes_does_not_starve_a_gateway() {
+        let rates = [
+            (Stranger, sender(1, u64::MAX, 0), 100_000),
+            (Stranger, sender(2, 1000, 1), 300),
+        ];
+        assert_eq!(offer_from(&mut serving(), rates)[1], 300);
+    }
+
+    #[test]
+    fn a_flood_of_the_best_ranks_leaves_turns_for_opens_flooded_accounts_and_last_guesses() {
+        let rates = [(Finishing, 100_000), (Opening, 450)];
+        assert_eq!(offer(&mut serving(), rates)[1], 450);
+        let rates = [
+            (Finishing, 50_000),
+            (Opening, 50_000),
+            (Flooded, 50),
+            (Repeated, 50),
+        ];
+        assert_eq!(offer(&mut serving(), rates)[2..], [50, 50]);
     }
 
     #[test]
@@ -275,7 +352,7 @@ mod tests {
         assert_eq!(offer(&mut serving(), rates)[1], 900);
     }
 
-    /// Many tokens that have each had as many calls as an owner's. See `journal/bugs/fresh-token-flood.md`.
+    /// Many tokens that are as new as an owner's, and have each had as many calls. See `journal/bugs/fresh-token-flood.md`.
     #[test]
     #[should_panic(expected = "known issue")]
     fn a_last_guess_is_served_in_a_flood_of_tokens_that_are_as_much_used() {
@@ -322,7 +399,7 @@ mod tests {
     fn gateways_hear_of_a_queue_before_any_honest_call_is_refused() {
         assert_eq!(Queue::<()>::default().room(FULL_WAIT), Room::NoMajority);
         let mut queue = serving();
-        queue.push(Duration::ZERO, Opening, 0, 7);
+        queue.push(Duration::ZERO, Opening, Sender::default(), 7);
         assert_eq!(queue.room(FULL_WAIT), Room::Everyone);
         assert_eq!(queue.room(LONGEST_WAIT), Room::Full);
         assert_eq!(queue.pop_overdue(LONGEST_WAIT), None);

@@ -168,6 +168,7 @@ impl Link {
                 number,
                 suspect: false,
                 call,
+                pass: Default::default(),
             },
             &mut frame,
         );
