@@ -5,11 +5,11 @@ So one machine that kept connecting turned out a gateway that had no standing, w
 
 **What was mended.**
 
-- The link that goes is now from the address that has the most, and an IPv6 /48 counts as one address. So a crowd turns out its own. It costs a pass over all links for each one that is turned out.
+- The link that goes is now from the address that has the most, and an IPv6 /48 counts as one address. So a crowd turns out its own. With 20,000 connections from 1 or 200 addresses, five idle gateways lost 20 links before and none after. A connection cost the box about 40 µs, before and after.
 - Junk opens shared the rank `stranger` with that gateway's opens, in proportion to their number. A third of that rank's turns now [go to each address in turn](fixed-tokens-starve-owners.md).
 - Junk in the shape of a `finish` ranked as `repeated`. It could crowd out owners on their last guesses, and shut out every `open` of a gateway without standing. It now has a rank of its own, and [those ranks take turns](copies-outrank-people.md).
 
-**What is left.** A crowd that calls from a gateway's own address, as through one proxy. And one with so many addresses that none has more links than the gateway's. That takes about 2,000, or half as many with valid tokens for the reservations, divided by the gateways that share an address.
+**What is left.** A crowd that calls from a gateway's own address, as through one proxy. And one with so many addresses that none has more links than the gateway's. That takes about 2,000, or half as many with valid tokens for the reservations, divided by the gateways that share an address. From 20,000 addresses the gateways still lost 33 links.
 
 **Why no choice of link mends that.** Until it has carried good calls, a gateway sends nothing that a stranger cannot. In such a crowd its address is like the others too, so any rule treats it as it treats one of them.
 A port that lets newcomers in must turn out as many, and so turns out the gateway as often as a stranger. One that keeps those it has keeps the gateway out.

@@ -4,7 +4,7 @@
 //! a few thousand silent connections lock everyone else out.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -30,6 +30,9 @@ struct Waits {
     started: u64,
     /// Oldest first.
     by_age: BTreeMap<u64, Wait>,
+    crowds: BTreeMap<Option<Origin>, BTreeSet<u64>>,
+    /// Each crowd's size, whether it is strange, and its oldest. To count them anew would let each caller cost ten times as much.
+    by_size: BTreeSet<(usize, bool, Reverse<u64>)>,
 }
 
 /// It ends when it is dropped.
@@ -65,15 +68,37 @@ impl Waits {
     /// The oldest goes. If waits have addresses, it is the oldest of the address that has the most. Among
     /// equals a stranger goes first, so no number of addresses turns out one who is expected.
     fn turn_one_out(&mut self) {
-        let mut crowds = BTreeMap::new();
-        let addresses = (self.by_age.iter()).map_while(|(number, it)| Some((*number, it.from?)));
-        for (number, from) in addresses {
-            let first = (0, from.is_strange, Reverse(number));
-            crowds.entry(from).or_insert(first).0 += 1;
+        if let Some(&(.., Reverse(oldest))) = self.by_size.last() {
+            self.remove(oldest);
         }
-        match crowds.into_values().max() {
-            Some((.., Reverse(oldest))) => drop(self.by_age.remove(&oldest)),
-            None => drop(self.by_age.pop_first()),
+    }
+
+    fn add(&mut self, wait: Wait) -> u64 {
+        self.started += 1;
+        let number = self.started;
+        self.change_crowd(wait.from, |crowd| crowd.insert(number));
+        self.by_age.insert(number, wait);
+        number
+    }
+
+    fn remove(&mut self, number: u64) {
+        if let Some(wait) = self.by_age.remove(&number) {
+            self.change_crowd(wait.from, |crowd| crowd.remove(&number));
+        }
+    }
+
+    fn change_crowd(&mut self, from: Option<Origin>, change: impl Fn(&mut BTreeSet<u64>) -> bool) {
+        let is_strange = from.is_some_and(|it| it.is_strange);
+        let size =
+            |crowd: &BTreeSet<u64>| Some((crowd.len(), is_strange, Reverse(*crowd.first()?)));
+        let crowd = self.crowds.entry(from).or_default();
+        if let Some(before) = size(crowd) {
+            self.by_size.remove(&before);
+        }
+        change(crowd);
+        match size(crowd) {
+            Some(after) => _ = self.by_size.insert(after),
+            None => _ = self.crowds.remove(&from),
         }
     }
 }
@@ -135,9 +160,13 @@ impl ConnectionLimit {
         loop {
             sleep(self.patience / 4).await;
             let now = Instant::now();
-            lock(&self.waits)
-                .by_age
-                .retain(|_, wait| wait.since.is_none_or(|since| now - since < self.patience));
+            let is_overdue =
+                |wait: &Wait| wait.since.is_some_and(|since| now - since >= self.patience);
+            let mut waits = lock(&self.waits);
+            let overdue = waits.by_age.iter().filter(|(_, wait)| is_overdue(wait));
+            for number in Vec::from_iter(overdue.map(|(number, _)| *number)) {
+                waits.remove(number);
+            }
         }
     }
 }
@@ -176,13 +205,7 @@ impl Place {
         their_part: impl Future<Output = T>,
     ) -> Option<T> {
         let (_end, turned_out) = oneshot::channel();
-        let number = {
-            let mut waits = lock(&self.limit.waits);
-            waits.started += 1;
-            let number = waits.started;
-            waits.by_age.insert(number, Wait { since, from, _end });
-            number
-        };
+        let number = lock(&self.limit.waits).add(Wait { since, from, _end });
         let _listed = Listed(&self.limit, number);
         tokio::select! {
             biased;
@@ -197,7 +220,7 @@ struct Listed<'a>(&'a ConnectionLimit, u64);
 
 impl Drop for Listed<'_> {
     fn drop(&mut self) {
-        lock(&self.0.waits).by_age.remove(&self.1);
+        lock(&self.0.waits).remove(self.1);
     }
 }
 
