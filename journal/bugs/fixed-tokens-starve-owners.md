@@ -33,3 +33,6 @@ In the second, 1,600 tokens each sent six opens to every box, 6,000 a second. Ea
 | owners after five typos, who signed in after them | 3, 4.9 s | 0, 1.5 s | 29, 10 s | 0, 2.2 s |
 | bystanders who signed in before them | 0, 1.3 s | 0, 1.4 s | 0, 1.0 s | 0, 1.4 s |
 | and after them | 0, 1.4 s | 0, 1.3 s | 0, 1.2 s | 0, 1.4 s |
+
+On that machine a 125th of `flood.toml` ran on five boxes, before and after at once. Nobody failed, and the median wait was 137 ms before and 160 after. The worst p99 was 570 and 530.
+At a fiftieth, on 15 boxes that the machine starved, the audit found 589 violations before and 267 after. The generator fell seconds behind in both, and 18,216 of its calls failed before and 21,981 after.
