@@ -16,7 +16,7 @@ use crate::charter::order::SignedOrder;
 use crate::consensus::opening::Opening;
 use crate::frames::{Batch, Entry, Frame, Kind, LogFrame, Payload, RaftFrame};
 use crate::keys::{AccountHash, Keys, TryId};
-use crate::ledger::command::{Attempt, Change, Command, Enrollment, Milestone, Successor};
+use crate::ledger::command::{Attempt, Command, Enrollment, Milestone, Successor};
 use crate::ledger::rulings::{NoRecord, Ruling};
 use crate::ledger::{CLOSED, Ledger};
 
@@ -146,12 +146,11 @@ impl Replay {
             }
             self.logs[log].entries.entry(at).or_insert_with(|| {
                 for command in batches(&entry).flat_map(|batch| batch.commands) {
-                    match command {
-                        Command::Attempt(_) => attempts.push((log, at, encode(&command))),
-                        Command::Fence(fence) if fence.version == CLOSED => {
-                            self.closed.push(fence.account)
-                        }
-                        _ => {}
+                    attempts.extend(command.attempt().map(|it| (log, at, bytes_of(it))));
+                    if let Command::Fence(fence) = command
+                        && fence.version == CLOSED
+                    {
+                        self.closed.push(fence.account)
                     }
                 }
                 (before, entry)
@@ -211,6 +210,10 @@ fn batches(entry: &Entry) -> impl Iterator<Item = Batch> + use<> {
     Batch::all_in(entry).into_iter().flatten()
 }
 
+fn bytes_of(attempt: &Attempt) -> AttemptBytes {
+    encode(&Command::Attempt(attempt.clone()))
+}
+
 fn apply(ledger: &mut Ledger, charged: &mut Charged, keys: &Keys, entry: &Entry) -> Applied {
     let (mut found_wrong, mut found_right, mut changes) = (Vec::new(), Vec::new(), Vec::new());
     let (mut erasures, mut writes) = (Vec::new(), Vec::new());
@@ -219,35 +222,29 @@ fn apply(ledger: &mut Ledger, charged: &mut Charged, keys: &Keys, entry: &Entry)
     for batch in batches(entry) {
         ledger.begin_batch(batch.seen);
         for command in batch.commands {
-            let compared = match &command {
-                Command::Attempt(attempt) if would_match(ledger, keys, attempt) => {
-                    let bytes = encode(&command);
+            let compared = match command.attempt() {
+                Some(attempt) if would_match(ledger, keys, attempt) => {
+                    let bytes = bytes_of(attempt);
                     charged.insert((attempt.account, attempt.try_id), bytes.clone());
                     Some(bytes)
                 }
                 _ => None,
             };
-            let changing = match &command {
-                Command::Change(Change { account, by, .. }) => {
-                    Some((*account, *by, ledger.writes(*account)))
+            let change = match &command {
+                Command::Change(it) => Some((it.account, it.by, &it.successor)),
+                Command::Rewrite(it) => {
+                    Some((it.attempt.account, it.attempt.try_id, &it.successor))
                 }
                 _ => None,
             };
+            let changing = change.map(|(account, by, _)| (account, by, ledger.writes(account)));
             let at_stake = match &command {
                 Command::Enroll(Enrollment { account, .. })
-                | Command::Change(Change { account, .. })
-                | Command::Settle(Milestone { account, .. }) => {
-                    Some((*account, ledger.locate(*account)))
-                }
-                _ => None,
+                | Command::Settle(Milestone { account, .. }) => Some(*account),
+                _ => change.map(|(account, ..)| account),
             };
-            let erases = matches!(
-                &command,
-                Command::Change(Change {
-                    successor: Successor::Nothing { .. },
-                    ..
-                })
-            );
+            let at_stake = at_stake.map(|account| (account, ledger.locate(account)));
+            let erases = matches!(change, Some((.., Successor::Nothing { .. })));
             let named = match &command {
                 Command::Refund(refund) => charged.get(&refund.of()),
                 _ => None,

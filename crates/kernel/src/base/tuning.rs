@@ -96,9 +96,9 @@ pub const LONGEST_WAIT_WHEN_LEAVING: Duration = Duration::from_secs(3);
 /// A held try that is not tallied by now has probably lost its box.
 pub(crate) const ORPHAN_TICKS: usize = 75;
 /// A batch closes early at this many, so that it fits in an entry.
-pub(crate) const MAX_BATCH_COMMANDS: usize = 1024;
+pub(crate) const MAX_BATCH_COMMANDS: usize = 896;
 /// The most that a command on an account encodes to. `frames/batch.rs` tests it.
-pub(crate) const COMMAND_BYTES: usize = 213;
+pub(crate) const COMMAND_BYTES: usize = 258;
 /// Uncommitted enrollments of one box in one log. They are large, and cannot go to another log.
 pub(crate) const MAX_ENROLLMENTS: usize = 384;
 /// A batch that has not committed by now may be sent again. That is several wide-area round trips.

@@ -67,13 +67,15 @@ impl Batch {
 #[cfg(test)]
 mod tests {
     use hushvault_protocol::Version;
+    use hushvault_protocol::exchange::Proof;
     use hushvault_protocol::reset::ResetSecret;
 
     use super::*;
     use crate::base::encode;
     use crate::base::tuning::COMMAND_BYTES;
+    use crate::fixtures::context;
     use crate::keys::{AccountHash, TryId};
-    use crate::ledger::command::{Change, Milestone};
+    use crate::ledger::command::{Attempt, Change, Milestone, Rewrite};
     use crate::ledger::record::Sealed;
 
     #[test]
@@ -91,7 +93,17 @@ mod tests {
             (&secret.check(), &secret),
             Sealed::ERASED.into(),
         );
-        assert!(encode(&Command::Change(change.unwrap())).len() <= COMMAND_BYTES);
+        let (change, proof) = (change.unwrap(), Proof::new([0; _]));
+        let id = (of.account, of.version, change.by);
+        let rewrite = Rewrite {
+            attempt: Attempt::new(&context(1).keys, id, &proof, &proof),
+            from: of.version,
+            successor: change.successor.clone(),
+        };
+        assert!(encode(&Command::Change(change)).len() <= COMMAND_BYTES);
+        // A pardon is a try's id and a lane.
+        let pardon = size_of::<TryId>() + 1;
+        assert!(encode(&Command::Rewrite(rewrite.into())).len() + pardon <= COMMAND_BYTES);
         assert_eq!(
             encode(&Usage {
                 name: [255; _],

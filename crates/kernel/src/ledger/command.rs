@@ -33,6 +33,7 @@ pub(crate) enum Command {
     Dateline(Dateline),
     /// It changes no account, and only orders the calls that wait.
     Wait((AccountHash, Wait)),
+    Rewrite(Box<Rewrite>),
 }
 
 impl Command {
@@ -40,21 +41,32 @@ impl Command {
     pub fn rests_on_a_token(&self) -> bool {
         match self {
             Self::Attempt(_) | Self::Enroll(_) | Self::Change(_) | Self::Delete(_) => true,
+            Self::Rewrite(_) => true,
             Self::Tally(_) | Self::Fence(_) | Self::Settle(_) | Self::Skip(_) => false,
             Self::Enact(_) | Self::Refund(_) | Self::Refill(_) | Self::Dateline(_) => false,
             Self::Wait(_) => false,
         }
     }
 
+    pub fn attempt(&self) -> Option<&Attempt> {
+        match self {
+            Self::Attempt(attempt) => Some(attempt),
+            Self::Rewrite(rewrite) => Some(&rewrite.attempt),
+            _ => None,
+        }
+    }
+
     /// The record that it proposes, if any.
     pub fn into_record(self) -> Option<Box<Sealed>> {
-        match self {
-            Self::Enroll(Enrollment { record, .. })
-            | Self::Change(Change {
-                successor: Successor::Record(record),
-                ..
-            }) => Some(record),
-            _ => None,
+        let successor = match self {
+            Self::Enroll(enrollment) => return Some(enrollment.record),
+            Self::Change(change) => change.successor,
+            Self::Rewrite(rewrite) => rewrite.successor,
+            _ => return None,
+        };
+        match successor {
+            Successor::Record(record) => Some(record),
+            Successor::Nothing { .. } => None,
         }
     }
 
@@ -158,6 +170,29 @@ impl Change {
             successor: Successor::Record(record),
             earned: (),
         })
+    }
+}
+
+/// A write's attempt, with its home log as the lane. If it is right, it makes its change in the same commit.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Rewrite {
+    #[serde(serialize_with = "Attempt::encode")]
+    #[serde(deserialize_with = "Attempt::decode")]
+    pub attempt: Attempt,
+    /// The record's own version. After a skip, the attempt names another.
+    pub from: Version,
+    pub successor: Successor,
+}
+
+impl Rewrite {
+    pub(super) fn into_change(self, _: &Matched) -> Change {
+        Change {
+            account: self.attempt.account,
+            from: self.from,
+            by: self.attempt.try_id,
+            successor: self.successor,
+            earned: (),
+        }
     }
 }
 

@@ -1,7 +1,8 @@
 //! The proof that a command is committed. Without it the ledger rules on nothing, and compares no password.
 
 use super::command::{
-    Attempt, Change, Command, Deletion, Enrollment, Milestone, Refund, Tally, Wait,
+    Attempt, Change, Command, Deletion, Enrollment, Matched, Milestone, Refund, Rewrite, Tally,
+    Wait,
 };
 use super::dates::Dateline;
 use crate::base::NeedsWitness;
@@ -34,6 +35,17 @@ pub(crate) enum CommittedCommand {
     Refill(Committed<u64>),
     Dateline(Committed<Dateline>),
     Wait(Committed<(AccountHash, Wait)>),
+    Rewrite(Committed<Rewrite>),
+}
+
+impl Committed<Rewrite> {
+    pub(super) fn to_attempt(&self) -> Committed<Attempt> {
+        Committed(self.attempt.clone())
+    }
+
+    pub(super) fn into_change(self, matched: &Matched) -> Committed<Change> {
+        Committed(self.0.into_change(matched))
+    }
 }
 
 impl Committed<Command> {
@@ -56,6 +68,7 @@ impl Committed<Command> {
             Command::Refill(it) => CommittedCommand::Refill(Committed(it)),
             Command::Dateline(it) => CommittedCommand::Dateline(Committed(it)),
             Command::Wait(it) => CommittedCommand::Wait(Committed(it)),
+            Command::Rewrite(it) => CommittedCommand::Rewrite(Committed(*it)),
         }
     }
 

@@ -378,6 +378,7 @@ impl Ledger {
             CommittedCommand::Skip(fence) => self.skip(fence, puts),
             CommittedCommand::Dateline(line) => self.take_dateline(line),
             CommittedCommand::Wait(wait) => self.wait(wait),
+            CommittedCommand::Rewrite(rewrite) => self.rewrite(rewrite, keys, puts),
         }
     }
 

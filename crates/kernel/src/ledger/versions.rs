@@ -27,7 +27,9 @@ use super::{Fact, Ledger, Put, SlotChange};
 use crate::charter::budget::Budget;
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::Committed;
-use crate::ledger::command::{Attempt, Change, Deletion, Enrollment, Milestone, Successor};
+use crate::ledger::command::{
+    Attempt, Change, Deletion, Enrollment, Milestone, Rewrite, Successor,
+};
 use crate::ledger::record::{NO_VERSION, Record, Sealed};
 
 /// Above every version that a record can have, so a lane that is fenced at it compares nothing ever again.
@@ -133,6 +135,20 @@ impl Ledger {
             }
         }
         Ruling::Passed
+    }
+
+    /// An attempt and, if it is right, step 1. Two commands in a row would do just the same.
+    pub(crate) fn rewrite(
+        &mut self,
+        rewrite: Committed<Rewrite>,
+        keys: &Keys,
+        puts: &mut Vec<Put>,
+    ) -> Ruling {
+        let ruling = self.judge(rewrite.to_attempt(), keys);
+        if let Ruling::Right(matched) = &ruling {
+            self.change(rewrite.into_change(matched), keys, puts);
+        }
+        ruling
     }
 
     pub(crate) fn is_changing_by(&self, account: AccountHash, id: TryId) -> bool {

@@ -69,7 +69,7 @@ impl Proposer {
         if self.commands.len() >= MAX_BATCH_COMMANDS {
             self.close_now(cx);
         }
-        self.waiters.attempts += usize::from(matches!(command, Command::Attempt(_)));
+        self.waiters.attempts += usize::from(command.attempt().is_some());
         self.waiters.enrollments += usize::from(matches!(command, Command::Enroll(_)));
         self.commands.push(command);
         self.waiters.commands.push(request_id);

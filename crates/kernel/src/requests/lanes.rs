@@ -13,7 +13,9 @@ use crate::charter::budget::Budget;
 use crate::consensus::Reach;
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
-use crate::ledger::command::{Attempt, Command, Matched, Milestone, Refund, Tally};
+use crate::ledger::command::{
+    Attempt, Command, Matched, Milestone, Refund, Rewrite, Successor, Tally,
+};
 use crate::ledger::rule::{NoPardon, Pardon, WrongTry};
 use crate::replica::{Logs, Replica};
 
@@ -21,25 +23,36 @@ use crate::replica::{Logs, Replica};
 ///
 /// Tries that block quicker lanes are tallied on the way. If no lane is free, or the try is already known to be
 /// wrong, the wait is for a barrier behind those tallies, and then the request looks again.
+///
+/// A write that may go ahead brings its `successor`. Home is then the quickest, since it needs no second commit for step 1.
 pub(crate) fn place(
     cx: &Context,
     logs: &mut Logs,
     request_id: RequestId,
     attempt: &Attempt,
+    successor: Option<&Successor>,
 ) -> usize {
     let (account, home) = (attempt.account, attempt.account.home());
     let judged = is_judged(logs, attempt);
-    for lane in quickest_first(cx, logs, home) {
+    let mut lanes = quickest_first(cx, logs, home);
+    lanes.sort_by_key(|lane| successor.is_some() && *lane != home);
+    for lane in lanes {
         if !judged
             && !logs[lane].ledger.is_spent(Budget::Allowance)
             && let Ok(pardon) = pardon(logs, lane, account)
         {
-            let mut attempt = attempt.clone();
+            let (from, mut attempt) = (attempt.version, attempt.clone());
             attempt.version = logs[home].ledger.version_in_lanes(&attempt);
             attempt.pardon = pardon;
-            logs[lane]
-                .proposer
-                .commit(cx, Some(request_id), Command::Attempt(attempt));
+            let command = match successor.filter(|_| lane == home).cloned() {
+                Some(successor) => Command::Rewrite(Box::new(Rewrite {
+                    attempt,
+                    from,
+                    successor,
+                })),
+                None => Command::Attempt(attempt),
+            };
+            logs[lane].proposer.commit(cx, Some(request_id), command);
             return lane;
         }
         if let Some(id) = logs[lane]
@@ -137,6 +150,11 @@ pub(crate) fn settle(
             .commit(cx, Some(request_id), Command::Settle(change)),
     }
     awaited.unwrap_or(home)
+}
+
+/// Whether step 2 is done.
+pub(crate) fn is_fenced(logs: &Logs, change: Milestone) -> bool {
+    (logs.iter()).all(|lane| lane.ledger.fence(change.account) >= change.version)
 }
 
 /// Tells home of a fence that is ahead of it. Nearly always this box only lags, and home does nothing.

@@ -38,7 +38,7 @@ pub(crate) use self::closing::Closing;
 pub(crate) use self::dating::Grant;
 use self::dating::Witnesses;
 pub(crate) use self::lanes::Orphans;
-use self::lanes::{report_fence, settle};
+use self::lanes::{is_fenced, report_fence, settle};
 pub use self::reading::Read;
 pub(crate) use self::refilling::Refilling;
 pub(crate) use self::resetting::Resetting;
@@ -257,6 +257,8 @@ pub(crate) struct Requests {
     decided: Queues,
     /// For each home log, those that help to settle a change, and where the log stood when they last looked.
     settling: [(BTreeSet<RequestId>, Position); LOGS],
+    /// Those of them that have yet to see all its fences.
+    fencing: BTreeMap<RequestId, Milestone>,
     /// Those that wait in line, each with its home log.
     queued: BTreeMap<RequestId, usize>,
     /// The last amendment that the open requests have been checked against.
@@ -370,6 +372,19 @@ impl Requests {
         }
     }
 
+    /// A request waits for one lane's commit, and another's fence may come just after that. It has then proposed that
+    /// fence again, and would wait a whole commit for nothing.
+    fn wake_the_fenced(&mut self, cx: &mut Context, logs: &mut Logs) {
+        self.fencing.retain(|id, _| self.open.contains_key(id));
+        let fenced = self.fencing.extract_if(.., |_, it| is_fenced(logs, *it));
+        for (request_id, change) in fenced.collect::<Vec<_>>() {
+            if let Some(Open { request, since, .. }) = self.open.remove(&request_id) {
+                let scene = &mut Scene::new(cx, logs, request_id, &request);
+                self.go_on(scene, request, since, Next::Settle(change.version));
+            }
+        }
+    }
+
     fn ruled(
         &mut self,
         cx: &mut Context,
@@ -405,6 +420,7 @@ impl Requests {
             (scene.request_id, request.account, request.account.home());
         request.has_asked = scene.has_asked;
         self.queued.remove(&request_id);
+        self.fencing.remove(&request_id);
         if let Next::Settle(_) = next {
             request.has_waited |= matches!(request.operation, Operation::Read(_));
             self.settling[home].0.insert(request_id);
@@ -416,12 +432,13 @@ impl Requests {
                 request.waits_in(&mut scene.logs[log]);
                 Stage::Awaiting(log)
             }
-            Next::Settle(version) => Stage::Awaiting(settle(
-                scene.cx,
-                scene.logs,
-                request_id,
-                Milestone { account, version },
-            )),
+            Next::Settle(version) => {
+                let change = Milestone { account, version };
+                if !is_fenced(scene.logs, change) {
+                    self.fencing.insert(request_id, change);
+                }
+                Stage::Awaiting(settle(scene.cx, scene.logs, request_id, change))
+            }
             Next::Queue => {
                 self.queued.insert(request_id, home);
                 Stage::Awaiting(home)
@@ -461,6 +478,7 @@ impl Requests {
         self.give_up(cx, Hint::GaveUp, |cx, open| {
             cx.is_out_of_patience(PATIENCE_TICKS, open.since)
         });
+        self.wake_the_fenced(cx, logs);
         logs.iter_mut().for_each(|log| log.ledger.lines.tick());
         for (request_id, home) in std::mem::take(&mut self.queued) {
             self.ruled(cx, logs, home, request_id, Ruling::Passed);

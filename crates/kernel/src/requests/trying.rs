@@ -35,7 +35,8 @@ impl Trying {
         {
             return next;
         }
-        Next::Await(place(scene.cx, scene.logs, scene.request_id, &self.attempt))
+        let successor = (self.successor.as_ref()).filter(|_| scene.may_go_ahead(self.write()));
+        Next::Await(self.place(scene, successor))
     }
 
     pub(super) fn ruled(&self, scene: &mut Scene, log: usize, ruling: Ruling) -> Next {
@@ -45,9 +46,13 @@ impl Trying {
         match (ruling, &self.successor) {
             (Ruling::Right(matched), None) => Next::CatchUp { lane: log, matched },
             (Ruling::Right(_), Some(_)) if let Some(next) = self.turn(scene) => next,
-            (Ruling::Right(matched), Some(successor)) => scene.propose_at_home(Command::Change(
-                Change::new(&self.attempt, matched, successor.clone()),
-            )),
+            // If home was the lane, step 1 may have been taken with the attempt.
+            (Ruling::Right(matched), Some(successor))
+                if log != scene.account.home() || scene.home().review(&self.attempt).is_ok() =>
+            {
+                let change = Change::new(&self.attempt, matched, successor.clone());
+                scene.propose_at_home(Command::Change(change))
+            }
             _ if let Some(next) = self.turn(scene) => next,
             // Nothing but the home ledger says `wrong` or `changed`. Until it does, the try goes round again.
             _ => {
@@ -85,18 +90,26 @@ impl Trying {
             Some(_) if is_judged(scene.logs, attempt) && scene.home().review(attempt).is_ok() => {
                 None
             }
-            Some(_) => scene.in_line(Write {
-                id: attempt.try_id,
-                version: attempt.version,
-                key: None,
-                earliest: attempt.version,
-            }),
+            Some(_) => scene.in_line(self.write()),
         }
+    }
+
+    fn write(&self) -> Write {
+        Write {
+            id: self.attempt.try_id,
+            version: self.attempt.version,
+            key: None,
+            earliest: self.attempt.version,
+        }
+    }
+
+    fn place(&self, scene: &mut Scene, successor: Option<&Successor>) -> usize {
+        let request_id = scene.request_id;
+        place(scene.cx, scene.logs, request_id, &self.attempt, successor)
     }
 
     /// Its lane has lost its leader, which holds up nobody who can be judged elsewhere.
     pub(super) fn move_on(&self, scene: &mut Scene) -> Option<usize> {
-        can_move(scene.cx, scene.logs, &self.attempt)
-            .then(|| place(scene.cx, scene.logs, scene.request_id, &self.attempt))
+        can_move(scene.cx, scene.logs, &self.attempt).then(|| self.place(scene, None))
     }
 }

@@ -19,6 +19,14 @@ fn is_just_behind(version: Version, latest: Version) -> bool {
 }
 
 impl Scene<'_> {
+    /// Whether the write's record is in force, and it need not wait.
+    pub(super) fn may_go_ahead(&self, write: Write) -> bool {
+        let (home, account) = (self.home(), self.account);
+        (home.review_at(self.milestone(write.version), write.id)).is_ok()
+            && (self.goes_first || home.turn(account, write) != Turn::Others)
+            && !home.is_resting(account)
+    }
+
     /// What a write against this version does next, if the line has a say in that.
     pub(super) fn in_line(&mut self, write: Write) -> Option<Next> {
         let Write {
@@ -33,9 +41,7 @@ impl Scene<'_> {
         let has_lost = matches!(review, Err(Known::NoRecord(NoRecord::Unsettled(next))) if is_just_behind(version, next))
             && !home.is_changing_by(account, id);
         match (review, next, turn) {
-            (Ok(_), ..)
-                if (self.goes_first || turn != Turn::Others) && !home.is_resting(account) =>
-            {
+            _ if self.may_go_ahead(write) => {
                 self.has_asked = false;
                 return None;
             }

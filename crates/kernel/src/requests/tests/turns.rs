@@ -391,7 +391,6 @@ fn a_reset_in_doubt_does_not_outlast_one_that_took_effect_after_its_phone_had_le
 
 /// See journal/bugs/rivals-outwait-their-deadline.md. Each tick here is one commit at home.
 #[test]
-#[should_panic(expected = "known issue")]
 fn three_rival_changes_end_within_ten_commits() {
     let (mut phones, mut changed, mut commits) = (Phones::new(), 0, 0);
     (1..=3).for_each(|phone| phones.change(phone, 1, false));
@@ -407,6 +406,6 @@ fn three_rival_changes_end_within_ten_commits() {
     }
     assert!(
         commits <= 10,
-        "known issue: at a second for a commit, the last one outwaits its phone"
+        "at a second for a commit, the last one outwaits its phone"
     );
 }
