@@ -7,6 +7,7 @@ mod races;
 mod rewriting;
 mod rollback;
 mod turns;
+mod writes;
 
 use std::time::Duration;
 

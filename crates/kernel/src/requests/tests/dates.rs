@@ -79,6 +79,16 @@ fn a_deletion_that_is_held_back_until_its_log_has_a_later_date_does_nothing() {
     ));
 }
 
+#[test]
+fn a_write_that_is_held_back_until_its_log_has_a_later_date_does_nothing() {
+    let mut bench = Bench::enrolled();
+    bench.request_with(token_of(4), account(), bench.writing(1, RIGHT));
+    bench.hear_the_date_of(token_of(5));
+
+    assert!(bench.commit(HOME).is_some());
+    assert_eq!(bench.logs[HOME].ledger.standing(account()), Ok(10));
+}
+
 /// A host can fill a batch so that it ends between a reset's two commands.
 #[test]
 fn a_reset_that_is_held_back_until_its_log_has_a_later_date_does_nothing_and_ends() {

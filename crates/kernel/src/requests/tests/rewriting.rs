@@ -5,7 +5,7 @@ use super::*;
 
 impl Bench {
     /// In an entry that has nothing of this box's own.
-    fn hear(&mut self, log: usize, command: Command) -> Option<Decision> {
+    pub fn hear(&mut self, log: usize, command: Command) -> Option<Decision> {
         let ledger = &mut self.logs[log].ledger;
         ledger.begin_next_entry();
         ledger.rule_on(Committed::assumed(command), &self.cx.keys, &mut Vec::new());
