@@ -34,6 +34,7 @@ Five boxes on one busy machine, 80 ms apart, one call at a time, 15 of each:
 That is past the client's 500 ms of patience, so it usually starts a second attempt, which is harmless. A change needs a
 leader in all five logs, as a wrong try does. A recovery gains no commit and no wait: only lookups in two small tables and a
 byte or two in its command. We did not measure their CPU time, nor changes under load.
+A change has since lost [one of its four commits](bugs/rivals-outwait-their-deadline.md).
 
 ## How it was checked
 

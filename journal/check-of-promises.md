@@ -129,7 +129,7 @@ and *disk* is the greatest share of any 10 s in which some task on it waited for
 | c8f0508 | `promises` | 15 | 7008 | 105–310 | 49% | 79,848 | failed: rivals 1 |
 | c8f0508 | `faults` | 15 | 7009 | 25–105 | 13% | 102,032 | failed in `slow_disks`: rivals 2, changes 1 |
 
-Each unserved call was a write that raced another, and ended `unknown` after 10 s. That is [an open bug](bugs/rivals-outwait-their-deadline.md), and breaks promise 5.
+Each unserved call was a write that raced another, and ended `unknown` after 10 s. That was [an open bug](bugs/rivals-outwait-their-deadline.md), and breaks promise 5.
 
 1. **In `slow_disks` the fault is cause enough.** All seven calls began while every box's syncs took 400 ms more. With seed 7006 no leader changed meanwhile, a status took 0.8 s, and each of the two accounts
    finished a write every 3.2 s with three writers waiting. With seed 7009 the load was 35 at the time.
@@ -156,7 +156,7 @@ Another independent review ran these with new seeds, each once. Two ran at a tim
 | 4eab6a9 | `promises` | 15 | 8005 | 5–45 | 54% | 79,355 | passed |
 | 4eab6a9 | `promises` | 45 | 8006 | 5–45 | 54% | 82,915 | passed |
 
-**The one failure is [the same open bug](bugs/rivals-outwait-their-deadline.md), and breaks promise 5.** A `change_password` began just as every box's syncs came to take 400 ms more, and ended `unknown` after 10 s.
+**The one failure is [the same bug](bugs/rivals-outwait-their-deadline.md), and breaks promise 5.** A `change_password` began just as every box's syncs came to take 400 ms more, and ended `unknown` after 10 s.
 Two changes of that account had begun before it. They were served in order, 3.7 s apart, which left it 1 s. A status took 0.8 s, and no box logged anything meanwhile.
 `slow_disks` has so failed in all four runs of `faults` on 15 boxes since the line was added.
 
@@ -173,7 +173,7 @@ An independent review ran these with new seeds, each once, side by side: 15 boxe
 | 66d9075 | `promises` | 45 | 9002 | 20–60 | 56% | 88,695 | passed |
 
 In each, the judge noticed all 20 kinds of lie. On 45 boxes the tool itself stalled four times, and no call is owed service during a stall.
-Only `promises` ran. It does not slow the disks, so these passes do not close [the open bug](bugs/rivals-outwait-their-deadline.md). Nor has it a scene aimed at either fix.
+Only `promises` ran. It does not slow the disks, so these passes do not close [the bug](bugs/rivals-outwait-their-deadline.md). Nor has it a scene aimed at either fix.
 
 ## Not covered
 

@@ -1,15 +1,34 @@
-# Calls that race a write can reach their deadline while commits take a second
+# Calls that raced a write reached their deadline on slow disks
 
-**This is open.**
+**How it showed.** Calls that raced a write on one account ended `unknown` after 10 s. No guess was lost, and no answer was wrong. Independent audits found it, and [their runs](../check-of-promises.md) are recorded.
 
-**How it shows.** In the older audit's `rough.py`, while one site loses a fifth of its packets, eight disks are slow, and then three leaders are. A commit then takes about a second.
-Of some 32,000 calls, a few that race a write end `unknown` after 10 s: a change of password behind a new key, or a recovery or a reset on an account that is reset every 0.7 s. No guess is lost, and no answer is wrong.
-Independent audits found it, and it also fails the scene `slow_disks` of `verification/faults`, where every sync takes 400 ms: an account with three writers finishes a write each 3.2 s.
-It failed the frozen check of the promises once, on a machine whose disk was overloaded. When a turn lapses, a later write can overtake an earlier one. [The runs](../check-of-promises.md) are recorded.
+- In the scene `slow_disks` of `verification/faults`, every sync of a box's disk takes 400 ms more. An account with three writers finished a write each 3.2 s.
+- In the older audit's `rough.py`, one site is slow and loses a fifth of its packets, eight boxes' syncs take 200 ms more, and then three leaders are slow.
 
-**Cause.** A write takes four commits, and a change of password five. Writes run one at a time, and no exchange begins while one is unsettled. So two or three in a row take longer than the deadline, however fair their order.
+**Cause.** Writes run one at a time, and each waited for more than safety needs.
 
-**What was tried.** [A line](writes-that-lose-every-race.md) took away the lost races, the `open` and the recall between two rounds, and most resets need no round of their own.
-A second write cannot begin before the first is settled, since its phone must be heard after that, or it could take effect [after the next version](../../docs/history.md). Fewer commits for each write would need another design of the three steps, which was not tried.
+1. A change took four commits in a row: its attempt, and [the three steps](../../docs/proofs.md#changes). In `slow_disks` each takes 0.8 s, since an entry waits out the sync that is under way, and then its own.
+2. A box made three syncs in a row for each acknowledgement: the journal, and then [each copy of its marks](chip-falls-back.md). `rough.py` slows the chip's file too, so a commit took 1.2 s there.
+3. A box waited for one lane's fence. If another's came just after that, it proposed that fence again, and waited one more commit. This was found by reading.
 
-**Test.** `three_rival_changes_end_within_ten_commits` in the kernel's `requests/tests/turns.rs`, which is expected to fail.
+**Fix.**
+
+1. A write that need not wait is judged with home as its lane, and if it is right, the same command takes step 1. That is what the two commands would do in a row, which the models allow already, so they are unchanged.
+2. The first copy of the marks is synced while the journal is. It is numbered below the other, so it counts only if that one is spoiled. The other is written once both syncs have ended, and the acknowledgement still waits for all three.
+3. A request that waits for fences looks for them at each tick.
+
+Two ways were weighed and not built. A settling could share its commit with the next write, but no recovery would then find the record in force. Both copies of the marks could share one sync, with a third to outlast a power cut, but damage to those two would then set the marks back unnoticed.
+
+**Cost.**
+
+- The logs have a new command, so the disk and the links are version 4. A batch holds 896 commands, where it held 1,024.
+- A write with a wrong password now puts its sealed record in the log too, as an enrollment that loses does, and spends the allowance of home and not of the nearest lane.
+- A recovery has two commits' time between one write's settling and the next one's fences, where it had three.
+- A box starts a thread for each sync. Its CPU time was not measured.
+- If the power fails during the journal's sync, and the later copy of the marks is then damaged too, the marks name entries that the disk lacks. That chip refuses an order without them, as one on an old disk does.
+
+**What is left.** Writes still run one at a time, since a write's phone must be heard after the one before it is settled. So at 0.8 s for a commit, the fifth of five writes that begin at once would reach its deadline.
+A write takes four commits if home holds a try that is not pardoned, as it may for good from an account's sixth wrong guess on.
+
+**Test.** `three_rival_changes_end_within_ten_commits` in the kernel's `requests/tests/turns.rs`, those in `writes.rs` beside it, `the_chip_begins_its_raise_without_waiting_for_the_sync`,
+and the chip's `a_raise_that_has_begun_does_not_count_and_leaves_only_one_copy_to_write`.

@@ -17,7 +17,7 @@ Lines are in memory only, count their own box's ticks, and decide no ruling.
 A box could have carried a loser over to the next version without its phone. But a call in doubt would then take effect [after the next version](../../docs/history.md), and the box would have to compare verifiers, which after a reset is a guess that nobody counts.
 
 **Cost.** A write that waits takes one more commit, and a reset one more small command. Whoever has the account's token, or replays a `finish` for one of its last 32 versions, can hold each write up by 2.2 s, and make rivals race as before.
-Writes still run [one at a time](rivals-outwait-their-deadline.md). On the check's slow links each takes about 2.1 s, and three devices waited up to 8 s, so five would reach a deadline of 10 s.
+Writes still run [one at a time](rivals-outwait-their-deadline.md). On the check's slow links each then took about 2.1 s, and three devices waited up to 8 s, so five would reach a deadline of 10 s.
 The protocol has a new aim and a new answer, and the logs a new command, within version 3 of the disk and the links.
 
 **Test.** `a_new_key_outlasts_four_rivals` and the others in the kernel's `requests/tests/turns.rs`, and `rivals` in each client.
@@ -27,7 +27,7 @@ and only the last command's batch bears the ticket's expiry. So a host that fill
 The change now comes last. `a_reset_that_is_held_back_until_its_log_has_a_later_date_does_nothing_and_ends` failed without that.
 
 **Runs.** All had 15 boxes, on a machine of 32 cores at a load of 50 to 390. The check of the promises failed before the fix, with 17 violations (seed 5001, `calm slow slow`).
-It passed every run while the fix was made: seeds 5003 to 5007 in full, and 5002 and 5008 with `calm` and `slow` alone. The older audit's `rough.py` [still fails](rivals-outwait-their-deadline.md). These are its unserved calls:
+It passed every run while the fix was made: seeds 5003 to 5007 in full, and 5002 and 5008 with `calm` and `slow` alone. The older audit's `rough.py` [still failed](rivals-outwait-their-deadline.md). These are its unserved calls:
 
 | seed | before the fix | with the fix, as it stood at the time |
 |---|---|---|

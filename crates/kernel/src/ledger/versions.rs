@@ -2,7 +2,8 @@
 //!
 //! A change takes three steps, and any box that finds one unfinished takes the rest (`requests::lanes::settle`).
 //!
-//! 1. The home log *changes* the record, if it is still the version whose password was proved.
+//! 1. The home log *changes* the record, if it is still the version whose password was proved. If home was
+//!    the lane that proved it, one commit does both.
 //! 2. Every lane is *fenced*: it compares nothing more against an older version.
 //! 3. Once the tries that the lanes hold are tallied, the home log *settles* the change.
 //!

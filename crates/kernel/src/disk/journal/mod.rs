@@ -27,7 +27,7 @@ use crate::ledger::blocks::Tip;
 use crate::ledger::chain::Head;
 
 /// A segment's name is this and then its salt. The digit is the format's version.
-const PREFIX: &str = "journal-3-";
+const PREFIX: &str = "journal-4-";
 
 /// One frame. With a base it replaces the log's copy. Without, it continues or overwrites the copy's tail.
 #[derive(Serialize, Deserialize)]
