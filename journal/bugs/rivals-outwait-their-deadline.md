@@ -10,12 +10,14 @@
 1. A change took four commits in a row: its attempt, and [the three steps](../../docs/proofs.md#changes). In `slow_disks` each takes 0.8 s, since an entry waits out the sync that is under way, and then its own.
 2. A box made three syncs in a row for each acknowledgement: the journal, and then [each copy of its marks](chip-falls-back.md). `rough.py` slows the chip's file too, so a commit took 1.2 s there.
 3. A box waited for one lane's fence. If another's came just after that, it proposed that fence again, and waited one more commit. This was found by reading.
+4. A write that could still be compared took its place in line only after that commit, so a later write could get ahead of it.
 
 **Fix.**
 
 1. A write that need not wait is judged with home as its lane, and if it is right, the same command takes step 1. That is what the two commands would do in a row, which the models allow already, so they are unchanged.
 2. The first copy of the marks is synced while the journal is. It is numbered below the other, so it counts only if that one is spoiled. The other is written once both syncs have ended, and the acknowledgement still waits for all three.
 3. A request that waits for fences looks for them at each tick.
+4. A write that must wait takes its place while it is compared.
 
 Two ways were weighed and not built. A settling could share its commit with the next write, but no recovery would then find the record in force. Both copies of the marks could share one sync, with a third to outlast a power cut, but damage to those two would then set the marks back unnoticed.
 
@@ -30,5 +32,5 @@ Two ways were weighed and not built. A settling could share its commit with the 
 **What is left.** Writes still run one at a time, since a write's phone must be heard after the one before it is settled. So at 0.8 s for a commit, the fifth of five writes that begin at once would reach its deadline.
 A write takes four commits if home holds a try that is not pardoned, as it may for good from an account's sixth wrong guess on.
 
-**Test.** `three_rival_changes_end_within_ten_commits` in the kernel's `requests/tests/turns.rs`, those in `writes.rs` beside it, `the_chip_begins_its_raise_without_waiting_for_the_sync`,
+**Test.** `three_rival_changes_end_within_ten_commits` in the kernel's `requests/tests/turns.rs`, `a_write_that_is_being_compared_is_not_overtaken_by_one_that_comes_after_the_fence` beside it, those in `writes.rs`, `the_chip_begins_its_raise_without_waiting_for_the_sync`,
 and the chip's `a_raise_that_has_begun_does_not_count_and_leaves_only_one_copy_to_write`.

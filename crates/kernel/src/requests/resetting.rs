@@ -26,9 +26,7 @@ impl Resetting {
             Some(_) if let Some(next) = self.turn(scene) => next,
             Some(change) => {
                 // Should it lose, it is in line already. Should it win, the line knows its key.
-                let place = scene.ask_for_place(self.write());
-                let home = &mut scene.logs[scene.account.home()].proposer;
-                home.commit(scene.cx, None, place);
+                scene.take_place(self.write());
                 // This comes last, since its batch must bear the ticket's expiry, and it alone can be void.
                 scene.propose_at_home(Command::Change(change.clone()))
             }

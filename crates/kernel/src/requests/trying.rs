@@ -30,12 +30,15 @@ impl Trying {
             return Next::Reply(Decision::Answer(Answer::AllowanceSpent));
         }
         // A write is compared before it waits, if it still can be, so that a typo need not wait for its turn.
-        if is_judged(scene.logs, &self.attempt)
-            && let Some(next) = self.turn(scene)
-        {
+        let is_judged = is_judged(scene.logs, &self.attempt);
+        if is_judged && let Some(next) = self.turn(scene) {
             return next;
         }
         let successor = (self.successor.as_ref()).filter(|_| scene.may_go_ahead(self.write()));
+        // It takes its place meanwhile, or one that came too late to be compared would get ahead of it.
+        if self.successor.is_some() && successor.is_none() && !is_judged && !scene.has_asked {
+            scene.take_place(self.write());
+        }
         Next::Await(self.place(scene, successor))
     }
 
@@ -46,9 +49,9 @@ impl Trying {
         match (ruling, &self.successor) {
             (Ruling::Right(matched), None) => Next::CatchUp { lane: log, matched },
             (Ruling::Right(_), Some(_)) if let Some(next) = self.turn(scene) => next,
-            // If home was the lane, step 1 may have been taken with the attempt.
+            // Step 1 may have been taken already, with the attempt or by a rival.
             (Ruling::Right(matched), Some(successor))
-                if log != scene.account.home() || scene.home().review(&self.attempt).is_ok() =>
+                if scene.home().review(&self.attempt).is_ok() =>
             {
                 let change = Change::new(&self.attempt, matched, successor.clone());
                 scene.propose_at_home(Command::Change(change))

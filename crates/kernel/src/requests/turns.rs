@@ -76,7 +76,13 @@ impl Scene<'_> {
         Some(self.propose_at_home(place))
     }
 
-    pub(super) fn ask_for_place(&mut self, write: Write) -> Command {
+    /// Nobody waits for this.
+    pub(super) fn take_place(&mut self, write: Write) {
+        let place = self.ask_for_place(write);
+        (self.logs[self.account.home()].proposer).commit(self.cx, None, place);
+    }
+
+    fn ask_for_place(&mut self, write: Write) -> Command {
         let had_turn = self.goes_first || self.home().turn(self.account, write) == Turn::Own;
         let place = Place {
             write,

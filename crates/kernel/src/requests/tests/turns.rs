@@ -185,6 +185,17 @@ fn a_write_that_comes_after_the_fence_waits_and_a_wrong_one_ends_its_turn() {
 }
 
 #[test]
+fn a_write_that_is_being_compared_is_not_overtaken_by_one_that_comes_after_the_fence() {
+    let mut phones = Phones::new();
+    phones.change(1, 1, false);
+    phones.bench.apply(HOME);
+    phones.change(2, 1, false);
+    phones.bench.apply(HOME + 1);
+    phones.change(3, 1, false);
+    assert_eq!(phones.run(ROUND), [(1, Changed), (2, Ticket(2, true))]);
+}
+
+#[test]
 fn a_finish_that_is_replayed_long_after_holds_up_nobody() {
     let mut phones = Phones::new();
     let latest = MAX_VERSIONS_BEHIND + 2;
