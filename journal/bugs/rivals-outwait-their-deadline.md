@@ -1,5 +1,7 @@
 # Calls that raced a write reached their deadline on slow disks
 
+**This is open in part:** see *What is left*.
+
 **How it showed.** Calls that raced a write on one account ended `unknown` after 10 s. No guess was lost, and no answer was wrong. Independent audits found it, and [their runs](../check-of-promises.md) are recorded.
 
 - In the scene `slow_disks` of `verification/faults`, every sync of a box's disk takes 400 ms more. An account with three writers finished a write each 3.2 s.
@@ -29,8 +31,22 @@ Two ways were weighed and not built. A settling could share its commit with the 
 - A box starts a thread for each sync. Its CPU time was not measured.
 - If the power fails during the journal's sync, and the later copy of the marks is then damaged too, the marks name entries that the disk lacks. That chip refuses an order without them, as one on an old disk does.
 
-**What is left.** Writes still run one at a time, since a write's phone must be heard after the one before it is settled. So at 0.8 s for a commit, the fifth of five writes that begin at once would reach its deadline.
+**What is left.** Writes still run one at a time, since a write's phone must be heard after the one before it is settled. So at a second for a commit, the last of four writes that begin at once reaches its deadline.
+One run of `rough.py` still failed. A reset from the slow site began first among four resets, and ended `unknown`. Why it did not count as just before one of the others is not known.
 A write takes four commits if home holds a try that is not pardoned, as it may for good from an account's sixth wrong guess on.
 
 **Test.** `three_rival_changes_end_within_ten_commits` in the kernel's `requests/tests/turns.rs`, `a_write_that_is_being_compared_is_not_overtaken_by_one_that_comes_after_the_fence` beside it, those in `writes.rs`, `the_chip_begins_its_raise_without_waiting_for_the_sync`,
-and the chip's `a_raise_that_has_begun_does_not_count_and_leaves_only_one_copy_to_write`.
+and the chip's `a_raise_that_has_begun_does_not_count_and_leaves_only_one_copy_to_write`. `four_rival_changes_end_within_ten_commits` is expected to fail.
+
+**Runs.** All had 15 boxes, on 16 cores that other work shared, at a load of 85 to 270 for the machine's 32.
+
+| fixes | tool | seeds | result | longest call under the slow faults, s |
+|---|---|---|---|---|
+| none | `slow_disks` | 1 | passed | 9.3 |
+| 1, 3 | `slow_disks` | 1, 2 | passed | 8.1 |
+| 1, 3 | `rough.py` | 7101, 7102 | failed: 11 and 13 not served | 10 |
+| 1, 3 | `rough.py`, two at once at a load of 270 | 7004, 7005 | failed: 934 and 209 not served | 10 |
+| 1 to 3 | `slow_disks` | 3 to 6 | passed | 8.8 |
+| 1 to 3 | `rough.py` | 7101 | passed | 7.6 |
+| all | `slow_disks` | 5, 7 | passed | 8.6 |
+| all | `rough.py` | 7005 | failed: 1 not served | 10, and then 8.2 |

@@ -400,12 +400,11 @@ fn a_reset_in_doubt_does_not_outlast_one_that_took_effect_after_its_phone_had_le
     assert_eq!(phones.bench.logs[HOME].ledger.tip().records, 3);
 }
 
-/// See journal/bugs/rivals-outwait-their-deadline.md. Each tick here is one commit at home.
-#[test]
-fn three_rival_changes_end_within_ten_commits() {
+/// Each tick here is one commit at home.
+fn commits_for(rivals: u8) -> u64 {
     let (mut phones, mut changed, mut commits) = (Phones::new(), 0, 0);
-    (1..=3).for_each(|phone| phones.change(phone, 1, false));
-    while changed < 3 {
+    (1..=rivals).for_each(|phone| phones.change(phone, 1, false));
+    while changed < rivals {
         commits += 1;
         assert!(commits < 3 * ROUND);
         for (phone, heard) in phones.run(1) {
@@ -415,8 +414,20 @@ fn three_rival_changes_end_within_ten_commits() {
             }
         }
     }
+    commits
+}
+
+#[test]
+fn three_rival_changes_end_within_ten_commits() {
+    assert!(commits_for(3) <= 10);
+}
+
+/// See journal/bugs/rivals-outwait-their-deadline.md.
+#[test]
+#[should_panic(expected = "known issue")]
+fn four_rival_changes_end_within_ten_commits() {
     assert!(
-        commits <= 10,
-        "at a second for a commit, the last one outwaits its phone"
+        commits_for(4) <= 10,
+        "known issue: at a second for a commit, the last one outwaits its phone"
     );
 }
