@@ -13,3 +13,6 @@ Each list is one host's word. A host that lies can keep only its own box from co
 
 **Test.** `no_box_takes_a_new_chip_for_the_one_box_that_connects_the_majority` in `crates/sim/src/ailments.rs`, and in `crates/ops`
 `boxes_that_reach_each_other_only_through_those_that_go_make_no_serving_majority` and `the_one_box_that_connects_the_others_stays`.
+
+**Review.** A second independent tester tried 22 random graphs of links, and `fleet restart` went ahead exactly where the vault could spare the box. New chips and retirements were judged rightly too, but for one case.
+The hub of a star took its peers' lack of links for lateness, and accepted its own new chip if that was posted straight to it. That is mended: `the_hub_of_a_star_takes_no_new_chip_for_itself`.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** The same test. With a delay of 200 ms added to each kill, it fails without the fix and passes with it.
+
+**Review.** An independent tester read the change, and found the test at least as strict: the checker uses a span only to forbid answers.

@@ -9,6 +9,10 @@ The second way came with [the fix for lapsed orders](resumed-box-drops-the-order
 **Fix.** A box counts acceptances for every well-signed order that it is given, whatever its chip makes of it, and opens its copies for the first of an era to have a majority. It goes on announcing its own chip's acceptance.
 It keeps 16 orders, and then forgets the one with the fewest acceptances. That one table replaced three fields and their special cases.
 
-**Cost.** None. Chips that split three ways can still leave every order short of a majority, as in any election. The next order then has the next era.
+**Cost.** None. As in any election, rivals can still split the chips so that none has a majority, and a chip waits only for the last order that it was given.
+No order has then carried. Submitting one again opens the vault if no chip has accepted the other, and otherwise the next order does.
 
 **Test.** `a_box_whose_chip_accepted_a_losing_order_follows_the_winner` and `of_three_orders_for_one_era_a_box_follows_the_first_if_that_carries`, in `crates/kernel/src/vault/tests.rs`, and the two after them.
+
+**Review.** A second independent tester showed both ways on processes: the vault opened in 8 of 8 runs, against 0 of 6 before. With three `order submit` at once it opened in 12 of 12.
+With rivals, replays, kills and cuts mixed, 69 of 96 rounds opened at once. The others that were examined had no order with a majority, or had lost the only copy's box, and all opened at the next try. Twenty replayed orders once pushed the live one out, until it was posted again.

@@ -1,11 +1,12 @@
 //! `hushvault-gateway`: one gateway, in the foreground.
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Parser;
 use hushvault_gateway::Config;
-use hushvault_link::log::Log;
+use hushvault_link::log::{Log, last_words};
 
 /// Takes sealed calls from phones, and hands each to the nearest box that has room
 #[derive(Parser)]
@@ -25,8 +26,14 @@ struct Arguments {
     log_json: bool,
 }
 
-fn main() -> anyhow::Result<()> {
-    let arguments = Arguments::parse();
+fn main() -> ExitCode {
+    match run(Arguments::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => last_words(format!("{error:#}")),
+    }
+}
+
+fn run(arguments: Arguments) -> anyhow::Result<()> {
     // A gateway that has lost a thread must not look alive. Phones turn to the next one.
     std::panic::set_hook(Box::new(|panic| {
         tracing::error!("{panic}");

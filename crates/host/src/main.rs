@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use hushvault_box::Config;
-use hushvault_link::log::Log;
+use hushvault_link::log::{Log, last_words};
 
 const USAGE: &str = "Usage: hushvault-box --config FILE [--log-json]
 
@@ -79,12 +79,5 @@ fn main() -> ExitCode {
         return ExitCode::SUCCESS;
     };
     let causes = std::iter::successors(Some(&*error), |&error| error.source());
-    eprintln!(
-        "error: {}",
-        causes
-            .map(ToString::to_string)
-            .collect::<Vec<_>>()
-            .join(": ")
-    );
-    ExitCode::FAILURE
+    last_words(Vec::from_iter(causes.map(ToString::to_string)).join(": "))
 }

@@ -1,6 +1,7 @@
 //! Standard error, for a server that must go on when that hangs with its disk, or nobody reads it.
 
 use std::io::{self, Write};
+use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, Sender};
@@ -8,8 +9,22 @@ use std::time::Duration;
 
 /// A thread waits this long for its line, so that one which says why the process ends is not lost.
 const PATIENCE: Duration = Duration::from_millis(50);
+/// The same for the error that it ends with.
+const LAST_PATIENCE: Duration = Duration::from_secs(2);
 /// So many lines wait for an output that hangs. Later ones are dropped.
 const MAX_UNWRITTEN: usize = 1024;
+
+/// Prints the error that ends the process, unless that would keep it from ending.
+pub fn last_words(error: String) -> ExitCode {
+    let (under_way, ended) = mpsc::channel::<()>();
+    let print = move || {
+        writeln!(io::stderr(), "error: {error}").ok();
+        drop(under_way);
+    };
+    std::thread::Builder::new().spawn(print).ok();
+    ended.recv_timeout(LAST_PATIENCE).ok();
+    ExitCode::FAILURE
+}
 
 /// Each `write` is one line, which a thread of its own passes on.
 pub struct Log {

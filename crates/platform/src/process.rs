@@ -63,6 +63,12 @@ fn harden() -> io::Result<()> {
     // A box that has lost a thread must not look alive. The fleet is built to survive a dead one.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // The report waits for standard error, which may be blocked.
+        let give_up = || {
+            std::thread::sleep(std::time::Duration::from_secs(2));
+            std::process::abort()
+        };
+        std::thread::Builder::new().spawn(give_up).ok();
         report(panic);
         std::process::abort();
     }));

@@ -192,9 +192,18 @@ pub mod tests {
 
     #[test]
     fn no_box_takes_a_new_chip_for_the_one_box_that_connects_the_majority() {
+        assert_box_1_stays(&[(0, 2), (0, 3)]);
+    }
+
+    #[test]
+    fn the_hub_of_a_star_takes_no_new_chip_for_itself() {
+        assert_box_1_stays(&[(0, 2), (0, 3), (2, 3)]);
+    }
+
+    fn assert_box_1_stays(cuts: &[(usize, usize)]) {
         let mut world = calm(0, 5);
         world.kill(4);
-        world.network.cut(&[(0, 2), (2, 0), (0, 3), (3, 0)]);
+        (cuts.iter()).for_each(|&(one, other)| world.network.cut(&[(one, other), (other, one)]));
         assert_eq!(world.demand_lasting_service(&[0, 1, 2, 3]), Ok(()));
         let (seat, chip) = (1, Custodian::generate().public_key());
         let signed = world.sign_amendment(Provision::NewChip { seat, chip });

@@ -72,18 +72,35 @@ async fn sigterm_stops_a_box_with_success() {
     assert!(started.0.wait().unwrap().success());
 }
 
+/// An output that blocks for as long as its other end is kept.
+fn unread_log() -> (UnixStream, OwnedFd) {
+    let (unread, mut full) = UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while full.write(b" ").is_ok() {}
+    full.set_nonblocking(false).unwrap();
+    (unread, full.into())
+}
+
+#[tokio::test]
+async fn a_server_that_fails_ends_though_nobody_reads_its_log() {
+    for mut command in [hushvault_box(["--config"]), hushvault_gateway()] {
+        let (_unread, log) = unread_log();
+        command.arg("/no/such/file").stderr(log);
+        let mut started = Started(command.spawn().unwrap());
+        eventually("it ends", async || started.0.try_wait().unwrap().is_some()).await;
+        assert_eq!(started.0.wait().unwrap().code(), Some(1));
+    }
+}
+
 #[tokio::test]
 async fn a_box_whose_log_nobody_reads_serves() {
     let rig = Rig::five().await;
     let first = &rig.boxes()[0];
     first.kill();
-    let (_unread, mut full) = UnixStream::pair().unwrap();
-    full.set_nonblocking(true).unwrap();
-    while full.write(b" ").is_ok() {}
-    full.set_nonblocking(false).unwrap();
+    let (_unread, log) = unread_log();
     let mut command = crate::chips::by_hand(&rig.folder().home(0));
     command.arg("--config").arg(rig.folder().config(0));
-    let _started = Started(command.stderr(OwnedFd::from(full)).spawn().unwrap());
+    let _started = Started(command.stderr(log).spawn().unwrap());
     eventually("the box is ready", async || first.admin.is_ready().await).await;
     rig.people().enroll(0..1);
     rig.people().recover(0..1, 10, Some(0));

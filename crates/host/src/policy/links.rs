@@ -147,8 +147,9 @@ impl Links {
     /// Late links do where all are late. A box that has yet to report is taken to reach all that this one does.
     pub fn reached_by(&self, at: &Situation, seat: Seat) -> BTreeSet<Seat> {
         let own = self.sound(at).chain([at.me.seat()]);
+        let all_are_late = self.sound(at).count() + 1 < at.charter.majority() && self.all_lag(at);
         match self.peers.get(&seat).filter(|it| it.heard.is_some()) {
-            _ if self.all_lag(at) => at.linked.iter().copied().chain([at.me.seat()]).collect(),
+            _ if all_are_late => at.linked.iter().copied().chain([at.me.seat()]).collect(),
             Some(peer) => peer.reaches.clone(),
             None => own.collect(),
         }

@@ -455,7 +455,7 @@ async fn check_upgraded(admins: &Admins, amendment: &Amendment, in_force: &InFor
     ensure!(
         behind.is_empty(),
         "seats {:?} still run a release that this retires, and without them the vault would close; \
-         upgrade the boxes first, and see that they are ready",
+         upgrade the boxes first, and see that they are ready and reach each other",
         Vec::from_iter(behind)
     );
     ensure!(
