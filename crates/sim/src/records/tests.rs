@@ -427,16 +427,26 @@ fn lock(world: &mut World, accounts: &[usize], at: usize) -> Checked {
     (0..10).try_for_each(|_| world.call_each(accounts.iter().map(wrong).collect(), true))
 }
 
-/// Only the leader's word lets a newcomer do without the records that have been erased since its snapshot.
 #[test]
 fn a_leader_whose_store_hangs_keeps_no_box_from_its_seat() {
+    seat_a_box_while_a_leaders_store_waits(Some(Stall::Hung));
+}
+
+/// One job may last minutes, though no read in it is slow enough for a stall.
+#[test]
+fn a_leader_whose_store_is_slow_keeps_no_box_from_its_seat() {
+    seat_a_box_while_a_leaders_store_waits(None);
+}
+
+/// Only the leader's word lets a newcomer do without the records that have been erased since its snapshot.
+fn seat_a_box_while_a_leaders_store_waits(stall: Option<Stall>) {
     in_calm_fleets(1, |world| {
         let accounts = world.enroll_some()?;
         world.run_for(seconds(10))?;
         let log = (0..LOGS).find(|log| !world.in_force(0, *log).is_empty());
         let hung = usize::from(says(world, 0).logs[log.unwrap()].leader.unwrap());
         world.process(hung).store_stalls = true;
-        world.hand(hung, Event::Stalled(Some(Stall::Hung)));
+        world.hand(hung, Event::Stalled(stall));
         let (newcomer, other) = ((hung + 1) % 5, (hung + 2) % 5);
         world.kill(newcomer);
         world.empty_disk(newcomer);

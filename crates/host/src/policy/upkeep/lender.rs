@@ -43,8 +43,9 @@ impl Lender {
     pub fn receive(&self, cx: &mut Context, mut files: Files, asker: Seat, request: LogMessage) {
         let ledger = files.ledger();
         match request {
-            _ if cx.store_is_busy() => {}
-            LogMessage::GetBlocks { offset } => self.lend_blocks(cx, asker, offset),
+            LogMessage::GetBlocks { offset } if !cx.store_is_busy() => {
+                self.lend_blocks(cx, asker, offset)
+            }
             LogMessage::GetRecords {
                 request,
                 through,
@@ -52,7 +53,7 @@ impl Lender {
             } => {
                 let knows_better = !ledger.is_lent() && ledger.through() >= through;
                 let superseded = |locator: &Locator| knows_better && !ledger.holds(locator);
-                let (superseded, wanted) = wanted
+                let (superseded, wanted): (Vec<_>, Vec<_>) = wanted
                     .into_iter()
                     .take(MAX_LENT_RECORDS)
                     .partition(superseded);
@@ -61,8 +62,13 @@ impl Lender {
                     found: Bytes::new(),
                     superseded,
                 };
-                cx.queue(files.hand_over_records());
-                cx.store(self.log, Task::ReadRecords(asker, wanted, reply));
+                if wanted.is_empty() {
+                    // A box that rebuilds waits for its leader to say this, and a slow store may be minutes behind.
+                    cx.say(asker, self.log, LogMessage::Records(reply));
+                } else if !cx.store_is_busy() {
+                    cx.queue(files.hand_over_records());
+                    cx.store(self.log, Task::ReadRecords(asker, wanted, reply));
+                }
             }
             _ => {}
         }
