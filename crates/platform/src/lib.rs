@@ -134,7 +134,9 @@ impl Platform {
 
     /// For a process that is about to exit. It returns once the TPM has no work under way, and it then gets no more.
     pub fn leave_tpm(&self, patience: Duration) {
-        self.tls.tpm.iter().for_each(|tpm| tpm.leave(patience));
+        if let Some(tpm) = self.tls.tpm.clone() {
+            tpm.leave(patience);
+        }
     }
 
     pub fn member(&self) -> Option<&Arc<Member>> {

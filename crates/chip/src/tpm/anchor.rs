@@ -54,6 +54,7 @@ struct LiveMarks {
     found_at: u64,
     /// An advance has begun and not ended. It may have left a copy with the next count, which would outlast another.
     is_advancing: bool,
+    has_made_last_write: bool,
 }
 
 impl LiveMarks {
@@ -117,6 +118,7 @@ impl Anchor {
             count,
             found_at: last.map_or(count, |last| last.count),
             is_advancing: false,
+            has_made_last_write: false,
         };
         let anchor = Self {
             bus: bus.clone(),
@@ -198,12 +200,18 @@ impl Anchor {
         let Err(gone) = lock(&self.marks).keeper.check() else {
             return Ok(());
         };
-        let tpm = &mut **lock(&self.bus.tpm);
-        let live = lock(&self.marks);
-        if live.is_exact {
-            LastWrite::of(&self.root).make(tpm, live.file.current(), false)?;
-        }
+        self.write_for_a_dead_keeper(&mut **lock(&self.bus.tpm))?;
         Err(gone)
+    }
+
+    /// Only once, since a second write could be torn.
+    pub(super) fn write_for_a_dead_keeper(&self, tpm: &mut dyn Tpm) -> Result<()> {
+        let mut live = lock(&self.marks);
+        if live.keeper.check().is_err() && live.is_exact && !live.has_made_last_write {
+            LastWrite::of(&self.root).make(tpm, live.file.current(), false)?;
+            live.has_made_last_write = true;
+        }
+        Ok(())
     }
 
     /// Follows an amendment, unless the chip knows a later one. It fails if that retires the running release.

@@ -17,6 +17,7 @@ mod esapi;
 pub mod evidence;
 mod keeper;
 
+use std::mem::ManuallyDrop;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::Duration;
@@ -193,13 +194,21 @@ impl TpmHandle {
     }
 
     /// Takes the bus for good. OpenSSL frees its state as the process exits, and a command under way would crash it.
-    pub fn leave(&self, patience: Duration) {
-        let (bus, (taken, is_taken)) = (self.bus.clone(), mpsc::channel());
-        std::thread::spawn(move || {
-            std::mem::forget(lock(&bus.tpm));
+    ///
+    /// The keeper may have died since the box last looked, so this makes the last write if it has.
+    pub fn leave(self: Arc<Self>, patience: Duration) {
+        let (taken, is_taken) = mpsc::channel();
+        let leaving = std::thread::spawn(move || {
+            let mut tpm = ManuallyDrop::new(lock(&self.bus.tpm));
             taken.send(()).ok();
+            if let Some(anchor) = self.anchor.get() {
+                // The next start reports a failure, as it does the keeper's.
+                anchor.write_for_a_dead_keeper(&mut ***tpm).ok();
+            }
         });
-        is_taken.recv_timeout(patience).ok();
+        if is_taken.recv_timeout(patience).is_ok() {
+            leaving.join().ok();
+        }
     }
 
     /// How often this process has written the TPM's non-volatile memory, which wears out.

@@ -141,3 +141,24 @@ async fn a_box_whose_keeper_dies_makes_the_last_write_itself_and_stops() {
     stdout_of(rig.run_reopen());
     people.recover(0..1, 9, None);
 }
+
+#[tokio::test]
+async fn a_box_that_is_stopped_just_after_its_keeper_has_died_makes_the_last_write_too() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..1);
+    for one in rig.boxes() {
+        let keeper = keeper_of(one);
+        kill_process(keeper, Signal::KILL).unwrap();
+        // Too brief a wait for the box to notice, as a rule.
+        let status = format!("/proc/{}/status", keeper.as_raw_nonzero());
+        while fs::read_to_string(&status).is_ok_and(|it| !it.contains("zombie")) {
+            std::thread::yield_now();
+        }
+        kill_process(Pid::from_raw(one.pid() as i32).unwrap(), Signal::INT).unwrap();
+    }
+    all_stop(&rig).await;
+    rig.boxes().iter().for_each(|one| one.restart().unwrap());
+    let found = statuses(&rig.layout().admins()).await;
+    let recalls = Vec::from_iter(found.iter().map(|status| status.recall));
+    assert_eq!(recalls, [Recall::Exact; 5]);
+}

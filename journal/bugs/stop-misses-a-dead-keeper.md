@@ -1,0 +1,12 @@
+# A box that ended just after its keeper made no last write
+
+**How it showed.** With the tests' `advance_ms`, 4 of 11 kills of a keeper left the chip inexact. With default settings, a SIGINT just after the kill did so too.
+An independent tester found this bug.
+
+**Cause.** A box looks at its keeper every 100 ms, and makes the last write if that has died. If anything ended the box in between, nobody made it.
+
+**Fix.** A box looks once more as it leaves its TPM, whatever ends it in an orderly way. If both processes are killed, or the keeper dies after that look, there is still nobody to write.
+
+**Cost.** A box whose keeper has died waits for that write before it exits.
+
+**Test.** `a_box_that_is_stopped_just_after_its_keeper_has_died_makes_the_last_write_too`.
