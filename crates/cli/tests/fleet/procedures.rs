@@ -14,7 +14,7 @@ use crate::rig::*;
 const CHIP: &str = "var/lib/hushvault-chip/chip";
 
 /// What needs a network or root.
-const STUBS: [(&str, &str); 11] = [
+const STUBS: [(&str, &str); 12] = [
     (
         "ssh",
         r#"cd "machines/$1" && shift && DESTDIR=$PWD sh -c "$(echo "$*" | sed 's| /| ./|g')""#,
@@ -33,6 +33,10 @@ const STUBS: [(&str, &str); 11] = [
         r#"echo "$*" >> systemctl.log
         [ ! -e dies ] || [ "$1" != enable ] || kill -9 $PPID
         [ "$1" != is-active ] || [ -e running ]"#,
+    ),
+    (
+        "sync",
+        r#"[ "$1" != -f ] || set -- .; find "$@" -type f -printf '%i\n' >> synced"#,
     ),
     ("useradd", ""),
     ("mountpoint", ""),
@@ -93,6 +97,15 @@ impl<'a> Desk<'a> {
         let machine = self.0.join("machines").join(name);
         fs::create_dir_all(&machine).unwrap();
         machine
+    }
+
+    /// Empties every file that was installed on that machine, and not synced.
+    fn cut_power(&self, name: &str) {
+        stdout_of(self.run(&format!(
+            "cd machines/{name} && rm dies && for file in $(find etc usr var -type f); do
+                 grep -qsx $(stat -c %i $file) synced || : > $file
+             done"
+        )));
     }
 
     fn run(&self, script: &str) -> Output {
@@ -242,6 +255,39 @@ fn an_install_that_was_cut_short_is_finished_by_running_it_again() {
 
     assert_fails(&desk.run("rm a.id && ./provision a"), "another chip");
     assert_eq!(fs::read(a.join(CHIP)).unwrap(), b"sealed");
+}
+
+#[test]
+fn installs_that_a_power_cut_ends_are_finished_by_running_them_again() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let g = desk.machine("g");
+    stdout_of(desk.run(&format!(
+        "hushvault make factory factory.key && echo g > gateways && {}
+         echo whole | tee config.toml hushvault-box hushvault.service *.pem",
+        step("Gateways", "rand")
+    )));
+    let read = |file: &str| fs::read_to_string(g.join(file)).unwrap();
+    for lines in ["./provision g", &step("Gateways", "while read")] {
+        desk.run(&format!("touch machines/g/dies\n{lines}"));
+        desk.cut_power("g");
+        stdout_of(desk.run(lines));
+    }
+    for file in [
+        "usr/local/bin/hushvault-box",
+        "etc/systemd/system/hushvault.service",
+        "etc/hushvault/config.toml",
+        "etc/hushvault-gateway/certificate.pem",
+        "etc/hushvault-gateway/key.pem",
+    ] {
+        assert_eq!(read(file), "whole\n", "{file}");
+    }
+
+    let passes = "etc/hushvault-gateway/passes.json";
+    fs::write(g.join(passes), "").unwrap();
+    desk.run(&step("Gateways", "while read"));
+    let ours = fs::read_to_string(dir.path().join("passes.json")).unwrap();
+    assert_eq!(read(passes), ours);
 }
 
 #[test]
