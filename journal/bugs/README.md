@@ -86,6 +86,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [Snapshots wore a TPM out early](forced-snapshots-wear-a-tpm.md)
 - [Long cuts wear a TPM out early](long-cuts-wear-a-tpm.md) \*
 - [A keeper's idle session would have stopped its box](keepers-session-idles.md)
+- [A box that ended just after its keeper made no last write](stop-misses-a-dead-keeper.md)
 - [A record of an abandoned fork opened, if the fork began within an era](fork-within-an-era.md)
 - [One restored machine gave ten more guesses](one-restored-machine.md)
 - [A stand-in whose file is put back forgets](restored-stand-in.md) \*
@@ -114,6 +115,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [When every disk was slow, leaders passed their logs round](futile-handovers.md)
 - [A relay that lagged held its neighbours back](lagging-relay.md)
 - [A box with a hung disk said that it was ready, and answered nothing](hung-disk-swallows-calls.md)
+- [A leader with a slow record file kept other boxes from their seats](slow-store-keeps-boxes-unseated.md)
 - [One second of full disks closed the vault](full-disks.md)
 - [A body that comes a byte at a time exhausts a gateway's memory](trickled-body.md)
 - [Unsigned orders stop a box](unsigned-orders-stall-boxes.md)
@@ -180,6 +182,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [An order went back to an abandoned history, with no warning](order-returns-to-an-abandoned-history.md)
 - [`submit` gave wrong advice on a reopening](submit-misleads.md)
 - [An install that was cut short, or repeated for a new chip, left no working box](install-cannot-be-finished.md)
+- [A power cut could spoil an install for good](power-cut-spoils-an-install.md)
 - [The gateways' procedures undid each other](gateway-procedures-undo-each-other.md)
 - [An upgrade could install the old program, and report success](upgrade-installs-the-old-program.md)
 - [The pepper's drill could not sign in](drill-has-no-login.md)
@@ -189,6 +192,8 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [`fleet restart` took the old process for a new one](restart-takes-old-process-for-back.md)
 - [For one missing record, `fleet status` said that the vault did not serve](lost-record-blocks-the-tools.md)
 - [A reopening was drafted to fail while a new chip caught up](reopening-drafted-to-fail.md)
+- [A reopening was drafted while the logs still grew](reopening-drafted-too-early.md)
+- [`fleet status` misread a closed vault](status-misreads-a-closed-vault.md)
 - [A chip from another factory never joined, and nothing said why](chip-of-another-factory.md)
 - [`up` replaced a later fleet file](up-replaces-a-later-file.md)
 - [After a change of custodians was cut short, a reopening failed with no advice](succession-in-doubt.md)

@@ -51,6 +51,13 @@ pub enum AdminError {
     OtherSeat(Seat),
 }
 
+impl AdminError {
+    /// Its chip is blank, if the host is to be believed: such a box can sign nothing for the fleet.
+    pub fn is_unfounded(&self) -> bool {
+        matches!(self, Self::Starting(why) if why.starts_with("unfounded"))
+    }
+}
+
 /// The admin ports of one fleet's boxes.
 #[derive(Clone, Debug)]
 pub struct Admins {

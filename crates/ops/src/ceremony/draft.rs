@@ -217,6 +217,11 @@ pub fn latest_in_force(statuses: &[Status]) -> Option<&InForce> {
         .max_by_key(|in_force| in_force.serial())
 }
 
+/// Its chip would refuse an order with these copies.
+pub(super) fn is_ahead(status: &Status, copies: &[Position; LOGS]) -> bool {
+    (status.marks.logs.iter().zip(copies)).any(|(mark, copy)| mark > copy)
+}
+
 fn draft_for(
     may_be_inexact: bool,
     fleet: FleetId,
@@ -238,17 +243,9 @@ fn draft_for(
             .max()
             .unwrap_or_default()
     });
-    let is_ahead = |status: &Status| {
-        status
-            .marks
-            .logs
-            .iter()
-            .zip(&copies)
-            .any(|(mark, copy)| mark > copy)
-    };
     let ahead: Vec<Seat> = named
         .iter()
-        .filter(|(_, status)| is_ahead(status))
+        .filter(|(_, status)| is_ahead(status, &copies))
         .map(|(seat, _)| *seat)
         .collect();
     let able = named.len() - ahead.len();

@@ -24,7 +24,7 @@ const WAIT_FOR_SILENT: Duration = Duration::from_secs(10);
 /// A box that is loading may hold the freshest copy.
 const WAIT_FOR_STARTING: Duration = Duration::from_secs(60);
 /// A seated majority can be stuck: an unfinished swap needs a majority of the old voters as well.
-const WAIT_FOR_LEADERS: Duration = Duration::from_secs(30);
+pub(super) const WAIT_FOR_LEADERS: Duration = Duration::from_secs(30);
 /// Doubles with each order, since boxes may be fetching a large copy.
 const WAIT_FOR_FIRST_ORDER: Duration = Duration::from_secs(10);
 
@@ -255,7 +255,7 @@ impl Scene {
         }
         let waits = self.absent.iter().map(|error| match error {
             // A new chip has no copy to wait for, and without an order it never joins.
-            AdminError::Starting(why) if why.starts_with("unfounded") => WAIT_FOR_SILENT,
+            _ if error.is_unfounded() => WAIT_FOR_SILENT,
             AdminError::Starting(_) => WAIT_FOR_STARTING,
             AdminError::Silent => WAIT_FOR_SILENT,
             _ => WAIT_FOR_DOWN,

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use hushvault_kernel::amendment::{Amendment, InForce, Provision};
 use hushvault_kernel::charter::{Charter, PublicKey, Signature};
-use hushvault_kernel::order::{Order, OrderError, Signed, SignedOrder};
+use hushvault_kernel::order::{Order, OrderError, Reopening, Signed, SignedOrder};
 use hushvault_kernel::{Seat, Status};
 use hushvault_platform::Report;
 use hushvault_protocol::FleetId;
@@ -15,13 +15,15 @@ use hushvault_protocol::format::Format;
 use hushvault_protocol::signed_file::SignedFile;
 use serde::{Deserialize, Serialize};
 
-use super::draft::has_serving_majority;
-use super::open::{advice_to_go_without, all_but};
-use super::{check_commits, draft, failed_openers, latest_in_force, warnings};
+use super::draft::{has_serving_majority, is_ahead};
+use super::open::{WAIT_FOR_LEADERS, advice_to_go_without, all_but};
+use super::{check_commits, draft, failed_openers, has_seated_majority, latest_in_force, warnings};
 use crate::admin::{Admins, commonest_refusal, genuine_report, one_for_each_seat};
 
 const GLANCE: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A leader that has lost its majority steps down long before this.
+const WAIT_FOR_REST: Duration = Duration::from_secs(10);
 const NO_BOX: &str = "no box of this fleet answers; check the admin addresses and the fleet file";
 
 /// An order with the signatures that it has so far. It holds no secret.
@@ -89,15 +91,11 @@ impl OrderFile {
         for_the_stranded: bool,
         may_be_inexact: bool,
     ) -> Result<Self> {
-        let reports = admins.signed_reports(None).await.into_iter();
-        let (witnesses, heard): (_, Vec<_>) =
-            reports.map(|(signed, it)| (signed, it.status)).unzip();
+        let (witnesses, heard) = match for_the_stranded {
+            true => hear(admins).await,
+            false => hear_at_rest(admins, without).await?,
+        };
         let (statuses, in_force) = by_seat(heard.clone())?;
-        let ready = statuses.iter().filter(|status| status.ready).count();
-        ensure!(
-            for_the_stranded || ready < in_force.charter.majority(),
-            "the vault serves, and needs no order"
-        );
         let mut order = draft(
             in_force.fleet,
             &in_force.charter,
@@ -286,6 +284,47 @@ fn heirs(amendment: &Amendment) -> &[PublicKey] {
     }
 }
 
+async fn hear(admins: &Admins) -> (Vec<SignedFile<Report>>, Vec<Status>) {
+    let reports = admins.signed_reports(None).await.into_iter();
+    reports.map(|(signed, it)| (signed, it.status)).unzip()
+}
+
+/// An order lapses when a log grows. So this waits for a vault that may only be electing, and for leaders that have
+/// yet to miss their majority. Both waits end, or one host could put off every order.
+async fn hear_at_rest(
+    admins: &Admins,
+    without: &BTreeSet<Seat>,
+) -> Result<(Vec<SignedFile<Report>>, Vec<Status>)> {
+    let (began, mut last_ends) = (Instant::now(), Vec::new());
+    loop {
+        let (witnesses, heard) = hear(admins).await;
+        let (statuses, InForce { charter, .. }) = by_seat(heard.clone())?;
+        let ready = statuses.iter().filter(|status| status.ready).count();
+        ensure!(
+            ready < charter.majority(),
+            "the vault serves, and needs no order"
+        );
+        let mut named = all_but(without, &statuses);
+        named.retain(|status| status.halted.is_none());
+        let leads =
+            |it: &Status| (it.logs.iter()).any(|log| log.leader == Some(it.incarnation.seat()));
+        let end_of = |it: &Status| (it.marks, it.logs.each_ref().map(|log| log.copy));
+        let ends = Vec::from_iter(named.iter().map(end_of));
+        let wait = if has_seated_majority(&charter, &statuses) {
+            WAIT_FOR_LEADERS
+        } else if ends != last_ends || named.iter().any(leads) {
+            WAIT_FOR_REST
+        } else {
+            Duration::ZERO
+        };
+        if began.elapsed() >= wait {
+            return Ok((witnesses, heard));
+        }
+        last_ends = ends;
+        tokio::time::sleep(GLANCE).await;
+    }
+}
+
 async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
     let heard = Vec::from_iter(admins.reports().await.into_iter().flatten());
     // After a commit in its own era, the order is being submitted again. But a box that it does not name may have
@@ -310,14 +349,7 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
             "no box took the order; for example, {}",
             with_advice_on_signers(&commonest_refusal(&answers))
         );
-        let named = &signed.order.incarnations;
-        let others = since.iter().filter(|status| !is_named(status));
-        let mut restarted = Vec::from_iter(others.map(|status| status.incarnation.seat()));
-        restarted.retain(|seat| named.iter().any(|it| it.seat() == *seat));
-        ensure!(
-            named.len() >= restarted.len() + in_force.charter.majority(),
-            "boxes {restarted:?} have restarted, and the order names too few others; propose it again"
-        );
+        check_lapse(&signed.order, in_force.charter.majority(), &since)?;
     }
     let deadline = Instant::now() + PATIENCE;
     loop {
@@ -355,6 +387,30 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
     }
 }
 
+/// Fails if too few of the boxes that the order names can still accept it.
+fn check_lapse(order: &Reopening, majority: usize, statuses: &[Status]) -> Result<()> {
+    let (mut restarted, mut ahead) = (Vec::new(), Vec::new());
+    for named in &order.incarnations {
+        let seat = named.seat();
+        match statuses.iter().find(|it| it.incarnation.seat() == seat) {
+            Some(status) if status.incarnation != *named => restarted.push(seat),
+            Some(status) if is_ahead(status, &order.copies) => ahead.push(seat),
+            _ => {}
+        }
+    }
+    let running = order.incarnations.len() - restarted.len();
+    ensure!(
+        running >= majority,
+        "boxes {restarted:?} have restarted, and the order names too few others; propose it again"
+    );
+    ensure!(
+        running - ahead.len() >= majority,
+        "the order has lapsed: boxes {ahead:?} have acknowledged more than its copies hold, and too few others can \
+         accept it; propose it again"
+    );
+    Ok(())
+}
+
 /// A reopening carries out all that its copy of log 0 holds. Reports show only what is committed, so after a power
 /// cut nobody can tell beforehand whether a change of custodians is among it.
 fn with_advice_on_signers(why: &str) -> String {
@@ -362,7 +418,8 @@ fn with_advice_on_signers(why: &str) -> String {
                   `submit`. If this order has no `--after`, propose again with \
                   `--after FILE` for each signed copy of that change, and have the new ones sign. If that is what \
                   failed, the change was lost: propose without `--after`, and have the old ones sign";
-    match why.contains("different custodians") {
+    let is_that = |needed| why.contains(&OrderError::TooFewSignatures(needed).to_string());
+    match (0..=u8::MAX).any(is_that) {
         true => format!("{why}{advice}"),
         false => why.into(),
     }

@@ -47,6 +47,9 @@ pub struct BoxStanding {
     pub has_vote: bool,
     /// Another box answers at this address.
     pub misplaced: bool,
+    /// Its host says that its chip is blank.
+    #[serde(skip)]
+    pub unfounded: bool,
     /// It will never vote again, unless it is restarted.
     pub halted: bool,
     /// It waits for its disk.
@@ -115,6 +118,7 @@ impl Operator {
             .max_by_key(|one| (company(one), one.ready, one.era))
             .map_or(0, |one| one.era);
         let eras = era..=era_to_follow(majority, statuses());
+        let serves = statuses().filter(|it| it.ready && it.era == era).count() >= majority;
         let ends =
             std::array::from_fn(|log| statuses().map(|status| status.logs[log].committed).max());
         let mut boxes = Vec::new();
@@ -128,10 +132,11 @@ impl Operator {
                 ..BoxStanding::default()
             };
             boxes.push(match answer {
-                Ok(status) => place.with(status, &eras, ends),
+                Ok(status) => place.with(status, &eras, serves, ends),
                 Err(why) => BoxStanding {
                     state: why.to_string(),
                     misplaced: matches!(why, AdminError::OtherSeat(_)),
+                    unfounded: why.is_unfounded(),
                     ..place
                 },
             });
@@ -150,7 +155,7 @@ impl Operator {
         Standing {
             majority,
             ready,
-            serves: statuses().filter(|it| it.ready && it.era == era).count() >= majority,
+            serves,
             spare: ready as isize - majority as isize,
             swapping,
             closed: (0..LOGS).any(|log| answers.len() - voteless(log) < majority),
@@ -173,8 +178,14 @@ fn in_its_seat((seat, answer): (usize, Result<Status, AdminError>)) -> Result<St
 }
 
 impl BoxStanding {
-    /// `eras` runs from the fleet's to the highest that an order would follow.
-    fn with(self, status: &Status, eras: &RangeInclusive<u32>, ends: [Option<u64>; LOGS]) -> Self {
+    /// `eras` runs from the fleet's to the highest that an order would follow. `serves` is about the fleet.
+    fn with(
+        self,
+        status: &Status,
+        eras: &RangeInclusive<u32>,
+        serves: bool,
+        ends: [Option<u64>; LOGS],
+    ) -> Self {
         let (seat, ready) = (
             status.incarnation.seat(),
             status.ready && status.whole && status.era == *eras.start(),
@@ -190,7 +201,7 @@ impl BoxStanding {
             stalled: status.stall.is_some(),
             reaches: status.reaches.clone(),
             state: match status.total(|log| log.unavailable_records) {
-                _ if !ready => why_not_ready(status, eras),
+                _ if !ready => why_not_ready(status, eras, serves),
                 0 => "ready".into(),
                 lost => format!("ready, but {lost} records are on no box"),
             },
@@ -206,7 +217,7 @@ impl BoxStanding {
     }
 }
 
-fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>) -> String {
+fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>, serves: bool) -> String {
     let (era, logs) = (*eras.start(), || status.logs.iter());
     if let Some(why) = &status.halted {
         format!("halted: {why}")
@@ -220,6 +231,12 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>) -> String {
     } else if status.era > era && logs().any(|log| log.last_commit.era() == status.era) {
         format!(
             "has served in era {}, which most boxes that answer have not reached; see \"A dead box\" in the runbook",
+            status.era
+        )
+    } else if status.era > era && !serves {
+        // That order may yet carry, and any later one takes this box along.
+        format!(
+            "has accepted an order for era {}, and waits for a reopening",
             status.era
         )
     } else if status.era > era {
@@ -313,6 +330,8 @@ impl fmt::Display for Standing {
             count(|it| it.incarnation.is_some()),
             count(|it| it.has_vote),
         );
+        let unfounded = count(|it| it.unfounded);
+        let silent = self.boxes.len() - answering - unfounded;
         match spare {
             ..0 if self.serves => write!(
                 f,
@@ -327,7 +346,16 @@ impl fmt::Display for Standing {
                  Then run `hushvault order propose --admins ... --out order.json reopen`, for the custodians to sign.\n\
                  On a local fleet, run `hushvault reopen --dir ...` instead."
             ),
-            ..0 if answering >= *majority && voters < *majority => write!(
+            ..0 if answering >= *majority && unfounded > 0 && voters + silent < *majority => {
+                write!(
+                    f,
+                    "the vault does not serve, and only {voters} of the boxes that answer have their votes.\n\
+                 An `unfounded` box can sign nothing. If its seat's old chip runs elsewhere, give that box's address.\n\
+                 Otherwise the vault is closed. Start every box, and empty no disk.\n\
+                 Then run `hushvault order propose --admins ... --out order.json reopen`, for the custodians to sign."
+                )
+            }
+            ..0 if answering >= *majority && silent > 0 && voters < *majority => write!(
                 f,
                 "the vault does not serve, and only {voters} of the boxes that answer have their votes.\n\
                  Restart none of those, empty no disk, and start or mend the boxes that are down or have halted.\n\

@@ -3,9 +3,10 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::process::Output;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hushvault_kernel::amendment::{Amendment, Provision};
+use hushvault_kernel::hardware::{Chip, Marks};
 use hushvault_kernel::order::{OrderError, SignedOrder};
 use hushvault_lab::ceremony::{Ceremony, Custodian, OrderFile, Paper, Words};
 use hushvault_lab::files;
@@ -16,6 +17,7 @@ use serde_json::Value;
 use super::*;
 use crate::custodians::{
     FOUNDERS, altered, assert_says, command, order, power_cut, say, signed, statement, submit,
+    swap_hardware,
 };
 
 /// A custodian signs the file `order`, and gives this answer when asked.
@@ -475,6 +477,98 @@ async fn an_order_whose_majority_has_restarted_blames_no_other_box() {
     statuses(&rig.layout().admins()[..3]).await;
     assert_fails(&submit(&rig, &files), "boxes [2] have restarted");
     stdout_of(submit(&rig, &signed(&rig, "order", "reopen", &FOUNDERS)));
+}
+
+#[tokio::test]
+async fn an_order_that_a_log_has_outgrown_is_said_to_have_lapsed() {
+    let rig = Rig::on_files().await;
+    rig.boxes().iter().for_each(LocalBox::kill);
+    let mut chip = rig.folder().hold_chip(4, PATIENCE).unwrap();
+    let mut marks = chip.marks();
+    marks.logs[0].term += 100;
+    chip.raise(marks).unwrap();
+    drop(chip);
+    power_cut(&rig).await;
+    stdout_of(propose(&rig, "--despite-warnings reopen"));
+
+    // As if it had been drafted for three boxes, before that rise.
+    let path = rig.folder().path().join("order");
+    let mut file: OrderFile = files::read(&path).unwrap();
+    let Paper::Reopening(signed) = &mut file.paper else {
+        panic!("a reopening was proposed")
+    };
+    signed.order.incarnations.retain(|it| it.seat() >= 2);
+    *signed = sign(signed.order.clone(), &rig.folder().custodians().unwrap());
+    files::publish(&path, &file).unwrap();
+    assert_fails(&submit(&rig, "order"), "has lapsed: boxes [4]");
+}
+
+#[tokio::test]
+async fn a_reopening_is_drafted_only_once_the_leaders_have_missed_their_majority() {
+    let rig = Rig::on_files().await;
+    rig.all_seated().await;
+    let leader = statuses(&rig.layout().admins()).await[0].logs[0].leader;
+    let others = (rig.boxes().iter()).filter(|one| Some(one.number as u8) != leader);
+    let dead = Vec::from_iter(others.take(3));
+    dead.iter().for_each(|one| one.kill());
+    dead[0].restart().unwrap();
+    statuses(&[dead[0].admin.clone()]).await;
+
+    say(
+        &rig,
+        "order propose --dir . --out order --despite-warnings reopen",
+    );
+    for one in rig.boxes().iter().filter(|one| one.is_alive()) {
+        let logs = one.status().await.unwrap().logs;
+        assert!(logs.iter().all(|log| log.leader != Some(one.number as u8)));
+    }
+}
+
+#[tokio::test]
+async fn no_reopening_is_drafted_for_a_vault_that_is_only_between_leaders() {
+    let rig = Rig::on_files().await;
+    rig.all_seated().await;
+    (0..3).for_each(|number| rig.cut(number).unwrap());
+    eventually("no box is ready", async || {
+        (statuses(&rig.layout().admins()).await.iter()).all(|it| !it.ready)
+    })
+    .await;
+    let mut propose = hushvault("order propose --dir . --out order reopen".split(' '));
+    propose.current_dir(rig.folder().path());
+    let proposing = std::thread::spawn(move || run(&mut propose, ""));
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    (0..3).for_each(|number| rig.heal(number).unwrap());
+    rig.all_seated().await;
+    assert_fails(&proposing.join().unwrap(), "the vault serves");
+}
+
+#[tokio::test]
+async fn a_closed_vaults_status_names_a_blank_chip_and_calls_no_box_silent_or_stranded() {
+    let rig = Rig::on_files().await;
+    let boxes = rig.boxes();
+    rig.all_seated().await;
+    swap_hardware(&rig, 4).await;
+    boxes[2..4].iter().for_each(|one| one.kill());
+    let mut chip = rig.folder().hold_chip(3, PATIENCE).unwrap();
+    let marks = chip.marks();
+    chip.raise(Marks { era: 2, ..marks }).unwrap();
+    drop(chip);
+    boxes[2..4].iter().for_each(|one| one.restart().unwrap());
+
+    let mut table = String::new();
+    eventually("all that can have answered, and none serves", async || {
+        table = String::from_utf8(command(&rig, "fleet status --dir .").stdout).unwrap();
+        table.contains("only 2 of the boxes that answer")
+            && table.matches("it is still starting (unfounded").count() == 1
+            && table.matches("it is ").count() == 1
+            && !table.contains("did not answer")
+    })
+    .await;
+    assert!(
+        !table.contains("silent") && !table.contains("stranded"),
+        "{table}"
+    );
+    assert_says(&table, "the vault is closed");
 }
 
 #[tokio::test]
