@@ -32,7 +32,6 @@ Two ways were weighed and not built. A settling could share its commit with the 
 - If the power fails during the journal's sync, and the later copy of the marks is then damaged too, the marks name entries that the disk lacks. That chip refuses an order without them, as one on an old disk does.
 
 **What is left.** Writes still run one at a time, since a write's phone must be heard after the one before it is settled. So at a second for a commit, the last of four writes that begin at once reaches its deadline.
-One run of `rough.py` still failed. A reset from the slow site began first among four resets, and ended `unknown`. Why it did not count as just before one of the others is not known.
 A write takes four commits if home holds a try that is not pardoned, as it may for good from an account's sixth wrong guess on.
 
 **Test.** `three_rival_changes_end_within_ten_commits` in the kernel's `requests/tests/turns.rs`, `a_write_that_is_being_compared_is_not_overtaken_by_one_that_comes_after_the_fence` beside it, those in `writes.rs`, `the_chip_begins_its_raise_without_waiting_for_the_sync`,
@@ -49,4 +48,4 @@ and the chip's `a_raise_that_has_begun_does_not_count_and_leaves_only_one_copy_t
 | 1 to 3 | `slow_disks` | 3 to 6 | passed | 8.8 |
 | 1 to 3 | `rough.py` | 7101 | passed | 7.6 |
 | all | `slow_disks` | 5, 7 | passed | 8.6 |
-| all | `rough.py` | 7005 | failed: 1 not served | 10, and then 8.2 |
+| all | `rough.py` | 7005 | failed: 1 not served, by [another bug](other-key-loses-every-race.md) | 10, and then 8.2 |

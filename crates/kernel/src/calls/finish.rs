@@ -146,10 +146,13 @@ fn reset(
     let id = keys.reset(account, &reset.id);
     let record = seal(keys, account, version, opened.enrollment_id, reset.record)?;
     let change = Change::reset(of, id, (&opened.reset_check, &reset.secret), record);
-    let waiting = Waiting::Finish {
-        ticket,
-        verdict: None,
-        kept_key: None,
+    let waiting = match change {
+        Some(_) => Waiting::Finish {
+            ticket,
+            verdict: None,
+            kept_key: None,
+        },
+        None => Waiting::Mismatch(reset.secret.check()),
     };
     Ok((
         Operation::Reset(Resetting {

@@ -268,6 +268,8 @@ enum Waiting {
         /// Only a change that keeps the key has one.
         kept_key: Option<ResetCheck>,
     },
+    /// A reset with this key, which its ticket's record does not hold. It may need the record that has replaced that.
+    Mismatch(ResetCheck),
     /// For an answer, or else for where the account's record is.
     Locator(Ticket),
     /// For an answer, or else for where the record is that was there first.
@@ -277,6 +279,7 @@ enum Waiting {
 /// Why a call needs a record.
 enum Reader {
     Open(Ticket, Option<ResetCheck>),
+    Mismatch(ResetCheck),
     Enrollment { id: EnrollmentId, guesses_left: u8 },
 }
 
@@ -324,6 +327,10 @@ impl Requesting {
                 let reader = Reader::Open(ticket, kept_key);
                 Step::Read(at, Box::new(Reading { line, at, reader }))
             }
+            (Waiting::Mismatch(key), Decision::Replaced(at)) => {
+                let reader = Reader::Mismatch(key);
+                Step::Read(at, Box::new(Reading { line, at, reader }))
+            }
             (_, Decision::Answer(answer)) => line.answer(answer),
             (_, Decision::Hint(hint)) => Step::End(hint.into()),
             // Each of the others is for a kind of call that did not ask.
@@ -349,6 +356,11 @@ impl Reading {
             Reader::Open(ticket, kept_key) => {
                 open::exchange(self.line, ticket, self.at.version, record, kept_key)
             }
+            Reader::Mismatch(key) if key.is(&record.body.reset_check) => {
+                self.line.answer(Answer::Again)
+            }
+            // This record was in force after the call came. The reset was not done then, and no copy of it can be now.
+            Reader::Mismatch(_) => self.line.answer(Answer::Invalid(Objection::OtherKey)),
             // Comparing verifiers instead of ids would be a guess that nobody counts.
             Reader::Enrollment { id, guesses_left } if id == record.enrollment_id => {
                 self.line.answer(Answer::Enrolled { guesses_left })

@@ -19,6 +19,8 @@ pub(crate) enum Decision {
         at: Locator,
         has_turn: bool,
     },
+    /// The same for a reset whose key did not fit a record that has been replaced. It is judged by this one.
+    Replaced(Locator),
     /// An enrollment found a record there, which may be its own. With the guesses left.
     Taken(Locator, u8),
     Right {

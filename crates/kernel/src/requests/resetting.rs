@@ -3,9 +3,10 @@
 use hushvault_protocol::Version;
 use hushvault_protocol::wire::{Answer, Objection};
 
-use super::{Next, Scene};
+use super::{Decision, Next, Scene};
 use crate::keys::TryId;
 use crate::ledger::command::{Change, Command, Milestone, Write};
+use crate::ledger::rulings::Known;
 
 pub struct Resetting {
     /// The record that its ticket was for.
@@ -37,6 +38,10 @@ impl Resetting {
     pub(super) fn ruled(&self, scene: &mut Scene) -> Next {
         match (scene.home().review_at(self.of, self.id), &self.change) {
             (Err(_), _) if let Some(next) = self.turn(scene) => next,
+            // It has no place in line. If it had to open anew, it could find each record replaced in turn.
+            (Err(Known::Superseded), None) if let Ok(at) = scene.home().locate(scene.account) => {
+                Next::Reply(Decision::Replaced(at))
+            }
             (Err(known), _) => scene.afresh(known),
             (Ok(_), None) => Answer::Invalid(Objection::OtherKey).into(),
             (Ok(_), Some(change)) if !scene.home().can_afford(scene.account, &change.successor) => {

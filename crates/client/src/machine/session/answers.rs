@@ -265,8 +265,8 @@ impl State {
                 (*is_followed, *is_dated) = (false, false);
                 None
             }
-            // The box has seen that this reset is not done, and that the ticket's version is in force. Every copy
-            // names that version, and has the same mismatch, or an earlier one, which nothing can replace any more.
+            // The box has seen that this reset is not done, and that the record in force holds another key. Every copy
+            // names its version, and has the same mismatch, or an earlier one, which nothing can replace any more.
             (Deed::Reset(_), Answer::Invalid(flaw @ Objection::OtherKey)) => {
                 self.ticket = None;
                 self.settle(Outcome::Invalid {

@@ -2,6 +2,7 @@
 
 mod erasure;
 mod issuers;
+mod resets;
 
 use std::cell::Cell;
 use std::io;

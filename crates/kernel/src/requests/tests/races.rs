@@ -204,12 +204,19 @@ impl Story {
             Decision::Answer(Answer::Changed) => return end(Got::Changed),
             Decision::Answer(Answer::Wrong { .. }) => return end(Got::Wrong),
             Decision::Answer(Answer::Invalid(Objection::OtherKey)) => return end(Got::Invalid),
+            Decision::Replaced(at)
+                if self.records[at.version as usize - 1].key != phone.writes.key =>
+            {
+                return end(Got::Invalid);
+            }
             // Whatever it does from here on, the repeat has done.
             Decision::Answer(Answer::Unseen { version }) => {
                 (call.start_us, phone.version) = (3 * phone.starts, version);
                 Ask::Open
             }
-            Decision::Answer(Answer::Again) | Decision::Hint(_) => Ask::Open,
+            Decision::Answer(Answer::Again) | Decision::Replaced(_) | Decision::Hint(_) => {
+                Ask::Open
+            }
             // From a box that lags.
             Decision::Located(at)
                 if at.version > phone.version.max(1) && self.dice.random_bool(0.2) =>
