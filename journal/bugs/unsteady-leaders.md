@@ -8,6 +8,7 @@ And a box times its links by its own ticks, so one that is starved of time finds
 
 **Fix.** Each box keeps a *strain* for each peer. It rises while that peer's report is over 200 ms late, and when the link closes, and it drains within 10 s of the last stall.
 A link is slow while either end finds it strained, so the peers of a starved box tell it. The old rule then applies: a leader steps down if its links to a majority are slow and another box's are not. Its 1.5 s are now counted in real time.
+The first form of this fix had leaders step down for stalls that were over, seconds after a network had healed. Seeds 81 and 138 on TPMs, and 284, each with amendments, failed on it. So strain now ends a term only at a fresh stall.
 
 **Cost.** Reports between boxes have one more field, in version 4 of the links. A box that was paused or cut off is handed no log, and is the last choice for a relay, for up to 10 s afterwards.
 Reports come twice a second and miss most stalls. So in the tester's run with lost packets it takes 14 to 18 s until all five logs have sound leaders, and a call can meanwhile take 6 s. Starved leaders go within 4 s.

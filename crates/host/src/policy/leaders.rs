@@ -40,7 +40,7 @@ impl Leaders {
             true => Duration::ZERO,
             false => self.apart + gap.min(cx.ticks(LINK_REPORT_TICKS)),
         };
-        let must_go = self.apart > cx.ticks(APART_TICKS);
+        let must_go = self.apart > cx.ticks(APART_TICKS) && !cx.shared.links.may_have_recovered(cx);
         if must_go {
             cx.shared.links.rest();
             cx.notice(Notice::SteppingDown(log));

@@ -23,6 +23,8 @@ pub struct Links {
     peers: BTreeMap<Seat, Peer>,
     /// For each seat, its links' recent stalls and closes. One that loses packets is quick between them.
     strains: BTreeMap<Seat, u32>,
+    /// When a strain last rose, at either end.
+    last_stall: u64,
     /// This box has stepped down, and wants no log until then.
     rests_until: u64,
 }
@@ -38,7 +40,8 @@ struct Peer {
     heard: Option<(u64, u64)>,
     reaches: BTreeSet<Seat>,
     declines_logs: bool,
-    finds_us_unsteady: bool,
+    /// As its last report had it.
+    our_strain: u32,
 }
 
 impl Links {
@@ -53,7 +56,7 @@ impl Links {
         let (now, reaches) = (self.clock, Vec::from_iter(self.sound(at)));
         let would_lead = self.are_quick(at) && !self.rests();
         let report = |&seat| {
-            let finds_unsteady = self.is_strained(seat);
+            let strain = self.strain(seat);
             let peer = self.peers.entry(seat).or_insert_with(|| Peer {
                 proven: now,
                 ..Peer::default()
@@ -63,7 +66,7 @@ impl Links {
                 echo: peer.heard.map(|(sent, came)| (sent, now - came)),
                 reaches: reaches.clone(),
                 would_lead,
-                finds_unsteady,
+                strain,
             };
             (seat, report)
         };
@@ -81,11 +84,15 @@ impl Links {
             };
             let strain = self.strains.entry(*seat).or_default();
             *strain = (*strain + more).min(MAX_STRAIN);
+            // A link that stays silent is one old stall.
+            if *strain < MAX_STRAIN {
+                self.last_stall = self.clock;
+            }
         }
     }
 
-    fn is_strained(&self, seat: Seat) -> bool {
-        self.strains.get(&seat) > Some(&UNSTEADY_STRAIN)
+    fn strain(&self, seat: Seat) -> u32 {
+        self.strains.get(&seat).copied().unwrap_or_default()
     }
 
     pub fn hear(&mut self, from: Seat, report: Report) {
@@ -95,7 +102,10 @@ impl Links {
         peer.heard = Some((report.sent, self.clock));
         peer.reaches = report.reaches.into_iter().collect();
         peer.declines_logs = !report.would_lead;
-        peer.finds_us_unsteady = report.finds_unsteady;
+        if report.strain > 0 && report.strain >= peer.our_strain {
+            self.last_stall = self.clock;
+        }
+        peer.our_strain = report.strain;
         if let Some((sent, held)) = report.echo.filter(|(sent, _)| *sent <= self.clock) {
             // A peer that no longer hears this box echoes one report for ever, and holds it ever longer.
             let back = self.clock.saturating_sub(held).max(sent);
@@ -177,10 +187,19 @@ impl Links {
 
     /// Others should not depend on such a box, if there is a choice.
     pub fn is_slow(&self, at: &Situation, seat: Seat) -> bool {
-        let stays_slow = |it: &Peer| it.slow_trips >= SLOW_TRIPS || it.finds_us_unsteady;
-        !self.is_sound(at, seat)
-            || self.is_strained(seat)
-            || self.peers.get(&seat).is_some_and(stays_slow)
+        let theirs = self.peers.get(&seat).map_or(0, |it| it.our_strain);
+        self.has_slow_trips(at, seat) || self.strain(seat).max(theirs) > UNSTEADY_STRAIN
+    }
+
+    fn has_slow_trips(&self, at: &Situation, seat: Seat) -> bool {
+        let stays_slow = |it: &Peer| it.slow_trips >= SLOW_TRIPS;
+        !self.is_sound(at, seat) || self.peers.get(&seat).is_some_and(stays_slow)
+    }
+
+    /// Whether all that is wrong with them is stalls that may be over. Those are not worth an election.
+    pub fn may_have_recovered(&self, at: &Situation) -> bool {
+        let quick = (self.sound(at)).filter(|seat| !self.has_slow_trips(at, *seat));
+        quick.count() + 1 >= at.charter.majority() && self.clock > self.last_stall + 1
     }
 
     /// Whether that box would take a log, and is quick enough to win and keep it.

@@ -30,8 +30,8 @@ pub struct Report {
     /// The boxes that it has sound links to.
     pub reaches: Vec<Seat>,
     pub would_lead: bool,
-    /// The receiver's reports come in fits and starts. A box that is starved of time cannot see that by its own clock.
-    pub finds_unsteady: bool,
+    /// How the receiver's reports have stalled lately. A box that is starved of time cannot see that by its own clock.
+    pub strain: u32,
 }
 
 #[derive(Serialize, Deserialize)]

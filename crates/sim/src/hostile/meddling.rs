@@ -99,7 +99,7 @@ impl World {
                     sent: a,
                     echo: Some((a, b)),
                     reaches: self.dice.bytes::<9>().map(|seat| seat % 16).into(),
-                    finds_unsteady: self.dice.chance(0.5),
+                    strain: u32::MAX * u32::from(self.dice.chance(0.5)),
                     would_lead: true,
                 });
             }
