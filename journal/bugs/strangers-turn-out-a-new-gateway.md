@@ -9,7 +9,10 @@ So one machine that kept connecting turned out a gateway that had no standing, w
 - Junk opens shared the rank `stranger` with that gateway's opens, in proportion to their number. A third of that rank's turns now [go to each address in turn](fixed-tokens-starve-owners.md).
 - Junk in the shape of a `finish` ranked as `repeated`. It could crowd out owners on their last guesses, and shut out every `open` of a gateway without standing. It now has a rank of its own, and [those ranks take turns](copies-outrank-people.md).
 
-**What is left.** A crowd that calls from a gateway's own address, as through one proxy. And one with so many addresses that none has more links than the gateway's. That takes about 2,000, or half as many with valid tokens for the reservations, divided by the gateways that share an address. From 20,000 addresses the gateways still lost 33 links.
+**A bug that the fix brought.** An independent tester found that gateways which share an address were the largest crowd, and turned each other out for ever, while idle strangers kept their places. With 45 gateways, up to 21 of 100 right passwords ended `unknown`.
+Now every other link that goes is the oldest of all, if it has carried no good call for 10 s. The cost is that a crowd can again turn out an idle gateway without standing, once in 10 s. The test is `an_idle_crowd_makes_way_for_gateways_that_share_an_address`.
+
+**What is left.** A crowd that keeps calling from a gateway's own address, as through one proxy. And one with so many addresses that none has more links than the gateway's. That takes about 2,000, or half as many with valid tokens for the reservations, divided by the gateways that share an address. From 20,000 addresses the gateways still lost 33 links.
 
 **Why no choice of link mends that.** Until it has carried good calls, a gateway sends nothing that a stranger cannot. In such a crowd its address is like the others too, so any rule treats it as it treats one of them.
 A port that lets newcomers in must turn out as many, and so turns out the gateway as often as a stranger. One that keeps those it has keeps the gateway out.

@@ -33,12 +33,14 @@ struct Waits {
     crowds: BTreeMap<Option<Origin>, BTreeSet<u64>>,
     /// Each crowd's size, whether it is strange, and its oldest. To count them anew would let each caller cost ten times as much.
     by_size: BTreeSet<(usize, bool, Reverse<u64>)>,
+    is_turn_of_the_idle: bool,
 }
 
 /// It ends when it is dropped.
 struct Wait {
-    /// Only one that has a start can last too long.
-    since: Option<Instant>,
+    since: Instant,
+    /// It cannot last too long.
+    lingers: bool,
     from: Option<Origin>,
     _end: oneshot::Sender<()>,
 }
@@ -67,9 +69,17 @@ impl Origin {
 impl Waits {
     /// The oldest goes. If waits have addresses, it is the oldest of the address that has the most. Among
     /// equals a stranger goes first, so no number of addresses turns out one who is expected.
-    fn turn_one_out(&mut self) {
-        if let Some(&(.., Reverse(oldest))) = self.by_size.last() {
-            self.remove(oldest);
+    ///
+    /// Gateways may share an address, and be the largest crowd. So every other time the oldest of all goes
+    /// instead, if it has lingered for long. Otherwise idle strangers would stay for ever.
+    fn turn_one_out(&mut self, patience: Duration) {
+        self.is_turn_of_the_idle ^= true;
+        let is_idle = |it: &Wait| it.lingers && it.since.elapsed() >= patience;
+        let idle = (self.by_age.first_key_value())
+            .filter(|(_, it)| self.is_turn_of_the_idle && is_idle(it));
+        let crowded = self.by_size.last().map(|&(.., Reverse(oldest))| oldest);
+        if let Some(number) = idle.map(|(number, _)| *number).or(crowded) {
+            self.remove(number);
         }
     }
 
@@ -147,7 +157,7 @@ impl ConnectionLimit {
                     _permit: place,
                 };
             }
-            lock(&self.waits).turn_one_out();
+            lock(&self.waits).turn_one_out(self.patience);
             place = timeout(ACCEPT_PAUSE, self.places.clone().acquire_owned())
                 .await
                 .ok()
@@ -160,8 +170,7 @@ impl ConnectionLimit {
         loop {
             sleep(self.patience / 4).await;
             let now = Instant::now();
-            let is_overdue =
-                |wait: &Wait| wait.since.is_some_and(|since| now - since >= self.patience);
+            let is_overdue = |wait: &Wait| !wait.lingers && now - wait.since >= self.patience;
             let mut waits = lock(&self.waits);
             let overdue = waits.by_age.iter().filter(|(_, wait)| is_overdue(wait));
             for number in Vec::from_iter(overdue.map(|(number, _)| *number)) {
@@ -174,8 +183,7 @@ impl ConnectionLimit {
 impl Place {
     /// Waits for the other end to do its part. `None` means that it took too long and must now go.
     pub async fn wait<T>(&self, their_part: impl Future<Output = T>) -> Option<T> {
-        self.wait_since(Some(Instant::now()), None, their_part)
-            .await
+        self.wait_as(false, None, their_part).await
     }
 
     /// The same, on a port where an honest address has few waits at a time. A crowd from one address then turns out its own.
@@ -184,13 +192,12 @@ impl Place {
         from: Origin,
         their_part: impl Future<Output = T>,
     ) -> Option<T> {
-        self.wait_since(Some(Instant::now()), Some(from), their_part)
-            .await
+        self.wait_as(false, Some(from), their_part).await
     }
 
     /// The same, for as long as nobody else needs the place.
     pub async fn linger<T>(&self, from: Origin, their_part: impl Future<Output = T>) -> Option<T> {
-        self.wait_since(None, Some(from), their_part).await
+        self.wait_as(true, Some(from), their_part).await
     }
 
     /// The right to stay without waiting in the port's sight, and so without being turned out.
@@ -198,14 +205,19 @@ impl Place {
         self.limit.reservations.try_acquire().ok()
     }
 
-    async fn wait_since<T>(
+    async fn wait_as<T>(
         &self,
-        since: Option<Instant>,
+        lingers: bool,
         from: Option<Origin>,
         their_part: impl Future<Output = T>,
     ) -> Option<T> {
         let (_end, turned_out) = oneshot::channel();
-        let number = lock(&self.limit.waits).add(Wait { since, from, _end });
+        let number = lock(&self.limit.waits).add(Wait {
+            since: Instant::now(),
+            lingers,
+            from,
+            _end,
+        });
         let _listed = Listed(&self.limit, number);
         tokio::select! {
             biased;
@@ -304,6 +316,25 @@ mod tests {
         let mut callers = callers_from(&[0, 1, 2, 3, 4, 5, 6, 7, 8]).await;
         assert!(is_served(&mut callers[0]).await);
         assert!(!is_served(&mut callers[1]).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_crowd_makes_way_for_gateways_that_share_an_address() {
+        let (mut waits, patience) = (Waits::default(), Duration::from_secs(10));
+        let from = |host| Some(Origin::network_of([192, 0, 2, host].into()));
+        let link = |host| Wait {
+            since: Instant::now(),
+            lingers: true,
+            from: from(host),
+            _end: oneshot::channel().0,
+        };
+        (1..=100).for_each(|host| _ = waits.add(link(host)));
+        tokio::time::advance(patience).await;
+        for _ in 0..30 {
+            waits.turn_one_out(patience);
+            waits.add(link(0));
+        }
+        assert!(waits.crowds[&from(0)].len() >= 15);
     }
 
     #[test]
