@@ -17,7 +17,7 @@
 **Fix.**
 
 1. A write that need not wait is judged with home as its lane, and if it is right, the same command takes step 1. That is what the two commands would do in a row, which the models allow already, so they are unchanged.
-2. The first copy of the marks is synced while the journal is. It is numbered below the other, so it counts only if that one is spoiled. The other is written once both syncs have ended, and the acknowledgement still waits for all three.
+2. **This was undone.** The first copy of the marks was synced while the journal was, which [could close the vault for good](early-marks-close-the-vault.md). So a box still makes three syncs in a row.
 3. A request that waits for fences looks for them at each tick.
 4. A write that must wait takes its place while it is compared.
 
@@ -28,14 +28,12 @@ Two ways were weighed and not built. A settling could share its commit with the 
 - The logs have a new command, so the disk and the links are version 4. A batch holds 896 commands, where it held 1,024.
 - A write with a wrong password now puts its sealed record in the log too, as an enrollment that loses does, and spends the allowance of home and not of the nearest lane.
 - A recovery has two commits' time between one write's settling and the next one's fences, where it had three.
-- A box starts a thread for each sync. Its CPU time was not measured.
-- If the power fails during the journal's sync, and the later copy of the marks is then damaged too, the marks name entries that the disk lacks. That chip refuses an order without them, as one on an old disk does.
 
 **What is left.** Writes still run one at a time, since a write's phone must be heard after the one before it is settled. So at a second for a commit, the last of four writes that begin at once reaches its deadline.
 A write takes four commits if home holds a try that is not pardoned, as it may for good from an account's sixth wrong guess on.
 
-**Test.** `three_rival_changes_end_within_ten_commits` in the kernel's `requests/tests/turns.rs`, `a_write_that_is_being_compared_is_not_overtaken_by_one_that_comes_after_the_fence` beside it, those in `writes.rs`, `the_chip_begins_its_raise_without_waiting_for_the_sync`,
-and the chip's `a_raise_that_has_begun_does_not_count_and_leaves_only_one_copy_to_write`. `four_rival_changes_end_within_ten_commits` is expected to fail.
+**Test.** `three_rival_changes_end_within_ten_commits` in the kernel's `requests/tests/turns.rs`, `a_write_that_is_being_compared_is_not_overtaken_by_one_that_comes_after_the_fence` beside it, and those in `writes.rs`.
+`four_rival_changes_end_within_ten_commits` is expected to fail.
 
 **Runs.** All had 15 boxes, on 16 cores that other work shared, at a load of 85 to 270 for the machine's 32.
 

@@ -154,14 +154,6 @@ impl Chip for HeldChip {
         regained.map_err(io::Error::other)
     }
 
-    fn begin_raise(&mut self, marks: Marks) -> io::Result<()> {
-        let begun = match &mut self.kind {
-            Kind::StandIn(file) => file.marks.begin_raise(marks),
-            Kind::Tpm(tpm) => tpm.anchor().begin_raise(marks),
-        };
-        begun.map_err(io::Error::other)
-    }
-
     fn raise(&mut self, marks: Marks) -> io::Result<()> {
         let raised = match &mut self.kind {
             Kind::StandIn(file) => file.marks.raise(marks),

@@ -72,50 +72,6 @@ fn damage_to_either_copy_undoes_no_marks_that_were_raised_or_read() {
     }
 }
 
-/// What a start finds with no damage, and with damage to each copy.
-fn marks_in(bytes: &[u8]) -> [Marks; 3] {
-    let chip = TestChip::new(&Factory::generate());
-    [0..0, 0..BLOCK, BLOCK..2 * BLOCK].map(|damaged| {
-        let mut bytes = bytes.to_vec();
-        bytes[damaged].fill(0x55);
-        fs::write(&chip.path, bytes).unwrap();
-        chip.hold().unwrap().marks()
-    })
-}
-
-#[test]
-fn a_raise_that_has_begun_does_not_count_and_leaves_only_one_copy_to_write() {
-    let chip = TestChip::new(&Factory::generate());
-    let mut held = chip.hold().unwrap();
-    for index in 1..=3 {
-        let (old, new) = (held.marks(), marks(1, index));
-        held.begin_raise(new).unwrap();
-        let begun = fs::read(&chip.path).unwrap();
-        assert_eq!((held.marks(), marks_in(&begun)), (old, [old, new, old]));
-
-        held.raise(new).unwrap();
-        let raised = fs::read(&chip.path).unwrap();
-        assert!(raised[BLOCK..] == begun[BLOCK..]);
-        assert_eq!(marks_in(&raised), [new; 3]);
-    }
-}
-
-#[test]
-fn both_copies_are_written_if_anything_else_follows_the_beginning_of_a_raise() {
-    let chip = TestChip::new(&Factory::generate());
-    let mut held = chip.hold().unwrap();
-    let on_disk = || marks_in(&fs::read(&chip.path).unwrap());
-    held.begin_raise(marks(1, 1)).unwrap();
-    held.raise(marks(1, 2)).unwrap();
-    assert_eq!(on_disk(), [marks(1, 2); 3]);
-
-    held.begin_raise(marks(1, 3)).unwrap();
-    held.regain().unwrap();
-    assert_eq!(on_disk(), [marks(1, 2); 3]);
-    held.raise(marks(1, 3)).unwrap();
-    assert_eq!(on_disk(), [marks(1, 3); 3]);
-}
-
 #[test]
 fn one_process_at_a_time_holds_a_chip() {
     let chip = TestChip::new(&Factory::generate());

@@ -157,14 +157,6 @@ impl Anchor {
         self.carried_out.load(SeqCst)
     }
 
-    /// A start's first rise must wait for the counter, so it gets no head start.
-    pub fn begin_raise(&self, marks: Marks) -> Result<()> {
-        match self.has_left_the_start() {
-            true => lock(&self.marks).file.begin_raise(marks),
-            false => Ok(()),
-        }
-    }
-
     /// It calls the TPM only for a new era, and for a start's first rise.
     pub fn raise(&self, marks: Marks) -> Result<()> {
         let before = self.marks();

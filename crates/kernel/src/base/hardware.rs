@@ -74,10 +74,6 @@ pub trait Chip {
     fn regain(&mut self) -> io::Result<()> {
         Ok(())
     }
-    /// Lets the chip do part of a raise while the journal is synced. It does not wait, and the marks stay as they are.
-    fn begin_raise(&mut self, _marks: Marks) -> io::Result<()> {
-        Ok(())
-    }
     /// Durable when it returns. A power cut during the call leaves the old marks or the new.
     fn raise(&mut self, marks: Marks) -> io::Result<()>;
     /// For a chip whose marks can be put back: begins to make every copy of lower ones worthless. It does not wait.

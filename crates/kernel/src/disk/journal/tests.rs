@@ -11,7 +11,6 @@ use crate::frames::Payload;
 struct MemoryChip {
     secret: u8,
     marks: Marks,
-    begun: Option<Marks>,
     recall: Recall,
 }
 
@@ -35,11 +34,6 @@ impl Chip for MemoryChip {
 
     fn regain(&mut self) -> io::Result<()> {
         self.recall = Recall::Exact;
-        Ok(())
-    }
-
-    fn begin_raise(&mut self, marks: Marks) -> io::Result<()> {
-        self.begun = Some(marks);
         Ok(())
     }
 
@@ -212,13 +206,6 @@ fn no_mark_rises_for_a_write_that_was_not_synced() {
     let mut journal = open(Unsyncable, MemoryChip::default(), 1);
     assert!(journal.write(0, &[edit(2, 2..=3)], &[]).is_err());
     assert_eq!(journal.chip.marks, Marks::default());
-}
-
-#[test]
-fn the_chip_begins_its_raise_without_waiting_for_the_sync() {
-    let mut journal = open(Unsyncable, MemoryChip::default(), 1);
-    assert!(journal.write(0, &[edit(2, 2..=3)], &[]).is_err());
-    assert_eq!(journal.chip.begun.map(|it| it.logs[0]), Some(at(2, 3)));
 }
 
 #[test]
