@@ -33,6 +33,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A repeated write claimed a record that the phone had seen go](repeat-claims-a-record-that-is-gone.md)
 - [A receipt answered for another call](receipt-answers-for-another-call.md)
 - [A write that might yet arrive hid an earlier one from `resume`](not-yet-hides-a-change.md)
+- [`resume` pointed to a password that it had found not to be in force](earlier-change-of-a-live-change.md)
 - [A wrong pepper passed the check, and the right password was counted wrong](a-wrong-pepper-passes.md)
 - [An old fleet file lowered a record's cost](an-old-file-lowers-the-cost.md)
 - [A repeated change cost a guess in the Rust client](rust-repeated-change-costs-a-guess.md)
@@ -43,6 +44,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A call that was cancelled before it began got the result of the one before](cancel-revives-a-receipt.md)
 - [After a cancel, the right password heard an old `Wrong`](cancel-revives-a-wrong.md)
 - [A repeat called a password wrong that had become right](repeat-says-an-old-wrong.md)
+- [`resume` called a password wrong that had become right](resume-says-an-old-wrong.md)
 - [A repeat in TypeScript took an old answer for a new one](ts-repeat-hears-an-old-answer.md)
 - [A `wrong` that `resume` had reported was said again](resumed-wrong-is-said-again.md)
 - [A typo that `resume` reported was not refunded](resumed-typo-is-not-refunded.md)

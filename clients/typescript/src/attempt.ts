@@ -56,12 +56,14 @@ export class Attempt {
         kind: "reset",
         version,
         earliest: this.#lowestVersion!,
+        isResent: false,
         share: deed.id,
         isLatest: true,
       };
     if (deed.kind !== "try" || !this.writes) return undefined;
     const kind = deed.aim.kind === "erase" ? "erase" : deed.onlyFrom === undefined ? "key" : "password";
-    return { kind, version, earliest: version, share: deed.exchange.share, isLatest: true };
+    const isResent = this.mayHaveMetAnother(version);
+    return { kind, version, earliest: version, isResent, share: deed.exchange.share, isLatest: true };
   }
 
   has({ share }: Entry): boolean {

@@ -9,8 +9,8 @@ export type Key = { result: "key"; key: Uint8Array; guessesLeft: number };
 export type Changed = { result: "changed" };
 export type Erased = { result: "erased" };
 /**
- * It is outdated if this call repeated a try that had been counted already, and the record may have been replaced since.
- * The password may then be right by now. To try it again is a new guess.
+ * It is outdated if this call repeated or resumed a try that had been counted already, and the record may have been replaced
+ * since. The password may then be right by now. To try it again is a new guess.
  */
 export type Wrong = { result: "wrong"; guessesLeft: number; isOutdated?: true };
 export type Active = { result: "active"; guessesLeft: number };
@@ -42,6 +42,8 @@ export const OBSTACLES = {
   not_yet: "it has not taken effect so far, and still may; make the same request again",
   earlier_change:
     "an earlier change from this device has taken effect; go on with the password that it left in force",
+  partly_done:
+    "one change from this device has taken effect, and a later one has not so far, and still may; ask about the new receipt before any password is tried",
   other_pepper:
     "the credentials hold another pepper than the record was made with, so the account service is at fault; try again later with new ones",
   no_worker:

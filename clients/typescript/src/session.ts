@@ -140,15 +140,15 @@ export class Session {
           notYetAt = Math.min(notYetAt ?? Infinity, entry.version, fate.version);
           continue;
         }
+        if (fate.kind === "wrong" && entry.isLatest)
+          return await this.#latestWasWrong(entry, fate.guessesLeft, call);
         this.#strike(entry, fate.kind);
+        // A later write may yet arrive, so its password is not the one to go on with.
+        if (fate.kind === "changed" && notYetAt !== undefined) throw new Stop("partly_done");
         if (fate.kind === "changed" && !entry.isLatest)
-          return toFailure(new Stop("earlier_change"), staysInDoubt || notYetAt !== undefined);
+          return toFailure(new Stop("earlier_change"), staysInDoubt);
         if (fate.kind === "changed")
           return this.#wrote({ result: entry.kind === "erase" ? "erased" : "changed" });
-        if (fate.kind === "wrong" && entry.isLatest) {
-          this.#doubts.reportedWrong(entry);
-          return { result: "wrong", guessesLeft: fate.guessesLeft };
-        }
       }
       if (notYetAt === undefined) return toFailure(this.#warning(), staysInDoubt);
       this.#doubts.resumedAt = notYetAt;
@@ -156,6 +156,15 @@ export class Session {
     } catch (error) {
       return this.#failed(error, true);
     }
+  }
+
+  async #latestWasWrong(entry: Entry, guessesLeft: number, call: Call): Promise<Wrong> {
+    // Its password may have become the right one since.
+    const isOutdated =
+      guessesLeft > 0 && ((await this.#presentVersion({ call })) > entry.version || entry.isResent);
+    this.#strike(entry, "wrong");
+    this.#doubts.reportedWrong(entry);
+    return { result: "wrong", guessesLeft, ...(isOutdated && { isOutdated }) };
   }
 
   async carryOut(request: Request, call: Call): Promise<Outcome> {
@@ -429,7 +438,7 @@ export class Session {
   }
 
   /** A recall of an unused id hears it. */
-  async #presentVersion({ call }: Run): Promise<number> {
+  async #presentVersion({ call }: Pick<Run, "call">): Promise<number> {
     const unused = { kind: "reset", share: randomBytes(16) } as const;
     const now = await this.#tickets.recall(unused, this.#credentials, call);
     return now.kind === "unseen" ? now.version : Infinity;

@@ -422,9 +422,40 @@ test("a write that may yet arrive does not hide an earlier one that has", async 
     for (const repeated of [undefined, request]) {
       const phone = new Phone();
       await phone.doubt(request, "lose");
-      assert.equal(await resumeBehindALiveReset(phone, repeated), "unknown earlier_change");
+      assert.equal(await resumeBehindALiveReset(phone, repeated), "unknown partly_done");
       assert.equal(await resumeAnew(phone), "unknown not_yet");
     }
+  }
+});
+
+test("a change that may yet arrive is not reported as one that may have", async () => {
+  const phone = new Phone();
+  await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
+  await phone.doubt(change, "hold");
+  assert.equal(await resumeAnew(phone), "unknown partly_done");
+  assert.equal(await resumeAnew(phone), "unknown not_yet");
+  assert.equal(await phone.ask((account) => account.recover(OLD)), "key 10");
+});
+
+test("resume does not call a password wrong that has become right", async () => {
+  for (const story of ["unchanged", "replaced", "resent"]) {
+    const phone = new Phone();
+    const said = await phone.ask(
+      (account) => account.erase(NEW),
+      (heard) => {
+        const answer = phone.vault.serve(heard);
+        if (!isFinish(heard)) return answer;
+        if (story !== "resent" || phone.vault.version > 1) return "silence";
+        phone.vault.store(NEW, KEY, phone.vault.record!.cost);
+        return ANSWER.again;
+      },
+    );
+    assert.match(said, /^unknown/);
+    if (story === "replaced") phone.vault.store(NEW, KEY);
+    phone.fleet.scripts = [phone.vault.serve];
+    const expected = { result: "wrong", guessesLeft: 9, ...(story !== "unchanged" && { isOutdated: true }) };
+    assert.deepEqual(await phone.fleet.run(phone.restart().resume(phone.receipt!)), expected);
+    assert.equal(phone.account.receipt, undefined);
   }
 });
 

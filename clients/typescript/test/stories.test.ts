@@ -262,7 +262,7 @@ class Story {
       default:
         if (wish) wish.isVoid = true;
     }
-    if (obstacle === "earlier_change") this.#learn();
+    if (obstacle === "earlier_change" || obstacle === "partly_done") this.#learn();
   }
 
   /** Those that the record has had since the present wish's call began. */

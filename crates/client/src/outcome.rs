@@ -28,8 +28,8 @@ pub enum Outcome {
     },
     Wrong {
         guesses_left: u8,
-        /// This call repeated a try that had been counted already, and the record may have been replaced since. So the
-        /// password may be right by now. To try it again is a new guess.
+        /// This call repeated or resumed a try that had been counted already, and the record may have been replaced since.
+        /// So the password may be right by now. To try it again is a new guess.
         is_outdated: bool,
     },
     Active {
@@ -96,6 +96,10 @@ pub enum Obstacle {
         "an earlier change from this device has taken effect; go on with the password that it left in force"
     )]
     EarlierChange,
+    #[error(
+        "one change from this device has taken effect, and a later one has not so far, and still may; ask about the new receipt before any password is tried"
+    )]
+    PartlyDone,
 }
 
 impl Obstacle {
@@ -188,7 +192,7 @@ impl fmt::Display for Outcome {
                 is_outdated: true,
             } => write!(
                 f,
-                "That password was wrong when it was first tried, but the record has been changed since. Guesses left: {guesses_left}."
+                "That password was wrong when it was first tried, but the record may have been changed since. Guesses left: {guesses_left}."
             ),
             Self::Wrong { guesses_left, .. } => {
                 write!(f, "Wrong password. Guesses left: {guesses_left}.")

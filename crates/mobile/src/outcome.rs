@@ -24,8 +24,8 @@ pub enum Outcome {
     },
     Wrong {
         guesses_left: i32,
-        /// This call repeated a try that had been counted already, and the record may have been replaced since. So the
-        /// password may be right by now. To try it again is a new guess.
+        /// This call repeated or resumed a try that had been counted already, and the record may have been replaced since.
+        /// So the password may be right by now. To try it again is a new guess.
         is_outdated: bool,
     },
     Active {
@@ -120,6 +120,7 @@ pub enum Obstacle {
     OtherPepper,
     NotYet,
     EarlierChange,
+    PartlyDone,
 }
 
 #[uniffi::export]

@@ -9,6 +9,7 @@ import { join } from "./primitives.js";
 
 const KINDS = ["password", "key", "erase", "reset"] as const;
 const LATEST = 128;
+const RESENT = 64;
 const CHECK_BYTES = 4;
 export const MOST_ENTRIES = 10;
 
@@ -18,6 +19,8 @@ export type Entry = {
   version: number;
   /** It has replaced no earlier one. A reset goes from version to version with no recall, so this may be lower. */
   earliest: number;
+  /** This try may have been counted on a lower version than `version`. */
+  isResent: boolean;
   /** Or a reset's id. */
   share: Uint8Array;
   /** The app has asked for no other write since. */
@@ -28,9 +31,9 @@ const checkOf = (entries: Uint8Array, { fleet, account }: Owner) =>
   sha256(join("hushvault v3 receipt", fleet, entries, account)).subarray(0, CHECK_BYTES);
 
 export function encodeReceipt(entries: Entry[], owner: Owner): string {
-  const encode = ({ kind, version, share, isLatest }: Entry) =>
+  const encode = ({ kind, version, share, isLatest, isResent }: Entry) =>
     join(
-      KINDS.indexOf(kind) + (isLatest ? LATEST : 0),
+      KINDS.indexOf(kind) + (isLatest ? LATEST : 0) + (isResent ? RESENT : 0),
       numberToBytesBE(version, 4),
       share,
       new Uint8Array(32 - share.length),
@@ -47,11 +50,12 @@ export function decodeReceipt(text: string, owner: Owner): Entry[] | undefined {
     if (!equalBytes(checkOf(reader.rest, owner), bytes.subarray(-CHECK_BYTES))) return undefined;
     do {
       const first = reader.byte();
-      const kind = KINDS[first % LATEST];
+      const kind = KINDS[first % RESENT];
       if (!kind || entries.length === MOST_ENTRIES) return undefined;
       const version = Number(bytesToNumberBE(reader.bytes(4)));
       const [earliest, length] = kind === "reset" ? [0, 16] : [version, 32];
-      entries.push({ kind, version, earliest, share: reader.bytes(length), isLatest: first >= LATEST });
+      const flags = { isLatest: first >= LATEST, isResent: (first & RESENT) !== 0 };
+      entries.push({ kind, version, earliest, share: reader.bytes(length), ...flags });
       if (reader.bytes(32 - length).some(Boolean)) return undefined;
     } while (reader.rest.length > 0);
     return entries;

@@ -81,6 +81,7 @@ impl Attempt {
                     is_latest: true,
                     version: self.version,
                     earliest: self.first_version?,
+                    is_resent: false,
                     share: padded(reset.id),
                 });
             }
@@ -97,6 +98,7 @@ impl Attempt {
             is_latest: true,
             version: self.version,
             earliest: self.version,
+            is_resent: self.first_version.is_some_and(|it| it < self.version),
             share: self.share()?,
         })
     }

@@ -11,6 +11,7 @@ use sha2::{Digest, Sha256};
 const ENTRY: usize = 37;
 const CHECK: usize = 4;
 const LATEST: u8 = 128;
+const RESENT: u8 = 64;
 
 /// What a try replaces, if its password is right. Or else the entry is a reset's.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,6 +31,8 @@ pub struct Entry {
     pub version: Version,
     /// It has replaced no earlier one. A reset goes from version to version with no recall, so this may be lower.
     pub earliest: Version,
+    /// This try may have been counted on a lower version than `version`.
+    pub is_resent: bool,
     pub share: Share,
 }
 
@@ -120,7 +123,8 @@ impl Receipt {
     pub fn text(&self, binding: &Binding) -> Option<String> {
         let mut bytes = Vec::new();
         for entry in &self.0 {
-            bytes.push(entry.kind as u8 + LATEST * u8::from(entry.is_latest));
+            let flags = LATEST * u8::from(entry.is_latest) + RESENT * u8::from(entry.is_resent);
+            bytes.push(entry.kind as u8 + flags);
             bytes.extend(u32::from(entry.version).to_be_bytes());
             bytes.extend(entry.share.0);
         }
@@ -138,7 +142,7 @@ impl Receipt {
         }
         let entry = |&[flags, a, b, c, d, ref share @ ..]: &[u8; ENTRY]| {
             let kinds = [Kind::Password, Kind::Key, Kind::Erasure, Kind::Reset];
-            let kind = *kinds.get(usize::from(flags % LATEST))?;
+            let kind = *kinds.get(usize::from(flags % RESENT))?;
             let version = u32::from_be_bytes([a, b, c, d]).try_into().ok()?;
             // No answer would settle such an entry.
             if kind == Kind::Reset && !share.ends_with(&[0; 16]) {
@@ -149,6 +153,7 @@ impl Receipt {
                 is_latest: flags >= LATEST,
                 version,
                 earliest: if kind == Kind::Reset { 0 } else { version },
+                is_resent: flags & RESENT != 0,
                 share: Share(*share),
             })
         };

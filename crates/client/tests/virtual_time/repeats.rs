@@ -647,10 +647,49 @@ fn a_write_that_may_yet_arrive_does_not_hide_an_earlier_one_that_has() {
             let mut world = World::usual();
             lose_the_answer(&mut world, write());
             let outcome = resume_behind_a_live_reset(&mut world, is_repeated.then(write));
-            assert!(is_unknown(&outcome, Obstacle::EarlierChange), "{outcome}");
+            assert!(is_unknown(&outcome, Obstacle::PartlyDone), "{outcome}");
             world.seen.receipt = world.session.receipt();
             assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
         }
+    }
+}
+
+#[test]
+fn a_change_that_may_yet_arrive_is_not_reported_as_one_that_may_have() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, replace());
+    hold_back_and_restart(&mut world, change());
+    let outcome = resume(&mut world);
+    assert!(is_unknown(&outcome, Obstacle::PartlyDone), "{outcome}");
+    world.seen.receipt = world.session.receipt();
+    assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
+    assert_eq!(key_of(world.recover(PASSWORD)), [6; 32]);
+}
+
+#[test]
+fn resume_does_not_call_a_password_wrong_that_has_become_right() {
+    for (is_resent, is_replaced) in [(false, false), (false, true), (true, false)] {
+        let mut world = World::usual();
+        let made_right = || Some(record(NEW, Stretching::CHEAP, KEY));
+        world.conduct = at_finish(move |vault, call, earlier| {
+            vault.serve(call);
+            (is_resent && earlier == 0).then(|| {
+                vault.write(made_right());
+                vault.say = Some(Answer::Again);
+                vault.serve(call).1
+            })
+        });
+        let password = typed(NEW);
+        assert_eq!(world.call(AppRequest::Erase { password }).name(), "unknown");
+        if is_replaced {
+            world.vault.write(made_right());
+        }
+        world.conduct = honest();
+        world.restart(Stretching::CHEAP);
+        let outcome = resume(&mut world);
+        assert_eq!(outcome.name(), "wrong");
+        assert_eq!(is_outdated(&outcome), is_resent || is_replaced);
+        assert!(world.session.receipt().is_none());
     }
 }
 

@@ -425,9 +425,8 @@ impl Story {
     /// The person learns of a change of their own only from a result that says so.
     fn act_on(&mut self, outcome: &Outcome) {
         use Outcome::{Changed, Enrolled, Refused, Unknown};
-        let reason = Obstacle::EarlierChange;
         if matches!(outcome, Changed | Enrolled { .. })
-            || matches!(outcome, Refused { reason: it } | Unknown { reason: it } if *it == reason)
+            || matches!(outcome, Refused { reason: it } | Unknown { reason: it } if matches!(it, Obstacle::EarlierChange | Obstacle::PartlyDone))
         {
             let record = self.world.vault.record.as_ref();
             self.believed = record.map_or(self.believed, |it| contents(it).0);

@@ -29,6 +29,11 @@ impl State {
                     if let Some(running) = &mut self.running
                         && let Some((answer, _)) = running.unconfirmed.take() =>
                 {
+                    if let Answer::Wrong { guesses_left } = answer
+                        && running.operation.goal == Goal::Resume
+                    {
+                        return self.latest_was_wrong(guesses_left, Some(version));
+                    }
                     let attempt = running.attempt.as_mut()?;
                     if let Answer::Wrong { guesses_left } = answer {
                         let is_outdated = attempt.first_version < Some(version);
@@ -58,7 +63,7 @@ impl State {
                     return self.finished(None, answer, turn);
                 }
                 Answer::Wrong { guesses_left } => {
-                    return self.earlier_was_wrong(share, guesses_left);
+                    return self.earlier_was_wrong(share, guesses_left, turn);
                 }
                 Answer::Changed => return self.earlier_took_effect(share),
                 Answer::Locked => return self.wrote(Outcome::Locked),

@@ -5,9 +5,11 @@
 
 use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Share;
-use hushvault_protocol::wire::{Objection, Purpose};
+use hushvault_protocol::reset::ResetId;
+use hushvault_protocol::wire::{Answer, Objection, Purpose};
 
 use super::{Asked, Ending, Running, State};
+use crate::machine::Turn;
 use crate::machine::attempt::Attempt;
 use crate::machine::operation::Goal;
 use crate::machine::receipt::{Entry, Kind, padded};
@@ -152,11 +154,9 @@ impl State {
     }
 
     /// A receipt without the latest write cannot show that it had no effect. It may have been an enrollment.
-    /// Nor can one with a write that may yet arrive.
     fn refuse(&mut self, reason: Obstacle) -> Option<Ending> {
         let running = self.running.as_ref()?;
-        let is_settled = running.knows_latest && running.not_yet.is_empty();
-        match running.operation.goal == Goal::Resume && !is_settled {
+        match running.operation.goal == Goal::Resume && !running.knows_latest {
             true => Some(self.fail(reason)),
             false => self.settle(Outcome::Refused { reason }),
         }
@@ -213,18 +213,41 @@ impl State {
     }
 
     /// A try of the receipt's was counted as wrong.
-    pub(super) fn earlier_was_wrong(&mut self, share: Share, guesses_left: u8) -> Option<Ending> {
+    pub(super) fn earlier_was_wrong(
+        &mut self,
+        share: Share,
+        guesses_left: u8,
+        turn: &mut Turn,
+    ) -> Option<Ending> {
         self.note_wrong(share);
-        let is_latest = self.receipt.remove(share)?.is_latest;
-        if !is_latest || self.running.as_ref()?.operation.goal != Goal::Resume {
-            return None;
+        let entry = self.receipt.newest_first().find(|it| it.share == share)?;
+        let running = self.running.as_mut()?;
+        if !entry.is_latest || running.operation.goal != Goal::Resume {
+            self.receipt.remove(share);
+        } else if guesses_left == 0 {
+            return self.latest_was_wrong(guesses_left, None);
+        } else {
+            // Its password may have become the right one since.
+            running.unconfirmed = Some((Answer::Wrong { guesses_left }, ResetId(turn.bytes())));
         }
+        None
+    }
+
+    /// The result of a resumption, with the account at this version. A locked account has none.
+    pub(super) fn latest_was_wrong(
+        &mut self,
+        guesses_left: u8,
+        present: Option<Version>,
+    ) -> Option<Ending> {
+        let entry = self.receipt.newest_first().find(|it| it.is_latest)?;
+        let share = entry.share;
+        self.receipt.remove(share);
         // The app now hears of it, so the same request is a new try, as after any `wrong`.
         let settled = (self.doubted).extract_if(.., |(_, it)| it.share() == Some(share));
         self.undo.attempts.extend(settled);
         Some(Ending::With(Outcome::Wrong {
             guesses_left,
-            is_outdated: false,
+            is_outdated: present.is_some_and(|it| entry.is_resent || entry.version < it),
         }))
     }
 
@@ -244,6 +267,8 @@ impl State {
         match entry.kind {
             Kind::Erasure if resumes && entry.is_latest => self.wrote(Outcome::Erased),
             _ if resumes && entry.is_latest => self.wrote(Outcome::Changed),
+            // A later write may yet arrive, so its password is not the one to go on with.
+            _ if !running.not_yet.is_empty() => Some(self.fail(Obstacle::PartlyDone)),
             _ if resumes || running.standing == Standing::Dead => self.refuse(reason),
             _ => Some(self.fail(reason)),
         }
