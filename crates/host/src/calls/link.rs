@@ -227,6 +227,11 @@ impl Delivery {
         is_designated: bool,
     ) -> Self {
         link.calls.under_way.fetch_add(1, Relaxed);
+        // Strangers would all claim the newest pass, and so get ahead of a gateway that has yet to prove itself.
+        let freshness = match link.standing.is_proven() {
+            true => freshness,
+            false => Freshness::default(),
+        };
         Self {
             link: link.clone(),
             number,
@@ -320,6 +325,10 @@ mod tests {
     }
 
     fn proven_link() -> Arc<Link> {
+        link_with_good_calls(100)
+    }
+
+    fn link_with_good_calls(count: usize) -> Arc<Link> {
         let (standing, unsent, posted, written, was_useful) = Default::default();
         let link = Link {
             calls: calls(),
@@ -330,7 +339,7 @@ mod tests {
             written,
             was_useful,
         };
-        (0..100).for_each(|_| link.standing.carried(true));
+        (0..count).for_each(|_| link.standing.carried(true));
         link.into()
     }
 
@@ -343,6 +352,18 @@ mod tests {
             expired: false,
             date: 1000,
         })
+    }
+
+    #[test]
+    fn only_a_proven_link_is_believed_about_its_passes() {
+        let (date, calls) = (u64::MAX, 0);
+        let newest = Freshness { date, calls };
+        let believed = [link_with_good_calls(0), proven_link()].map(|link| {
+            Delivery::new(&link, 0, &[], false, newest, true)
+                .sender
+                .freshness
+        });
+        assert_eq!(believed, [Freshness::default(), newest]);
     }
 
     #[test]
