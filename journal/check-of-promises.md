@@ -175,7 +175,27 @@ An independent review ran these with new seeds, each once, side by side: 15 boxe
 In each, the judge noticed all 20 kinds of lie. On 45 boxes the tool itself stalled four times, and no call is owed service during a stall.
 Only `promises` ran. It does not slow the disks, so these passes do not close [the bug](bugs/rivals-outwait-their-deadline.md). Nor has it a scene aimed at either fix.
 
+### At 025ebe6
+
+An independent tester ran these with new seeds, each once, on four cores that were often full.
+
+| tool | boxes | seed | calls | result |
+|---|---|---|---|---|
+| `promises` | 15 | 11001 | 83,508 | passed |
+| `promises` | 45 | 11003 | 88,057 | failed in `slow`: changes 1 |
+| `faults` | 5 | 11002 | 104,091 | failed in `slow_disks`: rivals 1 |
+| `faults --chip tpm` | 5 | 11004 | 20,843 | passed |
+
+Both failures are [the same bug](bugs/rivals-outwait-their-deadline.md) again. The tester then made 20 runs with a harness and a checker of its own, about 930,000 calls on 5 to 15 boxes. They mixed power cuts that drop unsynced writes,
+damaged files, full disks, wrong clocks, lossy links, amendments, spent budgets and TPMs. Nine passed, and two were aborted for want of CPU, with their last calls unrecorded. Nine failed:
+
+- Two on a stale draft, which led to [a wrong answer of `order submit`](bugs/stale-draft-is-carried-out.md).
+- Two on [leaders with lossy links](bugs/unsteady-leaders.md), one on [a network that drops long datagrams](bugs/acknowledgements-end-https.md), and one on rival writes at the last version.
+- Three on 1 to 7 late calls, probably for want of CPU. One of them also had five checks refused while the allowance was spent.
+
+No run that ended showed an eleventh guess, a lost write, a wrong key or a history with no linearizable order.
+
 ## Not covered
 
-Writes that were never synced, a TPM's power cut with no warning, spent budgets under faults, amendments of custodians, issuers and releases, hostile hosts, renewals, clients other than Rust's, and a quiet machine.
+The tools in the repository do not cover writes that were never synced, a TPM's power cut with no warning, spent budgets under faults, amendments of custodians, issuers and releases, hostile hosts, renewals, or clients other than Rust's.
 The promises that have no check here were not matched with the project's own tests.

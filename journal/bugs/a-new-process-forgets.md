@@ -23,7 +23,7 @@ In TypeScript a second run of them resets to new passwords; without the fix its 
 
 ## Why this protocol cannot spare the typo
 
-The claim is that no client, whatever it stores, can do all of these with the boxes as they are: charge the same typo once, give the key for the right password, and keep its storage useless for testing passwords (promise 8).
+The claim is that no client, whatever it stores, can do all of these with the boxes as they are: charge the same typo once, give the key for the right password, and keep its storage useless for testing what was typed.
 
 1. *The first try cannot be voided.* The gateway that holds it also carries the new process's first packet, and can deliver the try just before. So take it as counted, under its share `X`.
 2. *The client alone decides whether the second is counted.* A box never compares `X` again, and compares any other share, counting it if it is wrong. It cannot link two shares, since each hides its password.
@@ -35,6 +35,7 @@ The claim is that no client, whatever it stores, can do all of these with the bo
 
 A short hash of the typing does not get between these. It must not hold back the right password, so a match cannot stop the try, and each bit that it has halves the thief's dictionary.
 To store `x` itself is the offline test of step 5. To recall `X` alone tells the person that *something* was counted, which `status` does already, and not what.
+An independent tester checked this, and found no client that escapes it. One that derives `x` from a stored seed needs no test of its own, and only step 5 covers it. It leaks just a counted word, and only online, so to rule it out is our judgement, and not promise 8.
 
 Another protocol might close that. Each try would have a second, random id that stays in memory, and every free answer would go by that id, and never by the share. Only a counted attempt would find that its share
 was counted already. That changes what the ledger keeps of every try, and each path by which a retry is answered. It was neither built nor proved, since no promise is broken.

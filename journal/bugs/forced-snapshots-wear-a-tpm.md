@@ -31,3 +31,6 @@ A count that is lower than the receiver's own takes an advance.
 **Test.** The simulator's `a_box_that_is_cut_off_every_minute_has_a_tpm_for_ten_years` and `the_bound_holds_though_every_box_takes_snapshots_in_its_turn`. The second fails if a snapshot counts for nothing, which 100 ordinary seeds did not notice.
 In the kernel, `a_box_that_needs_a_snapshot_every_minute_has_a_tpm_for_ten_years`, whose snapshots now say what they skip, and `only_the_first_snapshot_of_a_start_or_an_era_stands_for_any_length_of_time`.
 By the last, a start takes four advances and never five. So `ten_years_take_fewer_than_500_000_writes` now sums four, with its old limit and its ten starts a day.
+
+**Review.** An independent tester read the argument and found no flaw, and judged both changed tests as strict as before. The sum of four would pass without the fix, and rests on the kernel's test.
+On software TPMs it cut two boxes off during an amendment, and a rollback was then refused. That is a weak check, since other logs advanced those chips too.

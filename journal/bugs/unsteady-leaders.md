@@ -15,3 +15,5 @@ Reports come twice a second and miss most stalls. So in the tester's run with lo
 
 **Test.** The simulator's `a_leader_that_is_paused_again_and_again_is_replaced`, and the two after it.
 With lost packets the tester's script now gave 9,299 keys of 9,299, in four runs. An earlier form of the fix, which forgot stalls sooner, failed 3 calls in one run of three.
+
+**Review.** An independent tester ran both scripts, rolling restarts and paused sites on the first form, and saw no call fail. It too saw the needless step-downs, in 3 of 6 scenes.
