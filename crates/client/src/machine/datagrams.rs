@@ -255,8 +255,11 @@ impl Datagrams {
     fn stall(&mut self, turn: &mut Turn) {
         if !self.visit.call_arrived {
             self.path = Path::LosesCalls;
+        } else if self.tour.stalls() > 1 {
+            // The phone may be on another network by now.
+            self.answers_pass = Some(false);
         } else if self.tour.stalls() > 0 {
-            // Once an answer has come, it is the fleet that is slow, and handshakes would only burden it.
+            // Once an answer has come, it is more likely the fleet that is slow, and handshakes would only burden it.
             self.answers_pass.get_or_insert(false);
         }
         self.set_back(Setback::Stalled, turn);

@@ -154,3 +154,19 @@ fn acknowledgements_by_datagram_do_not_keep_a_phone_from_https_if_no_answer_foll
         }
     }
 }
+
+#[test]
+fn a_network_that_begins_to_drop_answers_does_not_keep_a_phone_from_https() {
+    let far = Link {
+        round_trip_ms: 350..=350,
+        ..NONE
+    };
+    for link in [NONE, GOOD, far] {
+        for seed in 0..10 {
+            let mut world = World::new(seed, link.clone(), at_home());
+            world.prepare(TYPING);
+            world.link.udp = Udp::SmallRepliesOnly;
+            assert!(world.wait_for_key() < Duration::MAX, "{seed}");
+        }
+    }
+}
