@@ -755,3 +755,19 @@ fn a_change_that_a_new_process_repeats_without_its_receipt_costs_no_guess() {
     let _ = world.call(change());
     assert!(world.vault.wrong.is_empty(), "known issue: it cost a guess");
 }
+
+/// See `journal/bugs/a-change-that-never-left.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_app_is_not_sent_to_the_password_of_a_change_that_never_left() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, replace());
+    world.conduct = Box::new(|_, _| Vec::new());
+    assert_eq!(world.call(change()).name(), "unknown");
+    world.conduct = honest();
+    world.restart(Stretching::CHEAP);
+    // The app does as the guide says.
+    let asks_for_the_new = is_unknown(&resume(&mut world), Obstacle::EarlierChange);
+    let _ = world.recover(if asks_for_the_new { NEW } else { PASSWORD });
+    assert!(world.vault.wrong.is_empty(), "known issue: it cost a guess");
+}
