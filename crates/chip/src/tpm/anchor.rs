@@ -196,10 +196,14 @@ impl Anchor {
         Err(gone)
     }
 
-    /// Only once, since a second write could be torn.
+    pub(super) fn has_lost_its_keeper(&self) -> bool {
+        lock(&self.marks).keeper.check().is_err()
+    }
+
+    /// For a keeper that is known to be dead. Only once, since a second write could be torn.
     pub(super) fn write_for_a_dead_keeper(&self, tpm: &mut dyn Tpm) -> Result<()> {
         let mut live = lock(&self.marks);
-        if live.keeper.check().is_err() && live.is_exact && !live.has_made_last_write {
+        if live.is_exact && !live.has_made_last_write {
             LastWrite::of(&self.root).make(tpm, live.file.current(), false)?;
             live.has_made_last_write = true;
         }

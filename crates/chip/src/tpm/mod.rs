@@ -200,8 +200,10 @@ impl TpmHandle {
         let (taken, is_taken) = mpsc::channel();
         let leaving = std::thread::spawn(move || {
             let mut tpm = ManuallyDrop::new(lock(&self.bus.tpm));
+            // A keeper or a sync that is stuck holds this up, so it too has only the patience.
+            let orphaned = self.anchor.get().filter(|it| it.has_lost_its_keeper());
             taken.send(()).ok();
-            if let Some(anchor) = self.anchor.get() {
+            if let Some(anchor) = orphaned {
                 // The next start reports a failure, as it does the keeper's.
                 anchor.write_for_a_dead_keeper(&mut ***tpm).ok();
             }

@@ -162,3 +162,19 @@ async fn a_box_that_is_stopped_just_after_its_keeper_has_died_makes_the_last_wri
     let recalls = Vec::from_iter(found.iter().map(|status| status.recall));
     assert_eq!(recalls, [Recall::Exact; 5]);
 }
+
+#[tokio::test]
+async fn a_box_whose_keeper_is_stuck_stops_when_it_is_told_to() {
+    let rig = Rig::five().await;
+    let one = &rig.boxes()[4];
+    let keeper = keeper_of(one);
+    kill_process(keeper, Signal::STOP).unwrap();
+    eventually("its keeper's socket is full", async || {
+        rig.people().ask((0..20).map(status));
+        one.status().await.is_ok_and(|it| it.stall.is_some())
+    })
+    .await;
+    kill_process(Pid::from_raw(one.pid() as i32).unwrap(), Signal::INT).unwrap();
+    eventually("it has stopped", async || !one.is_alive()).await;
+    kill_process(keeper, Signal::CONT).ok();
+}
