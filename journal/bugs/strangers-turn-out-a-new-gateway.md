@@ -1,20 +1,21 @@
-# Strangers at a box's port can turn out a new gateway (open for a crowd with very many addresses)
+# Strangers at a box's port can turn out a new gateway (open for a crowd with many addresses)
 
 **How it shows.** By reading, in an independent review. The port for gateways has no login. When its 2,048 places were full, it closed the link that had gone longest without a good call, unless that link was proven and had a reservation.
 So one machine that kept connecting turned out a gateway that had no standing, which dials again after 200 ms.
 
 **What was mended.**
 
-- The link that goes is now from the address that has the most, and an IPv6 /48 counts as one address. So a crowd turns out its own. With 20,000 connections from 1 or 200 addresses, five idle gateways lost 20 links before and none after. A connection cost the box about 40 µs, before and after.
+- If an address has over a sixteenth of the places, the link that goes is now from the address that has the most. An IPv6 /48 counts as one address. So one machine, or a few, turn out their own links.
 - Junk opens shared the rank `stranger` with that gateway's opens, in proportion to their number. A third of that rank's turns now [go to each address in turn](fixed-tokens-starve-owners.md).
 - Junk in the shape of a `finish` ranked as `repeated`. It could crowd out owners on their last guesses, and shut out every `open` of a gateway without standing. It now has a rank of its own, and [those ranks take turns](copies-outrank-people.md).
 
 **A bug that the fix brought.** An independent tester found that gateways which share an address were the largest crowd, and turned each other out for ever, while idle strangers kept their places. With 45 gateways, up to 21 of 100 right passwords ended `unknown`.
-Now every other link that goes is the oldest of all, if it has carried no good call for 10 s. The cost is that a crowd can again turn out an idle gateway without standing, once in 10 s. The test is `an_idle_crowd_makes_way_for_gateways_that_share_an_address`.
+Turning out an idle link every other time mended that. But a second tester then renewed the crowd's links every 8 s, and 4, 0 and 2 of 100 got their keys.
+So that rule is gone, and an address with 128 links or fewer is no crowd. Against such addresses the port again turns out the oldest, as it did before. Both testers' scripts then gave 100 keys of 100. The test is `gateways_that_share_an_address_turn_out_strangers_and_not_each_other`.
 
-**What is left.** A crowd that keeps calling from a gateway's own address, as through one proxy. And one with so many addresses that none has more links than the gateway's. That takes about 2,000, or half as many with valid tokens for the reservations, divided by the gateways that share an address. From 20,000 addresses the gateways still lost 33 links.
+**What is left.** A crowd that keeps calling from a gateway's own address, as through one proxy, or from 16 addresses or more. Half as many do with valid tokens for the reservations. More than 128 gateways at one address would be a crowd themselves.
 
-**Why no choice of link mends that.** Until it has carried good calls, a gateway sends nothing that a stranger cannot. In such a crowd its address is like the others too, so any rule treats it as it treats one of them.
+**Why no choice of link mends all of that.** Until it has carried good calls, a gateway sends nothing that a stranger cannot. In a crowd with enough addresses, its own is like the others too, so any rule treats it as it treats one of them.
 A port that lets newcomers in must turn out as many, and so turns out the gateway as often as a stranger. One that keeps those it has keeps the gateway out.
 Only something that the box is told beforehand tells them apart: a key that gateways and boxes share, or a list of addresses. The key was not built.
 The list is the firewall that [the threat model](../../docs/threat-model.md#what-is-not-protected) asks for. Neither helps against the operators, who have the gateways too.

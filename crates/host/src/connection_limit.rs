@@ -18,6 +18,7 @@ use crate::lock;
 use crate::tuning::ACCEPT_PAUSE;
 
 pub struct ConnectionLimit {
+    size: usize,
     places: Arc<Semaphore>,
     /// Half of the places. Were it all of them, whoever earned them first would own the port.
     reservations: Semaphore,
@@ -33,14 +34,12 @@ struct Waits {
     crowds: BTreeMap<Option<Origin>, BTreeSet<u64>>,
     /// Each crowd's size, whether it is strange, and its oldest. To count them anew would let each caller cost ten times as much.
     by_size: BTreeSet<(usize, bool, Reverse<u64>)>,
-    is_turn_of_the_idle: bool,
 }
 
 /// It ends when it is dropped.
 struct Wait {
-    since: Instant,
-    /// It cannot last too long.
-    lingers: bool,
+    /// Only one that has a start can last too long.
+    since: Option<Instant>,
     from: Option<Origin>,
     _end: oneshot::Sender<()>,
 }
@@ -50,11 +49,13 @@ pub struct Origin {
     pub address: IpAddr,
     /// No call is expected from there.
     pub is_strange: bool,
+    /// So many waits from there are no crowd.
+    pub tolerated: usize,
 }
 
 impl Origin {
     /// For a port that expects nobody in particular. One subscriber can have all of an IPv6 /48.
-    pub fn network_of(address: IpAddr) -> Self {
+    fn network_of(address: IpAddr, places: usize) -> Self {
         let address = match address.to_canonical() {
             IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() & !0 << 80).into(),
             v4 => v4,
@@ -62,24 +63,18 @@ impl Origin {
         Self {
             address,
             is_strange: true,
+            // All gateways may share an address, and must not be the crowd that keeps turning out its own.
+            tolerated: places / 16,
         }
     }
 }
 
 impl Waits {
-    /// The oldest goes. If waits have addresses, it is the oldest of the address that has the most. Among
-    /// equals a stranger goes first, so no number of addresses turns out one who is expected.
-    ///
-    /// Gateways may share an address, and be the largest crowd. So every other time the oldest of all goes
-    /// instead, if it has lingered for long. Otherwise idle strangers would stay for ever.
-    fn turn_one_out(&mut self, patience: Duration) {
-        self.is_turn_of_the_idle ^= true;
-        let is_idle = |it: &Wait| it.lingers && it.since.elapsed() >= patience;
-        let idle = (self.by_age.first_key_value())
-            .filter(|(_, it)| self.is_turn_of_the_idle && is_idle(it));
-        let crowded = self.by_size.last().map(|&(.., Reverse(oldest))| oldest);
-        if let Some(number) = idle.map(|(number, _)| *number).or(crowded) {
-            self.remove(number);
+    /// The oldest goes. If waits have addresses, it is the oldest of the address that has the most beyond what is
+    /// tolerated. Among equals a stranger goes first, so no number of addresses turns out one who is expected.
+    fn turn_one_out(&mut self) {
+        if let Some(&(.., Reverse(oldest))) = self.by_size.last() {
+            self.remove(oldest);
         }
     }
 
@@ -99,8 +94,12 @@ impl Waits {
 
     fn change_crowd(&mut self, from: Option<Origin>, change: impl Fn(&mut BTreeSet<u64>) -> bool) {
         let is_strange = from.is_some_and(|it| it.is_strange);
-        let size =
-            |crowd: &BTreeSet<u64>| Some((crowd.len(), is_strange, Reverse(*crowd.first()?)));
+        let size = |crowd: &BTreeSet<u64>| {
+            let excess = crowd
+                .len()
+                .saturating_sub(from.map_or(0, |it| it.tolerated));
+            Some((excess, is_strange, Reverse(*crowd.first()?)))
+        };
         let crowd = self.crowds.entry(from).or_default();
         if let Some(before) = size(crowd) {
             self.by_size.remove(&before);
@@ -130,6 +129,7 @@ impl ConnectionLimit {
         F: Future<Output: Send> + Send + 'static,
     {
         let limit = Arc::new(Self {
+            size: places,
             places: Arc::new(Semaphore::new(places)),
             reservations: Semaphore::new(places / 2),
             patience,
@@ -157,7 +157,7 @@ impl ConnectionLimit {
                     _permit: place,
                 };
             }
-            lock(&self.waits).turn_one_out(self.patience);
+            lock(&self.waits).turn_one_out();
             place = timeout(ACCEPT_PAUSE, self.places.clone().acquire_owned())
                 .await
                 .ok()
@@ -170,7 +170,8 @@ impl ConnectionLimit {
         loop {
             sleep(self.patience / 4).await;
             let now = Instant::now();
-            let is_overdue = |wait: &Wait| !wait.lingers && now - wait.since >= self.patience;
+            let is_overdue =
+                |wait: &Wait| wait.since.is_some_and(|since| now - since >= self.patience);
             let mut waits = lock(&self.waits);
             let overdue = waits.by_age.iter().filter(|(_, wait)| is_overdue(wait));
             for number in Vec::from_iter(overdue.map(|(number, _)| *number)) {
@@ -181,9 +182,14 @@ impl ConnectionLimit {
 }
 
 impl Place {
+    pub fn network_of(&self, address: IpAddr) -> Origin {
+        Origin::network_of(address, self.limit.size)
+    }
+
     /// Waits for the other end to do its part. `None` means that it took too long and must now go.
     pub async fn wait<T>(&self, their_part: impl Future<Output = T>) -> Option<T> {
-        self.wait_as(false, None, their_part).await
+        self.wait_since(Some(Instant::now()), None, their_part)
+            .await
     }
 
     /// The same, on a port where an honest address has few waits at a time. A crowd from one address then turns out its own.
@@ -192,12 +198,13 @@ impl Place {
         from: Origin,
         their_part: impl Future<Output = T>,
     ) -> Option<T> {
-        self.wait_as(false, Some(from), their_part).await
+        self.wait_since(Some(Instant::now()), Some(from), their_part)
+            .await
     }
 
     /// The same, for as long as nobody else needs the place.
     pub async fn linger<T>(&self, from: Origin, their_part: impl Future<Output = T>) -> Option<T> {
-        self.wait_as(true, Some(from), their_part).await
+        self.wait_since(None, Some(from), their_part).await
     }
 
     /// The right to stay without waiting in the port's sight, and so without being turned out.
@@ -205,19 +212,14 @@ impl Place {
         self.limit.reservations.try_acquire().ok()
     }
 
-    async fn wait_as<T>(
+    async fn wait_since<T>(
         &self,
-        lingers: bool,
+        since: Option<Instant>,
         from: Option<Origin>,
         their_part: impl Future<Output = T>,
     ) -> Option<T> {
         let (_end, turned_out) = oneshot::channel();
-        let number = lock(&self.limit.waits).add(Wait {
-            since: Instant::now(),
-            lingers,
-            from,
-            _end,
-        });
+        let number = lock(&self.limit.waits).add(Wait { since, from, _end });
         let _listed = Listed(&self.limit, number);
         tokio::select! {
             biased;
@@ -281,6 +283,7 @@ mod tests {
         let echo = async |mut stream: TcpStream, place: Place| {
             let byte = stream.read_u8().await.unwrap();
             let from = Origin {
+                tolerated: 0,
                 address: [byte; 4].into(),
                 is_strange: byte != 0,
             };
@@ -318,28 +321,26 @@ mod tests {
         assert!(!is_served(&mut callers[1]).await);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn an_idle_crowd_makes_way_for_gateways_that_share_an_address() {
-        let (mut waits, patience) = (Waits::default(), Duration::from_secs(10));
-        let from = |host| Some(Origin::network_of([192, 0, 2, host].into()));
+    #[test]
+    fn gateways_that_share_an_address_turn_out_strangers_and_not_each_other() {
+        let mut waits = Waits::default();
+        let from = |host: u32| Some(Origin::network_of(IpAddr::V4(host.into()), 2048));
         let link = |host| Wait {
-            since: Instant::now(),
-            lingers: true,
+            since: None,
             from: from(host),
             _end: oneshot::channel().0,
         };
-        (1..=100).for_each(|host| _ = waits.add(link(host)));
-        tokio::time::advance(patience).await;
-        for _ in 0..30 {
-            waits.turn_one_out(patience);
+        (0..2048).for_each(|number| _ = waits.add(link(1 + number / 4)));
+        for _ in 0..45 {
+            waits.turn_one_out();
             waits.add(link(0));
         }
-        assert!(waits.crowds[&from(0)].len() >= 15);
+        assert_eq!(waits.crowds[&from(0)].len(), 45);
     }
 
     #[test]
     fn one_subscribers_addresses_are_one_crowd() {
-        let network = |address: &str| Origin::network_of(address.parse().unwrap()).address;
+        let network = |address: &str| Origin::network_of(address.parse().unwrap(), 0).address;
         assert_eq!(network("2001:db8:1:2::3"), network("2001:db8:1:ffff::4"));
         assert_ne!(network("2001:db8:1::"), network("2001:db8:2::"));
         assert_eq!(network("::ffff:192.0.2.1"), network("192.0.2.1"));

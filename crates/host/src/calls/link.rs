@@ -55,7 +55,7 @@ pub struct Delivery {
 }
 
 pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Option<()> {
-    let from = Origin::network_of(tcp.peer_addr().ok()?.ip());
+    let from = place.network_of(tcp.peer_addr().ok()?.ip());
     let mut greeting = [0; GREETING.len()];
     place
         .wait_for(from, tcp.read_exact(&mut greeting))
@@ -86,7 +86,7 @@ pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Optio
 }
 
 impl Link {
-    /// A full port turns out, from the network with the most links, the one that has gone longest without a good call.
+    /// A full port turns out, the link that has gone longest without a good call, from a network with very many if there is one.
     /// Going by its last byte instead would let a trickle of junk hold every place.
     async fn keep_place(&self, place: &Place, from: Origin) -> Option<()> {
         loop {
@@ -442,7 +442,7 @@ mod tests {
     async fn proven_links_cannot_hold_every_place() {
         let address = port(2, |mut tcp, place| async move {
             tcp.write_u8(0).await.unwrap();
-            let from = Origin::network_of([127, 0, 0, 1].into());
+            let from = place.network_of([127, 0, 0, 1].into());
             proven_link().keep_place(&place, from).await
         })
         .await;

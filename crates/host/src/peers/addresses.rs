@@ -69,6 +69,7 @@ impl Addresses {
         let address = caller.ip().to_canonical();
         let is_there = |peer: &SocketAddr| peer.ip().to_canonical() == address;
         Origin {
+            tolerated: 0,
             address,
             is_strange: !lock(&self.found).values().flatten().any(is_there),
         }
