@@ -27,6 +27,15 @@ This says nothing of 45 boxes, of peak, of TPMs or of disks with slow syncs, whe
 
 No call failed, and no run had a violation. All the fixes together make the wait up to 1 ms longer, and take 15% more CPU. We keep them.
 
+`565bd16` and `3b6fd01` ran in the same way too, with no failed call and no violation. The wait is as above, and the CPU 13% more.
+
+| | before | after |
+|---|---|---|
+| p50, ms | 95.8, 96.0, 95.9 | 96.6, 97.0, 96.5 |
+| p99, ms | 180, 180, 180 | 181, 181, 181 |
+| p99 of enrollments, ms | 192, 192, 192 | 193, 193, 193 |
+| boxes' CPU for each try, µs | 1,169, 1,183, 1,173 | 1,331, 1,378, 1,307 |
+
 ## In a flood
 
 `4d1ed8c` and `5277056`, before and after [the later fixes to admission](bugs/copies-outrank-people.md), ran by turns on such a machine. The workload was `workloads/flood.toml`, cut to 30 s,
@@ -40,3 +49,12 @@ with `--rate-scale 0.1 --account-scale 0.004`: 45 boxes, and 30,000 hostile call
 | boxes' CPU for each honest try, µs | 2,602, 2,310, 2,478 | 2,981, 2,279, 2,390 |
 
 No recovery failed. The machine was virtual, and in the first pair its cores waited for their host 12% and 18% of the time. So this shows no cost. It does not show full boxes: they used 7 to 10 of the 32 cores.
+
+`025ebe6` and `3b6fd01`, before and after [the orders within a rank](bugs/fixed-tokens-starve-owners.md), ran in the same way. No recovery failed, and this too shows no cost on boxes that are not full.
+
+| | before | after |
+|---|---|---|
+| p50, ms | 106, 105, 105 | 106, 104, 107 |
+| p99, ms | 192, 191, 193 | 193, 190, 193 |
+| p99 of the attacked accounts' owners, ms | 225, 218, 216 | 225, 215, 220 |
+| boxes' CPU for each honest try, µs | 2,318, 2,254, 2,225 | 2,317, 2,140, 2,469 |

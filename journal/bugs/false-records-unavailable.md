@@ -1,6 +1,7 @@
 # A busy leader made a box report records as unavailable
 
 **How it showed.** Boxes sometimes logged `records_unavailable` although no key was lost. In the simulator, a box that was catching up did so whenever its leader's store stalled for some seconds.
+It began as a lead in an earlier review, and a developer reproduced it.
 
 **Cause.** Its snapshot named records that had been replaced since. [It kept quiet](gives-up-records.md) only if its leader called them superseded, and a lender whose store is busy says nothing. So silence counted as a loss.
 

@@ -1,6 +1,7 @@
 # A local fleet with distant sites never opened
 
 **How it showed.** `up --rtt-ms 1000` with three boxes gave up after 100 s. With 450 it did not open either, and with 300 it did.
+It began as a lead in an earlier review, and a developer reproduced it.
 
 **Cause.** An election times out after 20 ticks, which is 400 ms, so [none ends over longer round trips](all-links-late.md). `up` took round trips of up to 2,000 ms, and left the tick as it was.
 

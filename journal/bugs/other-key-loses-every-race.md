@@ -1,6 +1,7 @@
 # A reset with another key could lose every race
 
 **How it showed.** In the older audit's `rough.py`, with seed 7005, a reset from the slow site ended `unknown` after 10 s, while three other resets of its account heard `changed`.
+A developer found it, while rerunning that audit after another fix.
 Its key was not the account's, so it should have heard `invalid`. No answer was wrong.
 
 **Cause.** A reset whose key does not fit its ticket's record takes no place in [line](writes-that-lose-every-race.md), and cannot count as just before another.

@@ -35,7 +35,7 @@ A write takes four commits if home holds a try that is not pardoned, as it may f
 **Test.** `three_rival_changes_end_within_ten_commits` in the kernel's `requests/tests/turns.rs`, `a_write_that_is_being_compared_is_not_overtaken_by_one_that_comes_after_the_fence` beside it, and those in `writes.rs`.
 `four_rival_changes_end_within_ten_commits` is expected to fail.
 
-**Runs.** All had 15 boxes, on 16 cores that other work shared, at a load of 85 to 270 for the machine's 32.
+**Runs.** Those with fix 2 predate its undoing. All had 15 boxes, on 16 cores that other work shared, at a load of 85 to 270 for the machine's 32.
 
 | fixes | tool | seeds | result | longest call under the slow faults, s |
 |---|---|---|---|---|

@@ -1,6 +1,7 @@
 # A sole lender held back while its log waited for the borrowers
 
 **How it showed.** It was seen once, at `rebuild_mb_s = 5`, and then in the simulator. Two boxes of five fell behind, and two others died. The vault was down until the first two had fetched what only the fifth could lend, and that one lent at a quarter of its rate.
+It began as a lead in an earlier review, and a developer reproduced it.
 
 **Cause.** A box that leads a log lends slowly, to leave room for clients. It did so even when the log could commit nothing, and so had no clients to serve.
 

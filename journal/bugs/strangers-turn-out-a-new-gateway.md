@@ -15,6 +15,9 @@ So that rule is gone, and an address with 128 links or fewer is no crowd. Agains
 
 **What is left.** A crowd that keeps calling from a gateway's own address, as through one proxy, or from 16 addresses or more. Half as many do with valid tokens for the reservations. More than 128 gateways at one address would be a crowd themselves.
 
+**Cost.** A third tester found one case that is now worse. With idle links from 15 addresses, a crowd at the gateways' own address turns a new link out after 128 newcomers, where it took 2,048. At 2,500 connections a second, 36 to 49 of 100 got their keys in four runs of five, against all before.
+We keep the fix: that crowd needs the gateways' address and 15 more, and the old bug needed any one address.
+
 **Why no choice of link mends all of that.** Until it has carried good calls, a gateway sends nothing that a stranger cannot. In a crowd with enough addresses, its own is like the others too, so any rule treats it as it treats one of them.
 A port that lets newcomers in must turn out as many, and so turns out the gateway as often as a stranger. One that keeps those it has keeps the gateway out.
 Only something that the box is told beforehand tells them apart: a key that gateways and boxes share, or a list of addresses. The key was not built.

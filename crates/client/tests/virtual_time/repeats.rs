@@ -654,6 +654,23 @@ fn a_write_that_may_yet_arrive_does_not_hide_an_earlier_one_that_has() {
     }
 }
 
+/// See `journal/bugs/partly-done-hides-the-password.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_app_is_not_sent_to_the_password_that_a_partly_done_receipt_has_replaced() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, change());
+    let mut outcome = resume_behind_a_live_reset(&mut world, None);
+    if is_unknown(&outcome, Obstacle::PartlyDone) {
+        world.seen.receipt = world.session.receipt();
+        outcome = resume(&mut world);
+    }
+    if is_unknown(&outcome, Obstacle::NotYet) {
+        let tried = world.recover(PASSWORD);
+        assert_ne!(tried.name(), "wrong", "known issue: it cost a guess");
+    }
+}
+
 #[test]
 fn a_change_that_may_yet_arrive_is_not_reported_as_one_that_may_have() {
     let mut world = World::usual();
