@@ -10,3 +10,5 @@ A second independent tester showed that a network which began to drop answers la
 **Cost.** A phone makes handshakes if its very first call is that slow. Any phone does if a call stalls three times, so a fleet that is slow everywhere gets handshakes too. That was not measured under load.
 
 **Test.** `acknowledgements_by_datagram_do_not_keep_a_phone_from_https_if_no_answer_follows` and the next in `crates/client/tests/virtual_time/by_https.rs`.
+
+**Review.** An independent tester paused three boxes of five for 5 s, at 300 calls a second. Every answer was right, and phones opened 1,449 connections where they had opened 321. A real overload was not tried.

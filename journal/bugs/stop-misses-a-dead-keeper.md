@@ -12,3 +12,4 @@ An independent tester found this bug.
 **Test.** `a_box_that_is_stopped_just_after_its_keeper_has_died_makes_the_last_write_too`.
 
 **Review.** A second independent tester found that the fix had brought a bug: a box whose keeper was paused never ended, since that last look waited with no limit. It now has the same patience as the wait for the TPM: `a_box_whose_keeper_is_stuck_stops_when_it_is_told_to`.
+A third tester saw that box end in 4.5 s, and one with a hung TPM too. By reading, the last write itself still has no limit.
