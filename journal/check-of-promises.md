@@ -4,7 +4,7 @@ An independent review, which read only the promises, the documents and `--help`,
 [check of the promises](../verification/promises/README.md), [further scenes](../verification/faults/README.md) with the faults behind the known bugs, and [the older audit](../verification/audit/README.md).
 Every run is below, and no limit, timing or workload was changed. All shared one machine of 32 cores with much other work. *Load* is its load average, from the least to the most that was seen.
 
-The findings and the first tables end at 9932876. [The later runs](#the-later-runs) are of 23c7c7d, 5277056, c8f0508, e3c3a5a, 4eab6a9 and 66d9075.
+The findings and the first tables end at 9932876. [The later runs](#the-later-runs) are of 23c7c7d, 5277056, c8f0508, e3c3a5a, 4eab6a9, 66d9075, 025ebe6 and 3b6fd01.
 
 ## What they found
 
@@ -194,6 +194,30 @@ damaged files, full disks, wrong clocks, lossy links, amendments, spent budgets 
 - Three on 1 to 7 late calls, probably for want of CPU. One of them also had five checks refused while the allowance was spent.
 
 No run that ended showed an eleventh guess, a lost write, a wrong key or a history with no linearizable order.
+
+### At 3b6fd01
+
+An independent review ran these unchanged, each once, with new seeds where the tool takes one. Two ran at a time, on seven cores and on nine, while the project's CI ran on the same machine. *Load* is as above.
+
+| tool | boxes | seed | load | calls | result |
+|---|---|---|---|---|---|
+| `promises` | 15 | 31001 | 35–85 | 79,040 | passed |
+| `promises` | 45 | 31002 | 35–85 | 83,567 | passed |
+| `faults` | 15 | 31003 | 15–75 | 101,103 | passed |
+| `rough.py` | 15 | 31004 | 30–75 | 32,416 | passed |
+| `faults --chip tpm` | 5 | 31005 | 15–30 | 20,981 | passed |
+| `local.py` | 15 | 31006 | 15–70 | 35,888 | passed, and so did `hushvault check` and `doctor.py` |
+| `local_flood.py` | 15 | its own | 50–70 | 2,170 honest | passed, under a fifth of the flood that it meant to send |
+| `operator_probes.py`, `charter_probes.py`, `allowance_probes.py` | 5 | | 15–65 | | all 51 held |
+
+**No run showed a broken promise.** Each judge noticed every kind of lie that it was told: 20 in `promises` and on TPMs, 18 in `faults` on 15 boxes, and 35 in `doctor.py`. Two things weaken these passes:
+
+1. **The fleets' folders were in memory,** so a sync took next to no time unless a scene slowed it. That is kinder than the shared disk of earlier runs.
+   So the passes of `slow_disks` and `rough.py` do not close [the bug of rival writes](bugs/rivals-outwait-their-deadline.md).
+2. **In `local_flood.py` the generator fell behind.** It sent 1,180 hostile calls a second of the 5,997 offered, and dropped the rest itself. It dropped no honest call, and the recorders made their 29,615 attacks on the owners' accounts.
+   That is weak evidence for promise 10. The floods of `promises` and `rough.py` also passed.
+
+`hedges.py`, `stalling.py`, the older audit's 45-box forms, `faults` on 5 or 45 boxes with stand-in chips, and TPMs on more than 5 boxes were not run.
 
 ## Not covered
 
