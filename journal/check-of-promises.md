@@ -222,4 +222,4 @@ An independent review ran these unchanged, each once, with new seeds where the t
 ## Not covered
 
 The tools in the repository do not cover writes that were never synced, a TPM's power cut with no warning, spent budgets under faults, amendments of custodians, issuers and releases, hostile hosts, renewals, or clients other than Rust's.
-The promises that have no check here were not matched with the project's own tests.
+[A list](../docs/other-promises.md) names the project's own test for each promise that has no check here.

@@ -13,4 +13,4 @@ And a box whose vault's thread has been silent for 3 s, for any reason, says tha
 **Test.** `a_box_whose_log_nobody_reads_serves` in `crates/cli/tests/fleet/running_box.rs`, and the tests in `crates/link/src/log.rs` and `crates/host/src/admission_state.rs`.
 
 **Review.** A second independent tester reran the script, and served calls with every log blocked from the start, and with two vaults' threads frozen. It found that a box which ended with an error never exited while its log was blocked.
-The last error now gets 2 s: `a_server_that_fails_ends_though_nobody_reads_its_log`. So does a panic's report, which no test shows.
+The last error now gets 2 s: `a_server_that_fails_ends_though_nobody_reads_its_log`. So does a panic's report: `a_box_that_panics_ends_though_nobody_reads_its_log`.

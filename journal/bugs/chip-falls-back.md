@@ -10,7 +10,7 @@ An independent review found this bug.
 Damage to one loses nothing, and damage to both is an error, as before. A start writes both again, since the last run may have died between the two.
 A TPM's `chip.marks` is written by the same code.
 
-**Cost.** Three syncs in a row before each acknowledgement, where there were two. On slow disks that [had calls reach their deadline](rivals-outwait-their-deadline.md), so the first copy is now synced beside the journal. The format is the same.
+**Cost.** Three syncs in a row before each acknowledgement, where there were two. On slow disks that [had calls reach their deadline](rivals-outwait-their-deadline.md). To sync the first copy beside the journal [was tried, and undone](early-marks-close-the-vault.md). The format is the same.
 
 **Test.** `damage_to_either_copy_undoes_no_marks_that_were_raised_or_read`, in `crates/chip/src/tests.rs`.
 

@@ -5,7 +5,7 @@
 **How it shows.** In the simulator a box was cut off for 25 minutes in every 26. Each return took four or five writes, which is 910,000 in ten years. By the rule the most is five in 23 minutes, which a TPM bears for over four years.
 The box serves nobody for nearly all of that time, and is reported as down. By our reading, cuts of under 11 minutes cannot take 500,000 writes in ten years, if the box does not also restart daily.
 
-Also by our reading, each term begins with an empty entry, which counts as 10 s. So whoever can force an election in one log every second, for a year, wears out every box's TPM. `TpmWearingFast` fires within hours of that.
+Each term also begins with an empty entry, which counts as 10 s. In the simulator, to cut off one log's leader every 1.3 s came to 1.6 million writes in ten years. So whoever can force elections for years wears out every box's TPM. `TpmWearingFast` fires within hours of an election every second.
 
 **Cause.** [The bound on a rollback](../bounding-a-rollback.md#the-rule) goes by each log's own clock. One advance serves all five only while they are level. After a long cut they catch up one by one, by snapshots or by entries, and each must advance before it acknowledges.
 
@@ -15,4 +15,4 @@ Also by our reading, each term begins with an empty entry, which counts as 10 s.
 - A box could ration its advances. It would then have no vote for up to 23 minutes, though any 23 connected boxes must serve.
 - A box could acknowledge what is already committed with no advance, and withhold the rest until all its logs are level or its vote is missed. That looks sound, but the journal would have to release each log's acknowledgements apart from its sync. It does nothing about elections, for which entries would have to carry the time.
 
-**Test.** `a_box_that_is_cut_off_for_25_minutes_at_a_time_has_a_tpm_for_ten_years` is expected to fail. No test shows the elections.
+**Test.** `a_box_that_is_cut_off_for_25_minutes_at_a_time_has_a_tpm_for_ten_years` and `a_log_whose_every_leader_is_cut_off_leaves_a_tpm_for_ten_years` are expected to fail.

@@ -7,7 +7,7 @@ By reading, `fleet restart` had the same flaw, for as long as the box was away.
 **Cause.** The tools and the boxes counted those that stay and are ready. A box is ready by [a detour](partial-partition.md) too, and no report showed one.
 
 **Fix.** A box's status names the boxes that it could lead by its own links. Boxes, `order submit` and `fleet restart` demand that one of those that stay could lead a majority of them.
-Each list is one host's word. A host that lies can keep only its own box from counting as that one.
+Each list is one host's word. A host that lies can keep its own box from counting as that one, or have it count though it connects nobody. The order or restart then goes ahead, as it did before this fix, and nothing is lost.
 
 **Cost.** Such an order or restart waits until a link is mended. Reports have one more field.
 

@@ -100,13 +100,17 @@ mod tests {
 
     /// A fleet on TPMs, whose leaders keep so little that a short cut takes a snapshot.
     fn forgetful() -> World {
+        on_tpms(Tuning {
+            segment_bytes: 300,
+            memory_log_bytes: 100,
+            rollback: 25 * MINUTE,
+            ..Tuning::default()
+        })
+    }
+
+    fn on_tpms(tuning: Tuning) -> World {
         let mut world = World::with_plan(0, Options { tpm: true, ..FIVE }, |plan| {
-            plan.tuning = Tuning {
-                segment_bytes: 300,
-                memory_log_bytes: 100,
-                rollback: 25 * MINUTE,
-                ..Tuning::default()
-            };
+            plan.tuning = tuning;
             (plan.latency, plan.disk_latency) = (millis(10), millis(4));
             (plan.faults_before_opening, plan.probe_at) = (false, None);
         });
@@ -136,8 +140,11 @@ mod tests {
             }
         }
         assert!(snapshots(world) - before >= boxes.len() as u64);
+        in_ten_years(floors, period * boxes.len() as u32)
+    }
+
+    fn in_ten_years(mut floors: Vec<[Position; LOGS]>, lasted: Duration) -> u128 {
         floors.dedup();
-        let lasted = period * boxes.len() as u32;
         (floors.len() as u128 - 1) * (3653 * 24 * 60 * MINUTE).as_millis() / lasted.as_millis()
     }
 
@@ -161,6 +168,26 @@ mod tests {
     #[should_panic(expected = "known issue")]
     fn a_box_that_is_cut_off_for_25_minutes_at_a_time_has_a_tpm_for_ten_years() {
         let writes = cut_off(&mut forgetful(), &[0; 2], 26 * MINUTE);
+        assert!(writes < 500_000, "known issue: {writes} writes");
+    }
+
+    /// See `journal/bugs/long-cuts-wear-a-tpm.md`. Here the logs' clocks run true.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_log_whose_every_leader_is_cut_off_leaves_a_tpm_for_ten_years() {
+        let mut world = on_tpms(Tuning::default());
+        let (began, mut floors) = (world.now(), vec![world.machines[0].hardware.floor()]);
+        while world.now() < began + seconds(600) {
+            if let Some(leader) = world.status(0).unwrap().logs[0].leader {
+                let ways = world.ways_around(&[leader.into()]);
+                world.network.cut(&ways);
+                world.run_for(seconds(1)).unwrap();
+                world.heal(&ways);
+            }
+            world.run_for(millis(300)).unwrap();
+            floors.push(world.machines[0].hardware.floor());
+        }
+        let writes = in_ten_years(floors, (world.now() - began) / 10);
         assert!(writes < 500_000, "known issue: {writes} writes");
     }
 }

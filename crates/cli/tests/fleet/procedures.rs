@@ -243,6 +243,8 @@ fn an_install_that_was_cut_short_is_finished_by_running_it_again() {
     let a = desk.machine("a");
     stdout_of(desk.run("hushvault make factory factory.key && touch machines/a/dies"));
     assert!(!desk.run("./provision a").status.success());
+    // The operator's machine may lose power too, and has the only copy of the chip's identity.
+    stdout_of(desk.run("grep -x $(stat -c %i a.id) synced"));
 
     // The box may have started, and sealed its chip.
     fs::write(a.join(CHIP), "sealed").unwrap();
