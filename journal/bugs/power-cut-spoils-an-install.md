@@ -10,4 +10,4 @@ An independent tester found this bug.
 
 **Cost.** None.
 
-**Test.** `installs_that_a_power_cut_ends_are_finished_by_running_them_again`. It empties the files that were not synced, and cuts no real power. It does not cover the identity.
+**Test.** `installs_that_a_power_cut_ends_are_finished_by_running_them_again`. It empties the files that were not synced, and cuts no real power. `an_install_that_was_cut_short_is_finished_by_running_it_again` demands the sync of the identity.
