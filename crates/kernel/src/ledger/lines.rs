@@ -179,7 +179,12 @@ impl Ledger {
         })
     }
 
-    /// Whether writes are leaving the record alone for a moment, for a recovery that has lost to them twice.
+    /// Whether a write has lately taken a place, as every reset does.
+    pub(crate) fn has_line(&self, account: AccountHash) -> bool {
+        (self.lines.of.get(&account)).is_some_and(|line| line.kept_until > self.lines.now)
+    }
+
+    /// Whether writes are leaving the record alone for a moment, for a recovery that has lost to them.
     pub(crate) fn is_resting(&self, account: AccountHash) -> bool {
         (self.lines.of.get(&account)).is_some_and(|line| line.rests_until > self.lines.now)
     }

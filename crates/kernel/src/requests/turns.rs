@@ -93,13 +93,13 @@ impl Scene<'_> {
         Command::Wait((self.account, Wait::Place(place)))
     }
 
-    /// A recovery that has lost before, and loses again, gets the next ticket at once, and the writes rest for it.
-    /// It needs no place, since any number of recoveries can share a version.
+    /// A recovery that loses twice, or once on an account with a line, where it would only lose again, gets the next
+    /// ticket at once, and the writes rest for it. It needs no place, since any number of recoveries can share a version.
     pub(super) fn ahead_of_writes(&mut self, attempt: &Attempt) -> Option<Next> {
-        if !self.goes_first || !is_judged(self.logs, attempt) {
+        let (home, account) = (self.home(), self.account);
+        if !(self.goes_first || home.has_line(account)) || !is_judged(self.logs, attempt) {
             return None;
         }
-        let (home, account) = (self.home(), self.account);
         let (next, rests_through) = match (home.review(attempt), home.locate(account)) {
             // The next write may be on its way already.
             (Err(Known::Superseded), Ok(at)) => (Some(at), at.version + 1),

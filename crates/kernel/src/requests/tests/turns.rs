@@ -219,7 +219,7 @@ fn writes_rest_for_a_recovery_that_loses_twice_but_only_so_long() {
     phones.recover(3, 1, true);
     assert_eq!(
         phones.run(4),
-        [(1, Changed), (2, Again), (3, Ticket(2, false))]
+        [(1, Changed), (2, Ticket(2, false)), (3, Ticket(2, false))]
     );
     phones.reset(4, 2, 7);
     assert_eq!(phones.run(REST_TICKS - ROUND), []);
@@ -231,6 +231,24 @@ fn writes_rest_for_a_recovery_that_loses_twice_but_only_so_long() {
         phones.run(1);
     }
     assert!(phones.is_done(4));
+}
+
+#[test]
+fn writes_rest_at_a_recoverys_first_loss_only_while_the_account_has_a_line() {
+    let mut phones = Phones::new();
+    phones.reset(1, 1, 7);
+    phones.run(2);
+    phones.recover(2, 1, false);
+    assert_eq!(phones.run(4), [(1, Changed), (2, Ticket(2, false))]);
+    phones.reset(3, 2, 7);
+    assert_eq!(phones.run(REST_TICKS - ROUND), []);
+    assert_eq!(phones.run(2 * ROUND), [(3, Changed)]);
+
+    phones.run(PLACE_TICKS);
+    phones.recover(4, 2, false);
+    assert_eq!(phones.run(ROUND), [(4, Again)]);
+    phones.recover(4, 2, true);
+    assert_eq!(phones.run(ROUND), [(4, Ticket(3, false))]);
 }
 
 #[test]
@@ -430,4 +448,19 @@ fn four_rival_changes_end_within_ten_commits() {
         commits_for(4) <= 10,
         "known issue: at a second for a commit, the last one outwaits its phone"
     );
+}
+
+/// See journal/bugs/recoveries-lose-to-resets.md.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_recovery_that_takes_a_second_to_use_its_rest_gets_the_key() {
+    let mut phones = Phones::new();
+    phones.reset(1, 1, 7);
+    phones.run(2);
+    phones.recover(2, 1, false);
+    assert_eq!(phones.run(4), [(1, Changed), (2, Ticket(2, false))]);
+    phones.reset(3, 2, 7);
+    phones.run(REST_TICKS * 5 / 4);
+    phones.recover(2, 2, true);
+    assert!(phones.run(ROUND).contains(&(2, Key)), "known issue");
 }

@@ -1,0 +1,26 @@
+# Recoveries reached their deadline on an account that was reset again and again
+
+**This is open in part:** see *What is left*.
+
+**How it showed.** On the slow links of [the check of the promises](../check-of-promises.md), twelve accounts were each reset twice a second, and up to a quarter of their recoveries ended `unknown` after 10 s. None did with one or two resets at a time, or on sound links.
+No answer was wrong, and no guess was lost. An independent tester found it, while checking every promise.
+
+**Cause.** Writes [rested](writes-that-lose-every-race.md) only for a recovery that had lost twice. But while resets follow each other closely, one that opens anew nearly always loses again, and on those links a round takes 3 s.
+
+**Fix.** If the account has a line, a recovery gets the next ticket and the rest at its first loss. A line lasts for 4.4 s after its last use, and every reset makes one. Clients took that answer already.
+
+**Cost.** A write may rest for 0.8 s for a recovery that would have won its second round. A gateway that replays a recovery can now cause that too, as it could with any write.
+
+The tester's scene ran with seven seeds on 5 boxes, before and after, side by side, on a machine at a load of 100 to 220. Runs differ a great deal, and in two of the seven more resets were unserved after the fix.
+
+| not served | before | after |
+|---|---|---|
+| right passwords, of 504 | 62 | 11 |
+| typos, of 1,008 | 137 | 34 |
+| resets, of 4,704 | 502 | 274 |
+| tries beside one reset at a time, of 756 | 0 | 2 |
+
+**What is left.** The rest is a fixed 0.8 s, which a slow phone and a slow commit can miss. A longer one would hold up every write, and [those reach their deadline too](rivals-outwait-their-deadline.md). To end it when the recovery is done would take another commit at home, and was not built.
+
+**Test.** `writes_rest_at_a_recoverys_first_loss_only_while_the_account_has_a_line` in the kernel's `requests/tests/turns.rs`. Two older tests expected `again` just after a reset, and now expect the next ticket.
+`a_recovery_that_takes_a_second_to_use_its_rest_gets_the_key` is expected to fail.
