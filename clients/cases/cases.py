@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import os
+import time
 
 from stage import PASSWORD, PATIENCE_S, wait_until
 
@@ -369,8 +370,8 @@ def a_receipt_tells_a_new_phone_what_became_of_a_write(stage):
     for outcome, *request in [("wrong 9", "erase", TYPO), ("changed", "reset_password", stage.key, PASSWORD), *WRITES]:
         relay, receipt = hold_back(stage, *request), stage.phone.ask("receipt")
         # It is as docs/protocol.md says, so any client can take up another's.
-        entry, fleet = bytes.fromhex(receipt)[:37], bytes.fromhex(stage.fleet.file["fleet"])
-        check = hashlib.sha256(b"hushvault v3 receipt" + fleet + entry + stage.name.encode()).digest()[:4]
+        entry, fleet = bytes.fromhex(receipt)[:45], bytes.fromhex(stage.fleet.file["fleet"])
+        check = hashlib.sha256(b"hushvault v4 receipt" + fleet + entry + stage.name.encode()).digest()[:4]
         same(receipt, (entry + check).hex())
         same(entry[0] - 128, ["change_password", "replace_key", "erase", "reset_password"].index(request[0]))
         stage.new_phone()
@@ -385,22 +386,28 @@ def a_receipt_tells_a_new_phone_what_became_of_a_write(stage):
 @case
 def a_receipt_does_not_answer_for_a_later_change_that_never_left(stage):
     stage.enroll()
+    began = time.time()
     relay = hold_back(stage, "replace_key", PASSWORD, NEW_KEY)
-    relay.tamper = lose
+    ended, relay.tamper = time.time(), lose
     assert stage.phone.ask("change_password", PASSWORD, NEW_PASSWORD).split()[0] in ("unknown", "refused")
     relay.release()
     stage.new_phone()
     stage.expect("unknown earlier_change", "resume", stage.phone.ask("receipt"))
+    password_set_at, key_set_at = stage.phone.ask("news").split()
+    same(password_set_at, "none")
+    assert began - 1 <= int(key_set_at) / 1000 <= ended, "the news names another call"
 
 
 @case
 def a_change_that_a_new_phone_makes_again_costs_no_guess_though_the_first_arrives_meanwhile(stage):
     stage.enroll()
     relay = hold_back(stage, "change_password", PASSWORD, NEW_PASSWORD)
+    receipt = stage.phone.ask("receipt")
     stage.new_phone()
-    stage.expect("unknown not_yet", "resume", stage.phone.ask("receipt"))
+    stage.expect("unknown not_yet", "resume", receipt)
     relay.release()
     stage.expect("refused earlier_change", "change_password", PASSWORD, NEW_PASSWORD)
+    stage.expect(f"{int(receipt[74:90], 16)} none", "news")
     stage.expect(f"key {stage.key} 10", "recover", NEW_PASSWORD)
 
 

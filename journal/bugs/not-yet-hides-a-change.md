@@ -5,7 +5,7 @@ If another device had overtaken the change instead, the app offered it again, as
 
 **Cause.** `resume` stopped at the newest entry that was alive, and took the present version for the one whose password holds.
 
-**Fix.** It recalls every entry. If an earlier one took effect, it says `Unknown`, for `EarlierChange` ([now `PartlyDone`](earlier-change-of-a-live-change.md)), and keeps the live one. If the receipt cannot say which write was the latest, a dead one behind a live one stays in it, and the next try is refused once, as overtaken.
+**Fix.** It recalls every entry. If an earlier one took effect, it says `Unknown`, for `EarlierChange` ([now with news of which](partly-done-hides-the-password.md)), and keeps the live one. If the receipt cannot say which write was the latest, a dead one behind a live one stays in it, and the next try is refused once, as overtaken.
 News of any write now leaves the newer entries alone, as that of a reset did: a new key too may have been sent once more under the version that it made.
 
 **Cost.** A `NotYet` waits for one commit for each entry, ten at most.

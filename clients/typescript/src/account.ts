@@ -5,7 +5,18 @@ import { Attempt } from "./attempt.js";
 import { Call } from "./call.js";
 import type { CallOptions, Settings } from "./options.js";
 import { denied } from "./outcome.js";
-import type { Active, Changed, Enrolled, Erased, Exists, Failure, Key, Outcome, Wrong } from "./outcome.js";
+import type {
+  Active,
+  Changed,
+  Enrolled,
+  Erased,
+  Exists,
+  Failure,
+  Key,
+  News,
+  Outcome,
+  Wrong,
+} from "./outcome.js";
 import { onAbort, type Platform } from "./platform/platform.js";
 import { parseCredentials, type Credentials } from "./protocol/credentials.js";
 import type { Fleet, Owner, Stretching } from "./protocol/fleet.js";
@@ -171,6 +182,11 @@ export class Account {
   /** The writes that are not settled. Once the app has acted on a result, it stores this in place of the old one. */
   get receipt(): string | undefined {
     return this.#session.receipt;
+  }
+
+  /** Which password and key the last call has found in force. Read it after `resume`, and after any `earlier_change`. */
+  get news(): News {
+    return this.#session.news;
   }
 
   /** Learns what became of the write that a receipt was given for, with no password and at no guess. */

@@ -31,6 +31,8 @@ export class Attempt {
   isFollowed = false;
   /** The app has made another call since it left, and so may know that its record is gone. */
   isDated = false;
+  /** When the last call that sent it began. */
+  calledAt = 0;
   /** The lowest version that it may have replaced, or been counted on. */
   #lowestVersion?: number;
 
@@ -50,7 +52,7 @@ export class Attempt {
 
   /** What a receipt keeps of a reset or a try that writes, once it has left. */
   get entry(): Entry | undefined {
-    const [{ deed }, version] = [this, this.last?.version ?? 0];
+    const [{ deed, calledAt }, version] = [this, this.last?.version ?? 0];
     if (deed.kind === "reset")
       return {
         kind: "reset",
@@ -59,11 +61,20 @@ export class Attempt {
         isResent: false,
         share: deed.id,
         isLatest: true,
+        calledAt,
       };
     if (deed.kind !== "try" || !this.writes) return undefined;
     const kind = deed.aim.kind === "erase" ? "erase" : deed.onlyFrom === undefined ? "key" : "password";
     const isResent = this.mayHaveMetAnother(version);
-    return { kind, version, earliest: version, isResent, share: deed.exchange.share, isLatest: true };
+    return {
+      kind,
+      version,
+      earliest: version,
+      isResent,
+      share: deed.exchange.share,
+      isLatest: true,
+      calledAt,
+    };
   }
 
   has({ share }: Entry): boolean {

@@ -2,6 +2,7 @@
 
 import { equalBytes } from "@noble/curves/utils.js";
 import type { Attempt, Sealed } from "./attempt.js";
+import type { News } from "./outcome.js";
 import { MOST_ENTRIES, type Entry } from "./protocol/receipt.js";
 
 /** Each but one of them may have cost a guess. */
@@ -102,18 +103,25 @@ export class Doubts {
   }
 
   /** Its attempt stays, so that a repeat still hears what became of it. */
-  strike(entry: Entry, tookEffect: boolean): void {
-    // What it has replaced, or has beaten to its version, no longer matters. But it may have been sent once more
-    // under the version that it made, which a later write can still replace.
-    const isReset = entry.kind === "reset";
-    const later = this.#entries.slice(this.#entries.indexOf(entry) + 1);
-    const isOver = (other: Entry) =>
-      other === entry || (tookEffect && other.version <= entry.version && !later.includes(other));
-    this.#entries = this.#entries.filter((other) => !isOver(other));
-    if (tookEffect) this.resumedAt = undefined;
-    // The app now hears of it, and may mean the same request as a new one. An old `changed` would then be false.
-    for (const { attempt } of this.#attempts)
-      attempt.isFollowed ||= tookEffect && isReset && attempt.has(entry);
+  strike(entry: Entry): void {
+    this.#entries = this.#entries.filter((other) => other !== entry);
+  }
+
+  /** Strikes the writes that have taken effect. They did so in the order in which they last left. */
+  takeNews(done: Entry[]): News {
+    let news: News = {};
+    for (const entry of this.#entries.filter((it) => done.includes(it))) {
+      if (entry.kind === "erase") news = {};
+      else news[entry.kind === "key" ? "keySetAt" : "passwordSetAt"] = entry.calledAt;
+      // What it has replaced, or has beaten to its version, no longer matters. But it may have been sent once more
+      // under the version that it made, which a later write can still replace.
+      const at = this.#entries.indexOf(entry);
+      this.#entries = this.#entries.filter((other, index) => index > at || other.version > entry.version);
+      // The app now hears of it, and may mean the same request as a new one. An old `changed` would then be false.
+      for (const { attempt } of this.#attempts)
+        attempt.isFollowed ||= entry.kind === "reset" && attempt.has(entry);
+    }
+    return news;
   }
 
   clear(): void {

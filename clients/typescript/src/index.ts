@@ -9,6 +9,7 @@ export type {
   Exists,
   Failure,
   Key,
+  News,
   Obstacle,
   Outcome,
   Wrong,

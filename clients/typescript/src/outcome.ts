@@ -24,6 +24,17 @@ export type Failure =
 
 export type Outcome = Enrolled | Exists | Key | Changed | Erased | Wrong | Active | Failure;
 
+/**
+ * Which of this phone's writes in doubt a call has found to have taken effect. A write is named by the `Date.now()` of
+ * the last call that sent it.
+ */
+export type News = {
+  /** The last change of password, reset or repair to take effect. With none, they have left the password as it was. */
+  passwordSetAt?: number;
+  /** The last new key to take effect. */
+  keySetAt?: number;
+};
+
 /** Why a call has no answer. Of several, the one listed last is reported, since it says the most. */
 export const OBSTACLES = {
   unreachable: "no gateway answered; check the network and try again",
@@ -42,8 +53,6 @@ export const OBSTACLES = {
   not_yet: "it has not taken effect so far, and still may; make the same request again",
   earlier_change:
     "an earlier change from this device has taken effect; go on with the password that it left in force",
-  partly_done:
-    "one change from this device has taken effect, and a later one has not so far, and still may; ask about the new receipt before any password is tried",
   other_pepper:
     "the credentials hold another pepper than the record was made with, so the account service is at fault; try again later with new ones",
   no_worker:

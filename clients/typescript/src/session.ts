@@ -8,7 +8,16 @@ import { CallEnded, type Call } from "./call.js";
 import { Courier } from "./courier.js";
 import { Doubts, type Intent } from "./doubts.js";
 import type { Settings } from "./options.js";
-import { OBSTACLES, Stop, objected, recovered, type Failure, type Outcome, type Wrong } from "./outcome.js";
+import {
+  OBSTACLES,
+  Stop,
+  objected,
+  recovered,
+  type Failure,
+  type News,
+  type Outcome,
+  type Wrong,
+} from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
 import type { Credentials } from "./protocol/credentials.js";
 import {
@@ -50,6 +59,7 @@ type Passwords = { current?: Secrets; next?: Secrets };
 type Run = Passwords & {
   request: Request;
   call: Call;
+  calledAt: number;
   intent: Intent;
   /** The app may renew its credentials in the middle of a call. */
   pepper?: Pepper;
@@ -72,6 +82,8 @@ export class Session {
   /** The shares of this phone's wrong tries since its last right one. */
   #wrong: Uint8Array[] = [];
   readonly #doubts = new Doubts();
+  /** What the latest call has found of the writes in doubt. */
+  news: News = {};
 
   constructor(
     private readonly platform: Platform,
@@ -127,55 +139,74 @@ export class Session {
   async resume(entries: Entry[], call: Call): Promise<Outcome> {
     this.#doubts.begins();
     this.#doubts.adopt(entries);
+    this.news = {};
     // A receipt without the latest write cannot show that it had no effect. It may have been an enrollment.
     const staysInDoubt = !this.#doubts.hasLatest;
-    /** The version whose password still holds, once a write has been found that may yet arrive. */
-    let notYetAt: number | undefined;
     try {
-      for (const entry of this.#doubts.entries.reverse()) {
-        const fate = await this.#tickets.recall(entry, this.#credentials, call);
-        // Behind a live write, a dead one may be what the app asks about. It stays, so the next try is refused.
-        const mayBeMeant = notYetAt !== undefined && staysInDoubt;
-        if (fate.kind === "unseen" && (mayBeMeant || fate.version <= entry.version)) {
-          notYetAt = Math.min(notYetAt ?? Infinity, entry.version, fate.version);
-          continue;
-        }
-        if (fate.kind === "wrong" && entry.isLatest)
-          return await this.#latestWasWrong(entry, fate.guessesLeft, call);
-        this.#strike(entry, fate.kind);
-        // A later write may yet arrive, so its password is not the one to go on with.
-        if (fate.kind === "changed" && notYetAt !== undefined) throw new Stop("partly_done");
-        if (fate.kind === "changed" && !entry.isLatest)
-          return toFailure(new Stop("earlier_change"), staysInDoubt);
-        if (fate.kind === "changed")
-          return this.#wrote({ result: entry.kind === "erase" ? "erased" : "changed" });
-      }
-      if (notYetAt === undefined) return toFailure(this.#warning(), staysInDoubt);
-      this.#doubts.resumedAt = notYetAt;
-      throw new Stop("not_yet");
+      const { done, notYetAt, wrong } = await this.#recallAll(call);
+      this.#doubts.resumedAt = notYetAt ?? (wrong && this.#doubts.resumedAt);
+      if (wrong) return wrong;
+      const latest = done.find(({ isLatest }) => isLatest);
+      if (latest) return this.#wrote({ result: latest.kind === "erase" ? "erased" : "changed" });
+      const isAlive = notYetAt !== undefined;
+      const obstacle = done.length > 0 ? "earlier_change" : isAlive ? "not_yet" : "overtaken";
+      return toFailure(new Stop(obstacle), staysInDoubt || isAlive);
     } catch (error) {
       return this.#failed(error, true);
     }
+  }
+
+  /**
+   * One write's fate does not say which password is in force. So a resumption recalls every write in the receipt, and
+   * so does any call that has `found` one to have taken effect. They stay in the receipt until all are known.
+   */
+  async #recallAll(
+    call: Call,
+    found?: Entry[],
+  ): Promise<{ done: Entry[]; notYetAt?: number; wrong?: Wrong }> {
+    const [done, kept, knowsLatest] = [found ?? [], new Map<Entry, number>(), this.#doubts.hasLatest];
+    const entries = this.#doubts.entries.reverse();
+    let wrong: Wrong | undefined;
+    for (const entry of entries.filter((it) => !done.includes(it))) {
+      const fate = await this.#tickets.recall(entry, this.#credentials, call);
+      // Behind a live write, a dead one may be what the app asks about. It stays, so the next try is refused.
+      const mayBeMeant = !found && kept.size > 0 && !knowsLatest;
+      if (fate.kind === "changed") done.push(entry);
+      else if (fate.kind === "unseen" && (mayBeMeant || fate.version <= entry.version))
+        kept.set(entry, Math.min(entry.version, fate.version));
+      else if (fate.kind === "wrong" && entry.isLatest && !found)
+        wrong = await this.#latestWasWrong(entry, fate.guessesLeft, call);
+      else this.#strike(entry, fate.kind);
+      if (wrong?.guessesLeft === 0) break;
+    }
+    if (wrong) {
+      this.#strike(entries[0]!, "wrong");
+      this.#doubts.reportedWrong(entries[0]!);
+    }
+    this.news = this.#doubts.takeNews(done);
+    if (found) this.#doubts.resumedAt = undefined;
+    // The password of the lowest of these versions still holds.
+    const versions = this.#doubts.entries.flatMap((entry) => kept.get(entry) ?? []);
+    return { done, wrong, notYetAt: versions.length > 0 ? Math.min(...versions) : undefined };
   }
 
   async #latestWasWrong(entry: Entry, guessesLeft: number, call: Call): Promise<Wrong> {
     // Its password may have become the right one since.
     const isOutdated =
       guessesLeft > 0 && ((await this.#presentVersion({ call })) > entry.version || entry.isResent);
-    this.#strike(entry, "wrong");
-    this.#doubts.reportedWrong(entry);
     return { result: "wrong", guessesLeft, ...(isOutdated && { isOutdated }) };
   }
 
   async carryOut(request: Request, call: Call): Promise<Outcome> {
-    const { pepper } = this.#credentials;
+    const [{ pepper }, calledAt] = [this.#credentials, this.platform.date?.() ?? Date.now()];
     const intent = intentOf(request, pepper);
     const isInDoubt = () => this.#doubts.attemptFor(intent) !== undefined;
     this.#doubts.begins(intent);
+    this.news = {};
     // An older ticket could pass it off as earlier than a reset that ended before it, whose password would then stay.
     if (request.name === "reset" || request.name === "repair") this.#tickets.drop();
     try {
-      return await this.#run({ request, call, intent, pepper, isRepeat: isInDoubt(), finishes: 0 });
+      return await this.#run({ request, call, calledAt, intent, pepper, isRepeat: isInDoubt(), finishes: 0 });
     } catch (error) {
       // The write may have put its ticket out of date.
       if (this.#doubts.attemptFor(intent)?.writes) this.#tickets.drop();
@@ -280,6 +311,7 @@ export class Session {
       if ((sealed.version ?? 0) > (attempt.last?.version ?? 0)) agains = 0;
       run.finishes += 1;
       const answer = await this.#courier.deliver(sealed.call, this.#credentials, run.call, async () => {
+        attempt.calledAt = run.calledAt;
         this.#doubts.leaves(run.intent, attempt, sealed);
         if (attempt.writes) await this.#handOverReceipt();
       });
@@ -419,15 +451,18 @@ export class Session {
   async #hasEarlierChange(run: Run): Promise<boolean> {
     for (const entry of this.#changesBefore(run).reverse()) {
       const fate = await this.#tickets.recall(entry, this.#credentials, run.call);
+      if (fate.kind === "changed") {
+        await this.#recallAll(run.call, [entry]);
+        return true;
+      }
       if (fate.kind === "unseen" && fate.version <= entry.version) entry.earliest = fate.version;
       else this.#strike(entry, fate.kind);
-      if (fate.kind === "changed") return true;
     }
     return false;
   }
 
   #strike(entry: Entry, fate: Answer["kind"]): void {
-    this.#doubts.strike(entry, fate === "changed");
+    this.#doubts.strike(entry);
     if (fate === "wrong") this.#noteWrong(entry.share);
   }
 
@@ -448,6 +483,11 @@ export class Session {
     // The app may mean this as a new request, having seen that another device has undone the first.
     if (attempt.isDated && !attempt.isFollowed && (answer.kind === "changed" || answer.kind === "enrolled"))
       attempt.isFollowed = attempt.mayBeReplacedAt(await this.#presentVersion(run));
+    if (attempt.isFollowed && answer.kind === "changed")
+      await this.#recallAll(
+        run.call,
+        this.#doubts.entries.filter((entry) => attempt.has(entry)),
+      );
     if (answer.kind === "wrong") this.#doubts.foundWrong(run.intent);
     const outcome = this.#read(attempt, answer);
     if (outcome) this.#doubts.forget(attempt);

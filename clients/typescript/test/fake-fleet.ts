@@ -159,6 +159,7 @@ export class FakeFleet {
   readonly #platform: Platform = {
     multiplexes: true,
     now: () => this.now,
+    date: () => Math.floor(this.now),
     after: (ms, then) => {
       const timer = { at: this.now + ms, then };
       this.#timers.add(timer);

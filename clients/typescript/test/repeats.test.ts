@@ -417,24 +417,74 @@ async function resumeAnew(phone: Phone): Promise<string> {
   return said;
 }
 
+/** Leaves a write in doubt, and gives the time of its call. */
+async function doubtAt(phone: Phone, ...write: Parameters<Phone["doubt"]>): Promise<number> {
+  const at = Math.floor(phone.fleet.now);
+  await phone.doubt(...write);
+  return at;
+}
+
+/** The app does as the guide says, knowing when it asked for each new password. */
+function recoverByTheNews(phone: Phone, chosen: Record<number, string>): Promise<string> {
+  const at = phone.account.news.passwordSetAt;
+  return phone.ask((account) => account.recover(at === undefined ? OLD : chosen[at]!));
+}
+
 test("a write that may yet arrive does not hide an earlier one that has", async () => {
   for (const [request] of WRITES.slice(0, 2)) {
     for (const repeated of [undefined, request]) {
       const phone = new Phone();
-      await phone.doubt(request, "lose");
-      assert.equal(await resumeBehindALiveReset(phone, repeated), "unknown partly_done");
+      const at = await doubtAt(phone, request, "lose");
+      assert.equal(await resumeBehindALiveReset(phone, repeated), "unknown earlier_change");
+      assert.deepEqual(phone.account.news, request === change ? { passwordSetAt: at } : { keySetAt: at });
       assert.equal(await resumeAnew(phone), "unknown not_yet");
     }
   }
 });
 
-test("a change that may yet arrive is not reported as one that may have", async () => {
+test("an app is not sent to the password that a partly done receipt has replaced", async () => {
   const phone = new Phone();
-  await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
-  await phone.doubt(change, "hold");
-  assert.equal(await resumeAnew(phone), "unknown partly_done");
-  assert.equal(await resumeAnew(phone), "unknown not_yet");
-  assert.equal(await phone.ask((account) => account.recover(OLD)), "key 10");
+  const at = await doubtAt(phone, change, "lose");
+  await resumeBehindALiveReset(phone);
+  assert.equal(await recoverByTheNews(phone, { [at]: NEW }), "key 10");
+});
+
+test("an app is not sent to the password of a change that never left, or that may yet arrive", async () => {
+  for (const isStruck of [isFinish, isWritingTry]) {
+    const phone = new Phone();
+    const keySetAt = await doubtAt(phone, (account) => account.replaceKey(OLD, NEW_KEY), "lose");
+    const at = await doubtAt(phone, change, "hold", isStruck);
+    assert.equal(await resumeAnew(phone), "unknown earlier_change");
+    assert.deepEqual(phone.account.news, { keySetAt });
+    assert.equal(await recoverByTheNews(phone, { [at]: NEW }), "key 10");
+  }
+});
+
+test("the news names whichever of several resets took effect", async () => {
+  for (const arrives of [0, 1, 2]) {
+    const [phone, chosen, held] = [new Phone(), {} as Record<number, string>, [] as Heard[]];
+    for (const password of [NEW, "medlar-row-9", "oak-leaf-74"]) {
+      const reset: Request = (account) => account.resetPassword(KEY, password);
+      chosen[await doubtAt(phone, reset, "hold", isFinish)] = password;
+      held.push(phone.held.at(-1)!);
+      assert.equal(await resumeAnew(phone), "unknown not_yet");
+    }
+    phone.vault.serve(held[arrives]!);
+    assert.equal(await phone.ask((account) => account.recover(OLD)), "refused earlier_change");
+    assert.equal(await recoverByTheNews(phone, chosen), "key 10");
+  }
+});
+
+test("the result of the latest write does not hide a new password or key before it", async () => {
+  for (const password of [NEW, TYPO]) {
+    const phone = new Phone();
+    const replacedAt = await doubtAt(phone, (account) => account.replaceKey(OLD, NEW_KEY), "lose");
+    const passwordSetAt = await doubtAt(phone, change, "lose");
+    const at = await doubtAt(phone, (account) => account.replaceKey(password, KEY), "lose");
+    assert.equal(await resumeAnew(phone), password === NEW ? "changed" : "wrong 9");
+    assert.deepEqual(phone.account.news, { passwordSetAt, keySetAt: password === NEW ? at : replacedAt });
+    assert.equal(phone.receipt, undefined);
+  }
 });
 
 test("resume does not call a password wrong that has become right", async () => {

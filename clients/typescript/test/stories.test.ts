@@ -1,5 +1,6 @@
 // Random stories of one person and a hostile gateway: lost and late answers, renewals, cancels, new costs, other
 // devices and restarts. No right password may cost a guess, no typed password two, and every result must be true.
+// The app learns what its own writes did only from its results and their news.
 //
 // `STORIES=5000` runs more seeds, and `STORY=17` one.
 
@@ -30,6 +31,9 @@ type Wish = {
   name: string;
   make(account: Account, options: CallOptions): Promise<Outcome>;
   isTypo?: boolean;
+  /** What it puts in force. */
+  password?: string;
+  key?: Uint8Array;
   /** An enrollment or a reset, which needs no current password. */
   isFree?: boolean;
   /** The app has been told that it has had no effect, and never will. */
@@ -46,8 +50,14 @@ class Story {
   readonly #passwords = ["plum-tree-0"];
   /** What the person has every reason to take for the password. */
   #believed = this.#passwords[0]!;
+  /** The key, unless the guide says that only `recover` can show it. */
+  #key?: Uint8Array;
+  /** What the call at each time was for. */
+  readonly #calls = new Map<number, Wish>();
   /** Those that ended as `unknown` on this `Account`. */
   #pending: Wish[] = [];
+  /** Those that came before another device's new password. The person knows that theirs are out of date. */
+  #overwritten = new Set<Wish | undefined>();
   #wish?: Wish;
   #trouble: (heard: Heard) => "none" | "lose" | "hold" | "late" = () => "none";
   #account!: Account;
@@ -60,7 +70,7 @@ class Story {
   ) {
     this.#fleet.seals = false;
     this.#fleet.stretchMs = STRETCH_MS;
-    this.#vault.store(this.#believed, this.#newKey());
+    this.#vault.store(this.#believed, (this.#key = this.#newKey()));
   }
 
   async tell(): Promise<void> {
@@ -96,8 +106,7 @@ class Story {
   }
 
   /** A person who knows of a new password no longer recovers with the old one, or sets it. They may still repeat a write. */
-  #learn(): void {
-    const password = this.#truth?.password ?? this.#believed;
+  #learn(password = this.#believed): void {
     if (password === this.#believed) return;
     this.#believed = password;
     this.#pending = this.#pending.filter(
@@ -116,19 +125,28 @@ class Story {
       isFree: true,
     });
     const recover = () => wish("recover", (account, options) => account.recover(typed, options));
-    const change = (next = this.#newPassword()) =>
-      wish(`change to ${next} from`, (account, options) => account.changePassword(typed, next, options));
-    const replace = () =>
-      wish(`key ${key[0]} under`, (account, options) => account.replaceKey(typed, key, options));
+    const change = (next = this.#newPassword()) => ({
+      ...wish(`change to ${next} from`, (account, options) => account.changePassword(typed, next, options)),
+      password: next,
+    });
+    const replace = () => ({
+      ...wish(`key ${key[0]} under`, (account, options) => account.replaceKey(typed, key, options)),
+      key,
+    });
     const erase = () => wish("erase", (account, options) => account.erase(typed, options));
-    const enroll = () =>
-      free(`enroll ${key[0]}`, (account, options) => account.enroll(believed, key, options));
-    const reset = (held = this.#truth!.key) =>
-      free(`reset ${held[0]}`, (account, options) => account.resetPassword(held, believed, options));
-    const forget = (held = this.#truth!.key, next = this.#newPassword()) =>
-      free(`reset ${held[0]} to ${next} from`, (account, options) =>
-        account.resetPassword(held, next, options),
-      );
+    const enroll = () => ({
+      ...free(`enroll ${key[0]}`, (account, options) => account.enroll(believed, key, options)),
+      password: believed,
+      key,
+    });
+    const reset = (password = believed, held = this.#truth!.key) => ({
+      ...free(`reset ${held[0]} to ${password} from`, (account, options) =>
+        account.resetPassword(held, password, options),
+      ),
+      password,
+      key: held,
+    });
+    const forget = () => reset(this.#newPassword());
     const resets = this.isForgetful ? [reset, forget, forget, forget] : [reset];
     const kinds = this.#vault.record
       ? [recover, recover, change, change, change, replace, replace, erase, ...resets]
@@ -142,8 +160,12 @@ class Story {
     const rival = (isNewPassword: boolean) => {
       const truth = this.#truth;
       if (!truth) return;
-      vault.store(isNewPassword ? this.#newPassword() : truth.password, this.#newKey(), this.#pick(COSTS));
-      if (isNewPassword) this.#learn();
+      const password = isNewPassword ? this.#newPassword() : truth.password;
+      vault.store(password, this.#newKey(), this.#pick(COSTS));
+      this.#key = undefined;
+      if (!isNewPassword) return;
+      this.#overwritten = new Set(vault.done.map((id) => this.#owners.get(id)));
+      this.#learn(password);
     };
     const [name, happen] = this.#pick(
       Object.entries({
@@ -184,6 +206,7 @@ class Story {
 
   async #ask(wish: Wish): Promise<void> {
     const fleet = this.#fleet;
+    if (wish.name.startsWith("enroll")) this.#key = undefined;
     const fault = this.#pick(["none", "none", "lose", "lose", "hold", "late"] as const);
     const isStruck = this.#pick([
       isWritingTry,
@@ -202,6 +225,7 @@ class Story {
       this.#vault.guessesLeft,
       fleet.stretched.length,
     ];
+    this.#calls.set(Math.floor(startedAt), wish);
     const outcome = await fleet.run(wish.make(this.#account, stop));
     const stretchingMs = STRETCH_MS * (fleet.stretched.length - stretches);
     assert.ok(fleet.now - startedAt <= DEADLINE_MS + stretchingMs + 1, "the call outlasted its deadline");
@@ -233,8 +257,11 @@ class Story {
         "the count is false",
       );
     }
+    const { passwordSetAt, keySetAt } = this.#account.news;
+    this.#tookEffect(this.#calls.get(passwordSetAt!), this.#calls.get(keySetAt!));
     switch (outcome.result) {
       case "key":
+        this.#key = outcome.key;
         assert.ok(this.#keys.has(hex(outcome.key)), "that key was not in force during the call");
         break;
       case "wrong":
@@ -252,7 +279,11 @@ class Story {
           "it is not the last of this phone's writes to have taken effect",
         );
         this.#pending = [];
-        return this.#learn();
+        if (what.startsWith("resume")) break;
+        // A change of password may have carried a new key along, and has ended the receipt.
+        this.#key = undefined;
+        this.#tookEffect(wish, wish);
+        break;
       }
       case "locked":
         assert.equal(vault.guessesLeft, 0);
@@ -262,7 +293,17 @@ class Story {
       default:
         if (wish) wish.isVoid = true;
     }
-    if (obstacle === "earlier_change" || obstacle === "partly_done") this.#learn();
+    const truth = this.#truth;
+    if (this.#receipt || !truth || vault.guessesLeft === 0) return;
+    assert.equal(this.#believed, truth.password, "the app has missed a new password");
+    assert.equal((this.#key ?? truth.key)[0], truth.key[0], "the app has missed a new key");
+  }
+
+  #tookEffect(newPassword?: Wish, newKey?: Wish): void {
+    if (!this.#overwritten.has(newPassword)) this.#learn(newPassword?.password);
+    const { done } = this.#vault;
+    const isSince = done.slice(done.lastIndexOf("rival")).some((id) => this.#owners.get(id) === newKey);
+    if (newKey && isSince) this.#key = newKey.key;
   }
 
   /** Those that the record has had since the present wish's call began. */

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hushvault_client::{
-    Account, AccountId, BackupKey, BadAccount, Client, Field, Obstacle, Options, Outcome, Password,
-    Typing,
+    Account, AccountId, BackupKey, BadAccount, Client, Field, News, Obstacle, Options, Outcome,
+    Password, Typing,
 };
 #[cfg(feature = "lab")]
 use hushvault_lab::folder::Folder;
+use time::UtcDateTime;
 use zeroize::Zeroizing;
 
 use crate::prompt::{MAX_PASSWORD_BYTES, Terminal};
@@ -117,6 +118,19 @@ pub struct ReplaceArgs {
 struct Ended {
     outcome: Outcome,
     receipt: Option<String>,
+    news: News,
+}
+
+impl Ended {
+    /// What earlier runs have been found to have set, and when each was sent.
+    fn news(&self) -> impl Iterator<Item = (&str, u64)> {
+        [
+            ("password", self.news.password_set_at),
+            ("key", self.news.key_set_at),
+        ]
+        .into_iter()
+        .filter_map(|(what, at)| Some((what, at?)))
+    }
 }
 
 #[derive(clap::Args)]
@@ -256,8 +270,11 @@ impl Args {
         {
             Ok(account) => account,
             Err(bad) => {
-                let (outcome, receipt) = (bad.into(), None);
-                return Ok(Ended { outcome, receipt });
+                return Ok(Ended {
+                    outcome: bad.into(),
+                    receipt: None,
+                    news: News::default(),
+                });
             }
         };
         account.on_receipt(|receipt| {
@@ -273,6 +290,7 @@ impl Args {
         Ok(Ended {
             outcome: outcome?,
             receipt: account.receipt(),
+            news: account.news(),
         })
     }
 
@@ -385,7 +403,12 @@ impl Args {
 
     /// A key has standard output to itself, so that it can be piped to a file.
     fn report(&self, ended: &Ended, key: Option<&BackupKey>) -> Result<ExitCode> {
-        let (Ended { outcome, receipt }, mut out) = (ended, std::io::stdout());
+        let (
+            Ended {
+                outcome, receipt, ..
+            },
+            mut out,
+        ) = (ended, std::io::stdout());
         let key = key.map(|key| Zeroizing::new(hex::encode(key.expose())));
         if self.json {
             let mut json = outcome.to_json();
@@ -394,6 +417,9 @@ impl Args {
             }
             if let Some(receipt) = receipt {
                 json["receipt"] = receipt.as_str().into();
+            }
+            for (what, at) in ended.news() {
+                json[format!("{what}_set_at")] = at.into();
             }
             writeln!(out, "{json}")?;
         } else if let Some(key) = &key {
@@ -409,6 +435,16 @@ impl Args {
 impl fmt::Display for Ended {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.outcome)?;
+        for (what, at) in self.news() {
+            let at =
+                UtcDateTime::from_unix_timestamp((at / 1000) as i64).unwrap_or(UtcDateTime::MAX);
+            let (day, (hour, minute, second)) = (at.date(), at.as_hms());
+            write!(
+                f,
+                "\nThe {what} is now the new one of the run on {day} at {hour:02}:{minute:02}:{second:02} UTC, \
+                unless another device has changed it since."
+            )?;
+        }
         match (&self.receipt, &self.outcome) {
             (Some(receipt), _) => write!(
                 f,

@@ -96,10 +96,17 @@ pub enum Obstacle {
         "an earlier change from this device has taken effect; go on with the password that it left in force"
     )]
     EarlierChange,
-    #[error(
-        "one change from this device has taken effect, and a later one has not so far, and still may; ask about the new receipt before any password is tried"
-    )]
-    PartlyDone,
+}
+
+/// Which of this phone's writes in doubt a call has found to have taken effect.
+///
+/// A write is named by the time of the last call that sent it, in milliseconds since 1970 on the phone's clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct News {
+    /// The last change of password, reset or repair to take effect. With none, they have left the password as it was.
+    pub password_set_at: Option<u64>,
+    /// The last new key to take effect.
+    pub key_set_at: Option<u64>,
 }
 
 impl Obstacle {

@@ -1,6 +1,6 @@
 //! How a call ends.
 
-use hushvault_client::{self as rust, BackupKey, Obstacle};
+use hushvault_client::{self as rust, BackupKey, News, Obstacle};
 use zeroize::Zeroizing;
 
 /// `docs/apps.md` says what to show a person for each of these. Printing one never shows the key.
@@ -120,7 +120,16 @@ pub enum Obstacle {
     OtherPepper,
     NotYet,
     EarlierChange,
-    PartlyDone,
+}
+
+/// Which of this phone's writes in doubt a call has found to have taken effect. A write is named by the time of the
+/// last call that sent it, in milliseconds since 1970 on the phone's clock.
+#[uniffi::remote(Record)]
+pub struct News {
+    /// The last change of password, reset or repair to take effect. With none, they have left the password as it was.
+    pub password_set_at: Option<u64>,
+    /// The last new key to take effect.
+    pub key_set_at: Option<u64>,
 }
 
 #[uniffi::export]

@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use hushvault_client::{self as rust, BadAccount, Credentials, Field, Obstacle, Typing, Watch};
+use hushvault_client::{
+    self as rust, BadAccount, Credentials, Field, News, Obstacle, Typing, Watch,
+};
 use tokio::sync::{Mutex, MutexGuard, Notify};
 use zeroize::Zeroizing;
 
@@ -188,6 +190,10 @@ impl RawSession {
 
     pub fn receipt(&self) -> Option<String> {
         self.watch.receipt()
+    }
+
+    pub fn news(&self) -> News {
+        self.watch.news()
     }
 }
 

@@ -41,6 +41,9 @@ public final class Account: Sendable {
     /// Store this in place of the last receipt once you have acted on an outcome. It is nil if all is settled.
     public var receipt: String? { session.receipt() }
 
+    /// Which password and key the last call has found in force. Read it after `resume`, and after any `.earlierChange`.
+    public var news: News { session.news() }
+
     /// Does all that needs no password. Start it when the screen appears: any other call takes over from it.
     public func prepare() async {
         await cancellable { try? await session.prepare(standBy: false, cancellation: $0) }

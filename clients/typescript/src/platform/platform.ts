@@ -21,6 +21,8 @@ export type Platform = {
   sealOpen?(fleet: Pick<Fleet, "id" | "key">, open: Open): Promise<SealedCall>;
   /** In milliseconds. */
   now(): number;
+  /** In place of `Date.now`. */
+  date?(): number;
   /** Gives a function that cancels the timer. */
   after(ms: number, then: () => void): () => void;
 };

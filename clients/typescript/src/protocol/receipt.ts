@@ -25,18 +25,21 @@ export type Entry = {
   share: Uint8Array;
   /** The app has asked for no other write since. */
   isLatest: boolean;
+  /** When the last call that sent it began. This is how the app knows it. */
+  calledAt: number;
 };
 
 const checkOf = (entries: Uint8Array, { fleet, account }: Owner) =>
-  sha256(join("hushvault v3 receipt", fleet, entries, account)).subarray(0, CHECK_BYTES);
+  sha256(join("hushvault v4 receipt", fleet, entries, account)).subarray(0, CHECK_BYTES);
 
 export function encodeReceipt(entries: Entry[], owner: Owner): string {
-  const encode = ({ kind, version, share, isLatest, isResent }: Entry) =>
+  const encode = ({ kind, version, share, isLatest, isResent, calledAt }: Entry) =>
     join(
       KINDS.indexOf(kind) + (isLatest ? LATEST : 0) + (isResent ? RESENT : 0),
       numberToBytesBE(version, 4),
       share,
       new Uint8Array(32 - share.length),
+      numberToBytesBE(calledAt, 8),
     );
   const bytes = join(...entries.map(encode));
   return bytesToHex(join(bytes, checkOf(bytes, owner)));
@@ -55,8 +58,12 @@ export function decodeReceipt(text: string, owner: Owner): Entry[] | undefined {
       const version = Number(bytesToNumberBE(reader.bytes(4)));
       const [earliest, length] = kind === "reset" ? [0, 16] : [version, 32];
       const flags = { isLatest: first >= LATEST, isResent: (first & RESENT) !== 0 };
-      entries.push({ kind, version, earliest, share: reader.bytes(length), ...flags });
+      const share = reader.bytes(length);
       if (reader.bytes(32 - length).some(Boolean)) return undefined;
+      const calledAt = Number(bytesToNumberBE(reader.bytes(8)));
+      // It could not be written again.
+      if (!Number.isSafeInteger(calledAt)) return undefined;
+      entries.push({ kind, version, earliest, share, calledAt, ...flags });
     } while (reader.rest.length > 0);
     return entries;
   } catch {

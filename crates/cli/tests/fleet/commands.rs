@@ -220,6 +220,24 @@ async fn the_receipt_of_a_run_that_sent_no_change_does_not_give_the_result_of_th
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_later_run_says_which_run_has_set_the_password() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..1);
+    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let (folder, began) = (tempfile::tempdir().unwrap(), now());
+    let key = folder.path().join("key");
+    let found = rig.people().ask_one(recover(0));
+    std::fs::write(&key, found["key"].as_str().unwrap()).unwrap();
+    let reset = ["reset-password", "--key-file", key.to_str().unwrap()];
+    let lost = going_deaf(&rig).expect(&reset, "quince-hedge-7", "unknown", 15);
+    let sent = began..=now();
+    let again = [&reset[..], &["--after", lost["receipt"].as_str().unwrap()]].concat();
+    let found = Phone::of(&rig, 0).expect(&again, "quince-hedge-7", "changed", 0);
+    assert!(sent.contains(&found["password_set_at"].as_u64().unwrap()));
+    assert!(found["key_set_at"].is_null());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn an_enrollment_whose_answer_is_lost_is_unknown_and_may_be_committed() {
     let rig = Rig::five().await;
     going_deaf(&rig).expect(&["enroll"], &password(0), "unknown", 15);

@@ -4,14 +4,14 @@ use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::typing::{Stretcher, Typing};
 use super::wires::Wires;
 use crate::machine::{AppRequest, Effect, Event, Session, StretchResult};
-use crate::{BackupKey, BadAccount, Credentials, Obstacle, Outcome, Secret};
+use crate::{BackupKey, BadAccount, Credentials, News, Obstacle, Outcome, Secret};
 
 /// A flood of datagrams must not keep the timers, or other tasks, from their turn.
 const EVENTS_AT_ONCE: usize = 32;
@@ -58,6 +58,7 @@ struct Watched {
     lost: Lost,
     /// The receipt in each case of `Lost`.
     receipts: [Option<String>; 3],
+    news: News,
 }
 
 /// What a cancel has come between, of which the session has yet to hear.
@@ -117,6 +118,11 @@ impl Watch {
         watched.receipts[watched.lost as usize].clone()
     }
 
+    /// As [`Account::news`].
+    pub fn news(&self) -> News {
+        self.lock().news
+    }
+
     fn lock(&self) -> MutexGuard<'_, Watched> {
         self.shared.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -168,6 +174,12 @@ impl Account {
     /// Store this in place of the last receipt once you have acted on an outcome. There is none if all is settled.
     pub fn receipt(&self) -> Option<String> {
         self.session.receipt()
+    }
+
+    /// Which writes in doubt the last call has found to have taken effect, and so which password and key are in
+    /// force. Read it after [`resume`](Self::resume), and after any [`Obstacle::EarlierChange`].
+    pub fn news(&self) -> News {
+        self.session.news()
     }
 
     /// Give a new account the stored receipt before any call. A [`resume`](Self::resume) that is dropped before it
@@ -326,6 +338,8 @@ impl Account {
         if lost != Lost::Nothing {
             self.session.missed_a_request();
         }
+        let date = UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.session.set_date(date.as_millis() as u64);
         let (mut request, mut stretching) = (Some(request), None);
         let mut timer = pin!(sleep(LONGEST_SLEEP));
         poll_fn(|context| {
@@ -441,6 +455,7 @@ impl Account {
         let mut watched = self.watch.as_ref()?.lock();
         let after_a_cancel = |arrived| self.session.receipt_after_a_cancel(arrived);
         watched.receipts = [self.receipt(), after_a_cancel(true), after_a_cancel(false)];
+        watched.news = self.news();
         watched.has_doubts =
             self.session.has_doubts() || (watched.lost == Lost::Outcome && watched.is_in_doubt);
         Some(watched)

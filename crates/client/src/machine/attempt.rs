@@ -26,6 +26,8 @@ pub struct Attempt {
     pub is_followed: bool,
     /// The app has made another call since it left, and so may know that its record is gone.
     pub is_dated: bool,
+    /// When the last call that sent it began.
+    pub called_at: u64,
 }
 
 pub enum Deed {
@@ -60,6 +62,7 @@ impl Attempt {
             first_version: None,
             is_followed: false,
             is_dated: false,
+            called_at: 0,
         }
     }
 
@@ -83,6 +86,7 @@ impl Attempt {
                     earliest: self.first_version?,
                     is_resent: false,
                     share: padded(reset.id),
+                    called_at: self.called_at,
                 });
             }
             Deed::Enroll(_) | Deed::Delete => return None,
@@ -100,6 +104,7 @@ impl Attempt {
             earliest: self.version,
             is_resent: self.first_version.is_some_and(|it| it < self.version),
             share: self.share()?,
+            called_at: self.called_at,
         })
     }
 

@@ -8,7 +8,9 @@ use hushvault_protocol::wire::Purpose;
 use hushvault_protocol::{GUESSES, Version};
 use sha2::{Digest, Sha256};
 
-const ENTRY: usize = 37;
+use crate::News;
+
+const ENTRY: usize = 45;
 const CHECK: usize = 4;
 const LATEST: u8 = 128;
 const RESENT: u8 = 64;
@@ -34,6 +36,8 @@ pub struct Entry {
     /// This try may have been counted on a lower version than `version`.
     pub is_resent: bool,
     pub share: Share,
+    /// When the last call that sent it began. This is how the app knows it.
+    pub called_at: u64,
 }
 
 impl Entry {
@@ -92,15 +96,24 @@ impl Receipt {
         alive.map(|entry| entry.earliest = version).is_some()
     }
 
-    /// That write has taken effect, so no earlier one that was made against its version or a lower one matters any more.
-    ///
-    /// But it may have been sent once more under the version that it made, which a later write can still replace.
-    pub fn remove_done(&mut self, share: Share) -> Option<Entry> {
-        let at = self.0.iter().position(|entry| entry.share == share)?;
-        let (done, later) = (self.0[at], self.0.split_off(at + 1));
-        self.0.retain(|entry| entry.version > done.version);
-        self.0.extend(later);
-        Some(done)
+    /// Takes out the writes that have taken effect. They did so in the order in which they last left.
+    pub fn take_news(&mut self, done: &[Share]) -> News {
+        let mut news = News::default();
+        for entry in std::mem::take(&mut self.0) {
+            if !done.contains(&entry.share) {
+                self.0.push(entry);
+                continue;
+            }
+            match entry.kind {
+                Kind::Password | Kind::Reset => news.password_set_at = Some(entry.called_at),
+                Kind::Key => news.key_set_at = Some(entry.called_at),
+                Kind::Erasure => news = News::default(),
+            }
+            // No earlier one that was made against its version or a lower one matters any more. But it may have been
+            // sent once more under the version that it made, which a later write can still replace.
+            self.0.retain(|earlier| earlier.version > entry.version);
+        }
+        news
     }
 
     /// Adds the entries of an earlier receipt that this one lacks.
@@ -127,6 +140,7 @@ impl Receipt {
             bytes.push(entry.kind as u8 + flags);
             bytes.extend(u32::from(entry.version).to_be_bytes());
             bytes.extend(entry.share.0);
+            bytes.extend(entry.called_at.to_be_bytes());
         }
         (!bytes.is_empty()).then(|| hex::encode(&bytes) + &hex::encode(check(&bytes, binding)))
     }
@@ -140,7 +154,8 @@ impl Receipt {
         if *given != check(body, binding) || entries.len() > GUESSES.into() {
             return None;
         }
-        let entry = |&[flags, a, b, c, d, ref share @ ..]: &[u8; ENTRY]| {
+        let entry = |&[flags, a, b, c, d, ref rest @ ..]: &[u8; ENTRY]| {
+            let (share, called_at) = (rest.first_chunk()?, rest.last_chunk()?);
             let kinds = [Kind::Password, Kind::Key, Kind::Erasure, Kind::Reset];
             let kind = *kinds.get(usize::from(flags % RESENT))?;
             let version = u32::from_be_bytes([a, b, c, d]).try_into().ok()?;
@@ -155,6 +170,7 @@ impl Receipt {
                 earliest: if kind == Kind::Reset { 0 } else { version },
                 is_resent: flags & RESENT != 0,
                 share: Share(*share),
+                called_at: u64::from_be_bytes(*called_at),
             })
         };
         entries.iter().map(entry).collect::<Option<_>>().map(Self)
@@ -164,7 +180,7 @@ impl Receipt {
 /// A receipt that is mistyped, or another account's, would hear that its write never took effect.
 fn check(entries: &[u8], Binding { fleet, account }: &Binding) -> [u8; CHECK] {
     let hash = Sha256::new()
-        .chain_update(b"hushvault v3 receipt")
+        .chain_update(b"hushvault v4 receipt")
         .chain_update(fleet.0)
         .chain_update(entries)
         .chain_update(account.as_str())

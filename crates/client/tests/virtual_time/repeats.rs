@@ -1,7 +1,7 @@
 //! A request that is made again after `unknown`, on the same account or after the app has restarted.
 
 use hushvault_client::machine::AppRequest;
-use hushvault_client::{BackupKey, Obstacle, Options, Outcome, Stretching};
+use hushvault_client::{BackupKey, News, Obstacle, Options, Outcome, Stretching};
 use hushvault_protocol::wire::{Aim, Answer};
 
 use crate::hostile::{at_finish, deliver_everything, is_unknown};
@@ -45,11 +45,11 @@ fn resume(world: &mut World) -> Outcome {
     world.call(AppRequest::Resume { receipt })
 }
 
-/// The write takes effect, and its answer is lost.
+/// The write takes effect or is counted, and its answer is lost.
 fn lose_the_answer(world: &mut World, request: AppRequest) {
-    let version = world.vault.version;
+    let before = (world.vault.version, world.vault.guesses_left());
     world.conduct = at_finish(move |vault, call, _| {
-        Some(vault.serve(call).1).filter(|_| vault.version == version)
+        Some(vault.serve(call).1).filter(|_| (vault.version, vault.guesses_left()) == before)
     });
     assert_eq!(world.call(request).name(), "unknown");
     world.conduct = honest();
@@ -71,6 +71,19 @@ fn hold_back_a_change(world: &mut World) -> impl FnOnce(usize) -> Conduct + use<
             vec![vault.serve(call)]
         })
     }
+}
+
+/// A try of `NEW` is counted on the first version, and its answer is lost. With `is_resent` that password then becomes
+/// the right one, and another box has the try sent again under the second version.
+fn count_and_then(is_resent: bool) -> Conduct {
+    at_finish(move |vault, call, earlier| {
+        vault.serve(call);
+        (is_resent && earlier == 0).then(|| {
+            vault.write(Some(record(NEW, Stretching::CHEAP, KEY)));
+            vault.say = Some(Answer::Again);
+            vault.serve(call).1
+        })
+    })
 }
 
 fn is_refused(outcome: &Outcome, expected: Obstacle) -> bool {
@@ -308,19 +321,10 @@ fn a_typo_that_is_typed_again_at_a_new_cost_is_the_same_guess() {
 fn a_repeat_does_not_call_a_password_wrong_that_has_become_right() {
     for is_resent in [false, true] {
         let mut world = World::usual();
-        let made_right = || Some(record(NEW, Stretching::CHEAP, KEY));
-        // It is counted on the first version. Another box may then have it sent again, under the second.
-        world.conduct = at_finish(move |vault, call, earlier| {
-            vault.serve(call);
-            (is_resent && earlier == 0).then(|| {
-                vault.write(made_right());
-                vault.say = Some(Answer::Again);
-                vault.serve(call).1
-            })
-        });
+        world.conduct = count_and_then(is_resent);
         assert_eq!(world.recover(NEW).name(), "unknown");
         if !is_resent {
-            world.vault.write(made_right());
+            world.vault.write(Some(record(NEW, Stretching::CHEAP, KEY)));
         }
         world.conduct = honest();
         assert!(is_outdated(&world.recover(NEW)));
@@ -642,33 +646,53 @@ fn resume_behind_a_live_reset(world: &mut World, repeated: Option<AppRequest>) -
 
 #[test]
 fn a_write_that_may_yet_arrive_does_not_hide_an_earlier_one_that_has() {
-    for write in [change as Write, replace] {
+    for (write, sets_password) in [(change as Write, true), (replace, false)] {
         for is_repeated in [false, true] {
             let mut world = World::usual();
             lose_the_answer(&mut world, write());
+            let at = world.date;
             let outcome = resume_behind_a_live_reset(&mut world, is_repeated.then(write));
-            assert!(is_unknown(&outcome, Obstacle::PartlyDone), "{outcome}");
+            assert!(is_unknown(&outcome, Obstacle::EarlierChange), "{outcome}");
+            let news = News {
+                password_set_at: sets_password.then_some(at),
+                key_set_at: (!sets_password).then_some(at),
+            };
+            assert_eq!(world.session.news(), news);
             world.seen.receipt = world.session.receipt();
             assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
         }
     }
 }
 
-/// See `journal/bugs/partly-done-hides-the-password.md`.
+/// The app does as the guide says, knowing when it asked for each new password. Gives the key.
+fn recover_by_the_news(world: &mut World, chosen: &[(u64, &str)]) -> [u8; 32] {
+    let set_at = world.session.news().password_set_at;
+    let new = chosen.iter().find(|(at, _)| Some(*at) == set_at);
+    key_of(world.recover(new.map_or(PASSWORD, |(_, password)| password)))
+}
+
 #[test]
-#[should_panic(expected = "known issue")]
 fn an_app_is_not_sent_to_the_password_that_a_partly_done_receipt_has_replaced() {
     let mut world = World::usual();
     lose_the_answer(&mut world, change());
-    let mut outcome = resume_behind_a_live_reset(&mut world, None);
-    if is_unknown(&outcome, Obstacle::PartlyDone) {
-        world.seen.receipt = world.session.receipt();
-        outcome = resume(&mut world);
-    }
-    if is_unknown(&outcome, Obstacle::NotYet) {
-        let tried = world.recover(PASSWORD);
-        assert_ne!(tried.name(), "wrong", "known issue: it cost a guess");
-    }
+    let chosen = [(world.date, NEW), (world.date + 1, "medlar-row-9")];
+    let _ = resume_behind_a_live_reset(&mut world, None);
+    assert_eq!(recover_by_the_news(&mut world, &chosen), KEY);
+}
+
+#[test]
+fn an_app_is_not_sent_to_the_password_of_a_change_that_never_left() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, replace());
+    let replaced_at = world.date;
+    world.conduct = Box::new(|_, _| Vec::new());
+    assert_eq!(world.call(change()).name(), "unknown");
+    let chosen = [(world.date, NEW)];
+    world.conduct = honest();
+    world.restart(Stretching::CHEAP);
+    assert!(is_unknown(&resume(&mut world), Obstacle::EarlierChange));
+    assert_eq!(world.session.news().key_set_at, Some(replaced_at));
+    assert_eq!(recover_by_the_news(&mut world, &chosen), [6; 32]);
 }
 
 #[test]
@@ -676,30 +700,63 @@ fn a_change_that_may_yet_arrive_is_not_reported_as_one_that_may_have() {
     let mut world = World::usual();
     lose_the_answer(&mut world, replace());
     hold_back_and_restart(&mut world, change());
-    let outcome = resume(&mut world);
-    assert!(is_unknown(&outcome, Obstacle::PartlyDone), "{outcome}");
-    world.seen.receipt = world.session.receipt();
-    assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
-    assert_eq!(key_of(world.recover(PASSWORD)), [6; 32]);
+    let chosen = [(world.date, NEW)];
+    assert!(is_unknown(&resume(&mut world), Obstacle::EarlierChange));
+    assert_eq!(recover_by_the_news(&mut world, &chosen), [6; 32]);
+}
+
+#[test]
+fn the_news_names_whichever_of_several_resets_took_effect() {
+    for arrives in 0..3 {
+        let (mut world, mut held, mut chosen) = (World::usual(), Vec::new(), Vec::new());
+        for password in [NEW, "medlar-row-9", "oak-leaf-74"] {
+            chosen.push((world.date + 1, password));
+            held.push(resume_too_early(&mut world, reset_to(password)));
+        }
+        world.vault.serve(&held[arrives]);
+        assert!(is_refused(
+            &world.recover(PASSWORD),
+            Obstacle::EarlierChange
+        ));
+        assert_eq!(recover_by_the_news(&mut world, &chosen), KEY);
+    }
+}
+
+#[test]
+fn the_result_of_the_latest_write_does_not_hide_a_new_password_or_key_before_it() {
+    for (password, result) in [(NEW, "changed"), ("typo", "wrong")] {
+        let mut world = World::usual();
+        lose_the_answer(&mut world, replace());
+        lose_the_answer(&mut world, change());
+        let (replaced_at, changed_at) = (world.date - 1, world.date);
+        let (password, key) = (typed(password), BackupKey::new([7; 32]));
+        lose_the_answer(&mut world, AppRequest::ReplaceKey { password, key });
+        let news = News {
+            password_set_at: Some(changed_at),
+            key_set_at: Some(if result == "changed" {
+                world.date
+            } else {
+                replaced_at
+            }),
+        };
+        world.restart(Stretching::CHEAP);
+        assert_eq!(resume(&mut world).name(), result);
+        assert_eq!(
+            (world.session.news(), world.session.receipt()),
+            (news, None)
+        );
+    }
 }
 
 #[test]
 fn resume_does_not_call_a_password_wrong_that_has_become_right() {
     for (is_resent, is_replaced) in [(false, false), (false, true), (true, false)] {
         let mut world = World::usual();
-        let made_right = || Some(record(NEW, Stretching::CHEAP, KEY));
-        world.conduct = at_finish(move |vault, call, earlier| {
-            vault.serve(call);
-            (is_resent && earlier == 0).then(|| {
-                vault.write(made_right());
-                vault.say = Some(Answer::Again);
-                vault.serve(call).1
-            })
-        });
+        world.conduct = count_and_then(is_resent);
         let password = typed(NEW);
         assert_eq!(world.call(AppRequest::Erase { password }).name(), "unknown");
         if is_replaced {
-            world.vault.write(made_right());
+            world.vault.write(Some(record(NEW, Stretching::CHEAP, KEY)));
         }
         world.conduct = honest();
         world.restart(Stretching::CHEAP);
@@ -770,21 +827,5 @@ fn a_change_that_a_new_process_repeats_without_its_receipt_costs_no_guess() {
     lose_the_answer(&mut world, change());
     world.restart(Stretching::CHEAP);
     let _ = world.call(change());
-    assert!(world.vault.wrong.is_empty(), "known issue: it cost a guess");
-}
-
-/// See `journal/bugs/a-change-that-never-left.md`.
-#[test]
-#[should_panic(expected = "known issue")]
-fn an_app_is_not_sent_to_the_password_of_a_change_that_never_left() {
-    let mut world = World::usual();
-    lose_the_answer(&mut world, replace());
-    world.conduct = Box::new(|_, _| Vec::new());
-    assert_eq!(world.call(change()).name(), "unknown");
-    world.conduct = honest();
-    world.restart(Stretching::CHEAP);
-    // The app does as the guide says.
-    let asks_for_the_new = is_unknown(&resume(&mut world), Obstacle::EarlierChange);
-    let _ = world.recover(if asks_for_the_new { NEW } else { PASSWORD });
     assert!(world.vault.wrong.is_empty(), "known issue: it cost a guess");
 }

@@ -1,16 +1,18 @@
 //! Random stories of an app that does as `docs/apps.md` says, among lost and late answers, renewals, cancels, new
 //! costs, rival devices and restarts.
 //!
-//! No right password may cost a guess, no typed password may cost two, and every result must be true.
+//! No right password may cost a guess, no typed password may cost two, and every result must be true. The app
+//! learns what its own writes did only from its results and their news.
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use hushvault_client::machine::AppRequest;
 use hushvault_client::{BackupKey, Obstacle, Outcome, Password, Stretching};
 use hushvault_edge::packet::Packet;
+use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Share;
 use hushvault_protocol::wire::{Aim, Finish, NewRecord, Reply};
 use rand::rngs::StdRng;
@@ -68,6 +70,10 @@ struct Others {
     held: Vec<Vec<u8>>,
     /// What the rival has just made the password.
     news: Option<Text>,
+    /// The writes that came before the rival's latest. The person knows that those are out of date.
+    overwritten: HashSet<Share>,
+    /// The version that has the rival's latest password.
+    version: Version,
 }
 
 impl Others {
@@ -102,11 +108,16 @@ impl Others {
             15 => vault.era += 1,
             _ if vault.locked => {}
             16 => vault.count(Share(random.random())),
-            17 => vault.write(None),
+            17 => {
+                self.overwritten = vault.changed.clone();
+                vault.write(None);
+            }
             18 | 19 => {
                 let password = *self.news.insert(PASSWORDS.choose(random).unwrap());
                 let cost = *COSTS.choose(random).unwrap();
+                self.overwritten = vault.changed.clone();
                 vault.write(Some(record(password, cost, [random.random(); 32])));
+                self.version = vault.version;
             }
             _ => {}
         }
@@ -134,6 +145,10 @@ struct Story {
     others: Rc<RefCell<Others>>,
     /// The password, as far as the person has been told.
     believed: Text,
+    /// The key, unless the guide says that only `recover` can show it.
+    key: Option<u8>,
+    /// Which typed password the call at each date was for.
+    calls: HashMap<u64, usize>,
     typed: Vec<Typed>,
     /// The typed password and the share of the latest write to have left, if it was a try or a reset.
     latest_write: Option<(usize, Share)>,
@@ -148,6 +163,8 @@ impl Story {
             fates: HashMap::new(),
             held: Vec::new(),
             news: None,
+            overwritten: HashSet::new(),
+            version: 0,
         }));
         let (mut world, gateways) = (World::new(seed, NONE, at_home()), others.clone());
         world.conduct = Box::new(move |vault, call| gateways.borrow_mut().carry(vault, call));
@@ -160,6 +177,8 @@ impl Story {
             random: StdRng::seed_from_u64(!seed),
             others,
             believed: PASSWORD,
+            key: Some(KEY[0]),
+            calls: HashMap::new(),
             typed: Vec::new(),
             latest_write: None,
             log: vec![format!("seed {seed}")],
@@ -207,6 +226,7 @@ impl Story {
         let news = self.others.borrow_mut().news.take();
         self.log.extend(news.map(|it| format!("a rival sets {it}")));
         self.believed = news.unwrap_or(self.believed);
+        self.key.take_if(|_| news.is_some());
         news.is_some()
     }
 
@@ -220,7 +240,7 @@ impl Story {
             self.hear_news();
             self.check_count(&outcome, before);
             let vault = &self.world.vault;
-            let is_in = |set: &std::collections::HashSet<Share>| {
+            let is_in = |set: &HashSet<Share>| {
                 self.latest_write
                     .is_some_and(|(_, share)| set.contains(&share))
             };
@@ -232,8 +252,9 @@ impl Story {
                 _ => matches!(outcome, Outcome::Unknown { .. }),
             };
             self.check(is_true, "a receipt's result is false");
-            self.act_on(&outcome);
-            if !matches!(outcome, Outcome::Unknown { reason } if reason != Obstacle::NotYet) {
+            self.act_on(None, &outcome);
+            if !matches!(outcome, Outcome::Unknown { reason } if !matches!(reason, Obstacle::NotYet | Obstacle::EarlierChange))
+            {
                 break;
             }
         }
@@ -294,6 +315,7 @@ impl Story {
             _ => at_home().deadline,
         };
         let outcome = world.run(request(wish), began + patience);
+        self.calls.insert(world.date, at);
         self.follow_packets(packets, at);
         let is_raced = self.hear_news();
         self.typed[at].is_excused |=
@@ -325,7 +347,7 @@ impl Story {
             self.typed[at].is_open = true;
             return None;
         }
-        self.act_on(&outcome);
+        self.act_on(Some((at, is_raced)), &outcome);
         Some(outcome)
     }
 
@@ -422,16 +444,64 @@ impl Story {
         }
     }
 
-    /// The person learns of a change of their own only from a result that says so.
-    fn act_on(&mut self, outcome: &Outcome) {
-        use Outcome::{Changed, Enrolled, Refused, Unknown};
-        if matches!(outcome, Changed | Enrolled { .. })
-            || matches!(outcome, Refused { reason: it } | Unknown { reason: it } if matches!(it, Obstacle::EarlierChange | Obstacle::PartlyDone))
+    /// `call` is the typed password, and whether a rival wrote during its call. A resumption has none.
+    fn act_on(&mut self, call: Option<(usize, bool)>, outcome: &Outcome) {
+        let news = self.world.session.news();
+        let dates = [news.password_set_at, news.key_set_at]
+            .into_iter()
+            .flatten();
+        let changed = call.filter(|_| matches!(outcome, Outcome::Changed));
+        for at in dates
+            .map(|it| self.calls[&it])
+            .chain(changed.map(|it| it.0))
         {
-            let record = self.world.vault.record.as_ref();
-            self.believed = record.map_or(self.believed, |it| contents(it).0);
+            let (Typed { wish, shares, .. }, others) = (&self.typed[at], self.others.borrow());
+            self.log.push(format!("{wish:?} took effect"));
+            match *wish {
+                _ if shares.iter().any(|it| others.overwritten.contains(it)) => {}
+                Wish::Change(_, new) | Wish::Reset(_, new) => self.believed = new,
+                Wish::Replace(_, key) => self.key = Some(key),
+                _ => panic!("{wish:?} sets no password or key"),
+            }
+        }
+        if let Some((at, is_raced)) = call {
+            match (self.typed[at].wish, outcome) {
+                (_, Outcome::Key { key, .. }) if !is_raced => self.key = Some(key.expose()[0]),
+                (Wish::Enroll(password, key), Outcome::Enrolled { .. })
+                    if self.world.vault.version > self.others.borrow().version =>
+                {
+                    (self.believed, self.key) = (password, Some(key));
+                }
+                // These end the receipt, and say nothing of a new key in it.
+                (Wish::Change(..) | Wish::Reset(..), Outcome::Changed) | (Wish::Enroll(..), _) => {
+                    self.key = None;
+                }
+                _ => {}
+            }
         }
         self.world.seen.receipt = self.world.session.receipt();
+        // An enrollment in doubt has no receipt.
+        let is_enrolling = matches!(outcome, Outcome::Unknown { .. })
+            && call.is_some_and(|(at, _)| matches!(self.typed[at].wish, Wish::Enroll(..)));
+        let is_settled =
+            self.world.seen.receipt.is_none() && !is_enrolling && !self.world.vault.locked;
+        if let Some((password, key)) = self
+            .world
+            .vault
+            .record
+            .as_ref()
+            .filter(|_| is_settled)
+            .map(contents)
+        {
+            self.check(
+                self.believed == password,
+                "the app has missed a new password",
+            );
+            self.check(
+                self.key.is_none_or(|it| it == key),
+                "the app has missed a new key",
+            );
+        }
         self.check_guesses();
     }
 

@@ -150,6 +150,8 @@ pub struct Seen {
 
 pub struct World {
     pub now: Duration,
+    /// The phone's clock at the latest request. No two have the same.
+    pub date: u64,
     pub vault: Vault,
     pub link: Link,
     pub mood: Box<dyn Fn(GatewayId, Duration) -> Mood>,
@@ -225,6 +227,7 @@ impl World {
         let mut random = StdRng::seed_from_u64(seed);
         Self {
             now: Duration::ZERO,
+            date: 0,
             vault: Vault::enrolled(!seed),
             link,
             mood: Box::new(|_, _| Mood::Serving),
@@ -303,6 +306,8 @@ impl World {
 
     /// Stops at the request's end, or leaves it as it is at `until`.
     pub fn run(&mut self, request: AppRequest, until: Duration) -> Option<Outcome> {
+        self.date += 1;
+        self.session.set_date(self.date);
         self.session
             .handle(self.now, Event::Start(request), &mut self.random);
         self.go_on(until)

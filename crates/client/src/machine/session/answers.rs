@@ -65,7 +65,10 @@ impl State {
                 Answer::Wrong { guesses_left } => {
                     return self.earlier_was_wrong(share, guesses_left, turn);
                 }
-                Answer::Changed => return self.earlier_took_effect(share),
+                Answer::Changed => {
+                    self.running.as_mut()?.survey.done.push(share);
+                    return None;
+                }
                 Answer::Locked => return self.wrote(Outcome::Locked),
                 _ => {}
             }
@@ -199,17 +202,15 @@ impl State {
         } = running.attempt.as_mut()?;
         match (deed, answer) {
             // It has taken effect, but perhaps before the other write. Its key need not be the one in force.
-            (deed, Answer::Changed | Answer::Enrolled { .. }) if *is_followed => {
-                let reason = match deed {
-                    Deed::Try { .. } | Deed::Reset(_) => Obstacle::EarlierChange,
-                    _ => Obstacle::Overtaken,
-                };
+            (_, Answer::Changed | Answer::Enrolled { .. }) if *is_followed => {
                 self.ticket = None;
-                match running.operation.goal {
-                    // These have done away with their own password, so they must not be made anew.
-                    Goal::ChangePassword | Goal::Erase => Some(self.fail(reason)),
-                    _ => self.settle(Outcome::Unknown { reason }),
-                }
+                let Some(entry) = running.attempt.as_ref()?.entry() else {
+                    let reason = Obstacle::Overtaken;
+                    return self.settle(Outcome::Unknown { reason });
+                };
+                running.survey.done.push(entry.share);
+                (running.standing, running.is_stuck) = (Standing::Followed, false);
+                None
             }
             // The app may mean this as a new request, having seen that another device has undone the first.
             (_, answer @ (Answer::Changed | Answer::Enrolled { .. })) if *is_dated => {

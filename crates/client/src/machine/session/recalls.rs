@@ -2,6 +2,9 @@
 //!
 //! A change or a reset makes the old password wrong. So no proof goes to a later version of the record until the
 //! phone knows whether a change of its own has made that version.
+//!
+//! One write's fate does not say which password is in force. So a resumption recalls every write in the receipt, and
+//! so does any request that finds one to have taken effect. Only then does the app hear of them, all at once.
 
 use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Share;
@@ -26,6 +29,26 @@ pub(super) enum Standing {
     Alive,
     /// It has had none, and its version is gone.
     Dead,
+    /// It has taken effect, and another write may have come after it.
+    Followed,
+}
+
+/// What a request has heard of the receipt's writes. They stay in the receipt until the app is told.
+#[derive(Default)]
+pub(super) struct Survey {
+    pub done: Vec<Share>,
+    /// Each with the version whose password it speaks for.
+    not_yet: Vec<(Share, Version)>,
+    /// The latest write was counted as wrong, and this is its result.
+    wrong: Option<(Share, Outcome)>,
+}
+
+impl Survey {
+    fn has(&self, share: Share) -> bool {
+        self.done.contains(&share)
+            || self.not_yet.iter().any(|(it, _)| *it == share)
+            || self.wrong.as_ref().is_some_and(|(it, _)| *it == share)
+    }
 }
 
 impl Asked {
@@ -45,6 +68,10 @@ impl Asked {
 }
 
 impl Running {
+    fn recalls_all(&self) -> bool {
+        self.operation.goal == Goal::Resume || !self.survey.done.is_empty()
+    }
+
     fn share_in_doubt(&self) -> Option<(Share, Version)> {
         let attempt = self.attempt.as_ref().filter(|it| it.unsettled > 0)?;
         Some((attempt.share()?, attempt.version))
@@ -70,9 +97,10 @@ impl State {
         let own = running.share_in_doubt();
         let earlier = self.receipt.newest_first().find(|entry| {
             let is_own = own.is_some_and(|(share, _)| share == entry.share);
-            match running.operation.goal {
-                Goal::Resume => running.not_yet.iter().all(|(it, _)| *it != entry.share),
-                _ => !is_own && self.may_outdate(running, entry),
+            match running.recalls_all() {
+                _ if is_own => false,
+                true => !running.survey.has(entry.share),
+                false => self.may_outdate(running, entry),
             }
         });
         let is_unsure = earlier.is_some() || self.is_past_resuming(running);
@@ -81,7 +109,7 @@ impl State {
             Standing::New => *version < self.highest_version && is_unsure,
             Standing::TakenUp => true,
             Standing::Alive => *version < self.highest_version,
-            Standing::Dead => false,
+            Standing::Dead | Standing::Followed => false,
         });
         (own.map(|(share, _)| Purpose::Recall(share))).or(earlier.map(|entry| entry.recall()))
     }
@@ -138,11 +166,10 @@ impl State {
     /// With nothing left to recall, a request stops if its password may be wrong by now.
     pub(super) fn refuse_if_overtaken(&mut self) -> Option<Ending> {
         let (running, reason) = (self.running.as_ref()?, Obstacle::Overtaken);
-        if let Some(at) = running.not_yet.iter().map(|(_, version)| *version).min() {
-            self.resumed_at = Some(at);
-            return Some(self.fail(Obstacle::NotYet));
+        if running.recalls_all() {
+            return self.report();
         }
-        let is_over = running.standing == Standing::Dead || running.operation.goal == Goal::Resume;
+        let is_over = running.standing == Standing::Dead;
         let is_stale = self.is_past_resuming(running);
         if is_over || is_stale {
             self.undo.resumed_at = self.resumed_at.take();
@@ -181,11 +208,12 @@ impl State {
             let running = self.running.as_mut()?;
             let entry = self.receipt.newest_first().find(|it| it.share == share)?;
             // Behind a live write, a dead one may be what the app asks about. It stays, so the next try is refused.
-            let may_be_meant = !running.not_yet.is_empty() && !running.knows_latest;
-            if (may_be_meant || self.receipt.keep_if_alive(share, highest))
-                && running.operation.goal == Goal::Resume
+            let may_be_meant = running.operation.goal == Goal::Resume
+                && !running.survey.not_yet.is_empty()
+                && !running.knows_latest;
+            if (may_be_meant || self.receipt.keep_if_alive(share, highest)) && running.recalls_all()
             {
-                running.not_yet.push((share, entry.version.min(highest)));
+                (running.survey.not_yet).push((share, entry.version.min(highest)));
             }
             return None;
         }
@@ -233,43 +261,63 @@ impl State {
         None
     }
 
-    /// The result of a resumption, with the account at this version. A locked account has none.
+    /// The account is at this version. A locked one has none, and nothing more to recall.
     pub(super) fn latest_was_wrong(
         &mut self,
         guesses_left: u8,
         present: Option<Version>,
     ) -> Option<Ending> {
         let entry = self.receipt.newest_first().find(|it| it.is_latest)?;
-        let share = entry.share;
-        self.receipt.remove(share);
-        // The app now hears of it, so the same request is a new try, as after any `wrong`.
-        let settled = (self.doubted).extract_if(.., |(_, it)| it.share() == Some(share));
-        self.undo.attempts.extend(settled);
-        Some(Ending::With(Outcome::Wrong {
+        let outcome = Outcome::Wrong {
             guesses_left,
             is_outdated: present.is_some_and(|it| entry.is_resent || entry.version < it),
-        }))
+        };
+        self.running.as_mut()?.survey.wrong = Some((entry.share, outcome));
+        present.is_none().then(|| self.report())?
     }
 
-    /// A write of the receipt's has taken effect.
-    pub(super) fn earlier_took_effect(&mut self, share: Share) -> Option<Ending> {
-        let (entry, running) = (self.receipt.remove_done(share)?, self.running.as_ref()?);
-        let is_reset = entry.kind == Kind::Reset;
-        // The app now hears of it, and may mean the same request as a new one. An old `changed` would then be false.
+    /// Every write in the receipt has been recalled.
+    fn report(&mut self) -> Option<Ending> {
+        let running = self.running.as_mut()?;
+        let (survey, goal) = (std::mem::take(&mut running.survey), running.operation.goal);
+        let (standing, resumes) = (running.standing, goal == Goal::Resume);
+        let is_done = |entry: &Entry| survey.done.contains(&entry.share);
+        let latest = (self.receipt.newest_first()).find(|it| it.is_latest && is_done(it));
+        // The app now hears of a reset, and may mean the same request as a new one. An old `changed` would then be false.
         for (_, attempt) in &mut self.doubted {
-            attempt.is_followed |= is_reset && attempt.entry().is_some_and(|it| it.share == share);
+            attempt.is_followed |=
+                (attempt.entry()).is_some_and(|it| it.kind == Kind::Reset && is_done(&it));
         }
-        self.undo.resumed_at = self.resumed_at.take();
-        let (reason, resumes) = (
-            Obstacle::EarlierChange,
-            running.operation.goal == Goal::Resume,
-        );
-        match entry.kind {
-            Kind::Erasure if resumes && entry.is_latest => self.wrote(Outcome::Erased),
-            _ if resumes && entry.is_latest => self.wrote(Outcome::Changed),
-            // A later write may yet arrive, so its password is not the one to go on with.
-            _ if !running.not_yet.is_empty() => Some(self.fail(Obstacle::PartlyDone)),
-            _ if resumes || running.standing == Standing::Dead => self.refuse(reason),
+        self.news = self.receipt.take_news(&survey.done);
+        let not_yet_at = (survey.not_yet.iter())
+            .filter(|(share, _)| {
+                resumes && self.receipt.newest_first().any(|it| it.share == *share)
+            })
+            .map(|(_, version)| *version)
+            .min();
+        if let Some((share, outcome)) = survey.wrong {
+            self.receipt.remove(share);
+            self.resumed_at = not_yet_at.or(self.resumed_at);
+            // The app now hears of it, so the same request is a new try, as after any `wrong`.
+            let settled = (self.doubted).extract_if(.., |(_, it)| it.share() == Some(share));
+            self.undo.attempts.extend(settled);
+            return Some(Ending::With(outcome));
+        }
+        self.undo.resumed_at = std::mem::replace(&mut self.resumed_at, not_yet_at);
+        let reason = match not_yet_at {
+            _ if !survey.done.is_empty() => Obstacle::EarlierChange,
+            Some(_) => Obstacle::NotYet,
+            None => Obstacle::Overtaken,
+        };
+        match (latest.filter(|_| resumes).map(|it| it.kind), standing) {
+            (Some(Kind::Erasure), _) => self.wrote(Outcome::Erased),
+            (Some(_), _) => self.wrote(Outcome::Changed),
+            _ if resumes && not_yet_at.is_none() => self.refuse(reason),
+            (_, Standing::Dead) => self.refuse(reason),
+            // A change of password and an erasure have done away with their own password, and must not be made anew.
+            (_, Standing::Followed) if !matches!(goal, Goal::ChangePassword | Goal::Erase) => {
+                self.settle(Outcome::Unknown { reason })
+            }
             _ => Some(self.fail(reason)),
         }
     }
