@@ -50,7 +50,8 @@ export type Weakness = ({ kind: "empty" | "common" } | { kind: "short"; more: nu
 
 /** Why a new password would be refused, if it would. It is cheap enough to call at every keystroke. */
 export function weaknessOf(password: string, leastBits = DEFAULT_BITS): Weakness | undefined {
-  const typed = normalised(password).trim();
+  // `trim` has another idea of white space than Unicode and the Rust client.
+  const typed = normalised(password).replace(/^\p{White_Space}+|\p{White_Space}+$/gu, "");
   if (typed === "") return { kind: "empty", reason: "the new password is empty; choose one" };
   const lower = typed.toLowerCase();
   if (isCommon(lower)) {
