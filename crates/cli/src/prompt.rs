@@ -7,7 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 use hushvault_client::Password;
 use rustix::process::{Signal, getpid, kill_process};
 use rustix::termios::{
-    InputModes, LocalModes, OptionalActions, SpecialCodeIndex, Termios, tcgetattr, tcsetattr,
+    InputModes, LocalModes, OptionalActions, QueueSelector, SpecialCodeIndex, Termios, tcflush,
+    tcgetattr, tcsetattr,
 };
 use zeroize::Zeroizing;
 
@@ -75,6 +76,8 @@ impl Terminal {
     }
 
     fn restore(&self) {
+        // What is still waiting may be a password, which the shell would show, run and keep in its history.
+        let _ = tcflush(&self.device, QueueSelector::IFlush);
         let _ = tcsetattr(&self.device, OptionalActions::Now, &self.usual);
     }
 }

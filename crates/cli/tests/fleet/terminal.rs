@@ -11,6 +11,10 @@ use rustix::termios::{LocalModes, tcgetattr};
 
 use crate::rig::*;
 
+const FLAGS: OpenptFlags = OpenptFlags::RDWR
+    .union(OpenptFlags::NOCTTY)
+    .union(OpenptFlags::CLOEXEC);
+
 struct Screen {
     terminal: File,
     program: Child,
@@ -24,10 +28,9 @@ impl Screen {
 
     /// These keys are waiting when the program starts.
     fn run_after(keys: &str, rig: &Rig, command: &str) -> Self {
-        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
-        let mut terminal = File::from(openpt(flags).unwrap());
+        let mut terminal = File::from(openpt(FLAGS).unwrap());
         unlockpt(&terminal).unwrap();
-        let its_end = ioctl_tiocgptpeer(&terminal, flags).unwrap();
+        let its_end = ioctl_tiocgptpeer(&terminal, FLAGS).unwrap();
         let its_end = || its_end.try_clone().unwrap();
         // Their echo shows that they have arrived.
         terminal.write_all(keys.as_bytes()).unwrap();
@@ -58,11 +61,13 @@ impl Screen {
         self
     }
 
-    /// Nothing that was typed has been shown, and the terminal is as it was.
+    /// Nothing that was typed has been shown or is left for the shell, and the terminal is as it was.
     fn end(mut self) -> (ExitStatus, String) {
         // It ends with an error, once the program has closed its end.
         let _ = self.terminal.read_to_string(&mut self.shown);
         assert!(!self.shown.contains("plum"), "{}", self.shown);
+        let shells = ioctl_tiocgptpeer(&self.terminal, FLAGS).unwrap();
+        assert_eq!(rustix::io::ioctl_fionread(shells), Ok(0), "keys are left");
         let modes = tcgetattr(&self.terminal).unwrap().local_modes;
         assert!(modes.contains(LocalModes::ECHO | LocalModes::ICANON | LocalModes::ISIG));
         (self.program.wait().unwrap(), self.shown)
@@ -119,7 +124,11 @@ async fn a_person_enrolls_changes_and_recovers_at_the_prompt_and_only_enter_cost
 async fn keys_from_before_the_prompt_cost_no_guess() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
-    for (before, after) in [("x", format!("{}\r", password(0))), ("ls\r", String::new())] {
+    for (before, after) in [
+        ("x", format!("{}\r", password(0))),
+        ("ls\r", String::new()),
+        ("x", "one password\ranother\r".into()),
+    ] {
         let screen = Screen::run_after(before, &rig, "recover");
         let (status, shown) = screen.answer("Password: ", &after).end();
         assert!(

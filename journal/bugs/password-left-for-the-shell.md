@@ -1,0 +1,11 @@
+# Lines typed ahead of the prompt were left for the shell
+
+**How it showed.** An independent review suspected it, by reading, and a test confirmed it. If several passwords were typed or pasted ahead, the command failed at the first. The shell then got the others, to show, run and keep in its history.
+
+**Cause.** The prompt gave the terminal back with whatever it still held.
+
+**Fix.** It drops what is waiting, as `getpass` does. What is typed after the command has ended still goes to the shell.
+
+**Cost.** A command that is pasted along with the password is dropped too.
+
+**Test.** `keys_from_before_the_prompt_cost_no_guess` in `crates/cli/tests/fleet/terminal.rs`. Every test at the prompt now demands that no key is left.
