@@ -44,6 +44,8 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A new process can spend a guess that the old one would have saved](a-new-process-forgets.md) \*
 - [Kotlin reported a cancelled call as refused although it took effect](kotlin-cancel-says-refused.md)
 - [A call that was cancelled before it began got the result of the one before](cancel-revives-a-receipt.md)
+- [After a cancel in mid-call, a repeat claimed a record that was gone](cancel-in-mid-call.md)
+- [A cancelled `resume` of a damaged receipt put the call before in doubt](damaged-receipt-revives-a-call.md)
 - [After a cancel, the right password heard an old `Wrong`](cancel-revives-a-wrong.md)
 - [A repeat called a password wrong that had become right](repeat-says-an-old-wrong.md)
 - [`resume` called a password wrong that had become right](resume-says-an-old-wrong.md)
@@ -61,8 +63,10 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [Two sites could have a call denied](two-sites-deny.md)
 - [One site could have a call denied at its deadline](one-site-denies.md)
 - [A right password was wrong in the other client](unicode-versions-differ.md)
+- [The clients judged a new password differently if it began or ended with U+FEFF or U+0085](clients-trim-differently.md)
 - [The terminal altered passwords](terminal-alters-passwords.md)
 - [Keys from before the prompt became part of the password](keys-before-the-prompt.md)
+- [Lines typed ahead of the prompt were left for the shell](password-left-for-the-shell.md)
 - [A write that lost the last version ended `unknown`](unknown-at-the-last-version.md)
 - [A right password heard `denied` after a repair](stale-denied.md)
 - [A reset that lost to a repair stayed `unknown`](reset-loses-to-a-repair.md)

@@ -309,6 +309,22 @@ async fn a_write_that_is_made_again_after_a_lost_outcome_does_not_claim_a_record
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_that_was_cancelled_in_mid_call() {
+    let (mut account, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
+    let (watch, key) = (account.watch(), BackupKey::new([6; 32]));
+    let mut replacing = Box::pin(account.replace_key(Password::new(PASSWORD), &key));
+    while network.vault.lock().unwrap().version == 1 {
+        assert!(timeout(ms(1), &mut replacing).await.is_err());
+    }
+    drop(replacing);
+    assert!(watch.outcome_was_lost());
+    let rivals = record(PASSWORD, Stretching::CHEAP, KEY);
+    network.vault.lock().unwrap().write(Some(rivals));
+    let outcome = account.replace_key(Password::new(PASSWORD), &key).await;
+    assert!(is_unknown(&outcome, Obstacle::EarlierChange), "{outcome}");
+}
+
 const NEXT: &str = "pear-bush-52";
 
 /// `NEXT` was wrong, and another device has since made it right. Each time a cancel came either too late for the app to

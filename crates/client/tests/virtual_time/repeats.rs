@@ -187,6 +187,16 @@ fn a_receipt_that_is_damaged_is_invalid_and_one_that_gets_no_answer_is_unknown()
 }
 
 #[test]
+fn a_cancel_that_loses_the_verdict_on_a_damaged_receipt_leaves_the_call_before_settled() {
+    let mut world = World::usual();
+    assert_eq!(world.call(replace()).name(), "changed");
+    let receipt = "zz".into();
+    assert_eq!(world.call(AppRequest::Resume { receipt }).name(), "invalid");
+    world.session.outcome_arrived(false);
+    assert_eq!(world.session.receipt(), None);
+}
+
+#[test]
 fn a_change_that_is_made_again_after_a_restart_costs_no_guess_whenever_the_first_arrives() {
     for arrives_before in 0..6 {
         let mut world = World::usual();
