@@ -32,8 +32,9 @@ struct Waits {
     /// Oldest first.
     by_age: BTreeMap<u64, Wait>,
     crowds: BTreeMap<Option<Origin>, BTreeSet<u64>>,
-    /// Each crowd's size, whether it is strange, and its oldest. To count them anew would let each caller cost ten times as much.
-    by_size: BTreeSet<(usize, bool, Reverse<u64>)>,
+    /// Each crowd's excess over what is tolerated, whether it is strange, and its oldest. To count them anew would let
+    /// each caller cost ten times as much.
+    by_excess: BTreeSet<(usize, bool, Reverse<u64>)>,
 }
 
 /// It ends when it is dropped.
@@ -73,7 +74,7 @@ impl Waits {
     /// The oldest goes. If waits have addresses, it is the oldest of the address that has the most beyond what is
     /// tolerated. Among equals a stranger goes first, so no number of addresses turns out one who is expected.
     fn turn_one_out(&mut self) {
-        if let Some(&(.., Reverse(oldest))) = self.by_size.last() {
+        if let Some(&(.., Reverse(oldest))) = self.by_excess.last() {
             self.remove(oldest);
         }
     }
@@ -94,19 +95,19 @@ impl Waits {
 
     fn change_crowd(&mut self, from: Option<Origin>, change: impl Fn(&mut BTreeSet<u64>) -> bool) {
         let is_strange = from.is_some_and(|it| it.is_strange);
-        let size = |crowd: &BTreeSet<u64>| {
+        let key = |crowd: &BTreeSet<u64>| {
             let excess = crowd
                 .len()
                 .saturating_sub(from.map_or(0, |it| it.tolerated));
             Some((excess, is_strange, Reverse(*crowd.first()?)))
         };
         let crowd = self.crowds.entry(from).or_default();
-        if let Some(before) = size(crowd) {
-            self.by_size.remove(&before);
+        if let Some(before) = key(crowd) {
+            self.by_excess.remove(&before);
         }
         change(crowd);
-        match size(crowd) {
-            Some(after) => _ = self.by_size.insert(after),
+        match key(crowd) {
+            Some(after) => _ = self.by_excess.insert(after),
             None => _ = self.crowds.remove(&from),
         }
     }

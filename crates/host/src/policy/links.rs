@@ -142,7 +142,7 @@ impl Links {
     /// Whether this box should go on leading. Slow links will do only while no other box offers better.
     pub fn befit_a_leader(&self, at: &Situation) -> bool {
         let offers = |seat| self.peers.contains_key(&seat) && self.offers(at, seat);
-        let reach_a_majority = self.sound(at).count() + 1 >= at.charter.majority();
+        let reach_a_majority = makes_a_majority(at, self.sound(at).count());
         self.are_quick(at) || (reach_a_majority && !self.sound(at).any(offers)) || self.all_lag(at)
     }
 
@@ -150,14 +150,14 @@ impl Links {
     fn all_lag(&self, at: &Situation) -> bool {
         let answers = |it: &&Peer| self.clock - it.echoed <= SOUND_LINK_TICKS.into();
         let mut peers = self.peers.values().filter(answers);
-        let is_majority = |others| others + 1 >= at.charter.majority();
-        is_majority(peers.clone().count()) && !peers.any(|it| is_majority(it.reaches.len()))
+        makes_a_majority(at, peers.clone().count())
+            && !peers.any(|it| makes_a_majority(at, it.reaches.len()))
     }
 
     /// Late links do where all are late. A box that has yet to report is taken to reach all that this one does.
     pub fn reached_by(&self, at: &Situation, seat: Seat) -> BTreeSet<Seat> {
         let own = self.sound(at).chain([at.me.seat()]);
-        let all_are_late = self.sound(at).count() + 1 < at.charter.majority() && self.all_lag(at);
+        let all_are_late = !makes_a_majority(at, self.sound(at).count()) && self.all_lag(at);
         match self.peers.get(&seat).filter(|it| it.heard.is_some()) {
             _ if all_are_late => at.linked.iter().copied().chain([at.me.seat()]).collect(),
             Some(peer) => peer.reaches.clone(),
@@ -173,7 +173,7 @@ impl Links {
     /// To a majority.
     pub fn are_quick(&self, at: &Situation) -> bool {
         let quick = self.sound(at).filter(|seat| !self.is_slow(at, *seat));
-        quick.count() + 1 >= at.charter.majority()
+        makes_a_majority(at, quick.count())
     }
 
     /// Whether so many links stay too slow to be sound that the rest are no majority. Such a box still hears its
@@ -199,7 +199,7 @@ impl Links {
     /// Whether all that is wrong with them is stalls that may be over. Those are not worth an election.
     pub fn may_have_recovered(&self, at: &Situation) -> bool {
         let quick = (self.sound(at)).filter(|seat| !self.has_slow_trips(at, *seat));
-        quick.count() + 1 >= at.charter.majority() && self.clock > self.last_stall + 1
+        makes_a_majority(at, quick.count()) && self.clock > self.last_stall + 1
     }
 
     /// Whether that box would take a log, and is quick enough to win and keep it.
@@ -226,4 +226,9 @@ impl Links {
         let is_proven = |it: &Peer| self.clock - it.proven <= SOUND_LINK_TICKS.into();
         at.linked.contains(&seat) && self.peers.get(&seat).is_none_or(is_proven)
     }
+}
+
+/// A box, and the `peers` that it has links to.
+fn makes_a_majority(at: &Situation, peers: usize) -> bool {
+    peers + 1 >= at.charter.majority()
 }
