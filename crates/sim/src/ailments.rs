@@ -134,6 +134,7 @@ impl World {
 
 #[cfg(test)]
 pub mod tests {
+    use hushvault_kernel::Stall;
     use hushvault_kernel::amendment::Provision;
     use hushvault_ops::ceremony::Custodian;
     use rayon::prelude::*;
@@ -252,6 +253,19 @@ pub mod tests {
         world.machines[2].sync_time = seconds(1);
         world.keep_busy(&[0, 1, 2, 3, 4], seconds(5)).unwrap();
         assert!(!leads(&world));
+    }
+
+    /// Its journal still syncs, so only its host's word shows that it could not answer for its records.
+    #[test]
+    fn a_leader_hands_its_log_over_while_its_store_hangs() {
+        let mut world = calm(0, 5);
+        let leads = |world: &World| leaders(world)[2].0 == Some(2);
+        assert_eq!(world.run_until(seconds(5), leads), Ok(true));
+        world.process(2).store_stalls = true;
+        world.hand(2, Event::Stalled(Some(Stall::Hung)));
+        world.run_for(seconds(2)).unwrap();
+        assert!(leaders(&world)[2].0.is_some_and(|heir| heir != 2));
+        assert_eq!(world.run_until(seconds(10), leads), Ok(false));
     }
 
     /// Each round trip takes 580 ms, so calls get a client's usual deadline.
