@@ -113,6 +113,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [One dead name server, and no link is ever made again](slow-names-never-link.md)
 - [Three failed routes stopped the whole vault](partial-partition.md)
 - [One failed route kept a restarted box from its seat](snapshot-awaits-a-distant-leader.md)
+- [A box with links to a minority never caught up, and could keep the vault closed](few-links-never-give-up.md)
 - [A follower answered through a dead relay for ever](snapshot-ack-lost.md)
 - [Slow syncs caused endless elections](slow-disks.md)
 - [With slow syncs, new records queued for ever and right passwords were refused](slow-syncs-queue-records.md)

@@ -12,7 +12,7 @@ uncommitted tail replaces may be on no disk until that tail commits.
 
 | a box that lacks a record in force | once it has been denied by |
 |---|---|
-| acknowledges a snapshot | its leader, unless that is [behind a detour](snapshot-awaits-a-distant-leader.md), and a majority with itself |
+| acknowledges a snapshot | its leader, unless that is [behind a detour](snapshot-awaits-a-distant-leader.md), and a majority with itself, or [all that it reaches](few-links-never-give-up.md) |
 | asks for its seat | a majority without itself, asked after it caught up |
 | is `whole`, and passes `/ready` | every other box, asked after it caught up |
 

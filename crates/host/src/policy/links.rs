@@ -165,6 +165,13 @@ impl Links {
         }
     }
 
+    /// Whether this box could hear from no more than these, and is not cut off: one has sound links to a majority.
+    pub fn are_all_within_reach(&self, at: &Situation, seats: &BTreeSet<Seat>) -> bool {
+        let is_hub = |it: &Peer| makes_a_majority(at, it.reaches.len());
+        self.sound(at).all(|seat| seats.contains(&seat))
+            && (self.sound(at)).any(|seat| self.peers.get(&seat).is_some_and(is_hub))
+    }
+
     /// Whether that box would lead, as far as this one can tell.
     pub fn offers(&self, at: &Situation, seat: Seat) -> bool {
         self.is_sound(at, seat) && self.peers.get(&seat).is_none_or(|it| !it.declines_logs)

@@ -529,6 +529,58 @@ fn a_box_gets_its_seat_though_its_snapshot_names_erased_records_and_a_route_is_d
     }
 }
 
+/// Box 0 keeps one link, to `hub`. The other routes fall silent, or close.
+fn leave_box_0_one_link(world: &mut World, hub: usize, links_close: bool) {
+    let mut ways = world.ways_around(&[0]);
+    ways.retain(|&(from, to)| from != hub && to != hub);
+    world.network.cut(&ways);
+    if links_close {
+        world.relink();
+    }
+}
+
+/// It can ask no majority about those records.
+#[test]
+fn a_box_with_one_link_gets_its_seat_though_its_snapshot_names_erased_records() {
+    for links_close in [false, true] {
+        in_calm_fleets(2048, |world| {
+            let accounts = world.enroll_some()?;
+            world.kill(0);
+            world.empty_disk(0);
+            world.start(0)?;
+            world.process(0).store_stalls = true;
+            world.run_for(seconds(1))?;
+            leave_box_0_one_link(world, 1, links_close);
+            world.run_for(seconds(8))?;
+            lock(world, &accounts, 1)?;
+            world.process(0).store_stalls = false;
+            world.demand("it has no seat", World::all_ready)
+        });
+    }
+}
+
+/// The copies stand on records that their own entries have erased.
+#[test]
+fn three_boxes_in_a_chain_reopen_though_their_copies_name_erased_records() {
+    for block_facts in [1, 2048] {
+        in_calm_fleets(block_facts, |world| {
+            let accounts = world.enroll_some()?;
+            (0..5).try_for_each(|index| world.restart(index))?;
+            let (locked, kept) = accounts.split_at(4);
+            lock(world, locked, 1)?;
+            world.run_for(seconds(1))?;
+            world.cut_all_power();
+            (3..5).for_each(|index| world.machines[index].retired = true);
+            leave_box_0_one_link(world, 1, true);
+            world.start_and_order()?;
+            let is_open = |world: &World| (0..3).all(|index| says(world, index).ready);
+            world.demand("the vault stays closed", is_open)?;
+            let tries = kept.iter().map(|it| (*it, Op::Try(Guess::Right), 0));
+            world.call_each(tries.collect(), true)
+        });
+    }
+}
+
 /// Three boxes commit what two miss, and only the log's leader stores it. If `is_damaged`, its ledger file is then
 /// cut short. The other two restart with their disks as they are, and the two that lag come back.
 fn leave_a_block_to_the_leader(world: &mut World, is_damaged: bool) -> Checked<Vec<usize>> {

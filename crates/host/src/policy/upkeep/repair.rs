@@ -184,7 +184,9 @@ impl Repair {
             self.helper.take_if(|_| batch.round == 1);
             // Silence proves nothing: a box that is cut off keeps asking.
             let awaited = leader.filter(|_| batch.reason.holds_up_blocks());
-            let heard = replies + 1 >= cx.charter.majority()
+            // But one that has its leaders through a few neighbours can ask no majority, and a log may need its vote.
+            let heard = (replies + 1 >= cx.charter.majority()
+                || cx.shared.links.are_all_within_reach(cx, &batch.replies))
                 && awaited
                     .is_none_or(|it| batch.replies.contains(&it) || (is_distant && replies > 0));
             batch.round = match batch.reason {
