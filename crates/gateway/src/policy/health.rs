@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use hushvault_link::{self as link, MAX_UNDER_WAY, Room, State, ToBox};
+use hushvault_protocol::wire::{Hint, Reply};
 
 use super::tuning::*;
 
@@ -10,7 +11,9 @@ pub struct Health {
     /// Frames that are still to be written.
     pub unsent: Vec<u8>,
     pub state: Option<State>,
-    pub under_way: usize,
+    under_way: usize,
+    /// Since when it has had calls under way, and done nothing with them but give some up.
+    owes_since: Option<Instant>,
     pub silent: bool,
     heard: Instant,
     /// Pings are numbered, and only one is out at a time.
@@ -32,6 +35,7 @@ impl Health {
             unsent: link::GREETING.to_vec(),
             state: None,
             under_way: 0,
+            owes_since: None,
             silent: false,
             heard: now,
             pings: 0,
@@ -68,12 +72,22 @@ impl Health {
     pub fn send(&mut self, call: &ToBox, now: Instant) {
         link::write(call, &mut self.unsent);
         self.under_way += 1;
+        self.owes_since.get_or_insert(now);
         self.load = (self.load(now) + 1.0, now);
     }
 
     pub fn hear(&mut self, now: Instant) {
         self.heard = now;
         self.silent = false;
+    }
+
+    pub fn hear_reply(&mut self, reply: &Reply, now: Instant) {
+        self.under_way = self.under_way.saturating_sub(1);
+        if self.under_way == 0 {
+            self.owes_since = None;
+        } else if *reply != Reply::Hint(Hint::GaveUp) {
+            self.owes_since = Some(now);
+        }
     }
 
     pub fn hear_state(&mut self, ping: Option<u64>, state: State, now: Instant) {
@@ -132,6 +146,7 @@ impl Health {
             + 2 * self.queue.max(overdue).saturating_sub(PING_NOISE)
             + PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32
             + PRICE_OF_FULL * u32::from(self.room() != Some(Room::Everyone))
+            + PRICE_OF_OWING * u32::from(self.owes_since.is_some_and(|since| now - since > OWING))
     }
 
     fn load(&self, now: Instant) -> f64 {

@@ -35,7 +35,7 @@ impl<W: WayBack> Policy<W> {
                 reply,
                 blame,
             } => {
-                health.under_way = health.under_way.saturating_sub(1);
+                health.hear_reply(&reply, now);
                 self.hear_reply(seat, number, reply, blame, now);
             }
             ToGateway::State { ping, state } => {

@@ -58,6 +58,9 @@ pub const LOAD_WINDOW: Duration = ms(16);
 pub const PRICE_OF_EXCESS: Duration = Duration::from_micros(400);
 /// For a box that is full or leaving. It is more than the way to another site.
 pub const PRICE_OF_FULL: Duration = ms(100);
+/// For a box that answers pings, but has owed replies for this long and served no call. It is more than the way to any site.
+pub const PRICE_OF_OWING: Duration = ms(500);
+pub const OWING: Duration = ms(1000);
 /// This many calls in a row go to one box, so that they share a write.
 pub const RUN: u8 = 8;
 

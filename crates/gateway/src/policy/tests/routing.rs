@@ -88,6 +88,20 @@ fn a_slow_call_on_a_box_that_answers_pings_is_left_there_until_we_give_up() {
 }
 
 #[test]
+fn a_box_that_answers_pings_and_no_calls_is_passed_over_until_it_replies() {
+    let (mut world, mut phones) = (World::new(), 0..);
+    world.boxes[8].work_ms = 20_000;
+    world.load(&mut phones, 1, 1100);
+    let swallowed = world.calls(8..9);
+    world.load(&mut phones, 1, 15_000);
+    assert_eq!(world.calls(8..9), swallowed);
+    world.boxes[8].work_ms = 90;
+    world.wait(6000);
+    world.ask(finish(100_000));
+    assert_eq!(world.calls(8..9), swallowed + 1);
+}
+
+#[test]
 fn a_box_that_is_leaving_or_has_no_majority_gets_no_new_calls() {
     let mut world = World::new();
     world.set_room(8..9, Room::Leaving);
