@@ -38,4 +38,4 @@ On that machine a 125th of `flood.toml` ran on five boxes, before and after at o
 At a fiftieth, on 15 boxes that the machine starved, the audit found 589 violations before and 267 after. The generator fell seconds behind in both, and 18,216 of its calls failed before and 21,981 after.
 
 **Review.** An independent tester found that the fix had brought a bug. Strangers at 250 addresses claimed the newest passes, and so starved 45 gateways that shared an address and had no standing yet: 546 and 644 of 1,000 right passwords got no key, where none had failed before.
-A box now believes only a proven link about its passes: `only_a_proven_link_is_believed_about_its_passes`. A liar who has valid tokens can earn that, and was not tried.
+A box now believes only a proven link about its passes: `only_a_proven_link_is_believed_about_its_passes`. A liar who has valid tokens [can earn that](a-proven-link-lies.md).

@@ -352,6 +352,27 @@ mod tests {
         assert_eq!(offer(&mut serving(), rates)[1], 900);
     }
 
+    /// Each of its links is proven, and so believed. See `journal/bugs/a-proven-link-lies.md`.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn false_gateways_that_lie_about_old_passes_do_not_starve_a_true_one() {
+        let served = |addresses: usize, date, calls| {
+            let rates: [_; 101] = std::array::from_fn(|at| match at {
+                0 => (Opening, sender(0, 1001, 1), 600),
+                _ => (
+                    Opening,
+                    sender(1 + (at % addresses) as u8, date, calls),
+                    300,
+                ),
+            });
+            offer_from(&mut serving(), rates)[0]
+        };
+        assert_eq!(served(100, 1000, 1), 600);
+        assert!(served(1, u64::MAX, 0) >= 2000 / 3 / 2);
+        let people = served(100, u64::MAX, 0);
+        assert_eq!(people, 600, "known issue: it has one sender's turns");
+    }
+
     /// Many tokens that are as new as an owner's, and have each had as many calls. See `journal/bugs/fresh-token-flood.md`.
     #[test]
     #[should_panic(expected = "known issue")]
