@@ -144,6 +144,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [Leaders on lossy links, or that stuttered, kept their logs](unsteady-leaders.md)
 - [A box whose log blocked swallowed every call](blocked-log-swallows-calls.md)
 - [Gateways kept choosing a box that answered pings and no calls](mute-box-keeps-its-calls.md)
+- [A leader that could commit nothing took calls, and said that it was ready](stuck-leader-takes-calls.md)
 
 ## Right passwords that were refused
 

@@ -197,9 +197,8 @@ impl Admin {
 
     async fn ready(&self) -> Result<Page, Problem> {
         let page = readiness(&self.status().await?)?;
-        let lags = self.vault()?.with(|_, it| it.host().lags(it.situation()));
-        if lags.await.ok_or_else(|| self.not_running())? {
-            let why = "its links to most boxes are too slow to serve anyone";
+        let hindrance = (self.vault()?).with(|_, it| it.host().hindrance(it.situation()));
+        if let Some(why) = hindrance.await.ok_or_else(|| self.not_running())? {
             return Err(Problem(UNAVAILABLE, why.into()));
         }
         Ok(page)

@@ -123,7 +123,7 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
         let (at, policy) = (self.vault.situation(), self.vault.host().borrow());
         let boxes = at.linked.len() + 1;
         Pressure {
-            serving: self.vault.takes_requests() && !policy.lags(at),
+            serving: self.vault.takes_requests() && policy.hindrance(at).is_none(),
             backlog: (self.vault.late_attempts() * boxes) as f32 / FLEET_BACKLOG_ATTEMPTS as f32,
         }
     }

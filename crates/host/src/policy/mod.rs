@@ -84,9 +84,15 @@ impl Policy {
         });
     }
 
-    /// Its links are so slow that it could finish no call.
-    pub fn lags(&self, at: &Situation) -> bool {
-        self.shared.links.lag(at)
+    /// Why it could finish no call, although it may be in touch with a majority.
+    pub fn hindrance(&self, at: &Situation) -> Option<&'static str> {
+        if self.shared.links.lag(at) {
+            Some("its links to most boxes are too slow to serve anyone")
+        } else if self.logs.iter().any(|log| log.upkeep.is_stuck(at)) {
+            Some("a log commits nothing; boxes that it needs may still be catching up")
+        } else {
+            None
+        }
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {

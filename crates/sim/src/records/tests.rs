@@ -581,6 +581,34 @@ fn three_boxes_in_a_chain_reopen_though_their_copies_name_erased_records() {
     }
 }
 
+/// The two that it needs for a commit answer its heartbeats while they rebuild.
+#[test]
+fn a_leader_that_cannot_commit_refuses_calls_until_it_can() {
+    in_calm_fleets(1, |world| {
+        world.plan.tuning.memory_log_bytes = 100;
+        world.plan.tuning.segment_bytes = 300;
+        (0..5).try_for_each(|index| world.restart(index))?;
+        let ways = world.ways_around(&[1, 2]);
+        world.network.cut(&ways);
+        world.run_for(seconds(5))?;
+        let calls = |op| Vec::from_iter(ACCOUNTS.map(|it| (it, op, 0)));
+        world.call_each(calls(Op::Enroll), true)?;
+        world.call_each(calls(Op::Try(Guess::Wrong)), true)?;
+        world.run_for(seconds(1))?;
+        (1..3).for_each(|index| world.process(index).store_stalls = true);
+        (3..5).for_each(|index| world.kill(index));
+        world.heal(&ways);
+        world.run_for(seconds(10))?;
+        assert!(says(world, 0).ready, "it does not lead");
+        assert!(!world.process(0).engine.pressure().serving);
+        // So `fleet restart` does not count on them.
+        assert!((1..3).all(|index| !says(world, index).whole));
+        (1..3).for_each(|index| world.process(index).store_stalls = false);
+        world.run_for(seconds(10))?;
+        world.call_each(calls(Op::Try(Guess::Right)), true)
+    });
+}
+
 /// Three boxes commit what two miss, and only the log's leader stores it. If `is_damaged`, its ledger file is then
 /// cut short. The other two restart with their disks as they are, and the two that lag come back.
 fn leave_a_block_to_the_leader(world: &mut World, is_damaged: bool) -> Checked<Vec<usize>> {

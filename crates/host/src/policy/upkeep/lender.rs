@@ -30,14 +30,17 @@ impl Lender {
     /// A log that cannot commit has no clients to make room for, and may be waiting for the very boxes that borrow.
     pub fn tick(&mut self, cx: &Situation, files: &Files) {
         let through = files.awaits_a_commit().then(|| files.ledger().through());
-        match self.waits_at {
-            Some((at, since)) if Some(at) == through => {
-                if !cx.within(STANDSTILL_TICKS, since) {
-                    self.throttle = Throttle::default();
-                }
-            }
-            _ => self.waits_at = through.map(|at| (at, cx.now)),
+        if self.waits_at.map(|(at, _)| at) != through {
+            self.waits_at = through.map(|at| (at, cx.now));
         }
+        if self.has_waited(cx, STANDSTILL_TICKS) {
+            self.throttle = Throttle::default();
+        }
+    }
+
+    /// Whether the log has had entries to commit for longer than this, and has committed none.
+    pub fn has_waited(&self, cx: &Situation, ticks: u32) -> bool {
+        (self.waits_at).is_some_and(|(_, since)| !cx.within(ticks, since))
     }
 
     pub fn receive(&self, cx: &mut Context, mut files: Files, asker: Seat, request: LogMessage) {
