@@ -57,6 +57,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A cancel spent the one warning that the password may have changed](cancel-spends-the-warning.md)
 - [A cancel that lost one result forgot the other doubts](cancel-forgets-the-doubts.md)
 - [`--after` passed one run's receipt on as the next one's](after-passes-a-receipt-on.md)
+- [`--after` without credentials printed no receipt](after-denied-drops-the-receipt.md)
 - [TypeScript was late to say why it waited](typescript-tells-late.md)
 - [One account's cancel had the others' calls refused](cancel-closes-the-worker.md)
 - [In Node, a call that had ended closed the worker under another](gc-closes-the-worker.md)

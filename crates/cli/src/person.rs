@@ -300,7 +300,7 @@ impl Args {
         receipt: &Option<String>,
         call: impl AsyncFnOnce(&mut Account) -> Result<Outcome>,
     ) -> Result<Ended> {
-        self.call(async |account| {
+        let mut ended = self.call(async |account| {
             if let Some(receipt) = receipt {
                 let outcome = account.resume(receipt).await;
                 // Nothing shows that this run has the same passwords and key as that one.
@@ -313,7 +313,14 @@ impl Args {
                 }
             }
             call(account).await
-        })
+        })?;
+        // Without credentials nothing was asked, so that run is no more settled than it was.
+        if let (Some(receipt), Outcome::Denied { .. }, None) =
+            (receipt, &ended.outcome, &ended.receipt)
+        {
+            ended.receipt = self.client()?.intend_another_write(&self.account, receipt);
+        }
+        Ok(ended)
     }
 
     fn tell_obstacles(&self, account: &mut Account) {

@@ -209,14 +209,19 @@ async fn the_receipt_of_a_run_that_sent_no_change_does_not_give_the_result_of_th
         "--after",
         lost["receipt"].as_str().unwrap(),
     ];
-    let unsent = deaf.expect(&other, "", "unknown", 15);
-    let again = [
-        "change-password",
-        "--after",
-        unsent["receipt"].as_str().unwrap(),
-    ];
-    let found = Phone::of(&rig, 0).expect(&again, "", "unknown", 15);
-    assert!(found["reason"].as_str().unwrap().contains("earlier change"));
+    let signed_out = Phone {
+        token: String::new(),
+        ..Phone::of(&rig, 0)
+    };
+    for (phone, result, code) in [(deaf, "unknown", 15), (signed_out, "denied", 16)] {
+        let unsent = phone.expect(&other, "", result, code);
+        let receipt = unsent["receipt"]
+            .as_str()
+            .expect("the erasure is not settled");
+        let again = ["change-password", "--after", receipt];
+        let found = Phone::of(&rig, 0).expect(&again, "", "unknown", 15);
+        assert!(found["reason"].as_str().unwrap().contains("earlier change"));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -11,10 +11,11 @@ mod wires;
 
 use std::sync::{Arc, PoisonError, RwLock};
 
+use hushvault_protocol::exchange::Binding;
 use tokio::sync::Semaphore;
 
-use crate::machine::{Fleet, Session};
-use crate::{BadAccount, BadFleet, Credentials, FleetFile, Options};
+use crate::machine::{Fleet, Receipt, Session};
+use crate::{AccountId, BadAccount, BadFleet, Credentials, FleetFile, Options};
 use http::Http;
 use transport::{System, Transport};
 use wires::Wires;
@@ -99,6 +100,17 @@ impl Client {
             .read()
             .unwrap_or_else(PoisonError::into_inner)
             .clone()
+    }
+
+    /// As [`Account::intend_another_write`], for whoever has no credentials. Gives nothing for a damaged receipt.
+    pub fn intend_another_write(&self, account: &AccountId, receipt: &str) -> Option<String> {
+        let binding = Binding {
+            fleet: self.edition().fleet.id(),
+            account: account.clone(),
+        };
+        let mut receipt = Receipt::parse(receipt, &binding)?;
+        receipt.unmark();
+        receipt.text(&binding)
     }
 
     /// Sends nothing. Credentials for another account or fleet are an error.

@@ -34,6 +34,8 @@ use crate::{Obstacle, Outcome};
 
 pub use fleet::{BadFleet, Fleet, GatewayId};
 pub use operation::{AppRequest, Stretch, StretchResult};
+#[cfg(feature = "driver")]
+pub(crate) use receipt::Receipt;
 pub use session::{BadAccount, Session};
 
 /// Names one connection to a gateway. No name is used twice.
