@@ -199,6 +199,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [`submit` gave wrong advice on a reopening](submit-misleads.md)
 - [An install that was cut short, or repeated for a new chip, left no working box](install-cannot-be-finished.md)
 - [A power cut could spoil an install for good](power-cut-spoils-an-install.md)
+- [The tools did not sync the files that they wrote](tools-do-not-sync.md)
 - [The gateways' procedures undid each other](gateway-procedures-undo-each-other.md)
 - [An upgrade could install the old program, and report success](upgrade-installs-the-old-program.md)
 - [The pepper's drill could not sign in](drill-has-no-login.md)

@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use hushvault_chip::files::sync_folder;
 use rustix::fs::OFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -32,8 +33,8 @@ pub fn parse<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T> {
     })
 }
 
-/// Replaces the file in one step, so that a script never reads half of it. It writes through no link: the draft is a
-/// new file with a random name, and renaming replaces a link itself.
+/// Replaces the file in one step, so that neither a script nor a power cut finds half of it. It writes through no link:
+/// the draft is a new file with a random name, and renaming replaces a link itself.
 pub fn publish(path: &Path, value: &impl Serialize) -> Result<()> {
     let write = || -> Result<()> {
         let path = std::path::absolute(path)?;
@@ -41,8 +42,9 @@ pub fn publish(path: &Path, value: &impl Serialize) -> Result<()> {
             .permissions(Permissions::from_mode(0o666))
             .tempfile_in(path.parent().context("it is no file")?)?;
         draft.write_all(text(value)?.as_bytes())?;
-        draft.persist(path).map_err(|failure| failure.error)?;
-        Ok(())
+        draft.as_file().sync_all()?;
+        draft.persist(&path).map_err(|failure| failure.error)?;
+        Ok(sync_folder(&path)?)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -111,11 +113,6 @@ pub fn create_secret(path: &Path, value: &impl Serialize) -> Result<()> {
 }
 
 pub fn create_private(path: &Path, bytes: &[u8]) -> Result<()> {
-    let file = OpenOptions::new()
-        .write(true)
-        .create_new(true)
-        .mode(0o600)
-        .open(path);
-    file.and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all()))
+    hushvault_chip::files::create_private(path, bytes)
         .with_context(|| format!("cannot create {}", path.display()))
 }

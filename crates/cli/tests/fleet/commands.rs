@@ -283,3 +283,41 @@ fn the_help_groups_the_commands_and_there_are_completions_and_man_pages() {
     succeed(hushvault(["man"]).arg(folder.path()), "");
     assert!(folder.path().join("hushvault-order-sign.1").exists());
 }
+
+/// Names on standard error each file that the program syncs.
+const SYNCS: &str = r#"
+    #include <stdio.h>
+    #include <unistd.h>
+    int fsync(int fd) {
+        char link[32], name[4096] = {0};
+        snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+        return readlink(link, name, sizeof name - 1) < 0 || fprintf(stderr, "synced %s\n", name) < 0;
+    }
+"#;
+
+#[test]
+fn a_key_and_a_paper_are_synced_and_then_their_folder() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = dir.path().canonicalize().unwrap();
+    let mut cc = std::process::Command::new("cc");
+    cc.args(["-shared", "-fPIC", "-xc", "-", "-o", "syncs.so"]);
+    stdout_of(run(cc.current_dir(&folder), SYNCS));
+    let make = |line: &str| {
+        let mut command = hushvault(["make"].into_iter().chain(line.split(' ')));
+        command.env("LD_PRELOAD", folder.join("syncs.so"));
+        let output = run(command.current_dir(&folder), "");
+        let said = String::from_utf8_lossy(&output.stderr);
+        let synced = Vec::from_iter(said.lines().filter_map(|it| it.strip_prefix("synced ")));
+        let [file, then] = synced[..] else {
+            panic!("{line}: {said}");
+        };
+        assert!(folder == PathBuf::from(file).parent().unwrap() && folder.as_os_str() == then);
+        stdout_of(output)
+    };
+    let (custodian, issuer) = (make("custodian ana.key"), make("issuer issuer.key"));
+    make("factory factory.key");
+    let chip = make("chip --factory factory.key a.chip");
+    make(&format!(
+        "charter charter.json --despite-warnings --no-pepper --site {chip} --custodians {custodian} --threshold 1 --issuers {issuer}"
+    ));
+}
