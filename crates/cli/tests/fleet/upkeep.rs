@@ -17,6 +17,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::by_hand::{Link, opening};
+use crate::custodians::{FOUNDERS, order, say};
 use crate::operator::up;
 use crate::rig::*;
 
@@ -99,6 +100,32 @@ async fn status_calls_the_vault_closed_after_a_power_cut_but_not_for_a_broken_ne
     assert!(table().contains("hushvault reopen --dir"), "{}", table());
     stdout_of(rig.run_reopen());
     assert_eq!(standing(&rig)["closed"], false);
+}
+
+#[tokio::test]
+async fn status_counts_no_vote_for_a_chip_that_never_heard_of_its_retirement() {
+    let rig = Rig::on_files().await;
+    let table = || String::from_utf8_lossy(&fleet(&rig, &["status"]).stdout).into_owned();
+    rig.all_seated().await;
+    rig.boxes()[4].pause();
+    eventually("the rest serve", async || standing(&rig)["ready"] == 4).await;
+    let chip = say(&rig, "make chip --factory factory.key new-chip");
+    let seating = format!("new-chip --seat 4 --chip {chip}");
+    stdout_of(order(&rig, &seating, &FOUNDERS));
+    rig.cut(4).unwrap();
+    rig.boxes()[4].resume();
+    eventually("it is called retired", async || {
+        table().matches("its chip is retired").count() == 1
+    })
+    .await;
+    assert_eq!(standing(&rig)["boxes"][4]["has_vote"], false);
+
+    rig.boxes()[..2].iter().for_each(LocalBox::kill);
+    (rig.boxes()[..2].iter()).for_each(|one| one.restart().unwrap());
+    eventually("the vault is called closed", async || {
+        table().contains("the vault is closed")
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use hushvault_kernel::{LOGS, LogStatus, Seat, Status};
 use serde::Serialize;
 
 use crate::admin::{Admin, AdminError, Admins};
-use crate::ceremony::era_to_follow;
+use crate::ceremony::{era_to_follow, latest_in_force};
 
 /// Someone who reaches every box's admin port.
 pub struct Operator {
@@ -43,7 +43,7 @@ pub struct BoxStanding {
     pub site: u8,
     pub admin: String,
     pub ready: bool,
-    /// It has signed that it has a vote in some log, and has not halted.
+    /// It has signed that it has a vote in some log, and has neither halted nor been retired.
     pub has_vote: bool,
     /// Another box answers at this address.
     pub misplaced: bool,
@@ -111,13 +111,19 @@ impl Operator {
         let asked = self.admins.ports.iter().map(|admin| self.ask(admin));
         let (answers, started): (Vec<_>, Vec<_>) = join_all(asked).await.into_iter().unzip();
         let answers = Vec::from_iter(answers.into_iter().enumerate().map(in_its_seat));
-        let (statuses, majority) = (|| answers.iter().flatten(), answers.len() / 2 + 1);
+        let majority = answers.len() / 2 + 1;
+        // A chip that was out of reach never hears that it is retired, and goes on signing that it has its vote.
+        let heard = Vec::from_iter(answers.iter().flatten().cloned());
+        let latest = latest_in_force(&heard);
+        let is_retired =
+            |it: &Status| latest.is_some_and(|latest| latest.is_retired(it.incarnation.tenure()));
+        let statuses = || heard.iter().filter(|it| !is_retired(it));
         // The era of most boxes, since a few may have been left in any.
         let company = |one: &Status| statuses().filter(|other| other.era == one.era).count();
         let era = statuses()
             .max_by_key(|one| (company(one), one.ready, one.era))
             .map_or(0, |one| one.era);
-        let eras = era..=era_to_follow(majority, statuses());
+        let eras = era..=era_to_follow(majority, &heard);
         let serves = statuses().filter(|it| it.ready && it.era == era).count() >= majority;
         let ends =
             std::array::from_fn(|log| statuses().map(|status| status.logs[log].committed).max());
@@ -132,6 +138,14 @@ impl Operator {
                 ..BoxStanding::default()
             };
             boxes.push(match answer {
+                Ok(status) if is_retired(status) => BoxStanding {
+                    state:
+                        "its chip is retired; start the seat's new one, or give that box's address"
+                            .into(),
+                    incarnation: Some(status.incarnation.to_string()),
+                    release: Some(status.release.clone()),
+                    ..place
+                },
                 Ok(status) => place.with(status, &eras, serves, ends),
                 Err(why) => BoxStanding {
                     state: why.to_string(),
@@ -148,8 +162,8 @@ impl Operator {
         // and an operator who took that for a closed vault would ask for an order that it does not need.
         let voteless = |log: usize| {
             let is_out = |it: &LogStatus| !it.seated && it.leader.is_none();
-            statuses()
-                .filter(|status| status.halted.is_some() || is_out(&status.logs[log]))
+            (heard.iter())
+                .filter(|it| it.halted.is_some() || is_retired(it) || is_out(&it.logs[log]))
                 .count()
         };
         Standing {
