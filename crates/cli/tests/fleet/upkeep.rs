@@ -17,7 +17,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::by_hand::{Link, opening};
-use crate::custodians::{FOUNDERS, order, say};
+use crate::custodians::{FOUNDERS, assert_says, order, power_cut, say};
 use crate::operator::up;
 use crate::rig::*;
 
@@ -385,6 +385,56 @@ async fn a_vault_that_lacks_a_record_serves_but_no_command_is_run_on_the_box_tha
     assert_fails(&fleet(&rig, &arguments), "systemctl start");
     last.restart().unwrap();
     rig.all_seated().await;
+}
+
+#[tokio::test]
+async fn a_ledger_block_that_is_on_no_box_is_shown_and_no_command_is_run_unasked() {
+    let rig = Rig::on_files().await;
+    rig.people().enroll(0..40);
+    // An amendment closes a block in every log.
+    stdout_of(order(&rig, "top-up --guesses 5", &FOUNDERS));
+    for one in rig.boxes() {
+        let written = |log| one.disk().join(format!("ledger-{log}")).exists();
+        eventually("the blocks are written", async || (0..5).all(written)).await;
+        let path = rig.folder().config(one.number);
+        let usual = fs::read_to_string(&path).unwrap();
+        fs::write(&path, format!("unsaved_bytes = 1\n{usual}")).unwrap();
+    }
+    power_cut(&rig).await;
+    stdout_of(rig.run_reopen());
+    for one in rig.boxes() {
+        eventually("it has saved", async || one.disk().join("tables").exists()).await;
+        let path = rig.folder().config(one.number);
+        let eager = fs::read_to_string(&path).unwrap();
+        fs::write(&path, eager.split_once('\n').unwrap().1).unwrap();
+    }
+    rig.boxes().iter().for_each(LocalBox::kill);
+    let sound = rig.boxes()[0].image().unwrap();
+    for one in rig.boxes() {
+        let path = one.disk().join("ledger-0");
+        let mut ledger = fs::read(&path).unwrap();
+        ledger[100] ^= 1;
+        fs::write(path, ledger).unwrap();
+        (crate::disks::files(one).iter())
+            .filter(|file| file.to_string_lossy().contains("/spare-"))
+            .for_each(|spare| fs::remove_file(spare).unwrap());
+        one.restart().unwrap();
+    }
+    stdout_of(rig.run_reopen());
+    eventually("all are ready", async || standing(&rig)["ready"] == 5).await;
+
+    let table = stdout_of(fleet(&rig, &["status"]));
+    assert_says(&table, "ready, but a block of its ledger is on no box");
+    let arguments = ["restart", "--only=1", "--patience=1", "--command=false"];
+    assert_fails(&fleet(&rig, &arguments), "not safe to restart box 1");
+    let insisting = [&arguments[..], &["--despite-warnings"]].concat();
+    let insisted = once_safe(|| fleet(&rig, &insisting)).await;
+    assert_fails(&insisted, "the command for box 1 failed");
+
+    rig.boxes()[0].restore(&sound).unwrap();
+    rig.boxes()[0].restart().unwrap();
+    let mended = once_safe(|| fleet(&rig, &arguments)).await;
+    assert_fails(&mended, "the command for box 1 failed");
 }
 
 #[tokio::test]

@@ -20,6 +20,8 @@ pub struct Restart<'a> {
     pub margin: usize,
     /// For the fleet to become safe, and again for the box to come back.
     pub patience: Duration,
+    /// The operator vouches that the command leaves each box its saved tables, which a lost block makes irreplaceable.
+    pub keeps_tables: bool,
 }
 
 impl Restart<'_> {
@@ -74,7 +76,10 @@ impl Restart<'_> {
     }
 
     async fn until_safe(&self, seat: usize) -> Result<Standing> {
-        let safe = |standing: &Standing| standing.can_do_without(seat, self.margin);
+        let safe = |standing: &Standing| {
+            standing.can_do_without(seat, self.margin)
+                && (self.keeps_tables || !standing.has_lost_block())
+        };
         self.until(|_| format!("it is not safe to restart box {seat}"), safe)
             .await
     }

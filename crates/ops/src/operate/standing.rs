@@ -54,6 +54,8 @@ pub struct BoxStanding {
     pub halted: bool,
     /// It waits for its disk.
     pub stalled: bool,
+    /// It lacks a block of its ledger, and every other box has denied that block too. No empty disk can be rebuilt then.
+    pub lost_block: bool,
     /// The boxes that it could lead by its own links.
     #[serde(skip)]
     pub reaches: BTreeSet<Seat>,
@@ -179,6 +181,13 @@ impl Operator {
     }
 }
 
+impl Standing {
+    /// One box's word is enough, since the others may not have read that block of their own yet.
+    pub(super) fn has_lost_block(&self) -> bool {
+        self.boxes.iter().any(|one| one.lost_block)
+    }
+}
+
 /// Otherwise one box could be counted twice, or the wrong one be stopped. It is no reason to give up on the
 /// others, since one host could cause it.
 fn in_its_seat((seat, answer): (usize, Result<Status, AdminError>)) -> Result<Status, AdminError> {
@@ -209,13 +218,16 @@ impl BoxStanding {
                 .unwrap_or_default()
                 .saturating_sub(status.logs[log].applied)
         };
+        let lost_block = ready && status.total(|log| log.damaged_ledger_bytes) > 0;
         Self {
             ready,
+            lost_block,
             halted: status.halted.is_some(),
             stalled: status.stall.is_some(),
             reaches: status.reaches.clone(),
             state: match status.total(|log| log.unavailable_records) {
                 _ if !ready => why_not_ready(status, eras, serves),
+                0 if lost_block => "ready, but a block of its ledger is on no box".into(),
                 0 => "ready".into(),
                 lost => format!("ready, but {lost} records are on no box"),
             },
@@ -268,6 +280,9 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>, serves: bool) -> S
         }
     } else if let count @ 1.. = status.total(|log| log.unavailable_records) {
         format!("lacks {count} records that no box has supplied; bring back every box that is away")
+    } else if !status.whole && status.total(|log| log.damaged_ledger_bytes) > 0 {
+        "lacks a block of its ledger that no box has supplied; bring back every box that is away"
+            .into()
     } else if let count @ 1.. = status.total(|log| log.unchecked_records) {
         format!("checking its disk: {count} records to go")
     } else if logs().all(|log| log.seated) && status.whole {
@@ -388,6 +403,12 @@ impl fmt::Display for Standing {
             ),
             _ => write!(f, "{spare} more may be lost"),
         }?;
+        if self.has_lost_block() {
+            f.write_str(
+                "\nA block of the ledger is on no box, so a box that loses its saved tables cannot be rebuilt. Empty no disk.\n\
+                 `fleet restart` runs no command without --despite-warnings. See \"Too few copies\" in the runbook.",
+            )?;
+        }
         if self.boxes.iter().any(|one| one.stalled && !one.halted) {
             f.write_str(
                 "\nBoxes that are waiting keep their votes, and a restart would lose them. Make room on their disks, \

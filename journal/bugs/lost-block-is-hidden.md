@@ -1,0 +1,12 @@
+# `fleet status` hid a ledger block that was on no box
+
+**How it showed.** The same block was damaged on all five boxes, beneath their saved tables. `fleet status` said `ready`, and `fleet restart` ran a command that emptied a disk. That box never came back.
+An independent tester of the operator's tools found it.
+
+**Cause.** A box is whole once every peer has denied what it lacks. The tools then showed lost records, but never read `damaged_ledger_bytes`. Unlike a lost record, a lost block keeps every empty disk from its seat.
+
+**Fix.** `fleet status` names the block, both while a box still asks for it and once all have denied it. After that `fleet restart` runs no command, unless it is given `--despite-warnings`.
+
+**Cost.** An upgrade of such a fleet needs that option, and so does one in which a host lies about a lost block. `--json` has the new field `lost_block`. The block itself comes back only from an old image.
+
+**Test.** `a_ledger_block_that_is_on_no_box_is_shown_and_no_command_is_run_unasked`.
