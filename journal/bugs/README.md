@@ -216,6 +216,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [After a change of custodians was cut short, a reopening failed with no advice](succession-in-doubt.md)
 - [`fleet status` counted a retired chip's vote](retired-chip-counts-as-a-vote.md)
 - [`fleet status` hid a ledger block that was on no box](lost-block-is-hidden.md)
+- [A vault that is half open voids orders](half-open-vault-voids-orders.md) \*
 - [A stale draft was "carried out", and did nothing](stale-draft-is-carried-out.md)
 
 ## Tests

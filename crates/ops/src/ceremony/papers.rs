@@ -17,7 +17,10 @@ use serde::{Deserialize, Serialize};
 
 use super::draft::{has_serving_majority, is_ahead};
 use super::open::{WAIT_FOR_LEADERS, advice_to_go_without, all_but};
-use super::{check_commits, draft, failed_openers, has_seated_majority, latest_in_force, warnings};
+use super::{
+    StaysClosed, check_commits, draft, failed_openers, has_seated_majority, latest_in_force,
+    warnings,
+};
 use crate::admin::{Admins, commonest_refusal, genuine_report, one_for_each_seat};
 
 const GLANCE: Duration = Duration::from_millis(100);
@@ -290,7 +293,8 @@ async fn hear(admins: &Admins) -> (Vec<SignedFile<Report>>, Vec<Status>) {
 }
 
 /// An order lapses when a log grows. So this waits for a vault that may only be electing, and for leaders that have
-/// yet to miss their majority. Both waits end, or one host could put off every order.
+/// yet to miss their majority. If one log has refused an order, the others may be about to elect.
+/// All these waits end, or one host could put off every order.
 async fn hear_at_rest(
     admins: &Admins,
     without: &BTreeSet<Seat>,
@@ -308,11 +312,15 @@ async fn hear_at_rest(
         named.retain(|status| status.halted.is_none());
         let leads =
             |it: &Status| (it.logs.iter()).any(|log| log.leader == Some(it.incarnation.seat()));
+        let objects = |it: &Status| {
+            let mut objections = it.logs.iter().filter_map(|log| log.objection.as_ref());
+            objections.any(|objection| objection.era == it.era)
+        };
         let end_of = |it: &Status| (it.marks, it.logs.each_ref().map(|log| log.copy));
         let ends = Vec::from_iter(named.iter().map(end_of));
         let wait = if has_seated_majority(&charter, &statuses) {
             WAIT_FOR_LEADERS
-        } else if ends != last_ends || named.iter().any(leads) {
+        } else if ends != last_ends || named.iter().any(leads) || statuses.iter().any(objects) {
             WAIT_FOR_REST
         } else {
             Duration::ZERO
@@ -327,6 +335,17 @@ async fn hear_at_rest(
 
 async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
     let heard = Vec::from_iter(admins.reports().await.into_iter().flatten());
+    let (before, in_force) = by_seat(heard.clone())?;
+    // Nothing is sent to a vault that serves in this era or a later one, so nothing can be discarded.
+    match serving_era(in_force.charter.majority(), &before) {
+        Some(era) if era == signed.order.era => return Ok(()),
+        Some(era) if era > signed.order.era => {
+            bail!(
+                "the vault serves in era {era}, which is later than this order's, and needs no order"
+            )
+        }
+        _ => {}
+    }
     // After a commit in its own era, the order is being submitted again. But a box that it does not name may have
     // served in that era before the others were put back.
     let is_named = |status: &&Status| signed.order.incarnations.contains(&status.incarnation);
@@ -336,9 +355,17 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
         .flat_map(|status| &status.logs))
     .any(|log| log.last_commit.era() == signed.order.era);
     if !is_under_way {
+        // The draft had the copies of the boxes that it names, so what they have beyond those is news since then.
+        if let Err(StaysClosed::CommitMissing { log, .. }) =
+            check_commits(&signed.order, heard.iter().filter(is_named))
+        {
+            bail!(
+                "the order has lapsed: log {log} has grown since the draft, and the order would discard a commit. \
+                 Stop any box that keeps restarting, and propose it again"
+            );
+        }
         check_commits(&signed.order, &heard)?;
     }
-    let (before, _) = by_seat(heard)?;
     let answers = join_all(admins.ports.iter().map(|admin| admin.order(signed))).await;
     let taken = answers.iter().flatten().count();
     // Boxes turn the order down once they are in its era, which is before their first commit there.
@@ -354,15 +381,11 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
     let deadline = Instant::now() + PATIENCE;
     loop {
         let (statuses, in_force) = look(admins).await?;
-        let in_era = || {
-            statuses
-                .iter()
-                .filter(|status| status.era == signed.order.era)
-        };
-        if in_era().filter(|status| status.ready).count() >= in_force.charter.majority() {
+        if serving_era(in_force.charter.majority(), &statuses) == Some(signed.order.era) {
             return Ok(());
         }
-        let mut objections = in_era()
+        let mut objections = (statuses.iter())
+            .filter(|status| status.era == signed.order.era)
             .flat_map(|status| &status.logs)
             .filter_map(|log| log.objection.as_ref());
         if let Some(objection) = objections.find(|objection| objection.era == signed.order.era) {
@@ -385,6 +408,12 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
         );
         tokio::time::sleep(GLANCE).await;
     }
+}
+
+/// The era in which a `majority` of the seats are ready.
+fn serving_era(majority: usize, statuses: &[Status]) -> Option<u32> {
+    let eras = || statuses.iter().filter(|it| it.ready).map(|it| it.era);
+    eras().find(|era| eras().filter(|other| other == era).count() >= majority)
 }
 
 /// Fails if too few of the boxes that the order names can still accept it.

@@ -504,6 +504,100 @@ async fn an_order_that_a_log_has_outgrown_is_said_to_have_lapsed() {
 }
 
 #[tokio::test]
+async fn a_reopening_may_be_submitted_again_after_every_box_has_restarted() {
+    let rig = Rig::on_files().await;
+    power_cut(&rig).await;
+    let files = signed(&rig, "order", "reopen", &FOUNDERS);
+    stdout_of(submit(&rig, &files));
+    for one in rig.boxes() {
+        rig.all_seated().await;
+        one.restart().unwrap();
+    }
+    rig.all_seated().await;
+    stdout_of(submit(&rig, &files));
+
+    power_cut(&rig).await;
+    stdout_of(rig.run_reopen());
+    rig.all_seated().await;
+    assert_fails(&submit(&rig, &files), "the vault serves in era");
+}
+
+#[tokio::test]
+async fn a_commit_since_the_draft_is_not_blamed_on_restored_machines() {
+    let rig = Rig::on_files().await;
+    rig.all_seated().await;
+    let files = signed(&rig, "order", "reopen --stranded", &FOUNDERS);
+    rig.people().enroll(0..1);
+    assert_fails(&submit(&rig, &files), "the order has lapsed");
+}
+
+/// The power fails when only log 0's leader has a change of custodians. So that log refuses the old custodians'
+/// reopening, and the other four carry it out. Returns the proposal that the heir must sign.
+async fn half_open() -> (Rig, String) {
+    for _ in 0..5 {
+        let rig = Rig::on_files().await;
+        rig.all_seated().await;
+        let heir = say(&rig, "make custodian custodians/heir.key");
+        let change = format!("custodians --threshold 1 --keys {heir}");
+        let copies = signed(&rig, "succession", &change, &["0", "2", "4", "heir"]);
+        let read = |name| files::read::<OrderFile>(&rig.folder().path().join(name)).unwrap();
+        let mut file = read("succession");
+        (copies.split(' ')).for_each(|copy| file.gather(&read(copy)).unwrap());
+        let Paper::Amendment(succession) = file.paper else {
+            panic!("an amendment was proposed")
+        };
+        let leader = statuses(&rig.layout().admins()).await[0].logs[0].leader;
+        let leader = &rig.boxes()[usize::from(leader.unwrap_or_default())];
+        let others = (rig.boxes().iter()).filter(|one| one.number != leader.number);
+        others.for_each(LocalBox::pause);
+        leader.admin.amendment(&succession).await.ok();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        power_cut(&rig).await;
+        let reopened = order(&rig, "reopen", &FOUNDERS);
+        // Otherwise the lead was changing hands just then, and no log has the change.
+        if !reopened.status.success() {
+            assert_fails(&reopened, "a change of custodians is in doubt");
+            let after = copies.replace(' ', " --after ");
+            return (rig, format!("reopen --after {after}"));
+        }
+    }
+    panic!("no leader took the change")
+}
+
+async fn until_four_logs_are_at_rest(rig: &Rig) {
+    eventually("every box has its vote in the open logs", async || {
+        let all = statuses(&rig.layout().admins()).await;
+        let mut logs = all.iter().flat_map(|status| &status.logs[1..]);
+        logs.all(|log| log.seated && log.leader.is_some() && !log.swapping)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn no_reopening_is_drafted_while_the_logs_that_the_last_one_opened_are_electing() {
+    let (rig, proposal) = half_open().await;
+    let files = signed(&rig, "order", &proposal, &["heir"]);
+    until_four_logs_are_at_rest(&rig).await;
+    stdout_of(submit(&rig, &files));
+}
+
+/// See `journal/bugs/half-open-vault-voids-orders.md`.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn one_restart_does_not_void_an_order_for_a_vault_that_is_half_open() {
+    let (rig, proposal) = half_open().await;
+    let files = signed(&rig, "order", &proposal, &["heir"]);
+    rig.boxes()[0].restart().unwrap();
+    until_four_logs_are_at_rest(&rig).await;
+    let submitted = submit(&rig, &files);
+    if !submitted.status.success() {
+        assert_fails(&submitted, "the order has lapsed");
+        stdout_of(order(&rig, &proposal, &["heir"]));
+        panic!("known issue: it took a further order");
+    }
+}
+
+#[tokio::test]
 async fn a_reopening_is_drafted_only_once_the_leaders_have_missed_their_majority() {
     let rig = Rig::on_files().await;
     rig.all_seated().await;
