@@ -122,6 +122,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [When every link was late, every leader stepped down](all-links-late.md)
 - [A local fleet with distant sites never opened](far-sites-never-open.md)
 - [A sole lender held back while its log waited for the borrowers](sole-lender-holds-back.md)
+- [On slow links a rebuild fetched everything many times over, and the other boxes stopped serving](rebuild-floods-slow-links.md)
 - [A busy leader made a box report records as unavailable](false-records-unavailable.md)
 - [When every disk was slow, leaders passed their logs round](futile-handovers.md)
 - [A relay that lagged held its neighbours back](lagging-relay.md)

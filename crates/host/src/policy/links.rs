@@ -34,6 +34,8 @@ struct Peer {
     /// When the link last carried a report there and back in good time, and when at all.
     proven: u64,
     echoed: u64,
+    /// When the newest report that it has echoed was sent.
+    newest_echo: u64,
     /// How many round trips in a row have not been quick.
     slow_trips: u32,
     /// When its last report was sent, by its clock, and when that came, by ours.
@@ -113,10 +115,24 @@ impl Links {
             let is_slow = round_trip > QUICK_TRIP_TICKS.into();
             peer.slow_trips = u32::from(is_slow) * peer.slow_trips.saturating_add(1);
             peer.echoed = peer.echoed.max(back);
+            peer.newest_echo = peer.newest_echo.max(sent);
             if round_trip <= SOUND_TRIP_TICKS.into() {
                 peer.proven = peer.proven.max(back);
             }
         }
+    }
+
+    pub fn clock(&self) -> u64 {
+        self.clock
+    }
+
+    /// Whether the reply to what was sent at `since` may still be on that link. A link keeps its order, so the echo of
+    /// a later report ends the doubt. So do `patience` ticks, counted from the last echo if that was earlier.
+    pub fn may_hold_a_reply(&self, seat: Seat, since: u64, patience: u64) -> bool {
+        self.peers.get(&seat).is_some_and(|it| {
+            let silent_since = since.min(it.echoed.max(it.proven));
+            it.newest_echo <= since && self.clock - silent_since < patience
+        })
     }
 
     /// The box to send through, if the link is not sound and there is one. One in either end's site costs no time.

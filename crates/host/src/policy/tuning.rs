@@ -95,6 +95,11 @@ pub const WRITE_TICKS: u32 = 12;
 pub const BUSY_STORE_JOBS: usize = 64;
 /// How long a peer has to answer a request for blocks or records.
 pub const REPLY_TICKS: u32 = 40;
+/// A reply that may be queued on a slow link is awaited a tick for so many bytes. With all five logs' batches on one
+/// link, that is enough down to about 3 Mbit/s. A small reply costs little to ask for again.
+pub const LATE_BYTES_PER_TICK: usize = 400;
+/// And at most this long, since a peer that has halted looks the same.
+pub const LATE_REPLY_TICKS: u32 = 2000;
 /// A box fetches from another site once its neighbours have given it nothing for this long. They
 /// may be cut off.
 pub const IMPORT_TICKS: u32 = 200;

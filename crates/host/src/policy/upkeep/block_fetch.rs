@@ -1,9 +1,10 @@
 //! Asks peers for blocks of the ledger, one request at a time: the next ones while this box is behind, or one
 //! that the scrub found damaged.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use super::source::Source;
+use super::{Awaited, Source};
 use crate::kernel::{Seat, Situation};
 use crate::policy::context::Context;
 use crate::policy::messages::LogMessage;
@@ -12,6 +13,7 @@ use crate::policy::tuning::{IMPORT_STAGGER_TICKS, IMPORT_TICKS, REPLY_TICKS};
 pub(super) struct BlockFetch {
     log: usize,
     next_request: Duration,
+    awaited: Awaited,
     /// Since when this box has waited for blocks, and for nothing else.
     waiting_since: Duration,
 }
@@ -21,6 +23,7 @@ impl BlockFetch {
         Self {
             log,
             next_request: cx.now,
+            awaited: Awaited::default(),
             waiting_since: cx.now,
         }
     }
@@ -29,14 +32,23 @@ impl BlockFetch {
         self.waiting_since = cx.now;
     }
 
-    /// Asks for the blocks from `offset` on, unless the last request may still be answered.
-    pub fn ask(&mut self, cx: &mut Context, source: &mut Source, offset: u64, missing_bytes: u64) {
+    /// Asks for the first blocks of the `wanted` bytes, unless the last request may still be answered.
+    pub fn ask(
+        &mut self,
+        cx: &mut Context,
+        source: &mut Source,
+        wanted: Range<u64>,
+        missing_bytes: u64,
+    ) {
         if cx.now >= self.next_request
+            && !self.awaited.may_be_on_its_way(cx)
             && let Some(peer) = self.choose(cx, source, missing_bytes)
         {
             // A useful reply makes this peer the source again.
             source.pass_over(peer);
             self.next_request = cx.now + cx.ticks(REPLY_TICKS);
+            let offset = wanted.start;
+            self.awaited = Awaited::new(cx, [peer].into(), wanted.end.saturating_sub(offset));
             cx.say(peer, self.log, LogMessage::GetBlocks { offset });
         }
     }
@@ -58,11 +70,13 @@ impl BlockFetch {
         }
     }
 
-    pub fn got_nothing(&mut self, cx: &Situation) {
+    pub fn got_nothing(&mut self, cx: &Situation, from: Seat) {
+        self.awaited.came_from(from);
         self.next_request = self.next_request.min(cx.now + cx.tuning.tick / 4);
     }
 
     pub fn got_blocks(&mut self, cx: &Situation) {
+        self.awaited = Awaited::default();
         self.next_request = cx.now;
     }
 }

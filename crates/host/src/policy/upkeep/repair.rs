@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use hushvault_protocol::wire::Hint;
 
-use super::{Source, Task, Throttle, Unavailable};
+use super::{Awaited, Source, Task, Throttle, Unavailable};
 use crate::kernel::{Ledger, Locator, Put, RequestId, Sealed, Seat, Situation, Slot};
 use crate::policy::context::{Context, Effect};
 use crate::policy::messages::{LogMessage, Records};
@@ -44,13 +44,21 @@ struct Batch {
     reason: Reason,
     wanted: Vec<Locator>,
     round: u8,
-    /// When this round ends, once it has begun.
+    /// When this round ends, once it has begun, unless a reply may still be on its way.
     deadline: Option<Duration>,
+    awaited: Awaited,
     /// The peers that have answered in this round.
     replies: BTreeSet<Seat>,
     /// Those that have called all of it superseded.
     superseded_by: BTreeSet<Seat>,
     store_jobs: usize,
+}
+
+impl Batch {
+    fn begin_round(&mut self, cx: &Situation) {
+        self.replies.clear();
+        self.deadline = Some(cx.now + cx.ticks(REPLY_TICKS));
+    }
 }
 
 #[derive(Default)]
@@ -128,6 +136,7 @@ impl Repair {
                 wanted: wanted.to_vec(),
                 round: 0,
                 deadline: None,
+                awaited: Awaited::default(),
                 replies: BTreeSet::new(),
                 superseded_by: BTreeSet::new(),
                 store_jobs: 0,
@@ -174,7 +183,9 @@ impl Repair {
             let (replies, asks_all) = (batch.replies.len(), batch.round >= ASK_ALL_ROUND);
             let all_have_answered = asks_all && replies + 1 >= cx.charter.seats.len();
             let is_answered = batch.round == 0 || (!asks_all && replies > 0) || all_have_answered;
-            let is_over = |at: &mut Duration| is_answered || cx.now >= *at;
+            // A client cannot wait for a slow link.
+            let is_late = || batch.reason != Reason::Client && batch.awaited.may_be_on_its_way(cx);
+            let is_over = |at: &mut Duration| is_answered || (cx.now >= *at && !is_late());
             if batch.wanted.is_empty()
                 || batch.store_jobs > 0
                 || batch.deadline.take_if(is_over).is_none()
@@ -229,18 +240,29 @@ impl Repair {
         request: u64,
     ) -> usize {
         let batch = self.batches.get_mut(&request).expect("it is due");
-        batch.replies.clear();
-        batch.deadline = Some(cx.now + cx.ticks(REPLY_TICKS));
-        if batch.round == 0 {
-            self.offer(cx, ledger, request, None);
-            return 0;
+        if batch.round > 0 {
+            return self.ask_peers(cx, ledger.through(), source, request);
         }
+        batch.begin_round(cx);
+        self.offer(cx, ledger, request, None);
+        0
+    }
+
+    fn ask_peers(
+        &mut self,
+        cx: &mut Context,
+        through: u64,
+        source: &mut Source,
+        request: u64,
+    ) -> usize {
+        let batch = self.batches.get_mut(&request).expect("it is due");
+        batch.begin_round(cx);
         let message = LogMessage::GetRecords {
             request,
-            through: ledger.through(),
+            through,
             wanted: batch.wanted.clone(),
         };
-        match self
+        let peers = match self
             .helper
             .filter(|_| batch.round == 1)
             .or(source.current(cx))
@@ -250,14 +272,18 @@ impl Repair {
                     source.pass_over(peer);
                 }
                 cx.say(peer, self.log, message);
+                BTreeSet::from([peer])
             }
             _ => {
                 let ticks = ASK_ALL_TICKS << batch.round.saturating_sub(ASK_ALL_ROUND + 1);
                 batch.deadline = Some(cx.now + cx.ticks(ticks));
                 cx.say_to_all(self.log, message);
+                cx.linked.clone()
             }
-        }
-        batch.wanted.len() * Locator::LEN
+        };
+        let bytes = batch.wanted.len() * Locator::LEN;
+        batch.awaited = Awaited::new(cx, peers, bytes as u64);
+        bytes
     }
 
     /// Has the store look at a peer's first reply in this round, however late it is, or else at this disk.
@@ -279,6 +305,7 @@ impl Repair {
             answer(&mut self.clients, cx, gone.slot, None);
         }
         if let Some((from, reply)) = &reply {
+            batch.awaited.came_from(*from);
             let superseded = BTreeSet::from_iter(&reply.superseded);
             if batch.reason == Reason::New {
                 let later = batch.wanted.extract_if(.., |at| superseded.contains(at));
@@ -333,5 +360,40 @@ fn answer(
     {
         let found = sealed.copied().map(Box::new).ok_or(Hint::GaveUp);
         cx.push(Effect::Fetched(request_id, found));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::tests::{Echoes, one_of_45, requests};
+    use super::*;
+
+    /// How many requests one full batch costs in so many seconds from this round on, if no reply comes.
+    fn asked(reason: Reason, round: u8, echoes: Echoes, seconds: u64) -> usize {
+        let (cx, mut repair) = (one_of_45(23), Repair::new(0));
+        let locator: Locator = postcard::from_bytes(&[0; 64]).unwrap();
+        repair.want(&cx, reason, &vec![locator; cx.tuning.chunk_records]);
+        repair.batches.values_mut().for_each(|it| it.round = round);
+        let mut source = Source::new(&cx, 0);
+        requests(cx, echoes, seconds, |cx| {
+            repair.review(cx, None);
+            assert_eq!(repair.unavailable.len(), 0, "silence proves nothing");
+            if let Some(batch) = repair.due(cx, &Throttle::default()) {
+                repair.ask_peers(cx, 0, &mut source, batch);
+            }
+        })
+    }
+
+    #[test]
+    fn records_that_may_be_queued_on_a_slow_link_are_not_asked_for_again() {
+        assert_eq!(asked(Reason::New, 1, Echoes::Stop, 30), 1);
+        assert_eq!(asked(Reason::Damaged, ASK_ALL_ROUND, Echoes::Stop, 30), 44);
+    }
+
+    #[test]
+    fn records_are_asked_for_again_after_an_echo_or_a_long_silence_or_for_a_client() {
+        assert_eq!(asked(Reason::New, 1, Echoes::Come, 1), 2);
+        assert_eq!(asked(Reason::Client, 1, Echoes::Stop, 1), 2);
+        assert!(asked(Reason::New, 1, Echoes::Stop, 42) > 44);
     }
 }

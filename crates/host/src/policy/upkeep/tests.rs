@@ -4,10 +4,10 @@ use super::*;
 use crate::kernel::LOGS;
 use crate::policy::context::{Duty, Effect, Shared};
 use crate::policy::fixtures::{in_seat, situation};
-use crate::policy::messages::Message;
+use crate::policy::messages::{Message, Report};
 
 /// One of 45 boxes in five sites, linked to all the others.
-fn one_of_45(seat: Seat) -> Situation {
+pub fn one_of_45(seat: Seat) -> Situation {
     let mut cx = situation(45);
     cx.charter
         .seats
@@ -23,8 +23,10 @@ fn asked(mut cx: Situation, log: usize, seconds: u64) -> Vec<Seat> {
     let (mut blocks, mut source) = (BlockFetch::new(&cx, log), Source::new(&cx, log));
     let mut shared = Shared::default();
     while cx.now < Duration::from_secs(seconds) {
-        blocks.ask(&mut shared.at(&cx), &mut source, 0, 1 << 30);
-        blocks.got_nothing(&cx);
+        blocks.ask(&mut shared.at(&cx), &mut source, 0..1 << 30, 1 << 30);
+        cx.linked
+            .iter()
+            .for_each(|peer| blocks.got_nothing(&cx, *peer));
         cx.now += cx.tuning.tick;
     }
     shared
@@ -38,6 +40,53 @@ fn asked(mut cx: Situation, log: usize, seconds: u64) -> Vec<Seat> {
             }
         })
         .collect()
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Echoes {
+    Come,
+    /// As when they are queued behind a large reply.
+    Stop,
+}
+
+/// How many frames `each_tick` sends in so many seconds. The links were sound until then.
+pub fn requests(
+    mut cx: Situation,
+    echoes: Echoes,
+    seconds: u64,
+    mut each_tick: impl FnMut(&mut Context),
+) -> usize {
+    let (mut shared, begins) = (Shared::default(), Duration::from_secs(60));
+    while cx.now < begins + Duration::from_secs(seconds) {
+        for (peer, report) in shared.links.tick(&cx) {
+            if cx.now < begins || echoes == Echoes::Come {
+                let echo = Some((report.sent, 0));
+                shared.links.hear(peer, Report { echo, ..report });
+            }
+        }
+        if cx.now >= begins {
+            each_tick(&mut shared.at(&cx));
+        }
+        cx.now += cx.tuning.tick;
+    }
+    shared.effects.len()
+}
+
+#[test]
+fn blocks_that_may_be_queued_on_a_slow_link_are_not_asked_for_again() {
+    let asked = |echoes, seconds, bytes| {
+        let cx = one_of_45(18);
+        let (mut blocks, mut source) = (BlockFetch::new(&cx, 0), Source::new(&cx, 0));
+        requests(cx, echoes, seconds, |cx| {
+            blocks.ask(cx, &mut source, 0..bytes, bytes);
+            // A stale reply from a peer that was asked long ago.
+            blocks.got_nothing(cx, 0);
+        })
+    };
+    assert_eq!(asked(Echoes::Stop, 30, 1 << 30), 1);
+    assert!(asked(Echoes::Come, 1, 1 << 30) > 1 && asked(Echoes::Stop, 1, 1000) > 1);
+    // A peer that has halted is waited for once, and not each time that its turn comes.
+    assert!(asked(Echoes::Stop, 42, 1 << 30) > 44);
 }
 
 #[test]
