@@ -179,9 +179,13 @@ impl Ledger {
         })
     }
 
-    /// Whether a write has lately taken a place, as every reset does.
-    pub(crate) fn has_line(&self, account: AccountHash) -> bool {
-        (self.lines.of.get(&account)).is_some_and(|line| line.kept_until > self.lines.now)
+    /// Whether resets are in line, and no other write. They share a turn, so a rest lets no queue build up.
+    pub(crate) fn has_only_resets_in_line(&self, account: AccountHash) -> bool {
+        self.lines.of.get(&account).is_some_and(|line| {
+            let all = line.waiting.iter().chain(&line.first);
+            let mut kept = all.filter(|it| it.kept_until > self.lines.now).peekable();
+            kept.peek().is_some() && kept.all(|it| it.key.is_some())
+        })
     }
 
     /// Whether writes are leaving the record alone for a moment, for a recovery that has lost to them.

@@ -93,11 +93,12 @@ impl Scene<'_> {
         Command::Wait((self.account, Wait::Place(place)))
     }
 
-    /// A recovery that loses twice, or once on an account with a line, where it would only lose again, gets the next
+    /// A recovery that loses twice, or once to resets, which would only overtake it again, gets the next
     /// ticket at once, and the writes rest for it. It needs no place, since any number of recoveries can share a version.
     pub(super) fn ahead_of_writes(&mut self, attempt: &Attempt) -> Option<Next> {
         let (home, account) = (self.home(), self.account);
-        if !(self.goes_first || home.has_line(account)) || !is_judged(self.logs, attempt) {
+        let is_due = self.goes_first || self.has_asked || home.has_only_resets_in_line(account);
+        if !is_due || !is_judged(self.logs, attempt) {
             return None;
         }
         let (next, rests_through) = match (home.review(attempt), home.locate(account)) {

@@ -84,7 +84,7 @@ fn the_next_change_of_such_a_record_fences_it_in_every_lane() {
     assert!(matches!(reset, Decision::Answer(Answer::Changed)));
     assert!(bench.logs.iter().all(|it| it.ledger.fence(account()) == 4));
     let old = bench.serve(trying(RIGHT));
-    assert!(matches!(old, Decision::Next { at, .. } if at.version == 4));
+    assert!(matches!(old, Decision::Answer(Answer::Again)));
     assert_eq!(guesses_left(bench.serve(trying_at(4, RIGHT))), Some(10));
 }
 

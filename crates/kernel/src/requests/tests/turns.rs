@@ -213,13 +213,13 @@ fn a_finish_that_is_replayed_long_after_holds_up_nobody() {
 #[test]
 fn writes_rest_for_a_recovery_that_loses_twice_but_only_so_long() {
     let mut phones = Phones::new();
-    phones.reset(1, 1, 7);
+    phones.change(1, 1, false);
     phones.run(2);
     phones.recover(2, 1, false);
     phones.recover(3, 1, true);
     assert_eq!(
         phones.run(4),
-        [(1, Changed), (2, Ticket(2, false)), (3, Ticket(2, false))]
+        [(1, Changed), (2, Again), (3, Ticket(2, false))]
     );
     phones.reset(4, 2, 7);
     assert_eq!(phones.run(REST_TICKS - ROUND), []);
@@ -234,7 +234,7 @@ fn writes_rest_for_a_recovery_that_loses_twice_but_only_so_long() {
 }
 
 #[test]
-fn writes_rest_at_a_recoverys_first_loss_only_while_the_account_has_a_line() {
+fn resets_rest_at_a_recoverys_first_loss() {
     let mut phones = Phones::new();
     phones.reset(1, 1, 7);
     phones.run(2);
@@ -243,12 +243,22 @@ fn writes_rest_at_a_recoverys_first_loss_only_while_the_account_has_a_line() {
     phones.reset(3, 2, 7);
     assert_eq!(phones.run(REST_TICKS - ROUND), []);
     assert_eq!(phones.run(2 * ROUND), [(3, Changed)]);
+}
 
-    phones.run(PLACE_TICKS);
-    phones.recover(4, 2, false);
-    assert_eq!(phones.run(ROUND), [(4, Again)]);
-    phones.recover(4, 2, true);
-    assert_eq!(phones.run(ROUND), [(4, Ticket(3, false))]);
+/// It may be a replay, and every write in line would wait for every rest.
+#[test]
+fn changes_in_line_do_not_rest_at_a_recoverys_first_loss() {
+    let mut phones = Phones::new();
+    phones.reset(1, 1, 7);
+    phones.change(2, 1, false);
+    phones.run(2);
+    phones.recover(3, 1, false);
+    assert_eq!(
+        phones.run(ROUND),
+        [(1, Changed), (2, Ticket(2, true)), (3, Again)]
+    );
+    phones.change(2, 2, true);
+    assert_eq!(phones.run(ROUND), [(2, Changed)]);
 }
 
 #[test]
