@@ -11,4 +11,7 @@ Hosts' own messages take no detour, so a box with links to less than a majority 
 **Cost.** It may acknowledge a snapshot without a record that only a box out of its reach has. It then counts the record as missing, keeps asking, and is not whole. If it is a newcomer, it does not ask for its seat.
 A neighbour whose store hangs, and whose ledger still names the record, holds it up.
 
-**Test.** `three_boxes_in_a_chain_reopen_though_their_copies_name_erased_records` and `a_box_with_one_link_gets_its_seat_though_its_snapshot_names_erased_records`, in `crates/sim/src/records/tests.rs`. It was not run on real boxes.
+**Test.** `three_boxes_in_a_chain_reopen_though_their_copies_name_erased_records` and `a_box_with_one_link_gets_its_seat_though_its_snapshot_names_erased_records`, in `crates/sim/src/records/tests.rs`.
+
+**Review.** An independent tester ran both stories on real boxes. The chain opened, where it had stayed closed for 100 s, and the box with one link was seated. No key was lost when the only full disk was slow or hung, and then gone.
+It found one more cost. Such a box takes its site's calls although it lacks records. If its one neighbour keeps losing them too, the median wait there doubles, and no call fails.

@@ -11,3 +11,6 @@ While some site's box was well, phones found that site. No fault is known that m
 A box that gives every call up is tried again whenever it owes none, and one that answers some calls and drops others is not noticed.
 
 **Test.** The gateway's `a_box_that_answers_pings_and_no_calls_is_passed_over_until_it_replies`.
+
+**Review.** In an independent tester's own scene all 160 calls were served, where all 127 had been refused. It found one more cost. A write that waits in its account's line is a call under way, so a sound box with nothing else to do can be passed over meanwhile.
+With one box a site, and 300 ms between sites, the slowest twentieth of bystanders then waited 0.9 s, where they had waited 0.33 s. With three boxes a site it did not show.

@@ -7,11 +7,11 @@ No answer was wrong, and no guess was lost. An independent tester found it, whil
 
 **Cause.** Writes [rested](writes-that-lose-every-race.md) only for a recovery that had lost twice. But while resets follow each other closely, one that opens anew nearly always loses again, and on those links a round takes 3 s.
 
-**Fix.** If the account has a line, a recovery gets the next ticket and the rest at its first loss. A line lasts for 4.4 s after its last use, and every reset makes one. Clients took that answer already.
+**Fix.** While resets are in line, and no other write, a recovery gets the next ticket and the rest at its first loss. Clients took that answer already.
 
-**Cost.** A write may rest for 0.8 s for a recovery that would have won its second round. A gateway that replays a recovery can now cause that too, as it could with any write.
+**Cost.** Resets may rest for 0.8 s for a recovery that would have won its second round, or that a gateway replays. They share a turn, so no queue builds up.
 
-The tester's scene ran with seven seeds on 5 boxes, before and after, side by side, on a machine at a load of 100 to 220. Runs differ a great deal, and in two of the seven more resets were unserved after the fix.
+The tester's scene ran with seven seeds on 5 boxes, before and after the first form of the fix, side by side, on a machine at a load of 100 to 220. Runs differ a great deal, and in two of the seven more resets were unserved after the fix.
 
 | not served | before | after |
 |---|---|---|
@@ -22,5 +22,8 @@ The tester's scene ran with seven seeds on 5 boxes, before and after, side by si
 
 **What is left.** The rest is a fixed 0.8 s, which a slow phone and a slow commit can miss. A longer one would hold up every write, and [those reach their deadline too](rivals-outwait-their-deadline.md). To end it when the recovery is done would take another commit at home, and was not built.
 
-**Test.** `writes_rest_at_a_recoverys_first_loss_only_while_the_account_has_a_line` in the kernel's `requests/tests/turns.rs`. Two older tests expected `again` just after a reset, and now expect the next ticket.
+**Test.** `resets_rest_at_a_recoverys_first_loss` in the kernel's `requests/tests/turns.rs`. The older test of a second loss now begins with a change, where it had a reset.
 `a_recovery_that_takes_a_second_to_use_its_rest_gets_the_key` is expected to fail.
+
+**Review.** An independent tester found no wrong answer, in Rust or TypeScript. But the first form had *any* line rest. One replayed recovery then had 62 of 216 rival writes reach their deadline, where none had, and honest recoveries did the like on poor links.
+So only resets rest: `changes_in_line_do_not_rest_at_a_recoverys_first_loss`. The tester's scripts then gave 0 of 120 under the replay, and 9 of 300 on poor links, where the first form had 35 and the old code 8.

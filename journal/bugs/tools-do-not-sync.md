@@ -10,3 +10,5 @@ A power cut at the operator's desk could leave a fleet file or an order empty, i
 **Cost.** One or two more syncs for each file. A folder that cannot be read or synced now gives an error.
 
 **Test.** `a_key_and_a_paper_are_synced_and_then_their_folder` in `crates/cli/tests/fleet/commands.rs`.
+
+**Review.** An independent tester found nothing but that cost. In a folder that can only be written, `make custodian` fails, and leaves the key's file there.

@@ -135,6 +135,10 @@ impl World {
 #[cfg(test)]
 pub mod tests {
     use hushvault_kernel::Stall;
+    use std::collections::BTreeSet;
+    use std::sync::OnceLock;
+
+    use hushvault_kernel::LOGS;
     use hushvault_kernel::amendment::Provision;
     use hushvault_ops::ceremony::Custodian;
     use rayon::prelude::*;
@@ -273,6 +277,63 @@ pub mod tests {
     fn a_fleet_whose_links_are_all_late_keeps_its_leaders_and_serves() {
         let slow_down = |world: &mut World, all: &[_]| world.slow_down(all, millis(250)).unwrap();
         assert_no_election(5, seconds(10), slow_down);
+    }
+
+    /// Three boxes' round trips are just quick, and the other two's are just not.
+    #[test]
+    fn a_leader_keeps_its_log_if_others_links_are_hardly_better() {
+        assert_no_election(5, seconds(10), |world, all| {
+            world.slow_down(all, millis(110)).unwrap();
+            world.slow_down(&[3, 4], millis(160)).unwrap();
+        });
+    }
+
+    fn elections_won_on_lossy_links() -> usize {
+        static WON: OnceLock<usize> = OnceLock::new();
+        *WON.get_or_init(|| (0..16).map(elections_won_in).sum())
+    }
+
+    /// Seven boxes of 15, the leaders among them, have links that stall by chance. Counts the elections that they win.
+    fn elections_won_in(seed: u64) -> usize {
+        let mut world = calm(seed, 15);
+        world.run_for(seconds(5)).unwrap();
+        let mut lossy = BTreeSet::from_iter(leaders(&world).iter().filter_map(|it| it.0));
+        while lossy.len() < 7 {
+            lossy.insert(world.dice.within(0..=14) as u8);
+        }
+        let ways = BTreeSet::from_iter(
+            lossy
+                .iter()
+                .flat_map(|it| world.ways_around(&[usize::from(*it)])),
+        );
+        let terms = |world: &World| {
+            let logs =
+                (0..15).flat_map(|it| world.status(it).unwrap().logs.into_iter().enumerate());
+            let led = logs.filter(|(_, it)| it.leader.is_some_and(|it| lossy.contains(&it)));
+            Vec::from_iter(led.map(|(log, it)| (log, it.term)))
+        };
+        let mut won = BTreeSet::new();
+        for _ in 0..40 {
+            let stalled = Vec::from_iter(ways.iter().copied().filter(|_| world.dice.chance(0.4)));
+            world.network.cut(&stalled);
+            world.run_for(millis(500)).unwrap();
+            world.heal(&stalled);
+            won.extend(terms(&world));
+        }
+        won.len() - LOGS
+    }
+
+    #[test]
+    fn boxes_on_lossy_links_seldom_win_an_election() {
+        let won = elections_won_on_lossy_links();
+        assert!(won <= 2, "{won}");
+    }
+
+    /// See `journal/bugs/lossy-boxes-win-elections.md`.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn boxes_on_lossy_links_win_no_election() {
+        assert_eq!(elections_won_on_lossy_links(), 0, "known issue");
     }
 
     /// Its queue may have drained only because it no longer leads.

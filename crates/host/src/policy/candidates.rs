@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use super::context::Context;
 use super::messages::LogMessage;
-use super::tuning::{CANDIDACY_TICKS, UNFIT_TURNS};
+use super::tuning::{CANDIDACY_TICKS, OUTCLASSED_TURNS, UNFIT_TURNS};
 use crate::kernel::hardware::Position;
 use crate::kernel::host::Candidacy;
 use crate::kernel::{Seat, Situation};
@@ -44,8 +44,12 @@ impl Candidates {
         let before = own.field.iter().take_while(|seat| **seat != me);
         if links.are_quick(cx) {
             before.filter(|seat| links.offers(cx, **seat)).count()
+        } else if links.befit_a_leader(cx) {
+            before.count()
+        } else if links.knows_of_a_fit_box() {
+            before.count() + OUTCLASSED_TURNS
         } else {
-            before.count() + UNFIT_TURNS * usize::from(!links.befit_a_leader(cx))
+            before.count() + UNFIT_TURNS
         }
     }
 

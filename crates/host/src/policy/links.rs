@@ -10,8 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::messages::Report;
 use super::tuning::{
-    LINK_REPORT_TICKS, MAX_STRAIN, OVERDUE_TICKS, QUICK_TRIP_TICKS, SLOW_TRIPS, SOUND_LINK_TICKS,
-    SOUND_TRIP_TICKS, STEPPED_DOWN_TICKS, STRAIN_FOR_A_CLOSE, STRAIN_FOR_A_TICK, UNSTEADY_STRAIN,
+    LINK_REPORT_TICKS, MAX_STRAIN, NEARLY_QUICK_TRIP_TICKS, OVERDUE_TICKS, QUICK_TRIP_TICKS,
+    SLOW_TRIPS, SOUND_LINK_TICKS, SOUND_TRIP_TICKS, STEPPED_DOWN_TICKS, STRAIN_FOR_A_CLOSE,
+    STRAIN_FOR_A_TICK, UNSTEADY_STRAIN,
 };
 use crate::kernel::{Seat, Situation};
 
@@ -36,8 +37,9 @@ struct Peer {
     echoed: u64,
     /// When the newest report that it has echoed was sent.
     newest_echo: u64,
-    /// How many round trips in a row have not been quick.
+    /// How many round trips in a row have not been quick, and how many not nearly so.
     slow_trips: u32,
+    late_trips: u32,
     /// When its last report was sent, by its clock, and when that came, by ours.
     heard: Option<(u64, u64)>,
     reaches: BTreeSet<Seat>,
@@ -112,8 +114,11 @@ impl Links {
             // A peer that no longer hears this box echoes one report for ever, and holds it ever longer.
             let back = self.clock.saturating_sub(held).max(sent);
             let round_trip = back - sent;
-            let is_slow = round_trip > QUICK_TRIP_TICKS.into();
-            peer.slow_trips = u32::from(is_slow) * peer.slow_trips.saturating_add(1);
+            let count = |trips: u32, limit: u32| {
+                u32::from(round_trip > limit.into()) * trips.saturating_add(1)
+            };
+            peer.slow_trips = count(peer.slow_trips, QUICK_TRIP_TICKS);
+            peer.late_trips = count(peer.late_trips, NEARLY_QUICK_TRIP_TICKS);
             peer.echoed = peer.echoed.max(back);
             peer.newest_echo = peer.newest_echo.max(sent);
             if round_trip <= SOUND_TRIP_TICKS.into() {
@@ -159,7 +164,22 @@ impl Links {
     pub fn befit_a_leader(&self, at: &Situation) -> bool {
         let offers = |seat| self.peers.contains_key(&seat) && self.offers(at, seat);
         let reach_a_majority = makes_a_majority(at, self.sound(at).count());
-        self.are_quick(at) || (reach_a_majority && !self.sound(at).any(offers)) || self.all_lag(at)
+        self.are_nearly_quick(at)
+            || (reach_a_majority && !self.sound(at).any(offers))
+            || self.all_lag(at)
+    }
+
+    /// With no margin, boxes whose links are all at the limit would find each other better by turns.
+    fn are_nearly_quick(&self, at: &Situation) -> bool {
+        let is_late = |seat| (self.peers.get(seat)).is_some_and(|it| it.late_trips >= SLOW_TRIPS);
+        let sound = Vec::from_iter(self.sound(at));
+        let good = (sound.iter()).filter(|seat| !is_late(seat) && !self.is_strained(**seat));
+        makes_a_majority(at, good.count())
+    }
+
+    /// Whether any peer's last word was that it would lead, however bad the link to it is.
+    pub fn knows_of_a_fit_box(&self) -> bool {
+        self.peers.values().any(|it| !it.declines_logs)
     }
 
     /// Whether a majority answers, however late, and none of them has sound links to one either.
@@ -210,8 +230,12 @@ impl Links {
 
     /// Others should not depend on such a box, if there is a choice.
     pub fn is_slow(&self, at: &Situation, seat: Seat) -> bool {
+        self.has_slow_trips(at, seat) || self.is_strained(seat)
+    }
+
+    fn is_strained(&self, seat: Seat) -> bool {
         let theirs = self.peers.get(&seat).map_or(0, |it| it.our_strain);
-        self.has_slow_trips(at, seat) || self.strain(seat).max(theirs) > UNSTEADY_STRAIN
+        self.strain(seat).max(theirs) > UNSTEADY_STRAIN
     }
 
     fn has_slow_trips(&self, at: &Situation, seat: Seat) -> bool {

@@ -86,10 +86,12 @@ impl Policy {
 
     /// Why it could finish no call, although it may be in touch with a majority.
     pub fn hindrance(&self, at: &Situation) -> Option<&'static str> {
+        // While most logs commit, so do the tries of their accounts.
+        let stuck = self.logs.iter().filter(|log| log.upkeep.is_stuck(at));
         if self.shared.links.lag(at) {
             Some("its links to most boxes are too slow to serve anyone")
-        } else if self.logs.iter().any(|log| log.upkeep.is_stuck(at)) {
-            Some("a log commits nothing; boxes that it needs may still be catching up")
+        } else if 2 * stuck.count() > self.logs.len() {
+            Some("most logs commit nothing; boxes that they need may still be catching up")
         } else {
             None
         }

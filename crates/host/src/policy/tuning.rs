@@ -43,6 +43,8 @@ pub const SOUND_TRIP_TICKS: u32 = 25;
 pub const SOUND_LINK_TICKS: u32 = 80;
 /// The longest round trip to a box that is handed a log. Beyond an election timeout it would lose the log at once.
 pub const QUICK_TRIP_TICKS: u32 = 16;
+/// A leader gives way to a box with quick links only if its own round trips are longer than this.
+pub const NEARLY_QUICK_TRIP_TICKS: u32 = 20;
 /// After so many longer ones in a row, a box is the last choice for a relay or a detour. A burst is over sooner.
 pub const SLOW_TRIPS: u32 = 4;
 /// A report that is this late shows a stall, of the link or of its sender.
@@ -62,6 +64,8 @@ pub const APART_TICKS: u32 = 75;
 pub const STEPPED_DOWN_TICKS: u32 = 1500;
 /// A box whose links do not befit a leader stands so many turns late. By then one whose links do has won, if it can.
 pub const UNFIT_TURNS: usize = 3;
+/// Or so many, if it has heard of such a box. With a bare majority, that one may need several turns.
+pub const OUTCLASSED_TURNS: usize = 12;
 
 // Relays and the beat.
 

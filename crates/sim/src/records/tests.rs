@@ -581,24 +581,42 @@ fn three_boxes_in_a_chain_reopen_though_their_copies_name_erased_records() {
     }
 }
 
-/// The two that it needs for a commit answer its heartbeats while they rebuild.
+/// Boxes 1 and 2 miss these calls, and need snapshots for them. They answer heartbeats, but their stores hang, and
+/// box 0 needs both for a commit.
+fn rebuild_for_ever(world: &mut World, kept: usize, calls: &[Vec<(usize, Op, usize)>]) -> Checked {
+    world.plan.tuning.memory_log_bytes = kept;
+    world.plan.tuning.segment_bytes = 300;
+    (0..5).try_for_each(|index| world.restart(index))?;
+    let ways = world.ways_around(&[1, 2]);
+    world.network.cut(&ways);
+    world.run_for(seconds(5))?;
+    (calls.iter()).try_for_each(|calls| world.call_each(calls.clone(), true))?;
+    world.run_for(seconds(1))?;
+    (1..3).for_each(|index| world.process(index).store_stalls = true);
+    (3..5).for_each(|index| world.kill(index));
+    world.heal(&ways);
+    world.run_for(seconds(10))
+}
+
+#[test]
+fn a_box_takes_calls_while_only_one_log_cannot_commit() {
+    in_calm_fleets(1, |world| {
+        let in_log_0 = |it: &usize| world.keys.hash(&account_id(*it)).home() == 0;
+        let calls = Vec::from_iter((10..100).filter(in_log_0).map(|it| (it, Op::Enroll, 0)));
+        rebuild_for_ever(world, 1500, std::slice::from_ref(&calls))?;
+        world.call(calls[0].0, Op::Status, Manner::only_at(0), seconds(1));
+        world.run_for(seconds(5))?;
+        assert!((1..3).all(|index| !says(world, index).whole));
+        assert!(world.process(0).engine.pressure().serving);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_leader_that_cannot_commit_refuses_calls_until_it_can() {
     in_calm_fleets(1, |world| {
-        world.plan.tuning.memory_log_bytes = 100;
-        world.plan.tuning.segment_bytes = 300;
-        (0..5).try_for_each(|index| world.restart(index))?;
-        let ways = world.ways_around(&[1, 2]);
-        world.network.cut(&ways);
-        world.run_for(seconds(5))?;
         let calls = |op| Vec::from_iter(ACCOUNTS.map(|it| (it, op, 0)));
-        world.call_each(calls(Op::Enroll), true)?;
-        world.call_each(calls(Op::Try(Guess::Wrong)), true)?;
-        world.run_for(seconds(1))?;
-        (1..3).for_each(|index| world.process(index).store_stalls = true);
-        (3..5).for_each(|index| world.kill(index));
-        world.heal(&ways);
-        world.run_for(seconds(10))?;
+        rebuild_for_ever(world, 100, &[Op::Enroll, Op::Try(Guess::Wrong)].map(calls))?;
         assert!(says(world, 0).ready, "it does not lead");
         assert!(!world.process(0).engine.pressure().serving);
         // So `fleet restart` does not count on them.
