@@ -279,12 +279,12 @@ pub mod tests {
         assert_no_election(5, seconds(10), slow_down);
     }
 
-    /// Three boxes' round trips are just quick, and the other two's are just not.
+    /// Round trips among three boxes take 260 ms, and from them to the other two 350.
     #[test]
     fn a_leader_keeps_its_log_if_others_links_are_hardly_better() {
-        assert_no_election(5, seconds(10), |world, all| {
-            world.slow_down(all, millis(110)).unwrap();
-            world.slow_down(&[3, 4], millis(160)).unwrap();
+        assert_no_election(5, seconds(10), |world, _| {
+            world.network.lags[..3].fill(millis(90));
+            world.network.lags[3..].fill(millis(180));
         });
     }
 
