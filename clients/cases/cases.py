@@ -386,28 +386,27 @@ def a_receipt_tells_a_new_phone_what_became_of_a_write(stage):
 @case
 def a_receipt_does_not_answer_for_a_later_change_that_never_left(stage):
     stage.enroll()
-    began = time.time()
     relay = hold_back(stage, "replace_key", PASSWORD, NEW_KEY)
-    ended, relay.tamper = time.time(), lose
+    relay.tamper = lose
     assert stage.phone.ask("change_password", PASSWORD, NEW_PASSWORD).split()[0] in ("unknown", "refused")
     relay.release()
     stage.new_phone()
     stage.expect("unknown earlier_change", "resume", stage.phone.ask("receipt"))
-    password_set_at, key_set_at = stage.phone.ask("news").split()
-    same(password_set_at, "none")
-    assert began - 1 <= int(key_set_at) / 1000 <= ended, "the news names another call"
+    stage.expect("none true", "news")
 
 
 @case
 def a_change_that_a_new_phone_makes_again_costs_no_guess_though_the_first_arrives_meanwhile(stage):
     stage.enroll()
+    began = time.time()
     relay = hold_back(stage, "change_password", PASSWORD, NEW_PASSWORD)
     receipt = stage.phone.ask("receipt")
+    assert began - 1 <= int(receipt[74:90], 16) / 1000 <= time.time(), "the receipt names another call"
     stage.new_phone()
     stage.expect("unknown not_yet", "resume", receipt)
     relay.release()
     stage.expect("refused earlier_change", "change_password", PASSWORD, NEW_PASSWORD)
-    stage.expect(f"{int(receipt[74:90], 16)} none", "news")
+    stage.expect(f"{int(receipt[74:90], 16)} false", "news")
     stage.expect(f"key {stage.key} 10", "recover", NEW_PASSWORD)
 
 

@@ -35,6 +35,8 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A write that might yet arrive hid an earlier one from `resume`](not-yet-hides-a-change.md)
 - [`resume` pointed to a password that it had found not to be in force](earlier-change-of-a-live-change.md)
 - [After `PartlyDone`, an app could ask for a password that is gone](partly-done-hides-the-password.md)
+- [An app that went by the news could back up under the wrong key](news-names-the-wrong-key.md)
+- [A new key that arrived after the news of a try was never reported](late-key-unreported.md)
 - [After a change that never left, `resume` could point to its password](a-change-that-never-left.md)
 - [A wrong pepper passed the check, and the right password was counted wrong](a-wrong-pepper-passes.md)
 - [An old fleet file lowered a record's cost](an-old-file-lowers-the-cost.md)

@@ -18,7 +18,7 @@ An independent tester found it in TypeScript and Kotlin, while attacking [the fi
 Nothing else matters: not which call was the latest, nor the repeats, nor the writes that are wrong, dead or never left. One that may yet arrive stays in the receipt, which guards the next try.
 No fixed set of obstacles can carry this. Of three resets that are held back, any one may arrive, and "the new password" then means three things. To count calls would not do either, since the library never hears of one that is cancelled early.
 
-**Fix.** An entry has the time of the call that sent it. A resumption recalls every entry, and so does any call that finds one to have taken effect. The app then gets two times as `news`: of the password in force, and of the key.
+**Fix.** An entry has the time of the call that sent it. A resumption recalls every entry, and so does any call that finds one to have taken effect. The app then gets `news`: the time of the last new password, and whether there was a new key. At first it had the key's time too, [which was a mistake](news-names-the-wrong-key.md).
 An entry that took effect leaves the receipt only with that news. `PartlyDone` is gone. The time was chosen over a number because the person knows a password by it, and the app need store nothing more to ask for the right one.
 
 **Cost.** Apps must read `news`. Receipts are version 4, with 8 more bytes in each entry, and show when a write was made. A call that hears of an earlier change waits for one commit for each other entry, nine at most, which was not measured.

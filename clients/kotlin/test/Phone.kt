@@ -43,7 +43,7 @@ private suspend fun CoroutineScope.obey(fields: List<String>): List<Any> {
         "delete" -> fieldsOf(account.delete())
         "resume" -> fieldsOf(account.resume(first))
         "receipt" -> listOf(receipt)
-        "news" -> listOf(account.news.passwordSetAt, account.news.keySetAt).map { it?.toString() ?: "none" }
+        "news" -> listOf(account.news.passwordSetAt ?: "none", account.news.hasNewKey)
         "unsettled" -> listOf(account.receipt ?: "none")
         "refresh" -> listOf(client.refresh()?.toHexString() ?: "none")
         "adopt" -> listOf(orObjection { client.adopt(first.hexToByteArray()) })

@@ -45,7 +45,7 @@ actor Phone {
         case "delete": return show(try await account.delete())
         case "resume": return show(try await account.resume(receipt: first))
         case "receipt": return [kept.receipt.withLock { $0 }]
-        case "news": return [account.news.passwordSetAt, account.news.keySetAt].map { $0?.description ?? "none" }
+        case "news": return [account.news.passwordSetAt?.description ?? "none", account.news.hasNewKey.description]
         case "unsettled": return [account.receipt ?? "none"]
         case "refresh": return [try await client.refresh().map(hex) ?? "none"]
         case "adopt": try client.adopt(kept: bytes(first))

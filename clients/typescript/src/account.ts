@@ -184,16 +184,22 @@ export class Account {
     return this.#session.receipt;
   }
 
-  /** Which password and key the last call has found in force. Read it after `resume`, and after any `earlier_change`. */
+  /** What the last call has found of the writes in doubt. Read it after `resume`, and after any `earlier_change`. */
   get news(): News {
     return this.#session.news;
   }
 
   /** Learns what became of the write that a receipt was given for, with no password and at no guess. */
   async resume(receipt: string, options?: CallOptions): Promise<Changed | Erased | Wrong | Failure> {
+    this.#forgetNews();
     const entries = decodeReceipt(receipt, this.#owner);
     if (!entries) return invalid("the receipt is damaged, or is for another account or fleet");
     return this.#alone((call) => this.#session.resume(entries, call), options);
+  }
+
+  /** A call under way keeps its own. */
+  #forgetNews(): void {
+    if (!this.#isBusy) this.#session.news = {};
   }
 
   #reset(
@@ -217,6 +223,7 @@ export class Account {
   }
 
   async #ask<T extends Outcome>(request: Request, options?: CallOptions): Promise<T | Failure> {
+    this.#forgetNews();
     const flaw = this.#flawIn(request);
     return flaw ? invalid(flaw) : this.#alone<T>((call) => this.#carryOut(request, call), options);
   }

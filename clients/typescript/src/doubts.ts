@@ -112,7 +112,8 @@ export class Doubts {
     let news: News = {};
     for (const entry of this.#entries.filter((it) => done.includes(it))) {
       if (entry.kind === "erase") news = {};
-      else news[entry.kind === "key" ? "keySetAt" : "passwordSetAt"] = entry.calledAt;
+      else if (entry.kind === "key") news.hasNewKey = true;
+      else news.passwordSetAt = entry.calledAt;
       // What it has replaced, or has beaten to its version, no longer matters. But it may have been sent once more
       // under the version that it made, which a later write can still replace.
       const at = this.#entries.indexOf(entry);

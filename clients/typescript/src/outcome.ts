@@ -29,10 +29,10 @@ export type Outcome = Enrolled | Exists | Key | Changed | Erased | Wrong | Activ
  * the last call that sent it.
  */
 export type News = {
-  /** The last change of password, reset or repair to take effect. With none, they have left the password as it was. */
+  /** The last change of password, reset or repair to take effect. */
   passwordSetAt?: number;
-  /** The last new key to take effect. */
-  keySetAt?: number;
+  /** A new key took effect. Only `recover` shows which key is in force, with this or without it. */
+  hasNewKey?: true;
 };
 
 /** Why a call has no answer. Of several, the one listed last is reported, since it says the most. */

@@ -139,12 +139,10 @@ export class Session {
   async resume(entries: Entry[], call: Call): Promise<Outcome> {
     this.#doubts.begins();
     this.#doubts.adopt(entries);
-    this.news = {};
     // A receipt without the latest write cannot show that it had no effect. It may have been an enrollment.
     const staysInDoubt = !this.#doubts.hasLatest;
     try {
       const { done, notYetAt, wrong } = await this.#recallAll(call);
-      this.#doubts.resumedAt = notYetAt ?? (wrong && this.#doubts.resumedAt);
       if (wrong) return wrong;
       const latest = done.find(({ isLatest }) => isLatest);
       if (latest) return this.#wrote({ result: latest.kind === "erase" ? "erased" : "changed" });
@@ -184,10 +182,11 @@ export class Session {
       this.#doubts.reportedWrong(entries[0]!);
     }
     this.news = this.#doubts.takeNews(done);
-    if (found) this.#doubts.resumedAt = undefined;
     // The password of the lowest of these versions still holds.
     const versions = this.#doubts.entries.flatMap((entry) => kept.get(entry) ?? []);
-    return { done, wrong, notYetAt: versions.length > 0 ? Math.min(...versions) : undefined };
+    const notYetAt = versions.length > 0 ? Math.min(...versions) : undefined;
+    this.#doubts.resumedAt = notYetAt ?? (wrong && this.#doubts.resumedAt);
+    return { done, wrong, notYetAt };
   }
 
   async #latestWasWrong(entry: Entry, guessesLeft: number, call: Call): Promise<Wrong> {
@@ -202,7 +201,6 @@ export class Session {
     const intent = intentOf(request, pepper);
     const isInDoubt = () => this.#doubts.attemptFor(intent) !== undefined;
     this.#doubts.begins(intent);
-    this.news = {};
     // An older ticket could pass it off as earlier than a reset that ended before it, whose password would then stay.
     if (request.name === "reset" || request.name === "repair") this.#tickets.drop();
     try {

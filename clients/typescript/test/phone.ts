@@ -28,7 +28,7 @@ export async function obey(line: string): Promise<string> {
     delete: () => account.delete(),
     renew: async () => renew(first),
     receipt: async () => receipt,
-    news: async () => `${account.news.passwordSetAt ?? "none"}\t${account.news.keySetAt ?? "none"}`,
+    news: async () => `${account.news.passwordSetAt ?? "none"}\t${account.news.hasNewKey ?? false}`,
     resume: () => account.resume(first),
     refresh: () => client.refresh().then((signed) => (signed ? bytesToHex(signed) : "none")),
     adopt: async () => adopt(hexToBytes(first)),

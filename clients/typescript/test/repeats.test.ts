@@ -436,7 +436,7 @@ test("a write that may yet arrive does not hide an earlier one that has", async 
       const phone = new Phone();
       const at = await doubtAt(phone, request, "lose");
       assert.equal(await resumeBehindALiveReset(phone, repeated), "unknown earlier_change");
-      assert.deepEqual(phone.account.news, request === change ? { passwordSetAt: at } : { keySetAt: at });
+      assert.deepEqual(phone.account.news, request === change ? { passwordSetAt: at } : { hasNewKey: true });
       assert.equal(await resumeAnew(phone), "unknown not_yet");
     }
   }
@@ -452,12 +452,71 @@ test("an app is not sent to the password that a partly done receipt has replaced
 test("an app is not sent to the password of a change that never left, or that may yet arrive", async () => {
   for (const isStruck of [isFinish, isWritingTry]) {
     const phone = new Phone();
-    const keySetAt = await doubtAt(phone, (account) => account.replaceKey(OLD, NEW_KEY), "lose");
+    await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
     const at = await doubtAt(phone, change, "hold", isStruck);
     assert.equal(await resumeAnew(phone), "unknown earlier_change");
-    assert.deepEqual(phone.account.news, { keySetAt });
+    assert.deepEqual(phone.account.news, { hasNewKey: true });
     assert.equal(await recoverByTheNews(phone, { [at]: NEW }), "key 10");
   }
+});
+
+test("a change that may yet arrive is not reported as one that may have", async () => {
+  const phone = new Phone();
+  await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
+  await phone.doubt(change, "hold");
+  assert.equal(await resumeAnew(phone), "unknown earlier_change");
+  assert.equal(await resumeAnew(phone), "unknown not_yet");
+  assert.equal(await phone.ask((account) => account.recover(OLD)), "key 10");
+});
+
+test("a new key that arrives after the news of a try is reported", async () => {
+  const phone = new Phone();
+  const passwordSetAt = await doubtAt(phone, (account) => account.resetPassword(KEY, NEW), "lose", isFinish);
+  await phone.doubt((account) => account.replaceKey(NEW, NEW_KEY), "hold");
+  assert.equal(await phone.ask((account) => account.recover(OLD)), "refused earlier_change");
+  assert.deepEqual(phone.account.news, { passwordSetAt });
+  phone.held.forEach(phone.vault.serve);
+  assert.equal(await phone.ask((account) => account.changePassword(NEW, OLD)), "refused earlier_change");
+  assert.deepEqual(phone.account.news, { hasNewKey: true });
+});
+
+test("an invalid call does not keep the news of the call before", async () => {
+  for (const invalid of [(account) => account.resume("zz"), (account) => account.recover("")] as Request[]) {
+    const phone = new Phone();
+    await phone.doubt(change, "lose");
+    assert.equal(await resumeAnew(phone), "changed");
+    assert.equal(await phone.ask(invalid), "invalid");
+    assert.deepEqual(phone.account.news, {});
+  }
+});
+
+test("an erasure leaves no news of the writes before it", async () => {
+  const phone = new Phone();
+  await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
+  await phone.doubt(change, "lose");
+  await phone.doubt((account) => account.erase(NEW), "lose");
+  assert.equal(await resumeAnew(phone), "erased");
+  assert.deepEqual(phone.account.news, {});
+});
+
+test("the news has the time of the last call that sent the write", async () => {
+  const [phone, reset] = [new Phone(), (account: Account) => account.resetPassword(KEY, NEW)];
+  await phone.fleet.run(phone.fleet.sleep(1000));
+  await phone.doubt(reset, "hold", isFinish);
+  const passwordSetAt = await doubtAt(phone, reset, "lose", isFinish);
+  assert.equal(await resumeAnew(phone), "changed");
+  assert.deepEqual(phone.account.news, { passwordSetAt });
+});
+
+test("a repeat does not end the receipt of a later write that may yet arrive", async () => {
+  const [phone, replace] = [new Phone(), (account: Account) => account.replaceKey(OLD, NEW_KEY)];
+  await phone.doubt(replace, "lose");
+  await phone.doubt(change, "hold");
+  assert.equal(await phone.ask(replace), "unknown earlier_change");
+  assert.equal(
+    await phone.ask((account) => account.recover(OLD), phone.atTheWorstMoment),
+    "refused earlier_change",
+  );
 });
 
 test("the news names whichever of several resets took effect", async () => {
@@ -478,11 +537,11 @@ test("the news names whichever of several resets took effect", async () => {
 test("the result of the latest write does not hide a new password or key before it", async () => {
   for (const password of [NEW, TYPO]) {
     const phone = new Phone();
-    const replacedAt = await doubtAt(phone, (account) => account.replaceKey(OLD, NEW_KEY), "lose");
+    await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
     const passwordSetAt = await doubtAt(phone, change, "lose");
-    const at = await doubtAt(phone, (account) => account.replaceKey(password, KEY), "lose");
+    await phone.doubt((account) => account.replaceKey(password, KEY), "lose");
     assert.equal(await resumeAnew(phone), password === NEW ? "changed" : "wrong 9");
-    assert.deepEqual(phone.account.news, { passwordSetAt, keySetAt: password === NEW ? at : replacedAt });
+    assert.deepEqual(phone.account.news, { passwordSetAt, hasNewKey: true });
     assert.equal(phone.receipt, undefined);
   }
 });

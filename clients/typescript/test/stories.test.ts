@@ -257,8 +257,15 @@ class Story {
         "the count is false",
       );
     }
-    const { passwordSetAt, keySetAt } = this.#account.news;
-    this.#tookEffect(this.#calls.get(passwordSetAt!), this.#calls.get(keySetAt!));
+    const { passwordSetAt, hasNewKey } = this.#account.news;
+    this.#tookEffect(this.#calls.get(passwordSetAt!));
+    if (hasNewKey) {
+      assert.ok(
+        vault.done.some((id) => this.#owners.get(id)?.name.startsWith("key")),
+        "no new key took effect",
+      );
+      this.#key = undefined;
+    }
     switch (outcome.result) {
       case "key":
         this.#key = outcome.key;

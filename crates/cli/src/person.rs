@@ -16,7 +16,7 @@ use hushvault_lab::folder::Folder;
 use time::UtcDateTime;
 use zeroize::Zeroizing;
 
-use crate::prompt::{MAX_PASSWORD_BYTES, Terminal};
+use crate::prompt::{MAX_PASSWORD_BYTES, Terminal, drop_waiting_keys};
 
 /// Which password is asked for, and by what name.
 type Question = (Field, &'static str);
@@ -121,18 +121,6 @@ struct Ended {
     news: News,
 }
 
-impl Ended {
-    /// What earlier runs have been found to have set, and when each was sent.
-    fn news(&self) -> impl Iterator<Item = (&str, u64)> {
-        [
-            ("password", self.news.password_set_at),
-            ("key", self.news.key_set_at),
-        ]
-        .into_iter()
-        .filter_map(|(what, at)| Some((what, at?)))
-    }
-}
-
 #[derive(clap::Args)]
 pub struct ResetArgs {
     #[command(flatten)]
@@ -150,7 +138,7 @@ pub fn enroll(args @ EnrollArgs { person, .. }: &EnrollArgs) -> Result<ExitCode>
         let password = person.password(account, FIRST_PASSWORD).await?;
         Ok(account.enroll(password, &key).await)
     };
-    args.report(&person.call(enroll)?, &key)
+    args.report(&person.call_after(&None, enroll)?, &key)
 }
 
 pub fn replace_key(ReplaceArgs { new, after }: &ReplaceArgs) -> Result<ExitCode> {
@@ -201,7 +189,7 @@ pub fn delete(person: &Args) -> Result<ExitCode> {
 }
 
 pub fn recover(person: &Args) -> Result<ExitCode> {
-    let ended = person.call(async |account| {
+    let ended = person.call_after(&None, async |account| {
         let password = person.password(account, PASSWORD).await?;
         Ok(account.recover(password).await)
     })?;
@@ -294,13 +282,13 @@ impl Args {
         })
     }
 
-    /// The same, unless the run that left this receipt turns out to be settled.
+    /// The same for a command that takes a password, unless the run that left this receipt turns out to be settled.
     fn call_after(
         &self,
         receipt: &Option<String>,
         call: impl AsyncFnOnce(&mut Account) -> Result<Outcome>,
     ) -> Result<Ended> {
-        let mut ended = self.call(async |account| {
+        let ended = self.call(async |account| {
             if let Some(receipt) = receipt {
                 let outcome = account.resume(receipt).await;
                 // Nothing shows that this run has the same passwords and key as that one.
@@ -313,9 +301,14 @@ impl Args {
                 }
             }
             call(account).await
-        })?;
-        // Without credentials nothing was asked, so that run is no more settled than it was.
-        if let (Some(receipt), Outcome::Denied { .. }, None) =
+        });
+        // The run may have ended before its prompt.
+        if !self.password_stdin {
+            drop_waiting_keys();
+        }
+        let mut ended = ended?;
+        // Without an account nothing was asked, so that run is no more settled than it was.
+        if let (Some(receipt), Outcome::Denied { .. } | Outcome::Invalid { .. }, None) =
             (receipt, &ended.outcome, &ended.receipt)
         {
             ended.receipt = self.client()?.intend_another_write(&self.account, receipt);
@@ -425,8 +418,11 @@ impl Args {
             if let Some(receipt) = receipt {
                 json["receipt"] = receipt.as_str().into();
             }
-            for (what, at) in ended.news() {
-                json[format!("{what}_set_at")] = at.into();
+            if let Some(at) = ended.news.password_set_at {
+                json["password_set_at"] = at.into();
+            }
+            if ended.news.has_new_key {
+                json["has_new_key"] = true.into();
             }
             writeln!(out, "{json}")?;
         } else if let Some(key) = &key {
@@ -442,14 +438,20 @@ impl Args {
 impl fmt::Display for Ended {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.outcome)?;
-        for (what, at) in self.news() {
+        if let Some(at) = self.news.password_set_at {
             let at =
                 UtcDateTime::from_unix_timestamp((at / 1000) as i64).unwrap_or(UtcDateTime::MAX);
             let (day, (hour, minute, second)) = (at.date(), at.as_hms());
             write!(
                 f,
-                "\nThe {what} is now the new one of the run on {day} at {hour:02}:{minute:02}:{second:02} UTC, \
+                "\nThe password is now the new one of the run on {day} at {hour:02}:{minute:02}:{second:02} UTC, \
                 unless another device has changed it since."
+            )?;
+        }
+        if self.news.has_new_key {
+            write!(
+                f,
+                "\nA new key took effect. Keep every key until `recover` shows which is in force."
             )?;
         }
         match (&self.receipt, &self.outcome) {

@@ -5,10 +5,10 @@ use std::io::{Read, Write};
 
 use anyhow::{Context, Result, bail, ensure};
 use hushvault_client::Password;
-use rustix::process::{Signal, getpid, kill_process};
+use rustix::process::{Signal, getpgrp, getpid, kill_process};
 use rustix::termios::{
     InputModes, LocalModes, OptionalActions, QueueSelector, SpecialCodeIndex, Termios, tcflush,
-    tcgetattr, tcsetattr,
+    tcgetattr, tcgetpgrp, tcsetattr,
 };
 use zeroize::Zeroizing;
 
@@ -76,9 +76,17 @@ impl Terminal {
     }
 
     fn restore(&self) {
-        // What is still waiting may be a password, which the shell would show, run and keep in its history.
-        let _ = tcflush(&self.device, QueueSelector::IFlush);
+        drop_waiting_keys();
         let _ = tcsetattr(&self.device, OptionalActions::Now, &self.usual);
+    }
+}
+
+/// They may be a password, which the shell would show, run and keep in its history. A background job has none.
+pub fn drop_waiting_keys() {
+    if let Ok(device) = File::open("/dev/tty")
+        && tcgetpgrp(&device) == Ok(getpgrp())
+    {
+        let _ = tcflush(&device, QueueSelector::IFlush);
     }
 }
 

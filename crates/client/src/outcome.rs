@@ -103,10 +103,10 @@ pub enum Obstacle {
 /// A write is named by the time of the last call that sent it, in milliseconds since 1970 on the phone's clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct News {
-    /// The last change of password, reset or repair to take effect. With none, they have left the password as it was.
+    /// The last change of password, reset or repair to take effect.
     pub password_set_at: Option<u64>,
-    /// The last new key to take effect.
-    pub key_set_at: Option<u64>,
+    /// A new key took effect. Only `recover` shows which key is in force, with this or without it.
+    pub has_new_key: bool,
 }
 
 impl Obstacle {

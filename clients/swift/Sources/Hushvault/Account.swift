@@ -41,7 +41,7 @@ public final class Account: Sendable {
     /// Store this in place of the last receipt once you have acted on an outcome. It is nil if all is settled.
     public var receipt: String? { session.receipt() }
 
-    /// Which password and key the last call has found in force. Read it after `resume`, and after any `.earlierChange`.
+    /// What the last call has found of the writes in doubt. Read it after `resume`, and after any `.earlierChange`.
     public var news: News { session.news() }
 
     /// Does all that needs no password. Start it when the screen appears: any other call takes over from it.

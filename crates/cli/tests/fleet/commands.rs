@@ -213,8 +213,12 @@ async fn the_receipt_of_a_run_that_sent_no_change_does_not_give_the_result_of_th
         token: String::new(),
         ..Phone::of(&rig, 0)
     };
-    for (phone, result, code) in [(deaf, "unknown", 15), (signed_out, "denied", 16)] {
-        let unsent = phone.expect(&other, "", result, code);
+    let astray = [&other[..], &["--site", "7"]].concat();
+    for unsent in [
+        deaf.expect(&other, "", "unknown", 15),
+        signed_out.expect(&other, "", "denied", 16),
+        Phone::of(&rig, 0).expect(&astray, "", "invalid", 17),
+    ] {
         let receipt = unsent["receipt"]
             .as_str()
             .expect("the erasure is not settled");
@@ -239,7 +243,7 @@ async fn a_later_run_says_which_run_has_set_the_password() {
     let again = [&reset[..], &["--after", lost["receipt"].as_str().unwrap()]].concat();
     let found = Phone::of(&rig, 0).expect(&again, "quince-hedge-7", "changed", 0);
     assert!(sent.contains(&found["password_set_at"].as_u64().unwrap()));
-    assert!(found["key_set_at"].is_null());
+    assert!(found["has_new_key"].is_null());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

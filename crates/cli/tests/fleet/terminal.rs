@@ -36,7 +36,9 @@ impl Screen {
         terminal.write_all(keys.as_bytes()).unwrap();
         terminal.read_exact(&mut vec![0; keys.len()]).unwrap();
         let program = Command::new("setsid")
-            .args(["--ctty", PROGRAM, command, "--account", account(0).as_str()])
+            .args(["--ctty", PROGRAM])
+            .args(command.split(' '))
+            .args(["--account", account(0).as_str()])
             .args(["--deadline-ms", &PATIENCE.as_millis().to_string(), "--dir"])
             .arg(rig.folder().path())
             .stdin(its_end())
@@ -137,4 +139,13 @@ async fn keys_from_before_the_prompt_cost_no_guess() {
         );
     }
     assert_eq!(rig.people().ask_one(status(0))["guesses_left"], 10);
+}
+
+#[tokio::test]
+async fn a_run_that_ends_before_its_prompt_leaves_no_password_for_the_shell() {
+    let rig = Rig::five().await;
+    for command in ["erase --after damaged", "recover --site 7"] {
+        let (status, shown) = Screen::run_after("a password\r", &rig, command).end();
+        assert_eq!(status.code(), Some(17), "{shown}");
+    }
 }

@@ -176,8 +176,8 @@ impl Account {
         self.session.receipt()
     }
 
-    /// Which writes in doubt the last call has found to have taken effect, and so which password and key are in
-    /// force. Read it after [`resume`](Self::resume), and after any [`Obstacle::EarlierChange`].
+    /// Which writes in doubt the last call has found to have taken effect, and so which password to ask
+    /// for. Read it after [`resume`](Self::resume), and after any [`Obstacle::EarlierChange`].
     pub fn news(&self) -> News {
         self.session.news()
     }

@@ -106,7 +106,7 @@ impl Receipt {
             }
             match entry.kind {
                 Kind::Password | Kind::Reset => news.password_set_at = Some(entry.called_at),
-                Kind::Key => news.key_set_at = Some(entry.called_at),
+                Kind::Key => news.has_new_key = true,
                 Kind::Erasure => news = News::default(),
             }
             // No earlier one that was made against its version or a lower one matters any more. But it may have been

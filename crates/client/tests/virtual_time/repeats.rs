@@ -665,7 +665,7 @@ fn a_write_that_may_yet_arrive_does_not_hide_an_earlier_one_that_has() {
             assert!(is_unknown(&outcome, Obstacle::EarlierChange), "{outcome}");
             let news = News {
                 password_set_at: sets_password.then_some(at),
-                key_set_at: (!sets_password).then_some(at),
+                has_new_key: !sets_password,
             };
             assert_eq!(world.session.news(), news);
             world.seen.receipt = world.session.receipt();
@@ -677,8 +677,8 @@ fn a_write_that_may_yet_arrive_does_not_hide_an_earlier_one_that_has() {
 /// The app does as the guide says, knowing when it asked for each new password. Gives the key.
 fn recover_by_the_news(world: &mut World, chosen: &[(u64, &str)]) -> [u8; 32] {
     let set_at = world.session.news().password_set_at;
-    let new = chosen.iter().find(|(at, _)| Some(*at) == set_at);
-    key_of(world.recover(new.map_or(PASSWORD, |(_, password)| password)))
+    let chosen_at = |at| chosen.iter().find(|it| it.0 == at).expect("no such call").1;
+    key_of(world.recover(set_at.map_or(PASSWORD, chosen_at)))
 }
 
 #[test]
@@ -694,14 +694,13 @@ fn an_app_is_not_sent_to_the_password_that_a_partly_done_receipt_has_replaced() 
 fn an_app_is_not_sent_to_the_password_of_a_change_that_never_left() {
     let mut world = World::usual();
     lose_the_answer(&mut world, replace());
-    let replaced_at = world.date;
     world.conduct = Box::new(|_, _| Vec::new());
     assert_eq!(world.call(change()).name(), "unknown");
     let chosen = [(world.date, NEW)];
     world.conduct = honest();
     world.restart(Stretching::CHEAP);
     assert!(is_unknown(&resume(&mut world), Obstacle::EarlierChange));
-    assert_eq!(world.session.news().key_set_at, Some(replaced_at));
+    assert!(world.session.news().has_new_key);
     assert_eq!(recover_by_the_news(&mut world, &chosen), [6; 32]);
 }
 
@@ -713,6 +712,66 @@ fn a_change_that_may_yet_arrive_is_not_reported_as_one_that_may_have() {
     let chosen = [(world.date, NEW)];
     assert!(is_unknown(&resume(&mut world), Obstacle::EarlierChange));
     assert_eq!(recover_by_the_news(&mut world, &chosen), [6; 32]);
+    world.seen.receipt = world.session.receipt();
+    world.restart(Stretching::CHEAP);
+    assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
+    assert_eq!(key_of(world.recover(PASSWORD)), [6; 32]);
+}
+
+#[test]
+fn a_new_key_that_arrives_after_the_news_of_a_try_is_reported() {
+    let (mut world, reason) = (World::usual(), Obstacle::EarlierChange);
+    lose_the_answer(&mut world, reset());
+    world.session.renew(credentials()).unwrap();
+    world.conduct = at_finish(|_, _, _| None);
+    let (password, key) = (typed(NEW), BackupKey::new([6; 32]));
+    let replace = AppRequest::ReplaceKey { password, key };
+    assert_eq!(world.call(replace).name(), "unknown");
+    let held = world.seen.calls.last().unwrap().clone();
+    world.conduct = honest();
+    assert!(is_refused(&world.recover(PASSWORD), reason));
+    assert!(!world.session.news().has_new_key);
+    world.vault.serve(&held);
+    let (current, new) = (typed(NEW), typed("medlar-row-9"));
+    let outcome = world.call(AppRequest::ChangePassword { current, new });
+    assert!(is_refused(&outcome, reason), "{outcome}");
+    assert!(world.session.news().has_new_key);
+    assert_eq!(key_of(world.recover(NEW)), [6; 32]);
+}
+
+#[test]
+fn an_erasure_leaves_no_news_of_the_writes_before_it() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, replace());
+    lose_the_answer(&mut world, change());
+    let password = typed(NEW);
+    lose_the_answer(&mut world, AppRequest::Erase { password });
+    world.restart(Stretching::CHEAP);
+    assert_eq!(resume(&mut world).name(), "erased");
+    assert_eq!(world.session.news(), News::default());
+}
+
+#[test]
+fn the_news_has_the_time_of_the_last_call_that_sent_the_write() {
+    let mut world = World::usual();
+    world.conduct = at_finish(|_, _, _| None);
+    assert_eq!(world.call(reset()).name(), "unknown");
+    lose_the_answer(&mut world, reset());
+    let at = world.date;
+    world.restart(Stretching::CHEAP);
+    assert_eq!(resume(&mut world).name(), "changed");
+    assert_eq!(world.session.news().password_set_at, Some(at));
+}
+
+#[test]
+fn a_repeat_does_not_end_the_receipt_of_a_later_write_that_may_yet_arrive() {
+    let (mut world, reason) = (World::usual(), Obstacle::EarlierChange);
+    lose_the_answer(&mut world, replace());
+    world.session.renew(credentials()).unwrap();
+    let deliver_before = hold_back_a_change(&mut world);
+    assert!(is_unknown(&world.call(replace()), reason));
+    world.conduct = deliver_before(0);
+    assert!(is_refused(&world.recover(PASSWORD), reason));
 }
 
 #[test]
@@ -738,16 +797,12 @@ fn the_result_of_the_latest_write_does_not_hide_a_new_password_or_key_before_it(
         let mut world = World::usual();
         lose_the_answer(&mut world, replace());
         lose_the_answer(&mut world, change());
-        let (replaced_at, changed_at) = (world.date - 1, world.date);
+        let changed_at = world.date;
         let (password, key) = (typed(password), BackupKey::new([7; 32]));
         lose_the_answer(&mut world, AppRequest::ReplaceKey { password, key });
         let news = News {
             password_set_at: Some(changed_at),
-            key_set_at: Some(if result == "changed" {
-                world.date
-            } else {
-                replaced_at
-            }),
+            has_new_key: true,
         };
         world.restart(Stretching::CHEAP);
         assert_eq!(resume(&mut world).name(), result);

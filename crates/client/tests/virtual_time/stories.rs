@@ -447,9 +447,16 @@ impl Story {
     /// `call` is the typed password, and whether a rival wrote during its call. A resumption has none.
     fn act_on(&mut self, call: Option<(usize, bool)>, outcome: &Outcome) {
         let news = self.world.session.news();
-        let dates = [news.password_set_at, news.key_set_at]
-            .into_iter()
-            .flatten();
+        let dates = news.password_set_at.into_iter();
+        if news.has_new_key {
+            let changed = &self.world.vault.changed;
+            let is_true = self.typed.iter().any(|it| {
+                matches!(it.wish, Wish::Replace(..))
+                    && it.shares.iter().any(|it| changed.contains(it))
+            });
+            self.check(is_true, "no new key took effect");
+            self.key = None;
+        }
         let changed = call.filter(|_| matches!(outcome, Outcome::Changed));
         for at in dates
             .map(|it| self.calls[&it])

@@ -289,10 +289,9 @@ impl State {
                 (attempt.entry()).is_some_and(|it| it.kind == Kind::Reset && is_done(&it));
         }
         self.news = self.receipt.take_news(&survey.done);
+        // Whatever may yet arrive guards the next try.
         let not_yet_at = (survey.not_yet.iter())
-            .filter(|(share, _)| {
-                resumes && self.receipt.newest_first().any(|it| it.share == *share)
-            })
+            .filter(|(share, _)| self.receipt.newest_first().any(|it| it.share == *share))
             .map(|(_, version)| *version)
             .min();
         if let Some((share, outcome)) = survey.wrong {

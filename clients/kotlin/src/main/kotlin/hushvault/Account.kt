@@ -38,7 +38,7 @@ class Account(
     /** Store this in place of the last receipt once you have acted on an outcome. It is null if all is settled. */
     val receipt: String? get() = session.receipt()
 
-    /** Which password and key the last call has found in force. Read it after [resume], and after any `EARLIER_CHANGE`. */
+    /** What the last call has found of the writes in doubt. Read it after [resume], and after any `EARLIER_CHANGE`. */
     val news: News get() = session.news()
 
     /** Does all that needs no password. Launch it when the screen appears: any other call takes over from it. */
