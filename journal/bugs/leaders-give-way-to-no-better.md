@@ -6,8 +6,11 @@ An independent tester of the core found it. Nothing was lost.
 **Cause.** A link is quick up to 320 ms, by a clock that ticks every 20 ms. So at 340 ms each box now and then measured quick links, and offered to lead, while a leader measured slow ones. [One limit](lagging-leader.md) served for both, with no margin.
 A first try, which had a leader remember sound links for longer, changed nothing.
 
-**Fix.** A leader gives way for slow round trips only if its own take over 400 ms. Links that are cut or strained count as before.
+**Fix.** A leader whose round trips take 320 to 400 ms gives way only to a box that reports round trips of 220 ms or less to a majority. Links that are cut or strained count as before.
 
-**Cost.** A leader with round trips of 320 to 400 ms keeps its log although others are quicker, and its commits take that long.
+**Cost.** Such a leader keeps its log beside boxes that are a little quicker. Reports have one more field, so links between boxes are version 5.
 
 **Test.** The simulator's `a_leader_keeps_its_log_if_others_links_are_hardly_better`. In three runs of the tester's script no leader stepped down, and every recovery was served. One change of password reached [its deadline](rivals-outwait-their-deadline.md).
+
+**Review.** At first such a leader gave way to nobody. An independent tester showed that one at 380 ms, among boxes at 80, then more than doubled the waits of rival writes, and up to 15 of 120 reached their deadline.
+The new field mends that: `a_leader_whose_links_are_nearly_quick_gives_way_to_much_better_ones`.

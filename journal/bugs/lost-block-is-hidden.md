@@ -10,3 +10,6 @@ An independent tester of the operator's tools found it.
 **Cost.** An upgrade of such a fleet needs that option, and so does one in which a host lies about a lost block. `--json` has the new field `lost_block`. The block itself comes back only from an old image.
 
 **Test.** `a_ledger_block_that_is_on_no_box_is_shown_and_no_command_is_run_unasked`.
+
+**Review.** An independent tester crashed the one box that knew of the block, while `fleet restart` was waiting, and the command then ran. So a run now ends as soon as it hears of a lost block, which the same test demands.
+A run that begins while no box knows of the block cannot tell.

@@ -31,7 +31,7 @@ impl Target for Hellos {
             encode(&(1_u8, [[1_u8; 32]; 3])),
             encode(&(2_u8, &*MEMBERSHIP, None::<()>, false)),
         ];
-        let framed = |body: Vec<u8>| [&[0, 4], &(body.len() as u16).to_be_bytes(), &*body].concat();
+        let framed = |body: Vec<u8>| [&[0, 5], &(body.len() as u16).to_be_bytes(), &*body].concat();
         hellos.map(framed).into()
     }
 

@@ -25,7 +25,7 @@ use crate::tls::{Certified, ChipTls};
 use crate::{Link, Offer};
 
 /// Boxes link only if they agree on this. It covers the hello and every frame after it.
-const VERSION: u16 = 4;
+const VERSION: u16 = 5;
 
 #[derive(Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "a connection has one at a time")]

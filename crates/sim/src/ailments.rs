@@ -288,6 +288,17 @@ pub mod tests {
         });
     }
 
+    /// Its round trips take 350 ms, and the others' 80.
+    #[test]
+    fn a_leader_whose_links_are_nearly_quick_gives_way_to_much_better_ones() {
+        let mut world = calm(0, 5);
+        let leads = |world: &World| leaders(world)[2].0 == Some(2);
+        assert_eq!(world.run_until(seconds(5), leads), Ok(true));
+        world.network.lags[2] = millis(270);
+        world.run_for(SETTLING).unwrap();
+        assert!(!leads(&world));
+    }
+
     fn elections_won_on_lossy_links() -> usize {
         static WON: OnceLock<usize> = OnceLock::new();
         *WON.get_or_init(|| (0..16).map(elections_won_in).sum())

@@ -426,7 +426,13 @@ async fn a_ledger_block_that_is_on_no_box_is_shown_and_no_command_is_run_unasked
     let table = stdout_of(fleet(&rig, &["status"]));
     assert_says(&table, "ready, but a block of its ledger is on no box");
     let arguments = ["restart", "--only=1", "--patience=1", "--command=false"];
-    assert_fails(&fleet(&rig, &arguments), "not safe to restart box 1");
+    let began = Instant::now();
+    let patient = ["restart", "--only=1", "--patience=120", "--command=false"];
+    assert_fails(&fleet(&rig, &patient), "not safe to restart box 1");
+    assert!(
+        began.elapsed().as_secs() < 120,
+        "it waited for the block to be forgotten"
+    );
     let insisting = [&arguments[..], &["--despite-warnings"]].concat();
     let insisted = once_safe(|| fleet(&rig, &insisting)).await;
     assert_fails(&insisted, "the command for box 1 failed");

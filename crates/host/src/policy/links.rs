@@ -10,9 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::messages::Report;
 use super::tuning::{
-    LINK_REPORT_TICKS, MAX_STRAIN, NEARLY_QUICK_TRIP_TICKS, OVERDUE_TICKS, QUICK_TRIP_TICKS,
-    SLOW_TRIPS, SOUND_LINK_TICKS, SOUND_TRIP_TICKS, STEPPED_DOWN_TICKS, STRAIN_FOR_A_CLOSE,
-    STRAIN_FOR_A_TICK, UNSTEADY_STRAIN,
+    BRISK_TRIP_TICKS, LINK_REPORT_TICKS, MAX_STRAIN, NEARLY_QUICK_TRIP_TICKS, OVERDUE_TICKS,
+    QUICK_TRIP_TICKS, SLOW_TRIPS, SOUND_LINK_TICKS, SOUND_TRIP_TICKS, STEPPED_DOWN_TICKS,
+    STRAIN_FOR_A_CLOSE, STRAIN_FOR_A_TICK, UNSTEADY_STRAIN,
 };
 use crate::kernel::{Seat, Situation};
 
@@ -40,10 +40,12 @@ struct Peer {
     /// How many round trips in a row have not been quick, and how many not nearly so.
     slow_trips: u32,
     late_trips: u32,
+    last_trip: Option<u64>,
     /// When its last report was sent, by its clock, and when that came, by ours.
     heard: Option<(u64, u64)>,
     reaches: BTreeSet<Seat>,
     declines_logs: bool,
+    is_brisk: bool,
     /// As its last report had it.
     our_strain: u32,
 }
@@ -59,6 +61,7 @@ impl Links {
         }
         let (now, reaches) = (self.clock, Vec::from_iter(self.sound(at)));
         let would_lead = self.are_quick(at) && !self.rests();
+        let is_brisk = self.are_brisk(at);
         let report = |&seat| {
             let strain = self.strain(seat);
             let peer = self.peers.entry(seat).or_insert_with(|| Peer {
@@ -70,6 +73,7 @@ impl Links {
                 echo: peer.heard.map(|(sent, came)| (sent, now - came)),
                 reaches: reaches.clone(),
                 would_lead,
+                is_brisk,
                 strain,
             };
             (seat, report)
@@ -105,7 +109,7 @@ impl Links {
         };
         peer.heard = Some((report.sent, self.clock));
         peer.reaches = report.reaches.into_iter().collect();
-        peer.declines_logs = !report.would_lead;
+        (peer.declines_logs, peer.is_brisk) = (!report.would_lead, report.is_brisk);
         if report.strain > 0 && report.strain >= peer.our_strain {
             self.last_stall = self.clock;
         }
@@ -119,6 +123,7 @@ impl Links {
             };
             peer.slow_trips = count(peer.slow_trips, QUICK_TRIP_TICKS);
             peer.late_trips = count(peer.late_trips, NEARLY_QUICK_TRIP_TICKS);
+            peer.last_trip = Some(round_trip);
             peer.echoed = peer.echoed.max(back);
             peer.newest_echo = peer.newest_echo.max(sent);
             if round_trip <= SOUND_TRIP_TICKS.into() {
@@ -164,7 +169,9 @@ impl Links {
     pub fn befit_a_leader(&self, at: &Situation) -> bool {
         let offers = |seat| self.peers.contains_key(&seat) && self.offers(at, seat);
         let reach_a_majority = makes_a_majority(at, self.sound(at).count());
-        self.are_nearly_quick(at)
+        let is_much_better = |seat| offers(seat) && self.peers[&seat].is_brisk;
+        self.are_quick(at)
+            || (self.are_nearly_quick(at) && !self.sound(at).any(is_much_better))
             || (reach_a_majority && !self.sound(at).any(offers))
             || self.all_lag(at)
     }
@@ -175,6 +182,12 @@ impl Links {
         let sound = Vec::from_iter(self.sound(at));
         let good = (sound.iter()).filter(|seat| !is_late(seat) && !self.is_strained(**seat));
         makes_a_majority(at, good.count())
+    }
+
+    fn are_brisk(&self, at: &Situation) -> bool {
+        let trips = (self.sound(at)).filter_map(|seat| self.peers.get(&seat)?.last_trip);
+        let brisk = trips.filter(|trip| *trip <= BRISK_TRIP_TICKS.into());
+        makes_a_majority(at, brisk.count())
     }
 
     /// Whether any peer's last word was that it would lead, however bad the link to it is.

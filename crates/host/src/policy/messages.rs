@@ -30,6 +30,8 @@ pub struct Report {
     /// The boxes that it has sound links to.
     pub reaches: Vec<Seat>,
     pub would_lead: bool,
+    /// Its links to a majority are quick by a wide margin.
+    pub is_brisk: bool,
     /// How the receiver's reports have stalled lately. A box that is starved of time cannot see that by its own clock.
     pub strain: u32,
 }

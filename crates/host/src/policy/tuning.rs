@@ -43,8 +43,9 @@ pub const SOUND_TRIP_TICKS: u32 = 25;
 pub const SOUND_LINK_TICKS: u32 = 80;
 /// The longest round trip to a box that is handed a log. Beyond an election timeout it would lose the log at once.
 pub const QUICK_TRIP_TICKS: u32 = 16;
-/// A leader gives way to a box with quick links only if its own round trips are longer than this.
+/// A leader whose round trips are no longer than this gives way only to a box whose own are brisk.
 pub const NEARLY_QUICK_TRIP_TICKS: u32 = 20;
+pub const BRISK_TRIP_TICKS: u32 = 11;
 /// After so many longer ones in a row, a box is the last choice for a relay or a detour. A burst is over sooner.
 pub const SLOW_TRIPS: u32 = 4;
 /// A report that is this late shows a stall, of the link or of its sender.

@@ -336,16 +336,6 @@ async fn hear_at_rest(
 async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
     let heard = Vec::from_iter(admins.reports().await.into_iter().flatten());
     let (before, in_force) = by_seat(heard.clone())?;
-    // Nothing is sent to a vault that serves in this era or a later one, so nothing can be discarded.
-    match serving_era(in_force.charter.majority(), &before) {
-        Some(era) if era == signed.order.era => return Ok(()),
-        Some(era) if era > signed.order.era => {
-            bail!(
-                "the vault serves in era {era}, which is later than this order's, and needs no order"
-            )
-        }
-        _ => {}
-    }
     // After a commit in its own era, the order is being submitted again. But a box that it does not name may have
     // served in that era before the others were put back.
     let is_named = |status: &&Status| signed.order.incarnations.contains(&status.incarnation);
@@ -355,6 +345,13 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
         .flat_map(|status| &status.logs))
     .any(|log| log.last_commit.era() == signed.order.era);
     if !is_under_way {
+        // Every order for one closure has the same era, so nothing shows which of them opened the vault.
+        let serving = serving_era(in_force.charter.majority(), &before);
+        if let Some(era) = serving.filter(|era| *era >= signed.order.era) {
+            bail!(
+                "the vault serves in era {era}, by this order or another, and needs none now; nothing was sent"
+            );
+        }
         // The draft had the copies of the boxes that it names, so what they have beyond those is news since then.
         if let Err(StaysClosed::CommitMissing { log, .. }) =
             check_commits(&signed.order, heard.iter().filter(is_named))

@@ -76,12 +76,13 @@ impl Restart<'_> {
     }
 
     async fn until_safe(&self, seat: usize) -> Result<Standing> {
-        let safe = |standing: &Standing| {
-            standing.can_do_without(seat, self.margin)
-                && (self.keeps_tables || !standing.has_lost_block())
-        };
-        self.until(|_| format!("it is not safe to restart box {seat}"), safe)
-            .await
+        let refusal = format!("it is not safe to restart box {seat}");
+        // A lost block ends the wait. The one box that knows of it may stop answering, and it would seem mended.
+        let is_lost = |standing: &Standing| !self.keeps_tables && standing.has_lost_block();
+        let ends = |it: &Standing| is_lost(it) || it.can_do_without(seat, self.margin);
+        let standing = self.until(|_| refusal.clone(), ends).await?;
+        ensure!(!is_lost(&standing), "{refusal}\n{standing}");
+        Ok(standing)
     }
 
     async fn under_lock(

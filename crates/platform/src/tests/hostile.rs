@@ -106,7 +106,7 @@ async fn a_hello_out_of_turn_or_for_any_other_tenure_is_refused() {
 async fn no_length_in_a_hello_is_believed() {
     let [a, b] = chips();
     let fleet = membership(&[&a, &b]);
-    let framed = |len: u16, body: &[u8]| [&[0, 4], &len.to_be_bytes(), body].concat();
+    let framed = |len: u16, body: &[u8]| [&[0, 5], &len.to_be_bytes(), body].concat();
     // A welcome whose charter has 2^63 seats.
     let endless = [&[2][..], &[0; 32], &[0x80; 9], &[1]].concat();
     for bytes in [

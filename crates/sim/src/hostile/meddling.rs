@@ -101,6 +101,7 @@ impl World {
                     reaches: self.dice.bytes::<9>().map(|seat| seat % 16).into(),
                     strain: u32::MAX * u32::from(self.dice.chance(0.5)),
                     would_lead: true,
+                    is_brisk: true,
                 });
             }
             2 => LogMessage::GetBlocks { offset: a },

@@ -504,7 +504,7 @@ async fn an_order_that_a_log_has_outgrown_is_said_to_have_lapsed() {
 }
 
 #[tokio::test]
-async fn a_reopening_may_be_submitted_again_after_every_box_has_restarted() {
+async fn a_reopening_that_names_no_running_box_is_neither_called_carried_out_nor_a_rollback() {
     let rig = Rig::on_files().await;
     power_cut(&rig).await;
     let files = signed(&rig, "order", "reopen", &FOUNDERS);
@@ -514,8 +514,11 @@ async fn a_reopening_may_be_submitted_again_after_every_box_has_restarted() {
         one.restart().unwrap();
     }
     rig.all_seated().await;
-    stdout_of(submit(&rig, &files));
+    assert_fails(&submit(&rig, &files), "by this order or another");
 
+    // This one is void, and a rival opens its era.
+    power_cut(&rig).await;
+    let files = signed(&rig, "void", "reopen", &FOUNDERS);
     power_cut(&rig).await;
     stdout_of(rig.run_reopen());
     rig.all_seated().await;
