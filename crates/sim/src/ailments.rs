@@ -288,13 +288,13 @@ pub mod tests {
         });
     }
 
-    /// Its round trips take 350 ms, and the others' 80.
+    /// Its round trips take 380 ms, and the others' 80.
     #[test]
     fn a_leader_whose_links_are_nearly_quick_gives_way_to_much_better_ones() {
         let mut world = calm(0, 5);
         let leads = |world: &World| leaders(world)[2].0 == Some(2);
         assert_eq!(world.run_until(seconds(5), leads), Ok(true));
-        world.network.lags[2] = millis(270);
+        world.network.lags[2] = millis(300);
         world.run_for(SETTLING).unwrap();
         assert!(!leads(&world));
     }

@@ -138,10 +138,11 @@ impl Links {
 
     /// Whether the reply to what was sent at `since` may still be on that link. A link keeps its order, so the echo of
     /// a later report ends the doubt. So do `patience` ticks, counted from the last echo if that was earlier.
+    /// A peer that has never reported has halted, most likely.
     pub fn may_hold_a_reply(&self, seat: Seat, since: u64, patience: u64) -> bool {
         self.peers.get(&seat).is_some_and(|it| {
             let silent_since = since.min(it.echoed.max(it.proven));
-            it.newest_echo <= since && self.clock - silent_since < patience
+            it.heard.is_some() && it.newest_echo <= since && self.clock - silent_since < patience
         })
     }
 

@@ -47,6 +47,8 @@ pub enum Echoes {
     Come,
     /// As when they are queued behind a large reply.
     Stop,
+    /// The peers had halted before they were linked.
+    NeverCame,
 }
 
 /// How many frames `each_tick` sends in so many seconds. The links were sound until then.
@@ -57,9 +59,12 @@ pub fn requests(
     mut each_tick: impl FnMut(&mut Context),
 ) -> usize {
     let (mut shared, begins) = (Shared::default(), Duration::from_secs(60));
+    if echoes == Echoes::NeverCame {
+        cx.now = begins - Duration::from_secs(1);
+    }
     while cx.now < begins + Duration::from_secs(seconds) {
         for (peer, report) in shared.links.tick(&cx) {
-            if cx.now < begins || echoes == Echoes::Come {
+            if echoes == Echoes::Come || (echoes == Echoes::Stop && cx.now < begins) {
                 let echo = Some((report.sent, 0));
                 shared.links.hear(peer, Report { echo, ..report });
             }
@@ -87,6 +92,7 @@ fn blocks_that_may_be_queued_on_a_slow_link_are_not_asked_for_again() {
     assert!(asked(Echoes::Come, 1, 1 << 30) > 1 && asked(Echoes::Stop, 1, 1000) > 1);
     // A peer that has halted is waited for once, and not each time that its turn comes.
     assert!(asked(Echoes::Stop, 42, 1 << 30) > 44);
+    assert!(asked(Echoes::NeverCame, 1, 1 << 30) > 1);
 }
 
 #[test]
