@@ -76,6 +76,14 @@ test("a person sets a password, loses the phone, recovers, and at last locks the
       if (order.job) stretched.push(new TextDecoder().decode(order.job.password));
       post.call(this, order, transfer);
     };`);
+  // Playwright's own `setOffline` and `route` wait for every worker, with no limit, and one that is ending may never answer.
+  await page.addInitScript(`const [realFetch, RealWorker] = [fetch, Worker];
+    self.fetch = (...args) => (self.isOffline ? Promise.reject(new TypeError("offline")) : realFetch(...args));
+    self.Worker = class extends RealWorker {
+      constructor(url, options) {
+        super(self.isOffline || self.lacksScript ? "no-such-script.js" : url, options);
+      }
+    };`);
   await page.goto(url);
   await prepared(1);
   assert.ok(await page.evaluate(() => crossOriginIsolated));
@@ -85,15 +93,15 @@ test("a person sets a password, loses the phone, recovers, and at last locks the
   await field.fill("x7");
   await notice("add 2 or more characters");
   await typeAndSubmit(PASSWORD, "Your backup is protected.");
-  await page.context().setOffline(true);
+  await page.evaluate("self.isOffline = true");
   await lose();
   await notice("Can't sign in");
-  await page.context().setOffline(false);
+  await page.evaluate("self.isOffline = false");
   await prepared(2);
   assert.equal(await page.getByText("gate code").count(), 0);
-  await page.context().setOffline(true);
+  await page.evaluate("self.isOffline = true");
   await submit(PASSWORD, "We couldn't confirm that.");
-  await page.context().setOffline(false);
+  await page.evaluate("self.isOffline = false");
   await submit("plum-tree-14", "9 tries left");
   await typeAndSubmit(PASSWORD, "Right password");
   await page.getByText("gate code is 4417").waitFor();
@@ -101,11 +109,11 @@ test("a person sets a password, loses the phone, recovers, and at last locks the
   assert.match((await page.locator("#wait").textContent())!, /^\d+$/);
   if (process.argv[2]) await page.screenshot({ path: process.argv[2] });
 
-  await page.route("**/browser-worker.js", (route) => route.abort());
+  await page.evaluate("self.lacksScript = true");
   await lose();
   await prepared(3);
   await submit(PASSWORD, "No try was used, but the script that stretches passwords did not run");
-  await page.unrouteAll();
+  await page.evaluate("self.lacksScript = false");
   for (let left = 8; left >= 0; left--) await submit(`typo ${left}`, `Wrong password. ${left} tr`);
   await page.getByText("This backup is gone").waitFor();
   assert.deepEqual(errors, []);
