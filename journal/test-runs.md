@@ -122,3 +122,8 @@ At `d445a52` an independent reviewer reran the 56 scripts from the review of `56
 Then 54 passed. The other two show [a restored stand-in](bugs/restored-stand-in.md) and [guessing beyond the refills](bugs/guessing-outruns-the-refills.md). The script of [the retired release](bugs/retired-release-unseals.md) passes only because `submit` names the seat.
 
 `.ci/run` failed at `5277056`, on a busy machine, in [one test](bugs/not-ready-is-no-ruling.md), and at `0c823bb`, where a planted bug no longer built. It passed from a fresh clone at `c914940`, in 1,704 s, and at `66d9075`, in 2,179 s, beside an audit.
+
+## The example page's test once hung
+
+On a very busy machine it stood for six minutes in Playwright's `route`, which waits with no limit for every worker to answer. We think that one of them was just ending, but could not make it happen again.
+The test now fails the page's `fetch` and its worker's script from within the page. Its steps and assertions are the same.

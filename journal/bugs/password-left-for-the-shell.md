@@ -7,6 +7,7 @@
 **Fix.** It drops what is waiting, as `getpass` does. What is typed after the command has ended still goes to the shell.
 An independent tester then found that a run which ended before its prompt dropped nothing. Every command that takes a password now does so as it ends.
 The same tester found that `--after` with a bad `--site` gave no receipt back, which it now does.
+Another found the same leak in a run that could not read its key file, and that is mended. A run that a signal kills before its prompt, or whose options are wrong, still drops nothing, like any other program.
 
 **Cost.** A command that is pasted along with the password is dropped too.
 

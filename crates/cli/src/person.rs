@@ -215,7 +215,7 @@ impl ResetArgs {
         &self,
         call: impl AsyncFnOnce(&mut Account, &BackupKey, Password) -> Outcome,
     ) -> Result<ExitCode> {
-        let (person, key) = (&self.person, read_key(&self.key_file)?);
+        let (person, key) = (&self.person, self.person.read_key(&self.key_file)?);
         let reset = async |account: &mut Account| {
             let new = person.password(account, NEW_PASSWORD).await?;
             Ok(call(account, &key, new).await)
@@ -226,9 +226,10 @@ impl ResetArgs {
 
 impl EnrollArgs {
     fn key(&self) -> Result<BackupKey> {
-        self.key_file
-            .as_deref()
-            .map_or_else(|| Ok(BackupKey::new(rand::random())), read_key)
+        match &self.key_file {
+            Some(path) => self.person.read_key(path),
+            None => Ok(BackupKey::new(rand::random())),
+        }
     }
 
     fn report(&self, ended: &Ended, key: &BackupKey) -> Result<ExitCode> {
@@ -302,10 +303,7 @@ impl Args {
             }
             call(account).await
         });
-        // The run may have ended before its prompt.
-        if !self.password_stdin {
-            drop_waiting_keys();
-        }
+        self.drop_keys_typed_ahead();
         let mut ended = ended?;
         // Without an account nothing was asked, so that run is no more settled than it was.
         if let (Some(receipt), Outcome::Denied { .. } | Outcome::Invalid { .. }, None) =
@@ -314,6 +312,17 @@ impl Args {
             ended.receipt = self.client()?.intend_another_write(&self.account, receipt);
         }
         Ok(ended)
+    }
+
+    /// A run may end before its prompt.
+    fn drop_keys_typed_ahead(&self) {
+        if !self.password_stdin {
+            drop_waiting_keys();
+        }
+    }
+
+    fn read_key(&self, path: &Path) -> Result<BackupKey> {
+        read_key(path).inspect_err(|_| self.drop_keys_typed_ahead())
     }
 
     fn tell_obstacles(&self, account: &mut Account) {

@@ -148,4 +148,8 @@ async fn a_run_that_ends_before_its_prompt_leaves_no_password_for_the_shell() {
         let (status, shown) = Screen::run_after("a password\r", &rig, command).end();
         assert_eq!(status.code(), Some(17), "{shown}");
     }
+    for command in ["enroll --key-file /none", "repair --key-file /none"] {
+        let (_, shown) = Screen::run_after("a password\r", &rig, command).end();
+        assert!(shown.contains("cannot read the key file"), "{shown}");
+    }
 }

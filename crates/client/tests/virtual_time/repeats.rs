@@ -894,3 +894,18 @@ fn a_change_that_a_new_process_repeats_without_its_receipt_costs_no_guess() {
     let _ = world.call(change());
     assert!(world.vault.wrong.is_empty(), "known issue: it cost a guess");
 }
+
+/// See journal/bugs/an-eleventh-write-in-doubt.md.
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_first_of_eleven_resets_in_doubt_is_reported() {
+    let is_reported = |resets| {
+        let mut world = World::usual();
+        let first = resume_too_early(&mut world, reset());
+        (1..resets).for_each(|_| drop(resume_too_early(&mut world, reset())));
+        world.vault.serve(&first);
+        is_refused(&resume(&mut world), Obstacle::EarlierChange)
+    };
+    assert!(is_reported(10));
+    assert!(is_reported(11), "known issue: the receipt has dropped it");
+}
