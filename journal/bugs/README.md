@@ -43,6 +43,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A repeated change cost a guess in the Rust client](rust-repeated-change-costs-a-guess.md)
 - [A repeated change cost a guess in TypeScript](ts-repeated-change-costs-a-guess.md)
 - [The command line said to repeat a change, and that cost a guess](cli-says-to-repeat-a-change.md)
+- [A phone's own change was reported as another device's](own-change-seems-anothers.md)
 - [An eleventh write in doubt drops the first from the receipt](an-eleventh-write-in-doubt.md) \*
 - [A new process can spend a guess that the old one would have saved](a-new-process-forgets.md) \*
 - [Kotlin reported a cancelled call as refused although it took effect](kotlin-cancel-says-refused.md)

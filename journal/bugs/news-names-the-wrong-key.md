@@ -14,3 +14,6 @@ The guide also said that the later of two passwords is in force, which is false,
 
 The same tester checked the tests that the earlier fix had changed, and found them weaker. A held change had lost its second `resume`, and Rust's `recover_by_the_news` passed over a time that matched no call. Both checks are back.
 No test noticed if an erasure kept the news, if the time was the first call's, or if a write was never marked as followed by a later one. Each has one now, in both clients.
+
+**Review.** A second independent tester found no way to lose a key, in 416 random stories. It found [a false alarm](own-change-seems-anothers.md) and [the limit of ten writes](an-eleventh-write-in-doubt.md).
+It judged the changed tests no weaker, but three faults that it planted in the flag survived them. Its three tests for those are now in TypeScript, and `a_new_key_is_news_once_though_a_new_password_follows_it` in Rust.

@@ -88,7 +88,8 @@ export class Doubts {
           ? known.next !== current
           : known.current === current && known.whole !== whole);
       const setsPassword = entry.kind === "password" || entry.kind === "reset";
-      return (setsPassword || this.isPastResuming(version)) && entry.earliest < version && mayMatter;
+      const seemsAnothers = this.isPastResuming(version) && known?.whole !== whole;
+      return ((setsPassword && mayMatter) || seemsAnothers) && entry.earliest < version;
     });
   }
 

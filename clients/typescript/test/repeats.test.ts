@@ -546,6 +546,45 @@ test("the result of the latest write does not hide a new password or key before 
   }
 });
 
+test("a new password does not hide the new key before it", async () => {
+  for (const byATry of [false, true]) {
+    const phone = new Phone();
+    await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
+    const passwordSetAt = await doubtAt(phone, change, "lose");
+    if (byATry) assert.equal(await phone.ask((account) => account.recover(OLD)), "refused earlier_change");
+    else assert.equal(await resumeAnew(phone), "changed");
+    assert.deepEqual(phone.account.news, { passwordSetAt, hasNewKey: true });
+  }
+});
+
+test("a dead key is no news", async () => {
+  const phone = new Phone();
+  await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "hold");
+  const passwordSetAt = await doubtAt(phone, change, "lose");
+  assert.equal(await resumeAnew(phone), "changed");
+  assert.deepEqual(phone.account.news, { passwordSetAt });
+});
+
+test("a new key is news once", async () => {
+  const phone = new Phone();
+  await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
+  assert.equal(await resumeAnew(phone), "changed");
+  const passwordSetAt = await doubtAt(phone, change, "lose");
+  assert.equal(await phone.ask((account) => account.recover(OLD)), "refused earlier_change");
+  assert.deepEqual(phone.account.news, { passwordSetAt });
+});
+
+test("a change that is made again after not_yet is not taken for another device's", async () => {
+  const phone = new Phone();
+  await phone.doubt(change, "hold");
+  assert.equal(await resumeAnew(phone), "unknown not_yet");
+  const passwordSetAt = await doubtAt(phone, change, "lose");
+  assert.equal(await phone.ask((account) => account.recover(NEW)), "refused earlier_change");
+  assert.deepEqual(phone.account.news, { passwordSetAt });
+  assert.match(await phone.ask((account) => account.recover(NEW)), /^key/);
+  assert.equal(phone.vault.guessesLeft, 10);
+});
+
 test("resume does not call a password wrong that has become right", async () => {
   for (const story of ["unchanged", "replaced", "resent"]) {
     const phone = new Phone();

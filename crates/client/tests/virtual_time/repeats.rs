@@ -814,6 +814,33 @@ fn the_result_of_the_latest_write_does_not_hide_a_new_password_or_key_before_it(
 }
 
 #[test]
+fn a_new_key_is_news_once_though_a_new_password_follows_it() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, replace());
+    lose_the_answer(&mut world, change());
+    world.restart(Stretching::CHEAP);
+    assert_eq!(resume(&mut world).name(), "changed");
+    assert!(world.session.news().has_new_key);
+
+    let (current, new) = (typed(NEW), typed(PASSWORD));
+    lose_the_answer(&mut world, AppRequest::ChangePassword { current, new });
+    assert_eq!(resume(&mut world).name(), "changed");
+    assert!(!world.session.news().has_new_key);
+}
+
+#[test]
+fn a_change_that_is_made_again_after_not_yet_is_not_taken_for_another_devices() {
+    let mut world = World::usual();
+    resume_too_early(&mut world, change());
+    lose_the_answer(&mut world, change());
+    let changed_at = world.date;
+    assert!(is_refused(&world.recover(NEW), Obstacle::EarlierChange));
+    assert_eq!(world.session.news().password_set_at, Some(changed_at));
+    assert_eq!(key_of(world.recover(NEW)), KEY);
+    assert!(world.vault.wrong.is_empty());
+}
+
+#[test]
 fn resume_does_not_call_a_password_wrong_that_has_become_right() {
     for (is_resent, is_replaced) in [(false, false), (false, true), (true, false)] {
         let mut world = World::usual();

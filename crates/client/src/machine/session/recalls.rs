@@ -131,10 +131,9 @@ impl State {
                 }
         });
         running.operation.tries_a_password()
-            && (matches!(entry.kind, Kind::Password | Kind::Reset)
+            && ((matches!(entry.kind, Kind::Password | Kind::Reset) && !is_harmless)
                 || self.is_past_resuming(running))
             && entry.earliest < self.highest_version
-            && !is_harmless
     }
 
     /// Another write is in the way. The fleet knows whether a try that has left came first, so ask it.
