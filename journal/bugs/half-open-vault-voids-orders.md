@@ -17,3 +17,4 @@ Leaders could seat nobody while most boxes do not serve, but a fleet whose boxes
 `one_restart_does_not_void_an_order_for_a_vault_that_is_half_open` is expected to fail.
 
 **Review.** At first `submit` succeeded whenever the vault served in the order's era. An independent tester then had it say "carried out" of a void order, of an unsigned one, and of another fleet's. That is undone, and the third test shows it.
+Another found that `submit` had always said so of a void order, if a box that it names had followed a rival. If no box takes the order, it now says only that the vault was open already: `a_reopening_may_be_submitted_again`.

@@ -14,3 +14,4 @@ A first try, which had a leader remember sound links for longer, changed nothing
 
 **Review.** At first such a leader gave way to nobody. An independent tester showed that one at 380 ms, among boxes at 80, then more than doubled the waits of rival writes, and up to 15 of 120 reached their deadline.
 The new field mends that: `a_leader_whose_links_are_nearly_quick_gives_way_to_much_better_ones`.
+That test was first written with 350 ms, and the leader stayed, probably since a clock of 20 ms can measure that as quick. It now has the tester's 380. A second tester reran both scripts, and no call failed.

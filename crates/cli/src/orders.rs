@@ -11,7 +11,7 @@ use hushvault_kernel::amendment::Provision;
 use hushvault_kernel::charter::PublicKey;
 use hushvault_kernel::edition::Edition;
 use hushvault_ops::admin::{Admin, Admins};
-use hushvault_ops::ceremony::{KeyFile, OrderFile, Words, vouch_for};
+use hushvault_ops::ceremony::{KeyFile, OrderFile, Submitted, Words, vouch_for};
 use hushvault_ops::files::{self, Held};
 use hushvault_protocol::fleet::FleetFile;
 use hushvault_protocol::token::IssuerKey;
@@ -227,8 +227,12 @@ pub async fn order(command: OrderCommand) -> Result<ExitCode> {
         }
         OrderCommand::Sign(args) => sign(args)?,
         OrderCommand::Submit { boxes, files } => {
-            gather(&files)?.submit(&boxes.admins()?).await?;
-            println!("the order is carried out");
+            match gather(&files)?.submit(&boxes.admins()?).await? {
+                Submitted::CarriedOut => println!("the order is carried out"),
+                Submitted::OpenAlready => {
+                    println!("the vault was open already, by this order or another for its era")
+                }
+            }
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -23,6 +23,6 @@ pub use found::{charter, found};
 pub use key_file::KeyFile;
 pub use names::KeyKind;
 pub use open::{Ceremony, Opened};
-pub use papers::{OrderFile, Paper, Review};
+pub use papers::{OrderFile, Paper, Review, Submitted};
 pub use vouch::{Statement, vouch_for};
 pub use words::Words;

@@ -299,6 +299,19 @@ pub mod tests {
         assert!(!leads(&world));
     }
 
+    /// Box 4's round trips take 260 ms, and the others' among themselves 440.
+    #[test]
+    fn no_leader_gives_way_to_a_box_whose_disk_hangs() {
+        let mut world = calm(0, 5);
+        world.hand(4, Event::Stalled(Some(Stall::Hung)));
+        world.run_for(SETTLING).unwrap();
+        let before = leaders(&world);
+        world.slow_down(&[0, 1, 2, 3], millis(150)).unwrap();
+        world.network.lags[..4].fill(millis(180));
+        world.run_for(2 * SETTLING).unwrap();
+        assert_eq!(leaders(&world), before);
+    }
+
     fn elections_won_on_lossy_links() -> usize {
         static WON: OnceLock<usize> = OnceLock::new();
         *WON.get_or_init(|| (0..16).map(elections_won_in).sum())

@@ -60,7 +60,7 @@ impl Links {
             return Vec::new();
         }
         let (now, reaches) = (self.clock, Vec::from_iter(self.sound(at)));
-        let would_lead = self.are_quick(at) && !self.rests();
+        let would_lead = self.are_quick(at) && !self.rests() && !at.leaving;
         let is_brisk = self.are_brisk(at);
         let report = |&seat| {
             let strain = self.strain(seat);

@@ -258,19 +258,25 @@ impl OrderFile {
     }
 
     /// Returns once the boxes say that the order is carried out.
-    pub async fn submit(&self, admins: &Admins) -> Result<()> {
+    pub async fn submit(&self, admins: &Admins) -> Result<Submitted> {
         match &self.paper {
             Paper::Charter(_) => bail!("a charter goes to `hushvault found`"),
             Paper::Reopening(signed) => reopen(admins, signed).await,
             Paper::Amendment(signed) => {
                 amend(admins, signed).await?;
-                match retires_a_release(&signed.order, &self.status()?.in_force) {
-                    true => await_erasure(admins, signed.order.serial).await,
-                    false => Ok(()),
+                if retires_a_release(&signed.order, &self.status()?.in_force) {
+                    await_erasure(admins, signed.order.serial).await?;
                 }
+                Ok(Submitted::CarriedOut)
             }
         }
     }
+}
+
+pub enum Submitted {
+    CarriedOut,
+    /// No box took the reopening, since its era had begun. Nothing shows whether by this order or by a rival.
+    OpenAlready,
 }
 
 fn unsigned<T>(order: T) -> Signed<T> {
@@ -333,7 +339,7 @@ async fn hear_at_rest(
     }
 }
 
-async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
+async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<Submitted> {
     let heard = Vec::from_iter(admins.reports().await.into_iter().flatten());
     let (before, in_force) = by_seat(heard.clone())?;
     // After a commit in its own era, the order is being submitted again. But a box that it does not name may have
@@ -379,7 +385,10 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<()> {
     loop {
         let (statuses, in_force) = look(admins).await?;
         if serving_era(in_force.charter.majority(), &statuses) == Some(signed.order.era) {
-            return Ok(());
+            return Ok(match taken {
+                0 => Submitted::OpenAlready,
+                _ => Submitted::CarriedOut,
+            });
         }
         let mut objections = (statuses.iter())
             .filter(|status| status.era == signed.order.era)

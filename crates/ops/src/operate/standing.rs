@@ -56,6 +56,9 @@ pub struct BoxStanding {
     pub stalled: bool,
     /// It lacks a block of its ledger, and every other box has denied that block too. No empty disk can be rebuilt then.
     pub lost_block: bool,
+    /// It lacks a block, which a box that is away may still have.
+    #[serde(skip)]
+    pub lacks_block: bool,
     /// The boxes that it could lead by its own links.
     #[serde(skip)]
     pub reaches: BTreeSet<Seat>,
@@ -218,10 +221,12 @@ impl BoxStanding {
                 .unwrap_or_default()
                 .saturating_sub(status.logs[log].applied)
         };
-        let lost_block = ready && status.total(|log| log.damaged_ledger_bytes) > 0;
+        let lacks_block = status.total(|log| log.damaged_ledger_bytes) > 0;
+        let lost_block = ready && lacks_block;
         Self {
             ready,
             lost_block,
+            lacks_block,
             halted: status.halted.is_some(),
             stalled: status.stall.is_some(),
             reaches: status.reaches.clone(),

@@ -440,9 +440,11 @@ async fn a_reopening_may_be_submitted_again() {
     let rig = Rig::five().await;
     power_cut(&rig).await;
     let files = signed(&rig, "order", "reopen", &FOUNDERS);
-    stdout_of(submit(&rig, &files));
+    assert_says(&stdout_of(submit(&rig, &files)), "is carried out");
     rig.all_seated().await;
-    stdout_of(submit(&rig, &files));
+    // A void rival that names one of these boxes looks the same.
+    let repeated = stdout_of(submit(&rig, &files));
+    assert_says(&repeated, "by this order or another");
 }
 
 #[tokio::test]
@@ -518,11 +520,13 @@ async fn a_reopening_that_names_no_running_box_is_neither_called_carried_out_nor
 
     // This one is void, and a rival opens its era.
     power_cut(&rig).await;
-    let files = signed(&rig, "void", "reopen", &FOUNDERS);
+    let void = signed(&rig, "void", "reopen", &FOUNDERS);
     power_cut(&rig).await;
     stdout_of(rig.run_reopen());
     rig.all_seated().await;
-    assert_fails(&submit(&rig, &files), "the vault serves in era");
+    for order in [void, files] {
+        assert_fails(&submit(&rig, &order), "the vault serves in era");
+    }
 }
 
 #[tokio::test]
