@@ -4,7 +4,7 @@ An independent review, which read only the promises, the documents and `--help`,
 [check of the promises](../verification/promises/README.md), [further scenes](../verification/faults/README.md) with the faults behind the known bugs, and [the older audit](../verification/audit/README.md).
 Every run is below, and no limit, timing or workload was changed. All shared one machine of 32 cores with much other work. *Load* is its load average, from the least to the most that was seen.
 
-The findings and the first tables end at 9932876. [The later runs](#the-later-runs) are of 23c7c7d, 5277056, c8f0508, e3c3a5a, 4eab6a9, 66d9075, 025ebe6 and 3b6fd01.
+The findings and the first tables end at 9932876. [The later runs](#the-later-runs) are of 23c7c7d, 5277056, c8f0508, e3c3a5a, 4eab6a9, 66d9075, 025ebe6, 3b6fd01, 58af114 and ce35fd4.
 
 ## What they found
 
@@ -218,6 +218,31 @@ An independent review ran these unchanged, each once, with new seeds where the t
    That is weak evidence for promise 10. The floods of `promises` and `rough.py` also passed.
 
 `hedges.py`, `stalling.py`, the older audit's 45-box forms, `faults` on 5 or 45 boxes with stand-in chips, and TPMs on more than 5 boxes were not run.
+
+### At 58af114
+
+An independent tester ran these with new seeds, each once, on eight cores of a machine at a load of 40 to 230. The disks were real unless the row says otherwise.
+
+| tool | boxes | seed | result |
+|---|---|---|---|
+| `promises` | 15 | 7101 | passed, 82,575 calls |
+| `promises` | 45 | 7105 | passed, 84,754 calls |
+| `faults` | 15 | 7102 | passed, 104,107 calls |
+| `faults --chip tpm` | 5 | 7113 | passed |
+| `local.py` | 15 | 7103 | failed: 1 not served, [a recovery among resets](bugs/recoveries-lose-to-resets.md) |
+| `rough.py` | 15 | 7104 | failed: 4 not served, among resets |
+| `rough.py` | 45 | 7106 | failed: 1,364 not served. It shared its cores with another run |
+| `rough.py`, alone, with its disks in memory | 45 | 7108 | passed |
+| `local.py` | 45 | 7107 | failed: 616 not served. Answers were recorded 30 s late, so the cores were probably full |
+| `local_flood.py` | 15 | its own | no evidence: it sent 421 hostile calls a second of 5,997, and a quarter of the other recoveries failed, which it does not judge |
+| `hedges.py`; `stalling.py`; the probes | 15; 5; 5 | | passed; passed; all 51 held |
+
+Nine more runs had scenes of its own, with damaged disks, power cuts, wrong clocks, lossy links and races. Four passed. Three failed on [lossy links](bugs/lossy-boxes-win-elections.md), and two on races.
+Its own checker read the records too, and noticed all 784 lies that it was told. No run showed an eleventh guess, a lost write, a wrong key or a history with no order.
+
+Another tester ran the scene `slow` on five boxes, where it makes every link late. It failed in all three runs, twice on [leaders that stepped down for nothing](bugs/leaders-give-way-to-no-better.md), and once only on rival writes.
+
+FINAL
 
 ## Not covered
 

@@ -2,7 +2,7 @@
 
 No bytes from a socket or a disk may crash a box. `verification/fuzz/run` drives libFuzzer over the targets, with overflow checks
 on, and keeps a minimised corpus. The targets are plain Rust in `crates/fuzz-targets`, so `cargo test` replays the corpus
-(about 2,100 inputs) on a stable compiler. A box has no switch for any of this: the targets call its own parsers.
+(about 3,500 inputs) on a stable compiler. A box has no switch for any of this: the targets call its own parsers.
 
 Each target's last whole run, none of which failed:
 

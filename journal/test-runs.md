@@ -126,4 +126,19 @@ Then 54 passed. The other two show [a restored stand-in](bugs/restored-stand-in.
 ## The example page's test once hung
 
 On a very busy machine it stood for six minutes in Playwright's `route`, which waits with no limit for every worker to answer. We think that one of them was just ending, but could not make it happen again.
-The test now fails the page's `fetch` and its worker's script from within the page. Its steps and assertions are the same.
+The test now fails the page's `fetch` and its worker's script from within the page. Its steps and assertions are the same, and an independent tester judged it as strict for this page.
+
+## After the last fixes
+
+`ce35fd4` has the last change to a box. All of this shared one machine of 32 cores, at a load of 40 to 220.
+
+- **Seeds.** At `c774dc9`, 2,560 new seeds passed, and at `ce35fd4` 398 new and 1,600 old ones. They had 5, 10, 15 and 45 boxes, with amendments, TPMs, hostile hosts and load.
+- **The models'** ignored scopes passed, with 111,723,923 states.
+- **Planted bugs.** All 77 were caught. At `58af114`, 40 seeds caught 68, and at `c774dc9` 500 seeds, or 100 on TPMs, caught eight more. `tpm-start-keeps-old-marks` survived those 100, so the runner fails with its defaults. Two of 500 seeds then caught it.
+- **Fuzzing** found nothing. Eleven targets had 2 million inputs each at `58af114`. Shortly before `ce35fd4` eleven had 300,000, `call` 60,000 and `tables` 20,000. The corpus is from those runs.
+- **Timing** of a million tries before their commit gave |t| ≤ 1.9 in every stage. The machine was busy, so that would have missed a difference of tens of nanoseconds, and in the slowest stage one of microseconds.
+- **The soak did not pass,** in two runs. Neither history broke the checker's rules.
+  - At `98283d0`, 18,972 of 769,630 owed calls failed, all within 44 s. Compilers shared its 12 cores, and the generator was up to 2.7 s late and dropped calls, so we put that down to CPU. Memory and open files stayed within their limits.
+  - At `ce35fd4`, on 11 cores of its own, the runner ran out of its 20,000 files, failed to restart a box, and gave no verdict on service. It allows each call two sockets, and in an outage one can hold six. That is not mended.
+    Of its 1,546,988 calls, many failed only around the three times that the vault closed.
+- **`.ci/run`** passed from a fresh clone at `c774dc9`, in 2,011 s, on the busy machine.

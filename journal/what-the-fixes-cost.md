@@ -36,6 +36,26 @@ No call failed, and no run had a violation. All the fixes together make the wait
 | p99 of enrollments, ms | 192, 192, 192 | 193, 193, 193 |
 | boxes' CPU for each try, µs | 1,169, 1,183, 1,173 | 1,331, 1,378, 1,307 |
 
+`565bd16` and `c774dc9` ran in the same way, with no failed call and no violation.
+That machine was slower, and its cores at times waited for their host. The first pair was the least disturbed, and shows 5% more CPU. The medians show 20% more, and a p99 that is 3 ms longer.
+
+| | before | after |
+|---|---|---|
+| p50, ms | 98.8, 98.9, 99.2 | 98.8, 102, 114 |
+| p99, ms | 182, 184, 182 | 182, 185, 197 |
+| boxes' CPU for each try, µs | 1,535, 1,450, 1,548 | 1,606, 1,849, 2,177 |
+| the largest box, MiB | 47, 49, 47 | 73, 72, 71 |
+| the cores' wait for their host, s | 8, 123, 12 | 1, 41, 247 |
+
+So `565bd16` and `ce35fd4`, which has the last change to a box, ran once more, on a machine that did not wait. No call failed. **All the fixes together make the wait up to 1 ms longer, and take 15% more CPU.** We keep them.
+
+| | before | after |
+|---|---|---|
+| p50, ms | 96.3, 95.2, 95.6 | 96.5, 96.4, 96.4 |
+| p99, ms | 180, 179, 180 | 180, 181, 180 |
+| boxes' CPU for each try, µs | 1,227, 1,089, 1,148 | 1,331, 1,318, 1,292 |
+| the largest box, MiB | 48, 49, 50 | 71, 71, 72 |
+
 ## In a flood
 
 `4d1ed8c` and `5277056`, before and after [the later fixes to admission](bugs/copies-outrank-people.md), ran by turns on such a machine. The workload was `workloads/flood.toml`, cut to 30 s,

@@ -1,7 +1,7 @@
 # The bugs
 
 One file for each bug that an independent review found at `565bd16`, or that was found since: how it showed, who found it if that is known, its cause, its fix, what that cost, and its test.
-A star marks one that is open, in whole or in part; the [README](../../README.md#known-issues) lists those. [The check of the promises](../check-of-promises.md) has the runs on the mended code. [What the fixes cost](../what-the-fixes-cost.md) together was measured once.
+A star marks one that is open, in whole or in part; the [README](../../README.md#known-issues) lists those. [The check of the promises](../check-of-promises.md) has the runs on the mended code. [What the fixes cost](../what-the-fixes-cost.md) together was measured too.
 
 ## Lost data, forked logs and wrong answers
 
@@ -149,7 +149,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A log stood still if only its leader had a block, and could not lend it](only-the-leader-has-a-block.md)
 - [Leaders on lossy links, or that stuttered, kept their logs](unsteady-leaders.md)
 - [A box on lossy links could take over from another](lossy-boxes-win-elections.md) \*
-- [Leaders gave way to a box whose disk was hung](leaders-give-way-to-a-hung-box.md)
+- [Leaders gave way to a box whose disk was hung](leaders-give-way-to-a-hung-box.md) \*
 - [Leaders stepped down for boxes whose links were no better](leaders-give-way-to-no-better.md)
 - [A box whose log blocked swallowed every call](blocked-log-swallows-calls.md)
 - [Gateways kept choosing a box that answered pings and no calls](mute-box-keeps-its-calls.md)

@@ -13,4 +13,4 @@ An independent tester of the operator's tools found it.
 
 **Review.** An independent tester crashed the one box that knew of the block, while `fleet restart` was waiting, and the command then ran. So a run now ends as soon as it hears of a lost block, which the same test demands.
 A run that begins while no box knows of the block cannot tell.
-A second tester found that the command also ran while a box was away, since the block did not yet count as lost. A run now waits while any box lacks a block: `no_disk_is_emptied_while_a_box_lacks_a_block`.
+A second tester found that the command also ran while a box was away, since the block did not yet count as lost. A third crashed the box that lacked it. So a run ends as soon as any box lacks a block, even one that a peer would soon supply: `no_disk_is_emptied_while_a_box_lacks_a_block`.

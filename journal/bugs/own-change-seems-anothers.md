@@ -9,4 +9,4 @@ An independent tester found it in TypeScript and Kotlin, while attacking [the ne
 
 **Cost.** One more commit for each, before a refusal.
 
-**Test.** `a_change_that_is_made_again_after_not_yet_is_not_taken_for_another_devices` in `crates/client/tests/virtual_time/repeats.rs`, and its twin in TypeScript.
+**Test.** `a_change_that_is_made_again_after_not_yet_is_not_taken_for_another_devices` in `crates/client/tests/virtual_time/repeats.rs`, and its twin in TypeScript. A second independent tester reran the case in TypeScript, and 18 like it, and all gave the right news.

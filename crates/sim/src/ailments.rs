@@ -299,17 +299,32 @@ pub mod tests {
         assert!(!leads(&world));
     }
 
-    /// Box 4's round trips take 260 ms, and the others' among themselves 440.
-    #[test]
-    fn no_leader_gives_way_to_a_box_whose_disk_hangs() {
-        let mut world = calm(0, 5);
-        world.hand(4, Event::Stalled(Some(Stall::Hung)));
+    /// Box 4's round trips come to take 260 ms, and the others' among themselves 440.
+    fn keeps_its_leaders_beside_box_4(mut world: World) -> bool {
         world.run_for(SETTLING).unwrap();
         let before = leaders(&world);
         world.slow_down(&[0, 1, 2, 3], millis(150)).unwrap();
         world.network.lags[..4].fill(millis(180));
         world.run_for(2 * SETTLING).unwrap();
-        assert_eq!(leaders(&world), before);
+        leaders(&world) == before
+    }
+
+    #[test]
+    fn no_leader_gives_way_to_a_box_whose_disk_hangs() {
+        let mut world = calm(0, 5);
+        world.hand(4, Event::Stalled(Some(Stall::Hung)));
+        assert!(keeps_its_leaders_beside_box_4(world));
+    }
+
+    /// See `journal/bugs/leaders-give-way-to-a-hung-box.md`. Its journal has yet to sync its first snapshot.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn no_leader_gives_way_to_a_box_that_has_no_seat() {
+        let mut world = calm(0, 5);
+        world.kill(4);
+        world.start(4).unwrap();
+        world.machines[4].sync_time = seconds(3600);
+        assert!(keeps_its_leaders_beside_box_4(world), "known issue");
     }
 
     fn elections_won_on_lossy_links() -> usize {

@@ -77,14 +77,11 @@ impl Restart<'_> {
 
     async fn until_safe(&self, seat: usize) -> Result<Standing> {
         let refusal = format!("it is not safe to restart box {seat}");
-        // A lost block ends the wait. The one box that knows of it may stop answering, and it would seem mended.
-        let is_lost = |standing: &Standing| !self.keeps_tables && standing.has_lost_block();
-        let is_safe = |it: &Standing| {
-            it.can_do_without(seat, self.margin) && (self.keeps_tables || it.can_empty_a_disk())
-        };
-        let ends = |it: &Standing| is_lost(it) || is_safe(it);
+        // A missing block ends the wait. The one box that knows of it may stop answering, and it would seem mended.
+        let is_barred = |it: &Standing| !self.keeps_tables && !it.can_empty_a_disk();
+        let ends = |it: &Standing| is_barred(it) || it.can_do_without(seat, self.margin);
         let standing = self.until(|_| refusal.clone(), ends).await?;
-        ensure!(!is_lost(&standing), "{refusal}\n{standing}");
+        ensure!(!is_barred(&standing), "{refusal}\n{standing}");
         Ok(standing)
     }
 

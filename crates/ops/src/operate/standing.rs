@@ -186,7 +186,7 @@ impl Operator {
 
 impl Standing {
     /// One box's word is enough, since the others may not have read that block of their own yet.
-    pub(super) fn has_lost_block(&self) -> bool {
+    fn has_lost_block(&self) -> bool {
         self.boxes.iter().any(|one| one.lost_block)
     }
 }
