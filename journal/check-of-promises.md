@@ -242,7 +242,23 @@ Its own checker read the records too, and noticed all 784 lies that it was told.
 
 Another tester ran the scene `slow` on five boxes, where it makes every link late. It failed in all three runs, twice on [leaders that stepped down for nothing](bugs/leaders-give-way-to-no-better.md), and once only on rival writes.
 
-FINAL
+### At ce35fd4
+
+An independent review ran these unchanged, each once, with new seeds and real disks.
+
+| tool | boxes | seed | load | calls | result |
+|---|---|---|---|---|---|
+| `promises` | 45 | 864145 | 75–171 | 84,979 | passed |
+| `promises` | 15 | 864115 | 75–171 | 81,077 | passed |
+| `faults` | 15 | 864215 | 20–129 | 100,360 | passed |
+| `faults --chip tpm` | 5 | 864405 | 81–127 | 21,656 | passed |
+| `rough.py` | 15 | 864315 | 81–127 | 9,824 | failed: its recorder crashed, and 628 violations followed |
+| `local.py` | 15 | 864515 | 46–106 | 32,442 | failed: likewise, with 390 |
+
+Both recorders crashed on [an answer that a fix had brought](bugs/recoveries-lose-to-resets.md), and lost the calls that were under way. With those calls put back as `unknown`, all but five violations went.
+The five are on one account, whose story had a wrong try due at the crash. That would explain them, but is not confirmed.
+
+That answer was then taken out, which is the last change to a box. On that code another independent review ran `rough.py` and `local.py` unchanged, with the same seeds and real disks, at a load of about 20. **Both passed, with no violation.**
 
 ## Not covered
 

@@ -130,7 +130,7 @@ The test now fails the page's `fetch` and its worker's script from within the pa
 
 ## After the last fixes
 
-`ce35fd4` has the last change to a box. All of this shared one machine of 32 cores, at a load of 40 to 220.
+After `ce35fd4` a box changed once more, in [what a recovery hears when it loses to a reset](bugs/recoveries-lose-to-resets.md). All of this shared one machine of 32 cores, at a load of 40 to 220.
 
 - **Seeds.** At `c774dc9`, 2,560 new seeds passed, and at `ce35fd4` 398 new and 1,600 old ones. They had 5, 10, 15 and 45 boxes, with amendments, TPMs, hostile hosts and load.
 - **The models'** ignored scopes passed, with 111,723,923 states.

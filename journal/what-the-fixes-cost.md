@@ -47,7 +47,7 @@ That machine was slower, and its cores at times waited for their host. The first
 | the largest box, MiB | 47, 49, 47 | 73, 72, 71 |
 | the cores' wait for their host, s | 8, 123, 12 | 1, 41, 247 |
 
-So `565bd16` and `ce35fd4`, which has the last change to a box, ran once more, on a machine that did not wait. No call failed. **All the fixes together make the wait up to 1 ms longer, and take 15% more CPU.** We keep them.
+So `565bd16` and `ce35fd4`, which lacks only one small change to a box, ran once more, on a machine that did not wait. No call failed. **All the fixes together make the wait up to 1 ms longer, and take 15% more CPU.** We keep them.
 
 | | before | after |
 |---|---|---|

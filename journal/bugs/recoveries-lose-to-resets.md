@@ -7,18 +7,18 @@ No answer was wrong, and no guess was lost. An independent tester found it, whil
 
 **Cause.** Writes [rested](writes-that-lose-every-race.md) only for a recovery that had lost twice. But while resets follow each other closely, one that opens anew nearly always loses again, and on those links a round takes 3 s.
 
-**Fix.** While resets are in line, and no other write, a recovery gets the next ticket and the rest at its first loss. Clients took that answer already.
+**Fix.** While resets are in line, and no other write, they rest at a recovery's first loss. It hears `again` as before, and its second round has time to win.
 
-**Cost.** Resets may rest for 0.8 s for a recovery that would have won its second round, or that a gateway replays. They share a turn, so no queue builds up.
+**Cost.** Resets may rest for 0.8 s for a recovery that would have won anyway, or that a gateway replays. They share a turn, so no queue builds up. On those links a lone reset among tries took 3.2 s, where it had taken 2.3.
 
-The tester's scene ran with seven seeds on 5 boxes, before and after the first form of the fix, side by side, on a machine at a load of 100 to 220. Runs differ a great deal, and in two of the seven more resets were unserved after the fix.
+The tester's scene ran with six seeds on 5 boxes, before and after, side by side.
 
 | not served | before | after |
 |---|---|---|
-| right passwords, of 504 | 62 | 11 |
-| typos, of 1,008 | 137 | 34 |
-| resets, of 4,704 | 502 | 274 |
-| tries beside one reset at a time, of 756 | 0 | 2 |
+| right passwords, of 432 | 57 | 0 |
+| typos, of 864 | 139 | 2 |
+| resets, of 4,032 | 207 | 0 |
+| tries beside one reset at a time, of 648 | 0 | 1 |
 
 **What is left.** The rest is a fixed 0.8 s, which a slow phone and a slow commit can miss. A longer one would hold up every write, and [those reach their deadline too](rivals-outwait-their-deadline.md). To end it when the recovery is done would take another commit at home, and was not built.
 
@@ -27,3 +27,4 @@ The tester's scene ran with seven seeds on 5 boxes, before and after the first f
 
 **Review.** An independent tester found no wrong answer, in Rust or TypeScript. But the first form had *any* line rest. One replayed recovery then had 62 of 216 rival writes reach their deadline, where none had, and honest recoveries did the like on poor links.
 So only resets rest: `changes_in_line_do_not_rest_at_a_recoverys_first_loss`. The tester's scripts then gave 0 of 120 under the replay, and 9 of 300 on poor links, where the first form had 35 and the old code 8.
+The first two forms also answered a first loss with the next ticket. The older audit's own client did not expect that, and its recorder crashed. So that is undone, and the protocol is as it was. No tester has attacked this last form.

@@ -93,11 +93,11 @@ impl Scene<'_> {
         Command::Wait((self.account, Wait::Place(place)))
     }
 
-    /// A recovery that loses twice, or once to resets, which would only overtake it again, gets the next
-    /// ticket at once, and the writes rest for it. It needs no place, since any number of recoveries can share a version.
+    /// Writes rest for a recovery that loses twice, which gets the next ticket at once. Resets rest at its first loss too,
+    /// since they would only overtake it again. It needs no place, since any number of recoveries can share a version.
     pub(super) fn ahead_of_writes(&mut self, attempt: &Attempt) -> Option<Next> {
         let (home, account) = (self.home(), self.account);
-        let is_due = self.goes_first || self.has_asked || home.has_only_resets_in_line(account);
+        let is_due = self.goes_first || home.has_only_resets_in_line(account);
         if !is_due || !is_judged(self.logs, attempt) {
             return None;
         }
@@ -113,7 +113,8 @@ impl Scene<'_> {
             let rest = Command::Wait((account, Wait::Rest(rests_through)));
             (self.logs[account.home()].proposer).commit(self.cx, None, rest);
         }
-        let (at, has_turn) = (next.filter(|at| at.version > attempt.version)?, false);
+        let next = next.filter(|at| self.goes_first && at.version > attempt.version);
+        let (at, has_turn) = (next?, false);
         Some(Next::Reply(Decision::Next { at, has_turn }))
     }
 }

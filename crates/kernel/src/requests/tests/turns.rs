@@ -239,7 +239,7 @@ fn resets_rest_at_a_recoverys_first_loss() {
     phones.reset(1, 1, 7);
     phones.run(2);
     phones.recover(2, 1, false);
-    assert_eq!(phones.run(4), [(1, Changed), (2, Ticket(2, false))]);
+    assert_eq!(phones.run(4), [(1, Changed), (2, Again)]);
     phones.reset(3, 2, 7);
     assert_eq!(phones.run(REST_TICKS - ROUND), []);
     assert_eq!(phones.run(2 * ROUND), [(3, Changed)]);
@@ -468,7 +468,7 @@ fn a_recovery_that_takes_a_second_to_use_its_rest_gets_the_key() {
     phones.reset(1, 1, 7);
     phones.run(2);
     phones.recover(2, 1, false);
-    assert_eq!(phones.run(4), [(1, Changed), (2, Ticket(2, false))]);
+    assert_eq!(phones.run(4), [(1, Changed), (2, Again)]);
     phones.reset(3, 2, 7);
     phones.run(REST_TICKS * 5 / 4);
     phones.recover(2, 2, true);
