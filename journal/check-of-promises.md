@@ -259,6 +259,7 @@ Both recorders crashed on [an answer that a fix had brought](bugs/recoveries-los
 The five are on one account, whose story had a wrong try due at the crash. That would explain them, but is not confirmed.
 
 That answer was then taken out, which is the last change to a box. On that code another independent review ran `rough.py` and `local.py` unchanged, with the same seeds and real disks, at a load of about 20. **Both passed, with no violation.**
+So did `promises` on 45 boxes (seed 975145, 86,353 calls) and on 15 (975115, 80,661), and `faults` on 15 (975215, 101,715), at a load of 11 to 121. After that only a message of `order submit` changed.
 
 ## Not covered
 

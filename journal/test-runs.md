@@ -141,4 +141,4 @@ After `ce35fd4` a box changed once more, in [what a recovery hears when it loses
   - At `98283d0`, 18,972 of 769,630 owed calls failed, all within 44 s. Compilers shared its 12 cores, and the generator was up to 2.7 s late and dropped calls, so we put that down to CPU. Memory and open files stayed within their limits.
   - At `ce35fd4`, on 11 cores of its own, the runner ran out of its 20,000 files, failed to restart a box, and gave no verdict on service. It allows each call two sockets, and in an outage one can hold six. That is not mended.
     Of its 1,546,988 calls, many failed only around the three times that the vault closed.
-- **`.ci/run`** passed from a fresh clone at `c774dc9`, in 2,011 s, on the busy machine.
+- **`.ci/run`** passed from a fresh clone at `c774dc9`, in 2,011 s, on the busy machine. At `d906752` it hung in the test of a peer with another version, which still took 5 for a newer one. The test now has 6.

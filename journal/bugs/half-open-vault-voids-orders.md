@@ -18,4 +18,4 @@ Leaders could seat nobody while most boxes do not serve, but a fleet whose boxes
 
 **Review.** At first `submit` succeeded whenever the vault served in the order's era. An independent tester then had it say "carried out" of a void order, of an unsigned one, and of another fleet's. That is undone, and the third test shows it.
 Another found that `submit` had always said so of a void order, if a box that it names had followed a rival. If no box takes the order, it now says only that the vault was open already: `a_reopening_may_be_submitted_again`.
-A third had a box that was cut off take the void order. So it says the same if the vault already served in that era. Only that tester's script shows this case.
+A third had a box that was cut off take the void order. A fourth also paused two boxes. So it says the same if any box that the order names had already committed in that era. Only those testers' scripts show these two cases.

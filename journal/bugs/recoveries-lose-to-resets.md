@@ -9,7 +9,7 @@ No answer was wrong, and no guess was lost. An independent tester found it, whil
 
 **Fix.** While resets are in line, and no other write, they rest at a recovery's first loss. It hears `again` as before, and its second round has time to win.
 
-**Cost.** Resets may rest for 0.8 s for a recovery that would have won anyway, or that a gateway replays. They share a turn, so no queue builds up. On those links a lone reset among tries took 3.2 s, where it had taken 2.3.
+**Cost.** Resets may rest for 0.8 s for a recovery that would have won anyway, or that a gateway replays. They share a turn, so no queue builds up, but a steady replay added 2 s to the slowest in a stream of resets. On those links a lone reset among tries took 3.2 s, where it had taken 2.3.
 
 The tester's scene ran with six seeds on 5 boxes, before and after, side by side.
 
@@ -27,4 +27,5 @@ The tester's scene ran with six seeds on 5 boxes, before and after, side by side
 
 **Review.** An independent tester found no wrong answer, in Rust or TypeScript. But the first form had *any* line rest. One replayed recovery then had 62 of 216 rival writes reach their deadline, where none had, and honest recoveries did the like on poor links.
 So only resets rest: `changes_in_line_do_not_rest_at_a_recoverys_first_loss`. The tester's scripts then gave 0 of 120 under the replay, and 9 of 300 on poor links, where the first form had 35 and the old code 8.
-The first two forms also answered a first loss with the next ticket. The older audit's own client did not expect that, and its recorder crashed. So that is undone, and the protocol is as it was. No tester has attacked this last form.
+The first two forms also answered a first loss with the next ticket. The older audit's own client did not expect that, and its recorder crashed. So that is undone, and the protocol is as it was.
+Another independent tester could not break this last form, and found both earlier regressions gone.

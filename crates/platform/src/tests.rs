@@ -324,12 +324,12 @@ async fn a_peer_that_speaks_another_version_is_told_ours_and_gets_no_link() {
     let [a, b] = chips();
     let newer = async |at: &str| {
         let mut stream = tls(&a).connect(tcp(at).await).await?.stream;
-        stream.write_u16(5).await?;
+        stream.write_u16(6).await?;
         stream.flush().await?;
         stream.read_u16().await
     };
     let met = meet(member(&b, &membership(&[&a, &b])), newer).await;
-    assert!(matches!(met, (Ok(4), Err(LinkError::Version(5)))));
+    assert!(matches!(met, (Ok(5), Err(LinkError::Version(6)))));
 }
 
 #[tokio::test]

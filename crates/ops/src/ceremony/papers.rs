@@ -342,8 +342,6 @@ async fn hear_at_rest(
 async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<Submitted> {
     let heard = Vec::from_iter(admins.reports().await.into_iter().flatten());
     let (before, in_force) = by_seat(heard.clone())?;
-    // Every order for one closure has the same era, so nothing shows which of them opened the vault.
-    let serving = serving_era(in_force.charter.majority(), &before);
     // After a commit in its own era, the order is being submitted again. But a box that it does not name may have
     // served in that era before the others were put back.
     let is_named = |status: &&Status| signed.order.incarnations.contains(&status.incarnation);
@@ -353,6 +351,8 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<Submitted> {
         .flat_map(|status| &status.logs))
     .any(|log| log.last_commit.era() == signed.order.era);
     if !is_under_way {
+        // Every order for one closure has the same era, so nothing shows which of them opened the vault.
+        let serving = serving_era(in_force.charter.majority(), &before);
         if let Some(era) = serving.filter(|era| *era >= signed.order.era) {
             bail!(
                 "the vault serves in era {era}, by this order or another, and needs none now; nothing was sent"
@@ -385,7 +385,7 @@ async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<Submitted> {
     loop {
         let (statuses, in_force) = look(admins).await?;
         if serving_era(in_force.charter.majority(), &statuses) == Some(signed.order.era) {
-            return Ok(match taken == 0 || serving == Some(signed.order.era) {
+            return Ok(match taken == 0 || is_under_way {
                 true => Submitted::OpenAlready,
                 false => Submitted::CarriedOut,
             });
