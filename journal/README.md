@@ -153,3 +153,4 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Twice the limit](twice-the-limit.md): small boxes keep 76 to 89% of their best, and a ration at the gateway was not kept
 - [Changed fault tests, reviewed](test-changes-reviewed.md), and [again after the split](the-split-reviewed.md)
 - The first version's [runs](first-version-runs.md), [reviews](first-reviews.md) and [audits](first-audits.md)
+- [Before the first release](before-the-first-release.md): the changelog up to 0.1.0
