@@ -18,5 +18,5 @@ export async function decrypt(key: Uint8Array, backup: Uint8Array<ArrayBuffer>):
   const cipher = { name: "AES-GCM", iv: backup.subarray(0, NONCE) };
   return JSON.parse(
     new TextDecoder().decode(await crypto.subtle.decrypt(cipher, await aes(key), backup.subarray(NONCE))),
-  );
+  ) as string[];
 }

@@ -27,9 +27,7 @@ export class Client {
   async refresh(): Promise<Uint8Array | undefined> {
     const found = this.#fleet.root && (await fetchFleet(this.#platform, this.#fleet));
     if (!found || found.fleet.serial <= this.#fleet.serial) return undefined;
-    // A file whose addresses are all mistyped or dead could never be replaced, since the next comes from them.
-    const isServed = await fetchFleet(this.#platformFor(found.fleet), found.fleet);
-    return isServed && this.#advanceTo(found.fleet) ? found.signed : undefined;
+    return (await this.#isServed(found.fleet)) && this.#advanceTo(found.fleet) ? found.signed : undefined;
   }
 
   /** Takes what `refresh` gave earlier. It throws for a false or an older file, and then changes nothing. */
@@ -47,10 +45,19 @@ export class Client {
     return new Account(this.#platform, this.#fleet, name, credentials, withDefaults(options));
   }
 
+  /** A file whose addresses or roots are all mistyped or dead could never be replaced, since the next comes by them. */
+  async #isServed(fleet: Fleet): Promise<boolean> {
+    try {
+      return Boolean(await fetchFleet(this.#platformFor(fleet), fleet));
+    } catch {
+      return false;
+    }
+  }
+
   #advanceTo(later: Fleet): boolean {
     if (later.serial <= this.#fleet.serial) return false;
-    this.#fleet = later;
     this.#platform = this.#platformFor(later);
+    this.#fleet = later;
     return true;
   }
 

@@ -75,9 +75,26 @@ export function purposeIn({ message }: Heard): number {
 
 export function credentialsWith(pepper: Uint8Array): string {
   const base64 = (bytes: Uint8Array) => Buffer.from(bytes).toString("base64url");
-  const claims = join(JSON.stringify({ sub: "ana", aud: bytesToHex(FLEET_ID) }));
+  const claims = join(JSON.stringify({ sub: "ana", aud: bytesToHex(FLEET_ID), iat: 0, exp: 1 }));
   return `${base64(join(new Uint8Array(48), pepper))}~e30.${base64(claims)}.AA`;
 }
+
+/** The text of a `fleet.json`, with these fields changed. */
+export const fleetFile = (fields: object = {}): string =>
+  JSON.stringify(
+    {
+      version: 4,
+      fleet: bytesToHex(FLEET_ID),
+      key: bytesToHex(PUBLIC_KEY),
+      stretching: COST,
+      least_stretching: COST,
+      pepper: "0a".repeat(32),
+      sites: [[{ url: "http://site0" }]],
+      ...fields,
+    },
+    null,
+    2,
+  );
 
 export const fakeStretch = ({ password, salt, cost }: Job) =>
   sha256(join(password, salt, JSON.stringify(cost)));

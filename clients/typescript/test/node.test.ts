@@ -1,11 +1,13 @@
 // Node's own way to a gateway, on real sockets. `check` runs this on the oldest and the newest Node too.
 
 import assert from "node:assert/strict";
+import dns from "node:dns";
 import { once } from "node:events";
-import { createServer, type AddressInfo, type Socket } from "node:net";
+import { connect, createServer, type AddressInfo, type Socket } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
+import { Worker } from "node:worker_threads";
 import { gzipSync } from "node:zlib";
 import { readAtMost } from "../src/courier.js";
 import { platformFor } from "../src/platform/node.js";
@@ -161,4 +163,45 @@ test("one connection carries any number of replies", async (t) => {
     await new Promise(setImmediate);
   }
   assert.equal(sockets.size, 1);
+});
+
+/** Gives a port at which no handshake ends for this long: its queue is full, so the system drops each SYN. */
+async function slowPort(t: TestContext, ms: number): Promise<number> {
+  const script = `
+    const { parentPort, workerData: { ms, reply } } = require("node:worker_threads");
+    const server = require("node:net").createServer((socket) => socket.on("error", () => {}).once("data", () => socket.end(reply)));
+    server.listen({ port: 0, host: "127.0.0.1", backlog: 1 }, () => {
+      parentPort.postMessage(server.address().port);
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
+    });`;
+  const worker = new Worker(script, { eval: true, workerData: { ms, reply: HONEST } });
+  const [port] = (await once(worker, "message")) as [number];
+  for (let queued = 0; queued < 2; queued++) {
+    const socket = connect(port, "127.0.0.1");
+    t.after(() => socket.destroy());
+    await once(socket, "connect");
+  }
+  t.after(() => worker.terminate());
+  return port;
+}
+
+async function postToName(t: TestContext, port: number, ...addresses: string[]): Promise<string> {
+  const found = addresses.map((address) => ({ address, family: 4 }));
+  t.mock.method(dns, "lookup", (_name: string, _how: unknown, done: (...all: unknown[]) => void) =>
+    setImmediate(done, null, found),
+  );
+  return (await platformFor().fetch(`http://gateway.test:${port}/`, { body: "call" })).text();
+}
+
+test("a slow handshake is not given up for a name's next address", async (t) => {
+  assert.equal(await postToName(t, await slowPort(t, 800), "127.0.0.1", "127.0.0.2"), "reply");
+});
+
+test("a silent address does not hold up a name's next one", async (t) => {
+  const port = await slowPort(t, Infinity);
+  const server = createServer((socket) => socket.once("data", () => socket.end(HONEST)));
+  t.after(() => server.close());
+  await once(server.listen(port, "127.0.0.2"), "listening");
+  assert.equal(await postToName(t, port, "127.0.0.1", "127.0.0.3", "127.0.0.2"), "reply");
+  await assert.rejects(postToName(t, port, "127.0.0.3", "127.0.0.4"));
 });

@@ -48,7 +48,7 @@ test("an overloaded gateway is left alone for longer each time", async () => {
   const fleet = new FakeFleet(always(HINT.overload, 1));
   await recover(fleet);
   const gaps = fleet.heard.slice(1).map(({ at }, before) => at - fleet.heard[before]!.at);
-  assert.ok(gaps.length >= 5 && gaps.every((gap, at) => gap >= Math.min(100 * 2 ** at, 1600)), `${gaps}`);
+  assert.ok(gaps.length >= 5 && gaps.every((gap, at) => gap >= Math.min(100 * 2 ** at, 1600)), gaps.join());
 });
 
 test("a call that three gateways have had no room for keeps to them", async () => {

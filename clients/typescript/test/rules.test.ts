@@ -222,7 +222,9 @@ test("text with no UTF-8 form is refused, and nothing is sent", async () => {
 });
 
 test("an engine without Unicode 14's tables tries only passwords in ASCII", async (t) => {
-  t.mock.method(String.prototype, "normalize", String.prototype.toString);
+  t.mock.method(String.prototype, "normalize", function (this: string) {
+    return String(this);
+  });
   const fleet = new FakeFleet([box(exchange(1), wrong)]);
   assert.equal((await fleet.run(fleet.account().recover("cafe\u0301-41"))).result, "invalid");
   assert.equal(fleet.heard.length, 0);

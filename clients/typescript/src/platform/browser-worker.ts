@@ -1,7 +1,7 @@
 // One script serves as the worker that stretches, as each of its helpers, and as the worker that seals.
 
 import { sealOpen } from "../protocol/envelope.js";
-import { serve } from "./worker.js";
+import { serve, type Order, type Reply } from "./worker.js";
 
 // A timer would wait for 4 ms, and a message to oneself does not wait.
 const { port1, port2 } = new MessageChannel();
@@ -13,7 +13,7 @@ const obey = serve({
   threads: self.crossOriginIsolated ? navigator.hardwareConcurrency : 1,
   start(hear, fail) {
     const helper = new Worker(location.href, { type: "module" });
-    helper.onmessage = ({ data }) => hear(data);
+    helper.onmessage = ({ data }: MessageEvent<Reply>) => hear(data);
     helper.onerror = (error) => {
       error.preventDefault(); // The page would take it for a failure of this worker.
       fail();
@@ -30,7 +30,7 @@ const obey = serve({
 });
 
 onmessage = ({ data, ports: [port] }) => {
-  if (!port) return obey(data);
+  if (!port) return obey(data as Order);
   // A rejected promise would not reach the page, but an error that is reported does.
-  sealOpen(data.fleet, data.open).then((sealed) => port.postMessage(sealed), reportError);
+  sealOpen(...(data as Parameters<typeof sealOpen>)).then((sealed) => port.postMessage(sealed), reportError);
 };

@@ -1,12 +1,13 @@
 import { sealOpen, type SealedCall } from "../protocol/envelope.js";
 import { clock, type Platform } from "./platform.js";
 import { stretcher } from "./stretcher.js";
+import type { Reply } from "./worker.js";
 
 const startWorker = () => new Worker(new URL("./browser-worker.js", import.meta.url), { type: "module" });
 
 const stretching = stretcher((hear, fail) => {
   const worker = startWorker();
-  worker.onmessage = ({ data }) => hear(data);
+  worker.onmessage = ({ data }: MessageEvent<Reply>) => hear(data);
   worker.onerror = fail;
   return {
     post: (order, transfer) => worker.postMessage(order, { transfer }),
@@ -27,7 +28,7 @@ const sealInWorker: typeof sealOpen = ({ id, key }, open) => {
   const done = new AbortController();
   return new Promise<SealedCall>((resolve, reject) => {
     const { port1, port2 } = new MessageChannel();
-    port1.onmessage = ({ data }) => resolve(data);
+    port1.onmessage = ({ data }: MessageEvent<SealedCall>) => resolve(data);
     const timer = setTimeout(reject, SEAL_WITHIN_MS);
     done.signal.onabort = () => {
       clearTimeout(timer);
@@ -41,7 +42,7 @@ const sealInWorker: typeof sealOpen = ({ id, key }, open) => {
       };
     }
     sealer.addEventListener("error", reject, { signal: done.signal });
-    sealer.postMessage({ fleet: { id, key }, open }, [port2]);
+    sealer.postMessage([{ id, key }, open], [port2]);
   })
     .catch(() => sealOpen({ id, key }, open))
     .finally(() => done.abort());

@@ -30,11 +30,11 @@ export type Surroundings = {
   /** How many can share memory and run at once. */
   threads: number;
   start: Start;
-  reply(reply: Reply, transfer?: ArrayBuffer[]): void;
+  reply: (reply: Reply, transfer?: ArrayBuffer[]) => void;
   /** Resolves after the messages that have come meanwhile. */
-  pause(): Promise<unknown>;
+  pause: () => Promise<unknown>;
   /** Ends this worker and its helpers. */
-  close(): void;
+  close: () => void;
 };
 
 /** Gives the function that takes each order. */
@@ -126,7 +126,7 @@ type Ask = (order: Order) => Promise<unknown>;
 
 /** A helper answers its orders in turn. */
 function startHelper(start: Start): Ask {
-  const waiting: { resolve(reply: Reply): void; reject(): void }[] = [];
+  const waiting: { resolve: (reply: Reply) => void; reject: () => void }[] = [];
   let thread: Thread | undefined;
   function fail() {
     thread = undefined;

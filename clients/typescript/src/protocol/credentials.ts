@@ -14,10 +14,12 @@ const fromBase64Url = (text: string): Uint8Array =>
 
 /** Checks that the token claims to be this owner's. Only a box can tell whether it is genuine. */
 export function parseCredentials(word: string, owner: Owner): Credentials | Denial {
-  const [, pass, token, claims] = /^([\w-]{64}|[\w-]{107})~([\w-]+\.([\w-]+)\.[\w-]+)$/.exec(word) ?? [];
+  const [, pass, token, claims] =
+    /^([\w-]{64}|[\w-]{107})~([\w-]+\.([\w-]+)\.[\w-]+)$/.exec(word.trim()) ?? [];
   if (!pass || !token || !claims || token.length > MAX_TOKEN) return "malformed";
   try {
-    const { sub, aud } = JSON.parse(new TextDecoder("utf-8", { fatal: true }).decode(fromBase64Url(claims)));
+    const json = new TextDecoder("utf-8", { fatal: true }).decode(fromBase64Url(claims));
+    const { sub, aud } = JSON.parse(json) as Record<string, unknown>;
     if (![aud].flat().includes(bytesToHex(owner.fleet))) return "other_fleet";
     if (sub !== owner.account) return "other_account";
   } catch {

@@ -17,7 +17,7 @@ export const N: Point = element("N SPAKE2 ristretto255");
 export type Proved = {
   proof: Uint8Array;
   /** The backup key. Throws unless the box holds the record and the parcel is intact. */
-  openParcel(boxProof: Uint8Array, parcel: Uint8Array): Uint8Array;
+  openParcel: (boxProof: Uint8Array, parcel: Uint8Array) => Uint8Array;
 };
 
 /** One try. Every call for it sends the same `share`, which is how the fleet counts it once. */

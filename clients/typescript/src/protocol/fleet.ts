@@ -31,6 +31,20 @@ export type Fleet = {
   gatewayRoots?: string;
 };
 
+/** What `fleet.json` should hold. */
+type File = Pick<Fleet, "stretching" | "pepper"> & {
+  version: number;
+  fleet: string;
+  root?: string;
+  serial?: number;
+  key: string;
+  test_fleet?: boolean;
+  least_stretching: Stretching;
+  sites: { url: string }[][];
+  nearest?: { url: string };
+  gateway_roots?: string | null;
+};
+
 /** Whose record, in which fleet. Both are bound into the salt and the exchange. */
 export type Owner = { fleet: Uint8Array; account: string };
 
@@ -64,7 +78,8 @@ export const isSameCost = (a: Stretching, b: Stretching): boolean =>
 /** Reads the text of `fleet.json`, and throws if it cannot be used. No app may allow test fleets. */
 export function parseFleet(text: string, { allowTestFleets = false } = {}): Fleet {
   try {
-    const { version, fleet, root, serial = 0, key, test_fleet, ...rest } = JSON.parse(text);
+    // `trim` takes off a byte order mark too.
+    const { version, fleet, root, serial = 0, key, test_fleet, ...rest } = JSON.parse(text.trim()) as File;
     const { stretching, least_stretching, pepper, sites, nearest, gateway_roots } = rest;
     if (version !== 4) throw new Error(`it has version ${version}, and this client knows version 4`);
     if (test_fleet && !allowTestFleets) throw new Error("it is a test fleet's, whose secrets are public");
@@ -83,8 +98,8 @@ export function parseFleet(text: string, { allowTestFleets = false } = {}): Flee
       key: hexToBytes(key),
       stretching,
       leastStretching: least_stretching,
-      pepper,
-      sites: sites.map((site: { url: string }[]) => site.map(urlOf)),
+      pepper: pepper && pepper.toLowerCase(),
+      sites: sites.map((site) => site.map(urlOf)),
       nearest: nearest ? urlOf(nearest) : undefined,
       gatewayRoots: gateway_roots ?? undefined,
     };
@@ -96,7 +111,10 @@ export function parseFleet(text: string, { allowTestFleets = false } = {}): Flee
 /** Reads a signed file, and throws unless it is the one `inUse` or a later one of the same fleet. */
 export function laterFleet(signed: Uint8Array, inUse: Fleet): Fleet {
   if (!inUse.root) throw new Error("the fleet file in use names no root, so nothing can replace it");
-  const { file, signature } = JSON.parse(new TextDecoder().decode(signed));
+  const { file, signature } = JSON.parse(new TextDecoder().decode(signed)) as {
+    file: unknown;
+    signature: string;
+  };
   const isSigned =
     typeof file === "string" &&
     ed25519.verify(hexToBytes(signature), sha256(join("hushvault v2 fleet file", file)), inUse.root, {

@@ -1,0 +1,30 @@
+// Credentials and fleet files as a shell prints them and an editor saves them.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { parseFleet } from "../src/index.js";
+import { parseCredentials } from "../src/protocol/credentials.js";
+import { OWNER, PEPPER, credentialsWith, fleetFile } from "./fake-fleet.js";
+
+const SAVED: Record<string, (text: string) => string> = {
+  "a final newline": (text) => `${text}\n`,
+  CRLF: (text) => `${text}\n`.replaceAll("\n", "\r\n"),
+  "a byte order mark": (text) => `\ufeff${text}`,
+};
+
+for (const [what, save] of Object.entries(SAVED)) {
+  test(`credentials with ${what} are the same credentials`, () => {
+    const clean = parseCredentials(credentialsWith(PEPPER), OWNER);
+    assert.equal(typeof clean, "object");
+    assert.deepEqual(parseCredentials(save(credentialsWith(PEPPER)), OWNER), clean);
+  });
+
+  test(`a fleet file with ${what} is the same file`, () => {
+    assert.deepEqual(parseFleet(save(fleetFile())), parseFleet(fleetFile()));
+  });
+}
+
+test("a fleet file in upper-case hex is the same file", () => {
+  const clean = fleetFile({ fleet: "ab".repeat(32), root: "cd".repeat(32) });
+  assert.deepEqual(parseFleet(clean.replace(/\w{64,}/g, (hex) => hex.toUpperCase())), parseFleet(clean));
+});
