@@ -20,9 +20,10 @@ import type {
 import { onAbort, type Platform } from "./platform/platform.js";
 import { parseCredentials, type Credentials } from "./protocol/credentials.js";
 import type { Fleet, Owner, Stretching } from "./protocol/fleet.js";
-import { canNormalise, resetSecret } from "./protocol/password.js";
+import { EMPTY, resetSecret } from "./protocol/password.js";
 import { join } from "./protocol/primitives.js";
 import { decodeReceipt } from "./protocol/receipt.js";
+import { canNormalise } from "./protocol/spelling.js";
 import { Session, type Request } from "./session.js";
 import { weaknessOf } from "./strength.js";
 import { Typing, type Field } from "./typing.js";
@@ -90,7 +91,7 @@ export class Account {
     // This outlasts `prepare`. The next call ends it, and so does the signal.
     call.liftDeadline();
     void this.#session.lookOut(call).finally(() => call.end("cancelled"));
-    this.#typing.update(); // The box may have named another cost.
+    this.#typing.update(); // The box may have named other terms.
   }
 
   /**
@@ -257,7 +258,7 @@ export class Account {
   }
 
   #flawIn({ current, next, key }: Request): string | undefined {
-    if (current === "") return "the password is empty, so no guess was spent on it";
+    if (current === "") return EMPTY;
     // UTF-8 has no form for half a surrogate pair, and an encoder would silently replace it.
     if ([current, next].some((typed) => typed?.isWellFormed() === false)) {
       return "the password is not valid Unicode; type it again";

@@ -2,11 +2,12 @@
 
 import { equalBytes } from "@noble/curves/utils.js";
 import { Stop } from "./outcome.js";
-import { sealFinish, shows, type SealedCall } from "./protocol/envelope.js";
+import { sealFinish, type SealedCall } from "./protocol/envelope.js";
 import { Exchange, type Proved } from "./protocol/exchange.js";
-import { isSameCost, type Owner } from "./protocol/fleet.js";
+import type { Owner } from "./protocol/fleet.js";
 import type { Aim, Write } from "./protocol/messages.js";
 import type { Secrets } from "./protocol/password.js";
+import { spellingShown, type Pepper } from "./protocol/pepper.js";
 import type { Entry } from "./protocol/receipt.js";
 import type { Opened } from "./tickets.js";
 
@@ -114,20 +115,17 @@ export class Attempt {
    * With another pepper than the record's, a right password would be counted wrong, and a reset would leave a record
    * that the right pepper cannot open. Only a repair is meant to replace such a record.
    */
-  mayTouch(opened: Opened): boolean {
+  mayTouch(opened: Opened, pepper?: Pepper): boolean {
     const { deed } = this;
     if (opened.kind !== "exchange" || deed.kind === "delete" || this.isRepair) return true;
-    const { pepperCheck } = deed.kind === "try" ? deed.password : deed.record;
-    return shows(opened.ticket, pepperCheck);
+    return spellingShown(opened.ticket, pepper) !== undefined;
   }
 
-  /** At another cost a right password is wrong, and a second `x` would be a second guess. */
+  /** On other terms a right password is wrong, and a second `x` would be a second guess. */
   isOutdatedBy(opened: Opened): boolean {
     const { deed } = this;
     if (deed.kind !== "try" || opened.kind !== "exchange") return false;
-    return (
-      !isSameCost(opened.cost, deed.password.cost) || opened.version !== (deed.onlyFrom ?? opened.version)
-    );
+    return !deed.password.fits(opened) || opened.version !== (deed.onlyFrom ?? opened.version);
   }
 
   /** `earlier` has the shares of this phone's own wrong tries. */

@@ -30,10 +30,11 @@ import {
   type Stretching,
 } from "./protocol/fleet.js";
 import type { Answer } from "./protocol/messages.js";
-import { Secrets, jobFor, normalised, type Job } from "./protocol/password.js";
+import { EMPTY, Secrets, jobFor, newTerms, termsShown, type Job, type Terms } from "./protocol/password.js";
 import type { Pepper } from "./protocol/pepper.js";
 import { join } from "./protocol/primitives.js";
 import { encodeReceipt, type Entry } from "./protocol/receipt.js";
+import { normalised } from "./protocol/spelling.js";
 import { Tickets, type Opened } from "./tickets.js";
 import type { Field, Typing } from "./typing.js";
 
@@ -77,8 +78,8 @@ export class Session {
   readonly #courier: Courier;
   readonly #tickets: Tickets;
   #credentials: Credentials;
-  /** The cost to stretch the current password at, as far as is known. */
-  #recordCost: Stretching;
+  /** The terms to stretch the current password on, as far as is known. */
+  #recordTerms: Terms;
   /** The shares of this phone's wrong tries since its last right one. */
   #wrong: Uint8Array[] = [];
   readonly #doubts = new Doubts();
@@ -96,7 +97,7 @@ export class Session {
     this.owner = { fleet: fleet.id, account };
     this.#courier = new Courier(platform, fleet, settings);
     this.#tickets = new Tickets(platform, fleet, account, this.#courier);
-    [this.#credentials, this.#recordCost] = [credentials, fleet.stretching];
+    [this.#credentials, this.#recordTerms] = [credentials, newTerms(fleet.stretching)];
   }
 
   renew(credentials: Credentials): void {
@@ -107,8 +108,8 @@ export class Session {
 
   /** What a call would stretch for this text, as far as is known. It changes nothing. */
   jobFor(field: Field, text: string): Job {
-    const cost = field === "current" ? this.#recordCost : this.#newCost;
-    return jobFor(text, this.owner, cost, this.#credentials.pepper);
+    const { cost, spelling } = field === "current" ? this.#recordTerms : newTerms(this.#newCost);
+    return jobFor(text, this.owner, cost, this.#credentials.pepper, spelling);
   }
 
   /** It keeps no failure: `no_account` is true of the moment when it was asked, and not of a later try. */
@@ -247,43 +248,49 @@ export class Session {
     const opening = this.#open(run.request.purpose, run.call, run.request.current === undefined);
     opening.catch(() => {}); // It is awaited below, unless the call ends first.
     await this.#stretchNew(run);
-    run.current ??= await this.#stretch("current", this.#recordCost, run);
+    run.current ??= await this.#stretch("current", this.#recordTerms, run);
     const opened = await opening;
-    if (!run.current || opened.kind !== "exchange" || isSameCost(opened.cost, run.current.cost)) return run;
+    if (!run.current || opened.kind !== "exchange") return run;
     if (!this.#accepts(opened.cost)) {
       this.#tickets.drop();
       throw new Stop("cost");
     }
-    run.current = await this.#stretch("current", opened.cost, run);
+    const [terms, typed] = [termsShown(opened, run.pepper), run.request.current!];
+    if (normalised(typed, terms.spelling) === "") {
+      this.#tickets.drop();
+      throw new Stop({ result: "invalid", reason: EMPTY });
+    }
+    run.current = run.current.on(terms, typed) ?? (await this.#stretch("current", terms, run));
     return run;
   }
 
   /** Gateways can keep a later file from the phone, and that must not make the record cheaper to guess at. */
   get #newCost(): Stretching {
-    return orDearer(this.fleet.stretching, this.#recordCost);
+    return orDearer(this.fleet.stretching, this.#recordTerms.cost);
   }
 
   async #stretchNew(run: Run): Promise<Secrets | undefined> {
     if (run.next && isSameCost(run.next.cost, this.#newCost)) return run.next;
-    return (run.next = await this.#stretch("new", this.#newCost, run));
+    return (run.next = await this.#stretch("new", newTerms(this.#newCost), run));
   }
 
   async #stretch(
     field: Field,
-    cost: Stretching,
+    { cost, spelling }: Terms,
     { request, call, pepper }: Run,
   ): Promise<Secrets | undefined> {
     const typed = field === "new" ? request.next : request.current;
     if (typed === undefined) return undefined;
     await call.waitFor("no_worker", async (signal) => this.platform.loaded?.(signal));
-    const job = jobFor(typed, this.owner, cost, pepper);
+    const job = jobFor(typed, this.owner, cost, pepper, spelling);
     const stretched = call.outsideDeadline((signal) => this.stretch(field, job, signal));
-    return new Secrets(await stretched.finally(() => job.password.fill(0)), cost, pepper);
+    return new Secrets(await stretched.finally(() => job.password.fill(0)), cost, pepper, spelling);
   }
 
   async #open(purpose: "exchange" | "write", call: Call, isNoGuess = false): Promise<Opened> {
     const opened = await this.#tickets.obtain(purpose, this.#credentials, call, isNoGuess);
-    if (opened.kind === "exchange" && this.#accepts(opened.cost)) this.#recordCost = opened.cost;
+    if (opened.kind === "exchange" && this.#accepts(opened.cost))
+      this.#recordTerms = termsShown(opened, this.#credentials.pepper);
     return opened;
   }
 
@@ -381,7 +388,11 @@ export class Session {
         return attempt.last ? this.#overtaken(attempt, run) : { result: "dead" };
     }
     // What has left for a record that had our pepper may have come before this one.
-    if (!attempt.mayTouch(opened) && attempt.last && attempt.last.version! < this.#tickets.highestVersion) {
+    if (
+      !attempt.mayTouch(opened, run.pepper) &&
+      attempt.last &&
+      attempt.last.version! < this.#tickets.highestVersion
+    ) {
       if (attempt.deed.kind === "try") return this.#overtaken(attempt, run);
       const recalled = await this.#recall(attempt, run);
       if (recalled) return recalled;
@@ -392,7 +403,7 @@ export class Session {
       attempt.deed.record = (await this.#stretchNew(run))!.record(run.request.key!, this.owner);
     try {
       // Every `Finish` passes here, under whichever ticket, so no retry gets round this.
-      if (!attempt.mayTouch(opened)) throw new Stop("other_pepper");
+      if (!attempt.mayTouch(opened, run.pepper)) throw new Stop("other_pepper");
       return attempt.seal(opened, this.owner.account, this.#wrong);
     } catch (stop) {
       this.#tickets.drop();
@@ -550,15 +561,18 @@ export class Session {
   #wrote(outcome: Outcome): Outcome {
     this.#tickets.drop();
     this.#doubts.clear();
-    [this.#wrong, this.#recordCost] = [[], this.fleet.stretching];
+    [this.#wrong, this.#recordTerms] = [[], newTerms(this.fleet.stretching)];
     return outcome;
   }
 }
 
-/** It has no cost in it, since the very write that is repeated may have given the record another. */
+/**
+ * It has no terms in it, since the very write that is repeated may have given the record others. It goes by the
+ * spelling that tells more texts apart, or one text could hear the verdict on another.
+ */
 function intentOf({ name, current = "", next = "", key }: Request, pepper?: Pepper): Intent {
   const hash = (...parts: unknown[]) => bytesToHex(sha256(join(JSON.stringify(parts))));
-  const hashOf = (password: string) => hash(pepper?.check, normalised(password));
+  const hashOf = (password: string) => hash(pepper?.check, normalised(password, "nfkc"));
   const passwords = { current: hashOf(current), next: hashOf(next) };
   return { ...passwords, whole: hash(name, passwords, key) };
 }

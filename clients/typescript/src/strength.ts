@@ -4,7 +4,7 @@
 // guesses that an insider would try on everyone.
 
 import { LISTED } from "./common-passwords.js";
-import { normalised } from "./protocol/password.js";
+import { normalised } from "./protocol/spelling.js";
 
 /** Favourites that the list is too old or too English to have. */
 const ALSO_COMMON =
@@ -50,8 +50,7 @@ export type Weakness = ({ kind: "empty" | "common" } | { kind: "short"; more: nu
 
 /** Why a new password would be refused, if it would. It is cheap enough to call at every keystroke. */
 export function weaknessOf(password: string, leastBits = DEFAULT_BITS): Weakness | undefined {
-  // `trim` has another idea of white space than Unicode and the Rust client.
-  const typed = normalised(password).replace(/^\p{White_Space}+|\p{White_Space}+$/gu, "");
+  const typed = normalised(password, "folded");
   if (typed === "") return { kind: "empty", reason: "the new password is empty; choose one" };
   const lower = typed.toLowerCase();
   if (isCommon(lower)) {

@@ -5,9 +5,10 @@ import type { Courier } from "./courier.js";
 import { Stop, denied, objected } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
 import type { Credentials } from "./protocol/credentials.js";
-import { sealOpen, shows } from "./protocol/envelope.js";
+import { sealOpen } from "./protocol/envelope.js";
 import type { Fleet } from "./protocol/fleet.js";
 import type { Answer, Purpose } from "./protocol/messages.js";
+import { spellingShown } from "./protocol/pepper.js";
 import type { Entry } from "./protocol/receipt.js";
 
 /** A box honours a ticket for ten minutes. */
@@ -127,4 +128,4 @@ export class Tickets {
 }
 
 const hasOtherPepper = (opened: Opened, { pepper }: Credentials): boolean =>
-  opened.kind === "exchange" && !shows(opened.ticket, pepper?.check);
+  opened.kind === "exchange" && !spellingShown(opened.ticket, pepper);

@@ -11,7 +11,9 @@ import { Exchange, M, N } from "../src/protocol/exchange.js";
 import { parseFleet } from "../src/protocol/fleet.js";
 import { decodeAnswer, encodeFinish } from "../src/protocol/messages.js";
 import { unpackReply } from "../src/protocol/packet.js";
-import { Secrets, jobFor, normalised } from "../src/protocol/password.js";
+import { Secrets, jobFor } from "../src/protocol/password.js";
+import { Pepper, checkFor } from "../src/protocol/pepper.js";
+import { normalised } from "../src/protocol/spelling.js";
 import { scalarBytes } from "../src/protocol/primitives.js";
 import { computeSealed, suiteWith, vectors } from "./vectors.js";
 
@@ -23,11 +25,14 @@ test("M and N are the published ones", () => {
 });
 
 test("every character is normalised as in Unicode 14", () => {
-  const bytesOf = (typed: string) => new TextEncoder().encode(normalised(typed));
+  const bytesOf = (typed: string) => new TextEncoder().encode(normalised(typed, "nfkc"));
   const { texts, every_character } = vectors.normalisation;
   const owner = { fleet: bytes(first.fleet), account: first.account };
   for (const text of texts)
-    assert.equal(hex(jobFor(text.typed, owner, first.stretching).password), text.normalised);
+    assert.equal(
+      hex(jobFor(text.typed, owner, first.stretching, undefined, "nfkc").password),
+      text.normalised,
+    );
   const hash = sha256.create();
   for (let point = 0; point <= 0x10ffff; point++) {
     const typed = `a${String.fromCodePoint(point)}\u0323\u0307`;
@@ -36,14 +41,34 @@ test("every character is normalised as in Unicode 14", () => {
   assert.equal(hex(hash.digest()), every_character);
 });
 
+test("every character is folded as published, and folding again changes nothing", () => {
+  const { texts, every_character } = vectors.folding;
+  for (const { typed, folded } of texts) assert.equal(normalised(typed, "folded"), folded);
+  const hash = sha256.create();
+  for (let point = 0; point <= 0x10ffff; point++) {
+    const character = String.fromCodePoint(point);
+    if (!character.isWellFormed()) continue;
+    const folded = normalised(`${character}a${character}\u0323${character}`, "folded");
+    assert.equal(normalised(folded, "folded"), folded);
+    hash.update(Buffer.from(folded));
+  }
+  assert.equal(hex(hash.digest()), every_character);
+});
+
+test("a folded record has the published check", () => {
+  const { fleet, account, pepper } = vectors.exchanges[3];
+  const peppered = hex(checkFor("folded", new Pepper(bytes(pepper), { fleet: bytes(fleet), account }))!);
+  assert.deepEqual({ peppered, plain: hex(checkFor("folded")!) }, vectors.folding.checks);
+});
+
 for (const [index, vector] of vectors.exchanges.entries()) {
   test(`exchange ${index} gives the published values, and fails if one is altered`, async (t) => {
     const owner = { fleet: bytes(vector.fleet), account: vector.account };
     const pepper = vector.credentials && (parseCredentials(vector.credentials, owner) as Credentials).pepper;
-    const job = jobFor(vector.password, owner, vector.stretching, pepper);
+    const job = jobFor(vector.password, owner, vector.stretching, pepper, "nfkc");
     const platform = platformFor();
     platform.prepare!(t.signal);
-    const secrets = new Secrets(await platform.stretch(job, t.signal), job.cost, pepper);
+    const secrets = new Secrets(await platform.stretch(job, t.signal), job.cost, pepper, "nfkc");
     assert.equal(hex(scalarBytes(secrets.w0)), vector.w0);
     assert.equal(hex(scalarBytes(secrets.w1)), vector.w1);
     const record = secrets.record(bytes(vector.backup_key), owner);

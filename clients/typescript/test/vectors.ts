@@ -34,7 +34,10 @@ export async function computeSealed(given: typeof vectors.sealed) {
   const [first] = vectors.exchanges;
   const owner = { fleet: bytes(first.fleet), account: first.account };
   const [token, backupKey] = [vectors.tokens.valid[0], bytes(first.backup_key)];
-  const record = new Secrets(bytes(first.stretched), first.stretching).record(backupKey, owner);
+  const record = new Secrets(bytes(first.stretched), first.stretching, undefined, "nfkc").record(
+    backupKey,
+    owner,
+  );
   const secret = resetSecret(backupKey, owner);
 
   const pass = bytes(given.pass);

@@ -15,6 +15,7 @@ mod operate;
 mod orders;
 mod pepper;
 mod person;
+mod piped_password;
 mod probe;
 mod prompt;
 #[cfg(feature = "lab")]

@@ -1,25 +1,23 @@
 //! `enroll`, `recover`, `status` and the changes: what one person's phone would do.
 
 use std::fmt;
-use std::io::{BufRead, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use hushvault_client::{
     Account, AccountId, BackupKey, BadAccount, Client, Field, News, Obstacle, Options, Outcome,
-    Password, Typing,
+    Password,
 };
 #[cfg(feature = "lab")]
 use hushvault_lab::folder::Folder;
 use time::UtcDateTime;
 use zeroize::Zeroizing;
 
-use crate::prompt::{MAX_PASSWORD_BYTES, Terminal, drop_waiting_keys};
-
-/// Which password is asked for, and by what name.
-type Question = (Field, &'static str);
+use crate::piped_password;
+use crate::prompt::{Question, Terminal, ask, drop_waiting_keys};
 
 const PASSWORD: Question = (Field::Current, "Password");
 const FIRST_PASSWORD: Question = (Field::New, "Password");
@@ -70,6 +68,9 @@ pub struct Args {
     /// Take the password from the first line of standard input, not from the terminal.
     #[arg(long)]
     password_stdin: bool,
+    /// Take a byte order mark or control characters as they stand, for a password that version 0.1.0 set from such input.
+    #[arg(long, requires = "password_stdin")]
+    verbatim: bool,
     /// Print the result as one line of JSON.
     #[arg(long)]
     json: bool,
@@ -394,8 +395,8 @@ impl Args {
         questions: Vec<Question>,
     ) -> Result<Vec<Password>> {
         if self.password_stdin {
-            let lines = questions.iter().map(|_| next_line(std::io::stdin().lock()));
-            return lines.filter_map(Result::transpose).collect();
+            let input = std::io::stdin().lock();
+            return piped_password::read(input, questions.len(), self.verbatim);
         }
         let terminal = Terminal::open()?;
         let typing = account.typing();
@@ -486,37 +487,6 @@ impl fmt::Display for Ended {
     }
 }
 
-fn ask(mut terminal: Terminal, questions: &[Question], typing: &Typing) -> Result<Vec<Password>> {
-    let mut passwords = Vec::new();
-    for (field, name) in questions {
-        let password = terminal.ask(name, |text| typing.typed(*field, text))?;
-        // A slip of the finger in a new password would lose the key.
-        if *field == Field::New {
-            let again = terminal.ask(&format!("{name} again"), |_| ())?;
-            ensure!(
-                again.expose() == password.expose(),
-                "the two passwords differ, so nothing was stored"
-            );
-        }
-        passwords.push(password);
-    }
-    Ok(passwords)
-}
-
-/// Only the line ending is dropped: spaces are part of a password.
-fn next_line(input: impl BufRead) -> Result<Option<Password>> {
-    let mut line = Zeroizing::new(String::with_capacity(MAX_PASSWORD_BYTES));
-    input
-        .take(MAX_PASSWORD_BYTES as u64)
-        .read_line(&mut line)
-        .context("cannot read the password as UTF-8")?;
-    ensure!(
-        line.len() < MAX_PASSWORD_BYTES,
-        "the password must be shorter than {MAX_PASSWORD_BYTES} bytes"
-    );
-    Ok((!line.is_empty()).then(|| Password::new(line.trim_end_matches(['\r', '\n']))))
-}
-
 fn read_key(path: &Path) -> Result<BackupKey> {
     let bytes = std::fs::read(path)
         .with_context(|| format!("cannot read the key file {}", path.display()))?;
@@ -539,18 +509,6 @@ fn parse_key(bytes: &[u8]) -> Option<BackupKey> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_piped_password_loses_its_line_ending_and_nothing_else() {
-        for input in [" plum tree ", " plum tree \n", " plum tree \r\nnext line"] {
-            assert_eq!(
-                next_line(input.as_bytes()).unwrap().unwrap().expose(),
-                " plum tree "
-            );
-        }
-        assert!(next_line(&b""[..]).unwrap().is_none());
-        assert!(next_line("x".repeat(5000).as_bytes()).is_err());
-    }
 
     #[test]
     fn a_key_file_holds_a_whole_key_in_hex_or_raw() {

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{Read, Write};
 
 use anyhow::{Context, Result, bail, ensure};
-use hushvault_client::Password;
+use hushvault_client::{Field, Password, Typing};
 use rustix::process::{Signal, getpgrp, getpid, kill_process};
 use rustix::termios::{
     InputModes, LocalModes, OptionalActions, QueueSelector, SpecialCodeIndex, Termios, tcflush,
@@ -20,6 +20,30 @@ const BACKSPACE: char = '\x08';
 const CTRL_U: char = '\x15';
 const CTRL_W: char = '\x17';
 const DELETE: char = '\x7f';
+
+/// Which password is asked for, and by what name.
+pub type Question = (Field, &'static str);
+
+pub fn ask(
+    mut terminal: Terminal,
+    questions: &[Question],
+    typing: &Typing,
+) -> Result<Vec<Password>> {
+    let mut passwords = Vec::new();
+    for (field, name) in questions {
+        let password = terminal.ask(name, |text| typing.typed(*field, text))?;
+        // A slip of the finger in a new password would lose the key.
+        if *field == Field::New {
+            let again = terminal.ask(&format!("{name} again"), |_| ())?;
+            ensure!(
+                again.expose() == password.expose(),
+                "the two passwords differ, so nothing was stored"
+            );
+        }
+        passwords.push(password);
+    }
+    Ok(passwords)
+}
 
 /// It shows nothing that is typed, until it is dropped.
 pub struct Terminal {
@@ -59,7 +83,7 @@ impl Terminal {
     }
 
     /// `typed` hears the whole text after each key.
-    pub fn ask(&mut self, question: &str, typed: impl FnMut(&str)) -> Result<Password> {
+    fn ask(&mut self, question: &str, typed: impl FnMut(&str)) -> Result<Password> {
         write!(self.device, "{question}: ")?;
         let password = read_line(&mut self.device, typed);
         writeln!(self.device)?;
@@ -168,7 +192,8 @@ mod tests {
     #[test]
     fn a_tab_is_part_of_the_password() {
         let password = read_line(&mut &b"plum\ttree\r"[..], |_| ());
-        assert_eq!(password.unwrap().unwrap().expose(), "plum\ttree");
+        let spelling = hushvault_client::Spelling::Nfkc;
+        assert_eq!(password.unwrap().unwrap().spelt(spelling), "plum\ttree");
     }
 
     #[test]

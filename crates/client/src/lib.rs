@@ -31,10 +31,11 @@ mod options;
 mod outcome;
 mod password;
 pub mod pepper;
+mod spelling;
 mod strength;
 
 pub use hushvault_edge::pass::Credentials;
-pub use hushvault_edge::password::{BackupKey, Stretched};
+pub use hushvault_edge::password::{BackupKey, Spelling, Stretched};
 pub use hushvault_protocol::AccountId;
 pub use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
 

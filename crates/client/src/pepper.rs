@@ -5,9 +5,13 @@
 
 use hmac::{Hmac, KeyInit, Mac};
 pub use hushvault_edge::password::Pepper;
+use hushvault_protocol::envelope::Ticket;
+use hushvault_protocol::exchange::Binding;
 pub use hushvault_protocol::pepper::{PepperCheck, PepperFingerprint};
 use hushvault_protocol::{AccountId, FleetId, secret_bytes};
 use sha2::Sha256;
+
+use crate::Spelling;
 
 secret_bytes! {
     /// The account service's, and never an app's. It cannot be changed, and losing it loses every key.
@@ -27,11 +31,59 @@ impl PepperSecret {
     }
 }
 
-/// What a record keeps. The name is in it, so that two peppers with one check would serve against one account only.
+/// What a new record keeps.
 pub fn check(pepper: &Pepper, fleet: &FleetId, account: &AccountId) -> PepperCheck {
+    check_for(Spelling::Folded, pepper, fleet, account)
+}
+
+/// The name is in it, so that two peppers with one check would serve against one account only.
+fn check_for(
+    spelling: Spelling,
+    pepper: &Pepper,
+    fleet: &FleetId,
+    account: &AccountId,
+) -> PepperCheck {
+    let label = match spelling {
+        Spelling::Nfkc => b"hushvault v4 check",
+        Spelling::Folded => b"hushvault v5 check",
+    };
     let account = account.as_str().as_bytes();
-    let mac = mac(pepper.expose(), &[b"hushvault v4 check", &fleet.0, account]);
+    let mac = mac(pepper.expose(), &[label, &fleet.0, account]);
     PepperCheck(std::array::from_fn(|at| mac[at]))
+}
+
+/// The checks that one account's record may have with one pepper, or with none.
+///
+/// Each spelling has its own. So a ticket shows the record's spelling before any proof is made, and a library that
+/// does not know that spelling sends none.
+#[derive(Clone, Copy)]
+pub struct Checks {
+    nfkc: Option<PepperCheck>,
+    folded: PepperCheck,
+}
+
+impl Checks {
+    pub fn new(pepper: Option<&Pepper>, Binding { fleet, account }: &Binding) -> Self {
+        let check = |spelling| pepper.map(|it| check_for(spelling, it, fleet, account));
+        Self {
+            nfkc: check(Spelling::Nfkc),
+            folded: check(Spelling::Folded).unwrap_or(PepperCheck::NO_PEPPER),
+        }
+    }
+
+    pub fn of(&self, spelling: Spelling) -> Option<PepperCheck> {
+        match spelling {
+            Spelling::Nfkc => self.nfkc,
+            Spelling::Folded => Some(self.folded),
+        }
+    }
+
+    /// The spelling of the ticket's record, unless that was made with another pepper.
+    pub fn shown_by(&self, ticket: &Ticket) -> Option<Spelling> {
+        [Spelling::Folded, Spelling::Nfkc]
+            .into_iter()
+            .find(|it| ticket.shows(self.of(*it)))
+    }
 }
 
 /// With a secret salt, whoever hopes to get the pepper later cannot stretch a dictionary beforehand. The name is in

@@ -76,7 +76,7 @@ pub enum Weakness {
 impl Strength {
     /// Cheap enough to call at every keystroke.
     pub fn check(self, password: &Password) -> Result<(), Weakness> {
-        let text = password.expose().trim();
+        let text = password.expose();
         if text.is_empty() {
             return Err(Weakness::Empty);
         }

@@ -1,8 +1,8 @@
 //! `docs/vectors.json` was computed by a separate implementation, in JavaScript. Never regenerate it to make
 //! a test pass: whatever changed would make enrolled people's passwords wrong.
 
-use hushvault_client::pepper::{PepperSecret, check};
-use hushvault_client::{AccountId, Password, Stretching};
+use hushvault_client::pepper::{Checks, PepperSecret};
+use hushvault_client::{AccountId, Password, Spelling, Stretching};
 use hushvault_edge::exchange::Prover;
 use hushvault_protocol::exchange::{Binding, BoxExchange};
 use serde::de::DeserializeOwned;
@@ -35,7 +35,8 @@ fn every_step_from_password_to_key_matches_the_published_vectors() {
             secret.pepper_of(&binding.fleet, &binding.account)
         });
         let password = typed
-            .stretch(
+            .stretch_as(
+                Spelling::Nfkc,
                 &binding.fleet,
                 &binding.account,
                 pepper.as_ref(),
@@ -59,15 +60,14 @@ fn every_step_from_password_to_key_matches_the_published_vectors() {
             .unwrap();
 
         for (name, computed) in [
-            ("normalised", json!(hex::encode(typed.expose()))),
+            (
+                "normalised",
+                json!(hex::encode(typed.spelt(Spelling::Nfkc))),
+            ),
             ("pepper", json!(pepper)),
             (
                 "pepper_check",
-                json!(
-                    pepper
-                        .as_ref()
-                        .map(|it| check(it, &binding.fleet, &binding.account))
-                ),
+                json!(Checks::new(pepper.as_ref(), &binding).of(Spelling::Nfkc)),
             ),
             ("verifier", json!(verifier)),
             ("wrapped_key", json!(wrapped)),
@@ -96,11 +96,49 @@ fn every_character_is_normalised_as_in_unicode_14() {
     let vectors = &vectors()["normalisation"];
     for vector in &field::<Vec<Value>>(vectors, "texts") {
         let password = Password::new(&field::<String>(vector, "typed"));
-        assert_eq!(hex::encode(password.expose()), vector["normalised"]);
+        assert_eq!(
+            hex::encode(password.spelt(Spelling::Nfkc)),
+            vector["normalised"]
+        );
     }
     let mut hash = Sha256::new();
     for character in char::MIN..=char::MAX {
-        hash.update(Password::new(&format!("a{character}\u{323}\u{307}")).expose());
+        hash.update(Password::new(&format!("a{character}\u{323}\u{307}")).spelt(Spelling::Nfkc));
     }
     assert_eq!(hex::encode(hash.finalize()), vectors["every_character"]);
+}
+
+#[test]
+fn what_keyboards_vary_is_folded_as_published() {
+    let vectors = &vectors()["folding"];
+    for vector in &field::<Vec<Value>>(vectors, "texts") {
+        let password = Password::new(&field::<String>(vector, "typed"));
+        assert_eq!(password.expose(), vector["folded"]);
+    }
+}
+
+#[test]
+#[ignore = "slow"]
+fn every_character_is_folded_as_published_and_folding_again_changes_nothing() {
+    let vectors = &vectors()["folding"];
+    let mut hash = Sha256::new();
+    for character in char::MIN..=char::MAX {
+        let password = Password::new(&format!("{character}a{character}\u{323}{character}"));
+        assert_eq!(Password::new(password.expose()).expose(), password.expose());
+        hash.update(password.expose());
+    }
+    assert_eq!(hex::encode(hash.finalize()), vectors["every_character"]);
+}
+
+#[test]
+fn a_folded_record_has_the_published_check() {
+    let (vector, checks) = (&vectors()["exchanges"][3], &vectors()["folding"]["checks"]);
+    let binding = Binding {
+        fleet: field(vector, "fleet"),
+        account: field(vector, "account"),
+    };
+    for (name, pepper) in [("peppered", Some(field(vector, "pepper"))), ("plain", None)] {
+        let check = Checks::new(pepper.as_ref(), &binding).of(Spelling::Folded);
+        assert_eq!(json!(check), checks[name]);
+    }
 }

@@ -37,6 +37,15 @@ impl BackupKey {
     }
 }
 
+/// The rule by which typed text becomes the bytes that are stretched. A record keeps its rule for life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spelling {
+    /// Unicode 14's NFKC, as in the records that version 0.1.0 makes.
+    Nfkc,
+    /// For every new password. It also evens out what keyboards vary, and drops what cannot be seen.
+    Folded,
+}
+
 /// A stretched password: as good as the password itself, for one account of one fleet.
 #[derive(Clone, ZeroizeOnDrop)]
 pub struct Stretched {
@@ -44,6 +53,9 @@ pub struct Stretched {
     pub(crate) w1: Scalar,
     #[zeroize(skip)] // It zeroizes itself.
     wrap_key: Key,
+    /// Set if another spelling would have given its text other bytes.
+    #[zeroize(skip)]
+    pub only_for: Option<Spelling>,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -59,6 +71,7 @@ impl Stretched {
             w0: scalar(b"hushvault v1 w0"),
             w1: scalar(b"hushvault v1 w1"),
             wrap_key: root.key(b"hushvault v1 wrap"),
+            only_for: None,
         }
     }
 

@@ -1,10 +1,10 @@
 //! Lets a check see that text and bytes cross the boundary unchanged, by `docs/vectors.json`.
 
 use hushvault_client::pepper::Pepper;
-use hushvault_client::{AccountId, BackupKey, Stretching};
+use hushvault_client::{AccountId, BackupKey, Spelling, Stretching};
 use serde_json::json;
 
-/// The verifier and the wrapped key that an enrollment would store, in hex. It panics at a malformed vector.
+/// The verifier and the wrapped key of a vector's record, in hex. It panics at a malformed vector.
 #[uniffi::export]
 pub fn raw_vector(
     fleet: String,
@@ -18,7 +18,7 @@ pub fn raw_vector(
     let account = AccountId::new(name).expect("a name");
     let pepper: Option<Pepper> = serde_json::from_value(json!(pepper)).expect("a pepper");
     let stretched = crate::password(password)
-        .stretch(&fleet, &account, pepper.as_ref(), cost)
+        .stretch_as(Spelling::Nfkc, &fleet, &account, pepper.as_ref(), cost)
         .expect("a cost");
     serde_json::from_value(json!([stretched.verifier(), stretched.wrap(&key)]))
         .expect("both are hex")

@@ -5,8 +5,13 @@
 use crate::public_bytes;
 
 public_bytes! {
-    /// What a record keeps of its pepper, so that a phone with another one spends no guess.
+    /// What a record keeps of its pepper and of its password's spelling, so that a phone with others spends no guess.
     PepperCheck, 16
+}
+
+impl PepperCheck {
+    /// On a fleet with no pepper, it shows that a record's password is folded. Other records there have no check.
+    pub const NO_PEPPER: Self = Self(*b"v5 has no pepper");
 }
 
 public_bytes! {

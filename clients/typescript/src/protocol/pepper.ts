@@ -2,18 +2,33 @@
 
 import { hmac } from "@noble/hashes/hmac.js";
 import { sha256 } from "@noble/hashes/sha2.js";
+import { shows } from "./envelope.js";
 import type { Owner } from "./fleet.js";
+import type { Ticket } from "./messages.js";
 import { join } from "./primitives.js";
+import { SPELLINGS, type Spelling } from "./spelling.js";
+
+const NO_PEPPER = join("v5 has no pepper");
+
+/** Each spelling has its own check, so that a library that does not know a record's spelling sends no proof. */
+export const checkFor = (spelling: Spelling, pepper?: Pepper): Uint8Array | undefined =>
+  spelling === "folded" ? (pepper?.check ?? NO_PEPPER) : pepper?.nfkcCheck;
+
+/** The spelling of the ticket's record, unless that was made with another pepper. */
+export const spellingShown = (ticket: Ticket, pepper?: Pepper): Spelling | undefined =>
+  SPELLINGS.find((spelling) => shows(ticket, checkFor(spelling, pepper)));
 
 /** A lasting secret that no box may see. The field is private so that it never prints, and is never sent. */
 export class Pepper {
   readonly #bytes: Uint8Array;
-  /** What a record keeps, so that a phone with another pepper spends no guess. */
+  /** What a new record keeps, so that a phone with another pepper spends no guess. */
   readonly check: Uint8Array;
+  readonly nfkcCheck: Uint8Array;
 
   constructor(bytes: Uint8Array, { fleet, account }: Owner) {
     this.#bytes = bytes;
-    this.check = hmac(sha256, bytes, join("hushvault v4 check", fleet, account)).slice(0, 16);
+    const check = (label: string) => hmac(sha256, bytes, join(label, fleet, account)).slice(0, 16);
+    [this.check, this.nfkcCheck] = [check("hushvault v5 check"), check("hushvault v4 check")];
   }
 
   salt({ fleet, account }: Owner): Uint8Array {

@@ -7,7 +7,7 @@ use hushvault_protocol::exchange::{Binding, Share};
 use hushvault_protocol::wire::{self, Aim, Enroll, Finish, Reset};
 
 use super::receipt::{Entry, Kind, padded};
-use crate::Stretching;
+use crate::password::Terms;
 
 /// A false box gets one uncounted guess for each share that it has answered, so a call answers no more.
 /// A reset answers none, and goes on until its deadline.
@@ -33,7 +33,7 @@ pub struct Attempt {
 pub enum Deed {
     Try {
         typed: Box<Prover>,
-        cost: Stretching,
+        terms: Terms,
         aim: Aim,
         /// The key in `aim` was read from this version of the record, and must not overwrite a later one.
         only_from: Option<Version>,
@@ -48,7 +48,7 @@ pub enum Deed {
 pub struct Record {
     pub share: Share,
     pub version: Version,
-    pub cost: Stretching,
+    pub terms: Terms,
     pub has_our_pepper: bool,
 }
 
@@ -108,10 +108,10 @@ impl Attempt {
         })
     }
 
-    /// At another cost than the record's a right password is wrong, and a second `x` would be a second guess.
+    /// On other terms than the record's a right password is wrong, and a second `x` would be a second guess.
     pub fn is_outdated_by(&self, record: &Record) -> bool {
-        matches!(self.deed, Deed::Try { cost, only_from, .. }
-            if cost != record.cost || only_from.is_some_and(|version| version != record.version))
+        matches!(self.deed, Deed::Try { terms, only_from, .. }
+            if terms != record.terms || only_from.is_some_and(|version| version != record.version))
     }
 
     /// It has taken effect, and the account is now at this version. Whether another write may have come after it.

@@ -16,6 +16,7 @@ mod attempt;
 mod courier;
 mod datagrams;
 mod fleet;
+mod held_password;
 mod https;
 mod lookout;
 mod operation;

@@ -12,9 +12,10 @@ use zeroize::Zeroizing;
 
 use super::Turn;
 use super::attempt::{Deed, Record};
-use crate::password::Job;
-use crate::pepper::PepperCheck;
-use crate::{BackupKey, Field, Password, Secret, Strength, Stretched, Stretching};
+use super::held_password::{HeldPassword, Need};
+use crate::password::{EMPTY, Job, Terms};
+use crate::pepper::{Checks, PepperCheck};
+use crate::{BackupKey, Field, Secret, Spelling, Strength, Stretched, Stretching};
 
 /// `Account`'s methods say what each of these does.
 pub enum AppRequest {
@@ -47,7 +48,7 @@ pub struct Stretch {
 
 pub struct StretchResult {
     pub(super) serial: u32,
-    pub(super) cost: Stretching,
+    pub(super) terms: Terms,
     pub(crate) password: Stretched,
 }
 
@@ -57,7 +58,7 @@ impl Stretch {
     }
 
     pub fn cost(&self) -> Stretching {
-        self.job.recipe.cost
+        self.job.recipe.terms.cost
     }
 
     /// On the caller's thread.
@@ -68,7 +69,7 @@ impl Stretch {
     pub(crate) fn ended(&self, password: Stretched) -> StretchResult {
         StretchResult {
             serial: self.serial,
-            cost: self.cost(),
+            terms: self.job.recipe.terms,
             password,
         }
     }
@@ -89,15 +90,10 @@ pub enum Goal {
     Resume,
 }
 
-struct HeldPassword {
-    /// Kept to the end of the request, since the record may turn out to have another cost.
-    typed: Option<Password>,
-    stretched: Option<(Stretching, Stretched)>,
-}
-
 /// Tells whether two requests have the same goal, passwords and key. It is as secret as the passwords.
 ///
-/// It goes by their text, since a change in doubt may itself have given the record another cost.
+/// It goes by their text, since a change in doubt may itself have given the record other terms. And it goes by
+/// the spelling that tells more texts apart, or one text could hear the verdict on another.
 #[derive(Clone)]
 pub struct Intent {
     current: Zeroizing<[u8; 32]>,
@@ -114,7 +110,7 @@ impl Intent {
     ) -> Self {
         let [current, new] = passwords.map(|password| {
             Zeroizing::new(match password {
-                Some(Secret::Typed(typed)) => Sha256::digest(typed.expose()).into(),
+                Some(Secret::Typed(typed)) => Sha256::digest(typed.spelt(Spelling::Nfkc)).into(),
                 Some(Secret::Stretched(stretched)) => {
                     Sha256::digest(stretched.wrap(&BackupKey::new([0; 32])).expose()).into()
                 }
@@ -148,21 +144,13 @@ impl Intent {
     }
 }
 
-/// What stands between an operation and its attempt.
-pub enum Need {
-    Nothing,
-    Stretch(Field, Password, Stretching),
-    /// The caller stretched the password itself, at another cost than the record's.
-    Impossible,
-}
-
 pub struct Operation {
     pub goal: Goal,
     pub intent: Intent,
     passwords: [Option<HeldPassword>; 2],
     key: Option<BackupKey>,
     /// Of the pepper that the passwords are stretched with.
-    pub pepper_check: Option<PepperCheck>,
+    pub checks: Checks,
 }
 
 impl Operation {
@@ -170,7 +158,7 @@ impl Operation {
     pub fn new(
         request: AppRequest,
         fleet_cost: Stretching,
-        pepper_check: Option<PepperCheck>,
+        checks: Checks,
         least: Strength,
     ) -> Result<Self, String> {
         let (goal, current, new, key) = match request {
@@ -192,30 +180,22 @@ impl Operation {
             AppRequest::Status => (Goal::Status, None, None, None),
             AppRequest::Resume { .. } => (Goal::Resume, None, None, None),
         };
-        if matches!(&current, Some(Secret::Typed(typed)) if typed.expose().is_empty()) {
-            return Err("the password is empty, so no guess was spent on it".into());
+        if matches!(&current, Some(Secret::Typed(typed)) if typed.spelt(Spelling::Nfkc).is_empty())
+        {
+            return Err(EMPTY.into());
         }
         if let Some(Secret::Typed(typed)) = &new {
             least
                 .check(typed)
                 .map_err(|weakness| weakness.to_string())?;
         }
-        let slot = |secret| match secret {
-            Secret::Typed(typed) => HeldPassword {
-                typed: Some(typed),
-                stretched: None,
-            },
-            Secret::Stretched(password) => HeldPassword {
-                typed: None,
-                stretched: Some((fleet_cost, password)),
-            },
-        };
+        let slot = |secret| HeldPassword::new(secret, fleet_cost);
         Ok(Self {
             goal,
-            intent: Intent::new(goal, [&current, &new], &key, pepper_check),
+            intent: Intent::new(goal, [&current, &new], &key, checks.of(Spelling::Folded)),
             passwords: [current.map(slot), new.map(slot)],
             key,
-            pepper_check,
+            checks,
         })
     }
 
@@ -242,23 +222,20 @@ impl Operation {
         record.has_our_pepper || self.goal == Goal::Repair
     }
 
-    pub fn need(&self, record_cost: Stretching, new_cost: Stretching) -> Need {
-        for (field, cost) in [(Field::New, new_cost), (Field::Current, record_cost)] {
-            let Some(HeldPassword { typed, stretched }) = &self.passwords[field as usize] else {
-                continue;
-            };
-            if stretched.as_ref().is_none_or(|(at, _)| *at != cost) {
-                return typed
-                    .clone()
-                    .map_or(Need::Impossible, |typed| Need::Stretch(field, typed, cost));
-            }
-        }
-        Need::Nothing
+    pub fn need(&mut self, record: Terms, new: Terms) -> Need {
+        let mut needs = [(Field::New, new), (Field::Current, record)]
+            .into_iter()
+            .filter_map(|(field, terms)| {
+                Some(self.passwords[field as usize].as_mut()?.need(field, terms))
+            });
+        needs
+            .find(|need| !matches!(need, Need::Nothing))
+            .unwrap_or(Need::Nothing)
     }
 
     pub fn stretched(&mut self, field: Field, result: StretchResult) {
         if let Some(slot) = &mut self.passwords[field as usize] {
-            slot.stretched = Some((result.cost, result.password));
+            slot.stretched = Some((result.terms, result.password));
         }
     }
 
@@ -312,22 +289,23 @@ impl Operation {
     }
 
     fn a_try(&self, aim: Aim, only_from: Option<Version>, turn: &mut Turn) -> Deed {
-        let (cost, password) = self.password(Field::Current);
+        let (terms, password) = self.password(Field::Current);
         let typed = Box::new(Prover::new(password.clone(), &Zeroizing::new(turn.bytes())));
         Deed::Try {
             typed,
-            cost: *cost,
+            terms: *terms,
             aim,
             only_from,
         }
     }
 
     fn record(&self, field: Field, key: &BackupKey, binding: &Binding) -> NewRecord {
-        let (cost, password) = self.password(field);
-        NewRecord::new(binding, password, *cost, self.pepper_check, key)
+        let (terms, password) = self.password(field);
+        let check = self.checks.of(terms.spelling);
+        NewRecord::new(binding, password, terms.cost, check, key)
     }
 
-    fn password(&self, field: Field) -> &(Stretching, Stretched) {
+    fn password(&self, field: Field) -> &(Terms, Stretched) {
         let slot = self.passwords[field as usize].as_ref();
         slot.and_then(|slot| slot.stretched.as_ref())
             .expect("the operation needs nothing")

@@ -1,6 +1,7 @@
 //! The second call: a try, or a write. Each becomes a command that is harmless to repeat.
 
 use hushvault_protocol::exchange::{Binding, BoxReply, WrappedKey};
+use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::wire::{
     Aim, Answer, Enroll, Finish, MAX_EARLIER, NewRecord, Objection, Reset, Try,
 };
@@ -198,7 +199,10 @@ fn seal(
     new.verifier.validate().map_err(|_| Objection::Verifier)?;
     new.cost.validate().map_err(|_| Objection::Cost)?;
     // A client that knows no pepper would leave a record at which one broken box could guess.
-    if new.pepper_check.is_some() != keys.founding().charter.pepper.is_some() {
+    let is_peppered = new
+        .pepper_check
+        .is_some_and(|it| it != PepperCheck::NO_PEPPER);
+    if is_peppered != keys.founding().charter.pepper.is_some() {
         return Err(Objection::PepperCheck);
     }
     if follows >= MAX_VERSION - 1 {

@@ -103,7 +103,7 @@ impl Stretcher {
         Typing(self.0.clone())
     }
 
-    /// A box may have named another cost, or the credentials hold another pepper. Then the text is stretched anew.
+    /// A box may have named other terms, or the credentials hold another pepper. Then the text is stretched anew.
     pub fn follow(&self, recipes: impl FnOnce() -> [Recipe; 2]) {
         if self.0.lock().recipes.is_none() {
             return;
@@ -232,7 +232,9 @@ impl State {
     /// The cost for which memory is to be kept ready.
     fn warm_for(&self) -> Option<&Recipe> {
         let recipes = self.recipes.as_ref().filter(|_| self.is_warm)?;
-        recipes.iter().max_by_key(|recipe| recipe.cost.memory_kib)
+        recipes
+            .iter()
+            .max_by_key(|recipe| recipe.terms.cost.memory_kib)
     }
 
     fn deliver(&mut self, job: &Job, result: &Stretched) {
@@ -297,7 +299,7 @@ impl Shared {
                 self.is_wanted.store(true, Ordering::Relaxed);
                 drop(state);
                 self.run(&job, &mut memory, helpers.as_ref());
-            } else if let Some(cost) = state.warm_for().map(|recipe| recipe.cost) {
+            } else if let Some(cost) = state.warm_for().map(|recipe| recipe.terms.cost) {
                 if memory.fits(cost) {
                     state = self
                         .changed
@@ -350,6 +352,6 @@ impl Shared {
 }
 
 fn is_trivial(job: &Job) -> bool {
-    let cost = job.recipe.cost;
+    let cost = job.recipe.terms.cost;
     u64::from(cost.memory_kib) * u64::from(cost.passes) <= TRIVIAL_KIB
 }

@@ -12,6 +12,7 @@ use zeroize::Zeroizing;
 
 use super::*;
 use crate::argon2id::tests::traces;
+use crate::password::Terms;
 use crate::pepper::{self, Pepper};
 use crate::{BackupKey, Stretching};
 
@@ -29,7 +30,12 @@ const ENDLESS: Stretching = Stretching {
 
 fn recipe(pepper: u8, cost: Stretching) -> Recipe {
     let pepper = Pepper::new([pepper; 32]);
-    Recipe::new(&FLEET, &AccountId::new("ana").unwrap(), Some(&pepper), cost)
+    Recipe::new(
+        &FLEET,
+        &AccountId::new("ana").unwrap(),
+        Some(&pepper),
+        Terms::new(cost),
+    )
 }
 
 fn both(recipe: Recipe) -> [Recipe; 2] {
@@ -123,7 +129,12 @@ fn after_typing_each_field_has_its_result_ready_at_the_tap() {
 #[tokio::test]
 async fn a_result_serves_no_other_text_account_pepper_or_cost() {
     let pepper = Pepper::new([1; 32]);
-    let bo = Recipe::new(&FLEET, &AccountId::new("bo").unwrap(), Some(&pepper), LIGHT);
+    let bo = Recipe::new(
+        &FLEET,
+        &AccountId::new("bo").unwrap(),
+        Some(&pepper),
+        Terms::new(LIGHT),
+    );
     for other in [
         job("plum-tree-4", recipe(1, LIGHT)),
         job("plum-tree-41", bo),

@@ -18,7 +18,8 @@ use crate::machine::attempt::{Attempt, Deed, Record};
 use crate::machine::operation::Goal;
 use crate::machine::receipt::Receipt;
 use crate::machine::timing::{AFTER_FAILURE, COMMIT};
-use crate::{Obstacle, Outcome};
+use crate::password::Terms;
+use crate::{Obstacle, Outcome, Spelling};
 
 impl State {
     pub(super) fn answered(&mut self, answer: Answer, turn: &mut Turn) -> Option<Ending> {
@@ -147,14 +148,15 @@ impl State {
                 if std::mem::replace(&mut self.highest_version, version) < version {
                     running.agains = 0;
                 }
-                let has_our_pepper = ticket.shows(running.operation.pepper_check);
+                let shown = running.operation.checks.shown_by(&ticket);
+                let spelling = shown.unwrap_or(Spelling::Folded);
                 self.hold(
                     *ticket,
                     Some(Record {
                         share,
                         version,
-                        cost,
-                        has_our_pepper,
+                        terms: Terms { cost, spelling },
+                        has_our_pepper: shown.is_some(),
                     }),
                     turn,
                 )
@@ -382,7 +384,7 @@ impl State {
 
     /// An old attempt, taken up again, would hear what it did to the old record and not to the new one.
     fn forget_the_record(&mut self) {
-        (self.ticket, self.record_cost) = (None, self.fleet.file().stretching);
+        (self.ticket, self.record_terms) = (None, Terms::new(self.fleet.file().stretching));
         self.undo.attempts.append(&mut self.doubted);
         self.undo.resumed_at = self.resumed_at.take().or(self.undo.resumed_at);
         self.receipt = Receipt::default();
