@@ -26,7 +26,7 @@ if (mac(pepperSecret, "hushvault v3 fingerprint").toString("hex") !== fleet.pepp
 async function credentials(account) {
   const expiry = Math.floor(Date.now() / 1000) + LIFETIME_S;
   const claims = { sub: account, aud: fleet.fleet, exp: expiry, jti: randomBytes(12).toString("base64url") };
-  claims.nbf = Math.floor(Date.now() / 1000) - 300; // Tells the fleet how late it is at least.
+  claims.iat = Math.floor(Date.now() / 1000); // Tells the fleet how late it is at least.
   const token = await new SignJWT(claims).setProtectedHeader({ alg: "EdDSA", kid }).sign(issuer);
 
   const pass = randomBytes(16);

@@ -32,7 +32,7 @@ if mac(pepper_secret, b"hushvault v3 fingerprint").hex() != fleet["pepper"]:
 def credentials(account):
     expiry = int(time.time()) + LIFETIME_S
     claims = {"sub": account, "aud": fleet["fleet"], "exp": expiry, "jti": secrets.token_urlsafe(12)}
-    claims["nbf"] = int(time.time()) - 300  # Tells the fleet how late it is at least.
+    claims["iat"] = int(time.time())  # Tells the fleet how late it is at least.
     token = jwt.encode(claims, issuer, "EdDSA", {"kid": issuer.key_id})
 
     gateway_pass = (expiry // 60 + 1).to_bytes(4, "big") + secrets.token_bytes(12)

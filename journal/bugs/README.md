@@ -226,6 +226,9 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [`fleet status` hid a ledger block that was on no box](lost-block-is-hidden.md)
 - [A vault that is half open voids orders](half-open-vault-voids-orders.md) \*
 - [A stale draft was "carried out", and did nothing](stale-draft-is-carried-out.md)
+- [A token without `nbf` could be used for a day after it expired](undated-tokens.md)
+- [A real founding used stand-in chips unless told otherwise](stand-ins-by-default.md)
+- [The shipped configs put the admin ports on every address](admin-ports-on-every-address.md)
 
 ## Tests
 

@@ -102,7 +102,8 @@ class Raw:
         def part(data):
             return base64.urlsafe_b64encode(data).rstrip(b"=")
 
-        claims = {"sub": account, "aud": self.fleet.hex(), "exp": int(time.time()) + 300, "jti": secrets.token_hex(8)}
+        now = int(time.time())
+        claims = {"sub": account, "aud": self.fleet.hex(), "iat": now, "exp": now + 300, "jti": secrets.token_hex(8)}
         text = b".".join(part(json.dumps(each).encode()) for each in ({"alg": "EdDSA", "kid": self.issuer.public.hex()[:16]}, claims))
         return (text + b"." + part(self.issuer.sign(b"other words" if forged else text))).decode()
 

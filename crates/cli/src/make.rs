@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use hushvault_edge::token::Issuer;
 use hushvault_kernel::charter::PublicKey;
 use hushvault_ops::ceremony::{self, Custodian, KeyFile, KeyKind, OrderFile};
@@ -85,6 +85,12 @@ pub struct Charter {
     pepper: crate::pepper::Choice,
     #[command(flatten)]
     tpm: crate::tpm::Terms,
+    /// Found the fleet on stand-in chips, which are files: whoever is root on one host has the fleet's secrets.
+    // It gains that the hosts need no TPM or measured image, which is nothing to measure. It is off because such a
+    // fleet does not resist its operators, and can never move to TPMs. Give it for a trial, or if every operator is
+    // trusted. See journal/bugs/stand-ins-by-default.md.
+    #[arg(long, conflicts_with_all = ["makers", "releases"])]
+    stand_in_chips: bool,
     #[command(flatten)]
     warnings: Warnings,
     file: PathBuf,
@@ -173,6 +179,12 @@ fn charter(args: Charter) -> Result<()> {
         args.pepper.made()?,
     )?;
     charter.tpm = args.tpm.read()?;
+    ensure!(
+        charter.tpm.is_some() || args.stand_in_chips,
+        "choose the chips for the life of the fleet.\n  \
+         --tpm-maker FILE --release VERSION:MEASUREMENT: TPMs, which give the secrets only to approved releases.\n  \
+         --stand-in-chips: files, so whoever is root on one host has the secrets."
+    );
     (charter.allowance, charter.deletions) = (args.allowance, args.deletions);
     args.warnings
         .publish(&args.file, &OrderFile::propose_charter(charter))

@@ -1,5 +1,6 @@
 //! `hushvault fleet`: what an operator does with a running fleet.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::process::{ExitCode, Stdio};
 use std::time::{Duration, Instant};
@@ -45,6 +46,9 @@ pub struct RestartArgs {
     /// A shell command that restarts the box in seat $SEAT, on $HOST. A fleet from `up` needs none.
     #[arg(long, required_unless_present = "dir")]
     command: Option<String>,
+    /// The boxes' machines, by seat. It gives $HOST for an admin address on loopback, which is a tunnel's.
+    #[arg(long, value_name = "FILE", default_value = "hosts")]
+    hosts: PathBuf,
     /// Restart only these seats, in this order.
     #[arg(long, value_name = "SEATS", value_delimiter = ',')]
     only: Vec<usize>,
@@ -149,21 +153,36 @@ pub fn admins(fleet_file: &Path, addresses: &[String]) -> Result<Admins> {
 }
 
 impl RestartArgs {
+    fn host(&self, seat: usize, address: &str) -> Result<String> {
+        let host = address
+            .rsplit_once(':')
+            .map_or(address, |(host, _)| host)
+            .trim_matches(['[', ']']);
+        let is_loopback = host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        if !is_loopback || self.boxes.dir.is_some() || !self.hosts.exists() {
+            return Ok(host.into());
+        }
+        let hosts = std::fs::read_to_string(&self.hosts)?;
+        let hosts = Vec::from_iter(hosts.split_whitespace());
+        ensure!(
+            hosts.len() == self.boxes.admins.len(),
+            "{} must name one machine for each admin address",
+            self.hosts.display()
+        );
+        Ok(hosts[seat].into())
+    }
+
     async fn restart_box(&self, seat: usize, Admin(address): &Admin) -> Result<()> {
         #[cfg(feature = "lab")]
         if let (None, Some(dir)) = (&self.command, &self.boxes.dir) {
             return local::ask_restart(&Folder::at(dir)?, seat);
         }
         let command = self.command.as_ref().context("give --command")?;
-        let host = address
-            .rsplit_once(':')
-            .map_or(&**address, |(host, _)| host)
-            .trim_matches(['[', ']']);
         let mut shell = tokio::process::Command::new("sh");
         shell
             .args(["-c", command])
             .env("SEAT", seat.to_string())
-            .env("HOST", host)
+            .env("HOST", self.host(seat, address)?)
             .stdin(Stdio::null());
         let ended = shell.status().await.context("cannot run sh")?;
         ensure!(

@@ -79,6 +79,7 @@ fn token(fleet: &Value, key: &Path, account: &str, expiry: u64) -> Result<String
     let claims = json!({
         "sub": account,
         "aud": fleet["fleet"],
+        "iat": get_current_timestamp(),
         "exp": expiry,
         "jti": hex::encode(rand::random::<[u8; 16]>()),
     });

@@ -1,5 +1,6 @@
 //! Minting tokens, as the account service does. `hushvault-protocol` checks them.
 
+use std::ops::Range;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use base64::Engine;
@@ -42,22 +43,28 @@ impl Issuer {
         lifetime: Duration,
     ) -> String {
         let now = now.duration_since(UNIX_EPOCH).unwrap_or_default();
-        self.mint_with_id(fleet, account, now.saturating_add(lifetime), rand::random())
+        self.mint_with_id(
+            fleet,
+            account,
+            now..now.saturating_add(lifetime),
+            rand::random(),
+        )
     }
 
-    /// The same arguments give the same token. `expiry` counts from the Unix epoch.
+    /// The same arguments give the same token. `valid` counts from the Unix epoch.
     pub fn mint_with_id(
         &self,
         fleet: &FleetId,
         account: &AccountId,
-        expiry: Duration,
+        valid: Range<Duration>,
         id: [u8; 12],
     ) -> String {
         let header = json!({"alg": "EdDSA", "kid": kid(&self.0.verifying_key())});
         let claims = json!({
             "sub": account.as_str(),
             "aud": hex::encode(fleet.0),
-            "exp": expiry.as_secs(),
+            "iat": valid.start.as_secs(),
+            "exp": valid.end.as_secs(),
             "jti": BASE64.encode(id),
         });
         let signed = format!(

@@ -96,7 +96,7 @@ fn a_token_names_its_account_to_its_fleet_until_it_expires() {
 #[test]
 fn each_fault_in_a_token_has_its_own_reason() {
     let header = json!({"alg": "EdDSA", "kid": kid(1)});
-    let claims = json!({"sub": "ana", "aud": FLEET, "exp": 2000});
+    let claims = json!({"sub": "ana", "aud": FLEET, "iat": 1000, "exp": 2000});
     let with = |name: &str, value: Value| {
         let mut claims = claims.clone();
         claims[name] = value;
@@ -129,11 +129,51 @@ fn each_fault_in_a_token_has_its_own_reason() {
         denial(&with("exp", json!(1000 + 86_401))),
         Some(Denial::LongLived)
     );
-    assert_eq!(denial(&with("nbf", json!(1001))), Some(Denial::Early));
+    assert_eq!(denial(&with("nbf", json!(1031))), Some(Denial::Early));
     assert_eq!(denial(&with("aud", json!([]))), Some(Denial::OtherFleet));
     assert_eq!(denial(&with("exp", Value::Null)), Some(Denial::Malformed));
     assert_eq!(denial(&with("sub", json!(""))), Some(Denial::Malformed));
     assert_eq!(denial("no dots"), Some(Denial::Malformed));
+}
+
+/// When a token with these claims became valid, if it is at 1000.
+fn start(algorithm: &str, mut claims: Value) -> Result<u64, Denial> {
+    (claims["sub"], claims["aud"], claims["exp"]) = (json!("ana"), json!(FLEET), json!(1600));
+    let token = sign(&json!({"alg": algorithm, "kid": kid(1)}), &claims);
+    let bearer = issuers(&[1]).unwrap().verify(&token, &FLEET, at(1000))?;
+    Ok(bearer.valid.start)
+}
+
+#[test]
+fn a_token_is_dated_by_the_later_of_nbf_and_iat_and_denied_with_neither() {
+    assert_eq!(start("EdDSA", json!({})), Err(Denial::Malformed));
+    assert_eq!(start("EdDSA", json!({"iat": null})), Err(Denial::Malformed));
+    for claims in [
+        json!({"iat": 900}),
+        json!({"nbf": 900}),
+        json!({"iat": 900, "nbf": 0}),
+        json!({"iat": 0, "nbf": 900.5}),
+    ] {
+        assert_eq!(start("EdDSA", claims), Ok(870));
+    }
+}
+
+#[test]
+fn an_issuers_clock_may_be_thirty_seconds_ahead_and_dates_nothing_in_the_future() {
+    for claim in ["iat", "nbf"] {
+        assert_eq!(start("EdDSA", json!({claim: 1030})), Ok(1000));
+        assert_eq!(start("EdDSA", json!({claim: 1031})), Err(Denial::Early));
+    }
+}
+
+#[test]
+fn the_algorithm_may_have_either_of_its_names() {
+    let named = |algorithm| start(algorithm, json!({"nbf": 900})).err();
+    assert_eq!(["EdDSA", "Ed25519"].map(named), [None; 2]);
+    assert_eq!(
+        ["Ed448", "ed25519"].map(named),
+        [Some(Denial::Algorithm); 2]
+    );
 }
 
 #[test]

@@ -35,7 +35,7 @@ pub fn token(number: u8) -> String {
     Issuer::from_seed(ISSUER_SEED).mint_with_id(
         &KEYS.fleet(),
         &account(number),
-        MAX_LIFETIME,
+        std::time::Duration::ZERO..MAX_LIFETIME,
         [0; 12],
     )
 }

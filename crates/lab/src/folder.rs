@@ -339,22 +339,23 @@ pub struct AccountService {
 }
 
 impl AccountService {
-    const LIFETIME: Duration = Duration::from_secs(3600);
+    pub const LIFETIME: Duration = Duration::from_secs(3600);
 
     /// A new token, with a pass of its own.
     pub fn credentials(&self, account: &AccountId) -> Credentials {
-        let expiry = UNIX_EPOCH.elapsed().unwrap_or_default() + Self::LIFETIME;
-        self.credentials_with_id(account, expiry, rand::random())
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.credentials_with_id(account, now..now + Self::LIFETIME, rand::random())
     }
 
-    /// The same arguments give the same token and pass. `expiry` counts from the Unix epoch.
+    /// The same arguments give the same token and pass. `valid` counts from the Unix epoch.
     pub fn credentials_with_id(
         &self,
         account: &AccountId,
-        expiry: Duration,
+        valid: std::ops::Range<Duration>,
         id: [u8; 12],
     ) -> Credentials {
-        let token = self.issuer.mint_with_id(&self.fleet, account, expiry, id);
+        let expiry = valid.end;
+        let token = self.issuer.mint_with_id(&self.fleet, account, valid, id);
         // A pass travels in the clear, and must not give the token's id away.
         let hash = blake3::hash(token.as_bytes());
         let pass = Pass::new(

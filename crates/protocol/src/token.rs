@@ -19,6 +19,10 @@ use crate::{AccountId, FleetId, public_bytes};
 const MAX_ISSUERS: usize = 8;
 /// Bounds how long a stolen token can spend its owner's guesses, and how long two issuers need overlap.
 pub const MAX_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// An issuer's clock may be this far ahead of a box's. Libraries date a token with the moment of signing.
+const CLOCK_SLACK: Duration = Duration::from_secs(30);
+/// One algorithm, as RFC 8037 and RFC 9864 name it.
+const ALGORITHMS: [&str; 2] = ["EdDSA", "Ed25519"];
 
 /// The encodings of the points of small order.
 static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> =
@@ -45,16 +49,18 @@ pub struct Bearer {
     pub account: AccountId,
     pub fingerprint: Fingerprint,
     pub issuer: IssuerName,
-    /// When the token is valid, in seconds since the Unix epoch. It begins at `nbf`, and at most [`MAX_LIFETIME`] before its end.
+    /// When the token is valid, in seconds since the Unix epoch. Its start is a floor under the time of day.
     pub valid: Range<u64>,
 }
 
 /// Why a token was turned down. The message is the `reason` of a `denied` response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Denial {
-    #[error("the token is not a JWT with sub, aud and exp; get one from the account service")]
+    #[error(
+        "the token is not a JWT with sub, aud, exp, and iat or nbf; get one from the account service"
+    )]
     Malformed,
-    #[error("the token must be signed with EdDSA and have no critical extensions")]
+    #[error("the token must be signed with Ed25519 (EdDSA) and have no critical extensions")]
     Algorithm,
     #[error("the token's kid names no issuer in this fleet's charter; get a new one")]
     UnknownKey,
@@ -126,7 +132,7 @@ impl Issuers {
     pub fn verify(&self, token: &str, fleet: &FleetId, now: SystemTime) -> Result<Bearer, Denial> {
         let parts = Parts::of(token)?;
         let header: Header = decode_json(parts.header)?;
-        if header.alg != "EdDSA" || header.crit.is_some() {
+        if !ALGORITHMS.contains(&&*header.alg) || header.crit.is_some() {
             return Err(Denial::Algorithm);
         }
         let issuer = header
@@ -134,8 +140,7 @@ impl Issuers {
             .and_then(|kid| self.named(&kid))
             .ok_or(Denial::UnknownKey)?;
         let claims: Claims = decode_json(parts.claims)?;
-        claims.check(fleet, now)?;
-        let valid = claims.valid();
+        let valid = claims.check(fleet, now)?;
         let account = claims.account()?;
 
         // Both the decoding and the check are strict, so a signature has one spelling and one fingerprint.
@@ -224,10 +229,13 @@ struct Claims {
     aud: Audience,
     exp: f64,
     nbf: Option<f64>,
+    iat: Option<f64>,
 }
 
 impl Claims {
-    fn check(&self, fleet: &FleetId, now: SystemTime) -> Result<(), Denial> {
+    /// When the token is valid, if that includes `now`.
+    fn check(&self, fleet: &FleetId, now: SystemTime) -> Result<Range<u64>, Denial> {
+        let start = self.start().ok_or(Denial::Malformed)?;
         let now = now.duration_since(UNIX_EPOCH).unwrap_or_default();
         let now = now.as_secs_f64();
         if !self.aud.includes(fleet) {
@@ -236,16 +244,18 @@ impl Claims {
             Err(Denial::Expired)
         } else if self.exp > now + MAX_LIFETIME.as_secs_f64() {
             Err(Denial::LongLived)
-        } else if self.nbf.is_some_and(|start| now < start) {
+        } else if now < start {
             Err(Denial::Early)
         } else {
-            Ok(())
+            Ok(start as u64..self.exp.ceil() as u64)
         }
     }
 
-    fn valid(&self) -> Range<u64> {
-        let start = (self.exp - MAX_LIFETIME.as_secs_f64()).max(self.nbf.unwrap_or_default());
-        start as u64..self.exp.ceil() as u64
+    /// Only tokens' dates keep a host from setting its clock back, so each must have one. The slack comes off the
+    /// date itself, so that the floor which it gives is never ahead of the clock of the box that took it.
+    fn start(&self) -> Option<f64> {
+        let date = self.nbf.into_iter().chain(self.iat).reduce(f64::max)?;
+        Some((date - CLOCK_SLACK.as_secs_f64()).max(self.exp - MAX_LIFETIME.as_secs_f64()))
     }
 
     fn account(self) -> Result<AccountId, Denial> {

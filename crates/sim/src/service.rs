@@ -145,7 +145,12 @@ impl AccountService {
         forger
             .as_ref()
             .unwrap_or(&self.issuers[self.signing])
-            .mint_with_id(&self.fleet, &subject, EXPIRY, dice.bytes())
+            .mint_with_id(
+                &self.fleet,
+                &subject,
+                EXPIRY - MAX_LIFETIME..EXPIRY,
+                dice.bytes(),
+            )
     }
 }
 

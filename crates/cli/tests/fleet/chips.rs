@@ -121,3 +121,30 @@ pub fn break_open(folder: &Folder, number: usize) -> (Membership, SealingKey) {
     let chip = HeldChip::on_tpm(&folder.chip(number), &emulator.config(port), &keeper()).unwrap();
     (chip.membership().unwrap().clone(), chip.sealing_key())
 }
+
+#[test]
+fn founders_must_choose_stand_ins_by_name_and_each_signer_sees_that_after_the_seats() {
+    let dir = tempfile::tempdir().unwrap();
+    let command = |line: &str| run(hushvault(line.split_whitespace()).current_dir(&dir), "");
+    let custodian = stdout_of(command("make custodian mine.key"));
+    let issuer = stdout_of(command("make issuer issuer.key"));
+    stdout_of(command("make factory factory.key"));
+    let chip = |seat| stdout_of(command(&format!("make chip --factory factory.key {seat}")));
+    let chips = Vec::from_iter((0..45).map(chip)).join(",");
+    let make = format!(
+        "make charter charter.json --despite-warnings --no-pepper --site {chips} --custodians {custodian} --threshold 1 --issuers {issuer}"
+    );
+    assert_fails(&command(&make), "--stand-in-chips");
+    assert!(!dir.path().join("charter.json").exists());
+
+    stdout_of(command(&format!("{make} --stand-in-chips")));
+    let shown = stdout_of(command("order sign --yes --key mine.key charter.json"));
+    let mut screen = shown.lines().rev().take(20);
+    assert!(screen.any(|line| line.contains("stand-in")), "{shown}");
+}
+
+#[tokio::test]
+async fn the_statement_of_a_fleet_on_stand_ins_says_so() {
+    let statement = crate::custodians::statement(&Rig::on_files().await, 0);
+    assert!(statement.contains("NO SECURE HARDWARE.\nThe chips are stand-in files"));
+}

@@ -194,7 +194,7 @@ async fn a_fleet_is_made_founded_and_opened_from_separate_files() {
         .unzip();
     let charter = |threshold, file| {
         must(&format!(
-            "make charter --despite-warnings --site {} --custodians {custodians} --threshold {threshold} --issuers {issuer} --pepper {pepper} {file}",
+            "make charter --stand-in-chips --despite-warnings --site {} --custodians {custodians} --threshold {threshold} --issuers {issuer} --pepper {pepper} {file}",
             chips.join(",")
         ));
     };

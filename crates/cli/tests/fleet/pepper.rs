@@ -35,7 +35,7 @@ fn the_founders_must_choose_and_the_fleets_id_covers_their_choice() {
         let custodian = KeyKind::Custodian.print(&charter.custodians[0].0);
         let issuer = KeyKind::Issuer.print(&charter.issuers.keys().next().unwrap().0);
         let line = format!(
-            "make charter charter.json --despite-warnings --site {chip} --custodians {custodian} --threshold 1 --issuers {issuer} {choice}"
+            "make charter --stand-in-chips charter.json --despite-warnings --site {chip} --custodians {custodian} --threshold 1 --issuers {issuer} {choice}"
         );
         run(hushvault(line.split_whitespace()).current_dir(&dir), "")
     };

@@ -83,7 +83,13 @@ impl<'a> Desk<'a> {
             fs::write(stubs.join(name), format!("#!/bin/sh\n{script}\n")).unwrap();
             fs::set_permissions(stubs.join(name), fs::Permissions::from_mode(0o755)).unwrap();
         }
-        for script in ["provision", "install", "install-gateway"] {
+        for script in [
+            "provision",
+            "install",
+            "install-gateway",
+            "lines",
+            "tunnels",
+        ] {
             symlink(repository("deploy").join(script), path.join(script)).unwrap();
         }
         let desk = Self(path);
@@ -361,7 +367,7 @@ fn upgrading_a_gateway_keeps_its_renewed_certificate() {
     stdout_of(desk.run(&upgrade));
     assert_eq!(in_service(), ["renewed"; 2]);
 
-    let renewal = step("Gateways", "$(cat gateways)");
+    let renewal = step("Gateways", "for host in $(./lines gateways)");
     stdout_of(desk.run(&format!("printf again | tee *.pem\n{renewal}")));
     assert_eq!(in_service(), ["again"; 2]);
 }
@@ -432,4 +438,61 @@ async fn the_drill_gives_the_probers_script_its_login() {
     let lines = format!("{split}mv shares/* . && touch login && chmod +x credentials\n{drill}");
     let said = stdout_of(desk.run(&format!("PROBER=one\n{lines}")));
     assert_says(&said, "it recovered the key");
+}
+
+#[test]
+fn no_shipped_admin_port_can_be_reached_from_another_machine() {
+    let example = |file| repository("deploy/five-sites").join(file);
+    let of_box = hushvault_box::Config::load(&example("config.toml")).unwrap();
+    let of_gateway = hushvault_gateway::Config::load(&example("gateway.toml")).unwrap();
+    assert!(of_box.listen.admin.ip().is_loopback());
+    assert!(of_gateway.listen.admin.ip().is_loopback());
+    let prober = fs::read_to_string(repository("deploy/hushvault-prober.service")).unwrap();
+    assert_says(&prober, "--listen 127.0.0.1:");
+}
+
+#[test]
+fn each_tunnel_leads_to_the_machine_that_prometheus_takes_it_for() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let ssh = "#!/bin/sh\necho \"$*\" >> asked\nexec sleep 600";
+    fs::write(dir.path().join("stubs/ssh"), ssh).unwrap();
+    let example = repository("deploy/five-sites");
+    // This returns only once no `ssh` holds the output open.
+    let asked = stdout_of(desk.run(&format!(
+        "cp '{}'/* . && touch asked
+         ./tunnels &
+         timeout 60 sh -c 'until [ $(wc -l < asked) = 57 ]; do sleep 0.1; done'
+         kill $! && cat asked",
+        example.display()
+    )));
+    let prometheus = fs::read_to_string(example.join("prometheus.yml")).unwrap();
+    assert_eq!(
+        asked.lines().count(),
+        prometheus.matches("targets:").count()
+    );
+    for line in asked.lines() {
+        let (_, tunnel) = line.split_once("-L ").unwrap();
+        let (near, machine) = tunnel.split_once(":127.0.0.1:7002 -- ").unwrap();
+        let target = prometheus.lines().find(|it| it.contains(near)).unwrap();
+        assert_says(target, &format!("\"{machine}:7002\""));
+    }
+}
+
+#[tokio::test]
+async fn a_restart_through_a_tunnel_names_the_machine_behind_it() {
+    let rig = Rig::on_files().await;
+    let desk = Desk::at(rig.folder().path());
+    let told = desk.machine("e").join("systemctl.log");
+    let restart = step("A dead box", "systemctl restart");
+    let lines = format!(
+        "echo a b c d e > hosts\nADMINS={} SEAT=4\n{} --patience 1",
+        admins(&rig),
+        restart.trim()
+    );
+    eventually("machine e is told to restart its box", async || {
+        desk.run(&lines);
+        told.exists()
+    })
+    .await;
 }

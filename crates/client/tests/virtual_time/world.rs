@@ -196,8 +196,12 @@ pub fn fleet_file() -> FleetFile {
 }
 
 pub fn credentials() -> Credentials {
-    let token =
-        Issuer::from_seed([9; 32]).mint_with_id(&FLEET, &binding().account, ms(1 << 40), [0; 12]);
+    let token = Issuer::from_seed([9; 32]).mint_with_id(
+        &FLEET,
+        &binding().account,
+        ms(0)..ms(1 << 40),
+        [0; 12],
+    );
     Credentials {
         pepper: Some(pepper()),
         ..PassSecret::new([3; 32]).credentials(Pass::new(1 << 30, [1; 12]), token)

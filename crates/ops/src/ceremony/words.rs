@@ -343,13 +343,6 @@ impl Display for Words<'_, Charter> {
                 "There is no pepper: whoever breaks one box can test passwords."
             )?,
         }
-        match &charter.tpm {
-            None => writeln!(
-                f,
-                "The chips are stand-in files: whoever is root on one host has the secrets."
-            )?,
-            Some(terms) => Words(terms).fmt(f)?,
-        }
         write!(
             f,
             "Orders need {} of these custodians:\n{}",
@@ -366,7 +359,15 @@ impl Display for Words<'_, Charter> {
             let chip = KeyKind::Chip.print(&holder.chip.0);
             writeln!(f, "  {seat:>3}, site {}: {chip}", holder.site)?;
         }
-        Ok(())
+        // This comes last, or the seats would scroll it off the signer's screen.
+        match &charter.tpm {
+            None => writeln!(
+                f,
+                "THIS FLEET HAS NO SECURE HARDWARE.\n\
+                 The chips are stand-in files: whoever is root on one host has the secrets."
+            ),
+            Some(terms) => Words(terms).fmt(f),
+        }
     }
 }
 

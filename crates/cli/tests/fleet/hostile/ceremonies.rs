@@ -238,7 +238,7 @@ async fn rash_terms_are_refused_unless_insisted_on_and_every_reader_is_warned() 
     let issuer = made("issuer", "g");
     let pepper = made("pepper", "h");
     let sound = format!(
-        "make charter --site {} --custodians {} --threshold 2 --issuers {issuer} --pepper {pepper} charter",
+        "make charter --stand-in-chips --site {} --custodians {} --threshold 2 --issuers {issuer} --pepper {pepper} charter",
         chips.join(" --site "),
         custodians.join(",")
     );

@@ -244,7 +244,7 @@ impl<'a> Attempt<'a> {
 
     /// But for an insider or a `replay`, the same token and pass for an account all through the run, on every load machine.
     fn sign_in(&self) -> (Person, Credentials) {
-        let Hostile { driver, expiry, .. } = self.hostile;
+        let Hostile { driver, valid, .. } = self.hostile;
         let person = driver.people.enrolled(self.account);
         let id = if self.attack.insider || self.attack.kind == AttackKind::Replay {
             rand::random()
@@ -253,7 +253,7 @@ impl<'a> Attempt<'a> {
         };
         let mut credentials = driver
             .tokens
-            .credentials_with_id(&person.account, *expiry, id);
+            .credentials_with_id(&person.account, valid.clone(), id);
         if self.attack.kind == AttackKind::Forged {
             forge(&mut credentials.token);
         }

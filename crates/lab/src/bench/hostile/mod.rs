@@ -42,7 +42,7 @@ pub struct Hostile {
     lines: Lines,
     recipient: Recipient,
     /// Of every token, since the Unix epoch.
-    expiry: Duration,
+    valid: Range<Duration>,
 }
 
 /// One attack of one phase, with what its requests leave for later ones.
@@ -76,15 +76,15 @@ impl Hostile {
             Lines::new(&driver.layout, &fleet)?,
             Recipient::new(fleet.fleet, &fleet.key)?,
         );
-        let expiry =
-            Duration::from_secs(start_unix_ms / 1000 + driver.workload.seconds() as u64 + 600);
+        let start = Duration::from_secs(start_unix_ms / 1000);
+        let expiry = start + Duration::from_secs(driver.workload.seconds() as u64 + 600);
         Ok(Arc::new(Self {
             driver,
             clock,
             room,
             lines,
             recipient,
-            expiry,
+            valid: start.min(expiry - crate::folder::AccountService::LIFETIME)..expiry,
         }))
     }
 
