@@ -4,14 +4,13 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use hushvault_lab::Map;
 use hushvault_lab::bench::{
     self, Bench, Filling, Histories, Part, Plan, Remote, Report, Step, Workload,
 };
 use hushvault_lab::folder::Folder;
 
 use crate::up::Shape;
-
-const USUAL_RTT_MS: u64 = 80;
 
 #[derive(clap::Args)]
 #[command(mut_arg("rtt_ms", |arg| arg.help("The round trip to add between sites [default: 80]")))]
@@ -43,7 +42,7 @@ pub struct Args {
 #[command(next_help_heading = "A fleet that runs elsewhere")]
 struct Elsewhere {
     /// Drive the running fleet of this folder. Its faults are yours to apply.
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["dir", "sites", "boxes_per_site", "gateways_per_site", "rtt_ms"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["dir", "sites", "boxes_per_site", "gateways_per_site", "rtt_ms", "map", "programs"])]
     remote: Option<PathBuf>,
     /// The site that this machine is in. Without it, it plays the clients of every site.
     #[arg(long, requires = "remote")]
@@ -220,7 +219,7 @@ pub fn soak(args: &Soak) -> Result<ExitCode> {
 fn run_local(bench: &Bench, shape: &Shape, dir: Option<&Path>) -> Result<Report> {
     let scratch = tempfile::TempDir::with_prefix_in("fleet-", &bench.out)?;
     let mut options = shape.options(dir.unwrap_or(scratch.path()))?;
-    options.rtt_ms.get_or_insert(USUAL_RTT_MS);
+    options.rtt_ms.get_or_insert(Map::EVEN_MS);
     bench.run_local(options)
 }
 

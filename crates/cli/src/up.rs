@@ -39,6 +39,12 @@ pub struct Shape {
     /// The round trip to add between sites. A fleet that is started again keeps its own unless told.
     #[arg(long)]
     rtt_ms: Option<u64>,
+    /// A round trip for each pair of sites: even, atlantic, world, or a file as in docs/interface.md.
+    #[arg(long, conflicts_with = "rtt_ms")]
+    map: Option<String>,
+    /// Run the hushvault-box and hushvault-gateway of this folder, in place of those beside this program.
+    #[arg(long, value_name = "FOLDER")]
+    programs: Option<PathBuf>,
     /// A new fleet's chips: stand-in files, or a software TPM for each box. That needs `--features tpm` and swtpm.
     #[arg(long, default_value = "file", value_parser = ["file", "tpm"])]
     chip: String,
@@ -56,6 +62,8 @@ impl Shape {
             boxes_per_site: self.boxes_per_site,
             gateways_per_site: self.gateways_per_site,
             rtt_ms: self.rtt_ms,
+            map: self.map.as_deref().map(str::parse).transpose()?,
+            programs: self.programs.clone(),
             tpms,
             stretching: self.cost.stretching(),
             ..local::Options::new(this_program()?, dir)

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use hushvault_client::transport::{
     Connection, Datagrams, Pending, Route, Stream, System, Transport, Way,
 };
+use hushvault_map::Map;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -23,17 +24,16 @@ const MOST_CHUNKS_UNDER_WAY: usize = 64;
 
 /// Goes through `inner`, and adds delay.
 pub struct Distance<T = System> {
-    /// Between sites.
-    pub rtt: Duration,
+    pub map: Map,
     /// The round trip of the phone's own link.
     pub link: Duration,
     pub inner: T,
 }
 
 impl Distance {
-    pub fn new(rtt: Duration) -> Self {
+    pub fn new(map: Map) -> Self {
         Self {
-            rtt,
+            map,
             link: Duration::ZERO,
             inner: System,
         }
@@ -41,12 +41,15 @@ impl Distance {
 }
 
 impl<T> Distance<T> {
-    /// A phone that names no site is in site 0, and a gateway in no known site is the nearest.
+    /// A phone that names no site is in site 0, and one in a site that the map lacks is far from all. A gateway in no
+    /// known site is the nearest.
     fn of(&self, route: Route) -> Duration {
-        let far = route
-            .to_site
-            .is_some_and(|site| site != route.from_site.unwrap_or(0));
-        self.link + if far { self.rtt } else { Duration::ZERO }
+        let ms = match (route.from_site.unwrap_or(0), route.to_site) {
+            (_, None) => 0,
+            (from, Some(to)) if from.max(to) < self.map.sites() => self.map.rtt_ms(from, to),
+            _ => self.map.longest_ms(),
+        };
+        self.link + Duration::from_millis(ms)
     }
 }
 

@@ -210,7 +210,7 @@ impl Folder {
     pub fn client(&self) -> Result<Client> {
         Ok(Client::allowing_test_fleets(
             self.fleet_file()?,
-            Distance::new(self.layout()?.rtt()),
+            Distance::new(self.layout()?.map()),
         )?)
     }
 

@@ -13,4 +13,5 @@ pub mod tpm;
 
 // A lab's fleets are founded, watched and judged with these, so they are part of its interface.
 pub use hushvault_check::{self as check, history};
+pub use hushvault_map::Map;
 pub use hushvault_ops::{admin, ceremony, files};

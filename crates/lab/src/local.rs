@@ -24,7 +24,7 @@ pub use self::host::{Host, Hosts, Slowness};
 pub use self::image::Image;
 pub use self::ports::Lease;
 pub use self::process::run_tethered;
-pub use self::relay::Cut;
+pub use self::relay::{Cut, Harm};
 pub use self::server::{GatewayListing, Listing, LocalBox, Server};
 use crate::ceremony::{Ceremony, Opened};
 use crate::folder::{Folder, Layout, Member};
@@ -66,7 +66,7 @@ impl LocalFleet {
                 .as_ref()
                 .map(|library| Host::new(library, folder.home_of(member), options.hosts));
             Server::start(
-                &options.program,
+                options,
                 &folder,
                 member,
                 layout.place(member),
@@ -187,17 +187,26 @@ impl LocalFleet {
     }
 
     pub fn begin_cut(&self, cut: Cut) -> Result<()> {
-        self.relay().map(|relay| relay.cut(cut))
+        self.begin_harm(cut, Harm::Stop)
     }
 
     pub fn end_cut(&self, cut: &Cut) -> Result<()> {
-        self.relay().map(|relay| relay.heal(cut))
+        self.end_harm(cut, Harm::Stop)
+    }
+
+    pub fn begin_harm(&self, cut: Cut, harm: Harm) -> Result<()> {
+        self.relay().map(|relay| relay.harm(cut, harm))
+    }
+
+    pub fn end_harm(&self, cut: &Cut, harm: Harm) -> Result<()> {
+        self.relay().map(|relay| relay.heal(cut, harm))
     }
 
     fn relay(&self) -> Result<&relay::Relay> {
         self.arrangement
             .relay
             .as_ref()
+            .filter(|_| self.arrangement.cuttable)
             .context("only a fleet that was started as cuttable can be cut")
     }
 }

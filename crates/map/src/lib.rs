@@ -11,7 +11,15 @@ pub const LONGEST_RTT_MS: u64 = 2000;
 
 /// A square, symmetric matrix with zeros on its diagonal. Sites are numbered from 0.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Stored")]
 pub struct Map {
+    sites: Vec<String>,
+    rtt_ms: Vec<Vec<u64>>,
+}
+
+/// As a layout or a report holds it.
+#[derive(Deserialize)]
+struct Stored {
     sites: Vec<String>,
     rtt_ms: Vec<Vec<u64>>,
 }
@@ -113,6 +121,19 @@ impl Map {
     pub fn wait_ms(&self, site: usize, down: &[usize]) -> Option<u64> {
         let through = |other| Some(self.rtt_ms(site, other) + self.commit_ms(other, down)?);
         through(site).or_else(|| (0..self.sites()).filter_map(through).min())
+    }
+}
+
+impl TryFrom<Stored> for Map {
+    type Error = anyhow::Error;
+
+    fn try_from(Stored { sites, rtt_ms }: Stored) -> Result<Self> {
+        ensure!(
+            sites.len() == rtt_ms.len(),
+            "a map needs a row for each site"
+        );
+        (0..sites.len()).try_for_each(|from| check_row(&rtt_ms, from))?;
+        Ok(Self { sites, rtt_ms })
     }
 }
 

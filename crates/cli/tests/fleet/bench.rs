@@ -356,3 +356,40 @@ async fn a_history_in_shards_is_checked_apart_and_a_lost_or_spoiled_shard_fails(
     check("spoiled", "b");
     assert!(!merge().status.success());
 }
+
+#[tokio::test]
+async fn each_site_pays_for_its_own_distances_and_a_fault_can_hit_one_link() {
+    let _turn = turn(6).await;
+    let dir = folder_with(
+        r#"
+        seed = 1
+        accounts = 100
+        [[phase]]
+        name = "whole"
+        seconds = 2
+        recoveries = 30
+        [[phase]]
+        name = "the short link is slow"
+        seconds = 2
+        recoveries = 30
+        fault = [{ kind = "slow", target = "link:0-1", seconds = 2, delay_ms = 100 }]
+        "#,
+    );
+    let map = "rtt_ms = [[0, 20, 200], [20, 0, 220], [200, 220, 0]]";
+    fs::write(dir.path().join("map.toml"), map).unwrap();
+    let mut command = bench(dir.path(), "out");
+    command.args(["--boxes-per-site", "1", "--map", "map.toml"]);
+    assert_fails(
+        &run(&mut command, ""),
+        "the map has 3 sites, but the fleet has 5",
+    );
+    succeed(command.args(["--sites", "3"]), "");
+
+    let report = report(&dir.path().join("out"));
+    assert_eq!(report["violations"], json!([]));
+    // Only the least waits are certain on a busy machine.
+    for (phase, site, least_ms) in [(0, 0, 20.0), (0, 2, 200.0), (1, 0, 120.0), (1, 1, 120.0)] {
+        let waits = &report["phases"][phase]["sites"][site];
+        assert!(waits["p50_ms"].as_f64().unwrap() >= least_ms, "{waits}");
+    }
+}

@@ -21,7 +21,7 @@ use crate::admin;
 use crate::ceremony::Opened;
 use crate::folder::Member;
 use crate::history::Line;
-use crate::local::{Cut, Image, LocalFleet, Server, Slowness};
+use crate::local::{Cut, Harm, Image, LocalFleet, Server, Slowness};
 
 /// A signal or a cut takes a moment to bite, so an outage is claimed only from this much later.
 const MARGIN_US: u64 = 100_000;
@@ -171,6 +171,7 @@ impl<'a> Conductor<'a> {
         members.sort_unstable();
         let start_s = self.clock.now();
         let end_s = match kind {
+            _ if let Target::Link(one, other) = target => self.harm_link(fault, one, other)?,
             FaultKind::Cut => self.cut(fault, &members, Cut::Island)?,
             FaultKind::Mute => self.cut(fault, &members, Cut::Outbound)?,
             FaultKind::Deafen => self.cut(fault, &members, Cut::Inbound)?,
@@ -197,7 +198,25 @@ impl<'a> Conductor<'a> {
         Ok(())
     }
 
-    /// This and the next three return the time at which the fault ended.
+    /// This and the next four return the time at which the fault ended.
+    fn harm_link(&self, fault: &Fault, one: usize, other: usize) -> Result<f64> {
+        let layout = self.fleet.layout();
+        let towards = |from, to| Cut::Towards(layout.members_in(from), layout.members_in(to));
+        let cuts = match fault.kind {
+            FaultKind::Cut => vec![towards(one, other), towards(other, one)],
+            FaultKind::Deafen => vec![towards(other, one)],
+            _ => vec![towards(one, other)],
+        };
+        let delay = fault.delay_ms.map(|ms| Duration::from_millis(ms.into()));
+        let harm = delay.map_or(Harm::Stop, Harm::Delay);
+        cuts.iter()
+            .try_for_each(|cut| self.fleet.begin_harm(cut.clone(), harm))?;
+        self.clock.sleep_until(fault.at + fault.seconds);
+        cuts.iter()
+            .try_for_each(|cut| self.fleet.end_harm(cut, harm))?;
+        Ok(self.clock.now())
+    }
+
     fn cut(&self, fault: &Fault, members: &[Member], cut: fn(Vec<Member>) -> Cut) -> Result<f64> {
         let islands = fault.target.islands(members);
         islands

@@ -127,7 +127,9 @@ impl Load<'_> {
             sites: self.driver.sites(),
             boxes: self.driver.layout.boxes.len(),
             gateways: self.driver.layout.gateways.len(),
-            rtt_ms: self.fleet.map(|fleet| fleet.layout().rtt_ms),
+            rtt_ms: self.fleet.map(|fleet| fleet.layout().map().longest_ms()),
+            map: Some(self.driver.layout.map())
+                .filter(|map| self.fleet.is_some() || map.longest_ms() > 0),
         })
     }
 

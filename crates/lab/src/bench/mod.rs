@@ -94,8 +94,8 @@ impl Bench {
     /// Starts a fleet on this machine, runs the whole workload with its faults, and stops the fleet.
     pub fn run_local(&self, options: local::Options) -> Result<Report> {
         self.workload.fits(&options.layout()?)?;
-        let cuttable = self.workload.faults().any(|fault| fault.kind.cuts());
-        let hosts = self.workload.faults().map(|fault| fault.kind.hosts());
+        let cuttable = self.workload.faults().any(|fault| fault.needs_relay());
+        let hosts = self.workload.faults().map(|fault| fault.hosts());
         let hosts = hosts.max().unwrap_or(local::Hosts::Sound);
         // Half the cores at most, so that the generator cannot starve the boxes.
         let runtime = runtime("honest", machine::cores().div_ceil(2), 0)?;
@@ -108,9 +108,9 @@ impl Bench {
             .with_context(|| format!("cannot create {}", self.out.display()))?;
         fs::write(self.out.join(HISTORY), "")?;
 
-        // The relay that cuts links has three sockets for each link to a box.
+        // The relay has three sockets for each link to a box.
         let (boxes, gateways) = (fleet.boxes().len(), fleet.gateways().len());
-        let relayed = if cuttable {
+        let relayed = if cuttable || fleet.layout().uneven.is_some() {
             3 * boxes * (boxes / 2 + 4 * gateways)
         } else {
             0
@@ -237,7 +237,7 @@ impl Bench {
         let layout = folder.layout()?;
         let client = |link_rtt_ms| {
             let distance = Distance {
-                rtt: layout.rtt(),
+                map: layout.map(),
                 link: Duration::from_millis(link_rtt_ms),
                 inner: ManyPhones,
             };

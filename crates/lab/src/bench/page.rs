@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use hushvault_map::Map;
+
 use super::chart::Chart;
 use super::report::{Figures, PhaseReport, Point, Report};
 use super::timing::Conditions;
@@ -96,7 +98,10 @@ impl Page<'_> {
             ..
         } = self.0.conditions;
         let delay = rtt_ms.map_or("driven over the network".into(), |ms| {
-            format!("on one machine, {ms} ms apart")
+            match self.0.conditions.map.as_ref().map(Map::shortest_ms) {
+                Some(least) if least < ms => format!("on one machine, {least} to {ms} ms apart"),
+                _ => format!("on one machine, {ms} ms apart"),
+            }
         });
         write!(
             f,

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use rand::Rng;
 use rand::seq::index::sample;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,8 @@ pub enum Target {
     Gateway(usize),
     Random(usize),
     Leaders(usize),
+    /// What joins the boxes and gateways of two sites. A fault in one direction is seen from the first.
+    Link(usize, usize),
     /// Every box and gateway.
     All,
 }
@@ -39,6 +41,7 @@ impl Target {
             Self::These(bits) => numbers(bits).all(|number| number < layout.boxes.len()),
             Self::Gateway(number) => number < layout.gateways.len(),
             Self::Random(count) | Self::Leaders(count) => count <= layout.boxes.len(),
+            Self::Link(one, other) => one.max(other) < layout.sites(),
             Self::All => true,
         }
     }
@@ -46,10 +49,7 @@ impl Target {
     /// `None` for leaders, who are known only when the time comes.
     pub fn members(self, layout: &Layout, random: &mut impl Rng) -> Option<Vec<Member>> {
         Some(match self {
-            Self::Site(site) => layout
-                .members()
-                .filter(|member| layout.place(*member).site == site)
-                .collect(),
+            Self::Site(site) => layout.members_in(site),
             Self::Boxes(site) => layout.boxes_in(site..site + 1).map(Member::Box).collect(),
             Self::Box(number) => vec![Member::Box(number)],
             Self::These(bits) => numbers(bits).map(Member::Box).collect(),
@@ -59,6 +59,7 @@ impl Target {
                 .map(Member::Box)
                 .collect(),
             Self::Leaders(_) => return None,
+            Self::Link(..) => Vec::new(),
             Self::All => layout.members().collect(),
         })
     }
@@ -103,6 +104,13 @@ impl TryFrom<String> for Target {
         {
             return Ok(Self::these(boxes));
         }
+        let ends = text
+            .strip_prefix("link:")
+            .and_then(|ends| ends.split_once('-'));
+        if let Some((Ok(one), Ok(other))) = ends.map(|(one, other)| (one.parse(), other.parse())) {
+            ensure!(one != other, "\"{text}\" needs two different sites");
+            return Ok(Self::Link(one, other));
+        }
         Ok(
             match text
                 .split_once(':')
@@ -116,7 +124,7 @@ impl TryFrom<String> for Target {
                 Some(("leaders", Ok(count @ 1..))) => Self::Leaders(count),
                 None if text == "all" => Self::All,
                 _ => bail!(
-                    "\"{text}\" is no target; write site:N, boxes:N, box:N, box:N,M, gateway:N, random:COUNT, leaders:COUNT or all"
+                    "\"{text}\" is no target; write site:N, boxes:N, box:N, box:N,M, gateway:N, link:N-M, random:COUNT, leaders:COUNT or all"
                 ),
             },
         )
@@ -145,6 +153,7 @@ impl fmt::Display for Target {
             Self::Gateway(number) => write!(f, "gateway:{number}"),
             Self::Random(count) => write!(f, "random:{count}"),
             Self::Leaders(count) => write!(f, "leaders:{count}"),
+            Self::Link(one, other) => write!(f, "link:{one}-{other}"),
             Self::All => f.write_str("all"),
         }
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::iter::Sum;
 use std::ops::AddAssign;
 
+use hushvault_map::Map;
 use serde::{Deserialize, Serialize};
 
 use super::part::Part;
@@ -36,8 +37,11 @@ pub struct Conditions {
     pub sites: usize,
     pub boxes: usize,
     pub gateways: usize,
-    /// The delay that the lab added. A fleet elsewhere has its own.
+    /// The longest round trip that the lab added. A fleet elsewhere has its own.
     pub rtt_ms: Option<u64>,
+    /// The round trips between sites, where they are known.
+    #[serde(default)]
+    pub map: Option<Map>,
 }
 
 impl Conditions {

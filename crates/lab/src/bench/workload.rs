@@ -173,12 +173,30 @@ pub enum FaultKind {
     SlowDisk,
 }
 
+impl Fault {
+    pub fn needs_relay(&self) -> bool {
+        self.kind.cuts() || self.is_on_link()
+    }
+
+    pub fn hosts(&self) -> Hosts {
+        if self.is_on_link() {
+            Hosts::Sound
+        } else {
+            self.kind.hosts()
+        }
+    }
+
+    fn is_on_link(&self) -> bool {
+        matches!(self.target, Target::Link(..))
+    }
+}
+
 impl FaultKind {
     pub fn cuts(self) -> bool {
         matches!(self, Self::Cut | Self::Mute | Self::Deafen)
     }
 
-    pub fn hosts(self) -> Hosts {
+    fn hosts(self) -> Hosts {
         match self {
             Self::PowerCut => Hosts::LosingPower,
             Self::FullDisk | Self::Skew | Self::Slow | Self::SlowDisk => Hosts::Bad,
@@ -391,6 +409,12 @@ impl Phase {
         }
         for fault in &self.faults {
             not_negative("seconds", fault.seconds)?;
+            ensure!(
+                !fault.is_on_link()
+                    || fault.kind.cuts()
+                    || (fault.kind == FaultKind::Slow && fault.loss_percent.is_none()),
+                "a link takes only `cut`, `mute`, `deafen`, or `slow` with `delay_ms`"
+            );
             let is_skew = fault.kind == FaultKind::Skew;
             ensure!(
                 fault.ahead_s.is_some() == is_skew,
@@ -498,6 +522,14 @@ mod tests {
             (
                 "fault = [{ kind = 'cut', target = 'rack:1', seconds = 1 }]",
                 "write site:N",
+            ),
+            (
+                "fault = [{ kind = 'kill', target = 'link:0-1', seconds = 1 }]",
+                "a link takes only",
+            ),
+            (
+                "fault = [{ kind = 'cut', target = 'link:1-1', seconds = 1 }]",
+                "two different sites",
             ),
             (
                 "fault = [{ at = 10, kind = 'cut', target = 'box:1', seconds = 1 }]",

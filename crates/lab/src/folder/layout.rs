@@ -3,9 +3,9 @@
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use hushvault_map::{LONGEST_RTT_MS, Map};
 use hushvault_protocol::fleet::Gateway;
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,11 @@ use crate::admin::Admin;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Layout {
-    /// The round trip that the lab adds between sites. It is 0 where the distance is real.
+    /// The round trip that boxes and gateways add between any two sites. It is 0 where the distance is real, or uneven.
     pub rtt_ms: u64,
+    /// Round trips that differ from one another. The lab's relay adds them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uneven: Option<Map>,
     /// By seat, and sorted by site.
     pub boxes: Vec<Place>,
     /// Sorted by site.
@@ -120,6 +123,7 @@ impl Layout {
         let gateways = places.split_off(boxes.iter().map(Vec::len).sum());
         Ok(Self {
             rtt_ms: 0,
+            uneven: None,
             boxes: places,
             gateways,
         })
@@ -147,13 +151,33 @@ impl Layout {
         let boxes = places("boxes", boxes_per_site)?;
         Ok(Self {
             rtt_ms: 0,
+            uneven: None,
             boxes,
             gateways: places("gateways", gateways_per_site)?,
         })
     }
 
-    pub fn rtt(&self) -> Duration {
-        Duration::from_millis(self.rtt_ms)
+    /// The distances that the lab adds.
+    pub fn map(&self) -> Map {
+        let even = || Map::even(self.sites(), self.rtt_ms);
+        self.uneven.clone().unwrap_or_else(even)
+    }
+
+    pub fn set_map(&mut self, map: Map) -> Result<()> {
+        let (mapped, sites) = (map.sites(), self.sites());
+        ensure!(
+            mapped == sites,
+            "the map has {mapped} sites, but the fleet has {sites}"
+        );
+        ensure!(
+            map.longest_ms() <= LONGEST_RTT_MS,
+            "the round trip can be at most {LONGEST_RTT_MS} ms"
+        );
+        (self.rtt_ms, self.uneven) = match map.shortest_ms() == map.longest_ms() {
+            true => (map.longest_ms(), None),
+            false => (0, Some(map)),
+        };
+        Ok(())
     }
 
     pub fn sites(&self) -> usize {
@@ -165,6 +189,12 @@ impl Layout {
         (0..self.boxes.len())
             .map(Member::Box)
             .chain((0..self.gateways.len()).map(Member::Gateway))
+    }
+
+    pub fn members_in(&self, site: usize) -> Vec<Member> {
+        self.members()
+            .filter(|member| self.place(*member).site == site)
+            .collect()
     }
 
     pub fn place(&self, member: Member) -> &Place {

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use hushvault_box::Config;
 use hushvault_chip::files::create_private;
 use hushvault_kernel::Tuning;
+use hushvault_map::Map;
 use hushvault_protocol::fleet::Stretching;
 
 use super::host::Hosts;
@@ -25,14 +26,18 @@ const MAX_TRIP_TICKS: u64 = 12;
 /// A folder that already holds a fleet keeps its boxes, its gateways and its stretching, whatever these say.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The `hushvault` command. `hushvault-box` and `hushvault-gateway` lie beside it.
+    /// The `hushvault` command.
     pub program: PathBuf,
+    /// The folder of `hushvault-box` and `hushvault-gateway`, if they are not those beside the command.
+    pub programs: Option<PathBuf>,
     pub dir: PathBuf,
     pub sites: usize,
     pub boxes_per_site: usize,
     pub gateways_per_site: usize,
     /// The round trip between sites. `None` keeps the folder's, which starts at 0.
     pub rtt_ms: Option<u64>,
+    /// A round trip for each pair of sites, in place of that.
+    pub map: Option<Map>,
     pub stretching: Stretching,
     /// Sends every link to a box through a relay, so that `cut` works. It costs CPU.
     pub cuttable: bool,
@@ -47,11 +52,13 @@ impl Options {
     pub fn new(program: impl AsRef<Path>, dir: impl AsRef<Path>) -> Self {
         Self {
             program: program.as_ref().into(),
+            programs: None,
             dir: dir.as_ref().into(),
             sites: 5,
             boxes_per_site: 9,
             gateways_per_site: 1,
             rtt_ms: None,
+            map: None,
             stretching: Stretching::STANDARD,
             cuttable: false,
             hosts: Hosts::Sound,
@@ -59,19 +66,35 @@ impl Options {
         }
     }
 
-    /// The folder's layout, or that of a new fleet.
+    /// The folder's layout, or that of a new fleet, with these distances.
     pub fn layout(&self) -> Result<Layout> {
         let folder = Folder::at(&self.dir)?;
-        if folder.is_laid_out() {
-            return folder.layout();
+        let mut layout = match folder.is_laid_out() {
+            true => folder.layout()?,
+            false => Layout::on_loopback(self.sites, self.boxes_per_site, self.gateways_per_site)?,
+        };
+        let even = self.rtt_ms.map(|ms| Map::even(layout.sites(), ms));
+        if let Some(map) = self.map.clone().or(even) {
+            layout.set_map(map)?;
         }
-        Layout::on_loopback(self.sites, self.boxes_per_site, self.gateways_per_site)
+        Ok(layout)
+    }
+
+    pub(super) fn program_named(&self, name: &str) -> Result<PathBuf> {
+        let Some(folder) = &self.programs else {
+            return sibling(&self.program, name);
+        };
+        let program = std::path::absolute(folder.join(name))?;
+        ensure!(program.is_file(), "{} has no {name}", folder.display());
+        Ok(program)
     }
 }
 
 pub struct Arrangement {
     pub layout: Layout,
     pub relay: Option<Relay>,
+    /// Every link goes through the relay, and not only those that it delays.
+    pub cuttable: bool,
     _leases: Vec<Lease>,
 }
 
@@ -85,11 +108,6 @@ impl Arrangement {
                 .chain(&layout.gateways)
                 .all(Place::is_local),
             "this folder's boxes belong on other machines; start them there"
-        );
-        layout.rtt_ms = options.rtt_ms.unwrap_or(layout.rtt_ms);
-        ensure!(
-            layout.rtt_ms <= 2000,
-            "the round trip can be at most 2000 ms"
         );
         if folder.is_laid_out() {
             // A box that was started by hand may still run, and must not have its ports moved under it.
@@ -110,32 +128,46 @@ impl Arrangement {
         }
         folder.write_layout(&layout)?;
         if options.tpms && !folder.fleet_path().exists() && !tpm::is_on_tpms(folder) {
-            tpm::equip(folder, &sibling(&options.program, "hushvault-box")?)?;
+            tpm::equip(folder, &options.program_named("hushvault-box")?)?;
         }
 
         for number in (0..layout.boxes.len()).filter(|_| tpm::is_on_tpms(folder)) {
             leases.push(Emulator::of_box(folder, number).wire()?);
         }
-        let relay = options
-            .cuttable
+        let relay = (options.cuttable || layout.uneven.is_some())
             .then(|| Relay::start(machine::cores().div_ceil(8)))
             .transpose()?;
-        write_configs(folder, &layout, relay.as_ref())?;
+        write_configs(folder, &layout, relay.as_ref(), options.cuttable)?;
         Ok(Self {
             layout,
             relay,
+            cuttable: options.cuttable,
             _leases: leases,
         })
     }
 }
 
-fn write_configs(folder: &Folder, layout: &Layout, relay: Option<&Relay>) -> Result<()> {
+fn write_configs(
+    folder: &Folder,
+    layout: &Layout,
+    relay: Option<&Relay>,
+    cuttable: bool,
+) -> Result<()> {
+    let site = |member| layout.place(member).site;
     let reroute = |from: Member, addresses: &mut [String], first: usize| -> Result<()> {
         let Some(relay) = relay else { return Ok(()) };
         for (to, address) in addresses.iter_mut().enumerate().skip(first) {
-            *address = relay
-                .link([from, Member::Box(to)], address.clone())?
-                .to_string();
+            let to = Member::Box(to);
+            let rtt_ms = layout
+                .uneven
+                .as_ref()
+                .map_or(0, |map| map.rtt_ms(site(from), site(to)));
+            if cuttable || rtt_ms > 0 {
+                let one_way = Duration::from_millis(rtt_ms) / 2;
+                *address = relay
+                    .link([from, to], one_way, address.clone())?
+                    .to_string();
+            }
         }
         Ok(())
     };
@@ -145,7 +177,7 @@ fn write_configs(folder: &Folder, layout: &Layout, relay: Option<&Relay>) -> Res
     for number in 0..layout.boxes.len() {
         let config = folder.box_config(layout, number)?;
         let config = share_cores(config, layout.boxes.len(), machine::cores());
-        let mut config = outlast(layout.rtt_ms, config);
+        let mut config = outlast(layout.map().longest_ms(), config);
         // Of two boxes, the one in the lower seat dials.
         reroute(Member::Box(number), &mut config.peers, number + 1)?;
         if tpm::is_on_tpms(folder) {

@@ -12,13 +12,12 @@ use rand::Rng;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
-use super::GLANCE;
 use super::host::Host;
 use super::image::{self, Image};
 use super::process::Process;
+use super::{GLANCE, Options};
 use crate::admin::{Admin, AdminError};
 use crate::folder::{Folder, Member, Place};
-use crate::programs::sibling;
 use crate::tpm;
 
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
@@ -68,20 +67,18 @@ pub struct Server {
 
 impl Server {
     pub(super) fn start(
-        tether: &Path,
+        options: &Options,
         folder: &Folder,
         member: Member,
         place: &Place,
         host: Option<Host>,
     ) -> Result<Self> {
-        let program = sibling(
-            tether,
-            if member.is_box() {
-                "hushvault-box"
-            } else {
-                "hushvault-gateway"
-            },
-        )?;
+        let tether = &options.program;
+        let program = options.program_named(if member.is_box() {
+            "hushvault-box"
+        } else {
+            "hushvault-gateway"
+        })?;
         let boots = member.is_box() && tpm::is_on_tpms(folder);
         let mut command = if boots {
             tpm::boot_command(tether, folder, member.number())
