@@ -17,6 +17,11 @@ use crate::ledger::record::Locator;
 use crate::ledger::saved::SavedTables;
 use crate::ledger::{Ledger, Put};
 
+/// The entries that a log has in memory, committed or not.
+pub(crate) trait Logged {
+    fn salvage_after(&self, index: u64, salvage: &mut Salvage);
+}
+
 #[derive(Default)]
 pub(crate) struct Storage {
     pub records: Vec<Put>,
@@ -50,17 +55,6 @@ impl Storage {
         self.flushed_through >= tip.through.index
     }
 
-    /// The ledger has learnt of these records from a peer. Returns them all, for the host to seek on the disk first.
-    pub fn absorbed(&mut self, ledger: &Ledger, keys: &Keys, new: &[Written]) -> Vec<Locator> {
-        // One that is superseded must not overwrite its successor, which the slot may already hold.
-        let puts = new
-            .iter()
-            .filter_map(|it| self.salvage.put(keys, it).filter(|_| ledger.holds(&it.at)));
-        self.records.extend(puts);
-        self.lacks_records |= !new.is_empty();
-        new.iter().map(|it| it.at).collect()
-    }
-
     pub fn can_flush(&self) -> bool {
         self.flushing.is_none() && !self.lacks_records
     }
@@ -80,6 +74,7 @@ pub struct Files<'a> {
     pub(crate) storage: &'a mut Storage,
     pub(crate) ledger: &'a mut Ledger,
     pub(crate) keys: &'a Keys,
+    pub(crate) logged: &'a dyn Logged,
     /// Its last facts are not sealed, so a host that could set it could write the ledger.
     pub(crate) goal: Option<&'a Tip>,
     pub(crate) leader: Option<Seat>,
@@ -182,8 +177,24 @@ impl Files<'_> {
     /// Learns the goal's last facts, once the ledger has all its blocks. Returns their records.
     pub fn absorb_goal(&mut self) -> Vec<Locator> {
         let goal = self.goal.filter(|_| !self.ledger.is_lent());
+        let before = self.ledger.through();
         let records = goal.map_or_else(Vec::new, |goal| self.ledger.absorb_tip(goal));
-        self.storage.absorbed(self.ledger, self.keys, &records)
+        self.absorbed(before, &records)
+    }
+
+    /// The ledger, which reached the index `before`, has learnt of these records from a peer. Returns them all, for the
+    /// host to seek on the disk first.
+    pub(crate) fn absorbed(&mut self, before: u64, new: &[Written]) -> Vec<Locator> {
+        let storage = &mut *self.storage;
+        if !new.is_empty() {
+            // The entries that it has skipped will never be applied, however late this box acknowledged them.
+            self.logged.salvage_after(before, &mut storage.salvage);
+            storage.lacks_records = true;
+        }
+        // One that is superseded must not overwrite its successor, which the slot may already hold.
+        let put = |it| (storage.salvage.put(self.keys, it)).filter(|_| self.ledger.holds(&it.at));
+        storage.records.extend(new.iter().filter_map(put));
+        new.iter().map(|it| it.at).collect()
     }
 
     /// The host has written the records of all that was absorbed, or goes on seeking the rest and reports them.
@@ -209,12 +220,14 @@ impl Files<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::consensus::Consensus;
     use crate::fixtures::context;
 
     /// The journal would drop the entries in between, and a log that opened from it could never fill the gap.
     #[test]
     fn a_ledger_that_is_behind_its_log_makes_no_checkpoint() {
-        let keys = context(1).keys;
+        let cx = context(1);
+        let (keys, logged) = (cx.keys.clone(), Consensus::new(&cx, 0, 0));
         let [mut ledger, ..] = Ledger::for_each_log(&keys);
         let mut storage = Storage::new(&ledger);
         let checkpoints = [1, 2].map(|index| {
@@ -222,6 +235,7 @@ mod tests {
                 storage: &mut storage,
                 ledger: &mut ledger,
                 keys: &keys,
+                logged: &logged,
                 goal: None,
                 leader: None,
                 applied: Position { term: 1, index },

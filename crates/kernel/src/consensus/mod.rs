@@ -49,9 +49,11 @@ use crate::charter::order::Incarnation;
 use crate::charter::order::OrderId;
 use crate::context::Context;
 use crate::disk::journal::{Edit, LogCopy};
+use crate::disk::salvage::Salvage;
 use crate::frames::{Checkpoint, Entry, Frame, Kind, LogFrame, RaftFrame};
 use crate::ledger::blocks::Tip;
 use crate::operator::Notice;
+use crate::storage::Logged;
 
 /// How soon a log could commit something for this box, soonest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -334,7 +336,7 @@ impl Consensus {
     }
 
     /// Committed or not.
-    pub fn entries_after(&self, index: u64) -> impl Iterator<Item = Entry> {
+    fn entries_after(&self, index: u64) -> impl Iterator<Item = Entry> {
         self.node.memory().after(index).map(Entry::from)
     }
 
@@ -349,6 +351,12 @@ impl Consensus {
             skipped: None,
             entries,
         })
+    }
+}
+
+impl Logged for Consensus {
+    fn salvage_after(&self, index: u64, salvage: &mut Salvage) {
+        (self.entries_after(index)).for_each(|entry| salvage.keep(&entry));
     }
 }
 

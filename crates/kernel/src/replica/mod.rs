@@ -23,7 +23,7 @@ use crate::ledger::Ledger;
 use crate::ledger::blocks::Tip;
 use crate::ledger::saved::SavedTables;
 use crate::operator::{LogStatus, Notice, RefusedCopy};
-use crate::storage::{Files, Storage};
+use crate::storage::{Files, Logged, Storage};
 
 /// A new start for the node. It waits until the store durably holds the ledger and records that it
 /// stands on, or the node would acknowledge enrollments that it does not have.
@@ -85,15 +85,10 @@ impl Replica {
 
     /// The ledger stays from one era to the next: it holds only what was committed, and `agrees` finds a rollback.
     pub fn enter(&mut self, cx: &Context, era: u32) {
-        self.salvage_unapplied();
+        (self.consensus).salvage_after(self.ledger.through(), &mut self.storage.salvage);
         self.consensus.enter(cx, era);
         self.proposer.forget();
         (self.pending, self.older_copy) = (None, None);
-    }
-
-    fn salvage_unapplied(&mut self) {
-        let unapplied = self.consensus.entries_after(self.ledger.through());
-        unapplied.for_each(|entry| self.storage.salvage.keep(&entry));
     }
 
     pub fn open(&mut self, reopened: Reopened) {
@@ -113,6 +108,7 @@ impl Replica {
             storage: &mut self.storage,
             ledger: &mut self.ledger,
             keys,
+            logged: &self.consensus,
             goal: self.pending.as_ref().map(PendingRestore::tip),
             leader: leader.filter(|_| !self.consensus.leads()),
             applied: view.applied,
@@ -152,7 +148,6 @@ impl Replica {
         // Keeping a leader's first makes sure that fetching ends, however fast the ledger grows.
         if self.pending.is_none() {
             self.pending = Some(PendingRestore::Snapshot(frame.into(), tip));
-            self.salvage_unapplied();
         }
     }
 
@@ -166,8 +161,8 @@ impl Replica {
                 }
             }
             Done::Absorbed(lent, valid, records) => {
-                self.ledger = *lent;
-                let records = self.storage.absorbed(&self.ledger, &cx.keys, &records);
+                let before = std::mem::replace(&mut self.ledger, *lent).through();
+                let records = self.files(&cx.keys).absorbed(before, &records);
                 let any_opened = !valid.bytes.is_empty();
                 self.storage.blocks.extend(any_opened.then_some(valid));
                 cx.tell(Effect::Absorbed(self.log, any_opened.then_some(records)));

@@ -12,13 +12,14 @@ use crate::consensus::opening::Opening;
 use crate::context::Context;
 use crate::context::host::Effect;
 use crate::disk::journal::LogCopy;
-use crate::fixtures::{TestContext, context, incarnation, order, policy, renew_policy};
+use crate::disk::store::{Store, StoreDone};
+use crate::fixtures::{MemoryDisk, TestContext, context, incarnation, order, policy, renew_policy};
 use crate::frames::{Batch, Checkpoint, Entry, Kind, LogFrame, Payload, RaftFrame, Snapshot};
 use crate::keys::AccountHash;
 use crate::ledger::blocks::Tip;
 use crate::ledger::command::{Command, Enrollment};
 use crate::ledger::record::{Locator, NO_VERSION, Record};
-use crate::ledger::{Committed, Ledger};
+use crate::ledger::{Committed, Ledger, Put};
 use crate::replica::{Reopened, Replica};
 
 const AT: Position = Position { term: 1, index: 9 };
@@ -145,6 +146,36 @@ fn rivals(cx: &Context, term: u64, ids: &[u8]) -> Entry {
     }
 }
 
+fn append(cx: &mut Context, log: &mut Replica, entry: Entry) {
+    let mut append = frame(cx, entry.at.term, Kind::Append(vec![entry]));
+    if let LogFrame::Raft(append) = &mut append {
+        append.at = AT;
+    }
+    log.receive(cx, 1, append);
+    log.consensus.advance(cx, log.ledger.tip());
+}
+
+/// A leader's ledger that has applied the entry, and the record that it wrote.
+fn ledger_after(cx: &Context, entry: &Entry) -> (Ledger, Vec<Put>) {
+    let ([mut ledger, ..], mut written) = (Ledger::for_each_log(&cx.keys), Vec::new());
+    ledger.begin_next_entry();
+    for command in Batch::all_in(entry).unwrap().remove(0).commands {
+        ledger.rule_on(Committed::assumed(command), &cx.keys, &mut written);
+    }
+    assert_eq!(written.len(), 1);
+    (ledger, written)
+}
+
+/// Offers a snapshot that stands on this ledger.
+fn offer(cx: &mut Context, log: &mut Replica, term: u64, ledger: &Ledger) {
+    let mut offered = snapshot(0);
+    if let Kind::Snapshot(snapshot) = &mut offered {
+        snapshot.checkpoint.tip = ledger.tip().clone();
+    }
+    let offered = frame(cx, term, offered);
+    log.receive(cx, 1, offered);
+}
+
 /// Its log has rival enrollments, and it hears only from a snapshot that one was committed. No peer lends it anything.
 #[test]
 fn of_the_records_that_it_never_applied_a_box_stores_the_one_that_won_and_no_other() {
@@ -152,35 +183,46 @@ fn of_the_records_that_it_never_applied_a_box_stores_the_one_that_won_and_no_oth
         for era in [0, 1] {
             let (mut cx, mut log) = empty();
             hear(&mut cx, &mut log, 2, snapshot(0));
-            let mut held = frame(&cx, 2, Kind::Append(vec![rivals(&cx, 2, &[1, 2, 3])]));
-            if let LogFrame::Raft(held) = &mut held {
-                held.at = AT;
-            }
-            log.receive(&mut cx, 1, held);
-            log.poll(&mut cx, true, &mut Vec::new());
+            let held = rivals(&cx, 2, &[1, 2, 3]);
+            append(&mut cx, &mut log, held);
             if era > 0 {
                 log.enter(&cx, era);
             }
 
-            let ([mut leaders, ..], mut won) = (Ledger::for_each_log(&cx.keys), Vec::new());
-            let committed = rivals(&cx, 3, &[winner]);
-            leaders.begin_next_entry();
-            for command in Batch::all_in(&committed).unwrap().remove(0).commands {
-                leaders.rule_on(Committed::assumed(command), &cx.keys, &mut won);
-            }
-            assert_eq!(won.len(), 1);
-            let mut offered = snapshot(0);
-            if let Kind::Snapshot(snapshot) = &mut offered {
-                snapshot.checkpoint.tip = leaders.tip().clone();
-            }
-            let offered = frame(&cx, 3, offered);
-            log.receive(&mut cx, 1, offered);
+            let (leaders, mut won) = ledger_after(&cx, &rivals(&cx, 3, &[winner]));
+            offer(&mut cx, &mut log, 3, &leaders);
 
             let mut files = log.files(&cx.keys);
             files.absorb_goal();
             won.retain(|_| is_held);
             assert_eq!(files.storage.records, won, "{winner} in era {era}");
         }
+    }
+}
+
+/// Relays reorder appends, so one may come after a snapshot. A peer's blocks may then end beyond the snapshot, with an
+/// entry whose commit counted on this box.
+#[test]
+fn a_box_stores_the_record_of_an_entry_that_it_acknowledged_while_a_snapshot_waited() {
+    for is_in_a_block in [true, false] {
+        let (mut cx, mut log) = empty();
+        hear(&mut cx, &mut log, 2, snapshot(0));
+        let entry = rivals(&cx, 2, &[1]);
+        let (mut leaders, won) = ledger_after(&cx, &entry);
+        let block = leaders.end_entry(&cx.keys, if is_in_a_block { 1 } else { 100 });
+        offer(&mut cx, &mut log, 2, &leaders);
+
+        append(&mut cx, &mut log, entry);
+        assert_eq!(log.consensus.view().last_index, AT.index + 1);
+
+        if let Some(block) = block {
+            let job = log.files(&cx.keys).absorb(block.bytes).unwrap();
+            let StoreDone(_, done) = Store::new(MemoryDisk::default(), cx.keys.clone()).run(job);
+            log.store_done(&mut cx, done.unwrap());
+        }
+        let mut files = log.files(&cx.keys);
+        files.absorb_goal();
+        assert_eq!(files.storage.records, won, "{is_in_a_block}");
     }
 }
 
