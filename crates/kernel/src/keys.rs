@@ -25,6 +25,20 @@ secret_bytes! {
     Seed, 32
 }
 
+secret_bytes! {
+    /// Seals what the logs write in one *epoch*. Once every chip has erased it, no copy of those files opens.
+    EpochKey, 32
+}
+
+impl EpochKey {
+    /// Each file has a key of its own, so that no page opens under another name.
+    pub(crate) fn sealer(&self, name: &[u8]) -> Sealer {
+        Sealer::new(&Zeroizing::new(
+            blake3::keyed_hash(self.expose(), name).into(),
+        ))
+    }
+}
+
 /// What a chip keeps once it belongs to a fleet. It passes only to a certified chip that holds a seat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Membership {

@@ -23,6 +23,7 @@
 //! | `base` | ids, signatures, the hardware's traits, the tuning |
 //! | `charter` | who is in the fleet, and the custodians' orders |
 //! | `keys` | the fleet's secrets |
+//! | `segments` | immutable files of rows, which no box uses yet |
 //! | `ledger` | commands, records and the rule |
 //! | `frames` | what boxes say to each other |
 //! | `operator` | what a box tells its operator |
@@ -44,6 +45,7 @@ pub mod charter;
 #[path = "../../twin/src/inside.rs"]
 pub mod inside;
 pub mod keys;
+pub mod segments;
 
 mod base;
 mod consensus;
