@@ -36,6 +36,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 
 ## No disk is believed
 
+- [Segment files](segments.md): accounts on the disk, in pages that prove absence
 - [Using Raft](raft.md), and [keeping it in one folder](consensus-in-one-folder.md)
 - [The ledger is a list of facts](ledger-as-facts.md)
 - [A reopening names positions](reopening-by-position.md)

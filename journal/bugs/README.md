@@ -12,6 +12,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A box took its seat after reading only its newest records](ready-with-holes.md)
 - [A box with an emptied disk was ready before its journal had caught up](ready-before-its-journal.md)
 - [A snapshot took the place of a box's own journal](snapshot-displaces-journal.md)
+- [A box dropped the record of an entry that it acknowledged while a snapshot waited](acknowledged-while-a-snapshot-waits.md)
 - [A torn block closed the vault for good](torn-block.md)
 - [After a failed sync, a restarted box vouched for what was only in the page cache](failed-sync.md)
 - [A box that started from saved tables did not check the ledger file beneath them](ledger-beneath-tables.md)
@@ -187,6 +188,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 
 ## Ceremonies and tools
 
+- [The runbook said that a reset or a lockout ends the alert for a lost record](reset-ends-no-alert.md)
 - [`batch` rounded a huge `id`, and misread an overlong line](batch-rounds-an-id.md)
 - [Heirs who never took office could reopen the vault](uncommitted-heirs-reopen.md)
 - [A retired chip that never joined got the secrets](retired-blank-chip-gets-the-secrets.md)

@@ -392,6 +392,31 @@ fn a_record_that_is_gone_everywhere_keeps_no_box_from_its_seat_and_is_reported_f
     });
 }
 
+/// Only the record can judge a password or a key. So no try is counted, and no reset can replace it.
+#[test]
+fn of_all_calls_only_a_deletion_ends_the_report_of_a_record_that_is_gone_everywhere() {
+    in_calm_fleets(1, |world| {
+        let account = crate::changers::FIRST_ACCOUNT;
+        world.call_each(vec![(account, Op::Enroll, 0)], true)?;
+        world.run_for(seconds(1))?;
+        (0..5).for_each(|index| world.kill(index));
+        (0..5).for_each(|index| world.edit_disk(index, spoil_first_slots));
+        world.start_and_order()?;
+        world.demand("the vault stays closed", World::all_ready)?;
+        let all_report = |world: &World, records| {
+            (0..5).all(|index| says(world, index).total(|log| log.unavailable_records) == records)
+        };
+        world.demand("nobody reports it", |world| all_report(world, 1))?;
+        for _ in 0..10 {
+            let got = world.call_alone(account, Op::Try(Guess::Wrong), Manner::default())?;
+            assert_eq!(got, Some(Got::Refused));
+        }
+        assert!(all_report(world, 1));
+        world.call_each(vec![(account, Op::Delete, 0)], true)?;
+        world.demand("it is still reported", |world| all_report(world, 0))
+    });
+}
+
 /// Box 0's scrub may be anywhere in its pass, which takes a day at full size.
 #[test]
 fn a_box_that_meets_damage_is_not_whole_until_it_has_read_every_record_again() {

@@ -1,0 +1,10 @@
+# The runbook said that a reset or a lockout ends the alert for a lost record
+
+**How it showed.** An independent review saw it by reading, and the simulator confirmed it for a lockout.
+
+**Cause.** Only the record can judge a password or a backup key. A try and a reset both begin with an `open` that reads it. So with the record on no box both are refused, nothing is counted, and the account never locks.
+
+**Fix.** The runbook now says that the alert ends when the record is back or its account is deleted, and that a deletion gives up the last chance of an old disk image.
+The vault is right to refuse. If a reset could replace a record that boxes call lost, hosts that hid a record, and one token, could overwrite anyone's key.
+
+**Test.** `of_all_calls_only_a_deletion_ends_the_report_of_a_record_that_is_gone_everywhere`, in the simulator, pins what the runbook now says. The fault was in the text, so it passes on the old code too.
