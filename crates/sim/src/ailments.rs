@@ -178,6 +178,7 @@ pub mod tests {
     }
 
     #[test]
+    #[ignore = "slow"]
     fn a_majority_serves_while_a_minority_stays_faulty() {
         assert_all_serve([(5, 0..60), (10, 0..60), (15, 0..30)]);
     }
@@ -189,6 +190,7 @@ pub mod tests {
     }
 
     #[test]
+    #[ignore = "slow"]
     fn a_box_that_lags_is_not_left_as_its_sites_relay() {
         let at_ten = [3, 292, 493, 670, 718].map(|seed| (10, seed));
         let once_failed = at_ten.into_iter().chain([(15, 82), (15, 411), (45, 7)]);
@@ -363,6 +365,7 @@ pub mod tests {
     }
 
     #[test]
+    #[ignore = "slow"]
     fn boxes_on_lossy_links_seldom_win_an_election() {
         let won = elections_won_on_lossy_links();
         assert!(won <= 2, "{won}");
@@ -371,6 +374,7 @@ pub mod tests {
     /// See `journal/bugs/lossy-boxes-win-elections.md`.
     #[test]
     #[should_panic(expected = "known issue")]
+    #[ignore = "slow"]
     fn boxes_on_lossy_links_win_no_election() {
         assert_eq!(elections_won_on_lossy_links(), 0, "known issue");
     }

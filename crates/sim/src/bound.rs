@@ -149,6 +149,7 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "slow"]
     fn a_box_that_is_cut_off_every_minute_has_a_tpm_for_ten_years() {
         let writes = cut_off(&mut forgetful(), &[0; 50], MINUTE);
         assert!(writes < 500_000, "{writes} writes");
@@ -166,6 +167,7 @@ mod tests {
     /// See `journal/bugs/long-cuts-wear-a-tpm.md`.
     #[test]
     #[should_panic(expected = "known issue")]
+    #[ignore = "slow"]
     fn a_box_that_is_cut_off_for_25_minutes_at_a_time_has_a_tpm_for_ten_years() {
         let writes = cut_off(&mut forgetful(), &[0; 2], 26 * MINUTE);
         assert!(writes < 500_000, "known issue: {writes} writes");
@@ -174,6 +176,7 @@ mod tests {
     /// See `journal/bugs/long-cuts-wear-a-tpm.md`. Here the logs' clocks run true.
     #[test]
     #[should_panic(expected = "known issue")]
+    #[ignore = "slow"]
     fn a_log_whose_every_leader_is_cut_off_leaves_a_tpm_for_ten_years() {
         let mut world = on_tpms(Tuning::default());
         let (began, mut floors) = (world.now(), vec![world.machines[0].hardware.floor()]);

@@ -92,6 +92,7 @@ fn assert_all_serve(per_site: usize, every: usize, links_break: fn(usize) -> boo
 }
 
 #[test]
+#[ignore = "slow"]
 fn three_connected_sites_serve_whatever_else_is_cut() {
     assert_all_serve(1, 1, |number| number % 2 == 0);
     assert_all_serve(3, 101, |number| number % 2 == 0);

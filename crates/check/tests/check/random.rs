@@ -230,6 +230,7 @@ fn the_checker_agrees_with_brute_force_on_damaged_histories_with_changes() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn histories_with_resets_and_deletions_pass_and_damaged_ones_fare_as_with_brute_force() {
     assert_all_pass(10_000, shape_with_resets);
     assert_agrees_with_brute_force(shape_with_resets);

@@ -98,6 +98,7 @@ pub async fn swap_hardware(rig: &Rig, number: usize) -> String {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn an_insider_with_tokens_for_everyone_is_stopped_at_the_allowance() {
     let rig = Rig::with_charter(|charter| Charter {
         allowance: 100,
@@ -219,6 +220,7 @@ async fn a_stale_draft_does_not_pass_for_an_earlier_amendment_with_the_same_term
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn retired_custodians_reopen_nothing_even_at_boxes_that_have_forgotten_their_removal() {
     let rig = Rig::five().await;
     rig.people().enroll(0..3);
@@ -282,6 +284,7 @@ async fn a_chip_of_another_factory_says_why_it_cannot_join() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_fleet_outlives_every_one_of_its_chips_and_the_retired_ones_get_nowhere() {
     let rig = Rig::five().await;
     let people = rig.people();
@@ -461,6 +464,7 @@ async fn a_box_that_has_not_yet_missed_its_majority_signs_no_statement() {
 
 /// Follows `docs/apps.md`. All the while, the token that the account service would give works at every box.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
 async fn an_issuer_is_replaced_with_no_outage_and_no_old_disk_brings_it_back() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);

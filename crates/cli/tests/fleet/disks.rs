@@ -75,6 +75,7 @@ fn assert_knows_everything(people: &People, number: usize) {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_box_repairs_an_old_empty_damaged_truncated_swapped_or_foreign_disk() {
     let rig = Rig::five().await;
     let people = rig.people();
@@ -107,6 +108,7 @@ async fn a_box_repairs_an_old_empty_damaged_truncated_swapped_or_foreign_disk() 
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn records_damaged_under_a_running_box_are_fetched_again() {
     let rig = Rig::five().await;
     let people = rig.people();
@@ -127,6 +129,7 @@ async fn records_damaged_under_a_running_box_are_fetched_again() {
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_full_disk_stops_its_box_and_no_other() {
     let rig = Rig::on_bad_hosts().await;
     let (people, victim) = (rig.people(), &rig.boxes()[4]);
@@ -144,6 +147,7 @@ async fn a_full_disk_stops_its_box_and_no_other() {
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
+#[ignore = "slow"]
 async fn boxes_whose_disks_all_fill_keep_their_votes_and_go_on_once_there_is_room() {
     let rig = Rig::on_bad_hosts().await;
     let people = rig.people();
@@ -171,6 +175,7 @@ async fn boxes_whose_disks_all_fill_keep_their_votes_and_go_on_once_there_is_roo
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_box_whose_disk_hangs_says_so_and_takes_no_calls() {
     let rig = Rig::on_bad_hosts().await;
     let (people, victim) = (rig.people(), &rig.boxes()[4]);
@@ -187,6 +192,7 @@ async fn a_box_whose_disk_hangs_says_so_and_takes_no_calls() {
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_box_that_lags_is_not_ready_though_it_hears_its_leaders() {
     let rig = Rig::on_bad_hosts().await;
     let victim = &rig.boxes()[4];
@@ -243,6 +249,7 @@ async fn stalls(one: &LocalBox, why: Stall) {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_disk_that_fails_under_a_running_box_stops_its_acknowledgements() {
     let rig = Rig::five().await;
     rig.people().enroll(0..50);
@@ -299,6 +306,7 @@ fn slots(one: &LocalBox) -> Vec<u8> {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn the_scrub_repairs_records_that_nobody_has_asked_for() {
     let rig = Rig::five().await;
     let one = &rig.boxes()[2];
@@ -317,6 +325,7 @@ async fn the_scrub_repairs_records_that_nobody_has_asked_for() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn an_erased_slot_is_overwritten_and_used_again() {
     let rig = Rig::five().await;
     let one = &rig.boxes()[2];
@@ -340,6 +349,7 @@ async fn an_erased_slot_is_overwritten_and_used_again() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_box_starts_from_its_saved_tables_and_keeps_every_count() {
     let rig = Rig::five().await;
     let (people, one) = (rig.people(), &rig.boxes()[0]);

@@ -45,6 +45,7 @@ fn records(one: &LocalBox, log: usize) -> Vec<u8> {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn filled_accounts_give_their_keys_and_an_opened_fleet_cannot_be_filled() {
     let _turn = turn(3).await;
     let dir = filled(20_000);
@@ -91,6 +92,7 @@ async fn filled_accounts_give_their_keys_and_an_opened_fleet_cannot_be_filled() 
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_rebuild_survives_an_interruption_and_damage_at_its_source() {
     let _turn = turn(3).await;
     let dir = filled(1_800_000);

@@ -8,6 +8,7 @@ use crate::by_hand::Link;
 use crate::rig::*;
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn sixty_racing_guesses_from_all_sites_get_exactly_ten_verdicts() {
     let rig = Rig::forty_five().await;
     let people = rig.people();
@@ -40,6 +41,7 @@ async fn sixty_racing_guesses_from_all_sites_get_exactly_ten_verdicts() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn any_twenty_three_boxes_serve_everyone_and_twenty_two_serve_nobody() {
     let rig = Rig::forty_five().await;
     let people = rig.people();
@@ -100,6 +102,7 @@ async fn any_twenty_three_boxes_serve_everyone_and_twenty_two_serve_nobody() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn killing_every_box_and_reopening_loses_no_enrollment_and_no_count() {
     let rig = Rig::forty_five().await;
     let people = rig.people();

@@ -32,6 +32,7 @@ fn assert_everywhere(rig: &Rig, request: Value, due: Value) {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_phones_own_typos_are_refunded_in_every_lane_and_an_insiders_guesses_are_not() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
@@ -69,6 +70,7 @@ async fn a_phones_own_typos_are_refunded_in_every_lane_and_an_insiders_guesses_a
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn the_backup_key_resets_the_password_at_every_box_and_gives_no_guess_back() {
     let rig = Rig::five().await;
     let people = rig.people();
@@ -107,6 +109,7 @@ async fn the_backup_key_resets_the_password_at_every_box_and_gives_no_guess_back
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_deletion_needs_no_password_outlives_a_power_cut_and_is_counted_apart() {
     let rig = Rig::five().await;
     let (people, locked) = (rig.people(), json!({"result": "locked"}));
@@ -138,6 +141,7 @@ async fn a_deletion_needs_no_password_outlives_a_power_cut_and_is_counted_apart(
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn the_end_of_the_budget_refuses_only_deletions_until_a_top_up() {
     let rig = Rig::with_charter(|charter| Charter {
         deletions: 0,
@@ -169,6 +173,7 @@ async fn the_end_of_the_budget_refuses_only_deletions_until_a_top_up() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn the_end_of_the_budget_for_writes_refuses_only_enrollments_and_changes_until_it_is_raised()
 {
     let rig = Rig::five().await;

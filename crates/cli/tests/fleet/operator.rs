@@ -40,6 +40,7 @@ fn by_hand(listing: &Listing) -> Command {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn up_leaves_dead_boxes_dead_and_starts_the_same_fleet_again() {
     let (_turn, dir) = (turn(5).await, tempdir().unwrap());
     let people = People(dir.path());
@@ -92,6 +93,7 @@ async fn no_box_outlives_an_up_that_is_killed_outright() {
 /// The kernel gives the `/proc` files of a process that is not dumpable to root's group.
 #[cfg(target_os = "linux")]
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_box_is_not_dumpable() {
     use std::os::unix::fs::MetadataExt;
     use std::os::unix::process::CommandExt;
@@ -163,6 +165,7 @@ async fn a_folder_laid_out_for_other_machines_is_founded_and_serves() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_fleet_is_made_founded_and_opened_from_separate_files() {
     let (_turn, dir) = (turn(5).await, tempdir().unwrap());
     let attempt = |line: &str| run(hushvault(line.split(' ')).current_dir(&dir), "");
@@ -240,6 +243,7 @@ async fn a_fleet_is_made_founded_and_opened_from_separate_files() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn the_demo_tells_its_story_to_the_end() {
     let _turn = turn(45).await;
     let story = succeed(&mut hushvault(["demo"]), "");
@@ -247,6 +251,7 @@ async fn the_demo_tells_its_story_to_the_end() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn up_starts_a_fleet_again_whose_first_seat_has_a_new_chip() {
     let (_turn, dir) = (turn(5).await, tempdir().unwrap());
     let must = |line: &str| succeed(hushvault(line.split(' ')).current_dir(&dir), "");

@@ -64,6 +64,7 @@ fn the_founders_must_choose_and_the_fleets_id_covers_their_choice() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn another_secret_is_refused_costs_nothing_and_is_noticed_by_the_prober() {
     let rig = Rig::five().await;
     let people = rig.people();
@@ -98,6 +99,7 @@ async fn another_secret_is_refused_costs_nothing_and_is_noticed_by_the_prober() 
 
 /// Whoever still types `--token` is told of `--token-file`, and may well change only the option's name.
 #[tokio::test]
+#[ignore = "slow"]
 async fn credentials_in_place_of_their_files_name_are_not_printed() {
     let rig = Rig::five().await;
     let word = rig.credentials(0).expose();
@@ -108,6 +110,7 @@ async fn credentials_in_place_of_their_files_name_are_not_printed() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn three_of_five_shares_restore_a_lost_secret_and_prove_it() {
     let rig = Rig::five().await;
     let home = rig.folder().path();

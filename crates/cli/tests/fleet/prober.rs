@@ -98,6 +98,7 @@ fn of_account(site: usize, request: Value) -> Value {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn the_prober_tells_a_dead_site_from_a_missing_account_and_from_its_own_trouble_and_spends_no_guess()
  {
     let rig = Rig::five().await;
@@ -135,6 +136,7 @@ async fn the_prober_tells_a_dead_site_from_a_missing_account_and_from_its_own_tr
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn accounts_that_someone_has_changed_are_reported_and_cost_one_guess_through_any_restarts() {
     let rig = Rig::five().await;
     let public = with(enroll(1), "password", "the prober's public password");

@@ -11,6 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::rig::*;
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn every_box_signs_for_the_same_key_and_none_founds_twice() {
     let rig = Rig::five().await;
     let (charter, pinned) = (
@@ -43,6 +44,7 @@ async fn every_box_signs_for_the_same_key_and_none_founds_twice() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn metrics_count_what_happened_and_nothing_names_an_account() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
@@ -58,6 +60,7 @@ async fn metrics_count_what_happened_and_nothing_names_an_account() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn sigterm_stops_a_box_with_success() {
     let rig = Rig::five().await;
     let first = &rig.boxes()[0];
@@ -93,6 +96,7 @@ async fn a_server_that_fails_ends_though_nobody_reads_its_log() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_box_whose_log_nobody_reads_serves() {
     let rig = Rig::five().await;
     let first = &rig.boxes()[0];

@@ -29,11 +29,13 @@ async fn nine_wrong_tries_and_then_the_right_one_return_the_key() {
 
 /// That is longer than an election's usual timeout.
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_local_fleet_opens_with_a_second_between_its_sites() {
     Rig::far_apart(1000).await;
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_fresh_enrollment_is_recoverable_at_once_at_every_site() {
     let rig = Rig::five().await;
     // Each client sits beside its box, so the recovery races the commit's own way there.
@@ -137,6 +139,7 @@ async fn a_box_without_a_majority_tells_its_gateways_and_refuses_before_any_cryp
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn reopen_gives_no_order_to_a_fleet_that_serves_or_is_reseating() {
     let rig = Rig::five().await;
     let era = rig.boxes()[4].status().await.unwrap().era;

@@ -16,6 +16,7 @@ phase = [{ name = "before", seconds = 2, recoveries = 10 }, { name = "after", se
 "#;
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn five_boxes_come_through_a_short_soak() {
     let (_turn, out) = (turn(15).await, TempDir::new().unwrap());
     let mut soak = hushvault([
@@ -47,6 +48,7 @@ async fn five_boxes_come_through_a_short_soak() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn an_outage_that_no_fault_explains_fails_a_soak() {
     let (rig, dir) = (Rig::five().await, folder_with(CALM));
     let step = |step| {

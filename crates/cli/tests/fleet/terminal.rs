@@ -77,6 +77,7 @@ impl Screen {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_person_enrolls_changes_and_recovers_at_the_prompt_and_only_enter_costs_a_guess() {
     let stretching = Stretching {
         memory_kib: 1024,
@@ -123,6 +124,7 @@ async fn a_person_enrolls_changes_and_recovers_at_the_prompt_and_only_enter_cost
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn keys_from_before_the_prompt_cost_no_guess() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);

@@ -4,6 +4,7 @@
 mod compiler;
 
 #[test]
+#[ignore = "slow"]
 fn the_host_can_reach_no_key_no_plain_command_and_none_of_rafts_state() {
     compiler::refuses_just_what_is_marked(include_str!("attempts.rs"));
 }

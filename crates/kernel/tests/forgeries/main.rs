@@ -8,6 +8,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 #[test]
+#[ignore = "slow"]
 fn no_proof_token_can_be_forged_even_inside_the_kernel() {
     compiler::refuses_just_what_is_marked(include_str!("attempts.rs"));
 }

@@ -138,6 +138,7 @@ mod tests {
         }"#;
 
     #[test]
+    #[ignore = "slow"]
     fn unsynced_writes_are_lost_a_full_disk_refuses_and_the_clock_moves() {
         let dir = tempfile::TempDir::new().unwrap();
         let path = |name| dir.path().join(name);

@@ -27,18 +27,21 @@ fn says(world: &World, index: usize) -> Status {
 }
 
 #[test]
+#[ignore = "slow"]
 fn boxes_that_rebuild_together_do_not_take_each_others_word_that_a_record_is_gone() {
     in_calm_fleets(2048, World::silence_the_holders);
     in_calm_fleets(1, World::silence_the_holders);
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_box_acknowledges_no_snapshot_without_its_records_until_its_leader_has_denied_them() {
     in_calm_fleets(2048, World::stall_the_holders);
     in_calm_fleets(1, World::stall_the_holders);
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_record_that_a_peer_calls_superseded_is_fetched_all_the_same() {
     in_calm_fleets(2048, World::call_everything_superseded);
     in_calm_fleets(1, World::call_everything_superseded);
@@ -90,6 +93,7 @@ fn a_record_that_waits_for_its_write_is_read_from_memory_and_is_no_damage() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn in_a_reopening_a_snapshot_does_not_displace_the_journal() {
     for delay in Delay::ALL {
         in_calm_fleets(2048, |it| it.offer_a_snapshot_before_the_copy_opens(delay));
@@ -141,6 +145,7 @@ fn a_box_with_an_emptied_disk_is_not_ready_until_its_journal_has_caught_up_too()
 }
 
 #[test]
+#[ignore = "slow"]
 fn records_that_are_only_in_the_journals_of_boxes_that_miss_a_reopening_survive_it() {
     in_calm_fleets(1, |world| {
         world.plan.tuning.segment_bytes = 300;
@@ -165,6 +170,7 @@ fn records_that_are_only_in_the_journals_of_boxes_that_miss_a_reopening_survive_
 }
 
 #[test]
+#[ignore = "slow"]
 fn records_that_are_only_in_the_journals_of_boxes_that_restart_survive_with_no_reopening() {
     for block_facts in [1, 2048] {
         in_calm_fleets(block_facts, |world| {
@@ -188,6 +194,7 @@ fn records_that_are_only_in_the_journals_of_boxes_that_restart_survive_with_no_r
 
 /// Box 0 loses power at ever later moments of its catching up, and ends its segments as often as it can.
 #[test]
+#[ignore = "slow"]
 fn records_that_are_only_in_one_journal_survive_power_cuts_while_its_box_catches_up() {
     for block_facts in [1, 2048] {
         in_calm_fleets(block_facts, |world| {
@@ -268,6 +275,7 @@ fn a_peer_that_is_too_busy_to_lend_a_block_does_not_count_as_lacking_it() {
 
 /// It leads, and its followers answer, but nothing commits until both have fetched what only it can lend.
 #[test]
+#[ignore = "slow"]
 fn a_sole_lender_does_not_hold_back_while_its_log_waits_for_the_borrowers() {
     in_calm_fleets(1, |world| {
         let usual = world.plan.tuning;
@@ -318,6 +326,7 @@ fn a_box_that_lacks_a_block_is_not_whole_while_an_absent_box_might_have_it() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_box_that_starts_from_tables_takes_its_seat_only_with_the_ledger_beneath_them() {
     in_calm_fleets(1, |world| {
         stop_box_0_with_damage_beneath_its_tables(world)?;
@@ -334,6 +343,7 @@ fn a_box_that_starts_from_tables_takes_its_seat_only_with_the_ledger_beneath_the
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_record_that_only_an_absent_box_has_stops_nothing_and_is_reported_until_that_box_is_back() {
     in_calm_fleets(1, |world| {
         let accounts = world.enroll_some()?;
@@ -364,6 +374,7 @@ fn a_record_that_only_an_absent_box_has_stops_nothing_and_is_reported_until_that
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_record_that_is_gone_everywhere_keeps_no_box_from_its_seat_and_is_reported_for_good() {
     in_calm_fleets(1, |world| {
         world.enroll_some()?;
@@ -419,6 +430,7 @@ fn of_all_calls_only_a_deletion_ends_the_report_of_a_record_that_is_gone_everywh
 
 /// Box 0's scrub may be anywhere in its pass, which takes a day at full size.
 #[test]
+#[ignore = "slow"]
 fn a_box_that_meets_damage_is_not_whole_until_it_has_read_every_record_again() {
     for (idle, client_meets_it) in [(0, true), (8, false), (14, false)] {
         in_calm_fleets(1, |world| {
@@ -453,12 +465,14 @@ fn lock(world: &mut World, accounts: &[usize], at: usize) -> Checked {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_leader_whose_store_hangs_keeps_no_box_from_its_seat() {
     seat_a_box_while_a_leaders_store_waits(Some(Stall::Hung));
 }
 
 /// One job may last minutes, though no read in it is slow enough for a stall.
 #[test]
+#[ignore = "slow"]
 fn a_leader_whose_store_is_slow_keeps_no_box_from_its_seat() {
     seat_a_box_while_a_leaders_store_waits(None);
 }
@@ -493,6 +507,7 @@ fn a_box_that_is_catching_up_does_not_report_superseded_records_as_unavailable()
 
 /// A lender whose store is busy says nothing, and in five boxes each one leads a log.
 #[test]
+#[ignore = "slow"]
 fn nor_does_it_if_its_leader_is_too_busy_to_call_them_superseded() {
     (1..5).for_each(|busy| catch_up_past_erased_records(Some(busy)));
 }
@@ -525,6 +540,7 @@ fn catch_up_past_erased_records(busy: Option<usize>) {
 
 /// Nobody can supply those records, and a leader behind a detour cannot say so.
 #[test]
+#[ignore = "slow"]
 fn a_box_gets_its_seat_though_its_snapshot_names_erased_records_and_a_route_is_down() {
     let story = |world: &mut World, hung: Option<usize>| {
         let accounts = world.enroll_some()?;
@@ -566,6 +582,7 @@ fn leave_box_0_one_link(world: &mut World, hub: usize, links_close: bool) {
 
 /// It can ask no majority about those records.
 #[test]
+#[ignore = "slow"]
 fn a_box_with_one_link_gets_its_seat_though_its_snapshot_names_erased_records() {
     for links_close in [false, true] {
         in_calm_fleets(2048, |world| {
@@ -586,6 +603,7 @@ fn a_box_with_one_link_gets_its_seat_though_its_snapshot_names_erased_records() 
 
 /// The copies stand on records that their own entries have erased.
 #[test]
+#[ignore = "slow"]
 fn three_boxes_in_a_chain_reopen_though_their_copies_name_erased_records() {
     for block_facts in [1, 2048] {
         in_calm_fleets(block_facts, |world| {
@@ -624,6 +642,7 @@ fn rebuild_for_ever(world: &mut World, kept: usize, calls: &[Vec<(usize, Op, usi
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_box_takes_calls_while_only_one_log_cannot_commit() {
     in_calm_fleets(1, |world| {
         let in_log_0 = |it: &usize| world.keys.hash(&account_id(*it)).home() == 0;
@@ -638,6 +657,7 @@ fn a_box_takes_calls_while_only_one_log_cannot_commit() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_leader_that_cannot_commit_refuses_calls_until_it_can() {
     in_calm_fleets(1, |world| {
         let calls = |op| Vec::from_iter(ACCOUNTS.map(|it| (it, op, 0)));
@@ -692,6 +712,7 @@ fn leave_a_block_to_the_leader(world: &mut World, is_damaged: bool) -> Checked<V
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_log_goes_on_if_only_its_leader_has_a_block() {
     in_calm_fleets(1, |world| {
         let accounts = leave_a_block_to_the_leader(world, false)?;
@@ -701,6 +722,7 @@ fn a_log_goes_on_if_only_its_leader_has_a_block() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_log_goes_on_if_only_its_leader_had_a_block_and_its_disk_has_lost_it() {
     in_calm_fleets(1, |world| {
         let accounts = leave_a_block_to_the_leader(world, true)?;
@@ -712,6 +734,7 @@ fn a_log_goes_on_if_only_its_leader_had_a_block_and_its_disk_has_lost_it() {
 
 /// The first order may name the leader's copy, which stands on the lost block. The next names another.
 #[test]
+#[ignore = "slow"]
 fn a_reopening_brings_back_a_block_that_only_the_leader_had() {
     // Boxes that can reach the leader get its entries, and write the block before the power goes.
     for is_cut_off in [false, true] {

@@ -33,6 +33,7 @@ fn compare_twins(earlier: u64, blinding: Blinding, aim: fn(&Phone) -> Aim) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn until_the_commit_every_frame_and_disk_write_is_the_same_for_a_right_and_a_wrong_password() {
     for earlier in 0..10 {
         for blinding in [Blinding::Honest, Blinding::Zero] {

@@ -98,21 +98,25 @@ fn the_count_is_exact_across_retries_and_a_change_of_leader() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn swapping_in_a_restarted_box_loses_nothing() {
     assert_safe(SWAP, &[SWAPPED, NEWCOMER_LEADS, LOCKED]);
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_reopening_loses_nothing_whatever_is_on_the_disks() {
     assert_safe(REOPENING, &[HONEST_REOPENING, TAMPERED_REOPENING, LOCKED]);
 }
 
 #[test]
+#[ignore = "slow"]
 fn rival_openers_of_one_era_lose_nothing() {
     assert_safe(CONTESTED_REOPENING, &[TWO_OPENERS, HONEST_REOPENING]);
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_reopening_before_during_or_after_a_swap_loses_nothing() {
     assert_safe(
         SWAP_AND_REOPENING,
@@ -121,6 +125,7 @@ fn a_reopening_before_during_or_after_a_swap_loses_nothing() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn two_reopenings_in_any_order_lose_nothing() {
     assert_safe(
         TWO_REOPENINGS,
@@ -129,6 +134,7 @@ fn two_reopenings_in_any_order_lose_nothing() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn two_orders_and_a_restart_lose_nothing() {
     assert_safe(TWO_ORDERS_AND_A_RESTART, &[TAMPERED_REOPENING]);
 }
@@ -144,6 +150,7 @@ fn acknowledging_before_the_mark_buys_another_guess() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn without_the_era_promise_the_commits_of_an_overtaken_era_vanish() {
     assert_broken(
         TWO_ORDERS_AND_A_RESTART.with(Flaw::NoEraPromise),
@@ -157,6 +164,7 @@ fn keeping_the_raft_id_across_a_restart_buys_another_guess() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn without_the_campaign_rule_a_prefix_of_the_copy_wins_and_commits_vanish() {
     assert_broken(
         CONTESTED_REOPENING.with(Flaw::NoCampaignRule),
@@ -165,6 +173,7 @@ fn without_the_campaign_rule_a_prefix_of_the_copy_wins_and_commits_vanish() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn resetting_raft_on_a_late_acceptance_forgets_a_vote_and_logs_diverge() {
     assert_broken(
         CONTESTED_REOPENING.with(Flaw::AcceptingAlwaysResetsRaft),

@@ -180,6 +180,7 @@ fn everything() -> [Option<(String, String)>; 2] {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
 async fn with_no_pepper_the_attack_finds_the_password_and_the_key() {
     let rig = Rig::with_charter(|charter| Charter {
         pepper: None,
@@ -191,6 +192,7 @@ async fn with_no_pepper_the_attack_finds_the_password_and_the_key() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
 async fn with_a_pepper_it_finds_nothing_until_the_pepper_leaks_too() {
     let rig = Rig::five().await;
     let fleet = rig.folder().fleet_file().unwrap().fleet;

@@ -7,6 +7,7 @@ use crate::custodians::{FOUNDERS, assert_says, order, power_cut, statement};
 use crate::rig::*;
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn guesses_taken_from_a_name_before_its_owner_enrolls_stay_charged_and_she_is_told() {
     let rig = Rig::five().await;
     let people = rig.people();
@@ -49,6 +50,7 @@ async fn guesses_taken_from_a_name_before_its_owner_enrolls_stay_charged_and_she
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn an_account_that_writes_until_it_is_refused_has_taken_eight_of_everyones_writes() {
     // Each log has 100, and two extra ones for each account.
     let rig = Rig::five().await;

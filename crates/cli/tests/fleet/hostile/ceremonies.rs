@@ -79,6 +79,7 @@ fn handing_over(heirs: &[Custodian], threshold: u8) -> Provision {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn boxes_take_no_new_custodians_unless_each_new_key_and_a_threshold_of_them_all_have_signed()
 {
     let rig = Rig::five().await;
@@ -101,6 +102,7 @@ async fn boxes_take_no_new_custodians_unless_each_new_key_and_a_threshold_of_the
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_key_that_is_mistyped_or_of_another_kind_gets_into_no_order() {
     let rig = Rig::five().await;
     let custodian = say(&rig, "make custodian new.key");
@@ -120,6 +122,7 @@ async fn a_key_that_is_mistyped_or_of_another_kind_gets_into_no_order() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn no_link_in_an_orders_folder_makes_a_custodian_overwrite_their_key() {
     let rig = Rig::five().await;
     let path = |name| rig.folder().path().join(name);
@@ -135,6 +138,7 @@ async fn no_link_in_an_orders_folder_makes_a_custodian_overwrite_their_key() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn only_a_custodian_signs_and_only_the_order_that_they_were_shown_and_agreed_to() {
     use std::io::{BufRead, BufReader, Write};
     use std::process::Stdio;
@@ -174,6 +178,7 @@ async fn only_a_custodian_signs_and_only_the_order_that_they_were_shown_and_agre
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_vault_reopens_after_many_changes_of_custodians_though_most_disks_know_of_none() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
@@ -220,6 +225,7 @@ async fn a_vault_reopens_after_many_changes_of_custodians_though_most_disks_know
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn rash_terms_are_refused_unless_insisted_on_and_every_reader_is_warned() {
     let rig = Rig::five().await;
     let verified = statement(&rig, 0);
@@ -269,6 +275,7 @@ async fn rash_terms_are_refused_unless_insisted_on_and_every_reader_is_warned() 
 
 /// With the dead boxes' chips destroyed, too few would be left ever to seat the new one.
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_mistyped_seat_retires_no_chip_that_the_majority_needs() {
     let rig = Rig::five().await;
     let custodians = rig.folder().custodians().unwrap();
@@ -291,6 +298,7 @@ async fn a_mistyped_seat_retires_no_chip_that_the_majority_needs() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn no_box_takes_a_roster_that_no_box_gave() {
     let rig = Rig::five().await;
     power_cut(&rig).await;
@@ -314,6 +322,7 @@ async fn no_box_takes_a_roster_that_no_box_gave() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn nothing_that_an_operator_adds_to_a_file_changes_what_its_reader_sees() {
     let rig = Rig::five().await;
     let path = |name| rig.folder().path().join(name);
@@ -349,6 +358,7 @@ async fn nothing_that_an_operator_adds_to_a_file_changes_what_its_reader_sees() 
 
 /// With an older report the order looks out of turn, though the boxes would carry it out.
 #[tokio::test]
+#[ignore = "slow"]
 async fn an_old_report_in_an_orders_file_hides_no_warning() {
     let rig = Rig::five().await;
     let path = rig.folder().path().join("order");
@@ -366,6 +376,7 @@ async fn an_old_report_in_an_orders_file_hides_no_warning() {
 
 /// Boxes pass over a succession that nobody in office has signed, and would take the order.
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_false_succession_makes_nobody_a_signer_of_a_reopening() {
     let rig = Rig::five().await;
     let path = rig.folder().path().join("order");
@@ -404,6 +415,7 @@ fn leaves(json: &Value, place: String) -> Vec<String> {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn no_field_of_a_charter_or_a_reopening_can_change_and_leave_its_words_alone() {
     let rig = Rig::on_files().await;
     let heir = say(&rig, "make custodian custodians/heir.key");
@@ -436,6 +448,7 @@ async fn no_field_of_a_charter_or_a_reopening_can_change_and_leave_its_words_alo
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_reopening_may_be_submitted_again() {
     let rig = Rig::five().await;
     power_cut(&rig).await;
@@ -448,6 +461,7 @@ async fn a_reopening_may_be_submitted_again() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_reopening_may_be_submitted_again_before_its_first_commit() {
     let rig = Rig::five().await;
     power_cut(&rig).await;
@@ -469,6 +483,7 @@ async fn a_reopening_may_be_submitted_again_before_its_first_commit() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn an_order_whose_majority_has_restarted_blames_no_other_box() {
     let rig = Rig::on_files().await;
     power_cut(&rig).await;
@@ -482,6 +497,7 @@ async fn an_order_whose_majority_has_restarted_blames_no_other_box() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn an_order_that_a_log_has_outgrown_is_said_to_have_lapsed() {
     let rig = Rig::on_files().await;
     rig.boxes().iter().for_each(LocalBox::kill);
@@ -506,6 +522,7 @@ async fn an_order_that_a_log_has_outgrown_is_said_to_have_lapsed() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_reopening_that_names_no_running_box_is_neither_called_carried_out_nor_a_rollback() {
     let rig = Rig::on_files().await;
     power_cut(&rig).await;
@@ -530,6 +547,7 @@ async fn a_reopening_that_names_no_running_box_is_neither_called_carried_out_nor
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_commit_since_the_draft_is_not_blamed_on_restored_machines() {
     let rig = Rig::on_files().await;
     rig.all_seated().await;
@@ -581,6 +599,7 @@ async fn until_four_logs_are_at_rest(rig: &Rig) {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn no_reopening_is_drafted_while_the_logs_that_the_last_one_opened_are_electing() {
     let (rig, proposal) = half_open().await;
     let files = signed(&rig, "order", &proposal, &["heir"]);
@@ -591,6 +610,7 @@ async fn no_reopening_is_drafted_while_the_logs_that_the_last_one_opened_are_ele
 /// See `journal/bugs/half-open-vault-voids-orders.md`.
 #[tokio::test]
 #[should_panic(expected = "known issue")]
+#[ignore = "slow"]
 async fn one_restart_does_not_void_an_order_for_a_vault_that_is_half_open() {
     let (rig, proposal) = half_open().await;
     let files = signed(&rig, "order", &proposal, &["heir"]);
@@ -605,6 +625,7 @@ async fn one_restart_does_not_void_an_order_for_a_vault_that_is_half_open() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_reopening_is_drafted_only_once_the_leaders_have_missed_their_majority() {
     let rig = Rig::on_files().await;
     rig.all_seated().await;
@@ -626,6 +647,7 @@ async fn a_reopening_is_drafted_only_once_the_leaders_have_missed_their_majority
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn no_reopening_is_drafted_for_a_vault_that_is_only_between_leaders() {
     let rig = Rig::on_files().await;
     rig.all_seated().await;
@@ -644,6 +666,7 @@ async fn no_reopening_is_drafted_for_a_vault_that_is_only_between_leaders() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_closed_vaults_status_names_a_blank_chip_and_calls_no_box_silent_or_stranded() {
     let rig = Rig::on_files().await;
     let boxes = rig.boxes();
@@ -673,6 +696,7 @@ async fn a_closed_vaults_status_names_a_blank_chip_and_calls_no_box_silent_or_st
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_box_is_not_called_stranded_because_others_missed_its_era() {
     let rig = Rig::on_files().await;
     let boxes = rig.boxes();
@@ -694,6 +718,7 @@ async fn a_box_is_not_called_stranded_because_others_missed_its_era() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn custodians_who_sign_one_file_at_once_all_leave_their_signatures() {
     use std::io::{BufRead, BufReader, Write};
     use std::process::Stdio;

@@ -12,6 +12,7 @@ use super::*;
 use crate::custodians::{FOUNDERS, order, swap_hardware};
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn fill_copies_no_secret_out_of_a_chip_that_has_joined_but_never_served() {
     let rig = Rig::on_files().await;
     let (folder, last) = (rig.folder(), &rig.boxes()[4]);

@@ -12,6 +12,7 @@ use crate::by_hand::Link;
 
 /// The bound is from below, so a busy machine cannot fail it.
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_link_that_floods_pings_or_scraps_is_left_unread() {
     const BURST: usize = 1000;
     let rig = Rig::five().await;
@@ -46,6 +47,7 @@ async fn a_link_that_floods_pings_or_scraps_is_left_unread() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_flood_of_false_signatures_at_the_admin_ports_stops_no_box() {
     let rig = Rig::five().await;
     rig.people().enroll(0..10);

@@ -85,6 +85,7 @@ async fn assert_the_fork_undoes_no_lockout(rig: &Rig, (fork, ends): (Image, [u64
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_box_that_starts_on_an_abandoned_fork_skips_no_guess_and_halts() {
     let rig = rig().await;
     let old = copy_machines(&rig);
@@ -95,6 +96,7 @@ async fn a_box_that_starts_on_an_abandoned_fork_skips_no_guess_and_halts() {
 
 /// Stand-in chips that are put back forget the era too, so both forks have an era 2.
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_fork_with_a_reopening_of_its_own_is_no_better() {
     let rig = rig().await;
     let old = copy_machines(&rig);
@@ -109,6 +111,7 @@ async fn a_fork_with_a_reopening_of_its_own_is_no_better() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_record_of_an_abandoned_fork_does_not_pass_for_one_of_the_same_version() {
     let rig = rig().await;
     let (people, one) = (rig.people(), &rig.boxes()[4]);

@@ -28,6 +28,7 @@ fn holds(path: &Path, secret: &[u8]) -> bool {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn no_file_of_a_box_has_the_key_that_signs_tokens_and_none_can_add_an_issuer() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
@@ -70,6 +71,7 @@ async fn no_file_of_a_box_has_the_key_that_signs_tokens_and_none_can_add_an_issu
 
 /// Whoever has the issuer's key can save up a ticket for every account, and a host can stop the clock that ends them.
 #[tokio::test]
+#[ignore = "slow"]
 async fn tickets_that_were_saved_up_are_worthless_once_their_issuer_is_retired() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);

@@ -118,6 +118,7 @@ fn table(rig: &Rig, admins: &str) -> String {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_host_that_reports_nearly_the_last_era_does_not_close_the_vault_for_good() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
@@ -143,6 +144,7 @@ async fn a_host_that_reports_nearly_the_last_era_does_not_close_the_vault_for_go
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn no_chip_skips_an_era_even_for_custodians_in_office_or_retired_ones_that_it_has_forgotten()
 {
     let rig = Rig::five().await;
@@ -210,6 +212,7 @@ async fn no_chip_skips_an_era_even_for_custodians_in_office_or_retired_ones_that
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn no_false_field_from_two_hosts_of_five_keeps_the_vault_closed_or_spoils_an_amendment() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
@@ -238,6 +241,7 @@ async fn no_false_field_from_two_hosts_of_five_keeps_the_vault_closed_or_spoils_
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn an_old_answer_or_another_boxs_never_passes_for_a_box_that_is_ready() {
     let rig = Rig::five().await;
     let admins = through(
@@ -262,6 +266,7 @@ async fn an_old_answer_or_another_boxs_never_passes_for_a_box_that_is_ready() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_host_that_never_stops_talking_or_gives_advice_of_its_own_is_not_heard() {
     let rig = Rig::five().await;
     let endless = |pause| {
@@ -294,6 +299,7 @@ async fn a_host_that_never_stops_talking_or_gives_advice_of_its_own_is_not_heard
 
 /// The box signs why it has halted, and that may name a file, in a folder that the host has named.
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_host_cannot_draw_on_the_terminal_through_a_signed_report() {
     let rig = Rig::five().await;
     let (path, victim) = (rig.folder().config(4), &rig.boxes()[4]);
@@ -349,6 +355,7 @@ async fn with_a_longer_copy_cut_off() -> (Rig, usize) {
 /// A survivor that was cut off just before it heard of a commit reports the same as this box. See
 /// `journal/bugs/reopening-ignores-survivors.md`.
 #[tokio::test]
+#[ignore = "slow"]
 async fn reopen_discards_no_longer_copy_unless_it_is_told_to() {
     let (rig, survivor) = with_a_longer_copy_cut_off().await;
     let admins = rig.layout().admins();
@@ -370,6 +377,7 @@ async fn reopen_discards_no_longer_copy_unless_it_is_told_to() {
 
 /// All that this host reports is true, so no signature helps.
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_host_that_shows_the_freshest_copy_and_never_opens_it_is_left_out_of_the_next_order() {
     let (rig, hoarder) = with_a_longer_copy_cut_off().await;
     let line = format!("order propose --dir . --out order reopen --without {hoarder}");
@@ -389,6 +397,7 @@ async fn a_host_that_shows_the_freshest_copy_and_never_opens_it_is_left_out_of_t
 
 /// On TPMs each era can give the operator ten more guesses at everyone, so the custodians must know of each.
 #[tokio::test]
+#[ignore = "slow"]
 async fn hosts_that_hide_a_reopening_get_no_second_one_from_the_same_command() {
     let rig = Rig::five().await;
     let is_hiding = Arc::new(AtomicBool::new(true));

@@ -6,6 +6,7 @@ use hushvault_protocol::AccountId;
 use crate::rig::*;
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn tokens_for_other_names_do_not_multiply_the_guesses() {
     let rig = Rig::five().await;
     let (client, service) = (

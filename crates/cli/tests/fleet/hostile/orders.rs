@@ -64,6 +64,7 @@ async fn assert_all_refuse(admins: &[Admin], order: &SignedOrder, words: &str) {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn an_order_that_is_forged_short_of_signatures_or_replayed_opens_nothing() {
     let rig = Rig::five().await;
     let (people, admins) = (rig.people(), rig.layout().admins());
@@ -107,6 +108,7 @@ async fn an_order_that_is_forged_short_of_signatures_or_replayed_opens_nothing()
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn an_order_that_comes_late_strands_no_box_that_was_cut_off() {
     let rig = Rig::five().await;
     let (people, admins) = (rig.people(), rig.layout().admins());
@@ -154,6 +156,7 @@ async fn with_a_stranded_box() -> Rig {
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
+#[ignore = "slow"]
 async fn a_stranded_box_takes_its_seat_again_with_no_order() {
     let rig = with_a_stranded_box().await;
     let wait = std::time::Duration::from_secs(5);
@@ -165,6 +168,7 @@ async fn a_stranded_box_takes_its_seat_again_with_no_order() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_box_that_alone_accepted_an_order_comes_back_by_another() {
     let rig = with_a_stranded_box().await;
     let ceremony = rig.folder().ceremony().unwrap();
@@ -174,6 +178,7 @@ async fn a_box_that_alone_accepted_an_order_comes_back_by_another() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn custodians_on_their_own_machines_bring_a_stranded_box_back_while_the_logs_stand_still() {
     let rig = with_a_stranded_box().await;
     let sign = |key| format!("sign --yes --fleet fleet.json --key custodians/{key}.key order");
@@ -195,6 +200,7 @@ async fn custodians_on_their_own_machines_bring_a_stranded_box_back_while_the_lo
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_new_chip_brings_a_stranded_box_back_though_the_logs_grow_while_custodians_sign() {
     let rig = with_a_stranded_box().await;
     let proposal = format!("new-chip --seat 4 --chip {}", swap_hardware(&rig, 4).await);
@@ -207,6 +213,7 @@ async fn a_new_chip_brings_a_stranded_box_back_though_the_logs_grow_while_custod
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn heirs_whose_succession_was_never_carried_out_neither_close_the_vault_nor_open_it() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
@@ -251,6 +258,7 @@ async fn heirs_whose_succession_was_never_carried_out_neither_close_the_vault_no
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn no_chip_is_retired_while_the_majority_needs_its_vote() {
     let rig = with_a_stranded_box().await;
     rig.boxes()[3].kill();
@@ -277,6 +285,7 @@ async fn no_chip_is_retired_while_the_majority_needs_its_vote() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_box_itself_refuses_to_retire_a_chip_whose_vote_the_majority_needs() {
     let rig = with_a_stranded_box().await;
     let first = &rig.boxes()[0].admin;

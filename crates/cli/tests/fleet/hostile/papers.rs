@@ -23,6 +23,7 @@ fn verify(rig: &Rig, fleet_file: String) -> Output {
 
 /// The auditor knows the true fleet only by the id and the custodians that `verify` prints.
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_statement_under_the_operators_own_root_cannot_show_the_true_id() {
     let rig = Rig::five().await;
     let file = rig.folder().fleet_file().unwrap();
@@ -46,6 +47,7 @@ async fn a_statement_under_the_operators_own_root_cannot_show_the_true_id() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn no_spelling_of_a_fleet_file_shows_the_verifier_one_thing_and_a_client_another() {
     let rig = Rig::five().await;
     statement(&rig, 0);

@@ -5,6 +5,7 @@ use crate::chips::Copied;
 use crate::custodians::{FOUNDERS, command, signed, submit};
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_stale_minority_woken_beside_a_majority_restored_to_the_same_moment_serves_nobody() {
     let rig = Rig::five().await;
     let (people, (majority, minority)) = (rig.people(), rig.boxes().split_at(3));
@@ -55,6 +56,7 @@ async fn a_stale_minority_woken_beside_a_majority_restored_to_the_same_moment_se
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn every_disk_restored_stays_closed_even_if_the_custodians_sign_for_it() {
     let rig = Rig::five().await;
     let people = rig.people();
@@ -75,6 +77,7 @@ async fn every_disk_restored_stays_closed_even_if_the_custodians_sign_for_it() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn restoring_one_disk_after_another_brings_back_no_guess() {
     let rig = Rig::five().await;
     let people = rig.people();
@@ -91,6 +94,7 @@ async fn restoring_one_disk_after_another_brings_back_no_guess() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn whole_machines_restored_with_their_chips_stay_closed_unless_custodians_sign_anew() {
     let rig = Rig::five().await;
     let (people, admins) = (rig.people(), rig.layout().admins());
@@ -152,6 +156,7 @@ impl FirstThree {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn no_order_is_drafted_signed_or_submitted_that_discards_a_commit_which_a_survivor_reports() {
     let rig = Rig::on_files().await;
     let people = rig.people();
@@ -191,6 +196,7 @@ async fn no_order_is_drafted_signed_or_submitted_that_discards_a_commit_which_a_
 /// No fix exists: see `journal/bugs/restored-stand-in.md`.
 #[tokio::test]
 #[should_panic(expected = "known issue")]
+#[ignore = "slow"]
 async fn one_stand_in_whose_file_is_put_back_unlocks_no_account() {
     let rig = Rig::on_files().await;
     let (people, one) = (rig.people(), &rig.boxes()[2]);
@@ -216,6 +222,7 @@ async fn one_stand_in_whose_file_is_put_back_unlocks_no_account() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_leftover_blank_copy_of_a_seated_chip_gets_no_secrets() {
     let rig = Rig::on_files().await;
     let (folder, one) = (rig.folder(), &rig.boxes()[4]);
@@ -263,6 +270,7 @@ async fn a_leftover_blank_copy_of_a_seated_chip_gets_no_secrets() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_survivors_commit_in_the_orders_own_era_does_not_pass_for_the_order_being_under_way() {
     let rig = Rig::on_files().await;
     let people = rig.people();

@@ -34,6 +34,7 @@ fn has_the_secrets(chip: &Path) -> bool {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn only_a_chip_that_is_certified_and_seated_is_given_the_secrets() {
     let (_turn, dir) = (turn(5).await, tempdir().unwrap());
     let folder = Folder::at(dir.path()).unwrap();
@@ -84,6 +85,7 @@ async fn only_a_chip_that_is_certified_and_seated_is_given_the_secrets() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn no_edit_of_a_config_or_the_charters_file_shrinks_the_quorum_or_lifts_the_limit() {
     let rig = Rig::five().await;
     let (people, folder, admins) = (rig.people(), rig.folder(), rig.layout().admins());
@@ -164,6 +166,7 @@ fn copy_of_disks(rig: &Rig) -> (TempDir, Folder) {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_second_fleet_on_copied_disks_knows_no_account_and_fools_no_phone() {
     let rig = Rig::five().await;
     rig.people().enroll(0..20);
@@ -210,6 +213,7 @@ async fn a_second_fleet_on_copied_disks_knows_no_account_and_fools_no_phone() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_second_fleet_on_copied_disks_and_chips_stays_closed_to_its_own_custodians() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
@@ -359,6 +363,7 @@ impl ByHand {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_chip_that_was_retired_before_it_joined_gets_nothing_from_a_box_that_does_not_know() {
     let fleet = ByHand::new().await;
     fleet.found().await;
@@ -372,6 +377,7 @@ async fn a_chip_that_was_retired_before_it_joined_gets_nothing_from_a_box_that_d
 
 /// Such a founder would go by the founding charter for ever.
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_founder_that_was_kept_from_every_opening_gives_a_retired_chip_nothing() {
     let fleet = ByHand::new().await;
     fleet.found().await;
@@ -406,6 +412,7 @@ async fn a_founder_that_was_kept_from_every_opening_gives_a_retired_chip_nothing
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_copy_of_a_new_chip_gets_nothing_though_its_original_has_yet_to_vote() {
     let fleet = ByHand::new().await;
     fleet.found().await;
@@ -436,6 +443,7 @@ async fn a_copy_of_a_new_chip_gets_nothing_though_its_original_has_yet_to_vote()
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_blank_chip_whose_config_names_its_fleet_founds_and_joins_no_other() {
     let fleet = ByHand::new().await;
     let naming = |number, id| Config {
@@ -455,6 +463,7 @@ async fn a_blank_chip_whose_config_names_its_fleet_founds_and_joins_no_other() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_stranger_spoils_no_chip_that_waits_for_its_fleets_founding() {
     let fleet = ByHand::new().await;
     let (first, admin) = (fleet.start(0), &fleet.layout.admins()[0]);

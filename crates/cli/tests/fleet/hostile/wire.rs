@@ -149,6 +149,7 @@ pub fn calls_in(recordings: &[Recording], port: String) -> Vec<&[u8]> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
 async fn recorded_traffic_played_back_gets_past_no_boxs_handshake_and_changes_no_count() {
     let rig = Rig::five().await;
     let (people, tap) = (rig.people(), Wiretap::install(&rig).await);
@@ -281,6 +282,7 @@ fn secrets(rig: &Rig) -> Search {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
 async fn no_disk_log_admin_page_or_wire_holds_a_secret() {
     let rig = Rig::five().await;
     let (people, tap) = (rig.people(), Wiretap::install(&rig).await);

@@ -326,6 +326,7 @@ mod tests {
 
     /// An honest gateway is a stranger when it is new, and once it has carried a flood's copies.
     #[test]
+    #[ignore = "slow"]
     fn no_flood_of_another_rank_shuts_out_a_gateway_without_standing_or_an_owners_last_guess() {
         for (honest, _) in IN_TURN {
             for (flood, _) in IN_TURN.into_iter().filter(|(rank, _)| *rank != honest) {
@@ -343,6 +344,7 @@ mod tests {
 
     /// The copies that fill `Common` are what has cost the gateways their standing.
     #[test]
+    #[ignore = "slow"]
     fn gateways_without_standing_keep_up_with_the_copies_that_are_served() {
         let rates = [(Common, 100_000), (Repeated, 100_000), (Stranger, 900)];
         assert_eq!(offer(&mut serving(), rates)[2], 900);

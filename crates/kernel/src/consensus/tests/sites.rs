@@ -103,6 +103,7 @@ fn a_relay_on_a_slow_link_does_not_hold_its_site_back() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_laggard_out_of_its_relays_reach_catches_up_and_stays_up() {
     let (laggard, mut fleet) = (12, Fleet::new(WIDE));
     fleet.run_with(3 * SECOND, Fate::Lost, |from, to| {

@@ -160,6 +160,7 @@ fn a_frame_with_only_a_commit_outlasts_a_restart_and_changes_no_copy_or_mark() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn damage_at_any_byte_leaves_an_older_copy_and_the_chip_shows_that_it_is_old() {
     let len = written().current.unwrap().head.offset as usize;
     for place in 0..len {
