@@ -19,7 +19,7 @@ const pepperSecret = Buffer.from(read("pepper.key"), "hex");
 const mac = (key, ...parts) => parts.reduce((hmac, part) => hmac.update(part), createHmac("sha256", key)).digest();
 
 // With another secret, whoever enrolled could never recover.
-if (mac(pepperSecret, "hushvault v3 fingerprint").toString("hex") !== fleet.pepper) {
+if (mac(pepperSecret, "hushvault v3 fingerprint").toString("hex") !== fleet.pepper?.toLowerCase()) {
   throw new Error("the pepper secret is not the one that the fleet was founded with");
 }
 

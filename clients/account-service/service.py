@@ -13,11 +13,15 @@ import jwt
 
 LIFETIME_S = 600
 
-folder = Path(sys.argv[1])
-fleet = json.loads((folder / "fleet.json").read_text())
-issuer = jwt.PyJWK.from_json((folder / "issuer.jwk").read_text())
-pass_secret = bytes.fromhex(json.loads((folder / "passes.json").read_text())[-1])
-pepper_secret = bytes.fromhex((folder / "pepper.key").read_text())
+
+def read(name: str) -> str:
+    return Path(sys.argv[1], name).read_text("utf-8-sig")
+
+
+fleet = json.loads(read("fleet.json"))
+issuer = jwt.PyJWK.from_json(read("issuer.jwk"))
+pass_secret = bytes.fromhex(json.loads(read("passes.json"))[-1])
+pepper_secret = bytes.fromhex(read("pepper.key"))
 
 
 def mac(key, message):
@@ -25,7 +29,7 @@ def mac(key, message):
 
 
 # With another secret, whoever enrolled could never recover.
-if mac(pepper_secret, b"hushvault v3 fingerprint").hex() != fleet["pepper"]:
+if mac(pepper_secret, b"hushvault v3 fingerprint").hex() != str(fleet["pepper"]).lower():
     sys.exit("the pepper secret is not the one that the fleet was founded with")
 
 
@@ -44,7 +48,7 @@ def credentials(account):
 
 def signed_in_as(authorization):
     """Stands in for your own sign-in. It must never accept a vault token or a pass, which a broken box can read."""
-    return json.loads((folder / "sessions.json").read_text()).get(authorization)
+    return json.loads(read("sessions.json")).get(authorization)
 
 
 class Handler(BaseHTTPRequestHandler):

@@ -164,12 +164,8 @@ impl FoundParts {
                 "--address names {name}, which is in no URL of --site or --nearest"
             );
         }
-        let roots = self
-            .gateway_roots
-            .as_ref()
-            .map(std::fs::read_to_string)
-            .transpose();
-        let gateway_roots = roots.context("cannot read --gateway-roots")?;
+        let roots = self.gateway_roots.as_deref().map(files::read_text);
+        let gateway_roots = roots.transpose()?.map(|pem| pem.to_string());
         let file = ceremony::found(
             &gather(&self.charter)?.into_charter()?,
             &Admin(self.admin.clone()),

@@ -1,6 +1,5 @@
 //! `hushvault check`: holds a recorded history against the promises.
 
-use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -22,7 +21,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     } else {
         findings.to_string()
     };
-    writeln!(std::io::stdout(), "{text}")?;
+    println!("{text}");
     Ok(if findings.violations.is_empty() {
         ExitCode::SUCCESS
     } else {

@@ -1,6 +1,5 @@
 //! `--help`, shell completions and man pages.
 
-use std::io::Write;
 use std::path::Path;
 use std::process::ExitCode;
 
@@ -38,7 +37,7 @@ pub fn completions(mut program: Command, shell: Shell) -> Result<ExitCode> {
     // The generator would panic on a closed pipe.
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut program, "hushvault", &mut script);
-    std::io::stdout().write_all(&script)?;
+    print!("{}", String::from_utf8(script)?);
     Ok(ExitCode::SUCCESS)
 }
 

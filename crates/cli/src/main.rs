@@ -1,5 +1,10 @@
 //! The `hushvault` command. Each group of subcommands lives in a module of its own.
 
+// These outlive a closed pipe, where the standard ones panic.
+#[macro_use(print, println, eprint, eprintln)]
+extern crate hushvault_ops;
+
+mod arguments;
 #[cfg(feature = "lab")]
 mod bench;
 mod ceremony;
@@ -131,10 +136,17 @@ fn lab_folder(path: &str) -> Result<PathBuf> {
     Ok(path.into())
 }
 
-fn main() -> ExitCode {
-    let matches = help::in_groups(Cli::command()).get_matches();
+fn parse_and_run() -> Result<ExitCode> {
+    let arguments = arguments::clean(std::env::args_os())?;
+    let matches = help::in_groups(Cli::command()).get_matches_from(arguments);
     let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
-    run(cli.command).unwrap_or_else(|error| {
+    let code = run(cli.command)?;
+    hushvault_ops::output::confirm()?;
+    Ok(code)
+}
+
+fn main() -> ExitCode {
+    parse_and_run().unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })

@@ -162,7 +162,7 @@ impl RestartArgs {
         if !is_loopback || self.boxes.dir.is_some() || !self.hosts.exists() {
             return Ok(host.into());
         }
-        let hosts = std::fs::read_to_string(&self.hosts)?;
+        let hosts = files::read_text(&self.hosts)?;
         let hosts = Vec::from_iter(hosts.split_whitespace());
         ensure!(
             hosts.len() == self.boxes.admins.len(),

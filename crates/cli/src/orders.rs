@@ -1,6 +1,6 @@
 //! `hushvault order`, `statement` and `fleet-file`: what custodians do, and how anyone can see what they did.
 
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -14,6 +14,7 @@ use hushvault_ops::admin::{Admin, Admins};
 use hushvault_ops::ceremony::{KeyFile, OrderFile, Submitted, Words, vouch_for};
 use hushvault_ops::files::{self, Held};
 use hushvault_protocol::fleet::FleetFile;
+use hushvault_protocol::text;
 use hushvault_protocol::token::IssuerKey;
 
 use crate::make::{chip_key, custodian_key, issuer_key};
@@ -251,7 +252,8 @@ fn sign(args: Sign) -> Result<()> {
         );
     }
     ensure!(
-        args.id.is_none_or(|id| id == order.id()),
+        args.id
+            .is_none_or(|id| id.eq_ignore_ascii_case(&order.id())),
         "the file holds another order than --id names; do not sign it"
     );
     let custodian = KeyFile::read(&args.key)?;
@@ -273,11 +275,10 @@ fn sign(args: Sign) -> Result<()> {
 }
 
 fn agrees(order: &OrderFile) -> Result<bool> {
-    io::stdout().flush()?;
     eprint!("Type yes to sign {}: ", order.id());
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
-    Ok(answer.trim() == "yes")
+    Ok(text::word(&answer) == "yes")
 }
 
 /// One order, with the signatures from all of its copies.

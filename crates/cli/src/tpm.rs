@@ -11,6 +11,8 @@ use hushvault_lab::tpm::Emulator;
 use hushvault_ops::admin::Admin;
 use hushvault_ops::attest::{attest, endorsement, measure};
 use hushvault_ops::ceremony::KeyKind;
+use hushvault_ops::files;
+use hushvault_protocol::text::word;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -79,8 +81,7 @@ impl Terms {
 }
 
 fn read_makers(paths: &[PathBuf]) -> Result<Vec<String>> {
-    let read =
-        |path| std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"));
+    let read = |path: &PathBuf| Ok(files::read_text(path)?.to_string());
     paths.iter().map(read).collect()
 }
 
@@ -135,7 +136,7 @@ pub fn release(text: &str) -> Result<Release> {
         let (version, measurement) = text.split_once(':')?;
         Some(Release {
             version: version.parse().ok()?,
-            measurement: serde_json::from_value(measurement.into()).ok()?,
+            measurement: serde_json::from_value(word(measurement).into()).ok()?,
         })
     };
     parse().context("write a release as its version, a colon, and 64 hex digits")

@@ -37,9 +37,10 @@ pub fn issue(folder: &Path, account: &str) -> Result<String> {
 
 /// For the phone alone.
 fn pepper(fleet: &Value, secret: &Path, account: &str) -> Result<Vec<u8>> {
-    let secret = hex::decode(std::fs::read(secret)?.trim_ascii())?;
+    let secret = hex::decode(text(secret)?)?;
     let secret = hmac::Key::new(hmac::HMAC_SHA256, &secret);
-    if fleet["pepper"] != hex::encode(hmac::sign(&secret, b"hushvault v3 fingerprint")) {
+    let founders = hex::decode(fleet["pepper"].as_str().unwrap_or_default())?;
+    if founders != hmac::sign(&secret, b"hushvault v3 fingerprint").as_ref() {
         bail!("the pepper secret is not the one that the fleet was founded with");
     }
     let id = hex::decode(fleet["fleet"].as_str().context("the fleet has no id")?)?;
@@ -88,6 +89,11 @@ fn token(fleet: &Value, key: &Path, account: &str, expiry: u64) -> Result<String
 }
 
 fn read(path: &Path) -> Result<Value> {
-    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(serde_json::from_slice(&bytes)?)
+    Ok(serde_json::from_str(&text(path)?)?)
+}
+
+fn text(path: &Path) -> Result<String> {
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').trim().into())
 }

@@ -10,7 +10,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use hushvault_protocol::symmetric::mac;
 use hushvault_protocol::token::Denial;
-use hushvault_protocol::{public_bytes, secret_bytes};
+use hushvault_protocol::{public_bytes, secret_bytes, text};
 use zeroize::Zeroizing;
 
 use crate::password::Pepper;
@@ -78,7 +78,7 @@ impl FromStr for Credentials {
 
     fn from_str(word: &str) -> Result<Self, Denial> {
         let parse = || {
-            let (head, token) = word.split_once('~')?;
+            let (head, token) = text::word(word).split_once('~')?;
             let bytes = Zeroizing::new(BASE64.decode(head).ok()?);
             let (pass, rest) = bytes.split_first_chunk()?;
             let (key, pepper) = rest.split_first_chunk()?;

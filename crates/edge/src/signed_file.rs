@@ -2,6 +2,7 @@
 
 use ed25519_dalek::VerifyingKey;
 use hushvault_protocol::signed_file::{Document, SignedFile};
+use hushvault_protocol::text;
 
 /// Where a gateway serves the fleet file.
 pub const PATH: &str = "/v2/fleet";
@@ -21,7 +22,8 @@ pub fn parse(bytes: &[u8]) -> Result<SignedFile, Unfit> {
     if bytes.len() > MAX_LEN {
         return Err(Unfit::Unreadable);
     }
-    serde_json::from_slice(bytes).map_err(|_| Unfit::Unreadable)
+    let json = text::decode(bytes).map_err(|_| Unfit::Unreadable)?;
+    serde_json::from_str(json).map_err(|_| Unfit::Unreadable)
 }
 
 /// Takes the document out of a signed file.

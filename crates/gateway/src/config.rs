@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use hushvault_protocol::text;
 use serde::{Deserialize, Serialize};
 
 /// `docs/configuration.md` describes each field.
@@ -63,7 +64,7 @@ impl Config {
     /// Relative paths in the file start from the file's own folder.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let read = || {
-            let config: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
+            let config: Self = toml::from_str(&text::clean(&std::fs::read(path)?)?)?;
             config.validate().map(|()| config)
         };
         let mut config = read().with_context(|| {

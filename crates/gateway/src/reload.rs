@@ -1,11 +1,12 @@
 //! Files that are read again when they change.
 
-use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use anyhow::Context;
+use hushvault_protocol::text;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -21,14 +22,14 @@ impl<T: Send + Sync + 'static> Reloaded<T> {
         Self::start(paths, read, parse)
     }
 
-    /// The same for one file, which counts as empty while it does not exist.
+    /// The same for one file, which counts as empty while it does not exist. Its lines stay as they are.
     pub fn await_file(
         path: PathBuf,
         parse: fn(&[Vec<u8>; 1]) -> anyhow::Result<T>,
     ) -> anyhow::Result<Arc<Self>> {
         let read = |[path]: &[PathBuf; 1]| match std::fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok([Vec::new()]),
-            contents => Ok([contents?]),
+            contents => Ok([text::decode(&contents?)?.into()]),
         };
         Self::start([path], read, parse)
     }
@@ -84,7 +85,11 @@ impl<T: Send + Sync + 'static> Reloaded<T> {
 fn read<const N: usize>(paths: &[PathBuf; N]) -> anyhow::Result<[Vec<u8>; N]> {
     let contents = paths
         .iter()
-        .map(std::fs::read)
+        .map(|path| read_text(path))
         .collect::<Result<Vec<_>, _>>()?;
     Ok(contents.try_into().expect("there is one for each path"))
+}
+
+fn read_text(path: &Path) -> io::Result<Vec<u8>> {
+    Ok(text::clean(&std::fs::read(path)?)?.as_bytes().into())
 }

@@ -80,7 +80,8 @@ pub enum ConfigError {
 impl Config {
     /// Relative paths in the file start from the file's own folder.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let text = std::fs::read_to_string(path)
+        let text = std::fs::read(path)
+            .and_then(|bytes| Ok(hushvault_protocol::text::clean(&bytes)?))
             .map_err(|error| ConfigError::Unreadable(path.into(), error))?;
         let wrong = |why| ConfigError::Wrong(path.into(), why);
         let mut config: Self = toml::from_str(&text).map_err(|error| wrong(error.to_string()))?;

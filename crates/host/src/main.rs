@@ -1,6 +1,7 @@
 //! `hushvault-box`: one box, in the foreground. It is the only program that production gives a chip.
 
 use std::error::Error;
+use std::io::{Write, stderr, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -42,7 +43,7 @@ fn parse() -> Option<Command> {
 fn start_logging(json: bool) -> std::io::Result<()> {
     // Complaining on stderr that stderr is full or closed would panic.
     let logs = tracing_subscriber::fmt()
-        .with_writer(Log::start(std::io::stderr())?)
+        .with_writer(Log::start(stderr())?)
         .with_target(false)
         .log_internal_errors(false);
     if json {
@@ -56,8 +57,8 @@ fn start_logging(json: bool) -> std::io::Result<()> {
 fn run(command: Command) -> Result<(), Box<dyn Error>> {
     match command {
         Command::KeepMarks => hushvault_box::keep_marks()?,
-        Command::Help => println!("{USAGE}"),
-        Command::Version => println!("hushvault-box {}", env!("CARGO_PKG_VERSION")),
+        Command::Help => writeln!(stdout(), "{USAGE}")?,
+        Command::Version => writeln!(stdout(), "hushvault-box {}", env!("CARGO_PKG_VERSION"))?,
         Command::Run {
             config: file,
             log_json,
@@ -72,7 +73,7 @@ fn run(command: Command) -> Result<(), Box<dyn Error>> {
 
 fn main() -> ExitCode {
     let Some(command) = parse() else {
-        eprintln!("{USAGE}");
+        writeln!(stderr(), "{USAGE}").ok();
         return ExitCode::from(2);
     };
     let Err(error) = run(command) else {

@@ -86,3 +86,11 @@ fn a_release_takes_no_config_that_would_let_a_blank_chip_join_any_fleet() {
     assert_eq!(with(&format!("fleet = \"{fleet}\"")), Ok(()));
     assert!(with("").unwrap_err().contains("`founders`"));
 }
+
+#[test]
+fn a_config_may_come_from_windows_and_one_in_utf_16_is_called_that() {
+    let saved = format!("\u{feff}{}", example().replace('\n', "\r\n"));
+    assert_eq!(load(&saved).unwrap(), load(example()).unwrap());
+    let wide = String::from_iter(example().chars().flat_map(|it| [it, '\0']));
+    assert!(load(&wide).unwrap_err().to_string().contains("UTF-16"));
+}

@@ -31,7 +31,7 @@ impl Client {
         // journal/no-way-out-of-a-chip.md and journal/filling-a-fleet.md.
         allow_test_fleets: bool,
     ) -> Result<Self, SetupError> {
-        let fleet = serde_json::from_str(&fleet_json).map_err(|error| {
+        let fleet = rust::FleetFile::from_json(fleet_json).map_err(|error| {
             SetupError::BadFleet(format!("this is not the text of a fleet file: {error}"))
         })?;
         let client = match http {

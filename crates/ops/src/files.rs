@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use hushvault_chip::files::sync_folder;
+use hushvault_protocol::text;
 use rustix::fs::OFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -18,12 +19,22 @@ pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 pub fn read_bytes(path: &Path) -> Result<Zeroizing<Vec<u8>>> {
     let bytes = std::fs::read(path).map(Zeroizing::new);
-    bytes.with_context(|| format!("cannot read {}", path.display()))
+    bytes.with_context(|| cannot_read(path))
+}
+
+/// With Unix line endings, and no byte order mark.
+pub fn read_text(path: &Path) -> Result<Zeroizing<String>> {
+    text::clean(&read_bytes(path)?).with_context(|| cannot_read(path))
+}
+
+fn cannot_read(path: &Path) -> String {
+    format!("cannot read {}", path.display())
 }
 
 /// `path` is where the bytes came from.
 pub fn parse<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T> {
-    serde_json::from_slice(bytes).map_err(|error| {
+    let json = text::decode(bytes).with_context(|| cannot_read(path))?;
+    serde_json::from_str(json).map_err(|error| {
         // The error may quote the file, whose author must not get to draw on a terminal.
         let why = error.to_string().replace(char::is_control, "?");
         anyhow!(

@@ -1,5 +1,9 @@
 //! What custodians and operators run. No box imports this crate.
 
+// It comes first, so that its macros replace the standard ones in the rest.
+#[macro_use]
+pub mod output;
+
 pub mod admin;
 pub mod attest;
 pub mod ceremony;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::envelope::FleetKey;
 use crate::format::Format;
 use crate::pepper::PepperFingerprint;
-use crate::{FleetId, public_bytes};
+use crate::{FleetId, public_bytes, text};
 
 public_bytes! {
     /// The Ed25519 key that signs for the whole fleet.
@@ -44,6 +44,13 @@ pub struct FleetFile {
     /// In PEM, the roots of the gateways' certificates, if they are not the web's usual ones.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gateway_roots: Option<String>,
+}
+
+impl FleetFile {
+    /// Parses the bytes of a `fleet.json`, with or without a byte order mark.
+    pub fn from_json(bytes: impl AsRef<[u8]>) -> serde_json::Result<Self> {
+        serde_json::from_str(text::decode(bytes.as_ref()).map_err(serde::de::Error::custom)?)
+    }
 }
 
 /// It goes into the logs too, whose binary format can leave out no field.

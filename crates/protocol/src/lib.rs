@@ -20,6 +20,7 @@ pub mod pepper;
 pub mod reset;
 pub mod signed_file;
 pub mod symmetric;
+pub mod text;
 pub mod token;
 pub mod wire;
 

@@ -166,7 +166,9 @@ impl Issuers {
     }
 
     fn named(&self, name: &str) -> Option<&VerifyingKey> {
-        self.0.iter().find(|key| kid(key) == name)
+        self.0
+            .iter()
+            .find(|key| kid(key).eq_ignore_ascii_case(name))
     }
 }
 

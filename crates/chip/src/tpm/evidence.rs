@@ -205,7 +205,8 @@ pub(super) fn endorsement(tpm: &mut dyn Tpm, config: &TpmConfig) -> Result<Vec<V
     }
     for path in config.certificate.iter().chain(&config.intermediates) {
         let failed = ChipError::at(path);
-        for certificate in CertificateDer::pem_slice_iter(&read_plain(path).map_err(failed)?) {
+        let pem = read_plain(path).and_then(|bytes| Ok(hushvault_protocol::text::clean(&bytes)?));
+        for certificate in CertificateDer::pem_slice_iter(pem.map_err(failed)?.as_bytes()) {
             let certificate = certificate.map_err(|error| failed(io::Error::other(error)))?;
             certificates.push(certificate.to_vec());
         }

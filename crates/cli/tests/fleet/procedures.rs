@@ -1,5 +1,8 @@
 //! The documents' own lines, run by a shell. Each machine is a folder, which `ssh` and `scp` reach if it is there.
 
+mod closed_pipes;
+mod saved_files;
+
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};

@@ -401,3 +401,18 @@ async fn a_gateway_says_that_its_site_does_not_exist_or_that_it_reaches_no_box()
     logs(&log, "not ready: no box answers").await;
     logs(&log, &nobody).await;
 }
+
+#[tokio::test]
+async fn its_files_may_come_from_windows_and_one_in_utf_16_is_called_that() {
+    let mut rig = Rig::start().await;
+    for file in ["gateway.toml", "passes.json", "certificate.pem", "key.pem"] {
+        let path = rig.folder.path().join(file);
+        let text = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(path, format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+    }
+    let log = rig.restart(|_| {});
+    until(async || rig.admin("/ready").await.is_some_and(|it| it.0 == 200)).await;
+
+    std::fs::write(rig.folder.path().join("passes.json"), b"\xff\xfe[\0]\0").unwrap();
+    until(async || std::fs::read_to_string(&log).unwrap().contains("UTF-16")).await;
+}

@@ -35,16 +35,16 @@ enum Secret {
 impl KeyFile {
     /// It asks for no passphrase, so that a key can be checked before anyone types one.
     pub fn read(path: &Path) -> Result<Self> {
-        let bytes = files::read_bytes(path)?;
+        let text = files::read_text(path)?;
         let unfit = || {
             format!(
                 "{} is no key from `hushvault make custodian` or `ssh-keygen -t ed25519`",
                 path.display()
             )
         };
-        let text = str::from_utf8(&bytes).with_context(unfit)?.trim();
+        let text = text.trim();
         let (public, secret) = if text.starts_with('"') {
-            let custodian: Custodian = files::parse(path, &bytes)?;
+            let custodian: Custodian = files::parse(path, text.as_bytes())?;
             (custodian.public_key(), Secret::Plain(custodian))
         } else if text.starts_with("-----BEGIN") {
             let key = PrivateKey::from_openssh(text).with_context(unfit)?;

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, anyhow, ensure};
 use bech32::primitives::decode::CheckedHrpstring;
 use bech32::{Bech32m, Hrp};
+use hushvault_protocol::text::word;
 
 #[derive(Clone, Copy, Debug, strum::Display)]
 #[strum(serialize_all = "lowercase")]
@@ -21,7 +22,7 @@ impl KeyKind {
 
     pub fn parse(self, text: &str) -> Result<[u8; 32]> {
         let prefix = self.prefix();
-        let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(|_| {
+        let checked = CheckedHrpstring::new::<Bech32m>(word(text)).map_err(|_| {
             anyhow!("a key is mistyped; copy it again. Each {self}'s begins with {prefix}1")
         })?;
         ensure!(

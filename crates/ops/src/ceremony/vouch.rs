@@ -85,10 +85,12 @@ pub fn vouch_for(fleet_file: &Path, signed: &SignedFile<Report>) -> Result<(Flee
     // As plain JSON too, since an app may trust a field that this release has never heard of.
     let fields: Map<String, Value> = files::parse(fleet_file, &bytes)?;
     let genuine_fields = serde_json::to_value(&genuine)?;
-    if let Some((name, _)) = fields
-        .iter()
-        .find(|(name, value)| genuine_fields.get(name) != Some(value))
-    {
+    // Hex digits may be in either case. Where case matters, the comparison below sees it.
+    let is_signed = |name: &str, value: &Value| match (genuine_fields.get(name), value) {
+        (Some(Value::String(signed)), Value::String(given)) => signed.eq_ignore_ascii_case(given),
+        (signed, given) => signed == Some(given),
+    };
+    if let Some((name, _)) = fields.iter().find(|(name, value)| !is_signed(name, value)) {
         let name = name.escape_debug();
         bail!(
             "the fleet did not sign the field `{name}` of this fleet file; ship the file in no app"

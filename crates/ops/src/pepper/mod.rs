@@ -24,9 +24,9 @@ pub fn save(path: &Path, secret: &PepperSecret) -> Result<()> {
 
 pub fn load(path: &Path) -> Result<PepperSecret> {
     let shown = path.display();
-    let text = std::fs::read(path).with_context(|| format!("cannot read {shown}"))?;
+    let text = files::read_text(path)?;
     // The parser's own message would quote a character of the secret.
-    let bytes = hex::FromHex::from_hex(Zeroizing::new(text).trim_ascii()).ok();
+    let bytes = hex::FromHex::from_hex(text.trim()).ok();
     let bytes = bytes.with_context(|| format!("{shown} must hold 64 hex digits"))?;
     Ok(PepperSecret::new(bytes))
 }

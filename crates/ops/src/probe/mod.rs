@@ -15,7 +15,7 @@ use hushvault_client::{
     Account, BackupKey, BadAccount, Client, Credentials, FleetFile, Options, Outcome, Password,
     Stretching,
 };
-use hushvault_protocol::{AccountId, FleetId, GUESSES};
+use hushvault_protocol::{AccountId, FleetId, GUESSES, text};
 use tokio::net::TcpListener;
 use tokio::process::Command;
 use tokio::time::MissedTickBehavior;
@@ -168,7 +168,10 @@ impl Prober {
             "the command for credentials failed: {}",
             why.trim()
         );
-        Ok(String::from_utf8_lossy(&output.stdout).trim().parse()?)
+        let printed = text::decode(&output.stdout);
+        Ok(printed
+            .context("cannot read what the command for credentials printed")?
+            .parse()?)
     }
 
     fn phone(&self, site: &Site, way: Way, credentials: Credentials) -> Result<Account> {
