@@ -30,6 +30,21 @@ pub enum Line {
     },
 }
 
+impl Line {
+    pub fn call(&self) -> Option<&Call> {
+        match self {
+            Self::Enroll(call)
+            | Self::Recover(call)
+            | Self::Status(call)
+            | Self::Change(call)
+            | Self::Erase(call)
+            | Self::Reset(call)
+            | Self::Delete(call) => Some(call),
+            Self::Clock { .. } | Self::NoMajority { .. } => None,
+        }
+    }
+}
+
 /// One try, enrollment or status request, with all its automatic retries.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Call {

@@ -32,6 +32,9 @@ pub struct Args {
     /// Keep the fleet in this folder. Otherwise it is deleted after the run.
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Write the accounts and their past straight onto the disks of a new test fleet, which is far quicker.
+    #[arg(long, conflicts_with_all = ["remote", "first_account", "chip"])]
+    fill: bool,
     #[command(flatten)]
     shape: Shape,
     #[command(flatten)]
@@ -171,7 +174,12 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         shards,
     } = &args.elsewhere;
     let report = match remote {
-        None => Some(run_local(&bench, &args.shape, args.dir.as_deref())?),
+        None => Some(run_local(
+            &bench,
+            &args.shape,
+            args.dir.as_deref(),
+            args.fill,
+        )?),
         Some(dir) => bench.run_remote(&Remote {
             folder: Folder::at(dir)?,
             part: Part::parse(part, *site)?,
@@ -213,13 +221,17 @@ pub fn soak(args: &Soak) -> Result<ExitCode> {
         },
         shape,
         None,
+        false,
     )?))
 }
 
-fn run_local(bench: &Bench, shape: &Shape, dir: Option<&Path>) -> Result<Report> {
+fn run_local(bench: &Bench, shape: &Shape, dir: Option<&Path>, fill: bool) -> Result<Report> {
     let scratch = tempfile::TempDir::with_prefix_in("fleet-", &bench.out)?;
     let mut options = shape.options(dir.unwrap_or(scratch.path()))?;
     options.rtt_ms.get_or_insert(Map::EVEN_MS);
+    if fill {
+        bench.fill(&options)?;
+    }
     bench.run_local(options)
 }
 

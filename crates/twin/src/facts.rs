@@ -17,6 +17,8 @@ pub struct Account<'a> {
     pub record: Option<&'a Enroll>,
     /// With ten it is locked. Fewer were typos, and have been refunded.
     pub wrong_tries: u8,
+    /// The log that the owner's site leads.
+    pub lane: u8,
     /// It has had its password changed or reset once, which leave the same facts. It must have a record.
     pub changed: bool,
     pub deleted: bool,
@@ -38,6 +40,7 @@ impl Ledger {
             hash,
             record,
             wrong_tries,
+            lane,
             changed,
             deleted,
         }: Account,
@@ -78,7 +81,7 @@ impl Ledger {
             at.slot += unlisted.unwrap_or(0);
             put = Some((at.slot, at.seal(keys, &record)));
         }
-        self.guess_wrong(hash, wrong_tries);
+        self.guess_wrong(hash, wrong_tries, lane);
         if deleted {
             self.change_in_three_steps(hash, Fact::Deleted(hash), DELETED);
         }
@@ -103,10 +106,13 @@ impl Ledger {
         slot
     }
 
-    /// The tries go round the lanes, so the last five of ten block one each.
-    fn guess_wrong(&mut self, account: AccountHash, tries: u8) {
-        for number in 0..tries {
-            let lane = ((usize::from(account.0[10]) + usize::from(number)) % LOGS) as u8;
+    /// The tries go to the owner's lane until the sixth blocks it. Each later one blocks another, starting at home.
+    fn guess_wrong(&mut self, account: AccountHash, tries: u8, own: u8) {
+        let others = (0..LOGS)
+            .map(|at| ((account.home() + at) % LOGS) as u8)
+            .filter(|lane| *lane != own);
+        let lanes = std::iter::repeat_n(own, usize::from(GUESSES) + 1 - LOGS).chain(others);
+        for (number, lane) in (0..tries).zip(lanes) {
             let id = TryId([number; _]);
             if lane == self.log {
                 self.learn(Fact::Held(account, id));

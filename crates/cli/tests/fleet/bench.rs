@@ -393,3 +393,52 @@ async fn each_site_pays_for_its_own_distances_and_a_fault_can_hit_one_link() {
         assert!(waits["p50_ms"].as_f64().unwrap() >= least_ms, "{waits}");
     }
 }
+
+#[tokio::test]
+async fn accounts_have_their_past_whether_enrolled_or_filled_and_every_kind_of_call_is_timed() {
+    let _turn = turn(6).await;
+    let dir = folder_with(
+        r#"
+        seed = 1
+        accounts = 250
+        past = [1, 0, 0, 0, 0, 0, 0, 0.2]
+        [[phase]]
+        name = "as they were"
+        seconds = 1
+        recoveries = 40
+        [[phase]]
+        name = "everything"
+        seconds = 2
+        recoveries = 30
+        forgotten = 0.2
+        pause_s = 0.1
+        busy = 0.2
+        enrollments = 4
+        statuses = 4
+        changes = 4
+        resets = 4
+        erasures = 4
+        deletions = 4
+        "#,
+    );
+    for fill in [None, Some("--fill")] {
+        let shape = ["--sites", "3", "--boxes-per-site", "1", "--rtt-ms", "10"];
+        succeed(bench(dir.path(), "out").args(shape).args(fill), "");
+
+        let report = report(&dir.path().join("out"));
+        assert_eq!(report["violations"], json!([]));
+        let served = |phase: usize| {
+            let rows = report["phases"][phase]["waits"].as_array().unwrap().iter();
+            let rows = rows.filter(|row| row["failed"] == 0);
+            Vec::from_iter(rows.map(|row| row["call"].as_str().unwrap()))
+        };
+        assert_eq!(served(0), ["right_after_0", "right_after_7"]);
+        for call in [
+            "wrong", "enroll", "status", "change", "reset", "erase", "delete",
+        ] {
+            assert!(served(1).contains(&call), "{call}: {}", report["phases"][1]);
+        }
+        assert_eq!(report["phases"][1]["limits_ms"], json!([10, 10, 10]));
+        assert_counted(&report, &["/phases/1/returns", "/audit/written"]);
+    }
+}

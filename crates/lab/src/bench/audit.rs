@@ -25,6 +25,7 @@ const ATTEMPTS: usize = 6;
 pub struct Audit {
     pub enrolled_during_run: u64,
     pub sampled: u64,
+    pub written: u64,
     pub guessed_until_locked: u64,
     /// Accounts of the above on which the audit could not be completed.
     pub unanswered: u64,
@@ -46,9 +47,15 @@ pub async fn run(driver: &Arc<Driver>, timing: &Timing) -> Result<Audit> {
         .map(|nth| spread(nth, attacked_sample, attacked))
         .collect();
 
+    let writes = timing.writes.iter().enumerate();
+    let written: Vec<_> = writes
+        .flat_map(|(site, count)| (0..*count).filter_map(move |nth| driver.writer(site, nth)))
+        .collect();
+
     let mut audit = Audit {
         enrolled_during_run: timing.newcomers,
         sampled: sampled.len() as u64,
+        written: written.len() as u64,
         guessed_until_locked: guessed.len() as u64,
         unanswered: 0,
     };
@@ -56,10 +63,12 @@ pub async fn run(driver: &Arc<Driver>, timing: &Timing) -> Result<Audit> {
         driver: driver.clone(),
         run: timing.conditions.name(timing.part),
         sampled,
+        written,
         guessed,
         unanswered: 0.into(),
     });
-    let visits = audit.enrolled_during_run + audit.sampled + audit.guessed_until_locked;
+    let visits =
+        audit.enrolled_during_run + audit.sampled + audit.written + audit.guessed_until_locked;
     let boxes = driver.layout.boxes_in(driver.part.sites(sites)).len();
     let workers = (boxes * driver.part.calls_per_box(CALLS_PER_BOX)).min(driver.sockets / 2);
     Queue::work("auditing", 0..visits, workers, |_, queue| {
@@ -75,6 +84,7 @@ struct Auditor {
     run: String,
     guessed: Vec<Person>,
     sampled: Vec<Person>,
+    written: Vec<Person>,
     unanswered: AtomicU64,
 }
 
@@ -95,6 +105,10 @@ impl Auditor {
             return self.guess_until_locked(person).await;
         }
         let visit = visit - self.guessed.len();
+        if let Some(person) = self.written.get(visit) {
+            return self.ask(person, Typed::New).await;
+        }
+        let visit = visit - self.written.len();
         match self.sampled.get(visit) {
             Some(person) => self.ask(person, Typed::Right).await,
             None => {
@@ -143,6 +157,7 @@ impl Audit {
         Self {
             enrolled_during_run: self.enrolled_during_run + other.enrolled_during_run,
             sampled: self.sampled + other.sampled,
+            written: self.written + other.written,
             guessed_until_locked: self.guessed_until_locked + other.guessed_until_locked,
             unanswered: self.unanswered + other.unanswered,
         }
@@ -154,12 +169,13 @@ impl fmt::Display for Audit {
         let Self {
             enrolled_during_run,
             sampled,
+            written,
             guessed_until_locked,
             unanswered,
         } = self;
         write!(
             f,
-            "Audit: asked for the keys of {enrolled_during_run} new and {sampled} older accounts, "
+            "Audit: asked for the keys of {enrolled_during_run} new, {written} rewritten and {sampled} older accounts, "
         )?;
         write!(
             f,

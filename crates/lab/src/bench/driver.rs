@@ -14,8 +14,9 @@ use tokio::task::JoinSet;
 use super::part::Part;
 use super::people::{People, Person, Typed};
 use super::recorder::{Answer, Recorder, now_us};
-use super::workload::Workload;
+use super::workload::{Workload, Write};
 use crate::folder::{AccountService, Layout};
+use crate::history::{Call, Line};
 
 pub struct Driver {
     pub workload: Workload,
@@ -65,6 +66,55 @@ impl Driver {
                 .await,
         );
         self.history.enroll(person, start_us, answer.clone());
+        answer
+    }
+
+    pub async fn status(&self, phone: &mut Account, person: &Person) -> Answer {
+        let start_us = now_us();
+        let answer = Answer::from(phone.status().await);
+        self.history.write(Line::Status(Call {
+            password: None,
+            ..answer.call(person, Typed::Right, start_us)
+        }));
+        answer
+    }
+
+    /// Who makes this part's `nth` write in a site.
+    pub fn writer(&self, site: usize, nth: u64) -> Option<Person> {
+        let number = self.people.writer(site, self.part.turn(nth))?;
+        Some(self.people.enrolled(number))
+    }
+
+    pub async fn write(&self, phone: &mut Account, person: &Person, write: Write) -> Answer {
+        let [old, new] = [Typed::Right, Typed::New].map(|typed| person.password(typed));
+        let (key, start_us) = (person.key(), now_us());
+        let answer = Answer::from(match write {
+            Write::Change => phone.change_password(old, new).await,
+            Write::Reset => phone.reset_password(&key, new).await,
+            Write::Erase => phone.erase(old).await,
+            Write::Delete => phone.delete().await,
+        });
+        let (call, new_password) = (
+            answer.call(person, Typed::Right, start_us),
+            Some(Typed::New.label()),
+        );
+        self.history.write(match write {
+            Write::Change => Line::Change(Call {
+                new_password,
+                ..call
+            }),
+            Write::Reset => Line::Reset(Call {
+                password: None,
+                new_password,
+                key: Some(hex::encode(key.expose())),
+                ..call
+            }),
+            Write::Erase => Line::Erase(call),
+            Write::Delete => Line::Delete(Call {
+                password: None,
+                ..call
+            }),
+        });
         answer
     }
 }

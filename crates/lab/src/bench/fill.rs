@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use hushvault_box::FileDisk;
 use hushvault_chip::HeldChip;
 use hushvault_client::pepper::{self, PepperSecret};
+use hushvault_kernel::LOGS;
 use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::charter::Charter;
 use hushvault_kernel::hardware::{Chip, Disk};
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Workload;
 use super::driver::progress_bar;
+use super::past::Past;
 use super::people::{People, Person};
 use crate::files;
 use crate::folder::Folder;
@@ -54,12 +56,16 @@ pub struct Filling {
 pub(super) struct Filled {
     seed: u64,
     accounts: u64,
+    #[serde(default)]
+    past: Past,
 }
 
 impl Filled {
     pub fn covers(folder: &Folder, workload: &Workload, first_account: u64) -> bool {
         files::read::<Self>(&folder.path().join(FILLED)).is_ok_and(|filled| {
-            filled.seed == workload.seed && first_account + workload.accounts <= filled.accounts
+            filled.seed == workload.seed
+                && filled.past == workload.past
+                && first_account + workload.accounts <= filled.accounts
         })
     }
 }
@@ -69,6 +75,9 @@ struct Placed {
     position: u64,
     hash: AccountHash,
     own: Option<Box<Enroll>>,
+    /// The wrong guesses that the workload's past gives it, and the site that they came from.
+    past: u8,
+    site: usize,
 }
 
 impl Filling {
@@ -78,8 +87,19 @@ impl Filling {
             self.with_records() >= accounts,
             "the workload alone has {accounts} accounts; ask for at least that many, with records"
         );
+        let layout = folder.layout()?;
+        self.workload.has_room_for_writes(layout.sites())?;
+        let people = People::new(&self.workload, 0, layout.sites());
+        let past = self.workload.past.clone();
         let (membership, chips) = found(folder)?;
-        files::publish(&folder.path().join(FILLED), &Filled { seed, accounts })?;
+        files::publish(
+            &folder.path().join(FILLED),
+            &Filled {
+                seed,
+                accounts,
+                past,
+            },
+        )?;
         let chosen = chips
             .into_iter()
             .enumerate()
@@ -98,7 +118,7 @@ impl Filling {
         if !self.tables && self.locked == 0.0 {
             logs.iter_mut().for_each(Fill::skip_placeholders);
         }
-        self.write(&keys, folder.pepper_secret()?.as_ref(), &mut logs)
+        self.write(&keys, &people, folder.pepper_secret()?.as_ref(), &mut logs)
             .context("cannot write the accounts")?;
         for (mut disk, chip) in boxes {
             if self.tables {
@@ -115,19 +135,17 @@ impl Filling {
     fn write(
         &self,
         keys: &Keys,
+        people: &People,
         secret: Option<&PepperSecret>,
         logs: &mut [Fill<FileDisk>],
     ) -> std::io::Result<()> {
-        let (people, shared) = (
-            People::new(&self.workload, 0),
-            enrollment(keys, secret, &People::filler(0)),
-        );
+        let shared = enrollment(keys, secret, &People::filler(0));
         let bar = progress_bar("filling", self.accounts);
         for start in (0..self.accounts).step_by(BATCH as usize) {
             let positions = start..self.accounts.min(start + BATCH);
             let batch: Vec<_> = positions
                 .into_par_iter()
-                .map(|at| self.place(keys, secret, &people, at))
+                .map(|at| self.place(keys, secret, people, at))
                 .collect();
             logs.par_iter_mut().try_for_each(|fill| {
                 fill.add(batch.iter().map(|one| self.account(one, &shared)))
@@ -163,15 +181,19 @@ impl Filling {
             position,
             hash,
             own: own.map(|_| Box::new(enrollment(keys, secret, &person))),
+            past: person.wrong_guesses(&self.workload.past),
+            site: people.site_of(own.unwrap_or(position)),
         }
     }
 
     fn account<'a>(&self, placed: &'a Placed, shared: &'a Enroll) -> Account<'a> {
         let (record, wrong_tries) = match &placed.own {
-            Some(own) => (Some(&**own), 0),
+            Some(own) => (Some(&**own), placed.past),
             None => (
                 (self.accounts - placed.position <= self.records).then_some(shared),
-                self.wrong_tries(placed.position),
+                // Only `locked` locks a filler, since a locked placeholder makes the filling slow.
+                self.wrong_tries(placed.position)
+                    .max(placed.past.min(GUESSES - 1)),
             ),
         };
         // These shares are independent of the typos, and leave out the locked.
@@ -181,6 +203,7 @@ impl Filling {
             hash: placed.hash,
             record,
             wrong_tries,
+            lane: (placed.site % LOGS) as u8,
             changed: may_change && share < self.changed,
             deleted: may_change && 1.0 - share <= self.deleted,
         }
@@ -205,7 +228,7 @@ fn enrollment(keys: &Keys, secret: Option<&PepperSecret>, person: &Person) -> En
     Enroll {
         id: EnrollmentId([0; _]),
         version: 0,
-        record: person.record(keys.founding().charter.stretching, check),
+        record: person.record(keys.fleet(), keys.founding().charter.stretching, check),
     }
 }
 

@@ -66,11 +66,11 @@ impl Load<'_> {
             HOSTILE_NICENESS,
         )?;
 
-        let (newcomers, aftermath) = std::thread::scope(|scope| {
-            let newcomers = scope.spawn(|| honest.play(self.runtime));
+        let aftermath = std::thread::scope(|scope| {
+            scope.spawn(|| honest.play(self.runtime));
             scope.spawn(|| hostile.play(hostile_runtime.handle()));
             scope.spawn(|| self.watch(&clock, &meter));
-            let aftermath = match self.fleet.zip(script.as_ref()) {
+            match self.fleet.zip(script.as_ref()) {
                 Some((fleet, script)) => {
                     Conductor::new(script, fleet, driver, &clock, &meter, self.runtime).play()
                 }
@@ -78,16 +78,10 @@ impl Load<'_> {
                     faults: workload.faults().map(left_to_operator).collect(),
                     ..Aftermath::default()
                 }),
-            };
-            (
-                newcomers.join().expect("the schedule does not panic"),
-                aftermath,
-            )
+            }
         });
-        // Every place is free again once the last call has ended.
-        for (room, places) in rooms.iter().zip([honest_room, hostile_room]) {
-            drop(self.runtime.block_on(room.acquire_many(places))?);
-        }
+        // Every place is free again once the last attack has ended.
+        drop(self.runtime.block_on(rooms[1].acquire_many(hostile_room))?);
         let Aftermath {
             faults,
             reopenings,
@@ -99,7 +93,8 @@ impl Load<'_> {
             conditions,
             part,
             crypto_floor_us,
-            newcomers,
+            newcomers: honest.newcomers(),
+            writes: honest.writes(),
             seconds,
             faults,
             reopenings,

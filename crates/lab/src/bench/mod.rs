@@ -15,6 +15,7 @@ mod load;
 mod merge;
 mod page;
 mod part;
+mod past;
 mod people;
 mod recorder;
 mod report;
@@ -22,6 +23,7 @@ mod schedule;
 mod soak;
 mod sockets;
 mod summary;
+mod table;
 mod target;
 mod timing;
 mod usage;
@@ -91,6 +93,25 @@ pub enum Step {
 }
 
 impl Bench {
+    /// Lays out a new local fleet with the workload's accounts on its disks, so that the run need not enroll them.
+    pub fn fill(&self, options: &local::Options) -> Result<()> {
+        let (folder, layout) = (Folder::at(&options.dir)?, options.layout()?);
+        self.workload.fits(&layout)?;
+        folder.lay_out(&layout, options.stretching)?;
+        let filling = Filling {
+            workload: self.workload.clone(),
+            accounts: self.workload.accounts,
+            records: self.workload.accounts,
+            mistyped: 0.0,
+            locked: 0.0,
+            changed: 0.0,
+            deleted: 0.0,
+            tables: false,
+            boxes: (0..layout.boxes.len()).collect(),
+        };
+        filling.run(&folder)
+    }
+
     /// Starts a fleet on this machine, runs the whole workload with its faults, and stops the fleet.
     pub fn run_local(&self, options: local::Options) -> Result<Report> {
         self.workload.fits(&options.layout()?)?;
@@ -270,7 +291,7 @@ impl Bench {
         Ok(Arc::new(Driver {
             workload: self.workload.clone(),
             part,
-            people: People::new(&self.workload, self.first_account),
+            people: People::new(&self.workload, self.first_account, sites),
             sockets: files
                 .saturating_sub(other_files + histories.len() + 100 + 4 * layout.members().count()),
             filled: Filled::covers(folder, &self.workload, self.first_account),

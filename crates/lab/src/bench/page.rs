@@ -6,6 +6,7 @@ use hushvault_map::Map;
 
 use super::chart::Chart;
 use super::report::{Figures, PhaseReport, Point, Report};
+use super::summary::ByCall;
 use super::timing::Conditions;
 
 pub struct Page<'a>(pub &'a Report);
@@ -60,7 +61,7 @@ impl Page<'_> {
         ];
         let mut charts = vec![
             waits("Wait, ms", overall),
-            linear("Honest tries and enrollments a second", honest),
+            linear("Honest calls a second", honest),
             waits(
                 "Recovery p99 by the client's site, ms",
                 (0..report.conditions.sites).map(site).collect(),
@@ -155,7 +156,7 @@ fn row(f: &mut fmt::Formatter<'_>, label: &str, figures: &Figures) -> fmt::Resul
     )
 }
 
-fn phase(f: &mut fmt::Formatter<'_>, phase: &PhaseReport) -> fmt::Result {
+fn phase(f: &mut fmt::Formatter<'_>, phase: &PhaseReport, conditions: &Conditions) -> fmt::Result {
     writeln!(
         f,
         "<h2>{}, {} to {} s</h2>",
@@ -173,6 +174,19 @@ fn phase(f: &mut fmt::Formatter<'_>, phase: &PhaseReport) -> fmt::Result {
     }
     row(f, "&emsp;of attacked accounts", &phase.attacked_owners)?;
     row(f, "<b>Enrollments</b>", &phase.enrollments)?;
+    write!(f, "</table><table><thead>")?;
+    for (at, cells) in ByCall(&phase.table, conditions).rows().iter().enumerate() {
+        let (between, end) = if at == 0 {
+            ("<th>", "<tbody>")
+        } else {
+            ("<td>", "")
+        };
+        writeln!(
+            f,
+            "<tr><th>{}{end}",
+            Vec::from_iter(cells.iter().map(escape)).join(between)
+        )?;
+    }
     writeln!(f, "</table><dl>")?;
     phase
         .remarks()
@@ -193,7 +207,7 @@ impl fmt::Display for Page<'_> {
         self.0
             .phases
             .iter()
-            .try_for_each(|report| phase(f, report))?;
+            .try_for_each(|report| phase(f, report, &self.0.conditions))?;
         writeln!(f, "<h2>Second by second</h2>")?;
         self.charts()
             .iter()

@@ -72,6 +72,11 @@ impl Part {
         items * slot / slots..items * (slot + 1) / slots
     }
 
+    /// The `nth` number that is this part's, where the parts of one site take turns.
+    pub fn turn(self, nth: u64) -> u64 {
+        nth * self.count as u64 + self.index as u64
+    }
+
     /// Checks that these parts make up one whole run, so that a lost machine cannot pass for a lighter load.
     pub fn complete(parts: &[Self], sites: usize) -> Result<()> {
         let everywhere = parts.iter().filter(|part| part.site.is_none()).count();

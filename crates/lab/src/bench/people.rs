@@ -3,27 +3,32 @@
 use std::sync::LazyLock;
 
 use hushvault_client::{BackupKey, Stretched, Stretching};
-use hushvault_protocol::AccountId;
-use hushvault_protocol::exchange::Verifier;
+use hushvault_protocol::exchange::{Binding, Verifier};
 use hushvault_protocol::pepper::PepperCheck;
-use hushvault_protocol::reset::ResetCheck;
 use hushvault_protocol::wire::NewRecord;
+use hushvault_protocol::{AccountId, FleetId};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::Zipf;
 
+use super::past::Past;
 use super::workload::{AttackKind, Workload};
 
 /// Accounts share this many stretched passwords, so that filling a fleet takes no curve arithmetic for each.
 const PASSWORDS: usize = 4096;
 
-/// The lowest numbers are attacked and the highest belong to the attackers. Which accounts those are
-/// depends on the seed, through their names, and so does their popularity with honest people.
+/// The lowest numbers are attacked and the highest belong to the attackers. Below theirs are the accounts for writes.
+/// Which accounts those are depends on the seed, through their names, and so does their popularity with honest people.
 pub struct People {
     seed: u64,
     first: u64,
     enrolled: u64,
+    /// How many are recovered, and how many are set aside for writes.
     honest: u64,
+    writers: u64,
+    sites: u64,
+    /// Each account is called from its owner's site.
+    settled: bool,
     /// Rank r is account `r * step + shift`, wrapped around.
     step: u64,
     shift: u64,
@@ -38,6 +43,8 @@ pub struct Person {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Typed {
     Right,
+    /// What a change or a reset sets.
+    New,
     Wrong(u64),
 }
 
@@ -56,13 +63,15 @@ pub fn rank(random: &mut impl Rng, count: u64, skew: f64) -> u64 {
 }
 
 impl People {
-    pub fn new(workload: &Workload, first: u64) -> Self {
+    /// The workload must fit a fleet of so many sites.
+    pub fn new(workload: &Workload, first: u64, sites: usize) -> Self {
         let Workload {
             seed,
             accounts: enrolled,
             ..
         } = *workload;
-        let honest = enrolled - workload.aimed_at(&AttackKind::ON_OWN);
+        let writers = workload.writers(sites);
+        let honest = enrolled - workload.aimed_at(&AttackKind::ON_OWN) - writers;
         // The golden ratio spreads the popular evenly, and a step with no common factor reaches everyone.
         let step = ((honest as f64 * 0.618_034) as u64..)
             .find(|step| gcd(*step, honest) == 1)
@@ -72,6 +81,9 @@ impl People {
             first,
             enrolled,
             honest,
+            writers,
+            sites: sites as u64,
+            settled: !workload.past.is_empty(),
             step,
             shift: stream(seed, "popularity").random_range(0..honest),
         }
@@ -92,9 +104,39 @@ impl People {
         Person::named(format!("filler-{number}"))
     }
 
-    pub fn pick_honest(&self, random: &mut impl Rng, skew: f64) -> u64 {
-        let rank = u128::from(rank(random, self.honest, skew));
-        ((rank * u128::from(self.step) + u128::from(self.shift)) % u128::from(self.honest)) as u64
+    /// Where the account's owner lives.
+    pub fn site_of(&self, number: u64) -> usize {
+        ((self.first + number) % self.sites) as usize
+    }
+
+    /// The first account, from `number` on, whose owner lives in `site`.
+    fn next_in(&self, site: usize, number: u64) -> u64 {
+        number + (site as u64 + self.sites - self.site_of(number) as u64) % self.sites
+    }
+
+    /// An account for someone in `site` to recover.
+    pub fn pick_honest(&self, random: &mut impl Rng, skew: f64, site: usize) -> u64 {
+        let number = self.ranked(rank(random, self.honest, skew));
+        let own = [number, 0].map(|from| self.next_in(site, from));
+        own.into_iter()
+            .find(|own| self.settled && *own < self.honest)
+            .unwrap_or(number)
+    }
+
+    /// One of `count` accounts that are otherwise the least popular, so that few typos reach them.
+    pub fn pick_busy(&self, random: &mut impl Rng, count: u64) -> u64 {
+        self.ranked(random.random_range(self.honest.saturating_sub(count)..self.honest))
+    }
+
+    fn ranked(&self, rank: u64) -> u64 {
+        ((u128::from(rank) * u128::from(self.step) + u128::from(self.shift))
+            % u128::from(self.honest)) as u64
+    }
+
+    /// The account of a site's `nth` write, while there is one.
+    pub fn writer(&self, site: usize, nth: u64) -> Option<u64> {
+        let skipped = nth * self.sites;
+        (skipped < self.writers).then(|| self.next_in(site, self.honest + skipped))
     }
 
     pub fn attackers_own(&self, rank: u64) -> u64 {
@@ -125,8 +167,13 @@ impl Person {
         stretched(self.password_number(), typed)
     }
 
-    /// The record of the right password. No key resets it.
-    pub fn record(&self, cost: Stretching, pepper_check: Option<PepperCheck>) -> NewRecord {
+    /// The record of the right password.
+    pub fn record(
+        &self,
+        fleet: FleetId,
+        cost: Stretching,
+        pepper_check: Option<PepperCheck>,
+    ) -> NewRecord {
         static KNOWN: LazyLock<Vec<(Verifier, Stretched)>> = LazyLock::new(|| {
             let passwords = (0..PASSWORDS).map(|number| stretched(number, Typed::Right));
             passwords
@@ -134,14 +181,24 @@ impl Person {
                 .collect()
         });
         let (verifier, password) = &KNOWN[self.password_number()];
-        let (wrapped_key, reset_check) = (password.wrap(&self.key()), ResetCheck::new([0; _]));
+        let (key, account) = (self.key(), self.account.clone());
         NewRecord {
             verifier: verifier.clone(),
-            wrapped_key,
+            wrapped_key: password.wrap(&key),
             cost,
-            reset_check,
+            reset_check: key.reset_secret(&Binding { fleet, account }).check(),
             pepper_check,
         }
+    }
+
+    /// How many the account has had before the run.
+    pub fn wrong_guesses(&self, past: &Past) -> u8 {
+        if past.is_empty() {
+            return 0;
+        }
+        let hash = blake3::hash(self.account.as_str().as_bytes());
+        let draw = u32::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[4 + at]));
+        past.wrong_guesses(f64::from(draw) / 2f64.powi(32))
     }
 
     fn password_number(&self) -> usize {
@@ -167,6 +224,7 @@ impl Typed {
     pub fn label(self) -> String {
         match self {
             Self::Right => "right".into(),
+            Self::New => "new".into(),
             Self::Wrong(number) => format!("{number:x}"),
         }
     }
@@ -185,13 +243,32 @@ mod tests {
         let people = People::new(
             &Workload::parse(&format!("seed = 1\naccounts = 80\nphase = [{phase}]")).unwrap(),
             0,
+            5,
         );
         let mut random = stream(1, "test");
         let used: BTreeSet<_> = (0..5000)
-            .map(|_| people.pick_honest(&mut random, 0.0))
+            .map(|_| people.pick_honest(&mut random, 0.0, 0))
             .collect();
         assert_eq!(used, BTreeSet::from_iter(0..60));
         assert_eq!(people.attackers_own(19), 60);
+    }
+
+    #[test]
+    fn owners_with_a_past_call_from_their_own_site_and_no_two_writes_share_an_account() {
+        let text = "seed = 1\naccounts = 203\npast = 'aged'\nphase = [{ name = 'a', seconds = 1, changes = 5 }]";
+        let people = People::new(&Workload::parse(text).unwrap(), 7, 5);
+        let (mut random, mut all) = (stream(1, "test"), Vec::new());
+        for site in 0..5 {
+            let recovered =
+                BTreeSet::from_iter((0..5000).map(|_| people.pick_honest(&mut random, 0.0, site)));
+            let written = (0..).map_while(|nth| people.writer(site, nth));
+            for number in recovered.into_iter().chain(written) {
+                assert_eq!(people.site_of(number), site);
+                all.push(number);
+            }
+        }
+        all.sort_unstable();
+        assert_eq!(all, Vec::from_iter(0..203));
     }
 
     #[test]

@@ -96,7 +96,7 @@ impl Recorder {
 }
 
 fn deal(files: &mut [impl Write], line: &Line) -> io::Result<()> {
-    let (Line::Enroll(call) | Line::Recover(call)) = line else {
+    let Some(call) = line.call() else {
         return files.iter_mut().try_for_each(|file| write_line(file, line));
     };
     let hash = blake3::hash(call.account.as_bytes());
@@ -154,7 +154,7 @@ impl Answer {
         })
     }
 
-    fn counted(got: Got, guesses_left: u8) -> Self {
+    pub fn counted(got: Got, guesses_left: u8) -> Self {
         Self {
             guesses_left: Some(guesses_left),
             ..got.into()

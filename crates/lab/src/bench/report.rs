@@ -7,7 +7,8 @@ use serde::Serialize;
 
 use super::audit::Audit;
 use super::soak::Soak;
-use super::summary::Summary;
+use super::summary::{ByCall, Summary};
+use super::table::Table;
 use super::timing::{Conditions, Counts, DROPPED, FaultMark, Reopening, Second, Timing};
 use super::waits::{Waits, worst_window_p99_ms};
 use super::workload::{AttackKind, Phase, Workload};
@@ -55,6 +56,9 @@ pub struct PhaseReport {
     pub gateway_cores: f64,
     pub peak_gateway_memory_bytes: u64,
     pub spent: u64,
+    pub returns: u64,
+    #[serde(flatten)]
+    pub table: Table,
     pub results: Counts,
     pub enrollments: Figures,
     pub sites: Vec<Figures>,
@@ -142,9 +146,11 @@ impl Report {
             .collect();
         let violations = (checked.is_some() || !violations.is_empty()).then_some(violations);
         let sites = conditions.sites;
-        let phases = workload
-            .timeline()
-            .map(|(span, phase)| PhaseReport::new(phase, span.start, &seconds[span], sites));
+        let phases = workload.timeline().map(|(span, phase)| {
+            let seconds = &seconds[span.clone()];
+            let table = Table::new(&workload, &conditions, phase, &span, seconds);
+            PhaseReport::new(phase, span.start, seconds, sites, table)
+        });
         let phases = phases.collect();
         let series = seconds
             .iter()
@@ -193,7 +199,7 @@ impl Report {
 }
 
 impl PhaseReport {
-    fn new(phase: &Phase, start_s: usize, seconds: &[Second], sites: usize) -> Self {
+    fn new(phase: &Phase, start_s: usize, seconds: &[Second], sites: usize, table: Table) -> Self {
         let all: Second = seconds.iter().sum();
         let rate = |count: u64| count as f64 / seconds.len() as f64;
         let figures = |waits: &dyn Fn(&Second) -> Waits| {
@@ -221,6 +227,8 @@ impl PhaseReport {
             gateway_cores: rate(all.gateway_cpu_us) / 1e6,
             peak_gateway_memory_bytes: all.gateway_memory,
             spent: all.spent,
+            returns: all.returns,
+            table,
             enrollments,
             sites: (0..sites)
                 .map(|site| figures(&|second| second.recoveries_from(site)))
@@ -250,7 +258,7 @@ impl PhaseReport {
 }
 
 impl Figures {
-    fn new(seconds: &[Waits]) -> Self {
+    pub fn new(seconds: &[Waits]) -> Self {
         let all: Waits = seconds.iter().sum();
         Self {
             count: all.count(),
@@ -356,6 +364,12 @@ impl PhaseReport {
                 ),
             ),
         ];
+        if self.returns > 0 {
+            remarks.push((
+                "returns".into(),
+                format!("{} people came again after a pause", self.returns),
+            ));
+        }
         for (label, told) in [
             ("no majority", &self.told_no_majority),
             ("overload", &self.told_overload),
@@ -430,6 +444,7 @@ impl fmt::Display for Report {
                 .remarks()
                 .iter()
                 .try_for_each(|(label, remark)| writeln!(f, "  {label:12}{remark}"))?;
+            write!(f, "{}", ByCall(&phase.table, &self.conditions))?;
         }
         writeln!(f, "\n{}\n", Summary(&self.phases))?;
         writeln!(f, "Cryptography alone: {} µs a try.", self.crypto_floor_us)?;

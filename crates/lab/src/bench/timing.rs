@@ -2,8 +2,10 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::fmt;
 use std::iter::Sum;
 use std::ops::AddAssign;
+use std::time::Duration;
 
 use hushvault_map::Map;
 use serde::{Deserialize, Serialize};
@@ -11,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::part::Part;
 use super::target::Target;
 use super::waits::Waits;
-use super::workload::{AttackKind, FaultKind, Workload};
+use super::workload::{AttackKind, FaultKind, Workload, Write};
 use crate::folder::Member;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +25,8 @@ pub struct Timing {
     pub crypto_floor_us: f64,
     /// Enrollments that this part began, warm-up included. They are numbered, so the audit can name them.
     pub newcomers: u64,
+    /// The same for the writes of each site.
+    pub writes: Vec<u64>,
     pub seconds: Vec<Second>,
     pub faults: Vec<FaultMark>,
     pub reopenings: Vec<Reopening>,
@@ -45,6 +49,11 @@ pub struct Conditions {
 }
 
 impl Conditions {
+    pub fn site_names(&self) -> Vec<String> {
+        let map = self.map.clone().unwrap_or_else(|| Map::even(self.sites, 0));
+        (0..map.sites()).map(|site| map.name(site).into()).collect()
+    }
+
     /// What the accounts that a part enrolls during this run have in their names.
     pub fn name(&self, part: Part) -> String {
         blake3::hash(format!("{} {part}", self.start_unix_ms).as_bytes()).to_hex()[..10].into()
@@ -59,20 +68,24 @@ pub struct Second {
     /// Those of them whose account was under attack.
     pub attacked: Waits,
     pub enrollments: Waits,
+    /// Every honest call, by its kind and then by the client's site.
+    pub calls: BTreeMap<Kind, BTreeMap<usize, Waits>>,
+    /// People who came again after a pause.
+    pub returns: u64,
     /// How soon a try's app was told that there is no majority, if it was.
     pub told_no_majority: Waits,
     /// The same for being told that the vault is busy.
     pub told_overload: Waits,
     /// How late the generator began each honest call. The waits include this.
     pub lag: Waits,
-    /// How each honest try and enrollment ended.
+    /// How each honest call ended.
     pub honest: Counts,
     /// Recoveries left out because wrong tries had spent the account.
     pub spent: u64,
     pub hostile: BTreeMap<AttackKind, Counts>,
     pub hostile_connections: u64,
     pub hostile_lag: Waits,
-    /// Honest tries and enrollments answered in this second.
+    /// Honest calls answered in this second.
     pub served: u64,
     /// Hostile requests that were sent in this second.
     pub hostile_achieved: u64,
@@ -87,6 +100,50 @@ pub struct Second {
     pub gateway_memory: u64,
     pub gateway_files: u64,
     pub generator_cpu_us: u64,
+}
+
+/// Calls whose waits are reported together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Kind {
+    /// On an account with so many wrong guesses.
+    Right(u8),
+    Wrong,
+    Enroll,
+    Status,
+    Write(Write),
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Right(wear) => write!(f, "right_after_{wear}"),
+            Self::Wrong => f.write_str("wrong"),
+            Self::Enroll => f.write_str("enroll"),
+            Self::Status => f.write_str("status"),
+            Self::Write(write) => f.write_str(write.into()),
+        }
+    }
+}
+
+impl From<Kind> for String {
+    fn from(kind: Kind) -> Self {
+        kind.to_string()
+    }
+}
+
+impl TryFrom<String> for Kind {
+    type Error = anyhow::Error;
+
+    fn try_from(name: String) -> anyhow::Result<Self> {
+        Ok(match (name.as_str(), name.strip_prefix("right_after_")) {
+            (_, Some(wear)) => Self::Right(wear.parse()?),
+            ("wrong", _) => Self::Wrong,
+            ("enroll", _) => Self::Enroll,
+            ("status", _) => Self::Status,
+            (write, _) => Self::Write(write.parse()?),
+        })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,6 +195,18 @@ impl AddAssign<&Counts> for Counts {
 }
 
 impl Second {
+    /// Counts an honest call's wait, or its failure.
+    pub fn add(&mut self, kind: Kind, site: usize, wait: Option<Duration>) {
+        self.waits_of(kind, site).add(wait);
+        if kind == Kind::Enroll {
+            self.enrollments.add(wait);
+        }
+    }
+
+    fn waits_of(&mut self, kind: Kind, site: usize) -> &mut Waits {
+        self.calls.entry(kind).or_default().entry(site).or_default()
+    }
+
     pub fn all_recoveries(&self) -> Waits {
         self.recoveries.values().sum()
     }
@@ -157,6 +226,12 @@ impl AddAssign<&Second> for Second {
             .hostile
             .iter()
             .for_each(|(kind, counts)| *self.hostile.entry(*kind).or_default() += counts);
+        for (kind, sites) in &other.calls {
+            for (site, waits) in sites {
+                *self.waits_of(*kind, *site) += waits;
+            }
+        }
+        self.returns += other.returns;
         self.attacked += &other.attacked;
         self.enrollments += &other.enrollments;
         self.told_no_majority += &other.told_no_majority;

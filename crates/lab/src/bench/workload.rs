@@ -1,13 +1,18 @@
 //! A workload file, as `docs/interface.md` describes it.
 
+mod mistakes;
+
 use std::ops::Range;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::past::Past;
+use super::schedule::WARM_UP_S;
 use super::target::Target;
 use crate::folder::Layout;
+use crate::history::Got;
 use crate::local::Hosts;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +21,9 @@ pub struct Workload {
     pub seed: u64,
     /// Enrolled before the clock starts.
     pub accounts: u64,
+    /// Their wrong guesses so far. With a past, each account's owner lives in one site and calls from there.
+    #[serde(default)]
+    pub past: Past,
     /// Also check service, memory and open files. The first and the last phase must be alike, and calm.
     #[serde(default)]
     pub soak: bool,
@@ -36,6 +44,16 @@ pub struct Phase {
     #[serde(default)]
     pub enrollments: f64,
     #[serde(default)]
+    pub statuses: f64,
+    #[serde(default)]
+    pub changes: f64,
+    #[serde(default)]
+    pub resets: f64,
+    #[serde(default)]
+    pub erasures: f64,
+    #[serde(default)]
+    pub deletions: f64,
+    #[serde(default)]
     pub typo: f64,
     #[serde(default)]
     pub vanish: f64,
@@ -43,6 +61,23 @@ pub struct Phase {
     pub fresh: f64,
     #[serde(default)]
     pub zipf: f64,
+    /// The share of recoveries by people who never type the right password.
+    #[serde(default)]
+    pub forgotten: f64,
+    /// The chance that such a person stops after a try.
+    #[serde(default = "one_in_four")]
+    pub give_up: f64,
+    /// The chance that someone who got no answer calls again.
+    #[serde(default)]
+    pub come_back: f64,
+    /// The mean pause before either of them does.
+    #[serde(default = "five")]
+    pub pause_s: f64,
+    /// The share of recoveries and status calls that go to the `busy_accounts`, from every site and without typos.
+    #[serde(default)]
+    pub busy: f64,
+    #[serde(default = "ten")]
+    pub busy_accounts: u64,
     /// Added to each round trip of an honest phone.
     #[serde(default)]
     pub link_rtt_ms: u64,
@@ -57,6 +92,28 @@ pub struct Phase {
     pub attacks: Vec<Attack>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+}
+
+/// What an owner can do to an account, beyond enrolling it.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumString, strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum Write {
+    Change,
+    Reset,
+    Erase,
+    Delete,
+}
+
+impl Write {
+    pub fn success(self) -> Got {
+        match self {
+            Self::Change | Self::Reset => Got::Changed,
+            Self::Erase => Got::Erased,
+            Self::Delete => Got::Locked,
+        }
+    }
 }
 
 /// How honest phones reach a gateway.
@@ -102,6 +159,18 @@ pub struct Attack {
     /// The chance that a request's ticket, or its sealed `Open`, serves one more request.
     #[serde(default = "half")]
     pub reuse: f64,
+}
+
+fn one_in_four() -> f64 {
+    0.25
+}
+
+fn five() -> f64 {
+    5.0
+}
+
+fn ten() -> u64 {
+    10
 }
 
 fn half() -> f64 {
@@ -226,7 +295,9 @@ impl Workload {
 
     pub fn parse(text: &str) -> Result<Self> {
         let workload: Self = toml::from_str(text)?;
-        workload.validate()?;
+        mistakes::check(&workload).map_err(|mistake| {
+            anyhow!("line {}: {}", mistake.line(text).unwrap_or(1), mistake.what)
+        })?;
         Ok(workload)
     }
 
@@ -246,13 +317,18 @@ impl Workload {
         for phase in &mut self.phases {
             phase.recoveries *= rates;
             phase.enrollments *= rates;
+            phase.statuses *= rates;
+            phase.changes *= rates;
+            phase.resets *= rates;
+            phase.erasures *= rates;
+            phase.deletions *= rates;
             for attack in &mut phase.attacks {
                 attack.rate *= rates;
                 attack.accounts = attack.accounts.map(scale);
             }
         }
         self.accounts = scale(self.accounts);
-        self.validate().context("after scaling")?;
+        mistakes::check(&self).map_err(|mistake| anyhow!("after scaling: {}", mistake.what))?;
         Ok(self)
     }
 
@@ -277,7 +353,28 @@ impl Workload {
                  sites, numbered from 0"
             );
         }
+        self.has_room_for_writes(sites)
+    }
+
+    pub fn has_room_for_writes(&self, sites: usize) -> Result<()> {
+        let writers = self.writers(sites);
+        ensure!(
+            writers < self.accounts - self.aimed_at(&AttackKind::ON_OWN),
+            "each write takes an account of its own, and {writers} set aside for them leave none for recoveries; raise `accounts`"
+        );
         Ok(())
+    }
+
+    /// How many accounts are set aside for writes: in each site, more than the busiest will use.
+    pub fn writers(&self, sites: usize) -> u64 {
+        let in_phase = |site: usize, (span, phase): (Range<usize>, &Phase)| {
+            let seconds = span.len() as f64 + if span.start == 0 { WARM_UP_S } else { 0.0 };
+            let rate: f64 = phase.writes().iter().map(|(_, rate)| rate).sum();
+            rate * seconds * phase.shares(sites)[site]
+        };
+        let in_site = |site| self.timeline().map(|it| in_phase(site, it)).sum();
+        let mean = (0..sites).map(in_site).fold(0.0, f64::max);
+        ((1.05 * mean + 6.0 * mean.sqrt()).ceil() as u64).saturating_mul(sites as u64)
     }
 
     pub fn seconds(&self) -> usize {
@@ -314,24 +411,6 @@ impl Workload {
             .max()
             .unwrap_or(0)
     }
-
-    fn validate(&self) -> Result<()> {
-        ensure!(self.accounts > 0, "`accounts` must be at least 1");
-        ensure!(
-            !self.phases.is_empty(),
-            "a workload needs at least one [[phase]]"
-        );
-        for phase in &self.phases {
-            phase
-                .validate(self.accounts)
-                .with_context(|| format!("in phase \"{}\"", phase.name))?;
-        }
-        ensure!(
-            self.aimed_at(&AttackKind::ON_OWN) < self.accounts,
-            "an `own` attack takes every account and leaves none for honest people; give it fewer"
-        );
-        Ok(())
-    }
 }
 
 impl Phase {
@@ -357,100 +436,15 @@ impl Phase {
             .unwrap_or(0)
     }
 
-    fn validate(&self, enrolled: u64) -> Result<()> {
-        ensure!(
-            (1..=86_400).contains(&self.seconds),
-            "`seconds` must be from 1 to 86400"
-        );
-        not_negative("recoveries", self.recoveries)?;
-        not_negative("enrollments", self.enrollments)?;
-        not_negative("zipf", self.zipf)?;
-        for (name, chance) in [
-            ("typo", self.typo),
-            ("vanish", self.vanish),
-            ("fresh", self.fresh),
-        ] {
-            ensure!(
-                (0.0..=1.0).contains(&chance),
-                "`{name}` is {chance}; it must be from 0 to 1"
-            );
-        }
-        ensure!(
-            self.link_rtt_ms <= 2000,
-            "`link_rtt_ms` can be at most 2000"
-        );
-        ensure!(
-            self.copies.is_none_or(|copies| (1..=4).contains(&copies)),
-            "`copies` must be from 1 to 4"
-        );
-        self.sites
-            .iter()
-            .try_for_each(|share| not_negative("sites", *share))?;
-        ensure!(
-            self.sites.is_empty() || self.sites.iter().any(|share| *share > 0.0),
-            "`sites` are all 0"
-        );
-        for attack in &self.attacks {
-            not_negative("rate", attack.rate)?;
-            not_negative("zipf", attack.zipf)?;
-            ensure!(
-                (0.0..=1.0).contains(&attack.hang_up),
-                "`hang_up` must be from 0 to 1"
-            );
-            ensure!(
-                (0.0..=1.0).contains(&attack.reuse),
-                "`reuse` must be from 0 to 1"
-            );
-            let (kind, accounts) = (attack.kind, attack.accounts(enrolled));
-            ensure!(
-                (1..=enrolled).contains(&accounts),
-                "the `{kind}` attack aims at {accounts} accounts; it must be from 1 to the {enrolled} enrolled"
-            );
-        }
-        for fault in &self.faults {
-            not_negative("seconds", fault.seconds)?;
-            ensure!(
-                !fault.is_on_link()
-                    || fault.kind.cuts()
-                    || (fault.kind == FaultKind::Slow && fault.loss_percent.is_none()),
-                "a link takes only `cut`, `mute`, `deafen`, or `slow` with `delay_ms`"
-            );
-            let is_skew = fault.kind == FaultKind::Skew;
-            ensure!(
-                fault.ahead_s.is_some() == is_skew,
-                "a `skew` needs `ahead_s`, and no other fault takes it"
-            );
-            ensure!(
-                (fault.delay_ms.is_some() || fault.loss_percent.is_some())
-                    == (fault.kind == FaultKind::Slow),
-                "a `slow` needs `delay_ms` or `loss_percent`, and no other fault takes them"
-            );
-            ensure!(
-                fault
-                    .loss_percent
-                    .is_none_or(|loss| (0.0..=100.0).contains(&loss)),
-                "`loss_percent` must be from 0 to 100"
-            );
-            ensure!(
-                fault.sync_ms.is_some() == (fault.kind == FaultKind::SlowDisk),
-                "a `slow_disk` needs `sync_ms`, and no other fault takes it"
-            );
-            let (at, seconds) = (fault.at, self.seconds);
-            ensure!(
-                (0.0..seconds as f64).contains(&at),
-                "a fault is at {at} s, outside the phase's {seconds} s"
-            );
-        }
-        Ok(())
+    /// Each with its rate.
+    pub fn writes(&self) -> [(Write, f64); 4] {
+        [
+            (Write::Change, self.changes),
+            (Write::Reset, self.resets),
+            (Write::Erase, self.erasures),
+            (Write::Delete, self.deletions),
+        ]
     }
-}
-
-fn not_negative(name: &str, value: f64) -> Result<()> {
-    ensure!(
-        value.is_finite() && value >= 0.0,
-        "`{name}` is {value}; it must be 0 or more"
-    );
-    Ok(())
 }
 
 impl AttackKind {
@@ -537,7 +531,24 @@ mod tests {
             ),
         ] {
             let error = format!("{:#}", with(mistake).unwrap_err());
-            assert!(error.contains(named), "{error}");
+            assert!(error.contains(named) && error.contains("line 6"), "{error}");
+        }
+    }
+
+    #[test]
+    fn a_mistake_has_the_line_of_its_field_or_else_of_its_table() {
+        let fault =
+            "[[phase]]\nname = 'b'\nseconds = 1\n[[phase.fault]]\nkind = 'skew'\ntarget = 'all'\n";
+        for (text, line) in [
+            (format!("{LEAST}{fault}seconds = -1"), "line 12:"),
+            (format!("{LEAST}{fault}seconds = 1"), "line 9:"),
+            (LEAST.replace("100", "0"), "line 2:"),
+            (format!("\npast = 'old'\n{LEAST}"), "line 2,"),
+            (format!("\npast = [0, 0]\n{LEAST}"), "line 2,"),
+            (format!("\npast = [2, -1]\n{LEAST}"), "line 2,"),
+        ] {
+            let error = Workload::parse(&text).unwrap_err().to_string();
+            assert!(error.contains(line), "{error}");
         }
     }
 
