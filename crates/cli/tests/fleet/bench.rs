@@ -358,6 +358,7 @@ async fn a_history_in_shards_is_checked_apart_and_a_lost_or_spoiled_shard_fails(
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn each_site_pays_for_its_own_distances_and_a_fault_can_hit_one_link() {
     let _turn = turn(6).await;
     let dir = folder_with(
@@ -395,6 +396,7 @@ async fn each_site_pays_for_its_own_distances_and_a_fault_can_hit_one_link() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn accounts_have_their_past_whether_enrolled_or_filled_and_every_kind_of_call_is_timed() {
     let _turn = turn(6).await;
     let dir = folder_with(

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use hushvault_map::line_of;
 use toml::de::{DeTable, DeValue};
 
-use super::{Attack, AttackKind, Fault, FaultKind, Phase, Workload};
+use super::{Attack, Fault, FaultKind, Phase, Workload};
 
 pub struct Mistake {
     /// The lists that lead to the field, each with a position in it. The innermost is first.
@@ -43,12 +43,7 @@ pub fn check(workload: &Workload) -> Result<(), Mistake> {
             what: format!("in phase \"{}\": {}", phase.name, mistake.what),
             ..mistake
         })
-    })?;
-    require(
-        "accounts",
-        workload.aimed_at(&AttackKind::ON_OWN) < *accounts,
-        "an `own` attack takes every account and leaves none for honest people; give it fewer",
-    )
+    })
 }
 
 fn check_phase(phase: &Phase, enrolled: u64) -> Result<(), Mistake> {
@@ -105,6 +100,11 @@ fn check_attack(attack: &Attack, enrolled: u64) -> Result<(), Mistake> {
     between("hang_up", attack.hang_up, 0.0, 1.0)?;
     between("reuse", attack.reuse, 0.0, 1.0)?;
     let (kind, accounts) = (attack.kind, attack.accounts(enrolled));
+    require(
+        "accounts",
+        !kind.is_on_own() || accounts != enrolled,
+        "an `own` attack takes every account and leaves none for honest people; give it fewer",
+    )?;
     require(
         "accounts",
         (1..=enrolled).contains(&accounts),
