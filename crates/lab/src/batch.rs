@@ -23,6 +23,7 @@ const CALLS_PER_CORE: u64 = 256;
 /// A call that fails over has this many sockets open.
 const FILES_PER_CALL: u64 = 6;
 const LONGEST_LINE: usize = 64 << 10;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Deserialize)]
 struct BatchRequest {
@@ -189,6 +190,10 @@ fn parse(line: &[u8]) -> Result<Value> {
         "the line is longer than {} KiB; send one request a line",
         LONGEST_LINE >> 10
     );
+    ensure!(
+        !line.contains(&0),
+        "the line has a zero byte, as UTF-16 does; send the requests in UTF-8"
+    );
     let json: Value = serde_json::from_slice(line)?;
     // Such a number has been rounded, so its answer could be taken for another line's.
     let id = &json["id"];
@@ -205,6 +210,9 @@ fn next_line(input: &mut impl BufRead) -> io::Result<Option<Zeroizing<Vec<u8>>>>
     let length = (input.take(LONGEST_LINE as u64 + 1)).read_until(b'\n', &mut line)?;
     if line.pop_if(|last| *last == b'\n').is_none() && length > LONGEST_LINE {
         input.skip_until(b'\n')?;
+    }
+    if line.starts_with(BYTE_ORDER_MARK) && line.len() <= LONGEST_LINE {
+        line.drain(..BYTE_ORDER_MARK.len());
     }
     Ok((length > 0).then_some(line))
 }

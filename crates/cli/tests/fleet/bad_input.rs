@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use hushvault_client::{Client, Password};
 use hushvault_edge::envelope::TicketExt;
 use hushvault_edge::token::Issuer;
+use hushvault_kernel::charter::Charter;
 use hushvault_lab::local::{self, LocalFleet, Server};
 use hushvault_link::ToGateway;
 use hushvault_protocol::FleetId;
@@ -374,4 +375,44 @@ async fn a_wrong_config_is_explained_and_the_right_one_still_works() {
     fs::write(&path, right).unwrap();
     rig.boxes()[0].restart().unwrap();
     assert_unharmed(&rig);
+}
+
+fn piped(rig: &Rig, command: &str, input: &str) -> Value {
+    let mut command = hushvault([
+        command,
+        "--account",
+        "ana",
+        "--password-stdin",
+        "--json",
+        "--dir",
+    ]);
+    serde_json::from_slice(&run(command.arg(rig.folder().path()), input).stdout).unwrap()
+}
+
+#[tokio::test]
+async fn a_fleet_without_a_pepper_folds_passwords_and_takes_files_as_windows_saves_them() {
+    let rig = Rig::with_charter(|charter| Charter {
+        pepper: None,
+        ..charter
+    })
+    .await;
+    assert_eq!(
+        piped(&rig, "enroll", "\u{feff}۸۳۰۲۹۱۷\r\n")["result"],
+        "enrolled"
+    );
+    for input in ["8302917\n", "\u{feff}٨٣٠٢٩١٧\r\n"] {
+        let answer = piped(&rig, "recover", input);
+        assert!(
+            answer["result"] == "key" && answer["guesses_left"] == 10,
+            "{answer}"
+        );
+    }
+
+    let answers = rig.people().batch(&format!("\u{feff}{}\r\n", enroll(0)));
+    assert_eq!(answers[0]["result"], "enrolled");
+    let in_utf_16: String = (recover(0).to_string().chars())
+        .flat_map(|it| [it, '\0'])
+        .collect();
+    let answers = rig.people().batch(&in_utf_16);
+    assert!(answers[0]["reason"].as_str().unwrap().contains("UTF-16"));
 }

@@ -1,5 +1,7 @@
 //! The pepper's rules, against an account service that errs and a box that is broken.
 
+mod spelling;
+
 use ed25519_dalek::{Signer, SigningKey};
 use hushvault_client::later_file::{self, NotTaken};
 use hushvault_client::machine::{AppRequest, Fleet, Session};

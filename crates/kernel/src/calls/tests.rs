@@ -12,13 +12,14 @@ use hushvault_edge::token::Issuer;
 use hushvault_protocol::envelope::{self, MAX_CALL};
 use hushvault_protocol::exchange::{Binding, Share, Verifier};
 use hushvault_protocol::fleet::Stretching;
-use hushvault_protocol::pepper::PepperCheck;
+use hushvault_protocol::pepper::{PepperCheck, PepperFingerprint};
 use hushvault_protocol::reset::{ResetId, ResetSecret};
 use hushvault_protocol::wire::{Aim, Enroll, NewRecord, Reset, Try};
 use hushvault_protocol::{AccountId, EnrollmentId, MAX_VERSION, Version};
 
 use super::*;
 use crate::fixtures::context;
+use crate::keys::{Membership, Seed};
 use crate::ledger::command::Command;
 use crate::ledger::record::Record;
 use crate::policy::admission::{self, Rank, Recent};
@@ -372,6 +373,31 @@ fn resets_with_another_pepper_or_cost_do_not_stand_for_each_other() {
         scene.keys.reset_key(scene.keys.hash(&ana()), &record)
     });
     assert_ne!(right, wrong);
+}
+
+#[test]
+fn the_check_that_stands_for_no_pepper_is_taken_only_by_a_fleet_with_none() {
+    for pepper in [None, Some(PepperFingerprint([1; _]))] {
+        let mut scene = Scene::new();
+        let mut charter = scene.keys.founding().charter.clone();
+        charter.pepper = pepper;
+        scene.keys = Arc::new(Keys::new(&Membership {
+            seed: Seed::new([0; _]),
+            charter,
+            tenure: Default::default(),
+            signatures: Vec::new(),
+        }));
+        let record = NewRecord {
+            pepper_check: Some(PepperCheck::NO_PEPPER),
+            ..scene.record(1)
+        };
+        let call = scene.resetting(&scene.opened().ticket, record);
+        let step = scene.deliver(&call.bytes);
+        assert!(match pepper {
+            None => matches!(operation(step), Operation::Reset(_)),
+            Some(_) => matches!(answer(&call, step), Answer::Invalid(Objection::PepperCheck)),
+        });
+    }
 }
 
 #[test]

@@ -14,7 +14,7 @@ use super::*;
 use crate::argon2id::tests::traces;
 use crate::password::Terms;
 use crate::pepper::{self, Pepper};
-use crate::{BackupKey, Stretching};
+use crate::{BackupKey, Spelling, Stretching};
 
 const FLEET: FleetId = FleetId([7; 32]);
 const LIGHT: Stretching = Stretching {
@@ -124,6 +124,28 @@ fn after_typing_each_field_has_its_result_ready_at_the_tap() {
         assert_is_of(&job, result);
     }
     assert!(typing.0.lock().fields.iter().all(Option::is_none));
+}
+
+#[tokio::test]
+async fn a_result_serves_another_spelling_only_if_the_bytes_are_the_same() {
+    let mut unfolded = recipe(1, LIGHT);
+    unfolded.terms.spelling = Spelling::Nfkc;
+    for (text, is_told, stretches) in [
+        ("8302917", true, 1),
+        ("۸۳۰۲۹۱۷", true, 2),
+        ("۸۳۰۲۹۱۷", false, 1),
+    ] {
+        let (stretcher, typing) = screen(LIGHT);
+        typing.typed(Field::Current, text);
+        until_idle(&typing);
+        if is_told {
+            stretcher.follow(|| both(unfolded.clone()));
+            until_idle(&typing);
+        }
+        assert_eq!(typing.0.lock().begun_ahead, stretches);
+        let job = job(text, unfolded.clone());
+        assert_is_of(&job, tap(&stretcher, Field::Current, &job).await);
+    }
 }
 
 #[tokio::test]
