@@ -11,7 +11,7 @@ AES-GCM with a fixed nonce would leak the XOR of two keys wrapped under one pass
 are equal. Node has no such cipher built in; `@noble/ciphers` does.
 
 **Normalisation.** NFKC and not NFC, so that full-width digits from an East Asian keyboard on the new phone match
-the ones typed on the old.
+the ones typed on the old. That was not enough, and new passwords are now [folded further](password-spelling.md).
 
 **Vectors.** `docs/vectors.json` was computed in JavaScript (`@noble`, Node's HKDF, `jsonwebtoken` and `jose`), so the
 Rust is checked against a second implementation and not against its own output. Both had one author.

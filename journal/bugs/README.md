@@ -69,6 +69,8 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [Two sites could have a call denied](two-sites-deny.md)
 - [One site could have a call denied at its deadline](one-site-denies.md)
 - [A right password was wrong in the other client](unicode-versions-differ.md)
+- [A right PIN was wrong on a keypad with other digits](digits-of-another-keypad.md)
+- [A password from a file that Windows had saved cost a guess](byte-order-mark-in-a-password.md)
 - [The clients judged a new password differently if it began or ended with U+FEFF or U+0085](clients-trim-differently.md)
 - [The terminal altered passwords](terminal-alters-passwords.md)
 - [Keys from before the prompt became part of the password](keys-before-the-prompt.md)

@@ -4,6 +4,6 @@
 
 **Cause.** JavaScript's `trim` drops U+FEFF and keeps U+0085. Rust's goes by Unicode's white space, which is the other way round.
 
-**Fix.** TypeScript goes by Unicode's too. There is no cost.
+**Fix.** TypeScript goes by Unicode's too. There is no cost. Both now judge [the folded text](../password-spelling.md), which has neither at its ends.
 
-**Test.** The last two cases in `crates/client/tests/passwords.txt`, which both clients run.
+**Test.** The two cases with those characters in `crates/client/tests/passwords.txt`, which both clients run.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hushvault_client::{BackupKey, Client, Options, Outcome, Password};
-use hushvault_protocol::AccountId;
+use hushvault_protocol::{AccountId, text};
 use serde::Deserialize;
 use serde_json::Value;
 use tokio::runtime::Handle;
@@ -23,7 +23,6 @@ const CALLS_PER_CORE: u64 = 256;
 /// A call that fails over has this many sockets open.
 const FILES_PER_CALL: u64 = 6;
 const LONGEST_LINE: usize = 64 << 10;
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Deserialize)]
 struct BatchRequest {
@@ -99,7 +98,9 @@ impl Batch {
         let turns = Arc::new(Semaphore::new(calls_at_once()));
         let mut input = io::BufReader::new(input);
         while let Some(line) = next_line(&mut input)? {
-            if line.len() <= LONGEST_LINE && line.trim_ascii().is_empty() {
+            if line.len() <= LONGEST_LINE
+                && text::decode(&line).is_ok_and(|it| it.trim_ascii().is_empty())
+            {
                 continue;
             }
             let turn = runtime.block_on(turns.clone().acquire_owned())?;
@@ -190,11 +191,7 @@ fn parse(line: &[u8]) -> Result<Value> {
         "the line is longer than {} KiB; send one request a line",
         LONGEST_LINE >> 10
     );
-    ensure!(
-        !line.contains(&0),
-        "the line has a zero byte, as UTF-16 does; send the requests in UTF-8"
-    );
-    let json: Value = serde_json::from_slice(line)?;
+    let json: Value = serde_json::from_str(text::decode(line)?)?;
     // Such a number has been rounded, so its answer could be taken for another line's.
     let id = &json["id"];
     ensure!(
@@ -210,9 +207,6 @@ fn next_line(input: &mut impl BufRead) -> io::Result<Option<Zeroizing<Vec<u8>>>>
     let length = (input.take(LONGEST_LINE as u64 + 1)).read_until(b'\n', &mut line)?;
     if line.pop_if(|last| *last == b'\n').is_none() && length > LONGEST_LINE {
         input.skip_until(b'\n')?;
-    }
-    if line.starts_with(BYTE_ORDER_MARK) && line.len() <= LONGEST_LINE {
-        line.drain(..BYTE_ORDER_MARK.len());
     }
     Ok((length > 0).then_some(line))
 }
