@@ -8,7 +8,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::rig::{PATIENCE, Rig, assert_fails, hushvault, run, succeed, turn};
+use crate::rig::{PATIENCE, PROGRAM, Rig, assert_fails, hushvault, run, succeed, turn};
 
 const TRAFFIC: &str = r#"
 seed = 1
@@ -443,4 +443,71 @@ async fn accounts_have_their_past_whether_enrolled_or_filled_and_every_kind_of_c
         assert_eq!(report["phases"][1]["limits_ms"], json!([10, 10, 10]));
         assert_counted(&report, &["/phases/1/returns", "/audit/written"]);
     }
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+async fn attacks_by_https_get_their_verdicts() {
+    let _turn = turn(4).await;
+    let dir = folder_with(
+        r#"
+        seed = 1
+        accounts = 20
+        [[phase]]
+        name = "attacks"
+        seconds = 2
+        attack = [
+            { kind = "guess", rate = 10, way = "https" },
+            { kind = "own", rate = 10, way = "https" },
+            { kind = "forged", rate = 10, way = "https" },
+        ]
+        "#,
+    );
+    let shape = ["--sites", "3", "--boxes-per-site", "1", "--rtt-ms", "20"];
+    succeed(bench(dir.path(), "out").args(shape), "");
+
+    let report = report(&dir.path().join("out"));
+    let results = &report["phases"][0]["hostile"]["results"];
+    for unread in ["closed", "invalid", "garbled"] {
+        assert!(!results.to_string().contains(unread), "{results}");
+    }
+    assert_counted(results, &["/guess/wrong", "/own/key", "/forged/denied"]);
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+async fn phones_in_an_outage_leave_the_runner_its_files_and_come_back() {
+    let _turn = turn(10).await;
+    let dir = folder_with(
+        r#"
+        seed = 1
+        accounts = 100
+        [[phase]]
+        name = "outage"
+        seconds = 14
+        recoveries = 100
+        come_back = 1
+        pause_s = 0.2
+        fault = [
+            { kind = "pause", target = "all", seconds = 12 },
+            { at = 5, kind = "wipe", target = "box:0", seconds = 1 },
+            { at = 8, kind = "wipe", target = "box:0", seconds = 1 },
+        ]
+        "#,
+    );
+    let mut limited = Command::new("sh");
+    limited.args(["-c", r#"ulimit -n 500 && exec "$@""#, "sh", PROGRAM]);
+    limited
+        .args(bench(dir.path(), "out").get_args())
+        .current_dir(&dir);
+    succeed(limited.args(["--boxes-per-site", "1", "--rtt-ms", "0"]), "");
+
+    let report = report(&dir.path().join("out"));
+    assert_counted(
+        &report,
+        &[
+            "/phases/0/generator/waited_for_sockets",
+            "/phases/0/returns",
+        ],
+    );
 }

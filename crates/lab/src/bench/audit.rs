@@ -70,7 +70,7 @@ pub async fn run(driver: &Arc<Driver>, timing: &Timing) -> Result<Audit> {
     let visits =
         audit.enrolled_during_run + audit.sampled + audit.written + audit.guessed_until_locked;
     let boxes = driver.layout.boxes_in(driver.part.sites(sites)).len();
-    let workers = (boxes * driver.part.calls_per_box(CALLS_PER_BOX)).min(driver.sockets / 2);
+    let workers = (boxes * driver.part.calls_per_box(CALLS_PER_BOX)).min(driver.most_sockets / 2);
     Queue::work("auditing", 0..visits, workers, |_, queue| {
         auditor.clone().work(queue)
     })

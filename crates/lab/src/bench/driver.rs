@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use super::part::Part;
 use super::people::{People, Person, Typed};
 use super::recorder::{Answer, Recorder, now_us};
+use super::sockets::Sockets;
 use super::workload::{Workload, Write};
 use crate::folder::{AccountService, Layout};
 use crate::history::{Call, Line};
@@ -29,8 +30,9 @@ pub struct Driver {
     pub clients: BTreeMap<u64, Client>,
     pub tokens: AccountService,
     pub history: Recorder,
-    /// How many sockets the generator may hold.
-    pub sockets: usize,
+    pub sockets: Sockets,
+    /// How many of them the generator may hold.
+    pub most_sockets: usize,
 }
 
 impl Driver {

@@ -38,7 +38,7 @@ pub async fn run(driver: &Arc<Driver>) -> Result<()> {
         driver.layout.boxes_in(sites.clone()).len() * driver.part.calls_per_box(CALLS_PER_BOX);
     let workers = workers
         .min(CALLS_PER_CORE * machine::cores())
-        .min(driver.sockets / 2);
+        .min(driver.most_sockets / 2);
     Queue::work("enrolling", accounts, workers, |worker, queue| {
         let (driver, site) = (driver.clone(), sites.start + worker % sites.len());
         async move {

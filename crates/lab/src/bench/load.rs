@@ -128,12 +128,12 @@ impl Load<'_> {
         })
     }
 
-    /// How many honest and how many hostile calls may be under way. An honest one may hold two sockets.
+    /// How many honest and how many hostile calls may be under way. An honest one seldom holds more than two sockets.
     fn rooms(&self) -> [u32; 2] {
         let Driver {
             workload,
             part,
-            sockets,
+            most_sockets,
             layout,
             ..
         } = &**self.driver;
@@ -143,8 +143,8 @@ impl Load<'_> {
                 * part.shares(&phase.shares(sites)).iter().sum::<f64>()
         });
         // Three seconds' worth, since an attacker waits for two. Most of its requests share a socket.
-        let hostile = ((rates.fold(0.0, f64::max) * 3.0) as usize + 1000).min(*sockets);
-        let honest = sockets.saturating_sub(hostile / 3).max(64) / 2;
+        let hostile = ((rates.fold(0.0, f64::max) * 3.0) as usize + 1000).min(*most_sockets);
+        let honest = most_sockets.saturating_sub(hostile / 3).max(64) / 2;
         // A phone that found no port would turn to HTTPS, and the run would not show it. Loopback has ports to spare.
         let on_loopback = layout.gateways.iter().all(Place::is_local);
         [
@@ -174,6 +174,8 @@ impl Load<'_> {
                 clock.sleep_until(end as f64);
                 let time = end as f64 - 0.5;
                 meter.read_generator(time);
+                let waits = self.driver.sockets.take_waits();
+                clock.note(time, |second| second.waited_for_sockets += waits);
                 // Only a box itself may count its open files.
                 match self.fleet.filter(|_| !workload.soak) {
                     Some(fleet) => fleet

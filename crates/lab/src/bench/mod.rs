@@ -50,7 +50,7 @@ use self::people::People;
 use self::recorder::Recorder;
 pub use self::report::Report;
 pub use self::soak::Plan;
-use self::sockets::ManyPhones;
+use self::sockets::Sockets;
 use self::timing::Timing;
 pub use self::workload::Workload;
 use crate::distance::Distance;
@@ -65,6 +65,9 @@ const FINDINGS: &str = "findings.json";
 
 /// Beyond this, the calls that hold the sockets would take too much memory.
 const MOST_SOCKETS: u64 = 100_000;
+
+/// The runner's own files are counted generously, so a small run may work where they seem to leave none.
+const FEWEST_SOCKETS: usize = 64;
 
 pub struct Bench {
     pub workload: Workload,
@@ -256,11 +259,16 @@ impl Bench {
         other_files: usize,
     ) -> Result<Arc<Driver>> {
         let layout = folder.layout()?;
+        let files = machine::most_open_files().min(MOST_SOCKETS) as usize;
+        let own_files =
+            other_files + usize::from(shards.unwrap_or(1)) + 100 + 4 * layout.members().count();
+        let most_sockets = files.saturating_sub(own_files).max(FEWEST_SOCKETS);
+        let sockets = Sockets::new(most_sockets);
         let client = |link_rtt_ms| {
             let distance = Distance {
                 map: layout.map(),
                 link: Duration::from_millis(link_rtt_ms),
-                inner: ManyPhones,
+                inner: sockets.clone(),
             };
             Ok((
                 link_rtt_ms,
@@ -287,13 +295,12 @@ impl Bench {
             "--site must be from 0 to {}",
             sites - 1
         );
-        let files = machine::most_open_files().min(MOST_SOCKETS) as usize;
         Ok(Arc::new(Driver {
             workload: self.workload.clone(),
             part,
             people: People::new(&self.workload, self.first_account, sites),
-            sockets: files
-                .saturating_sub(other_files + histories.len() + 100 + 4 * layout.members().count()),
+            sockets,
+            most_sockets,
             filled: Filled::covers(folder, &self.workload, self.first_account),
             layout,
             clients,

@@ -97,6 +97,7 @@ pub struct Generator {
     pub hostile_lag_p99_ms: Option<f64>,
     pub dropped_honest: u64,
     pub dropped_hostile: u64,
+    pub waited_for_sockets: u64,
     pub cores: f64,
 }
 
@@ -243,6 +244,7 @@ impl PhaseReport {
                 lag_max_ms: all.lag.percentile_ms(1000),
                 dropped_honest: all.honest.get(DROPPED),
                 dropped_hostile: all.hostile.values().map(|counts| counts.get(DROPPED)).sum(),
+                waited_for_sockets: all.waited_for_sockets,
                 cores: rate(all.generator_cpu_us) / 1e6,
             },
             hostile: Hostile {
@@ -327,6 +329,7 @@ impl PhaseReport {
         let Generator {
             dropped_honest,
             dropped_hostile,
+            waited_for_sockets,
             cores,
             ..
         } = generator;
@@ -360,7 +363,7 @@ impl PhaseReport {
                 "generator".into(),
                 format!(
                     "{cores:.1} cores, lag p99 {lag} ms and at most {most} ms, \
-                     dropped {dropped_honest} honest and {dropped_hostile} hostile"
+                     dropped {dropped_honest} honest and {dropped_hostile} hostile, waited for {waited_for_sockets} sockets"
                 ),
             ),
         ];

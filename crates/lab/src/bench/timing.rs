@@ -100,6 +100,8 @@ pub struct Second {
     pub gateway_memory: u64,
     pub gateway_files: u64,
     pub generator_cpu_us: u64,
+    /// Sockets that could not be opened at once, since the generator held as many as it may.
+    pub waited_for_sockets: u64,
 }
 
 /// Calls whose waits are reported together.
@@ -241,6 +243,7 @@ impl AddAssign<&Second> for Second {
         self.honest += &other.honest;
         self.spent += other.spent;
         self.hostile_connections += other.hostile_connections;
+        self.waited_for_sockets += other.waited_for_sockets;
         self.served += other.served;
         self.hostile_achieved += other.hostile_achieved;
         self.hostile_opens += other.hostile_opens;

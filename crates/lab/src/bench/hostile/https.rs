@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-use crate::bench::sockets;
+use crate::bench::sockets::{Counted, Sockets};
 use crate::folder::Place;
 
 /// Every connection costs the gateway a full handshake.
@@ -38,19 +38,23 @@ pub fn connector(fleet: &FleetFile) -> Result<TlsConnector> {
 }
 
 pub struct Https {
-    stream: TlsStream<TcpStream>,
+    stream: TlsStream<Counted<TcpStream>>,
     unread: Vec<u8>,
     /// The gateway has said that it closes the connection.
     closing: bool,
 }
 
 impl Https {
-    pub async fn connect(tls: &TlsConnector, gateway: &Place) -> io::Result<Self> {
+    pub async fn connect(
+        sockets: &Sockets,
+        tls: &TlsConnector,
+        gateway: &Place,
+    ) -> io::Result<Self> {
         let name = ServerName::try_from(gateway.host.trim_matches(['[', ']']).to_owned());
         let stream = tls
             .connect(
                 name.map_err(io::Error::other)?,
-                sockets::tcp(&gateway.calls()).await?,
+                sockets.tcp(&gateway.calls()).await?,
             )
             .await?;
         Ok(Self {
@@ -115,11 +119,51 @@ impl Https {
             )
             .ok()
         };
-        let length: usize = header("content-length")
-            .and_then(|text| text.parse().ok())
-            .unwrap_or(0);
         self.closing = header("connection") == Some("close");
-        let end = start.saturating_add(length);
-        Ok((end <= self.unread.len()).then(|| self.unread.drain(..end).skip(start).collect()))
+        let rest = &self.unread[start..];
+        let whole = if header("transfer-encoding") == Some("chunked") {
+            chunked(rest)?
+        } else {
+            let length = header("content-length").and_then(|text| text.parse().ok());
+            let body = rest.get(..length.unwrap_or(0));
+            body.map(|body| (body.to_vec(), body.len()))
+        };
+        Ok(whole.map(|(body, used)| {
+            self.unread.drain(..start + used);
+            body
+        }))
+    }
+}
+
+/// A streamed body, and how many of the `bytes` it took, once it is whole. Gateways send no trailers.
+fn chunked(bytes: &[u8]) -> io::Result<Option<(Vec<u8>, usize)>> {
+    let (mut body, mut rest) = (Vec::new(), bytes);
+    loop {
+        let head = httparse::parse_chunk_size(rest).map_err(|_| io::ErrorKind::InvalidData)?;
+        let httparse::Status::Complete((start, size)) = head else {
+            return Ok(None);
+        };
+        let Some((chunk, [_, _, after @ ..])) = rest[start..].split_at_checked(size as usize)
+        else {
+            return Ok(None);
+        };
+        body.extend_from_slice(chunk);
+        rest = after;
+        if size == 0 {
+            return Ok(Some((body, bytes.len() - rest.len())));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_streamed_body_is_taken_only_when_whole_and_leaves_the_next_response() {
+        let streamed = b"2\r\nab\r\nA\r\n01234\r\n789\r\n0\r\n\r\n";
+        assert!((0..streamed.len()).all(|end| chunked(&streamed[..end]).unwrap().is_none()));
+        let read = chunked(&[streamed, &b"HTTP"[..]].concat()).unwrap();
+        assert_eq!(read, Some((b"ab01234\r\n789".to_vec(), streamed.len())));
     }
 }

@@ -19,6 +19,7 @@ use super::https::{self, Https};
 use super::shared::{Link, Port};
 use crate::bench::lock;
 use crate::bench::recorder::now_us;
+use crate::bench::sockets::Sockets;
 use crate::folder::{Layout, Place};
 
 /// The most connections to one gateway that wait for their next request.
@@ -58,17 +59,19 @@ struct Pool {
 
 pub struct Lines {
     layout: Layout,
+    sockets: Sockets,
     tls: TlsConnector,
     /// By door, and then by the number of the gateway or box.
     pools: [Vec<Pool>; 3],
 }
 
 impl Lines {
-    pub fn new(layout: &Layout, fleet: &FleetFile) -> Result<Self> {
+    pub fn new(layout: &Layout, fleet: &FleetFile, sockets: Sockets) -> Result<Self> {
         let pools = [&layout.gateways, &layout.gateways, &layout.boxes]
             .map(|places| places.iter().map(|_| Pool::default()).collect());
         Ok(Self {
             layout: layout.clone(),
+            sockets,
             tls: https::connector(fleet)?,
             pools,
         })
@@ -134,10 +137,16 @@ impl Lines {
     async fn connect(&self, End { door, number }: End) -> io::Result<Line> {
         let gateway = || -> &Place { &self.layout.gateways[number] };
         Ok(match door {
-            Door::Datagrams => Line::Port(Port::open(&gateway().calls()).await?.into()),
-            Door::Https => Line::Https(Https::connect(&self.tls, gateway()).await?.into()),
+            Door::Datagrams => {
+                Line::Port(Port::open(&self.sockets, &gateway().calls()).await?.into())
+            }
+            Door::Https => Line::Https(
+                Https::connect(&self.sockets, &self.tls, gateway())
+                    .await?
+                    .into(),
+            ),
             Door::Link => Line::Link(
-                Link::connect(&self.layout.boxes[number].calls())
+                Link::connect(&self.sockets, &self.layout.boxes[number].calls())
                     .await?
                     .into(),
             ),

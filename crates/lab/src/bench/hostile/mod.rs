@@ -73,7 +73,7 @@ impl Hostile {
     ) -> Result<Arc<Self>> {
         let fleet = driver.fleet();
         let (lines, recipient) = (
-            Lines::new(&driver.layout, &fleet)?,
+            Lines::new(&driver.layout, &fleet, driver.sockets.clone())?,
             Recipient::new(fleet.fleet, &fleet.key)?,
         );
         let start = Duration::from_secs(start_unix_ms / 1000);

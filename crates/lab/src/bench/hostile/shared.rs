@@ -10,11 +10,11 @@ use hushvault_protocol::wire::{Hint, Reply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::UdpSocket;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::task::AbortHandle;
 
 use crate::bench::lock;
-use crate::bench::sockets;
+use crate::bench::sockets::{Counted, Sockets};
 
 /// Who waits for which reply, or why none will come.
 type Waiting = Mutex<Result<HashMap<u64, oneshot::Sender<Reply>>, io::ErrorKind>>;
@@ -88,13 +88,13 @@ fn deliver(waiting: &Waiting, number: u64, reply: Reply) {
 
 /// A UDP socket that is connected to one gateway.
 pub struct Port {
-    socket: Arc<UdpSocket>,
+    socket: Arc<Counted<UdpSocket>>,
     reader: Reader,
 }
 
 impl Port {
-    pub async fn open(address: &str) -> io::Result<Self> {
-        let socket = Arc::new(sockets::udp(address).await?);
+    pub async fn open(sockets: &Sockets, address: &str) -> io::Result<Self> {
+        let socket = Arc::new(sockets.udp(address).await?);
         Ok(Self {
             reader: Reader::spawn(|waiting| read_datagrams(socket.clone(), waiting)),
             socket,
@@ -112,7 +112,7 @@ impl Port {
 
     /// A datagram that finds no room is lost.
     pub fn send(&self, datagram: &[u8]) -> io::Result<()> {
-        match socket2::SockRef::from(&*self.socket).send(datagram) {
+        match socket2::SockRef::from(&self.socket.socket).send(datagram) {
             Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
             _ => Ok(()),
         }
@@ -123,7 +123,8 @@ impl Port {
     }
 }
 
-async fn read_datagrams(socket: Arc<UdpSocket>, waiting: Arc<Waiting>) -> io::Result<()> {
+async fn read_datagrams(counted: Arc<Counted<UdpSocket>>, waiting: Arc<Waiting>) -> io::Result<()> {
+    let socket = &counted.socket;
     let mut buffer = vec![0; MAX_DATAGRAM];
     loop {
         if socket
@@ -149,14 +150,17 @@ async fn read_datagrams(socket: Arc<UdpSocket>, waiting: Arc<Waiting>) -> io::Re
 pub struct Link {
     writer: tokio::sync::Mutex<Option<OwnedWriteHalf>>,
     reader: Reader,
+    _place: OwnedSemaphorePermit,
 }
 
 impl Link {
-    pub async fn connect(address: &str) -> io::Result<Self> {
-        let (reader, mut writer) = sockets::tcp(address).await?.into_split();
+    pub async fn connect(sockets: &Sockets, address: &str) -> io::Result<Self> {
+        let Counted { socket, place } = sockets.tcp(address).await?;
+        let (reader, mut writer) = socket.into_split();
         writer.write_all(link::GREETING).await?;
         Ok(Self {
             writer: Some(writer).into(),
+            _place: place,
             reader: Reader::spawn(|waiting| read_frames(reader, waiting)),
         })
     }
