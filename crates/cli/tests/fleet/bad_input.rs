@@ -3,15 +3,19 @@
 use std::fs;
 use std::time::{Duration, SystemTime};
 
-use hushvault_client::{Client, Password};
+use hushvault_client::pepper::Checks;
+use hushvault_client::{BackupKey, Client, Password, Spelling};
 use hushvault_edge::envelope::TicketExt;
+use hushvault_edge::password::NewRecordExt;
 use hushvault_edge::token::Issuer;
 use hushvault_kernel::charter::Charter;
 use hushvault_lab::local::{self, LocalFleet, Server};
 use hushvault_link::ToGateway;
-use hushvault_protocol::FleetId;
-use hushvault_protocol::exchange::{Proof, Share};
-use hushvault_protocol::wire::{Aim, Answer, Finish, Hint, Objection, Purpose, Reply, Try};
+use hushvault_protocol::exchange::{Binding, Proof, Share};
+use hushvault_protocol::wire::{
+    Aim, Answer, Enroll, Finish, Hint, NewRecord, Objection, Purpose, Reply, Try,
+};
+use hushvault_protocol::{EnrollmentId, FleetId};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
@@ -378,14 +382,8 @@ async fn a_wrong_config_is_explained_and_the_right_one_still_works() {
 }
 
 fn piped(rig: &Rig, command: &str, input: &str) -> Value {
-    let mut command = hushvault([
-        command,
-        "--account",
-        "ana",
-        "--password-stdin",
-        "--json",
-        "--dir",
-    ]);
+    let line = format!("{command} --account person-0 --password-stdin --json --dir");
+    let mut command = hushvault(line.split(' '));
     serde_json::from_slice(&run(command.arg(rig.folder().path()), input).stdout).unwrap()
 }
 
@@ -408,11 +406,54 @@ async fn a_fleet_without_a_pepper_folds_passwords_and_takes_files_as_windows_sav
         );
     }
 
-    let answers = rig.people().batch(&format!("\u{feff}{}\r\n", enroll(0)));
+    let answers = rig.people().batch(&format!("\u{feff}{}\r\n", enroll(1)));
     assert_eq!(answers[0]["result"], "enrolled");
-    let in_utf_16: String = (recover(0).to_string().chars())
+    let in_utf_16: String = (recover(1).to_string().chars())
         .flat_map(|it| [it, '\0'])
         .collect();
     let answers = rig.people().batch(&in_utf_16);
     assert!(answers[0]["reason"].as_str().unwrap().contains("UTF-16"));
+}
+
+#[tokio::test]
+async fn a_byte_order_mark_that_may_have_been_enrolled_is_tried_only_verbatim() {
+    const MARKED: &str = "\u{feff}plum-tree-41";
+    let rig = Rig::five().await;
+    let (file, pepper) = (
+        rig.folder().fleet_file().unwrap(),
+        rig.credentials(0).pepper,
+    );
+    let (pepper, cost) = (pepper.as_ref(), file.stretching);
+    let binding = Binding {
+        fleet: file.fleet,
+        account: account(0),
+    };
+    let password = Password::new(MARKED)
+        .stretch_as(Spelling::Nfkc, &file.fleet, &account(0), pepper, cost)
+        .unwrap();
+    let check = Checks::new(pepper, &binding).of(Spelling::Nfkc);
+    let enroll = Finish::Enroll(Enroll {
+        id: EnrollmentId([1; _]),
+        version: 0,
+        record: NewRecord::new(&binding, &password, cost, check, &BackupKey::new([5; _])),
+    });
+    let mut link = Link::to(&rig, 0).await;
+    let Answer::Ticket(ticket) = link.ask(&opening(&rig, rig.token(0), Purpose::Write)).await
+    else {
+        panic!("there is no ticket")
+    };
+    link.ask(&ticket.seal(&enroll, rand::random())).await;
+
+    let refusal = piped(&rig, "recover", MARKED);
+    assert!(
+        refusal["reason"]
+            .as_str()
+            .unwrap()
+            .contains("byte order mark")
+    );
+    let answer = piped(&rig, "recover --verbatim", MARKED);
+    assert!(
+        answer["result"] == "key" && answer["guesses_left"] == 10,
+        "{answer}"
+    );
 }
