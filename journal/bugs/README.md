@@ -160,6 +160,10 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 
 ## Right passwords that were refused
 
+- [Node never connected over a slow link with only IPv4](node-refused-on-a-slow-link.md)
+- [One `gateway_roots` served one client and shut out the other](gateway-roots-differ-by-client.md)
+- [The TypeScript client refused credentials and fleet files as people save them](typescript-refuses-saved-text.md)
+- [The npm package had no code, and no worker under Vite's development server](npm-pack-ships-no-code.md)
 - [Calls ended `unknown` on an account that was being rewritten](rewritten-account.md)
 - [A reset in doubt could outlast one that was under way beside it](joined-reset-is-outlasted.md)
 - [The loser of two changes of password ended `unknown`](rival-password-change.md)
