@@ -19,6 +19,7 @@ mod operator;
 mod pepper;
 mod prober;
 mod procedures;
+mod released;
 mod rig;
 mod running_box;
 mod small;

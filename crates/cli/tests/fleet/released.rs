@@ -1,0 +1,227 @@
+//! What a release has stored opens, whole, in every later one. `verification/released/README.md` says what is kept.
+//!
+//! If this fails, change the code or add a migration. The kept files never change.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs};
+
+use hushvault_lab::folder::Folder;
+use hushvault_lab::local::{LocalFleet, Options};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::rig::{PATIENCE, PROGRAM, People, eventually, hushvault, succeed, turn, with};
+
+#[tokio::test]
+async fn a_fleet_of_release_0_1_0_opens_with_every_key_count_and_budget() {
+    let kept = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../verification/released/0.1.0");
+    check(&kept, PROGRAM.as_ref()).await;
+}
+
+#[tokio::test]
+#[ignore = "needs the release's programs; .ci/upgrade runs it"]
+async fn a_fleet_that_the_release_has_just_made_opens_and_serves_its_client() {
+    let path = |name| PathBuf::from(env::var_os(name).expect(name));
+    check(&path("RELEASED_FLEET"), &path("RELEASED_CLIENT")).await;
+}
+
+async fn check(kept: &Path, client: &Path) {
+    let _turn = turn(5).await;
+    let upgraded = Upgraded::open(kept).await;
+    upgraded.has_the_totals_and_budgets().await;
+    upgraded.takes_the_old_papers().await;
+    upgraded.answers_the_old_receipts();
+    upgraded.has_every_account_at_every_box();
+    upgraded.serves_by_the_old_fleet_file(client);
+    upgraded.gives_exactly_the_guesses_that_were_left();
+}
+
+/// Today's programs, on a copy of what `make.py` wrote.
+struct Upgraded {
+    fleet: LocalFleet,
+    copy: TempDir,
+    expected: Value,
+}
+
+impl Upgraded {
+    async fn open(kept: &Path) -> Self {
+        let copy = TempDir::new().unwrap();
+        let mut cp = Command::new("cp");
+        succeed(cp.arg("-RP").arg(kept.join(".")).arg(copy.path()), "");
+        let folder = Folder::at(&copy.path().join("test-fleet")).unwrap();
+        let mut old_file = read(&folder.fleet_path());
+        let options = Options {
+            rtt_ms: Some(0),
+            ..Options::new(PROGRAM, folder.path())
+        };
+        let fleet = LocalFleet::start(&options).await.unwrap();
+        // A gateway keeps its port, unless something else on this machine has it.
+        for place in &fleet.layout().gateways {
+            let gateway = &mut old_file["sites"][place.site][0];
+            gateway["url"] = place.gateway().url.into();
+            gateway["datagrams"] = place.calls().into();
+        }
+        fs::write(copy.path().join("fleet.json"), old_file.to_string()).unwrap();
+        Self {
+            fleet,
+            expected: read(&kept.join("expected.json")),
+            copy,
+        }
+    }
+
+    /// They include the held try, which the boxes must find and tally with no call to prompt them.
+    async fn has_the_totals_and_budgets(&self) {
+        for one in self.fleet.boxes() {
+            let mut last = Vec::new();
+            eventually("a box has the release's totals", async || {
+                let logs = json!(one.status().await.unwrap().logs);
+                let mut wrong = Vec::new();
+                for (log, totals) in self.expected["logs"].as_array().unwrap().iter().enumerate() {
+                    for (name, total) in totals.as_object().unwrap() {
+                        let found = &logs[log][name];
+                        if found != total {
+                            wrong.push(format!("log {log} has {name} {found}, not {total}"));
+                        }
+                    }
+                }
+                if wrong != last {
+                    eprintln!("box {}: {wrong:?}", one.number);
+                }
+                last = wrong;
+                last.is_empty()
+            })
+            .await;
+        }
+    }
+
+    /// The order replaces the issuer. That ends the dates in the ledgers, so the rest works whatever this machine's
+    /// clock says.
+    async fn takes_the_old_papers(&self) {
+        for words in [
+            "statement verify --fleet fleet.json --nonce kept statement.json",
+            "order inspect order.json",
+            "order submit --dir test-fleet order.json",
+        ] {
+            succeed(hushvault(words.split(' ')).current_dir(&self.copy), "");
+        }
+        let next_issuer = self.copy.path().join("next-issuer.key");
+        fs::rename(next_issuer, self.fleet.folder().issuer_path()).unwrap();
+        let before = self.expected["logs"][0]["amendments"].as_u64().unwrap();
+        for one in self.fleet.boxes() {
+            eventually("every log has carried out the order", async || {
+                let logs = one.status().await.unwrap().logs;
+                logs.iter().all(|it| u64::from(it.amendments) == before + 1)
+            })
+            .await;
+        }
+    }
+
+    /// Without its receipt, each of these calls would be a wrong guess.
+    fn answers_the_old_receipts(&self) {
+        let mut receipts = 0;
+        for (name, account) in self.accounts("active") {
+            let Some(receipt) = account["receipt"].as_str() else {
+                continue;
+            };
+            let passwords = [&account["old_password"], &account["password"]];
+            let words = ["change-password", "--after", receipt];
+            let answer = self.as_person(&mut hushvault(words), name, &passwords);
+            assert_eq!(answer["result"], "changed", "{name}");
+            receipts += 1;
+        }
+        assert_eq!(receipts, 3);
+    }
+
+    fn has_every_account_at_every_box(&self) {
+        for status in ["active", "locked", "no_account"] {
+            for number in 0..self.fleet.boxes().len() {
+                self.ask_each(status, |name, account| {
+                    let answer = match status {
+                        "active" => key_answer(account),
+                        _ => json!({"result": status}),
+                    };
+                    let request = recover(name, &account["password"]);
+                    Some((with(request, "box", number), answer))
+                });
+            }
+        }
+    }
+
+    fn serves_by_the_old_fleet_file(&self, client: &Path) {
+        for (name, account) in self.accounts("active") {
+            let password = [&account["password"]];
+            let answer = self.as_person(Command::new(client).arg("recover"), name, &password);
+            for (field, value) in key_answer(account).as_object().unwrap() {
+                assert_eq!(answer[field], *value, "{name}");
+            }
+        }
+    }
+
+    /// An erased account has kept its count as well.
+    fn gives_exactly_the_guesses_that_were_left(&self) {
+        self.ask_each("no_account", |name, account| {
+            let request = with(recover(name, &account["password"]), "op", "enroll");
+            let answer = json!({"result": "enrolled", "guesses_left": account["guesses_left"]});
+            Some((with(request, "key", account["key"].clone()), answer))
+        });
+        for status in ["active", "no_account"] {
+            for guesses in 1..=10 {
+                self.ask_each(status, |name, account| {
+                    let before = account["guesses_left"].as_u64().unwrap();
+                    let left = before.checked_sub(guesses)?;
+                    let answer = json!({"result": "wrong", "guesses_left": left});
+                    Some((recover(name, &json!("another-guess")), answer))
+                });
+            }
+            self.ask_each(status, |name, account| {
+                let request = recover(name, &account["password"]);
+                Some((request, json!({"result": "locked"})))
+            });
+        }
+    }
+
+    /// Those that the release left with this status.
+    fn accounts(&self, status: &str) -> Vec<(&String, &Value)> {
+        let all = self.expected["accounts"].as_object().unwrap().iter();
+        let accounts = Vec::from_iter(all.filter(|(_, it)| it["status"] == status));
+        assert!(!accounts.is_empty());
+        accounts
+    }
+
+    /// `case` gives an account's request, if it has one, and the answer that it must get.
+    fn ask_each(&self, status: &str, case: impl Fn(&str, &Value) -> Option<(Value, Value)>) {
+        let accounts = self.accounts(status).into_iter();
+        let cases = Vec::from_iter(accounts.filter_map(|(name, account)| case(name, account)));
+        let answers = People(self.fleet.folder().path()).ask(cases.iter().map(|it| it.0.clone()));
+        for ((request, expected), answer) in cases.iter().zip(answers) {
+            assert_eq!(answer, *expected, "{request}");
+        }
+    }
+
+    fn as_person(&self, command: &mut Command, name: &str, passwords: &[&Value]) -> Value {
+        let mut token = hushvault(["token", "--dir", "test-fleet", name]);
+        let token = succeed(token.current_dir(&self.copy), "");
+        command
+            .args(["--fleet", "fleet.json", "--account", name])
+            .args(["--password-stdin", "--json", "--deadline-ms"])
+            .arg(PATIENCE.as_millis().to_string())
+            .env("HUSHVAULT_TOKEN", token)
+            .current_dir(&self.copy);
+        let lines = Vec::from_iter(passwords.iter().map(|it| it.as_str().unwrap()));
+        serde_json::from_str(&succeed(command, &lines.join("\n"))).unwrap()
+    }
+}
+
+fn read(path: &Path) -> Value {
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+}
+
+fn recover(name: &str, password: &Value) -> Value {
+    let deadline_ms = PATIENCE.as_millis() as u64;
+    json!({"op": "recover", "account": name, "password": password, "deadline_ms": deadline_ms})
+}
+
+fn key_answer(account: &Value) -> Value {
+    json!({"result": "key", "key": account["key"], "guesses_left": account["guesses_left"]})
+}

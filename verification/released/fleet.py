@@ -1,0 +1,100 @@
+"""A local fleet, driven only through the commands of the release that runs it."""
+
+import json
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+BOXES = 5
+LOGS = 5
+PATIENCE_S = 90
+
+
+def wait(what: str, holds: Callable[[], object], patience_s: int = PATIENCE_S) -> None:
+    deadline = time.monotonic() + patience_s
+    while not holds():
+        if time.monotonic() > deadline:
+            raise SystemExit(f"It never came about that {what}.")
+        time.sleep(0.005)
+
+
+class Fleet:
+    def __init__(self, programs: Path, folder: Path, chip: str) -> None:
+        self.program = programs / "hushvault"
+        self.folder = folder
+        self.chip = chip
+
+    def run(self, *words: object, stdin: str = "") -> str:
+        command = [str(word) for word in (self.program, *words)]
+        return subprocess.check_output(command, input=stdin, text=True).strip()
+
+    @contextmanager
+    def begun(self, *words: object, stdin: str = "") -> Iterator[subprocess.Popen[str]]:
+        """Runs a command until the block ends, and then kills it."""
+        command = [str(word) for word in (self.program, *words)]
+        pipe = subprocess.PIPE
+        with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=subprocess.STDOUT, text=True) as process:
+            try:
+                assert process.stdin
+                process.stdin.write(stdin)
+                process.stdin.close()
+                yield process
+            finally:
+                process.kill()
+
+    @contextmanager
+    def powered(self, rtt_ms: int = 0, meanwhile: Callable[[], None] = lambda: None) -> Iterator[None]:
+        """Runs the fleet. When the block ends, every box is killed at once."""
+        shape = ["--boxes-per-site", 1, "--chip", self.chip, "--cheap-stretching"]
+        with self.begun("up", "--dir", self.folder, "--rtt-ms", rtt_ms, *shape) as up:
+            meanwhile()
+            assert up.stdout
+            line = up.stdout.readline()
+            assert line.startswith("ready"), line
+            yield
+
+    def read(self, name: str) -> Any:
+        return json.loads((self.folder / name).read_text())
+
+    def home(self, box: int) -> Path:
+        return self.folder / "boxes" / str(box)
+
+    def ask(self, requests: list[Json], result: str) -> None:
+        lines = [json.dumps({"id": 0, "deadline_ms": 60000} | it) for it in requests]
+        output = self.run("batch", "--dir", self.folder, stdin="\n".join(lines))
+        results = [json.loads(line)["result"] for line in output.splitlines()]
+        assert results == [result] * len(requests), output
+
+    def logs(self, box: int = 0) -> list[Json]:
+        """What a box says of its logs, or nothing while it is not running."""
+        try:
+            admin = self.read("boxes.json")[box]["admin"]
+            direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+            with direct.open(f"http://{admin}/status", timeout=10) as page:
+                return list(json.load(page)["logs"])
+        except OSError:
+            return []
+
+    def each(self, figure: str, box: int = 0) -> list[int]:
+        return [log[figure] for log in self.logs(box)]
+
+    def spent(self, budget: int, box: int = 0) -> int:
+        return sum(log["spent"][budget] for log in self.logs(box))
+
+    def sign(self, file: Path, *terms: object) -> None:
+        self.run("order", "propose", "--dir", self.folder, "--out", file, *terms)
+        sign = ["order", "sign", "--yes", "--fleet", self.folder / "fleet.json"]
+        for custodian in range(3):
+            self.run(*sign, "--key", self.folder / f"custodians/{custodian}.key", file)
+
+    def amend(self, *terms: object) -> None:
+        file = self.folder / "order.json"
+        self.sign(file, *terms)
+        self.run("order", "submit", "--dir", self.folder, file)
+        file.unlink()

@@ -1,0 +1,301 @@
+#!/usr/bin/env python3
+"""Has a release make a small fleet with every kind of state. See README.md."""
+
+import argparse
+import hashlib
+import json
+import os
+import shutil
+import signal
+import tempfile
+import time
+from pathlib import Path
+
+from fleet import BOXES, LOGS, Fleet, Json, wait
+
+ALLOWANCE, WRITES, EXTRA_WRITES = 0, 2, 3
+WITH_TABLES, WITH_NEW_CHIP, BEHIND = (0, 1), 3, 4
+# At this distance there is time to cut the power between two commits of one call.
+FAR_MS = 600
+TYPO = "not-the-password"
+
+
+def key_of(words: str) -> str:
+    return hashlib.sha256(words.encode()).hexdigest()
+
+
+class Story:
+    """Does things to accounts, and notes what each must be like afterwards."""
+
+    def __init__(self, fleet: Fleet) -> None:
+        self.fleet = fleet
+        self.accounts: dict[str, Json] = {}
+
+    def request(self, op: str, name: str, *fields: str) -> Json:
+        known = {field: self.accounts[name][field] for field in fields}
+        return {"op": op, "account": name} | known
+
+    def enroll(self, *names: str) -> None:
+        for name in names:
+            account = self.accounts.setdefault(name, {"guesses_left": 10})
+            key = key_of(name + account.get("key", ""))
+            account.update(status="active", password=f"plum-{key[:8]}", key=key)
+        requests = [self.request("enroll", it, "password", "key") for it in names]
+        self.fleet.ask(requests, "enrolled")
+
+    def mistype(self, times: dict[str, int]) -> None:
+        tries = []
+        for name, count in times.items():
+            self.accounts[name]["guesses_left"] -= count
+            tries += [self.request("recover", name) | {"password": TYPO}] * count
+        self.fleet.ask(tries, "wrong")
+
+    def set_password(self, op: str, name: str, proof: str) -> None:
+        new = self.accounts[name]["password"] + "x"
+        request = self.request(op, name, proof) | {"new_password": new}
+        self.fleet.ask([request], "changed")
+        self.accounts[name]["password"] = new
+
+    def erase(self, *names: str) -> None:
+        requests = [self.request("erase", name, "password") for name in names]
+        self.fleet.ask(requests, "erased")
+        for name in names:
+            self.accounts[name]["status"] = "no_account"
+
+    def every_kind(self, stage: str) -> None:
+        typos = {"fresh": 0, "mistyped": 9, "locked": 10, "changed": 2, "reset": 6}
+        typos |= {"rekeyed": 1, "erased": 3, "returned": 4, "deleted": 1}
+        self.enroll(*(f"{stage}-{kind}" for kind in typos))
+        self.mistype({f"{stage}-{kind}": count for kind, count in typos.items()})
+        self.set_password("change_password", f"{stage}-changed", "password")
+        self.set_password("reset_password", f"{stage}-reset", "key")
+        self.accounts[f"{stage}-rekeyed"]["key"] = key_of(stage)
+        rekey = self.request("replace_key", f"{stage}-rekeyed", "password", "key")
+        self.fleet.ask([rekey], "changed")
+        self.erase(f"{stage}-erased", f"{stage}-returned")
+        self.enroll(f"{stage}-returned")
+        self.fleet.ask([self.request("delete", f"{stage}-deleted")], "locked")
+        for kind in ("locked", "deleted"):
+            self.accounts[f"{stage}-{kind}"].update(status="locked", guesses_left=0)
+
+    def change_until_committed(self, name: str) -> None:
+        """Kills the phone as soon as a box shows the first step of its change."""
+        fleet, account = self.fleet, self.accounts[name]
+        old, new = account["password"], account["password"] + "x"
+
+        def writes() -> int:
+            return max(fleet.spent(WRITES, box) for box in range(BOXES))
+
+        before = writes()
+        who = ["--dir", fleet.folder, "--account", name, "--password-stdin"]
+        with fleet.begun("change-password", *who, stdin=f"{old}\n{new}\n") as phone:
+            assert phone.stdout
+            line = next(line for line in phone.stdout if "--after" in line)
+            account.update(old_password=old, password=new, receipt=line.split()[-1])
+            wait("the change is committed", lambda: writes() > before)
+
+    def enroll_far_from(self, box: int) -> str:
+        """Enrolls accounts until one's home log is led by another box."""
+        while True:
+            name, before = f"held-{len(self.accounts)}", self.fleet.logs(box)
+            self.enroll(name)
+            time.sleep(2 * FAR_MS / 1000)
+            for old, new in zip(before, self.fleet.logs(box), strict=True):
+                if new["enrollments"] > old["enrollments"] and new["leader"] != box:
+                    return name
+
+    def mistype_until_held(self) -> None:
+        """Returns while the tally is on its way from the lane to the home log."""
+        fleet = self.fleet
+        box = fleet.each("leader")[0]
+        name = self.enroll_far_from(box)
+        before = fleet.spent(ALLOWANCE, box)
+        guess = {"id": 0, "password": TYPO, "box": box, "site": box}
+        line = json.dumps(self.request("recover", name) | guess)
+        with fleet.begun("batch", "--dir", fleet.folder, stdin=line):
+            wait("the try is held", lambda: fleet.spent(ALLOWANCE, box) > before)
+        self.accounts[name]["guesses_left"] -= 1
+
+
+def kill(fleet: Fleet, box: int) -> None:
+    os.kill(fleet.read("boxes.json")[box]["pid"], signal.SIGKILL)
+    wait("the box is down", lambda: not fleet.logs(box))
+
+
+def amend_the_charter(fleet: Fleet) -> None:
+    staying = sorted(fleet.folder.glob("custodians/*.key"))[:4]
+    keys = ",".join(fleet.run("make", "custodian", "--existing", it) for it in staying)
+    fleet.amend("top-up", "--guesses", 1_000_000)
+    fleet.amend("top-up-deletions", "--deletions", 100_000)
+    fleet.amend("custodians", "--keys", keys, "--threshold", 3)
+    edition, file = fleet.read("fleet.json"), fleet.folder / "edition.json"
+    edition["stretching"]["passes"] += 1
+    file.write_text(json.dumps(edition))
+    fleet.amend("fleet-file", "--like", file, "--despite-warnings")
+    file.unlink()
+
+
+def replace_a_chip(fleet: Fleet) -> None:
+    home, factory = fleet.home(WITH_NEW_CHIP), fleet.folder / "factory.key"
+    kill(fleet, WITH_NEW_CHIP)
+    for file in [home / "chip", *(home / "disk").iterdir()]:
+        file.unlink()
+    chip = fleet.run("make", "chip", "--factory", factory, home / "chip")
+    (home / "restart").touch()
+    fleet.amend("new-chip", "--seat", WITH_NEW_CHIP, "--chip", chip)
+    wait("it is seated", lambda: sum(fleet.each("seated", WITH_NEW_CHIP)) == LOGS)
+
+
+def approve(fleet: Fleet, program: Path) -> None:
+    old = fleet.run("tpm", "measure", fleet.folder / "hushvault-box")
+    new = fleet.run("tpm", "measure", program)
+    fleet.amend("releases", "--release", f"1:{old}", "--release", f"2:{new}")
+    logs = [fleet.home(box) / "log" for box in range(BOXES)]
+    wait("all TPMs know", lambda: all("now unseals" in it.read_text() for it in logs))
+
+
+def save_tables(fleet: Fleet) -> None:
+    for box in WITH_TABLES:
+        config = fleet.home(box) / "config.toml"
+        config.write_text("unsaved_bytes = 1\n" + config.read_text())
+        fleet.run("fleet", "restart", "--dir", fleet.folder, "--only", box)
+    wait(
+        "the tables are saved",
+        lambda: not any(sum(fleet.each("unsaved_ledger_bytes", it)) for it in WITH_TABLES),
+    )
+
+
+def wait_for_closing(fleet: Fleet) -> None:
+    """Ten minutes after a lockout, an idle fleet commits a fence in every log."""
+    time.sleep(30)
+    idle = fleet.each("committed")
+    wait(
+        "the locked accounts are closed",
+        lambda: all(a < b for a, b in zip(idle, fleet.each("committed"), strict=True)),
+        patience_s=900,
+    )
+    time.sleep(30)
+
+
+def make(fleet: Fleet, out: Path, successor: Path | None, closed: bool) -> Json:
+    story = Story(fleet)
+    with fleet.powered():
+        story.every_kind("early")
+        story.enroll("restless", "settled", "early-unsettled", "late-unsettled")
+        story.mistype({"early-unsettled": 7})
+        for _ in range(10):
+            story.set_password("change_password", "restless", "password")
+        story.change_until_committed("settled")
+        fleet.ask([story.request("status", "settled")], "active")
+        if closed:
+            wait_for_closing(fleet)
+    with fleet.powered(FAR_MS):
+        story.change_until_committed("early-unsettled")
+    with fleet.powered():
+        amend_the_charter(fleet)
+        if successor:
+            approve(fleet, successor)
+        else:
+            replace_a_chip(fleet)
+        save_tables(fleet)
+    with fleet.powered():
+        story.every_kind("middle")
+        # An amendment ends a block in every ledger file.
+        fleet.amend("write-budget", "--writes", 800_000_000, "--despite-warnings")
+        issuer = fleet.run("make", "issuer", out / "next-issuer.key")
+        fleet.sign(out / "order.json", "issuers", "--keys", issuer)
+        fetch = ["statement", "fetch", "--admin", fleet.read("boxes.json")[0]["admin"]]
+        fleet.run(*fetch, "--nonce", "kept", out / "statement.json")
+    with fleet.powered(FAR_MS):
+        story.change_until_committed("late-unsettled")
+    with fleet.powered():
+        story.every_kind("late")
+    with fleet.powered(FAR_MS):
+        kill(fleet, BEHIND)
+        story.enroll("missed")
+        story.mistype({"missed": 1, "early-changed": 1})
+        story.set_password("change_password", "early-changed", "password")
+        story.mistype_until_held()
+    return story.accounts
+
+
+def entries_for_status(fleet: Fleet, name: str) -> int:
+    before = sum(fleet.each("committed"))
+    fleet.ask([{"op": "status", "account": name, "box": 0}], "active")
+    time.sleep(0.2)
+    return sum(fleet.each("committed")) - before
+
+
+def prove(fleet: Fleet, accounts: Json) -> list[Json]:
+    """Has the release open a copy, and show the states that no answer shows.
+
+    Returns each log's totals and budgets, as the release has them.
+    """
+    deleted = sum(name.endswith("-deleted") for name in accounts)
+    typos = sum(10 - it["guesses_left"] for it in accounts.values()) - 9 * deleted
+
+    def sizes(box: int) -> int:
+        return sum(it.stat().st_size for it in fleet.home(box).glob("disk/journal-*"))
+
+    def lacks_one_tally() -> bool:
+        logs = fleet.logs()
+        is_open = all(it["seated"] and it["applied"] >= it["copy"]["index"] for it in logs)
+        return is_open and sum(it["wrong_guesses"] for it in logs) == typos - 1
+
+    assert sizes(BEHIND) < sizes(0), "no box is behind"
+    with fleet.powered(meanwhile=lambda: wait("a hold is untallied", lacks_one_tally)):
+        wait("it is tallied", lambda: sum(fleet.each("wrong_guesses")) == typos)
+        for box in range(BOXES):
+            replayed = sum(fleet.each("unsaved_ledger_bytes", box))
+            has_tables = 0 < replayed < sum(fleet.each("ledger_bytes", box))
+            assert has_tables == (box in WITH_TABLES), f"the tables of box {box}"
+        # Copies of a try are refunded, and leaders move to their own sites.
+        time.sleep(5)
+        totals = ["enrollments", "wrong_guesses", "lockouts", "refunds", "amendments"]
+        totals += ["charged_by_erasures", "granted", "spent"]
+        logs = [{name: log[name] for name in totals} for log in fleet.logs()]
+        assert fleet.spent(EXTRA_WRITES) > 0
+        # A status takes more entries than usual only if it has a change to settle.
+        usual = min(entries_for_status(fleet, "settled") for _ in range(3))
+        for name in ("early-unsettled", "late-unsettled"):
+            entries = entries_for_status(fleet, name)
+            print(f"A status took {entries} entries for {name}, and usually {usual}.")
+            assert entries > usual, f"{name} was settled"
+    return logs
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("programs", type=Path, help="the folder of the release's programs")
+    parser.add_argument("out", type=Path, help="a new folder")
+    parser.add_argument(
+        "--tpm",
+        type=Path,
+        metavar="NEXT_BOX",
+        help="use software TPMs, and approve this hushvault-box as the next release",
+    )
+    parser.add_argument(
+        "--closed",
+        action="store_true",
+        help="wait ten minutes, until the first locked accounts are closed",
+    )
+    args = parser.parse_args()
+    out, chip = args.out.absolute(), "tpm" if args.tpm else "file"
+    out.mkdir()
+    folder = out / "test-fleet"
+    accounts = make(Fleet(args.programs, folder, chip), out, args.tpm, args.closed)
+    # The boxes die a moment after `up`, and a TPM takes its last write after that.
+    time.sleep(3)
+    # `up` writes these anew, and they name this machine's paths.
+    for pattern in ("*/*/log", "*/*/config.toml", "boxes.json", "gateways.json", "lock"):
+        for file in folder.glob(pattern):
+            file.unlink()
+    with tempfile.TemporaryDirectory() as scratch:
+        copy = shutil.copytree(folder, Path(scratch, "fleet"), symlinks=True)
+        logs = prove(Fleet(args.programs, copy, chip), accounts)
+    expected = {"accounts": accounts, "logs": logs}
+    (out / "expected.json").write_text(json.dumps(expected, indent=1) + "\n")
+
+
+if __name__ == "__main__":
+    main()
