@@ -1,5 +1,9 @@
 //! Local fleets, workloads and faults. No box imports this crate.
 
+// These outlive a closed pipe, where the standard ones panic.
+#[macro_use]
+extern crate hushvault_ops;
+
 pub mod batch;
 pub mod bench;
 pub mod demo;

@@ -30,12 +30,12 @@ pub fn decode(bytes: &[u8]) -> Result<&str, NotUtf8> {
     Ok(text.trim_start_matches(BYTE_ORDER_MARK))
 }
 
-/// A file as a Unix editor would have saved it, with a bare newline after each line. Any line may begin with a byte
-/// order mark, since people join PEM files.
+/// A file as a Unix editor would have saved it, with no space and one newline after each line. Any line may begin with
+/// a byte order mark, since people join PEM files.
 pub fn clean(bytes: &[u8]) -> Result<Zeroizing<String>, NotUtf8> {
     let mut clean = Zeroizing::new(String::with_capacity(bytes.len() + 1));
     for line in decode(bytes)?.lines() {
-        clean.extend([bare_line(line), "\n"]);
+        clean.extend([bare_line(line).trim_end(), "\n"]);
     }
     Ok(clean)
 }
@@ -57,7 +57,7 @@ mod tests {
 
     #[test]
     fn a_file_reads_the_same_however_its_lines_begin_and_end() {
-        for saved in [" a\nb", " a\r\nb\r\n", "\u{feff} a\r\n\u{feff}b\r"] {
+        for saved in [" a \nb", " a\r\nb\r\n", "\u{feff} a\r\n\u{feff}b\r"] {
             assert_eq!(*clean(saved.as_bytes()).unwrap(), " a\nb\n");
         }
         assert_eq!(*clean(b"").unwrap(), "");

@@ -1,6 +1,7 @@
 //! Everything in one simulation, and the loop that moves it on.
 
 use std::fmt;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -300,7 +301,8 @@ impl World {
 
     pub fn trace(&self, what: fmt::Arguments<'_>) {
         if self.options.trace {
-            println!("{:>11.6} {what}", self.now().as_secs_f64());
+            // Its reader may have gone, as in `| head`.
+            writeln!(io::stdout(), "{:>11.6} {what}", self.now().as_secs_f64()).ok();
         }
     }
 }

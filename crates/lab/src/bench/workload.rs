@@ -288,8 +288,7 @@ impl FaultKind {
 
 impl Workload {
     pub fn read(path: &Path) -> Result<Self> {
-        let text = std::fs::read_to_string(path)
-            .with_context(|| format!("cannot read {}", path.display()))?;
+        let text = crate::files::read_text(path)?;
         Self::parse(&text).with_context(|| format!("{} is not a valid workload", path.display()))
     }
 
