@@ -27,7 +27,7 @@ pub struct Args {
     /// Where to serve /metrics.
     #[arg(long, value_name = "ADDRESS", required_unless_present = "enroll")]
     listen: Option<SocketAddr>,
-    /// How often each site is probed, once with datagrams and once by HTTPS alone.
+    /// How often each site is probed, once by datagram alone and once by HTTPS alone.
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u32).range(1..))]
     every_ms: u32,
     /// How long each call keeps trying, and how long the command may take.

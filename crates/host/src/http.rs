@@ -17,6 +17,17 @@ pub struct HttpRequest<'a> {
     pub len: usize,
 }
 
+impl HttpRequest<'_> {
+    /// Health checks ask for a page with `HEAD` or `OPTIONS` too, and may add a query.
+    fn plain(mut self) -> Self {
+        if matches!(self.method, "HEAD" | "OPTIONS") {
+            self.method = "GET";
+        }
+        self.path = self.path.split('?').next().unwrap_or_default();
+        self
+    }
+}
+
 /// After any of these the start of the next request is unknown, so the connection must close.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadRequest {
@@ -92,6 +103,8 @@ pub(crate) struct Connection<S> {
     input: Vec<u8>,
     output: Vec<u8>,
     last: bool,
+    /// The request was a `HEAD`.
+    omits_body: bool,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
@@ -102,6 +115,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             input: Vec::with_capacity(limit),
             output: Vec::new(),
             last: false,
+            omits_body: false,
         }
     }
 
@@ -127,7 +141,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             .as_ref()
             .map_or(self.input.len(), |request| request.len);
         self.last = request.as_ref().map_or(true, |request| request.last);
-        let decoded = decode(request);
+        self.omits_body = request.as_ref().is_ok_and(|it| it.method == "HEAD");
+        let decoded = decode(request.map(HttpRequest::plain));
         self.input.drain(..len);
         Some(decoded)
     }
@@ -146,7 +161,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         )
         .and_then(|()| write!(self.output, "content-length: {length}\r\n{close}\r\n"))
         .expect("writing to memory cannot fail");
-        self.output.extend_from_slice(body);
+        if !self.omits_body {
+            self.output.extend_from_slice(body);
+        }
     }
 
     async fn send(&mut self) -> io::Result<()> {

@@ -22,7 +22,8 @@ pub fn sibling(hushvault: &Path, name: &str) -> Result<PathBuf> {
     }
     ensure!(
         program.exists(),
-        "{} is missing; `cargo build --release` makes it",
+        "{} is missing; `cargo build --release` makes it, and so does \
+         `cargo install --locked --features lab --git URL hushvault hushvault-box hushvault-gateway`",
         program.display()
     );
     Ok(program)

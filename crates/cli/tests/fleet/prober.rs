@@ -159,3 +159,24 @@ async fn accounts_that_someone_has_changed_are_reported_and_cost_one_guess_throu
         [9, 10]
     );
 }
+
+#[tokio::test]
+async fn lost_datagrams_show_though_https_works_but_not_at_a_site_that_takes_none() {
+    let rig = Rig::five().await;
+    let hole = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let mut file = rig.folder().fleet_file().unwrap();
+    for gateway in &mut file.sites[0] {
+        gateway.datagrams = Some(hole.local_addr().unwrap().to_string());
+    }
+    file.sites[1].iter_mut().for_each(|it| it.datagrams = None);
+    hushvault_ops::files::publish(&rig.folder().fleet_path(), &file).unwrap();
+    enroll_accounts(&rig);
+
+    let prober = Prober::start(&rig);
+    eventually("only HTTPS works at site 0", async || {
+        prober.count(0, "usual", "refused").await > 0 && prober.count(0, "https", "key").await > 0
+    })
+    .await;
+    assert_eq!(prober.count(0, "usual", "key").await, 0);
+    prober.sees(1, 1, "key").await;
+}

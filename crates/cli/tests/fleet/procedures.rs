@@ -376,6 +376,19 @@ fn upgrading_a_gateway_keeps_its_renewed_certificate() {
 }
 
 #[test]
+fn a_renewal_reloads_the_proxy_if_there_is_one() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    install_a_gateway(&desk);
+    let renewal = step("Gateways", "for host in $(./lines gateways)");
+    for (before, reloads) in [("", false), ("touch machines/g/running", true)] {
+        stdout_of(desk.run(&format!("{before}\n{renewal}")));
+        let told = fs::read_to_string(desk.machine("g").join("systemctl.log")).unwrap();
+        assert_eq!(told.contains("reload haproxy"), reloads);
+    }
+}
+
+#[test]
 fn a_fleet_file_that_is_cut_short_on_its_way_does_not_replace_a_gateways_own() {
     let dir = TempDir::new().unwrap();
     let desk = Desk::at(dir.path());

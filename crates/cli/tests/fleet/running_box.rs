@@ -109,3 +109,26 @@ async fn a_box_whose_log_nobody_reads_serves() {
     rig.people().enroll(0..1);
     rig.people().recover(0..1, 10, Some(0));
 }
+
+#[tokio::test]
+async fn a_health_check_may_use_head_or_options_or_add_a_query() {
+    let rig = Rig::five().await;
+    let ask = |request: &str| {
+        let mut port = std::net::TcpStream::connect(&rig.boxes()[0].admin.0).unwrap();
+        write!(port, "{request} HTTP/1.0\r\n\r\n").unwrap();
+        std::io::read_to_string(port).unwrap()
+    };
+    for (request, body) in [
+        ("HEAD /ready", ""),
+        ("OPTIONS /ready", "ready\n"),
+        ("GET /ready?x=1", "ready\n"),
+        ("HEAD /metrics?x", ""),
+    ] {
+        eventually(request, async || {
+            let answer = ask(request);
+            answer.starts_with("HTTP/1.1 200") && answer.ends_with(&format!("\r\n\r\n{body}"))
+        })
+        .await;
+    }
+    assert!(ask("HEAD /order").starts_with("HTTP/1.1 404"));
+}

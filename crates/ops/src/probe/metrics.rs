@@ -22,7 +22,7 @@ const SCRAPE_WITHIN: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, PartialEq, Eq, Display)]
 #[strum(serialize_all = "snake_case")]
 pub enum Way {
-    /// Datagrams, raced against HTTPS.
+    /// By datagram alone, or by HTTPS at a site whose gateways take none.
     Usual,
     /// As a browser goes. Only this way notices a certificate that has expired.
     Https,

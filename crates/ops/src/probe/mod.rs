@@ -3,6 +3,7 @@
 //! Its accounts guard nothing, so their password and keys are public. It therefore keeps no secret and no state,
 //! and has no password to get wrong. As with any account, only a token can touch them.
 
+mod datagrams;
 mod metrics;
 
 use std::process::Stdio;
@@ -12,14 +13,15 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use hushvault_client::pepper::PepperSecret;
 use hushvault_client::{
-    Account, BackupKey, BadAccount, Client, Credentials, FleetFile, Options, Outcome, Password,
-    Stretching,
+    Account, BackupKey, BadAccount, Client, Credentials, FleetFile, Gateway, Options, Outcome,
+    Password, Stretching,
 };
 use hushvault_protocol::{AccountId, FleetId, GUESSES, text};
 use tokio::net::TcpListener;
 use tokio::process::Command;
 use tokio::time::MissedTickBehavior;
 
+use self::datagrams::OnlyDatagrams;
 use self::metrics::{Metrics, Verdict, Way};
 use crate::pepper::OtherSecret;
 
@@ -40,24 +42,30 @@ struct Site {
     account: String,
     /// It knows no other site's gateways, or it would fail over and hide the fault.
     client: Client,
+    /// The same without HTTPS, if the site takes datagrams.
+    by_datagram: Option<Client>,
 }
 
 impl Prober {
     pub fn new(fleet: &FleetFile, name: &str, sign_in: String, deadline: Duration) -> Result<Self> {
-        let site = |(number, gateways): (usize, &Vec<_>)| {
+        let site = |(number, gateways): (usize, &Vec<Gateway>)| {
             // The boxes' work is the same at any cost, and the time that is measured should be theirs.
             let (sites, stretching) = (vec![gateways.clone()], Stretching::CHEAP);
-            let client = Client::new(FleetFile {
+            let file = FleetFile {
                 sites,
                 stretching,
                 least_stretching: stretching,
                 nearest: None,
                 ..fleet.clone()
-            })?;
+            };
+            let takes_datagrams = gateways.iter().any(|it| it.datagrams.is_some());
+            let by_datagram =
+                takes_datagrams.then(|| Client::with_transport(file.clone(), OnlyDatagrams));
             Ok(Site {
                 number,
                 account: format!("hushvault-prober/{name}/{number}"),
-                client,
+                client: Client::new(file)?,
+                by_datagram: by_datagram.transpose()?,
             })
         };
         let served = fleet
@@ -81,7 +89,7 @@ impl Prober {
     /// Repeating it is harmless. `run` never enrolls, since that would hide a record that the fleet has lost.
     pub async fn enroll(&self) -> Result<()> {
         for site in &self.sites {
-            let mut account = self.account(site, Way::Usual).await?;
+            let mut account = self.account(site, None).await?;
             match account.enroll(Password::new(PASSWORD), &site.key()).await {
                 Outcome::Enrolled { .. } | Outcome::Exists => {}
                 other => bail!("{} is not enrolled: {other}", site.account),
@@ -98,7 +106,7 @@ impl Prober {
                 pepper: Some(secret.pepper_of(&self.fleet, &AccountId::new(&site.account)?)),
                 ..self.credentials(site).await?
             };
-            match site.probe(self.phone(site, Way::Usual, credentials)?).await {
+            match site.probe(self.phone(site, None, credentials)?).await {
                 Ok(_) => return Ok(&site.account),
                 Err((_, words)) => failures.push(format!("{}: {words}", site.account)),
             }
@@ -125,7 +133,7 @@ impl Prober {
         turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
         for way in Way::ALL.into_iter().cycle() {
             turns.tick().await;
-            let probed = match self.account(site, way).await {
+            let probed = match self.account(site, Some(way)).await {
                 Ok(account) => site.probe(account).await,
                 Err(error) => Err(without_account(&error)),
             };
@@ -145,7 +153,7 @@ impl Prober {
     }
 
     /// A new phone with new credentials each time, since much-used ones are the first to be refused in a flood.
-    async fn account(&self, site: &Site, way: Way) -> Result<Account> {
+    async fn account(&self, site: &Site, way: Option<Way>) -> Result<Account> {
         self.phone(site, way, self.credentials(site).await?)
     }
 
@@ -174,14 +182,19 @@ impl Prober {
             .parse()?)
     }
 
-    fn phone(&self, site: &Site, way: Way, credentials: Credentials) -> Result<Account> {
+    /// Without a `way`, it takes whichever works.
+    fn phone(&self, site: &Site, way: Option<Way>, credentials: Credentials) -> Result<Account> {
         let options = Options {
             site: Some(0),
-            https_only: way == Way::Https,
+            https_only: way == Some(Way::Https),
             deadline: self.deadline,
             ..Options::default()
         };
-        Ok(site.client.account(&site.account, credentials, options)?)
+        let client = match (way, &site.by_datagram) {
+            (Some(Way::Usual), Some(by_datagram)) => by_datagram,
+            _ => &site.client,
+        };
+        Ok(client.account(&site.account, credentials, options)?)
     }
 }
 
