@@ -7,5 +7,6 @@ Node also took a certificate with only a common name, a CA's certificate as a ga
 
 **Fix.** `allowPartialTrustChain` alone would mend two of the nine, and a root that expired would still shut out Node unseen. To make Rust stricter would shut out phones that work today.
 So `node-roots.ts` cuts each root down to what rustls reads, and refuses text that is not certificates.
+A twenty-first kind differed the other way: Rust passed over a root behind a byte order mark. It now takes that.
 
-**Test.** `clients/typescript/test/roots.ts` gives each of the twenty to both clients.
+**Test.** `clients/typescript/test/roots.ts` gives each kind to both clients.

@@ -55,6 +55,10 @@ const CASES: Record<string, Record<string, [roots: string, served: Issued]>> = {
     "an issuing certificate alone": [issuing.cert, below],
     "the second of two roots, among comments": [`# one\n${issuing.cert}\n# two\n${top.cert}`, gateway],
     "a root with CRLF": [top.cert.replaceAll("\n", "\r\n"), gateway],
+    "the second of two roots, each with a byte order mark": [
+      `\ufeff${issuing.cert}\ufeff${top.cert}`,
+      gateway,
+    ],
     "a root that has expired": [expired, gateway],
     "a root that does not call itself a CA": withIts(issue("plain", undefined, NO_CA)),
     "a root that is limited to this name": withIts(onlyFor("localhost")),

@@ -237,6 +237,8 @@ fn roots(pem: Option<&str>) -> Option<RootCertStore> {
         return Some(webpki_roots::TLS_SERVER_ROOTS.iter().cloned().collect());
     };
     let mut roots = RootCertStore::empty();
+    // Text that was joined from several files may have a byte order mark before each certificate.
+    let pem = pem.replace('\u{feff}', "");
     for certificate in CertificateDer::pem_slice_iter(pem.as_bytes()) {
         roots.add(certificate.ok()?).ok()?;
     }
