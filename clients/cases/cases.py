@@ -3,7 +3,6 @@
 import base64
 import hashlib
 import os
-import time
 
 from stage import PASSWORD, PATIENCE_S, wait_until
 
@@ -46,10 +45,21 @@ def a_typo_costs_one_guess_and_the_right_password_none(stage):
 
 
 @case
+def a_password_that_was_called_wrong_costs_no_second_guess_until_the_record_changes(stage):
+    stage.enroll()
+    stage.expect("wrong 9", "recover", NEW_PASSWORD)
+    stage.expect("wrong 9", "recover", NEW_PASSWORD)
+    stage.expect("wrong 8", "recover", TYPO)
+    stage.expect("wrong 8", "erase", NEW_PASSWORD)
+    same(stage.fleet.rust("change_password", stage.name, password=PASSWORD, new_password=NEW_PASSWORD), "changed")
+    stage.expect(f"key {stage.key} 8", "recover", NEW_PASSWORD)
+
+
+@case
 def the_tenth_guess_locks_the_account(stage):
     stage.enroll()
     for left in range(9, 0, -1):
-        stage.expect(f"wrong {left}", "recover", TYPO)
+        stage.expect(f"wrong {left}", "recover", f"{TYPO}{left}")
     stage.expect(f"key {stage.key} 1", "recover", PASSWORD)
     stage.expect("wrong 0", "recover", TYPO)
     stage.expect("locked", "recover", PASSWORD)
@@ -361,7 +371,11 @@ def a_write_that_is_made_again_does_not_claim_a_record_that_the_phone_has_seen_g
     hold_back(stage, "replace_key", PASSWORD, NEW_KEY).release()
     same(stage.fleet.rust("erase", stage.name, password=PASSWORD), "erased")
     stage.expect("no_account", "status")
-    stage.expect("unknown earlier_change", "replace_key", PASSWORD, NEW_KEY)
+    stage.expect("unknown maybe_changed", "replace_key", PASSWORD, NEW_KEY)
+
+
+def with_check(version, fleet, body, name):
+    return (body + hashlib.sha256(b"hushvault v%d receipt" % version + fleet + body + name.encode()).digest()[:4]).hex()
 
 
 @case
@@ -370,16 +384,20 @@ def a_receipt_tells_a_new_phone_what_became_of_a_write(stage):
     for outcome, *request in [("wrong 9", "erase", TYPO), ("changed", "reset_password", stage.key, PASSWORD), *WRITES]:
         relay, receipt = hold_back(stage, *request), stage.phone.ask("receipt")
         # It is as docs/protocol.md says, so any client can take up another's.
-        entry, fleet = bytes.fromhex(receipt)[:45], bytes.fromhex(stage.fleet.file["fleet"])
-        check = hashlib.sha256(b"hushvault v4 receipt" + fleet + entry + stage.name.encode()).digest()[:4]
-        same(receipt, (entry + check).hex())
-        same(entry[0] - 128, ["change_password", "replace_key", "erase", "reset_password"].index(request[0]))
+        body, fleet = bytes.fromhex(receipt)[:46], bytes.fromhex(stage.fleet.file["fleet"])
+        same(receipt, with_check(5, fleet, body, stage.name))
+        kind = ["change_password", "replace_key", "erase", "reset_password"].index(request[0])
+        same((body[:2], body[2:14]), (bytes([5, 128 + kind]), body[10:14] * 3))
+        of_version_4 = with_check(4, fleet, body[1:2] + body[10:] + bytes(8), stage.name)
         stage.new_phone()
         stage.expect("invalid", "resume", receipt[2:])
         stage.expect("unknown not_yet", "resume", receipt)
-        relay.release()
         stage.new_phone()
-        stage.expect(outcome, "resume", receipt)
+        stage.expect("unknown not_yet", "resume", of_version_4)
+        relay.release()
+        for text in (receipt, of_version_4):
+            stage.new_phone()
+            stage.expect(outcome, "resume", text)
     stage.expect("enrolled 9", "enroll", PASSWORD, stage.key)
 
 
@@ -391,23 +409,45 @@ def a_receipt_does_not_answer_for_a_later_change_that_never_left(stage):
     assert stage.phone.ask("change_password", PASSWORD, NEW_PASSWORD).split()[0] in ("unknown", "refused")
     relay.release()
     stage.new_phone()
-    stage.expect("unknown earlier_change", "resume", stage.phone.ask("receipt"))
-    stage.expect("none true", "news")
+    stage.expect("unknown maybe_changed", "resume", stage.phone.ask("receipt"))
 
 
 @case
 def a_change_that_a_new_phone_makes_again_costs_no_guess_though_the_first_arrives_meanwhile(stage):
     stage.enroll()
-    began = time.time()
     relay = hold_back(stage, "change_password", PASSWORD, NEW_PASSWORD)
     receipt = stage.phone.ask("receipt")
-    assert began - 1 <= int(receipt[74:90], 16) / 1000 <= time.time(), "the receipt names another call"
     stage.new_phone()
     stage.expect("unknown not_yet", "resume", receipt)
     relay.release()
     stage.expect("refused earlier_change", "change_password", PASSWORD, NEW_PASSWORD)
-    stage.expect(f"{int(receipt[74:90], 16)} false", "news")
     stage.expect(f"key {stage.key} 10", "recover", NEW_PASSWORD)
+
+
+@case
+def a_stored_receipt_spares_the_old_password_though_an_earlier_write_than_its_own_arrives(stage):
+    stage.enroll()
+    first = hold_back(stage, "reset_password", stage.key, NEW_PASSWORD)
+    second = stage.relay()
+    second.holds = lambda call: True
+    stage.new_phone(second.file, deadline_ms=SHORT_MS, stored=stage.phone.ask("receipt"))
+    assert stage.phone.ask("reset_password", stage.key, "medlar-row-9").split()[0] in ("unknown", "refused")
+    first.release()
+    stage.new_phone(stored=stage.phone.ask("receipt"))
+    stage.expect("refused maybe_changed", "recover", PASSWORD)
+    stage.expect(f"key {stage.key} 10", "recover", NEW_PASSWORD)
+
+
+@case
+def an_account_that_cannot_save_a_receipt_replaces_no_password(stage):
+    stage.enroll()
+    relay = stage.relay()
+    stage.new_phone(relay.file, stored="unsaved")
+    stage.expect("refused not_saved", "change_password", PASSWORD, NEW_PASSWORD)
+    stage.expect("refused not_saved", "reset_password", stage.key, NEW_PASSWORD)
+    stage.expect("refused not_saved", "repair", stage.key, NEW_PASSWORD)
+    same(relay.finishes, [])
+    stage.expect("changed", "replace_key", PASSWORD, NEW_KEY)
 
 
 @case

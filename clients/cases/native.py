@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import os
 import socket
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 
 from cases import NEW_KEY, NEW_PASSWORD, TYPO, lose, same
@@ -135,7 +137,7 @@ def a_call_that_is_cancelled_before_it_begins_does_not_get_the_result_of_the_one
     stage.expect("active 10", "status")
     same(stage.phone.ask("unsettled"), receipt)
     stage.new_phone()
-    stage.expect("unknown earlier_change", "resume", receipt)
+    stage.expect("unknown maybe_changed", "resume", receipt)
 
 
 @case
@@ -150,6 +152,20 @@ def a_call_that_is_cancelled_before_it_begins_leaves_the_one_before_settled(stag
     stage.expect("ok", "withhold", "enroll", PASSWORD, stage.key)
     stage.expect("refused", "cancel")
     stage.expect("none", "unsettled")
+
+
+@case
+def a_folder_keeps_the_receipt_until_the_outcome_is_acknowledged(stage):
+    folder = stage.enter_context(tempfile.TemporaryDirectory())
+    stage.enroll()
+    stage.expect("ok", "folder", folder)
+    stage.callback(stage.phone.ask, "folder", "")
+    for outcome in ("changed", "refused earlier_change"):
+        stage.new_phone(stored="unsaved")
+        stage.expect(outcome, "change_password", PASSWORD, NEW_PASSWORD)
+    stage.expect("ok", "acknowledge")
+    same(os.listdir(folder), [])
+    stage.expect_guesses_left(10)
 
 
 @case

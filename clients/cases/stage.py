@@ -149,10 +149,10 @@ class Stage(contextlib.ExitStack):
         got = self.phone.ask(*request)
         assert got == outcome, f"`{request[0]}` gave `{got}`, and should have given `{outcome}`"
 
-    def new_phone(self, file=None, credentials=None, deadline_ms=60_000, outcome="ok"):
+    def new_phone(self, file=None, credentials=None, deadline_ms=60_000, outcome="ok", stored=""):
         """A short deadline is for a case that can end no other way."""
         credentials = credentials or self.fleet.credentials(self.name)
-        self.expect(outcome, "account", json.dumps(file or self.fleet.file), self.name, credentials, deadline_ms)
+        self.expect(outcome, "account", json.dumps(file or self.fleet.file), self.name, credentials, deadline_ms, stored)
 
     def new_screen(self):
         """A new account, from the client that the phone has."""

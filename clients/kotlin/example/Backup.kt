@@ -10,10 +10,11 @@ fun main(arguments: Array<String>) = runBlocking {
     val (fleetFile, name) = arguments
     val credentials = System.getenv("HUSHVAULT_TOKEN")
     val client = Client(File(fleetFile).readText())
+    val receipts = File("out/receipts") // On Android, a folder in noBackupFilesDir.
     val key = ByteArray(32).also(SecureRandom()::nextBytes)
 
     println("4821: ${checkPassword("4821")?.reason}")
-    Account(client, name, credentials).use { account ->
+    Account(client, name, credentials, receiptFolder = receipts).use { account ->
         val outcome = account.enroll("plum-tree-41", key)
         println(outcome)
         if (outcome is Outcome.Enrolled && outcome.guessesLeft < 10) {
@@ -21,7 +22,7 @@ fun main(arguments: Array<String>) = runBlocking {
         }
     }
 
-    Account(client, name, credentials) { obstacle -> println("Still trying: ${obstacle.reason}") }.use { account ->
+    Account(client, name, credentials, receiptFolder = receipts) { obstacle -> println("Still trying: ${obstacle.reason}") }.use { account ->
         launch { account.prepare() } // When the screen appears.
         for (typed in listOf("plum-tree-14", "plum-tree-41")) {
             account.typed(Field.CURRENT, typed) // After each key.
@@ -30,6 +31,7 @@ fun main(arguments: Array<String>) = runBlocking {
                 is Outcome.Wrong -> println("Wrong password. ${outcome.guessesLeft} tries left.")
                 else -> println(outcome)
             }
+            account.acknowledge()
         }
     }
 }

@@ -1,6 +1,7 @@
 // The phone of clients/cases/README.md, with the requests for a native library.
 
 import hushvault.*
+import java.io.File
 import kotlinx.coroutines.*
 
 private lateinit var client: Client
@@ -10,6 +11,7 @@ private lateinit var watch: Watch
 private var latest: Outcome? = null
 private var stack: HttpStack? = null
 private var receipt = "none"
+private var folder: File? = null
 private var told = listOf<Obstacle>()
 
 // One thread does everything, as an app's main thread would.
@@ -43,7 +45,8 @@ private suspend fun CoroutineScope.obey(fields: List<String>): List<Any> {
         "delete" -> fieldsOf(account.delete())
         "resume" -> fieldsOf(account.resume(first))
         "receipt" -> listOf(receipt)
-        "news" -> listOf(account.news.passwordSetAt ?: "none", account.news.hasNewKey)
+        "acknowledge" -> ok.also { account.acknowledge() }
+        "folder" -> ok.also { folder = first.ifEmpty { null }?.let(::File) }
         "unsettled" -> listOf(account.receipt ?: "none")
         "refresh" -> listOf(client.refresh()?.toHexString() ?: "none")
         "adopt" -> listOf(orObjection { client.adopt(first.hexToByteArray()) })
@@ -80,7 +83,9 @@ private fun signIn(fields: List<String>) = orObjection {
     told = listOf()
     val options = Options(site = 0u, deadlineMs = deadlineMs.toUInt())
     if (fleet.isNotEmpty()) client = Client(fleet, stack, allowTestFleets = true)
-    account = Account(client, name, credentials, options, onReceipt = { receipt = it }) { told += it }
+    val stored = fields.getOrNull(4)
+    val keep = { text: String -> receipt = text }.takeIf { stored != "unsaved" }
+    account = Account(client, name, credentials, options, keep, stored.takeIf { keep != null }, folder) { told += it }
 }
 
 private inline fun orObjection(step: () -> Unit) = try {

@@ -25,6 +25,7 @@ actor Phone {
     var watch: Watch!
     var latest: Outcome!
     var stack: HttpStack?
+    var folder: URL?
     var told = Told()
     let kept = Kept()
 
@@ -32,7 +33,7 @@ actor Phone {
         let padded = fields + ["", ""]
         let (first, second) = (padded[1], padded[2])
         switch fields[0] {
-        case "account": try signIn(fleet: first, name: second, credentials: fields[3], deadlineMs: fields[4])
+        case "account": try signIn(fleet: first, name: second, credentials: fields[3], deadlineMs: fields[4], stored: padded[5])
         case "prepare": await account.prepare()
         case "enroll": return show(try await account.enroll(password: first, key: bytes(second)))
         case "recover": return show(try await account.recover(password: first))
@@ -45,7 +46,8 @@ actor Phone {
         case "delete": return show(try await account.delete())
         case "resume": return show(try await account.resume(receipt: first))
         case "receipt": return [kept.receipt.withLock { $0 }]
-        case "news": return [account.news.passwordSetAt?.description ?? "none", account.news.hasNewKey.description]
+        case "acknowledge": await account.acknowledge()
+        case "folder": folder = first.isEmpty ? nil : URL(fileURLWithPath: first)
         case "unsettled": return [account.receipt ?? "none"]
         case "refresh": return [try await client.refresh().map(hex) ?? "none"]
         case "adopt": try client.adopt(kept: bytes(first))
@@ -77,15 +79,16 @@ actor Phone {
         return ["ok"]
     }
 
-    func signIn(fleet: String, name: String, credentials: String, deadlineMs: String) throws {
+    func signIn(fleet: String, name: String, credentials: String, deadlineMs: String, stored: String) throws {
         told = Told()
         if !fleet.isEmpty { client = try Client(fleetJson: fleet, http: stack, allowTestFleets: true) }
         let options = Options(site: 0, deadlineMs: UInt32(deadlineMs)!)
-        account = try Account(client: client, name: name, credentials: credentials, options: options) {
-            [told] obstacle in told.obstacles.withLock { $0.append(obstacle) }
-        } onReceipt: {
-            [kept] receipt in kept.receipt.withLock { $0 = receipt }
-        }
+        let keep: @Sendable (String) -> Void = { [kept] receipt in kept.receipt.withLock { $0 = receipt } }
+        account = try Account(
+            client: client, name: name, credentials: credentials, options: options, receiptFolder: folder,
+            storedReceipt: stored == "unsaved" ? nil : stored,
+            onObstacle: { [told] obstacle in told.obstacles.withLock { $0.append(obstacle) } },
+            onReceipt: stored == "unsaved" ? nil : keep)
     }
 
     func show(_ outcome: Outcome) -> [String] {

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hushvault_client::{
-    Account, AccountId, BackupKey, BadAccount, Client, Field, News, Obstacle, Options, Outcome,
-    Password,
+    Account, AccountId, BackupKey, BadAccount, Client, Field, FleetFile, Obstacle, Options,
+    Outcome, Password,
 };
 #[cfg(feature = "lab")]
 use hushvault_lab::folder::Folder;
-use time::UtcDateTime;
+use hushvault_protocol::text::{self, NotUtf8};
 use zeroize::Zeroizing;
 
 use crate::piped_password;
@@ -71,6 +71,10 @@ pub struct Args {
     /// Take a byte order mark or control characters as they stand, for a password that version 0.1.0 set from such input.
     #[arg(long, requires = "password_stdin")]
     verbatim: bool,
+    /// The folder in which a change that is not settled leaves its receipt, for later runs. It holds no secret.
+    /// Without this it is hushvault/receipts in XDG_STATE_HOME, or else in ~/.local/state.
+    #[arg(long, value_name = "DIR")]
+    receipts: Option<PathBuf>,
     /// Print the result as one line of JSON.
     #[arg(long)]
     json: bool,
@@ -119,7 +123,7 @@ pub struct ReplaceArgs {
 struct Ended {
     outcome: Outcome,
     receipt: Option<String>,
-    news: News,
+    account: Option<Account>,
 }
 
 #[derive(clap::Args)]
@@ -139,7 +143,7 @@ pub fn enroll(args @ EnrollArgs { person, .. }: &EnrollArgs) -> Result<ExitCode>
         let password = person.password(account, FIRST_PASSWORD).await?;
         Ok(account.enroll(password, &key).await)
     };
-    args.report(&person.call_after(&None, enroll)?, &key)
+    args.report(person.call_after(&None, enroll)?, &key)
 }
 
 pub fn replace_key(ReplaceArgs { new, after }: &ReplaceArgs) -> Result<ExitCode> {
@@ -148,7 +152,7 @@ pub fn replace_key(ReplaceArgs { new, after }: &ReplaceArgs) -> Result<ExitCode>
         let password = person.password(account, PASSWORD).await?;
         Ok(account.replace_key(password, &key).await)
     };
-    new.report(&person.call_after(after, replace)?, &key)
+    new.report(person.call_after(after, replace)?, &key)
 }
 
 pub fn change_password(ChangeArgs { person, after }: &ChangeArgs) -> Result<ExitCode> {
@@ -163,7 +167,7 @@ pub fn change_password(ChangeArgs { person, after }: &ChangeArgs) -> Result<Exit
         };
         Ok(account.change_password(current, new).await)
     };
-    person.report(&person.call_after(after, change)?, None)
+    person.report(person.call_after(after, change)?, None)
 }
 
 pub fn reset_password(args: &ResetArgs) -> Result<ExitCode> {
@@ -179,12 +183,12 @@ pub fn erase(ChangeArgs { person, after }: &ChangeArgs) -> Result<ExitCode> {
         let password = person.password(account, PASSWORD).await?;
         Ok(account.erase(password).await)
     };
-    person.report(&person.call_after(after, erase)?, None)
+    person.report(person.call_after(after, erase)?, None)
 }
 
 pub fn delete(person: &Args) -> Result<ExitCode> {
     person.report(
-        &person.call(async |account| Ok(account.delete().await))?,
+        person.call(async |account| Ok(account.delete().await))?,
         None,
     )
 }
@@ -194,19 +198,16 @@ pub fn recover(person: &Args) -> Result<ExitCode> {
         let password = person.password(account, PASSWORD).await?;
         Ok(account.recover(password).await)
     })?;
-    person.report(
-        &ended,
-        if let Outcome::Key { key, .. } = &ended.outcome {
-            Some(key)
-        } else {
-            None
-        },
-    )
+    let key = match &ended.outcome {
+        Outcome::Key { key, .. } => Some(key.clone()),
+        _ => None,
+    };
+    person.report(ended, key.as_ref())
 }
 
 pub fn status(person: &Args) -> Result<ExitCode> {
     person.report(
-        &person.call(async |account| Ok(account.status().await))?,
+        person.call(async |account| Ok(account.status().await))?,
         None,
     )
 }
@@ -221,7 +222,7 @@ impl ResetArgs {
             let new = person.password(account, NEW_PASSWORD).await?;
             Ok(call(account, &key, new).await)
         };
-        person.report(&person.call_after(&self.after, reset)?, None)
+        person.report(person.call_after(&self.after, reset)?, None)
     }
 }
 
@@ -233,7 +234,7 @@ impl EnrollArgs {
         }
     }
 
-    fn report(&self, ended: &Ended, key: &BackupKey) -> Result<ExitCode> {
+    fn report(&self, ended: Ended, key: &BackupKey) -> Result<ExitCode> {
         let may_be_stored = matches!(
             ended.outcome,
             Outcome::Enrolled { .. } | Outcome::Changed | Outcome::Unknown { .. }
@@ -263,13 +264,17 @@ impl Args {
                 return Ok(Ended {
                     outcome: bad.into(),
                     receipt: None,
-                    news: News::default(),
+                    account: None,
                 });
             }
         };
-        account.on_receipt(|receipt| {
-            eprintln!("If this is interrupted, run it again only with --after {receipt}")
-        });
+        if let Some(folder) = self.receipt_folder() {
+            // A folder that cannot be read must not keep anyone from their key. It cannot be saved to either.
+            account.keep_receipts_in(folder).ok();
+            account.on_receipt(|receipt| {
+                eprintln!("If this is interrupted, run it again. On another machine, add --after {receipt}")
+            });
+        }
         self.tell_obstacles(&mut account);
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
@@ -280,7 +285,7 @@ impl Args {
         Ok(Ended {
             outcome: outcome?,
             receipt: account.receipt(),
-            news: account.news(),
+            account: Some(account),
         })
     }
 
@@ -315,6 +320,13 @@ impl Args {
         Ok(ended)
     }
 
+    fn receipt_folder(&self) -> Option<PathBuf> {
+        let state = (std::env::var_os("XDG_STATE_HOME").map(PathBuf::from))
+            .filter(|it| it.is_absolute())
+            .or_else(|| Some(std::env::home_dir()?.join(".local/state")));
+        (self.receipts.clone()).or(state.map(|it| it.join("hushvault/receipts")))
+    }
+
     /// A run may end before its prompt.
     fn drop_keys_typed_ahead(&self) {
         if !self.password_stdin {
@@ -344,16 +356,16 @@ impl Args {
                 .credentials(&self.account);
             return Ok(Zeroizing::new(credentials.expose().to_string()));
         }
-        let word = match &self.token_file {
-            // The error leaves out the path, which may be the credentials themselves.
-            Some(path) => std::fs::read_to_string(path)
-                .context("cannot read the file that --token-file names"),
-            // The error for a value that is not UTF-8 would quote it.
-            None => std::env::var("HUSHVAULT_TOKEN").ok().context(
-                "there are no credentials; put them in HUSHVAULT_TOKEN, or in a file for --token-file",
-            ),
-        };
-        word.map(Zeroizing::new)
+        // The errors leave out the path, which may be the credentials themselves.
+        if let Some(path) = &self.token_file {
+            let read = || anyhow::Ok(text::clean(&Zeroizing::new(std::fs::read(path)?))?);
+            return read().context("cannot read the file that --token-file names");
+        }
+        // The error for a value that is not UTF-8 would quote it.
+        let word = std::env::var("HUSHVAULT_TOKEN").ok().map(Zeroizing::new);
+        word.context(
+            "there are no credentials; put them in HUSHVAULT_TOKEN, or in a file for --token-file",
+        )
     }
 
     fn client(&self) -> Result<Client> {
@@ -363,7 +375,7 @@ impl Args {
         let json =
             std::fs::read(&file).with_context(|| format!("cannot read the fleet file {path}"))?;
         let fleet =
-            serde_json::from_slice(&json).with_context(|| format!("{path} is not a fleet.json"))?;
+            FleetFile::from_json(json).with_context(|| format!("{path} is not a fleet.json"))?;
         // A file that still lies in its lab folder, beside every key of its fleet, is no app's.
         #[cfg(feature = "lab")]
         if Folder::at(&file.with_file_name("."))?.is_laid_out() {
@@ -412,13 +424,13 @@ impl Args {
     }
 
     /// A key has standard output to itself, so that it can be piped to a file.
-    fn report(&self, ended: &Ended, key: Option<&BackupKey>) -> Result<ExitCode> {
+    fn report(&self, ended: Ended, key: Option<&BackupKey>) -> Result<ExitCode> {
         let (
             Ended {
                 outcome, receipt, ..
             },
             mut out,
-        ) = (ended, std::io::stdout());
+        ) = (&ended, std::io::stdout());
         let key = key.map(|key| Zeroizing::new(hex::encode(key.expose())));
         if self.json {
             let mut json = outcome.to_json();
@@ -428,12 +440,6 @@ impl Args {
             if let Some(receipt) = receipt {
                 json["receipt"] = receipt.as_str().into();
             }
-            if let Some(at) = ended.news.password_set_at {
-                json["password_set_at"] = at.into();
-            }
-            if ended.news.has_new_key {
-                json["has_new_key"] = true.into();
-            }
             writeln!(out, "{json}")?;
         } else if let Some(key) = &key {
             eprintln!("{ended}");
@@ -441,42 +447,35 @@ impl Args {
         } else {
             writeln!(out, "{ended}")?;
         }
-        Ok(exit_code(outcome).into())
+        let code = exit_code(outcome);
+        // Only now may the receipt go. Had the run been killed before this, the person would not know the result.
+        if let Some(mut account) = ended.account {
+            account.acknowledge();
+        }
+        Ok(code.into())
     }
 }
 
 impl fmt::Display for Ended {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.outcome)?;
-        if let Some(at) = self.news.password_set_at {
-            let at =
-                UtcDateTime::from_unix_timestamp((at / 1000) as i64).unwrap_or(UtcDateTime::MAX);
-            let (day, (hour, minute, second)) = (at.date(), at.as_hms());
-            write!(
-                f,
-                "\nThe password is now the new one of the run on {day} at {hour:02}:{minute:02}:{second:02} UTC, \
-                unless another device has changed it since."
-            )?;
-        }
-        if self.news.has_new_key {
-            write!(
-                f,
-                "\nA new key took effect. Keep every key until `recover` shows which is in force."
-            )?;
-        }
+        let (Outcome::Refused { reason } | Outcome::Unknown { reason }) = self.outcome else {
+            return (self.receipt.iter())
+                .try_for_each(|_| write!(f, "\nAn earlier change is not settled."));
+        };
         match (&self.receipt, &self.outcome) {
+            _ if reason == Obstacle::NotSaved => write!(f, "\nName a folder with --receipts."),
+            _ if matches!(
+                reason,
+                Obstacle::EarlierChange | Obstacle::MaybeChanged | Obstacle::Overtaken
+            ) =>
+            {
+                write!(f, "\nThe next run will try the password that you give it.")
+            }
             (Some(receipt), _) => write!(
                 f,
-                "\nA change is not settled, and to repeat it blindly could cost a guess. \
-                Run the same command with --after {receipt}"
+                "\nA change is not settled. Run the same command again here, or on another machine with --after {receipt}"
             ),
-            // The password may be another now.
-            (
-                None,
-                Outcome::Unknown {
-                    reason: Obstacle::EarlierChange | Obstacle::Overtaken,
-                },
-            ) => Ok(()),
             (None, Outcome::Unknown { .. }) => write!(
                 f,
                 "\nYou may run this again. \
@@ -494,16 +493,18 @@ fn read_key(path: &Path) -> Result<BackupKey> {
         .with_context(|| format!("{} must hold 64 hex digits or 32 bytes", path.display()))
 }
 
-fn parse_key(bytes: &[u8]) -> Option<BackupKey> {
-    let text = bytes.trim_ascii();
-    // Text that is all hex digits is never taken as raw bytes: 32 digits are half a key.
-    let is_hex = text.iter().all(u8::is_ascii_hexdigit);
-    if is_hex {
-        hex::FromHex::from_hex(text).ok()
-    } else {
-        bytes.try_into().ok()
-    }
-    .map(BackupKey::new)
+fn parse_key(bytes: &[u8]) -> Result<BackupKey> {
+    let key = match (text::decode(bytes).map(text::word), bytes.try_into()) {
+        // Text that is all hex digits is never taken as raw bytes: 32 digits are half a key.
+        (Ok(word), _) if word.bytes().all(|it| it.is_ascii_hexdigit()) => {
+            (hex::FromHex::from_hex(word).ok())
+                .with_context(|| format!("it has {} digits", word.len()))?
+        }
+        (_, Ok(raw)) => raw,
+        (Err(error @ NotUtf8::Utf16), _) => anyhow::bail!(error),
+        _ => anyhow::bail!("it has {} bytes, and not all are hex digits", bytes.len()),
+    };
+    Ok(BackupKey::new(key))
 }
 
 #[cfg(test)]
@@ -513,13 +514,15 @@ mod tests {
     #[test]
     fn a_key_file_holds_a_whole_key_in_hex_or_raw() {
         assert_eq!(
-            parse_key(format!("{}\n", "f0".repeat(32)).as_bytes())
+            parse_key(format!("\u{feff}{}\r\n", "f0".repeat(32)).as_bytes())
                 .unwrap()
                 .expose(),
             &[0xf0; 32]
         );
         assert_eq!(parse_key(&[0xf0; 32]).unwrap().expose(), &[0xf0; 32]);
-        assert!(parse_key("f0".repeat(16).as_bytes()).is_none());
-        assert!(parse_key(b"").is_none());
+        assert!(parse_key("f0".repeat(16).as_bytes()).is_err());
+        assert!(parse_key(b"").is_err());
+        let error = parse_key("f\0".repeat(64).as_bytes()).unwrap_err();
+        assert!(error.to_string().contains("UTF-16"));
     }
 }

@@ -1,4 +1,4 @@
-//! Encrypts a chat backup, enrolls its key, and restores it on a new phone that knows only the password.
+//! Encrypts a chat backup, enrolls its key, changes its password, and restores it on a new phone that knows only the password.
 //!
 //! ```sh
 //! hushvault up --dir fleet --boxes-per-site 1 &     # wait for "ready"
@@ -6,9 +6,11 @@
 //! cargo run -p hushvault-client --example backup -- fleet/fleet.json ana
 //! ```
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
-use hushvault_client::{Account, BackupKey, Client, Options, Outcome, Password};
+use hushvault_client::{
+    Account, BackupKey, Client, FleetFile, Obstacle, Options, Outcome, Password,
+};
 
 const CHATS: &str = "Ben: Lunch at one?\nAna: Under the plum tree.";
 
@@ -19,15 +21,21 @@ async fn main() -> Result<()> {
     };
     let credentials = std::env::var("HUSHVAULT_TOKEN").context("set HUSHVAULT_TOKEN")?;
     let fleet = std::fs::read(fleet).context("cannot read the fleet file")?;
-    let client = Client::new(serde_json::from_slice(&fleet)?)?;
-    let phone = || anyhow::Ok(client.account(name, credentials.parse()?, Options::default())?);
+    let client = Client::new(FleetFile::from_json(fleet)?)?;
+    let phone = |receipts: &str| {
+        let mut account = client.account(name, credentials.parse()?, Options::default())?;
+        account.keep_receipts_in(receipts)?;
+        anyhow::Ok(account)
+    };
+    let (old_phone, new_phone) = (|| phone("out/old-phone"), || phone("out/new-phone"));
 
-    let upload = back_up(phone()?, "plum-tree-41", CHATS.as_bytes()).await?;
+    let upload = back_up(old_phone()?, "pear-bush-52", CHATS.as_bytes()).await?;
+    change_password(old_phone()?, "pear-bush-52", "plum-tree-41").await?;
     println!(
         "The old phone uploads {} encrypted bytes, and is lost.",
         upload.len()
     );
-    let chats = restore(phone()?, ["plum-tree-14", "plum-tree-41"], &upload).await?;
+    let chats = restore(new_phone()?, ["plum-tree-14", "plum-tree-41"], &upload).await?;
     println!(
         "The new phone has the chats back:\n{}",
         String::from_utf8(chats)?
@@ -49,6 +57,28 @@ pub async fn back_up(mut account: Account, password: &str, chats: &[u8]) -> Resu
     let mut sealed = chats.to_vec();
     let nonce = cipher(&key)?.seal_in_place_append_tag(Aad::empty(), &mut sealed)?;
     Ok([nonce.as_ref(), &sealed[..]].concat())
+}
+
+/// The app may be killed anywhere in this. Its next run then says what became of the change, at no cost.
+async fn change_password(mut account: Account, current: &str, new: &str) -> Result<()> {
+    let earlier = match account.receipt() {
+        Some(receipt) => Some(account.resume(&receipt).await),
+        None => None,
+    };
+    let outcome = match earlier {
+        None
+        | Some(Outcome::Unknown {
+            reason: Obstacle::NotYet,
+        }) => (account.change_password(Password::new(current), Password::new(new))).await,
+        Some(outcome) => outcome,
+    };
+    println!("{outcome}");
+    account.acknowledge();
+    ensure!(
+        matches!(outcome, Outcome::Changed),
+        "the change is not confirmed"
+    );
+    Ok(())
 }
 
 /// `typed` stands for what the person types, one password after another. Never retry a password for them.
@@ -76,7 +106,11 @@ pub async fn restore(
             wrong @ Outcome::Wrong {
                 guesses_left: 1.., ..
             } => println!("{wrong}"),
-            other => bail!("{other}"),
+            other => {
+                println!("{other}");
+                account.acknowledge();
+                bail!("the backup is not restored");
+            }
         }
     }
     bail!("the person gave up")

@@ -43,6 +43,6 @@ pub use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
 pub use driver::{Account, Client, Typing, Watch, transport};
 pub use machine::{BadAccount, BadFleet};
 pub use options::Options;
-pub use outcome::{News, Obstacle, Outcome};
+pub use outcome::{Obstacle, Outcome};
 pub use password::{Field, Password, Secret};
 pub use strength::{Strength, Weakness};

@@ -96,17 +96,14 @@ pub enum Obstacle {
         "an earlier change from this device has taken effect; go on with the password that it left in force"
     )]
     EarlierChange,
-}
-
-/// Which of this phone's writes in doubt a call has found to have taken effect.
-///
-/// A write is named by the time of the last call that sent it, in milliseconds since 1970 on the phone's clock.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct News {
-    /// The last change of password, reset or repair to take effect.
-    pub password_set_at: Option<u64>,
-    /// A new key took effect. Only `recover` shows which key is in force, with this or without it.
-    pub has_new_key: bool,
+    #[error(
+        "the record has changed, perhaps by an earlier request from this device; its password and key may be any that were sent since the last confirmed change"
+    )]
+    MaybeChanged,
+    #[error(
+        "the receipt could not be saved, so the change was not sent; give the account a place for receipts that it can write to"
+    )]
+    NotSaved,
 }
 
 impl Obstacle {

@@ -152,6 +152,8 @@ impl Batch {
         let mut account = self
             .client
             .account(&request.account, credentials, options)?;
+        // Each line stands for another phone, which is never used again.
+        account.on_receipt(|_| ());
         let typed = |field: Option<String>, name: &str| {
             let typed = Zeroizing::new(field.with_context(|| format!("this op needs a `{name}`"))?);
             anyhow::Ok(Password::new(&typed))

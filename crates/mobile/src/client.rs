@@ -74,7 +74,7 @@ pub enum SetupError {
     /// The credentials are malformed, or are for another name or fleet.
     #[error("{0}")]
     Denied(String),
-    /// There can be no such name, or there is no such site.
+    /// There can be no such name, there is no such site, or the folder for receipts cannot be read.
     #[error("{0}")]
     Invalid(String),
 }

@@ -1,6 +1,6 @@
 //! How a call ends.
 
-use hushvault_client::{self as rust, BackupKey, News, Obstacle};
+use hushvault_client::{self as rust, BackupKey, Obstacle};
 use zeroize::Zeroizing;
 
 /// `docs/apps.md` says what to show a person for each of these. Printing one never shows the key.
@@ -120,16 +120,8 @@ pub enum Obstacle {
     OtherPepper,
     NotYet,
     EarlierChange,
-}
-
-/// Which of this phone's writes in doubt a call has found to have taken effect. A write is named by the time of the
-/// last call that sent it, in milliseconds since 1970 on the phone's clock.
-#[uniffi::remote(Record)]
-pub struct News {
-    /// The last change of password, reset or repair to take effect.
-    pub password_set_at: Option<u64>,
-    /// A new key took effect. Only `recover` shows which key is in force, with this or without it.
-    pub has_new_key: bool,
+    MaybeChanged,
+    NotSaved,
 }
 
 #[uniffi::export]

@@ -5,9 +5,7 @@
 
 use std::sync::Arc;
 
-use hushvault_client::{
-    self as rust, BadAccount, Credentials, Field, News, Obstacle, Typing, Watch,
-};
+use hushvault_client::{self as rust, BadAccount, Credentials, Field, Obstacle, Typing, Watch};
 use tokio::sync::{Mutex, MutexGuard, Notify};
 use zeroize::Zeroizing;
 
@@ -75,6 +73,15 @@ pub trait RawListener: Send + Sync {
     fn keep(&self, receipt: String);
 }
 
+/// For `Account` alone.
+#[derive(uniffi::Record)]
+pub struct RawReceipts {
+    folder: Option<String>,
+    stored: Option<String>,
+    /// Whether the listener stores what it is given to keep.
+    listener_keeps: bool,
+}
+
 /// For `Account` alone. Kotlin cancels a call by dropping its future, which UniFFI's Swift cannot do.
 #[derive(Default, uniffi::Object)]
 pub struct RawCancellation(Notify);
@@ -113,17 +120,26 @@ impl RawSession {
         name: String,
         credentials: String,
         options: Options,
-        stored_receipt: Option<String>,
+        receipts: RawReceipts,
         listener: Arc<dyn RawListener>,
     ) -> Result<Self, SetupError> {
         let mut account = client
             .0
             .account(&name, parse(&credentials)?, options.into())?;
-        if let Some(receipt) = stored_receipt {
+        if let Some(folder) = receipts.folder {
+            account.keep_receipts_in(&folder).map_err(|error| {
+                SetupError::Invalid(format!(
+                    "cannot read the folder for receipts, {folder}: {error}"
+                ))
+            })?;
+        }
+        if let Some(receipt) = receipts.stored {
             account.restore_receipt(&receipt);
         }
-        let keeper = listener.clone();
-        account.on_receipt(move |receipt| keeper.keep(receipt.into()));
+        if receipts.listener_keeps {
+            let keeper = listener.clone();
+            account.on_receipt(move |receipt| keeper.keep(receipt.into()));
+        }
         account.on_obstacle(move |obstacle| listener.tell(obstacle));
         Ok(Self {
             watch: account.watch(),
@@ -192,8 +208,8 @@ impl RawSession {
         self.watch.receipt()
     }
 
-    pub fn news(&self) -> News {
-        self.watch.news()
+    pub async fn acknowledge(&self) {
+        self.turn().await.acknowledge();
     }
 }
 

@@ -12,7 +12,7 @@ use hushvault_check::history::Got;
 use hushvault_client::machine::{
     AppRequest, ConnectionId, Effect, Event, Fleet, GatewayId, Session,
 };
-use hushvault_client::{BackupKey, FleetFile, Gateway, Options, Outcome, Stretching};
+use hushvault_client::{BackupKey, FleetFile, Gateway, Obstacle, Options, Outcome, Stretching};
 use hushvault_edge::envelope::SealedCall;
 use hushvault_edge::packet::{CallId, Packet, ReplyExt};
 use hushvault_kernel::keys::Keys;
@@ -62,6 +62,8 @@ struct Phone {
     is_cleared: bool,
     /// It has heard `wrong` from a recall, whose count is the present one and not that which the try left.
     recalled_wrong: bool,
+    /// The passwords that it has heard to be wrong.
+    typos: BTreeSet<u32>,
 }
 
 #[derive(Default)]
@@ -170,7 +172,8 @@ impl World {
             options,
             &mut random,
         );
-        let (session, sent) = (session.expect("the credentials are sound"), BTreeMap::new());
+        let (mut session, sent) = (session.expect("the credentials are sound"), BTreeMap::new());
+        session.on_receipt(|_| true);
         let phone = Phone {
             session,
             random,
@@ -183,6 +186,7 @@ impl World {
             proved: None,
             is_cleared: false,
             recalled_wrong: false,
+            typos: BTreeSet::new(),
         };
         self.apps.phones.push(phone);
         self.apps.phones.len() - 1
@@ -434,7 +438,10 @@ impl World {
             return Ok(());
         };
         let Call {
-            op, ref progress, ..
+            op,
+            password,
+            ref progress,
+            ..
         } = self.clients.calls[call];
         let Phone {
             is_cleared,
@@ -445,6 +452,10 @@ impl World {
         let (got, guesses_left, key) = match outcome {
             // A second reset would be another call.
             Outcome::Unknown { .. } if matches!(op, Op::Reset(_)) => (Got::Unknown, None, None),
+            // So would any request after this, which the person is told not to repeat.
+            Outcome::Unknown {
+                reason: Obstacle::MaybeChanged,
+            } => (Got::Unknown, None, None),
             Outcome::Unknown { .. }
                 if !in_two_tries && self.dice.chance(if again { 0.3 } else { 0.8 }) =>
             {
@@ -477,6 +488,16 @@ impl World {
             Outcome::Key { key, guesses_left } => {
                 (Got::Key, Some(guesses_left), Some(*key.expose()))
             }
+            // It sent no proof, and repeats an earlier try's verdict. The history holds it to having had no effect.
+            Outcome::Wrong { .. } if !progress.in_doubt => {
+                if !self.apps.phones[index].typos.contains(&password) {
+                    return Err(broken(
+                        7,
+                        format!("the client called call {call} wrong, and never tried it"),
+                    ));
+                }
+                (Got::Refused, None, None)
+            }
             Outcome::Wrong { .. } if recalled_wrong => (Got::Wrong, None, None),
             Outcome::Wrong { guesses_left, .. } => (Got::Wrong, Some(guesses_left), None),
             Outcome::Active { guesses_left } => (Got::Active, Some(guesses_left), None),
@@ -487,6 +508,9 @@ impl World {
             Outcome::Locked => (Got::Locked, None, None),
             Outcome::NoAccount => (Got::NoAccount, None, None),
         };
+        self.apps.phones[index]
+            .typos
+            .extend((got == Got::Wrong).then_some(password));
         self.apps.phones[index].state = if got == Got::Unknown {
             State::GivenUp
         } else {

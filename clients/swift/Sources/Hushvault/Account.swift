@@ -13,36 +13,36 @@ public final class Account: Sendable {
     /// - Parameters:
     ///   - name: What the app itself knows and remembers, never something that came with the credentials. Whoever
     ///     can change the name under which an app enrolls gets ten more guesses at its password.
-    ///   - storedReceipt: The receipt that the app has stored, if any. Without it a `resume` that is cancelled before it
-    ///     begins would leave `receipt` nil, as if all were settled.
+    ///   - receiptFolder: Where the library keeps the receipt of a change, so that a restart in the middle of one costs no
+    ///     guess. Give every account the same. Without it or `onReceipt`, a change of password, a reset and a repair are refused.
+    ///   - storedReceipt: The last receipt, if the app stores them itself.
     ///   - onObstacle: Hears within two seconds why a call is still waiting, off the main thread.
-    ///   - onReceipt: Gets a receipt before a change, reset or erasure leaves the phone, off the main thread. It must have
-    ///     stored it when it returns. With it a later process can `resume`. It holds no secret.
+    ///   - onReceipt: For such an app. It gets the receipt before a write leaves the phone, off the main thread, and must
+    ///     have stored it when it returns.
     public init(
         client: Client,
         name: String,
         credentials: String,
         options: Options = Options(),
+        receiptFolder: URL? = nil,
         storedReceipt: String? = nil,
         onObstacle: @escaping @Sendable (Obstacle) -> Void = { _ in },
-        // It spares a guess when the app restarts in the middle of a change, a gain that was not measured. It is off
-        // because only the app can store a receipt. Set it on every screen that changes, resets or erases. See
-        // journal/bugs/cli-says-to-repeat-a-change.md.
-        onReceipt: @escaping @Sendable (String) -> Void = { _ in }
+        onReceipt: (@Sendable (String) -> Void)? = nil
     ) throws {
         session = try RawSession(
-            client: client, name: name, credentials: credentials, options: options, storedReceipt: storedReceipt,
-            listener: Listener(onObstacle: onObstacle, onReceipt: onReceipt))
+            client: client, name: name, credentials: credentials, options: options,
+            receipts: RawReceipts(folder: receiptFolder?.path, stored: storedReceipt, listenerKeeps: onReceipt != nil),
+            listener: Listener(onObstacle: onObstacle, onReceipt: onReceipt ?? { _ in }))
     }
 
     /// Take one just before you start each call that may be cancelled, outside its task.
     public func watch() -> Watch { Watch(raw: session.watch()) }
 
-    /// Store this in place of the last receipt once you have acted on an outcome. It is nil if all is settled.
+    /// Nil if every write is settled. An app that stores receipts itself stores this once the person has seen an outcome.
     public var receipt: String? { session.receipt() }
 
-    /// What the last call has found of the writes in doubt. Read it after `resume`, and after any `.earlierChange`.
-    public var news: News { session.news() }
+    /// Says that the person has seen the latest outcome, so the folder need not keep a receipt that it has settled.
+    public func acknowledge() async { await session.acknowledge() }
 
     /// Does all that needs no password. Start it when the screen appears: any other call takes over from it.
     public func prepare() async {

@@ -18,6 +18,7 @@ struct Phone {
     account: String,
     token: String,
     deadline_ms: u64,
+    state: tempfile::TempDir,
 }
 
 impl Phone {
@@ -32,6 +33,7 @@ impl Phone {
             account,
             token,
             deadline_ms: PATIENCE.as_millis() as u64,
+            state: tempfile::tempdir().unwrap(),
         }
     }
 
@@ -41,6 +43,7 @@ impl Phone {
         let mut command = hushvault(arguments.iter().copied());
         command
             .args(["--account", &self.account])
+            .env("XDG_STATE_HOME", self.state.path())
             .env("HUSHVAULT_TOKEN", &self.token);
         command
             .args(["--json", "--password-stdin", "--fleet"])
@@ -224,26 +227,37 @@ async fn the_receipt_of_a_run_that_sent_no_change_does_not_give_the_result_of_th
             .expect("the erasure is not settled");
         let again = ["change-password", "--after", receipt];
         let found = Phone::of(&rig, 0).expect(&again, "", "unknown", 15);
-        assert!(found["reason"].as_str().unwrap().contains("earlier change"));
+        assert!(
+            found["reason"]
+                .as_str()
+                .unwrap()
+                .contains("earlier request")
+        );
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn a_later_run_says_which_run_has_set_the_password() {
+async fn a_later_run_does_not_try_the_password_that_an_unknown_one_has_replaced() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
-    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-    let (folder, began) = (tempfile::tempdir().unwrap(), now());
-    let key = folder.path().join("key");
-    let found = rig.people().ask_one(recover(0));
-    std::fs::write(&key, found["key"].as_str().unwrap()).unwrap();
-    let reset = ["reset-password", "--key-file", key.to_str().unwrap()];
-    let lost = going_deaf(&rig).expect(&reset, "quince-hedge-7", "unknown", 15);
-    let sent = began..=now();
-    let again = [&reset[..], &["--after", lost["receipt"].as_str().unwrap()]].concat();
-    let found = Phone::of(&rig, 0).expect(&again, "quince-hedge-7", "changed", 0);
-    assert!(sent.contains(&found["password_set_at"].as_u64().unwrap()));
-    assert!(found["has_new_key"].is_null());
+    let deaf = going_deaf(&rig);
+    let file = deaf.state.path().join("key");
+    std::fs::write(&file, key(0)).unwrap();
+    let reset = ["reset-password", "--key-file", file.to_str().unwrap()];
+    deaf.expect(&reset, "quince-hedge-7", "unknown", 15);
+    let same = Phone {
+        state: deaf.state,
+        ..Phone::of(&rig, 0)
+    };
+    let stopped = same.expect(&["recover"], &password(0), "refused", 14);
+    assert!(
+        stopped["reason"]
+            .as_str()
+            .unwrap()
+            .contains("earlier change")
+    );
+    let found = same.expect(&["recover"], "quince-hedge-7", "key", 0);
+    assert_eq!(found, key_answer(0, 10));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

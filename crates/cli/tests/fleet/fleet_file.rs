@@ -97,8 +97,11 @@ fn phone(rig: &Rig, app: &Client, person: usize, options: Options) -> hushvault_
         deadline: PATIENCE,
         ..options
     };
-    app.account(account(person).as_str(), rig.credentials(person), options)
-        .unwrap()
+    let mut phone = app
+        .account(account(person).as_str(), rig.credentials(person), options)
+        .unwrap();
+    phone.on_receipt(|_| ());
+    phone
 }
 
 async fn assert_recovers(rig: &Rig, app: &Client, person: usize) {

@@ -207,6 +207,7 @@ impl Upgraded {
             .args(["--password-stdin", "--json", "--deadline-ms"])
             .arg(PATIENCE.as_millis().to_string())
             .env("HUSHVAULT_TOKEN", token)
+            .env("XDG_STATE_HOME", self.copy.path())
             .current_dir(&self.copy);
         let lines = Vec::from_iter(passwords.iter().map(|it| it.as_str().unwrap()));
         serde_json::from_str(&succeed(command, &lines.join("\n"))).unwrap()

@@ -1,17 +1,20 @@
 //! The calls that an app makes.
 
 use std::future::poll_fn;
+use std::io;
+use std::path::PathBuf;
 use std::pin::{Pin, pin};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::receipts::Receipts;
 use super::typing::{Stretcher, Typing};
+use super::watch::{Lost, Watch};
 use super::wires::Wires;
 use crate::machine::{AppRequest, Effect, Event, Session, StretchResult};
-use crate::{BackupKey, BadAccount, Credentials, News, Obstacle, Outcome, Secret};
+use crate::{BackupKey, BadAccount, Credentials, Obstacle, Outcome, Secret};
 
 /// A flood of datagrams must not keep the timers, or other tasks, from their turn.
 const EVENTS_AT_ONCE: usize = 32;
@@ -21,7 +24,7 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 /// One account on one phone.
 ///
 /// Keep it for as long as the password screen is shown: it holds the ticket and the connections that make the
-/// next try quick, and recognises a password that is typed again after [`Outcome::Unknown`]. Then drop it.
+/// next try quick, and recognises a password that is typed again, which is then no second guess. Then drop it.
 ///
 /// It starts no task, and threads only to stretch. Dropping a call's future stops the call, though not what has already been sent.
 pub struct Account {
@@ -29,106 +32,15 @@ pub struct Account {
     stretcher: Stretcher,
     wires: Wires,
     epoch: Instant,
-    watch: Option<Watch>,
+    watch: Watch,
+    /// The app has taken a watch, and so may yet say that an outcome was lost.
+    is_watched: bool,
     /// The request in progress is a preparation or a status.
     only_looks: bool,
     tell: Option<Box<dyn FnMut(Obstacle) + Send>>,
-    keep: Option<Keep>,
+    receipts: Receipts,
 }
 
-/// Tells whoever drops a call whether it was `refused` or `unknown`. It waits for no call.
-///
-/// Take one just before each call that may be dropped. It speaks of the latest call to have begun since, so a call that
-/// is dropped before it begins is not taken for the one before. A preparation or a status does not count as a call.
-#[derive(Clone, Debug, Default)]
-pub struct Watch {
-    shared: Arc<Mutex<Watched>>,
-    /// How many calls had begun when it was taken.
-    earlier_calls: u64,
-}
-
-#[derive(Debug, Default)]
-struct Watched {
-    calls: u64,
-    /// Of the latest call.
-    is_in_doubt: bool,
-    took_effect: bool,
-    /// Of any call.
-    has_doubts: bool,
-    lost: Lost,
-    /// The receipt in each case of `Lost`.
-    receipts: [Option<String>; 3],
-    news: News,
-}
-
-/// What a cancel has come between, of which the session has yet to hear.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Lost {
-    #[default]
-    Nothing,
-    /// A call never began.
-    Request,
-    /// The app has not had the latest call's outcome.
-    Outcome,
-}
-
-impl Watch {
-    /// A watch on the same account, for the call that is about to be made.
-    #[must_use]
-    pub fn next_call(&self) -> Self {
-        Self {
-            shared: self.shared.clone(),
-            earlier_calls: self.lock().calls,
-        }
-    }
-
-    /// Whether the call has sent a proof or a write that no answer has settled. One that never began may have been
-    /// the repeat of any that is in doubt, and is then in doubt too.
-    pub fn may_be_committed(&self) -> bool {
-        let watched = self.lock();
-        match watched.calls > self.earlier_calls {
-            true => watched.is_in_doubt,
-            false => watched.has_doubts,
-        }
-    }
-
-    /// The same, for whoever may have lost the outcome of a call that had ended. That call then counts as `unknown`
-    /// if it had an effect, and a repeat of it costs no guess.
-    ///
-    /// Several calls may have shared a watch. So a repeat then succeeds only if its record is still in force, and the
-    /// receipt gives no write's result as the latest one's.
-    pub fn outcome_was_lost(&self) -> bool {
-        let mut watched = self.lock();
-        let has_begun = watched.calls > self.earlier_calls;
-        watched.lost = (watched.lost).max(if has_begun {
-            Lost::Outcome
-        } else {
-            Lost::Request
-        });
-        if has_begun && watched.took_effect {
-            (watched.is_in_doubt, watched.has_doubts) = (true, true);
-        }
-        drop(watched);
-        self.may_be_committed()
-    }
-
-    /// As [`Account::receipt`].
-    pub fn receipt(&self) -> Option<String> {
-        let watched = self.lock();
-        watched.receipts[watched.lost as usize].clone()
-    }
-
-    /// As [`Account::news`].
-    pub fn news(&self) -> News {
-        self.lock().news
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Watched> {
-        self.shared.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-type Keep = Box<dyn FnMut(&str) + Send>;
 type Stretching = Pin<Box<dyn Future<Output = StretchResult> + Send>>;
 
 impl Account {
@@ -138,17 +50,18 @@ impl Account {
             stretcher: Stretcher::new(wires.client.0.cores),
             wires,
             epoch: Instant::now(),
-            watch: None,
+            watch: Watch::default(),
+            is_watched: false,
             only_looks: false,
             tell: None,
-            keep: None,
+            receipts: Receipts::default(),
         }
     }
 
     pub fn watch(&mut self) -> Watch {
-        let watch = self.watch.get_or_insert_default().next_call();
-        self.show_doubts();
-        watch
+        self.is_watched = true;
+        self.show_doubts(None);
+        self.watch.next_call()
     }
 
     /// Gives the handle that hears each key. From then on [`prepare`](Self::prepare) also gets the memory for
@@ -162,37 +75,45 @@ impl Account {
         self.tell = Some(Box::new(tell));
     }
 
-    /// `keep` gets a receipt before a change, reset or erasure leaves the phone, and again when another write begins.
-    /// It must have stored it when it returns. With it a later process can [`resume`](Self::resume). It holds no secret.
-    // It spares a guess when the app restarts in the middle of a change, a gain that was not measured. It is off
-    // because only the app can store a receipt. Set it on every screen that changes, resets or erases. See
-    // journal/bugs/cli-says-to-repeat-a-change.md.
-    pub fn on_receipt(&mut self, keep: impl FnMut(&str) + Send + 'static) {
-        self.keep = Some(Box::new(keep));
+    /// Keeps the account's receipt in this folder, so that a restart in the middle of a change costs no guess. Call it
+    /// on every account, before anything else. Accounts and processes may share the folder, which holds no secret.
+    ///
+    /// Without this or [`on_receipt`](Self::on_receipt), a change of password, a reset and a repair are refused.
+    pub fn keep_receipts_in(&mut self, folder: impl Into<PathBuf>) -> io::Result<()> {
+        self.receipts.set_folder(folder.into());
+        self.save_receipts();
+        self.load_receipts()
     }
 
-    /// Store this in place of the last receipt once you have acted on an outcome. There is none if all is settled.
+    /// For an app that stores the receipt itself. `keep` gets it before a write leaves the phone, and must have stored
+    /// it when it returns. Give the last one to each later account, by [`restore_receipt`](Self::restore_receipt).
+    pub fn on_receipt(&mut self, keep: impl FnMut(&str) + Send + 'static) {
+        self.receipts.set_callback(Box::new(keep));
+        self.save_receipts();
+    }
+
+    /// Takes up the receipt that the app has stored. Call it before any other call.
+    pub fn restore_receipt(&mut self, receipt: &str) {
+        self.session.restore_receipt(receipt);
+        self.show_doubts(None);
+    }
+
+    /// There is none if every write is settled. An app that stores receipts itself stores this in place of the last,
+    /// once the person has seen the outcome.
     pub fn receipt(&self) -> Option<String> {
         self.session.receipt()
     }
 
-    /// Which writes in doubt the last call has found to have taken effect, and so which password to ask
-    /// for. Read it after [`resume`](Self::resume), and after any [`Obstacle::EarlierChange`].
-    pub fn news(&self) -> News {
-        self.session.news()
-    }
-
-    /// Give a new account the stored receipt before any call. A [`resume`](Self::resume) that is dropped before it
-    /// begins then counts as `unknown`, and [`receipt`](Self::receipt) does not say that all is settled.
-    pub fn restore_receipt(&mut self, receipt: &str) {
-        self.session.restore_receipt(receipt);
-        self.show_doubts();
+    /// Says that the person has seen the latest outcome, so the folder need not keep a receipt that it has settled. The
+    /// next call does this too. Until then a new account takes that write to be in doubt, which costs no guess.
+    pub fn acknowledge(&mut self) {
+        self.hear_of_cancels(false);
+        self.session.outcome_arrived(true);
+        self.receipts.tidy(self.receipt());
+        self.show_doubts(None);
     }
 
     /// Learns the outcome of the write that a receipt is for. It takes no password, and costs no guess.
-    ///
-    /// After `Unknown` with [`Obstacle::NotYet`], make the write again on this `Account`. If the first one arrives
-    /// meanwhile, that costs no guess either.
     pub async fn resume(&mut self, receipt: &str) -> Outcome {
         let receipt = receipt.into();
         self.call(AppRequest::Resume { receipt }).await
@@ -202,7 +123,7 @@ impl Account {
     /// [`receipt`](Self::receipt) will then give an earlier write's result as that one's.
     pub fn intend_another_write(&mut self) {
         self.session.missed_a_request();
-        self.show_doubts();
+        self.show_doubts(None);
     }
 
     /// Takes newer credentials for the same account, and keeps what is known of tries in doubt.
@@ -327,19 +248,12 @@ impl Account {
 
     async fn run(&mut self, request: AppRequest) -> Option<Outcome> {
         self.only_looks = request.only_looks();
-        let lost = self.watch.as_ref().map_or(Lost::Nothing, |watch| {
-            let mut watched = watch.lock();
-            watched.calls += u64::from(!self.only_looks);
-            std::mem::take(&mut watched.lost)
-        });
-        if lost == Lost::Outcome {
-            self.session.outcome_arrived(false);
+        self.hear_of_cancels(!self.only_looks);
+        if !self.only_looks {
+            self.acknowledge();
+            // Another account may have saved one since. If the folder has become unreadable, what was read still holds.
+            self.load_receipts().ok();
         }
-        if lost != Lost::Nothing {
-            self.session.missed_a_request();
-        }
-        let date = UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.session.set_date(date.as_millis() as u64);
         let (mut request, mut stretching) = (Some(request), None);
         let mut timer = pin!(sleep(LONGEST_SLEEP));
         poll_fn(|context| {
@@ -393,7 +307,7 @@ impl Account {
 
     /// Leaves no effect waiting, since the future may be dropped as soon as this returns.
     fn carry_out(&mut self, stretching: &mut Option<Stretching>) -> Poll<Option<Outcome>> {
-        self.set_watch(self.session.is_in_doubt(), false);
+        self.show_doubts(Some((self.session.is_in_doubt(), false)));
         let mut ending = Poll::Pending;
         while let Some(effect) = self.session.next_effect() {
             match effect {
@@ -411,15 +325,6 @@ impl Account {
                 Effect::Knock(connection) => self.wires.knock(connection),
                 Effect::Disconnect(connection) => self.wires.disconnect(connection),
                 Effect::Obstacle(obstacle) => self.tell.iter_mut().for_each(|tell| tell(obstacle)),
-                Effect::Receipt(receipt) => {
-                    // The watch knows if a call that waited behind this one has been dropped.
-                    let receipt = self
-                        .watch
-                        .as_ref()
-                        .and_then(Watch::receipt)
-                        .unwrap_or(receipt);
-                    self.keep.iter_mut().for_each(|keep| keep(&receipt));
-                }
                 Effect::Prepared => ending = Poll::Ready(None),
                 Effect::Done(outcome) => {
                     self.ended(&outcome);
@@ -436,28 +341,44 @@ impl Account {
             outcome,
             Enrolled { .. } | Changed | Erased | Wrong { .. } | Locked
         );
-        self.set_watch(matches!(outcome, Unknown { .. }), took_effect);
-        if self.watch.is_none() {
+        self.show_doubts(Some((matches!(outcome, Unknown { .. }), took_effect)));
+        if !self.is_watched {
             self.session.outcome_arrived(true);
         }
     }
 
-    fn set_watch(&self, is_in_doubt: bool, took_effect: bool) {
-        if let Some(mut watched) = self.show_doubts()
-            && !self.only_looks
-        {
-            (watched.is_in_doubt, watched.took_effect) = (is_in_doubt, took_effect);
+    /// Brings the watch up to date. `call` is whether the call in progress is in doubt, and whether it has had an effect.
+    fn show_doubts(&self, call: Option<(bool, bool)>) {
+        if self.is_watched {
+            self.watch
+                .follow(&self.session, call.filter(|_| !self.only_looks));
         }
     }
 
-    /// Brings the watch up to date with the session, and gives it still locked.
-    fn show_doubts(&self) -> Option<MutexGuard<'_, Watched>> {
-        let mut watched = self.watch.as_ref()?.lock();
-        let after_a_cancel = |arrived| self.session.receipt_after_a_cancel(arrived);
-        watched.receipts = [self.receipt(), after_a_cancel(true), after_a_cancel(false)];
-        watched.news = self.news();
-        watched.has_doubts =
-            self.session.has_doubts() || (watched.lost == Lost::Outcome && watched.is_in_doubt);
-        Some(watched)
+    fn hear_of_cancels(&mut self, begins_a_call: bool) {
+        let lost = self.watch.take_lost(begins_a_call);
+        if lost == Lost::Outcome {
+            self.session.outcome_arrived(false);
+        }
+        if lost != Lost::Nothing {
+            self.session.missed_a_request();
+        }
+    }
+
+    fn load_receipts(&mut self) -> io::Result<()> {
+        let found = self.receipts.load(self.session.binding())?;
+        found.iter().for_each(|it| self.restore_receipt(it));
+        Ok(())
+    }
+
+    fn save_receipts(&mut self) {
+        let (receipts, watch) = (self.receipts.clone(), self.watch.clone());
+        let binding = self.session.binding().clone();
+        self.session.on_receipt(move |receipt| {
+            let unmarked = watch.unmarked(receipt, &binding);
+            receipts
+                .save(unmarked.as_deref().unwrap_or(receipt))
+                .is_ok()
+        });
     }
 }

@@ -4,9 +4,11 @@ mod account;
 mod http;
 mod last_flight;
 mod race;
+mod receipts;
 mod refresh;
 pub mod transport;
 mod typing;
+mod watch;
 mod wires;
 
 use std::sync::{Arc, PoisonError, RwLock};
@@ -14,14 +16,15 @@ use std::sync::{Arc, PoisonError, RwLock};
 use hushvault_protocol::exchange::Binding;
 use tokio::sync::Semaphore;
 
-use crate::machine::{Fleet, Receipt, Session};
+use crate::machine::{Bookmark, Fleet, Session};
 use crate::{AccountId, BadAccount, BadFleet, Credentials, FleetFile, Options};
 use http::Http;
 use transport::{System, Transport};
 use wires::Wires;
 
-pub use account::{Account, Watch};
+pub use account::Account;
 pub use typing::Typing;
+pub use watch::Watch;
 
 /// Each stretch holds its memory, 64 MiB as standard, so a burst of calls must queue.
 const MAX_STRETCHES: usize = 16;
@@ -108,9 +111,11 @@ impl Client {
             fleet: self.edition().fleet.id(),
             account: account.clone(),
         };
-        let mut receipt = Receipt::parse(receipt, &binding)?;
-        receipt.unmark();
-        receipt.text(&binding)
+        Some(
+            Bookmark::parse(receipt, &binding)?
+                .unmarked()
+                .receipt(&binding),
+        )
     }
 
     /// Sends nothing. Credentials for another account or fleet are an error.

@@ -6,7 +6,7 @@ use hushvault_protocol::Version;
 use hushvault_protocol::exchange::{Binding, Share};
 use hushvault_protocol::wire::{self, Aim, Enroll, Finish, Reset};
 
-use super::receipt::{Entry, Kind, padded};
+use super::bookmark::Write;
 use crate::password::Terms;
 
 /// A false box gets one uncounted guess for each share that it has answered, so a call answers no more.
@@ -18,16 +18,10 @@ pub struct Attempt {
     /// The `Finish` calls that have left and are not settled. A gateway may deliver any of them at any time.
     pub unsettled: u8,
     pub last_finish: Option<SealedCall>,
-    /// Of the record that its last `Finish` was for.
-    pub version: Version,
-    /// The earliest that it may have replaced, or been counted on.
-    pub first_version: Option<Version>,
-    /// Another write has left the phone since this one did, and may have replaced its record.
-    pub is_followed: bool,
-    /// The app has made another call since it left, and so may know that its record is gone.
-    pub is_dated: bool,
-    /// When the last call that sent it began.
-    pub called_at: u64,
+    /// The lowest version that it may have replaced, or been counted on.
+    pub first: Version,
+    /// The version that its last `Finish` was for.
+    pub last: Version,
 }
 
 pub enum Deed {
@@ -58,11 +52,8 @@ impl Attempt {
             deed,
             unsettled: 0,
             last_finish: None,
-            version: 0,
-            first_version: None,
-            is_followed: false,
-            is_dated: false,
-            called_at: 0,
+            first: Version::MAX,
+            last: 0,
         }
     }
 
@@ -75,37 +66,22 @@ impl Attempt {
     }
 
     /// Only a reset has one, or a try that writes.
-    pub fn entry(&self) -> Option<Entry> {
-        let (aim, only_from) = match &self.deed {
-            Deed::Try { aim, only_from, .. } => (aim, only_from),
-            Deed::Reset(reset) => {
-                return Some(Entry {
-                    kind: Kind::Reset,
-                    is_latest: true,
-                    version: self.version,
-                    earliest: self.first_version?,
-                    is_resent: false,
-                    share: padded(reset.id),
-                    called_at: self.called_at,
-                });
-            }
-            Deed::Enroll(_) | Deed::Delete => return None,
-        };
-        let kind = match aim {
-            Aim::Recover | Aim::RecoverAgain => return None,
-            Aim::Change(_) if only_from.is_some() => Kind::Password,
-            Aim::Change(_) => Kind::Key,
-            Aim::Erase => Kind::Erasure,
-        };
-        Some(Entry {
-            kind,
-            is_latest: true,
-            version: self.version,
-            earliest: self.version,
-            is_resent: self.first_version.is_some_and(|it| it < self.version),
-            share: self.share()?,
-            called_at: self.called_at,
-        })
+    pub fn write(&self) -> Option<Write> {
+        match &self.deed {
+            Deed::Try {
+                typed,
+                aim,
+                only_from,
+                ..
+            } => match aim {
+                Aim::Recover | Aim::RecoverAgain => None,
+                Aim::Change(_) if only_from.is_some() => Some(Write::Password(typed.share())),
+                Aim::Change(_) => Some(Write::Key(typed.share())),
+                Aim::Erase => Some(Write::Erasure(typed.share())),
+            },
+            Deed::Reset(reset) => Some(Write::Reset(reset.id)),
+            Deed::Enroll(_) | Deed::Delete => None,
+        }
     }
 
     /// On other terms than the record's a right password is wrong, and a second `x` would be a second guess.
@@ -118,7 +94,7 @@ impl Attempt {
     pub fn may_be_replaced_at(&self, version: Version) -> bool {
         let replaced = match &self.deed {
             Deed::Enroll(enroll) => enroll.version,
-            _ => self.first_version.unwrap_or(self.version),
+            _ => self.first,
         };
         version.saturating_sub(replaced) > 1
     }

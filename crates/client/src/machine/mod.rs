@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! session    one account: tickets, tries and doubt. It alone decides what an answer means.
+//!   memory, bookmark    what outlives a request, and what outlives the process
 //! courier    gets one sealed call to a box, and its answer back. It decides nothing but the wait.
 //!   datagrams, https    the two ways that it races
 //!     lookout           probes while the person types
@@ -13,12 +14,14 @@
 //! [`Event::Timer`] at [`Session::wake_at`]. Times count from any one moment that the driver likes.
 
 mod attempt;
+mod bookmark;
 mod courier;
 mod datagrams;
 mod fleet;
 mod held_password;
 mod https;
 mod lookout;
+mod memory;
 mod operation;
 mod receipt;
 mod search;
@@ -33,10 +36,10 @@ use rand_core::CryptoRng;
 
 use crate::{Obstacle, Outcome};
 
+#[cfg(feature = "driver")]
+pub(crate) use bookmark::Bookmark;
 pub use fleet::{BadFleet, Fleet, GatewayId};
 pub use operation::{AppRequest, Stretch, StretchResult};
-#[cfg(feature = "driver")]
-pub(crate) use receipt::Receipt;
 pub use session::{BadAccount, Session};
 
 /// Names one connection to a gateway. No name is used twice.
@@ -104,8 +107,6 @@ pub enum Effect {
     /// gateway closes the other.
     Knock(ConnectionId),
     Disconnect(ConnectionId),
-    /// Have the app store this before the effects that follow are carried out: they send a write.
-    Receipt(String),
     /// Tell the app why it is waiting. The request goes on.
     Obstacle(Obstacle),
     /// [`AppRequest::Prepare`] has done what it could.

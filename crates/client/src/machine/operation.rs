@@ -109,18 +109,20 @@ impl Intent {
         pepper_check: Option<PepperCheck>,
     ) -> Self {
         let [current, new] = passwords.map(|password| {
-            Zeroizing::new(match password {
+            let text: Zeroizing<[u8; 32]> = Zeroizing::new(match password {
                 Some(Secret::Typed(typed)) => Sha256::digest(typed.spelt(Spelling::Nfkc)).into(),
                 Some(Secret::Stretched(stretched)) => {
                     Sha256::digest(stretched.wrap(&BackupKey::new([0; 32])).expose()).into()
                 }
                 None => [0; 32],
-            })
+            });
+            let mut hash = Sha256::new().chain_update(&text[..]);
+            pepper_check.iter().for_each(|check| hash.update(check.0));
+            Zeroizing::new(<[u8; 32]>::from(hash.finalize()))
         });
         let mut hash = Sha256::new().chain_update([goal as u8]);
         [&current, &new].iter().for_each(|it| hash.update(&it[..]));
         key.iter().for_each(|key| hash.update(key.expose()));
-        pepper_check.iter().for_each(|check| hash.update(check.0));
         let whole = Zeroizing::new(hash.finalize().into());
         Self {
             current,
@@ -210,6 +212,15 @@ impl Operation {
     pub fn writes(&self) -> bool {
         use Goal::{Prepare, Recover, Resume, Status};
         !matches!(self.goal, Prepare | Recover | Status | Resume)
+    }
+
+    pub fn resets(&self) -> bool {
+        matches!(self.goal, Goal::ResetPassword | Goal::Repair)
+    }
+
+    /// Whether it makes the present password wrong.
+    pub fn replaces_the_password(&self) -> bool {
+        self.resets() || self.goal == Goal::ChangePassword
     }
 
     pub fn tries_a_password(&self) -> bool {

@@ -1,188 +1,104 @@
-//! The writing tries and the resets that are not settled, in a form that may outlive the app's process.
-//!
-//! Nothing here is secret. A share tells nothing of its password without `x`, which stays in memory.
+//! A bookmark as the text that an app stores. `docs/protocol.md` has the format.
 
 use hushvault_protocol::exchange::{Binding, Share};
 use hushvault_protocol::reset::ResetId;
-use hushvault_protocol::wire::Purpose;
-use hushvault_protocol::{GUESSES, Version};
+use hushvault_protocol::{Version, text};
 use sha2::{Digest, Sha256};
 
-use crate::News;
+use super::bookmark::{Bookmark, Write};
 
-const ENTRY: usize = 45;
-const CHECK: usize = 4;
+const FORMAT: u8 = 5;
 const LATEST: u8 = 128;
-const RESENT: u8 = 64;
+const OTHERS: u8 = 64;
+/// What that bit meant in version 4: the try may have been counted on a lower version than its entry's.
+const RESENT_IN_4: u8 = 64;
+const MOST_ENTRIES_IN_4: usize = 10;
 
-/// What a try replaces, if its password is right. Or else the entry is a reset's.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Kind {
-    Password,
-    Key,
-    Erasure,
-    Reset,
-}
-
-#[derive(Clone, Copy)]
-pub struct Entry {
-    pub kind: Kind,
-    /// The app has asked for no other write since, so this is the one that it asks about.
-    pub is_latest: bool,
-    /// The highest that it was sent against.
-    pub version: Version,
-    /// It has replaced no earlier one. A reset goes from version to version with no recall, so this may be lower.
-    pub earliest: Version,
-    /// This try may have been counted on a lower version than `version`.
-    pub is_resent: bool,
-    pub share: Share,
-    /// When the last call that sent it began. This is how the app knows it.
-    pub called_at: u64,
-}
-
-impl Entry {
-    pub fn recall(&self) -> Purpose {
-        match self.kind {
-            Kind::Reset => {
-                Purpose::RecallReset(ResetId(std::array::from_fn(|at| self.share.0[at])))
-            }
-            _ => Purpose::Recall(self.share),
-        }
-    }
-}
-
-/// What a reset's entry has in place of a share.
-pub fn padded(id: ResetId) -> Share {
-    Share(std::array::from_fn(|at| *id.0.get(at).unwrap_or(&0)))
-}
-
-/// The oldest first.
-#[derive(Clone, Default)]
-pub struct Receipt(Vec<Entry>);
-
-impl Receipt {
-    pub fn newest_first(&self) -> impl Iterator<Item = Entry> {
-        self.0.iter().rev().copied()
+impl Bookmark {
+    pub fn receipt(&self, binding: &Binding) -> String {
+        let (kind, name) = match self.write {
+            Write::Password(share) => (0, share.0),
+            Write::Key(share) => (1, share.0),
+            Write::Erasure(share) => (2, share.0),
+            Write::Reset(id) => (3, std::array::from_fn(|at| *id.0.get(at).unwrap_or(&0))),
+        };
+        let flags = LATEST * u8::from(self.is_latest) + OTHERS * u8::from(self.has_others);
+        let versions = [self.floor, self.first, self.last].map(|it| u32::from(it).to_be_bytes());
+        let body = [&[FORMAT, kind + flags], versions.as_flattened(), &name].concat();
+        hex::encode(&body) + &hex::encode(check(FORMAT, &body, binding))
     }
 
-    pub fn has_latest(&self) -> bool {
-        self.0.iter().any(|entry| entry.is_latest)
-    }
-
-    /// The app has asked for a write that is none of these.
-    pub fn unmark(&mut self) {
-        self.0.iter_mut().for_each(|old| old.is_latest = false);
-    }
-
-    /// A write is about to leave. An enrollment or a deletion has no entry.
-    pub fn note(&mut self, entry: Option<Entry>) {
-        self.unmark();
-        if let Some(entry) = entry {
-            self.remove(entry.share);
-            self.0.push(entry);
-            self.trim();
-        }
-    }
-
-    pub fn remove(&mut self, share: Share) -> Option<Entry> {
-        self.0.extract_if(.., |entry| entry.share == share).next()
-    }
-
-    /// The account is at this version, and that write has had no effect. Whether it still may.
-    pub fn keep_if_alive(&mut self, share: Share, version: Version) -> bool {
-        self.0
-            .retain(|entry| entry.share != share || entry.version >= version);
-        let alive = self.0.iter_mut().find(|entry| entry.share == share);
-        alive.map(|entry| entry.earliest = version).is_some()
-    }
-
-    /// Takes out the writes that have taken effect. They did so in the order in which they last left.
-    pub fn take_news(&mut self, done: &[Share]) -> News {
-        let mut news = News::default();
-        for entry in std::mem::take(&mut self.0) {
-            if !done.contains(&entry.share) {
-                self.0.push(entry);
-                continue;
-            }
-            match entry.kind {
-                Kind::Password | Kind::Reset => news.password_set_at = Some(entry.called_at),
-                Kind::Key => news.has_new_key = true,
-                Kind::Erasure => news = News::default(),
-            }
-            // No earlier one that was made against its version or a lower one matters any more. But it may have been
-            // sent once more under the version that it made, which a later write can still replace.
-            self.0.retain(|earlier| earlier.version > entry.version);
-        }
-        news
-    }
-
-    /// Adds the entries of an earlier receipt that this one lacks.
-    pub fn add(&mut self, Self(mut earlier): Self) {
-        let has_latest = self.has_latest();
-        earlier.retain(|entry| self.0.iter().all(|own| own.share != entry.share));
-        earlier
-            .iter_mut()
-            .for_each(|it| it.is_latest &= !has_latest);
-        self.0.splice(..0, earlier);
-        self.0.sort_by_key(|entry| entry.is_latest);
-        self.trim();
-    }
-
-    fn trim(&mut self) {
-        self.0.drain(..self.0.len().saturating_sub(GUESSES.into()));
-    }
-
-    /// There is none if every write is settled.
-    pub fn text(&self, binding: &Binding) -> Option<String> {
-        let mut bytes = Vec::new();
-        for entry in &self.0 {
-            let flags = LATEST * u8::from(entry.is_latest) + RESENT * u8::from(entry.is_resent);
-            bytes.push(entry.kind as u8 + flags);
-            bytes.extend(u32::from(entry.version).to_be_bytes());
-            bytes.extend(entry.share.0);
-            bytes.extend(entry.called_at.to_be_bytes());
-        }
-        (!bytes.is_empty()).then(|| hex::encode(&bytes) + &hex::encode(check(&bytes, binding)))
-    }
-
-    pub fn parse(text: &str, binding: &Binding) -> Option<Self> {
-        let bytes = hex::decode(text).ok()?;
+    pub fn parse(receipt: &str, binding: &Binding) -> Option<Self> {
+        let bytes = hex::decode(text::word(receipt)).ok()?;
         let (body, given) = bytes.split_last_chunk()?;
-        let (entries @ [_, ..], []) = body.as_chunks::<ENTRY>() else {
-            return None;
-        };
-        if *given != check(body, binding) || entries.len() > GUESSES.into() {
-            return None;
-        }
-        let entry = |&[flags, a, b, c, d, ref rest @ ..]: &[u8; ENTRY]| {
-            let (share, called_at) = (rest.first_chunk()?, rest.last_chunk()?);
-            let kinds = [Kind::Password, Kind::Key, Kind::Erasure, Kind::Reset];
-            let kind = *kinds.get(usize::from(flags % RESENT))?;
-            let version = u32::from_be_bytes([a, b, c, d]).try_into().ok()?;
-            // No answer would settle such an entry.
-            if kind == Kind::Reset && !share.ends_with(&[0; 16]) {
-                return None;
+        match body {
+            [FORMAT, flags, rest @ ..] if *given == check(FORMAT, body, binding) => {
+                let (versions, name) = rest.split_last_chunk()?;
+                let ([floor, first, last], []) = versions.as_chunks() else {
+                    return None;
+                };
+                Some(Self {
+                    write: write(*flags, name)?,
+                    floor: version(floor)?,
+                    first: version(first)?,
+                    last: version(last)?,
+                    has_others: flags & OTHERS != 0,
+                    is_latest: flags & LATEST != 0,
+                })
             }
-            Some(Entry {
-                kind,
-                is_latest: flags >= LATEST,
-                version,
-                earliest: if kind == Kind::Reset { 0 } else { version },
-                is_resent: flags & RESENT != 0,
-                share: Share(*share),
-                called_at: u64::from_be_bytes(*called_at),
-            })
+            _ if *given == check(4, body, binding) => Self::from_version_4(body),
+            _ => None,
+        }
+    }
+
+    /// That was a list of writes, the oldest first: kind and flags, highest version, name, and a time.
+    fn from_version_4(body: &[u8]) -> Option<Self> {
+        let (entries, []) = body.as_chunks::<45>() else {
+            return None;
         };
-        entries.iter().map(entry).collect::<Option<_>>().map(Self)
+        let mut earlier: Option<Self> = None;
+        for [flags, rest @ ..] in entries {
+            let (last, rest) = rest.split_first_chunk()?;
+            let (last, write) = (version(last)?, write(*flags, rest.first_chunk()?)?);
+            let is_resent = flags & RESENT_IN_4 != 0;
+            // It did not say where a reset began, and a full list may have dropped a write.
+            let has_floor = !is_resent
+                && !matches!(write, Write::Reset(_))
+                && entries.len() < MOST_ENTRIES_IN_4;
+            let entry = Self {
+                write,
+                floor: if has_floor { last } else { 0 },
+                first: last.saturating_sub(is_resent.into()),
+                last,
+                has_others: false,
+                is_latest: flags & LATEST != 0,
+            };
+            earlier = Some(entry.after(earlier));
+        }
+        earlier
+    }
+}
+
+fn version(bytes: &[u8; 4]) -> Option<Version> {
+    u32::from_be_bytes(*bytes).try_into().ok()
+}
+
+fn write(flags: u8, name: &[u8; 32]) -> Option<Write> {
+    match flags % OTHERS {
+        0 => Some(Write::Password(Share(*name))),
+        1 => Some(Write::Key(Share(*name))),
+        2 => Some(Write::Erasure(Share(*name))),
+        3 if name.ends_with(&[0; 16]) => Some(Write::Reset(ResetId(*name.first_chunk()?))),
+        _ => None,
     }
 }
 
 /// A receipt that is mistyped, or another account's, would hear that its write never took effect.
-fn check(entries: &[u8], Binding { fleet, account }: &Binding) -> [u8; CHECK] {
+fn check(format: u8, body: &[u8], Binding { fleet, account }: &Binding) -> [u8; 4] {
     let hash = Sha256::new()
-        .chain_update(b"hushvault v4 receipt")
+        .chain_update(format!("hushvault v{format} receipt"))
         .chain_update(fleet.0)
-        .chain_update(entries)
+        .chain_update(body)
         .chain_update(account.as_str())
         .finalize();
     std::array::from_fn(|at| hash[at])

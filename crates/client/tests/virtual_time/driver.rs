@@ -1,6 +1,7 @@
 //! The tokio driver, on pipes in memory and a paused clock. The fleet's tests run it on real sockets.
 
 use std::io;
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -18,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::hostile::is_unknown;
-use crate::repeats::is_outdated;
+use crate::repeats::{is_outdated, is_refused};
 use crate::requests::key_of;
 use crate::vault::{KEY, PASSWORD, Vault, record};
 use crate::world::{HOME, at_home, credentials, fleet_file, ms};
@@ -76,11 +77,18 @@ impl Network {
             vault: Arc::new(Vault::enrolled(1).into()),
             server,
         };
-        let client = Client::with_transport(fleet, network.clone()).unwrap();
-        (
-            client.account("ana", credentials(), options).unwrap(),
-            network,
-        )
+        (network.account(fleet, options), network)
+    }
+
+    fn account(&self, fleet: FleetFile, options: Options) -> Account {
+        let client = Client::with_transport(fleet, self.clone()).unwrap();
+        client.account("ana", credentials(), options).unwrap()
+    }
+
+    fn process(&self, folder: &Path) -> Account {
+        let mut account = self.account(fleet_file(), at_home());
+        account.keep_receipts_in(folder).unwrap();
+        account
     }
 
     async fn answer(self, packet: Vec<u8>) -> io::Result<Vec<u8>> {
@@ -284,10 +292,10 @@ async fn the_watch_has_the_receipt_of_a_write_whose_call_was_dropped_or_whose_ou
         );
         assert_eq!(account.status().await.name(), "no_account");
         assert!(watch.outcome_was_lost());
-        // It is the same entry, less the mark of the latest write. The last four bytes are a check.
+        // It is the same bookmark, less the mark of the latest write. The last four bytes are a check.
         let (kept, now) = (kept.try_recv().unwrap(), watch.receipt().unwrap());
-        assert_eq!((&kept[..2], &now[..2]), ("82", "02"));
-        assert_eq!(kept[2..kept.len() - 8], now[2..now.len() - 8]);
+        assert_eq!((&kept[..4], &now[..4]), ("0582", "0502"));
+        assert_eq!(kept[4..kept.len() - 8], now[4..now.len() - 8]);
         assert_eq!(
             account.erase(Password::new(PASSWORD)).await.name(),
             "erased"
@@ -322,7 +330,7 @@ async fn nor_does_one_that_was_cancelled_in_mid_call() {
     let rivals = record(PASSWORD, Stretching::CHEAP, KEY);
     network.vault.lock().unwrap().write(Some(rivals));
     let outcome = account.replace_key(Password::new(PASSWORD), &key).await;
-    assert!(is_unknown(&outcome, Obstacle::EarlierChange), "{outcome}");
+    assert!(is_unknown(&outcome, Obstacle::MaybeChanged), "{outcome}");
 }
 
 const NEXT: &str = "pear-bush-52";
@@ -375,7 +383,7 @@ async fn a_call_that_never_began_is_in_doubt_while_it_may_have_been_a_repeat() {
     let watch = account.watch();
     assert!(watch.outcome_was_lost());
     assert!(
-        watch.receipt().unwrap().starts_with("02"),
+        watch.receipt().unwrap().starts_with("0502"),
         "it is still marked as the latest"
     );
 
@@ -439,10 +447,66 @@ async fn no_receipt_gives_the_result_of_a_write_during_which_an_outcome_was_lost
         swap();
         assert!(is_unknown(
             &later.resume(&receipt).await,
-            Obstacle::EarlierChange
+            Obstacle::MaybeChanged
         ));
         swap();
     }
+}
+
+async fn change(account: &mut Account) -> Outcome {
+    (account.change_password(Password::new(PASSWORD), Password::new(NEXT))).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_password_is_replaced_unless_the_receipt_is_saved() {
+    let (unsaved, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
+    let (file, key) = (tempfile::NamedTempFile::new().unwrap(), BackupKey::new(KEY));
+    for (mut account, may_open) in [(unsaved, false), (network.process(file.path()), true)] {
+        for outcome in [
+            change(&mut account).await,
+            account.reset_password(&key, Password::new(NEXT)).await,
+            account.repair(&key, Password::new(NEXT)).await,
+        ] {
+            assert!(is_refused(&outcome, Obstacle::NotSaved), "{outcome}");
+        }
+        let vault = network.vault.lock().unwrap();
+        assert_eq!(
+            (vault.version, vault.opens > 0, account.receipt()),
+            (1, may_open, None)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_folder_keeps_the_receipt_until_the_person_has_seen_the_outcome() {
+    let (_, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
+    let folder = tempfile::tempdir().unwrap();
+    let mut older = network.process(folder.path());
+    assert_eq!(
+        change(&mut network.process(folder.path())).await.name(),
+        "changed"
+    );
+    let outcome = change(&mut network.process(folder.path())).await;
+    assert!(is_refused(&outcome, Obstacle::EarlierChange), "{outcome}");
+    assert_eq!(change(&mut older).await.name(), "refused");
+    older.acknowledge();
+    assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+    assert!(network.vault.lock().unwrap().wrong.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_removes_no_receipt_that_it_has_not_read() {
+    let (_, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
+    let folder = tempfile::tempdir().unwrap();
+    let mut other = network.process(folder.path());
+    assert_eq!(other.erase(Password::new("typo")).await.name(), "wrong");
+    assert_eq!(
+        change(&mut network.process(folder.path())).await.name(),
+        "changed"
+    );
+    other.acknowledge();
+    let outcome = change(&mut network.process(folder.path())).await;
+    assert!(is_refused(&outcome, Obstacle::EarlierChange), "{outcome}");
 }
 
 /// The client offers only HTTP/1.1, so to it HTTP/2 is one more kind of junk.

@@ -114,12 +114,12 @@ fn an_open_that_is_answered_twice_gets_one_proof() {
 
 #[test]
 fn the_answer_to_one_call_is_not_believed_for_another() {
-    let status = || AppRequest::Status;
-    let typo = || AppRequest::Recover {
-        password: typed("typo"),
+    let status = |_| AppRequest::Status;
+    let typo = |text| AppRequest::Recover {
+        password: typed(text),
     };
     for (request, first, second) in [
-        (status as fn() -> _, "active", "refused"),
+        (status as fn(&'static str) -> _, "active", "refused"),
         (typo, "wrong", "unknown"),
     ] {
         let mut world = World::usual();
@@ -128,8 +128,8 @@ fn the_answer_to_one_call_is_not_believed_for_another() {
         world.conduct = Box::new(move |vault, call| {
             vec![recorded.get_or_insert_with(|| vault.serve(call)).clone()]
         });
-        assert_eq!(world.call(request()).name(), first);
-        assert_eq!(world.call(request()).name(), second);
+        assert_eq!(world.call(request("typo")).name(), first);
+        assert_eq!(world.call(request("another")).name(), second);
     }
 }
 
@@ -323,11 +323,11 @@ fn the_same_password_typed_again_after_unknown_is_the_same_guess() {
             ..
         }
     ));
-    // It is settled now, so typing it once more is a new guess.
+    // It is settled now, and still the same guess.
     assert!(matches!(
         world.recover("typo"),
         Outcome::Wrong {
-            guesses_left: 7,
+            guesses_left: 8,
             ..
         }
     ));
@@ -565,7 +565,7 @@ fn a_write_taken_up_again_does_not_claim_a_record_that_a_later_write_may_have_re
     }
     world.conduct = honest();
     // The vault holds key 2. An app that heard `changed` would encrypt its backups under key 1.
-    assert!(is_unknown(&world.call(replace(1)), Obstacle::EarlierChange));
+    assert!(is_unknown(&world.call(replace(1)), Obstacle::MaybeChanged));
     assert_eq!(world.call(replace(1)).name(), "changed");
     assert_eq!(key_of(world.recover(PASSWORD)), [1; 32]);
     assert!(world.vault.wrong.is_empty());

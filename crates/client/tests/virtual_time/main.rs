@@ -2,6 +2,7 @@
 
 #[cfg(feature = "driver")]
 mod addresses;
+mod bookmarks;
 #[cfg(feature = "driver")]
 mod by_https;
 mod dawdling;

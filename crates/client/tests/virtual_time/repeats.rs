@@ -1,7 +1,7 @@
 //! A request that is made again after `unknown`, on the same account or after the app has restarted.
 
 use hushvault_client::machine::AppRequest;
-use hushvault_client::{BackupKey, News, Obstacle, Options, Outcome, Stretching};
+use hushvault_client::{BackupKey, Obstacle, Options, Outcome, Stretching};
 use hushvault_protocol::wire::{Aim, Answer};
 
 use crate::hostile::{at_finish, deliver_everything, is_unknown};
@@ -9,28 +9,28 @@ use crate::requests::{DEARER, change_to, key_of, reset_to};
 use crate::vault::{KEY, PASSWORD, record};
 use crate::world::{Conduct, NONE, World, at_home, credentials, honest, is_finish, ms, typed};
 
-const NEW: &str = "quince-hedge-7";
+pub const NEW: &str = "quince-hedge-7";
 
 type Write = fn() -> AppRequest;
 
 const WRITES: [(Write, &str); 3] = [(change, "changed"), (replace, "changed"), (erase, "erased")];
 
-fn change() -> AppRequest {
+pub fn change() -> AppRequest {
     change_to(NEW)
 }
 
-fn replace() -> AppRequest {
+pub fn replace() -> AppRequest {
     AppRequest::ReplaceKey {
         password: typed(PASSWORD),
         key: BackupKey::new([6; 32]),
     }
 }
 
-fn reset() -> AppRequest {
+pub fn reset() -> AppRequest {
     reset_to(NEW)
 }
 
-fn erase() -> AppRequest {
+pub fn erase() -> AppRequest {
     let password = typed(PASSWORD);
     AppRequest::Erase { password }
 }
@@ -40,13 +40,13 @@ fn enroll() -> AppRequest {
     AppRequest::Enroll { password, key }
 }
 
-fn resume(world: &mut World) -> Outcome {
-    let receipt = world.seen.receipt.clone().unwrap();
+pub fn resume(world: &mut World) -> Outcome {
+    let receipt = world.receipt().unwrap();
     world.call(AppRequest::Resume { receipt })
 }
 
 /// The write takes effect or is counted, and its answer is lost.
-fn lose_the_answer(world: &mut World, request: AppRequest) {
+pub fn lose_the_answer(world: &mut World, request: AppRequest) {
     let before = (world.vault.version, world.vault.guesses_left());
     world.conduct = at_finish(move |vault, call, _| {
         Some(vault.serve(call).1).filter(|_| (vault.version, vault.guesses_left()) == before)
@@ -86,7 +86,7 @@ fn count_and_then(is_resent: bool) -> Conduct {
     })
 }
 
-fn is_refused(outcome: &Outcome, expected: Obstacle) -> bool {
+pub fn is_refused(outcome: &Outcome, expected: Obstacle) -> bool {
     matches!(outcome, Outcome::Refused { reason } if *reason == expected)
 }
 
@@ -166,7 +166,7 @@ fn a_receipt_tells_a_new_process_what_became_of_a_write() {
     for (write, result) in WRITES {
         let mut world = World::usual();
         lose_the_answer(&mut world, write());
-        assert_eq!(world.session.receipt(), world.seen.receipt);
+        assert_eq!(world.session.receipt(), world.receipt());
         world.restart(DEARER);
         assert_eq!(resume(&mut world).name(), result);
         assert!(world.session.receipt().is_none() && world.vault.wrong.is_empty());
@@ -178,7 +178,7 @@ fn a_receipt_that_is_damaged_is_invalid_and_one_that_gets_no_answer_is_unknown()
     let mut world = World::usual();
     lose_the_answer(&mut world, erase());
     world.restart(Stretching::CHEAP);
-    let good = world.seen.receipt.clone().unwrap();
+    let good = world.receipt().unwrap();
     for receipt in ["", "zz", &good[2..], &good.replacen("82", "80", 1)].map(String::from) {
         assert_eq!(world.call(AppRequest::Resume { receipt }).name(), "invalid");
     }
@@ -205,9 +205,10 @@ fn a_change_that_is_made_again_after_a_restart_costs_no_guess_whenever_the_first
         assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
         world.conduct = deliver(arrives_before);
         let outcome = world.call(change());
-        // The new process opens, recovers and changes.
+        // The new process recalls, opens, recovers and changes.
         match arrives_before {
             0..3 => assert!(is_refused(&outcome, Obstacle::EarlierChange), "{outcome:?}"),
+            3 => assert!(is_refused(&outcome, Obstacle::MaybeChanged), "{outcome:?}"),
             _ => assert_eq!(outcome.name(), "changed"),
         }
         assert_eq!(key_of(world.recover(NEW)), KEY);
@@ -224,7 +225,7 @@ fn a_receipt_keeps_the_earlier_of_two_changes_that_are_in_doubt() {
     let _ = hold_back_a_change(&mut world);
     world.restart(Stretching::CHEAP);
     world.conduct = deliver(0);
-    assert!(is_refused(&resume(&mut world), Obstacle::EarlierChange));
+    assert!(is_unknown(&resume(&mut world), Obstacle::MaybeChanged));
 }
 
 #[test]
@@ -236,11 +237,11 @@ fn a_receipt_does_not_answer_for_a_later_call_that_has_no_entry_in_it() {
             let deliver = hold_back_a_change(&mut world);
             world.conduct = at_finish(|_, _, _| None);
             assert_eq!(world.call(later()).name(), "unknown");
-            assert_eq!(world.session.receipt(), world.seen.receipt);
+            assert_eq!(world.session.receipt(), world.receipt());
             world.restart(Stretching::CHEAP);
             world.conduct = deliver(0);
             let reason = if has_arrived {
-                Obstacle::EarlierChange
+                Obstacle::MaybeChanged
             } else {
                 world.vault.write(Some(record(NEW, Stretching::CHEAP, KEY)));
                 Obstacle::Overtaken
@@ -263,7 +264,7 @@ fn a_receipt_answers_for_a_repeat_that_was_cut_off_only_if_no_other_call_came_be
         world.restart(Stretching::CHEAP);
         world.conduct = honest();
         match is_followed {
-            true => assert!(is_unknown(&resume(&mut world), Obstacle::EarlierChange)),
+            true => assert!(is_unknown(&resume(&mut world), Obstacle::MaybeChanged)),
             false => assert_eq!(resume(&mut world).name(), "changed"),
         }
     }
@@ -286,7 +287,7 @@ fn a_write_whose_outcome_never_reached_the_app_gives_it_again_for_nothing() {
         assert_eq!(world.call(write()).name(), result);
         world.prepare(ms(100));
         world.session.outcome_arrived(false);
-        assert_eq!(world.session.receipt(), world.seen.receipt);
+        assert_eq!(world.session.receipt(), world.receipt());
         assert_eq!(world.call(write()).name(), result);
         assert_eq!((world.vault.version, world.vault.wrong.len()), (2, 0));
     }
@@ -300,7 +301,7 @@ fn a_typo_that_is_typed_again_hears_the_present_count() {
     // They are another device's, so this phone cannot know the count by itself.
     let mut other = World::new(2, NONE, at_home());
     std::mem::swap(&mut world.vault, &mut other.vault);
-    (0..8).for_each(|_| assert_eq!(other.recover("typo").name(), "wrong"));
+    (0..8).for_each(|n| assert_eq!(other.recover(&format!("typo {n}")).name(), "wrong"));
     (world.vault, world.conduct) = (other.vault, honest());
     let outcome = world.recover("first typo");
     assert!(
@@ -379,7 +380,7 @@ fn an_erasure_stays_in_doubt_when_another_try_hears_that_there_is_no_account() {
     let mut world = World::usual();
     lose_the_answer(&mut world, erase());
     assert_eq!(world.recover(PASSWORD).name(), "no_account");
-    assert_eq!(world.session.receipt(), world.seen.receipt);
+    assert_eq!(world.session.receipt(), world.receipt());
     assert_eq!(world.call(erase()).name(), "erased");
 }
 
@@ -409,7 +410,7 @@ fn a_change_that_a_later_write_has_followed_is_never_made_anew() {
         },
     );
     for _ in 0..3 {
-        assert!(is_unknown(&world.call(change()), Obstacle::EarlierChange));
+        assert!(is_unknown(&world.call(change()), Obstacle::MaybeChanged));
     }
     assert!(world.vault.wrong.is_empty());
 }
@@ -425,7 +426,7 @@ fn a_write_that_was_proved_against_two_versions_is_followed_by_one_to_the_second
     });
     assert_eq!(world.call(replace()).name(), "unknown");
     lose_the_answer(&mut world, erase());
-    assert!(is_unknown(&world.call(replace()), Obstacle::EarlierChange));
+    assert!(is_unknown(&world.call(replace()), Obstacle::MaybeChanged));
 }
 
 #[test]
@@ -437,7 +438,7 @@ fn the_password_that_a_reset_in_doubt_may_have_replaced_is_not_tried_before_the_
         &world.recover(PASSWORD),
         Obstacle::EarlierChange
     ));
-    assert!(is_unknown(&world.call(reset()), Obstacle::EarlierChange));
+    assert_eq!(world.call(reset()).name(), "changed");
     assert_eq!(world.vault.version, 2);
     assert!(world.vault.wrong.is_empty());
 
@@ -449,6 +450,7 @@ fn the_password_that_a_reset_in_doubt_may_have_replaced_is_not_tried_before_the_
         .vault
         .write(Some(record(PASSWORD, Stretching::CHEAP, KEY)));
     world.conduct = honest();
+    assert!(is_refused(&world.recover(PASSWORD), Obstacle::Overtaken));
     assert_eq!(key_of(world.recover(PASSWORD)), KEY);
     assert!(world.session.receipt().is_none());
 }
@@ -482,7 +484,7 @@ fn a_reset_that_the_app_has_heard_of_does_not_answer_for_a_later_one() {
     ));
     let rivals = record("medlar-row-9", Stretching::CHEAP, KEY);
     world.vault.write(Some(rivals));
-    assert!(is_unknown(&world.call(reset()), Obstacle::EarlierChange));
+    assert!(is_unknown(&world.call(reset()), Obstacle::MaybeChanged));
     assert_eq!(world.call(reset()).name(), "changed");
     assert_eq!(key_of(world.recover(NEW)), KEY);
 }
@@ -500,7 +502,7 @@ fn a_write_that_is_made_again_after_another_call_does_not_claim_a_record_that_is
             let _ = world.call(AppRequest::Status);
             let outcome = world.call(write());
             match is_replaced {
-                true => assert!(is_unknown(&outcome, Obstacle::EarlierChange), "{outcome:?}"),
+                true => assert!(is_unknown(&outcome, Obstacle::MaybeChanged), "{outcome:?}"),
                 false => assert_eq!(outcome.name(), result),
             }
             assert!(world.vault.wrong.is_empty());
@@ -523,7 +525,7 @@ fn an_enrollment_that_is_made_again_after_no_account_is_enrolled_only_if_the_key
         }
         assert_eq!(world.call(AppRequest::Status).name(), "no_account");
         if was_erased {
-            assert!(is_unknown(&world.call(enroll()), Obstacle::Overtaken));
+            assert!(is_unknown(&world.call(enroll()), Obstacle::MaybeChanged));
         }
         assert_eq!(world.call(enroll()).name(), "enrolled");
         assert_eq!(key_of(world.recover(PASSWORD)), KEY);
@@ -537,7 +539,7 @@ fn a_reset_whose_password_was_found_wrong_does_not_answer_for_a_later_one() {
     lose_the_answer(&mut world, reset());
     world.vault.record = Some(record("medlar-row-9", Stretching::CHEAP, KEY));
     assert_eq!(world.recover(NEW).name(), "wrong");
-    assert!(is_unknown(&world.call(reset()), Obstacle::EarlierChange));
+    assert!(is_unknown(&world.call(reset()), Obstacle::MaybeChanged));
     assert_eq!(world.call(reset()).name(), "changed");
     assert_eq!(key_of(world.recover(NEW)), KEY);
 }
@@ -555,16 +557,12 @@ fn send_a_reset_under_the_version_that_it_made(world: &mut World) {
 }
 
 #[test]
-fn news_of_a_reset_leaves_a_change_of_the_version_that_it_made_in_doubt() {
+fn hearing_of_a_reset_leaves_a_change_of_the_version_that_it_made_in_doubt() {
     let mut world = World::usual();
     send_a_reset_under_the_version_that_it_made(&mut world);
     let (current, new) = (typed(NEW), typed("medlar-row-9"));
     let held = hold_back_and_restart(&mut world, AppRequest::ChangePassword { current, new });
-    // A resumption that got through would bring the news itself.
-    world.conduct = Box::new(|_, _| Vec::new());
-    assert_eq!(resume(&mut world).name(), "unknown");
-    world.conduct = honest();
-    assert!(is_refused(&world.recover(NEW), Obstacle::EarlierChange));
+    assert!(is_refused(&world.recover(NEW), Obstacle::MaybeChanged));
     assert!(world.session.receipt().is_some());
     world.vault.serve(&held);
     assert!(is_refused(&world.recover(NEW), Obstacle::EarlierChange));
@@ -590,7 +588,7 @@ fn a_reset_that_was_sent_again_under_the_version_that_it_made_is_recalled_too() 
 }
 
 /// A gateway keeps the write. Gives the call that is kept.
-fn hold_back_and_restart(world: &mut World, request: AppRequest) -> Vec<u8> {
+pub fn hold_back_and_restart(world: &mut World, request: AppRequest) -> Vec<u8> {
     world.conduct = at_finish(|vault, call, _| {
         let recovers = matches!(vault.try_in(call)??.aim, Aim::Recover | Aim::RecoverAgain);
         recovers.then(|| vault.serve(call).1)
@@ -624,10 +622,7 @@ fn a_write_that_is_made_again_after_a_restart_is_refused_once_if_another_has_got
 
 #[test]
 fn a_refusal_that_never_reached_the_app_is_given_again() {
-    for (has_arrived, reason) in [
-        (false, Obstacle::Overtaken),
-        (true, Obstacle::EarlierChange),
-    ] {
+    for (has_arrived, reason) in [(false, Obstacle::Overtaken), (true, Obstacle::MaybeChanged)] {
         let mut world = World::usual();
         let held = resume_too_early(&mut world, replace());
         if has_arrived {
@@ -656,116 +651,21 @@ fn resume_behind_a_live_reset(world: &mut World, repeated: Option<AppRequest>) -
 
 #[test]
 fn a_write_that_may_yet_arrive_does_not_hide_an_earlier_one_that_has() {
-    for (write, sets_password) in [(change as Write, true), (replace, false)] {
+    for write in [change, replace] {
         for is_repeated in [false, true] {
             let mut world = World::usual();
             lose_the_answer(&mut world, write());
-            let at = world.date;
             let outcome = resume_behind_a_live_reset(&mut world, is_repeated.then(write));
-            assert!(is_unknown(&outcome, Obstacle::EarlierChange), "{outcome}");
-            let news = News {
-                password_set_at: sets_password.then_some(at),
-                has_new_key: !sets_password,
-            };
-            assert_eq!(world.session.news(), news);
-            world.seen.receipt = world.session.receipt();
+            assert!(is_unknown(&outcome, Obstacle::MaybeChanged), "{outcome}");
+            world.acknowledge();
             assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
         }
     }
 }
 
-/// The app does as the guide says, knowing when it asked for each new password. Gives the key.
-fn recover_by_the_news(world: &mut World, chosen: &[(u64, &str)]) -> [u8; 32] {
-    let set_at = world.session.news().password_set_at;
-    let chosen_at = |at| chosen.iter().find(|it| it.0 == at).expect("no such call").1;
-    key_of(world.recover(set_at.map_or(PASSWORD, chosen_at)))
-}
-
-#[test]
-fn an_app_is_not_sent_to_the_password_that_a_partly_done_receipt_has_replaced() {
-    let mut world = World::usual();
-    lose_the_answer(&mut world, change());
-    let chosen = [(world.date, NEW), (world.date + 1, "medlar-row-9")];
-    let _ = resume_behind_a_live_reset(&mut world, None);
-    assert_eq!(recover_by_the_news(&mut world, &chosen), KEY);
-}
-
-#[test]
-fn an_app_is_not_sent_to_the_password_of_a_change_that_never_left() {
-    let mut world = World::usual();
-    lose_the_answer(&mut world, replace());
-    world.conduct = Box::new(|_, _| Vec::new());
-    assert_eq!(world.call(change()).name(), "unknown");
-    let chosen = [(world.date, NEW)];
-    world.conduct = honest();
-    world.restart(Stretching::CHEAP);
-    assert!(is_unknown(&resume(&mut world), Obstacle::EarlierChange));
-    assert!(world.session.news().has_new_key);
-    assert_eq!(recover_by_the_news(&mut world, &chosen), [6; 32]);
-}
-
-#[test]
-fn a_change_that_may_yet_arrive_is_not_reported_as_one_that_may_have() {
-    let mut world = World::usual();
-    lose_the_answer(&mut world, replace());
-    hold_back_and_restart(&mut world, change());
-    let chosen = [(world.date, NEW)];
-    assert!(is_unknown(&resume(&mut world), Obstacle::EarlierChange));
-    assert_eq!(recover_by_the_news(&mut world, &chosen), [6; 32]);
-    world.seen.receipt = world.session.receipt();
-    world.restart(Stretching::CHEAP);
-    assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
-    assert_eq!(key_of(world.recover(PASSWORD)), [6; 32]);
-}
-
-#[test]
-fn a_new_key_that_arrives_after_the_news_of_a_try_is_reported() {
-    let (mut world, reason) = (World::usual(), Obstacle::EarlierChange);
-    lose_the_answer(&mut world, reset());
-    world.session.renew(credentials()).unwrap();
-    world.conduct = at_finish(|_, _, _| None);
-    let (password, key) = (typed(NEW), BackupKey::new([6; 32]));
-    let replace = AppRequest::ReplaceKey { password, key };
-    assert_eq!(world.call(replace).name(), "unknown");
-    let held = world.seen.calls.last().unwrap().clone();
-    world.conduct = honest();
-    assert!(is_refused(&world.recover(PASSWORD), reason));
-    assert!(!world.session.news().has_new_key);
-    world.vault.serve(&held);
-    let (current, new) = (typed(NEW), typed("medlar-row-9"));
-    let outcome = world.call(AppRequest::ChangePassword { current, new });
-    assert!(is_refused(&outcome, reason), "{outcome}");
-    assert!(world.session.news().has_new_key);
-    assert_eq!(key_of(world.recover(NEW)), [6; 32]);
-}
-
-#[test]
-fn an_erasure_leaves_no_news_of_the_writes_before_it() {
-    let mut world = World::usual();
-    lose_the_answer(&mut world, replace());
-    lose_the_answer(&mut world, change());
-    let password = typed(NEW);
-    lose_the_answer(&mut world, AppRequest::Erase { password });
-    world.restart(Stretching::CHEAP);
-    assert_eq!(resume(&mut world).name(), "erased");
-    assert_eq!(world.session.news(), News::default());
-}
-
-#[test]
-fn the_news_has_the_time_of_the_last_call_that_sent_the_write() {
-    let mut world = World::usual();
-    world.conduct = at_finish(|_, _, _| None);
-    assert_eq!(world.call(reset()).name(), "unknown");
-    lose_the_answer(&mut world, reset());
-    let at = world.date;
-    world.restart(Stretching::CHEAP);
-    assert_eq!(resume(&mut world).name(), "changed");
-    assert_eq!(world.session.news().password_set_at, Some(at));
-}
-
 #[test]
 fn a_repeat_does_not_end_the_receipt_of_a_later_write_that_may_yet_arrive() {
-    let (mut world, reason) = (World::usual(), Obstacle::EarlierChange);
+    let (mut world, reason) = (World::usual(), Obstacle::MaybeChanged);
     lose_the_answer(&mut world, replace());
     world.session.renew(credentials()).unwrap();
     let deliver_before = hold_back_a_change(&mut world);
@@ -775,67 +675,14 @@ fn a_repeat_does_not_end_the_receipt_of_a_later_write_that_may_yet_arrive() {
 }
 
 #[test]
-fn the_news_names_whichever_of_several_resets_took_effect() {
-    for arrives in 0..3 {
-        let (mut world, mut held, mut chosen) = (World::usual(), Vec::new(), Vec::new());
-        for password in [NEW, "medlar-row-9", "oak-leaf-74"] {
-            chosen.push((world.date + 1, password));
-            held.push(resume_too_early(&mut world, reset_to(password)));
-        }
-        world.vault.serve(&held[arrives]);
-        assert!(is_refused(
-            &world.recover(PASSWORD),
-            Obstacle::EarlierChange
-        ));
-        assert_eq!(recover_by_the_news(&mut world, &chosen), KEY);
-    }
-}
-
-#[test]
-fn the_result_of_the_latest_write_does_not_hide_a_new_password_or_key_before_it() {
-    for (password, result) in [(NEW, "changed"), ("typo", "wrong")] {
-        let mut world = World::usual();
-        lose_the_answer(&mut world, replace());
-        lose_the_answer(&mut world, change());
-        let changed_at = world.date;
-        let (password, key) = (typed(password), BackupKey::new([7; 32]));
-        lose_the_answer(&mut world, AppRequest::ReplaceKey { password, key });
-        let news = News {
-            password_set_at: Some(changed_at),
-            has_new_key: true,
-        };
-        world.restart(Stretching::CHEAP);
-        assert_eq!(resume(&mut world).name(), result);
-        assert_eq!(
-            (world.session.news(), world.session.receipt()),
-            (news, None)
-        );
-    }
-}
-
-#[test]
-fn a_new_key_is_news_once_though_a_new_password_follows_it() {
-    let mut world = World::usual();
-    lose_the_answer(&mut world, replace());
-    lose_the_answer(&mut world, change());
-    world.restart(Stretching::CHEAP);
-    assert_eq!(resume(&mut world).name(), "changed");
-    assert!(world.session.news().has_new_key);
-
-    let (current, new) = (typed(NEW), typed(PASSWORD));
-    lose_the_answer(&mut world, AppRequest::ChangePassword { current, new });
-    assert_eq!(resume(&mut world).name(), "changed");
-    assert!(!world.session.news().has_new_key);
-}
-
-#[test]
 fn a_change_that_is_made_again_after_not_yet_is_not_taken_for_another_devices() {
     let mut world = World::usual();
     resume_too_early(&mut world, change());
     lose_the_answer(&mut world, change());
-    let changed_at = world.date;
-    assert!(is_refused(&world.recover(NEW), Obstacle::EarlierChange));
-    assert_eq!(world.session.news().password_set_at, Some(changed_at));
+    assert!(is_refused(
+        &world.recover(PASSWORD),
+        Obstacle::EarlierChange
+    ));
     assert_eq!(key_of(world.recover(NEW)), KEY);
     assert!(world.vault.wrong.is_empty());
 }
@@ -866,11 +713,9 @@ fn a_write_that_may_yet_arrive_does_not_vouch_for_the_password_of_an_earlier_one
     let rivals = record("oak-leaf-74", Stretching::CHEAP, KEY);
     world.vault.write(Some(rivals));
     let outcome = resume_behind_a_live_reset(&mut world, Some(change()));
-    assert!(is_unknown(&outcome, Obstacle::NotYet), "{outcome}");
-    world.seen.receipt = world.session.receipt();
+    assert!(is_unknown(&outcome, Obstacle::MaybeChanged), "{outcome}");
     world.restart(Stretching::CHEAP);
-    assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
-    assert!(is_refused(&world.call(change()), Obstacle::Overtaken));
+    assert!(is_refused(&world.call(change()), Obstacle::MaybeChanged));
     assert!(world.vault.wrong.is_empty());
 }
 
@@ -892,8 +737,10 @@ fn a_new_key_that_arrives_after_a_restart_is_not_taken_for_another_devices() {
     let mut world = World::usual();
     let held = resume_too_early(&mut world, replace());
     world.vault.serve(&held);
-    assert!(is_refused(&world.call(replace()), Obstacle::EarlierChange));
+    assert_eq!(world.recover("typo").name(), "wrong");
+    assert!(world.session.receipt().is_some());
     assert_eq!(key_of(world.recover(PASSWORD)), [6; 32]);
+    assert!(world.session.receipt().is_none());
 }
 
 /// See `journal/bugs/a-new-process-forgets.md`, for this and the next.
@@ -917,22 +764,8 @@ fn a_typo_that_is_held_back_and_typed_again_in_a_new_process_is_one_guess() {
 fn a_change_that_a_new_process_repeats_without_its_receipt_costs_no_guess() {
     let mut world = World::usual();
     lose_the_answer(&mut world, change());
+    *world.stored.lock().unwrap() = None;
     world.restart(Stretching::CHEAP);
     let _ = world.call(change());
     assert!(world.vault.wrong.is_empty(), "known issue: it cost a guess");
-}
-
-/// See journal/bugs/an-eleventh-write-in-doubt.md.
-#[test]
-#[should_panic(expected = "known issue")]
-fn the_first_of_eleven_resets_in_doubt_is_reported() {
-    let is_reported = |resets| {
-        let mut world = World::usual();
-        let first = resume_too_early(&mut world, reset());
-        (1..resets).for_each(|_| drop(resume_too_early(&mut world, reset())));
-        world.vault.serve(&first);
-        is_refused(&resume(&mut world), Obstacle::EarlierChange)
-    };
-    assert!(is_reported(10));
-    assert!(is_reported(11), "known issue: the receipt has dropped it");
 }

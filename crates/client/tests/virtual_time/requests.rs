@@ -91,7 +91,7 @@ fn one_ticket_serves_nine_typos_and_the_right_password_which_lists_them() {
     let mut world = World::usual();
     for left in (1..=9).rev() {
         assert!(
-            matches!(world.recover("typo"), Outcome::Wrong { guesses_left, .. } if guesses_left == left)
+            matches!(world.recover(&format!("typo {left}")), Outcome::Wrong { guesses_left, .. } if guesses_left == left)
         );
     }
     assert_eq!(key_of(world.recover(PASSWORD)), KEY);

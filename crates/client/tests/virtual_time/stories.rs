@@ -2,7 +2,7 @@
 //! costs, rival devices and restarts.
 //!
 //! No right password may cost a guess, no typed password may cost two, and every result must be true. The app
-//! learns what its own writes did only from its results and their news.
+//! learns what its own writes did only from its results.
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -16,7 +16,7 @@ use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Share;
 use hushvault_protocol::wire::{Aim, Finish, NewRecord, Reply};
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use crate::hostile::deliver_everything;
@@ -27,8 +27,9 @@ use crate::world::{NONE, World, at_home, credentials, is_finish, ms, typed};
 const PASSWORDS: [&str; 3] = [PASSWORD, "quince-hedge-7", "medlar-row-9"];
 const TYPOS: [&str; 2] = ["a typo", "another"];
 const COSTS: [Stretching; 2] = [Stretching::CHEAP, DEARER];
-/// An account forgets the oldest of more than ten doubts.
-const CALLS: usize = 11;
+const CALLS: usize = 16;
+/// How many writes the gateways of some stories hold back, to begin with.
+const HOARD: usize = 13;
 
 type Text = &'static str;
 
@@ -41,6 +42,17 @@ enum Wish {
     Erase(Text),
     Reset(u8, Text),
     Enroll(Text, u8),
+}
+
+impl Wish {
+    fn tried(self) -> Option<Text> {
+        match self {
+            Self::Recover(it) | Self::Change(it, _) | Self::Replace(it, _) | Self::Erase(it) => {
+                Some(it)
+            }
+            Self::Reset(..) | Self::Enroll(..) => None,
+        }
+    }
 }
 
 /// One typed password, with its repeats on one `Account`.
@@ -68,6 +80,8 @@ struct Others {
     random: StdRng,
     fates: HashMap<Vec<u8>, Fate>,
     held: Vec<Vec<u8>>,
+    /// They deliver no write for now.
+    are_hoarding: bool,
     /// What the rival has just made the password.
     news: Option<Text>,
     /// The writes that came before the rival's latest. The person knows that those are out of date.
@@ -78,7 +92,13 @@ struct Others {
 
 impl Others {
     fn carry(&mut self, vault: &mut Vault, call: &[u8]) -> Vec<(Duration, Reply)> {
-        if !self.fates.contains_key(call) {
+        if self.are_hoarding && !self.fates.contains_key(call) {
+            let writes = (vault.try_in(call))
+                .is_some_and(|it| it.is_none_or(|it| !matches!(it.aim, Aim::Recover)));
+            let fate = if writes { Fate::Held } else { Fate::Served };
+            self.fates.insert(call.to_vec(), fate);
+            self.held.extend(writes.then(|| call.to_vec()));
+        } else if !self.fates.contains_key(call) {
             self.meddle(vault);
             let fate = match self
                 .random
@@ -147,11 +167,11 @@ struct Story {
     believed: Text,
     /// The key, unless the guide says that only `recover` can show it.
     key: Option<u8>,
-    /// Which typed password the call at each date was for.
-    calls: HashMap<u64, usize>,
     typed: Vec<Typed>,
     /// The typed password and the share of the latest write to have left, if it was a try or a reset.
     latest_write: Option<(usize, Share)>,
+    /// The last two writes that the app has asked for, whether or not they left.
+    asked: [usize; 2],
     log: Vec<String>,
     results: BTreeSet<String>,
 }
@@ -162,6 +182,7 @@ impl Story {
             random: StdRng::seed_from_u64(seed << 32),
             fates: HashMap::new(),
             held: Vec::new(),
+            are_hoarding: false,
             news: None,
             overwritten: HashSet::new(),
             version: 0,
@@ -178,9 +199,9 @@ impl Story {
             others,
             believed: PASSWORD,
             key: Some(KEY[0]),
-            calls: HashMap::new(),
             typed: Vec::new(),
             latest_write: None,
+            asked: [0; 2],
             log: vec![format!("seed {seed}")],
             results: BTreeSet::new(),
         }
@@ -191,7 +212,31 @@ impl Story {
         assert!(holds, "{what}:\n{}", self.log.join("\n"));
     }
 
+    /// More writes are in doubt than any list would hold, and then any one of them arrives.
+    fn hoard(&mut self) {
+        self.others.borrow_mut().are_hoarding = true;
+        while self.typed.len() < HOARD {
+            let new = *PASSWORDS.choose(&mut self.random).unwrap();
+            let wishes = [
+                Wish::Change(PASSWORD, new),
+                Wish::Reset(KEY[0], new),
+                Wish::Replace(PASSWORD, 1),
+            ];
+            let wish = *wishes.choose(&mut self.random).unwrap();
+            self.make(wish);
+            if self.random.random_bool(0.4) {
+                self.restart();
+            }
+        }
+        let mut others = self.others.borrow_mut();
+        others.are_hoarding = false;
+        others.held.shuffle(&mut self.random);
+    }
+
     fn tell(mut self) -> BTreeSet<String> {
+        if self.random.random_bool(0.2) {
+            self.hoard();
+        }
         for _ in 0..CALLS {
             self.between_calls();
             let wish = self.wish();
@@ -233,7 +278,10 @@ impl Story {
     fn restart(&mut self) {
         self.world.restart(*COSTS.choose(&mut self.random).unwrap());
         self.typed.iter_mut().for_each(|it| it.is_open = false);
-        while let Some(receipt) = self.world.seen.receipt.clone() {
+        // An app need not resume at all.
+        while let Some(receipt) = self.world.receipt()
+            && self.random.random_bool(0.6)
+        {
             let before = self.world.vault.guesses_left();
             let outcome = self.world.call(AppRequest::Resume { receipt });
             self.note("resume", &outcome);
@@ -253,10 +301,6 @@ impl Story {
             };
             self.check(is_true, "a receipt's result is false");
             self.act_on(None, &outcome);
-            if !matches!(outcome, Outcome::Unknown { reason } if !matches!(reason, Obstacle::NotYet | Obstacle::EarlierChange))
-            {
-                break;
-            }
         }
     }
 
@@ -315,7 +359,12 @@ impl Story {
             _ => at_home().deadline,
         };
         let outcome = world.run(request(wish), began + patience);
-        self.calls.insert(world.date, at);
+        if !matches!(wish, Wish::Recover(_)) {
+            self.asked = [self.asked[1], at];
+        }
+        if matches!(wish, Wish::Replace(..) | Wish::Enroll(..)) {
+            self.key = None;
+        }
         self.follow_packets(packets, at);
         let is_raced = self.hear_news();
         self.typed[at].is_excused |=
@@ -341,7 +390,13 @@ impl Story {
             outcome,
             Outcome::Changed | Outcome::Erased | Outcome::Wrong { .. }
         );
-        if cancel == 1 && took_effect && !matches!(wish, Wish::Reset(..)) {
+        if cancel == 2 && !matches!(wish, Wish::Enroll(..)) {
+            self.log
+                .push("the app is killed before it shows that".into());
+            self.restart();
+            return None;
+        }
+        if cancel == 1 && took_effect {
             self.log.push("the app never hears that".into());
             self.world.session.outcome_arrived(false);
             self.typed[at].is_open = true;
@@ -404,15 +459,15 @@ impl Story {
             (Outcome::Key { key, .. }, Wish::Recover(password)) => {
                 during.any(|it| it == Some((password, key.expose()[0])))
             }
-            (
-                Outcome::Wrong { is_outdated, .. },
-                Wish::Recover(tried)
-                | Wish::Change(tried, _)
-                | Wish::Replace(tried, _)
-                | Wish::Erase(tried),
-            ) => {
+            (Outcome::Wrong { is_outdated, .. }, _) if let Some(tried) = wish.tried() => {
                 let is_wrong = vault.locked || during.flatten().any(|it| it.0 != tried);
-                shares.iter().any(|it| vault.wrong.contains(it)) && (*is_outdated || is_wrong)
+                let same = self
+                    .typed
+                    .iter()
+                    .filter(|it| it.wish.tried() == Some(tried));
+                same.flat_map(|it| &it.shares)
+                    .any(|it| vault.wrong.contains(it))
+                    && (*is_outdated || is_wrong)
             }
             // The app will go by this, so no other write of its own may have come after.
             (Outcome::Changed, Wish::Change(..) | Wish::Replace(..))
@@ -435,8 +490,10 @@ impl Story {
 
     fn close(&mut self, at: usize, outcome: &Outcome) {
         use Outcome::{Changed, Enrolled, Erased, Locked, NoAccount, Refused, Unknown};
+        let is_done =
+            (self.typed[at].shares.iter()).any(|it| self.world.vault.changed.contains(it));
         self.typed[at].is_open = matches!(outcome, Unknown { reason }
-            if *reason != Obstacle::EarlierChange || !matches!(self.typed[at].wish, Wish::Replace(..) | Wish::Reset(..)));
+            if *reason != Obstacle::MaybeChanged || !is_done || !matches!(self.typed[at].wish, Wish::Replace(..) | Wish::Reset(..)));
         self.typed[at].is_refused = matches!(outcome, Refused { .. } | NoAccount);
         // After a write of its own is acknowledged, an account starts afresh.
         if matches!(outcome, Changed | Erased | Enrolled { .. } | Locked) {
@@ -446,34 +503,43 @@ impl Story {
 
     /// `call` is the typed password, and whether a rival wrote during its call. A resumption has none.
     fn act_on(&mut self, call: Option<(usize, bool)>, outcome: &Outcome) {
-        let news = self.world.session.news();
-        let dates = news.password_set_at.into_iter();
-        if news.has_new_key {
-            let changed = &self.world.vault.changed;
-            let is_true = self.typed.iter().any(|it| {
-                matches!(it.wish, Wish::Replace(..))
-                    && it.shares.iter().any(|it| changed.contains(it))
-            });
-            self.check(is_true, "no new key took effect");
-            self.key = None;
-        }
-        let changed = call.filter(|_| matches!(outcome, Outcome::Changed));
-        for at in dates
-            .map(|it| self.calls[&it])
-            .chain(changed.map(|it| it.0))
+        let reason = match outcome {
+            Outcome::Refused { reason } | Outcome::Unknown { reason } => Some(*reason),
+            _ => None,
+        };
+        let writes = call.is_some_and(|(at, _)| !matches!(self.typed[at].wish, Wish::Recover(_)));
+        let changed = match (outcome, reason) {
+            (Outcome::Changed, _) => Some(self.asked[1]),
+            (_, Some(Obstacle::EarlierChange)) => Some(self.asked[usize::from(!writes)]),
+            _ => None,
+        };
+        // The app names no password then, and so cannot name one that is gone. This person picks the right one.
+        if reason == Some(Obstacle::MaybeChanged)
+            && let Some(record) = &self.world.vault.record
         {
+            (self.believed, self.key) = (contents(record).0, None);
+        }
+        if let Some(at) = changed {
             let (Typed { wish, shares, .. }, others) = (&self.typed[at], self.others.borrow());
             self.log.push(format!("{wish:?} took effect"));
+            let is_done = shares
+                .iter()
+                .any(|it| self.world.vault.changed.contains(it));
+            self.check(is_done, "the app is sent to a write that had no effect");
             match *wish {
                 _ if shares.iter().any(|it| others.overwritten.contains(it)) => {}
                 Wish::Change(_, new) | Wish::Reset(_, new) => self.believed = new,
-                Wish::Replace(_, key) => self.key = Some(key),
-                _ => panic!("{wish:?} sets no password or key"),
+                Wish::Replace(password, key) => (self.believed, self.key) = (password, Some(key)),
+                _ => {}
             }
         }
         if let Some((at, is_raced)) = call {
             match (self.typed[at].wish, outcome) {
-                (_, Outcome::Key { key, .. }) if !is_raced => self.key = Some(key.expose()[0]),
+                (_, Outcome::Key { key, .. })
+                    if !is_raced && self.world.session.receipt().is_none() =>
+                {
+                    self.key = Some(key.expose()[0])
+                }
                 (Wish::Enroll(password, key), Outcome::Enrolled { .. })
                     if self.world.vault.version > self.others.borrow().version =>
                 {
@@ -486,12 +552,12 @@ impl Story {
                 _ => {}
             }
         }
-        self.world.seen.receipt = self.world.session.receipt();
+        self.world.acknowledge();
         // An enrollment in doubt has no receipt.
         let is_enrolling = matches!(outcome, Outcome::Unknown { .. })
             && call.is_some_and(|(at, _)| matches!(self.typed[at].wish, Wish::Enroll(..)));
         let is_settled =
-            self.world.seen.receipt.is_none() && !is_enrolling && !self.world.vault.locked;
+            self.world.receipt().is_none() && !is_enrolling && !self.world.vault.locked;
         if let Some((password, key)) = self
             .world
             .vault
@@ -521,7 +587,7 @@ impl Story {
                 .filter(|it| typed.shares.contains(it))
                 .count();
             let has_changed = typed.shares.iter().any(|it| vault.changed.contains(it));
-            let is_typo = matches!(typed.wish, Wish::Recover(it) | Wish::Change(it, _) | Wish::Replace(it, _) | Wish::Erase(it) if TYPOS.contains(&it));
+            let is_typo = typed.wish.tried().is_some_and(|it| TYPOS.contains(&it));
             let wish = typed.wish;
             self.check(counted <= 1, &format!("{wish:?} cost two guesses"));
             self.check(
@@ -578,6 +644,8 @@ fn no_story_costs_a_guess_that_it_should_not_or_tells_the_app_anything_false() {
         "unknown NotYet",
         "refused EarlierChange",
         "refused Overtaken",
+        "refused MaybeChanged",
+        "unknown MaybeChanged",
     ] {
         assert!(results.contains(result), "no story has `{result}`");
     }

@@ -123,6 +123,7 @@ async fn a_change_takes_both_fields_at_the_cost_of_a_dearer_record() {
     const NEW: &str = "pear-bush-52";
     let dearer = Stretching { passes: 2, ..COST };
     let (mut account, network) = phone(Ways::Both, HEALTHY, dearer);
+    account.on_receipt(|_| ());
     show_screen(
         &mut account,
         &[(Field::Current, PASSWORD, 20), (Field::New, NEW, 20)],

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::RangeInclusive;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
 use hushvault_client::machine::{
@@ -144,14 +144,12 @@ pub struct Seen {
     pub connections: usize,
     pub handshakes: usize,
     pub obstacles: Vec<(Duration, Obstacle)>,
-    /// The latest, which the app has stored.
-    pub receipt: Option<String>,
 }
 
 pub struct World {
     pub now: Duration,
-    /// The phone's clock at the latest request. No two have the same.
-    pub date: u64,
+    /// The receipt that the app has stored.
+    pub stored: Arc<Mutex<Option<String>>>,
     pub vault: Vault,
     pub link: Link,
     pub mood: Box<dyn Fn(GatewayId, Duration) -> Mood>,
@@ -229,9 +227,9 @@ impl World {
 
     pub fn new(seed: u64, link: Link, options: Options) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        Self {
+        let mut world = Self {
             now: Duration::ZERO,
-            date: 0,
+            stored: Arc::default(),
             vault: Vault::enrolled(!seed),
             link,
             mood: Box::new(|_, _| Mood::Serving),
@@ -255,7 +253,28 @@ impl World {
             sockets: Vec::new(),
             connections: Vec::new(),
             carried: HashMap::new(),
-        }
+        };
+        world.keep_receipts();
+        world
+    }
+
+    pub fn receipt(&self) -> Option<String> {
+        self.stored.lock().unwrap().clone()
+    }
+
+    /// The person has seen the outcome.
+    pub fn acknowledge(&mut self) {
+        *self.stored.lock().unwrap() = self.session.receipt();
+    }
+
+    fn keep_receipts(&mut self) {
+        let stored = self.stored.clone();
+        self.session
+            .restore_receipt(&self.receipt().unwrap_or_default());
+        self.session.on_receipt(move |receipt| {
+            *stored.lock().unwrap() = Some(receipt.into());
+            true
+        });
     }
 
     /// The app's process ends, and another starts, whose fleet file has this cost for new records.
@@ -269,6 +288,7 @@ impl World {
     pub fn restart_with(&mut self, file: FleetFile) {
         let (fleet, random) = (Fleet::new(file).unwrap().into(), &mut self.random);
         self.session = Session::new(fleet, "ana", credentials(), at_home(), random).unwrap();
+        self.keep_receipts();
         self.sockets.clear();
         self.connections.clear();
         self.queue.clear();
@@ -310,8 +330,6 @@ impl World {
 
     /// Stops at the request's end, or leaves it as it is at `until`.
     pub fn run(&mut self, request: AppRequest, until: Duration) -> Option<Outcome> {
-        self.date += 1;
-        self.session.set_date(self.date);
         self.session
             .handle(self.now, Event::Start(request), &mut self.random);
         self.go_on(until)
@@ -463,7 +481,6 @@ impl World {
             }
             Effect::Disconnect(connection) => self.connections.retain(|open| open.0 != connection),
             Effect::Obstacle(obstacle) => self.seen.obstacles.push((self.now, obstacle)),
-            Effect::Receipt(receipt) => self.seen.receipt = Some(receipt),
             Effect::Prepared => return Some(None),
             Effect::Done(outcome) => return Some(Some(outcome)),
         }

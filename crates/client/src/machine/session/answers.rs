@@ -7,96 +7,85 @@
 use hushvault_edge::envelope::SealedCall;
 use hushvault_edge::exchange::ClientExchange;
 use hushvault_protocol::envelope::Ticket;
-use hushvault_protocol::exchange::Share;
-use hushvault_protocol::reset::ResetId;
-use hushvault_protocol::wire::{Aim, Answer, MAX_EARLIER, Objection, Purpose};
+use hushvault_protocol::wire::{Aim, Answer, Objection, Purpose};
 
-use super::recalls::Standing;
-use super::{Asked, Ending, Held, State};
+use super::recalls::success;
+use super::request::{Ending, Fate, IfAlive, Step, Subject};
+use super::{Asked, Held, State};
 use crate::machine::Turn;
 use crate::machine::attempt::{Attempt, Deed, Record};
 use crate::machine::operation::Goal;
-use crate::machine::receipt::Receipt;
 use crate::machine::timing::{AFTER_FAILURE, COMMIT};
 use crate::password::Terms;
 use crate::{Obstacle, Outcome, Spelling};
 
 impl State {
     pub(super) fn answered(&mut self, answer: Answer, turn: &mut Turn) -> Option<Ending> {
-        let asked = self.asked.take()?;
-        if let Some(share) = asked.recalled() {
-            match answer {
-                Answer::Unseen { version }
-                    if let Some(running) = &mut self.running
-                        && let Some((answer, _)) = running.unconfirmed.take() =>
-                {
-                    if let Answer::Wrong { guesses_left } = answer
-                        && running.operation.goal == Goal::Resume
-                    {
-                        return self.latest_was_wrong(guesses_left, Some(version));
-                    }
-                    let attempt = running.attempt.as_mut()?;
-                    if let Answer::Wrong { guesses_left } = answer {
-                        let is_outdated = attempt.first_version < Some(version);
-                        return self.was_wrong(guesses_left, is_outdated);
-                    }
-                    attempt.is_followed = attempt.may_be_replaced_at(version);
-                    attempt.is_dated = false;
-                    return self.finished(None, answer, turn);
-                }
-                Answer::Unseen { version } => return self.unseen(share, version),
-                Answer::Wrong { .. }
-                    if self.is_own(share)
-                        && let Some(finish) = self.finish_to_repeat(&answer) =>
-                {
-                    return self.send_finish(finish, COMMIT, None, turn);
-                }
-                // It was counted before this request began, and its password may have become the right one since.
-                Answer::Wrong { guesses_left: 1.. }
-                    if self.is_own(share)
-                        && let Some(running) = &mut self.running
-                        && running.standing == Standing::TakenUp =>
-                {
-                    running.unconfirmed = Some((answer, ResetId(turn.bytes())));
-                    return None;
-                }
-                Answer::Wrong { .. } | Answer::Changed if self.is_own(share) => {
-                    return self.finished(None, answer, turn);
-                }
-                Answer::Wrong { guesses_left } => {
-                    return self.earlier_was_wrong(share, guesses_left, turn);
-                }
-                Answer::Changed => {
-                    self.running.as_mut()?.survey.done.push(share);
-                    return None;
-                }
-                Answer::Locked => return self.wrote(Outcome::Locked),
-                _ => {}
-            }
-        }
-        match (asked, answer) {
+        match (self.asked.take()?, answer) {
             (Asked::Open { .. }, answer) if let Some(finish) = self.finish_to_repeat(&answer) => {
                 self.send_finish(finish, COMMIT, None, turn)
             }
             // The vault may have lost its majority between then and the start of this request, so ask again.
             (Asked::Open { early: true, .. }, Answer::Locked) => None,
+            // The app does not hear how a preparation ends, so that settles nothing.
+            (_, Answer::Locked) if self.running.as_ref()?.is_preparing() => Some(Ending::Prepared),
             // It is for ever, so nothing that is still on its way can matter.
             (_, Answer::Locked) => self.wrote(Outcome::Locked),
             // A reset is no guess, and a current exchange is opened whatever is left of the allowance.
             (Asked::Open { .. }, Answer::AllowanceSpent)
                 if let Some(running) = &mut self.running
-                    && matches!(running.operation.goal, Goal::ResetPassword | Goal::Repair)
-                    && !running.needs_current =>
+                    && running.operation.resets()
+                    && !running.retries.needs_current =>
             {
-                running.needs_current = true;
+                running.retries.needs_current = true;
                 None
             }
             (_, Answer::AllowanceSpent) => Some(self.fail(Obstacle::AllowanceSpent)),
+            (Asked::Recall, answer) => self.recalled(answer, turn),
             (Asked::Open { purpose, early }, answer) => self.opened(purpose, early, answer, turn),
             (Asked::Finish { .. }, answer @ (Answer::Exchange { .. } | Answer::SameKey { .. })) => {
                 self.next_ticket(answer, turn)
             }
             (Asked::Finish { exchange }, answer) => self.finished(exchange, answer, turn),
+        }
+    }
+
+    fn recalled(&mut self, answer: Answer, turn: &mut Turn) -> Option<Ending> {
+        let running = self.running.as_mut()?;
+        let (subject, fate) = match (running.step, &answer) {
+            (Step::Recalling(it), &Answer::Unseen { version }) => {
+                return self.judge(it, Fate::Unseen, version);
+            }
+            (Step::Dating(it, fate, _), &Answer::Unseen { version }) => {
+                return self.judge(it, fate, version);
+            }
+            (Step::Recalling(it), &Answer::Wrong { guesses_left }) => {
+                (it, Fate::Wrong { guesses_left })
+            }
+            (Step::Recalling(it), Answer::Changed) => (it, Fate::Changed),
+            _ => {
+                let purpose = running.recall()?;
+                return self.opened(purpose, false, answer, turn);
+            }
+        };
+        // A locked account has no version.
+        let is_locked = matches!(fate, Fate::Wrong { guesses_left: 0 });
+        let resumes = running.operation.goal == Goal::Resume;
+        match subject {
+            // What this very request has done needs no date.
+            Subject::Own(_) if is_locked || !running.is_repeat => {
+                running.step = Step::Acting;
+                match self.finish_to_repeat(&answer) {
+                    Some(finish) => self.send_finish(finish, COMMIT, None, turn),
+                    None => self.finished(None, answer, turn),
+                }
+            }
+            _ if !is_locked => self.date(subject, fate, turn),
+            Subject::Bookmark(it) if resumes && it.is_latest => self.wrote(Outcome::Wrong {
+                guesses_left: 0,
+                is_outdated: false,
+            }),
+            _ => self.wrote(Outcome::Locked),
         }
     }
 
@@ -108,15 +97,15 @@ impl State {
             return Some(ending);
         }
         let attempt = self.running.as_mut()?.attempt.as_mut()?;
-        let record = (self.ticket.as_ref()?.record).filter(|it| it.version > attempt.version)?;
+        let record = (self.ticket.as_ref()?.record).filter(|it| it.version > attempt.last)?;
         if is_same_key {
             attempt.carry_key_to(record.version);
         }
-        // The answer says all that a recall would.
-        let share = attempt
-            .share()
-            .filter(|_| attempt.is_outdated_by(&record))?;
-        self.unseen(share, record.version)
+        // To a try, the answer says all that a recall would.
+        attempt.share()?;
+        attempt.first = record.version;
+        let own = Subject::Own(IfAlive::GoOn);
+        (attempt.is_outdated_by(&record)).then(|| self.judge(own, Fate::Unseen, record.version))?
     }
 
     fn opened(
@@ -146,7 +135,11 @@ impl State {
             ) if version >= self.highest_version => {
                 // If the record has moved on, no box lags, and to wait would only lose the next race too.
                 if std::mem::replace(&mut self.highest_version, version) < version {
-                    running.agains = 0;
+                    running.retries.agains = 0;
+                }
+                // A repeat's password was typed for an earlier record.
+                if running.is_repeat && running.try_in_doubt().is_some_and(|it| it.last < version) {
+                    running.step = Step::Recalling(Subject::Own(IfAlive::GoOn));
                 }
                 let shown = running.operation.checks.shown_by(&ticket);
                 let spelling = shown.unwrap_or(Spelling::Folded);
@@ -195,30 +188,11 @@ impl State {
         turn: &mut Turn,
     ) -> Option<Ending> {
         let running = self.running.as_mut()?;
+        let write = running.attempt.as_ref()?.write();
         let Attempt {
-            deed,
-            unsettled,
-            is_followed,
-            is_dated,
-            ..
+            deed, unsettled, ..
         } = running.attempt.as_mut()?;
         match (deed, answer) {
-            // It has taken effect, but perhaps before the other write. Its key need not be the one in force.
-            (_, Answer::Changed | Answer::Enrolled { .. }) if *is_followed => {
-                self.ticket = None;
-                let Some(entry) = running.attempt.as_ref()?.entry() else {
-                    let reason = Obstacle::Overtaken;
-                    return self.settle(Outcome::Unknown { reason });
-                };
-                running.survey.done.push(entry.share);
-                (running.standing, running.is_stuck) = (Standing::Followed, false);
-                None
-            }
-            // The app may mean this as a new request, having seen that another device has undone the first.
-            (_, answer @ (Answer::Changed | Answer::Enrolled { .. })) if *is_dated => {
-                running.unconfirmed = Some((answer, ResetId(turn.bytes())));
-                None
-            }
             (
                 Deed::Try {
                     typed,
@@ -237,40 +211,37 @@ impl State {
                     self.ticket = None;
                     return Some(self.fail(Obstacle::FalseFleet));
                 };
-                self.wrong.clear();
+                self.memory.unrefunded.clear();
+                let version = self.ticket.as_ref()?.record?.version;
                 if running.operation.goal != Goal::ChangePassword {
+                    // The app sees which key is in force, and that is all that such a bookmark could tell it.
+                    let bookmark = self.memory.bookmark();
+                    if bookmark.is_some_and(|it| it.keeps_the_password() && it.last < version) {
+                        self.memory.end_bookmark();
+                    }
                     return self.settle(Outcome::Key { key, guesses_left });
                 }
-                let version = self.ticket.as_ref()?.record?.version;
                 let rewrap = running.operation.rewrap(&key, version, &self.binding, turn);
-                (running.attempt, running.finishes) = (Some(Attempt::new(rewrap)), 0);
+                (running.attempt, running.retries.finishes) = (Some(Attempt::new(rewrap)), 0);
                 None
             }
             (Deed::Try { .. }, Answer::Wrong { guesses_left }) => {
                 self.was_wrong(guesses_left, false)
             }
-            (
-                Deed::Try {
-                    aim: Aim::Erase, ..
-                },
-                Answer::Changed,
-            ) => self.wrote(Outcome::Erased),
-            (
-                Deed::Try {
-                    aim: Aim::Change(_),
-                    ..
-                }
-                | Deed::Reset(_),
-                Answer::Changed,
-            ) => self.wrote(Outcome::Changed),
+            (_, Answer::Changed) if let Some(write) = write => self.wrote(success(write)),
+            // An enrollment hears this even once its record is gone.
+            (Deed::Enroll(_), Answer::Enrolled { guesses_left }) if running.is_repeat => {
+                let own = Subject::Own(IfAlive::GoOn);
+                self.date(own, Fate::Enrolled { guesses_left }, turn)
+            }
             (Deed::Enroll(_), Answer::Enrolled { guesses_left }) => {
                 self.wrote(Outcome::Enrolled { guesses_left })
             }
             (Deed::Enroll(_), Answer::Exists) => self.settle(Outcome::Exists),
             // Every copy so far names an earlier version, and versions only rise.
             (Deed::Enroll(enroll), Answer::Vacant { version }) if version > enroll.version => {
-                (enroll.version, *unsettled, running.finishes) = (version, 0, 0);
-                (*is_followed, *is_dated) = (false, false);
+                (enroll.version, *unsettled, running.retries.finishes) = (version, 0, 0);
+                running.is_repeat = false;
                 None
             }
             // The box has seen that this reset is not done, and that the record in force holds another key. Every copy
@@ -283,8 +254,8 @@ impl State {
             }
             // Every copy under this version has the same flaw, and a recall shows whether an earlier one did more.
             (Deed::Try { .. }, Answer::Invalid(Objection::TooManyChanges)) if *unsettled > 1 => {
-                (running.is_at_the_limit, self.ticket) = (true, None);
-                self.overtaken()
+                self.ticket = None;
+                self.recall_own(IfAlive::Reject)
             }
             // These two speak for this `Finish` alone. An earlier one, under another ticket, may have done more.
             (Deed::Try { .. }, Answer::NoAccount) if *unsettled > 1 => {
@@ -301,8 +272,6 @@ impl State {
             // Earlier tries and resets stay in doubt: they may have come before the erasure, or be it.
             (_, Answer::NoAccount) => {
                 self.ticket = None;
-                self.doubted
-                    .retain(|(_, earlier)| earlier.share().is_some() || earlier.entry().is_some());
                 self.settle(Outcome::NoAccount)
             }
             (_, Answer::Invalid(flaw)) => {
@@ -328,7 +297,7 @@ impl State {
         match (&attempt.deed, answer) {
             (Deed::Try { .. }, Answer::Locked) => attempt.last_finish.clone(),
             // A recall has the present count, which another try may have been told. Only a repeat is meant to hear that.
-            (Deed::Try { .. }, Answer::Wrong { .. }) if running.standing == Standing::New => {
+            (Deed::Try { .. }, Answer::Wrong { .. }) if !running.is_repeat => {
                 attempt.last_finish.clone()
             }
             (Deed::Reset(_), Answer::NoAccount) => attempt.last_finish.clone(),
@@ -336,25 +305,14 @@ impl State {
         }
     }
 
-    fn was_wrong(&mut self, guesses_left: u8, is_outdated: bool) -> Option<Ending> {
-        let running = self.running.as_ref()?;
-        // A reset that lost a race is done, though it made no version and its password is not in force.
-        for (intent, attempt) in &mut self.doubted {
-            attempt.is_followed |= matches!(attempt.deed, Deed::Reset(_))
-                && intent.leads_to(&running.operation.intent);
-        }
-        self.note_wrong(running.attempt.as_ref()?.share()?);
-        self.settle(Outcome::Wrong {
+    pub(super) fn was_wrong(&mut self, guesses_left: u8, is_outdated: bool) -> Option<Ending> {
+        let share = self.running.as_ref()?.attempt.as_ref()?.share()?;
+        let ending = self.settle(Outcome::Wrong {
             guesses_left,
             is_outdated,
-        })
-    }
-
-    /// The next right try names it, which gives it back to the fleet's allowance.
-    pub(super) fn note_wrong(&mut self, share: Share) {
-        if self.wrong.len() < MAX_EARLIER && !self.wrong.contains(&share) {
-            self.wrong.push(share);
-        }
+        });
+        self.memory.was_wrong(share, is_outdated);
+        ending
     }
 
     fn hold(&mut self, ticket: Ticket, record: Option<Record>, turn: &Turn) -> Option<Ending> {
@@ -369,41 +327,11 @@ impl State {
     /// The attempt stays as it is. If this keeps happening a box lags, so wait and ask another site.
     fn open_again(&mut self, turn: &Turn) -> Option<Ending> {
         let running = self.running.as_mut()?;
-        if let Some(waits) = running.agains.checked_sub(1) {
-            running.reopen_at = Some(turn.now + AFTER_FAILURE.after(waits));
+        if let Some(waits) = running.retries.agains.checked_sub(1) {
+            running.retries.reopen_at = Some(turn.now + AFTER_FAILURE.after(waits));
             self.courier.move_on();
         }
-        (running.agains, self.ticket) = (running.agains + 1, None);
+        (running.retries.agains, self.ticket) = (running.retries.agains + 1, None);
         None
-    }
-
-    pub(super) fn wrote(&mut self, outcome: Outcome) -> Option<Ending> {
-        self.forget_the_record();
-        self.settle(outcome)
-    }
-
-    /// An old attempt, taken up again, would hear what it did to the old record and not to the new one.
-    fn forget_the_record(&mut self) {
-        (self.ticket, self.record_terms) = (None, Terms::new(self.fleet.file().stretching));
-        self.undo.attempts.append(&mut self.doubted);
-        self.undo.resumed_at = self.resumed_at.take().or(self.undo.resumed_at);
-        self.receipt = Receipt::default();
-        self.wrong.clear();
-    }
-
-    pub(super) fn settle(&mut self, outcome: Outcome) -> Option<Ending> {
-        let running = self.running.as_mut()?;
-        if let Some(attempt) = running.attempt.take() {
-            if let Some(entry) = attempt.entry() {
-                self.receipt.remove(entry.share);
-            }
-            // A right password that only recovers leaves nothing to learn, and must not linger.
-            if !matches!(outcome, Outcome::Key { .. }) {
-                self.undo
-                    .attempts
-                    .push((running.operation.intent.clone(), attempt));
-            }
-        }
-        Some(Ending::With(outcome))
     }
 }

@@ -1,5 +1,8 @@
 package hushvault
 
+import java.io.File
+import kotlin.coroutines.cancellation.CancellationException
+
 /**
  * One account on one phone. Keep it for as long as the password screen is shown, and then close it.
  *
@@ -8,10 +11,11 @@ package hushvault
  *
  * @param name what the app itself knows and remembers, never something that came with the credentials. Whoever can
  *   change the name under which an app enrolls gets ten more guesses at its password.
- * @param onReceipt gets a receipt before a change, reset or erasure leaves the phone, on that call's thread. It must have
- *   stored it when it returns, and must not throw. With it a later process can [resume]. It holds no secret.
- * @param storedReceipt the receipt that the app has stored, if any. Without it a [resume] that is cancelled before it
- *   begins would leave [receipt] null, as if all were settled.
+ * @param receiptFolder where the library keeps the receipt of a change, so that a restart in the middle of one costs no
+ *   guess. Give every account the same. Without it or [onReceipt], a change of password, a reset and a repair are refused.
+ * @param onReceipt for an app that stores the receipt itself. It gets it before a write leaves the phone, on that call's
+ *   thread. It must have stored it when it returns, and must not throw.
+ * @param storedReceipt the receipt that such an app has stored, if any.
  * @param onObstacle hears within two seconds why a call is still waiting, on that call's thread. It must not throw.
  * @throws SetupException if the credentials are for another name or fleet. Nothing is sent.
  */
@@ -20,26 +24,25 @@ class Account(
     name: String,
     credentials: String,
     options: Options = Options(),
-    // It spares a guess when the app restarts in the middle of a change, a gain that was not measured. It is off
-    // because only the app can store a receipt. Set it on every screen that changes, resets or erases. See
-    // journal/bugs/cli-says-to-repeat-a-change.md.
-    onReceipt: (String) -> Unit = {},
+    onReceipt: ((String) -> Unit)? = null,
     storedReceipt: String? = null,
+    receiptFolder: File? = null,
     onObstacle: (Obstacle) -> Unit = {},
 ) : AutoCloseable {
-    private val session = RawSession(client, name.wholeOrEmpty(), credentials.wholeOrEmpty(), options, storedReceipt?.wholeOrEmpty(), object : RawListener {
+    private val receipts = RawReceipts(receiptFolder?.path, storedReceipt?.withoutHalfPairs(), onReceipt != null)
+    private val session = RawSession(client, name.wholeOrEmpty(), credentials.wholeOrEmpty(), options, receipts, object : RawListener {
         override fun tell(obstacle: Obstacle) = onObstacle(obstacle)
-        override fun keep(receipt: String) = onReceipt(receipt)
+        override fun keep(receipt: String) = onReceipt?.invoke(receipt) ?: Unit
     })
 
     /** Take one just before you launch each call that may be cancelled, outside its coroutine, which may never run. */
     fun watch() = Watch(session.watch())
 
-    /** Store this in place of the last receipt once you have acted on an outcome. It is null if all is settled. */
+    /** Null if every write is settled. An app that stores receipts itself stores this once the person has seen an outcome. */
     val receipt: String? get() = session.receipt()
 
-    /** What the last call has found of the writes in doubt. Read it after [resume], and after any `EARLIER_CHANGE`. */
-    val news: News get() = session.news()
+    /** Says that the person has seen the latest outcome, so the folder need not keep a receipt that it has settled. */
+    suspend fun acknowledge() = session.acknowledge()
 
     /** Does all that needs no password. Launch it when the screen appears: any other call takes over from it. */
     suspend fun prepare() = session.prepare(false, null)
@@ -91,7 +94,16 @@ class Account(
 
     private suspend fun call(request: RawRequest, vararg passwords: String): Outcome = when {
         passwords.any(HALF_PAIR::containsMatchIn) -> Outcome.Invalid("the password is not valid Unicode; type it again")
-        else -> checkNotNull(session.call(request, null))
+        request is RawRequest.Status -> checkNotNull(session.call(request, null))
+        else -> session.watch().use { watch ->
+            try {
+                checkNotNull(session.call(request, null))
+            } catch (cancelled: CancellationException) {
+                // The call may have ended all the same. The library must not take its outcome as heard.
+                watch.mayBeCommitted()
+                throw cancelled
+            }
+        }
     }
 }
 

@@ -1,0 +1,120 @@
+//! What became of a call that the app has dropped.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use hushvault_protocol::exchange::Binding;
+
+use crate::machine::{Bookmark, Session};
+
+/// Tells whoever drops a call whether it was `refused` or `unknown`. It waits for no call.
+///
+/// Take one just before each call that may be dropped. It speaks of the latest call to have begun since, so a call that
+/// is dropped before it begins is not taken for the one before. A preparation or a status does not count as a call.
+#[derive(Clone, Debug, Default)]
+pub struct Watch {
+    shared: Arc<Mutex<Watched>>,
+    /// How many calls had begun when it was taken.
+    earlier_calls: u64,
+}
+
+#[derive(Debug, Default)]
+struct Watched {
+    calls: u64,
+    /// Of the latest call.
+    is_in_doubt: bool,
+    took_effect: bool,
+    /// Of any call.
+    has_doubts: bool,
+    lost: Lost,
+    /// The receipt in each case of `Lost`.
+    receipts: [Option<String>; 3],
+}
+
+/// What a cancel has come between, of which the session has yet to hear.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lost {
+    #[default]
+    Nothing,
+    /// A call never began.
+    Request,
+    /// The app has not had the latest call's outcome.
+    Outcome,
+}
+
+impl Watch {
+    /// A watch on the same account, for the call that is about to be made.
+    #[must_use]
+    pub fn next_call(&self) -> Self {
+        Self {
+            shared: self.shared.clone(),
+            earlier_calls: self.lock().calls,
+        }
+    }
+
+    /// Whether the call has sent a proof or a write that no answer has settled. One that never began may have been
+    /// the repeat of any that is in doubt, and is then in doubt too.
+    pub fn may_be_committed(&self) -> bool {
+        let watched = self.lock();
+        match watched.calls > self.earlier_calls {
+            true => watched.is_in_doubt,
+            false => watched.has_doubts,
+        }
+    }
+
+    /// The same, for whoever may have lost the outcome of a call that had ended. That call then counts as `unknown`
+    /// if it had an effect, and a repeat of it costs no guess.
+    ///
+    /// Several calls may have shared a watch. So the receipt then gives no write's result as the latest one's.
+    pub fn outcome_was_lost(&self) -> bool {
+        let mut watched = self.lock();
+        let has_begun = watched.calls > self.earlier_calls;
+        watched.lost = (watched.lost).max(if has_begun {
+            Lost::Outcome
+        } else {
+            Lost::Request
+        });
+        if has_begun && watched.took_effect {
+            (watched.is_in_doubt, watched.has_doubts) = (true, true);
+        }
+        drop(watched);
+        self.may_be_committed()
+    }
+
+    /// As [`Account::receipt`](super::Account::receipt).
+    pub fn receipt(&self) -> Option<String> {
+        let watched = self.lock();
+        watched.receipts[watched.lost as usize].clone()
+    }
+
+    pub(super) fn take_lost(&self, begins_a_call: bool) -> Lost {
+        let mut watched = self.lock();
+        watched.calls += u64::from(begins_a_call);
+        std::mem::take(&mut watched.lost)
+    }
+
+    /// What to store in place of this receipt, if a call that waited behind the present one has been dropped.
+    pub(super) fn unmarked(&self, receipt: &str, binding: &Binding) -> Option<String> {
+        let bookmark = Bookmark::parse(receipt, binding)?;
+        (self.lock().lost != Lost::Nothing).then(|| bookmark.unmarked().receipt(binding))
+    }
+
+    pub(super) fn follow(&self, session: &Session, call: Option<(bool, bool)>) {
+        let (mut watched, memory) = (self.lock(), session.memory());
+        let unmarked = |it: Option<Bookmark>| Some(it?.unmarked().receipt(session.binding()));
+        watched.receipts = [
+            session.receipt(),
+            unmarked(memory.bookmark()),
+            unmarked(memory.bookmark_if_unheard()),
+        ];
+        watched.has_doubts = session.is_in_doubt()
+            || memory.has_doubts()
+            || (watched.lost == Lost::Outcome && watched.is_in_doubt);
+        if let Some(call) = call {
+            (watched.is_in_doubt, watched.took_effect) = call;
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Watched> {
+        self.shared.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,155 @@
+//! What an account remembers between requests, so that none costs a guess that an earlier one could have spared.
+//!
+//! A request only marks what it settles. That is forgotten once the app has had the outcome, which a cancel can prevent.
+
+use hushvault_protocol::Version;
+use hushvault_protocol::exchange::Share;
+use hushvault_protocol::wire::MAX_EARLIER;
+
+use super::attempt::Attempt;
+use super::bookmark::{Bookmark, Write};
+use super::operation::Intent;
+
+/// Far more than a person makes on one screen. The bookmark still covers a write that is dropped.
+const MOST_DOUBTS: usize = 100;
+
+#[derive(Default)]
+pub struct Memory {
+    doubts: Vec<Doubt>,
+    typos: Vec<(Intent, Typo)>,
+    /// The wrong tries since the last right one. The next right try names them, which refunds the fleet's allowance.
+    pub unrefunded: Vec<Share>,
+    /// As the app has stored it.
+    stored: Option<Bookmark>,
+    /// The latest outcome accounts for the record of this version.
+    told: Option<Version>,
+}
+
+/// An attempt that ended as `unknown`. The same request takes it up again, and so costs no second guess.
+struct Doubt {
+    intent: Intent,
+    attempt: Attempt,
+    is_settled: bool,
+}
+
+/// A try that the app has heard to be wrong, and the versions that it was sent against.
+#[derive(Clone, Copy)]
+pub struct Typo {
+    pub share: Share,
+    pub first: Version,
+    pub last: Version,
+}
+
+impl Memory {
+    /// As it is once the app has had the latest outcome.
+    pub fn bookmark(&self) -> Option<Bookmark> {
+        self.told.map_or(self.stored, |at| self.stored?.told(at))
+    }
+
+    #[cfg(feature = "driver")]
+    pub fn bookmark_if_unheard(&self) -> Option<Bookmark> {
+        self.stored
+    }
+
+    pub fn set_bookmark(&mut self, bookmark: Bookmark) {
+        (self.stored, self.told) = (Some(bookmark), None);
+    }
+
+    pub fn unmark(&mut self) {
+        self.stored = self.stored.map(Bookmark::unmarked);
+    }
+
+    pub fn tell(&mut self, version: Version) {
+        self.told = self.told.max(Some(version));
+    }
+
+    pub fn end_bookmark(&mut self) {
+        self.tell(Version::MAX);
+    }
+
+    pub fn outcome_arrived(&mut self, arrived: bool) {
+        if arrived {
+            self.stored = self.bookmark();
+            self.doubts.retain(|it| !it.is_settled);
+        }
+        self.told = None;
+        self.doubts.iter_mut().for_each(|it| it.is_settled = false);
+    }
+
+    #[cfg(feature = "driver")]
+    pub fn has_doubts(&self) -> bool {
+        self.bookmark().is_some() || self.doubts.iter().any(|it| !it.is_settled)
+    }
+
+    /// That write is settled. Earlier ones may still be in doubt.
+    pub fn has_no_more_effect(&mut self, write: Write) {
+        match self.bookmark().filter(|it| it.write == write) {
+            Some(it) if it.has_others => self.unmark(),
+            Some(_) => self.end_bookmark(),
+            None => {}
+        }
+    }
+
+    pub fn keep(&mut self, intent: Intent, attempt: Attempt, is_settled: bool) {
+        if let Some(write) = attempt.write().filter(|_| is_settled) {
+            self.has_no_more_effect(write);
+        }
+        if self.doubts.len() == MOST_DOUBTS {
+            self.doubts.remove(0);
+        }
+        self.doubts.push(Doubt {
+            intent,
+            attempt,
+            is_settled,
+        });
+    }
+
+    pub fn take_up(&mut self, intent: &Intent) -> Option<Attempt> {
+        let same = self.doubts.extract_if(.., |it| it.intent.is(intent));
+        same.last().map(|it| it.attempt)
+    }
+
+    /// A write is acknowledged. An old attempt, taken up again, would hear what it did to the old record.
+    pub fn start_afresh(&mut self) {
+        self.end_bookmark();
+        self.doubts.iter_mut().for_each(|it| it.is_settled = true);
+        self.typos.clear();
+        self.unrefunded.clear();
+    }
+
+    /// Whether that write is known to set the password that this request tries.
+    pub fn sets_password_of(&self, write: Write, intent: &Intent) -> bool {
+        (self.doubts.iter())
+            .any(|it| it.attempt.write() == Some(write) && it.intent.leads_to(intent))
+    }
+
+    /// The app is being told that this try was wrong. If that is outdated, the same password is a new try.
+    pub fn was_wrong(&mut self, share: Share, is_outdated: bool) {
+        if self.unrefunded.len() < MAX_EARLIER && !self.unrefunded.contains(&share) {
+            self.unrefunded.push(share);
+        }
+        self.forget_typo(share);
+        let mut doubts = self.doubts.iter_mut();
+        if let Some(doubt) = doubts.find(|it| it.attempt.share() == Some(share)) {
+            doubt.is_settled = true;
+            let Attempt { first, last, .. } = doubt.attempt;
+            let typo = (doubt.intent.clone(), Typo { share, first, last });
+            self.typos.extend((!is_outdated).then_some(typo));
+        }
+    }
+
+    /// The latest wrong try with this request's current password.
+    pub fn typo(&self, intent: &Intent) -> Option<Typo> {
+        let same = self.typos.iter().rfind(|(it, _)| it.tries_as(intent));
+        same.map(|(_, typo)| *typo)
+    }
+
+    pub fn forget_typo(&mut self, share: Share) {
+        self.typos.retain(|(_, it)| it.share != share);
+    }
+
+    /// Whether this request's new password was wrong at this version, as it is after a reset that lost a race.
+    pub fn refutes(&self, intent: &Intent, version: Version) -> bool {
+        (self.typos.iter()).any(|(it, typo)| intent.leads_to(it) && typo.last >= version)
+    }
+}

@@ -1,0 +1,269 @@
+//! The request in progress: its states, its start and its ends.
+
+use std::time::Duration;
+
+use hushvault_protocol::Version;
+use hushvault_protocol::reset::ResetId;
+use hushvault_protocol::wire::Purpose;
+
+use super::{Asked, State};
+use crate::machine::attempt::Attempt;
+use crate::machine::bookmark::Bookmark;
+use crate::machine::memory::Typo;
+use crate::machine::operation::{Goal, Operation};
+use crate::machine::timing::TICKET_LIFE;
+use crate::machine::{AppRequest, StretchResult, Turn};
+use crate::password::Terms;
+use crate::pepper::Checks;
+use crate::{Field, Obstacle, Outcome};
+
+pub struct Running {
+    pub operation: Operation,
+    pub step: Step,
+    pub attempt: Option<Attempt>,
+    /// An earlier request left the attempt in doubt.
+    pub is_repeat: bool,
+    /// When it began, the bookmark was of the app's latest write.
+    pub knows_latest: bool,
+    /// As of this version, no write in doubt has made its password wrong.
+    pub cleared: Option<Version>,
+    /// What it needs a ticket for.
+    pub purpose: Purpose,
+    pub started: Duration,
+    pub clock: Clock,
+    pub retries: Retries,
+}
+
+#[derive(Clone, Copy)]
+pub enum Step {
+    /// Opening, stretching beside it, and finishing once both are done.
+    Acting,
+    /// Asking what became of a try or a write.
+    Recalling(Subject),
+    /// That answer had no version. A recall of this unused id hears the present one.
+    Dating(Subject, Fate, ResetId),
+}
+
+#[derive(Clone, Copy)]
+pub enum Subject {
+    /// The request's attempt, and what to do if that may yet take effect.
+    Own(IfAlive),
+    Bookmark(Bookmark),
+    /// An earlier try with the same password.
+    Typo(Typo),
+}
+
+#[derive(Clone, Copy)]
+pub enum IfAlive {
+    GoOn,
+    /// Another write is in its way.
+    GiveUp,
+    /// The account can take no further record.
+    Reject,
+}
+
+#[derive(Clone, Copy)]
+pub enum Fate {
+    Unseen,
+    Wrong { guesses_left: u8 },
+    Changed,
+    Enrolled { guesses_left: u8 },
+}
+
+/// Stretching does not count against the deadline.
+#[derive(Clone, Copy)]
+pub enum Clock {
+    Stopped { left: Duration },
+    Stretching { left: Duration, field: Field },
+    Running { deadline: Duration },
+}
+
+#[derive(Default)]
+pub struct Retries {
+    /// How many `Finish` calls it has sealed since a box last proved that it has the record. A fresh `x` earns no more.
+    pub finishes: u8,
+    /// How often a ticket has proved useless, and when to open again after the last.
+    pub agains: u32,
+    pub reopen_at: Option<Duration>,
+    /// Its tickets must be for the current record: one has shown another pepper, or a reset has found the allowance spent.
+    pub needs_current: bool,
+    pub told: Option<Obstacle>,
+}
+
+pub enum Ending {
+    Prepared,
+    With(Outcome),
+}
+
+impl Running {
+    pub fn is_preparing(&self) -> bool {
+        self.operation.goal == Goal::Prepare
+    }
+
+    pub fn attempt_in_doubt(&self) -> Option<&Attempt> {
+        self.attempt.as_ref().filter(|it| it.unsettled > 0)
+    }
+
+    pub fn try_in_doubt(&self) -> Option<&Attempt> {
+        self.attempt_in_doubt().filter(|it| it.share().is_some())
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        match self.clock {
+            Clock::Running { deadline } => Some(deadline),
+            Clock::Stopped { .. } | Clock::Stretching { .. } => None,
+        }
+    }
+
+    pub fn stretched(&mut self, result: StretchResult) {
+        if let Clock::Stretching { left, field } = self.clock {
+            self.clock = Clock::Stopped { left };
+            self.operation.stretched(field, result);
+        }
+    }
+}
+
+impl State {
+    pub(super) fn restore(&mut self, stored: Bookmark) {
+        let own = self.memory.bookmark();
+        self.memory
+            .set_bookmark(own.map_or(stored, |own| own.merged(stored)));
+    }
+
+    pub(super) fn start(&mut self, request: AppRequest, turn: &mut Turn) -> Option<Ending> {
+        self.abandon();
+        if !request.only_looks() {
+            self.memory.outcome_arrived(true);
+        }
+        if let AppRequest::Resume { receipt } = &request {
+            let Some(stored) = Bookmark::parse(receipt, &self.binding) else {
+                let reason = "the receipt is damaged, or for another account or fleet".into();
+                return Some(Ending::With(Outcome::Invalid { reason }));
+            };
+            self.restore(stored);
+        }
+        let operation = match Operation::new(
+            request,
+            self.fleet.file().stretching,
+            Checks::new(self.credentials.pepper.as_ref(), &self.binding),
+            self.options.least_strength,
+        ) {
+            Ok(operation) => operation,
+            Err(reason) => return Some(Ending::With(Outcome::Invalid { reason })),
+        };
+        let (purpose, attempt) = (operation.purpose(), self.memory.take_up(&operation.intent));
+        let subject = match &attempt {
+            _ if operation.goal == Goal::Resume => self.memory.bookmark().map(Subject::Bookmark),
+            Some(_) => (purpose == Purpose::Exchange).then_some(Subject::Own(IfAlive::GoOn)),
+            None => self.memory.typo(&operation.intent).map(Subject::Typo),
+        };
+        self.courier.set_preparing(operation.goal == Goal::Prepare);
+        // An older ticket could pass it off as earlier than a reset that ended before it, whose password would then stay.
+        if operation.resets() {
+            (self.ticket, self.asked) = (None, None);
+        }
+        let is_new = attempt.is_none() && subject.is_none();
+        match &mut self.asked {
+            // The person was quicker than the preparation, whose `open` will do. A status needs one of its own.
+            Some(Asked::Open {
+                purpose: asked,
+                early,
+            }) if *asked == purpose && purpose != Purpose::Status && is_new => {
+                *early = true;
+            }
+            _ => self.stop(),
+        }
+        self.ticket
+            .take_if(|held| turn.now > held.since + TICKET_LIFE);
+        let knows_latest = self.memory.bookmark().is_some_and(|it| it.is_latest);
+        // A write will take over the bookmark's name, so it first asks what became of that one.
+        let cleared = (self.memory.bookmark().map(|it| it.floor)).filter(|_| !operation.writes());
+        let may_begin = !operation.writes() || self.begin_a_write(&operation, attempt.as_ref());
+        self.running = Some(Running {
+            operation,
+            step: subject.map_or(Step::Acting, Step::Recalling),
+            is_repeat: attempt.is_some(),
+            attempt,
+            knows_latest,
+            cleared,
+            purpose,
+            started: turn.now,
+            clock: Clock::Stopped {
+                left: self.options.deadline,
+            },
+            retries: Retries::default(),
+        });
+        (!may_begin).then(|| self.fail(Obstacle::NotSaved))
+    }
+
+    /// It may be cut off before its write leaves, and `resume` must not then give it another's result.
+    fn begin_a_write(&mut self, operation: &Operation, attempt: Option<&Attempt>) -> bool {
+        if self.save.is_none() && operation.replaces_the_password() {
+            return false;
+        }
+        let own = attempt.and_then(Attempt::write);
+        let other = (self.memory.bookmark()).filter(|it| it.is_latest && own != Some(it.write));
+        other.is_none_or(|it| self.store(it.unmarked()))
+    }
+
+    /// Gives false, and changes nothing, if the app could not save it.
+    pub(super) fn store(&mut self, bookmark: Bookmark) -> bool {
+        let is_saved =
+            (self.save.as_mut()).is_none_or(|save| save(&bookmark.receipt(&self.binding)));
+        if is_saved {
+            self.memory.set_bookmark(bookmark);
+        }
+        is_saved
+    }
+
+    pub(super) fn is_in_doubt(&self) -> bool {
+        (self.running.as_ref())
+            .is_some_and(|it| it.attempt_in_doubt().is_some() || it.operation.goal == Goal::Resume)
+    }
+
+    /// Once a `Finish` has left, no obstacle proves that it had no effect. Only a recall can.
+    pub(super) fn fail(&self, reason: Obstacle) -> Ending {
+        Ending::With(match reason {
+            _ if self.is_in_doubt() => Outcome::Unknown { reason },
+            Obstacle::BadPass | Obstacle::Credentials | Obstacle::OtherPepper => Outcome::Denied {
+                reason: reason.to_string(),
+            },
+            _ => Outcome::Refused { reason },
+        })
+    }
+
+    /// Ends the request with an outcome that leaves its attempt in no doubt.
+    pub(super) fn settle(&mut self, outcome: Outcome) -> Option<Ending> {
+        let running = self.running.as_mut()?;
+        // A right password that only recovers leaves nothing to learn, and must not linger.
+        if let Some(attempt) = running.attempt.take()
+            && !matches!(outcome, Outcome::Key { .. })
+        {
+            self.memory
+                .keep(running.operation.intent.clone(), attempt, true);
+        }
+        Some(Ending::With(outcome))
+    }
+
+    /// The same, if no earlier write matters any more.
+    pub(super) fn wrote(&mut self, outcome: Outcome) -> Option<Ending> {
+        (self.ticket, self.record_terms) = (None, Terms::new(self.fleet.file().stretching));
+        self.memory.start_afresh();
+        self.settle(outcome)
+    }
+
+    /// Forgets the request in progress and its passwords, but for an attempt in doubt.
+    fn abandon(&mut self) {
+        if let Some(running) = self.running.take()
+            && let Some(attempt) = running.attempt.filter(|it| it.unsettled > 0)
+        {
+            self.memory.keep(running.operation.intent, attempt, false);
+        }
+    }
+
+    pub(super) fn stop(&mut self) {
+        self.abandon();
+        self.courier.stop();
+        self.asked = None;
+    }
+}

@@ -1,0 +1,165 @@
+//! What one bookmark says of many writes, receipts of version 4, and passwords that are typed again after `wrong`.
+
+use hushvault_client::machine::AppRequest;
+use hushvault_client::{BackupKey, Obstacle, Outcome, Stretching};
+use hushvault_protocol::exchange::Share;
+use sha2::{Digest, Sha256};
+
+use crate::hostile::is_unknown;
+use crate::repeats::{
+    NEW, change, erase, hold_back_and_restart, is_refused, lose_the_answer, replace, reset, resume,
+};
+use crate::requests::{change_to, key_of, reset_to};
+use crate::vault::{FLEET, KEY, PASSWORD, record};
+use crate::world::{World, credentials, honest, ms, typed};
+
+/// See journal/bugs/an-eleventh-write-in-doubt.md.
+#[test]
+fn whichever_of_twelve_resets_in_doubt_arrives_the_old_password_is_not_tried() {
+    for (arrives, resumes) in [(0, true), (0, false), (5, false), (11, true), (11, false)] {
+        let mut world = World::usual();
+        let held = Vec::from_iter((0..12).map(|_| hold_back_and_restart(&mut world, reset())));
+        assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
+        world.vault.serve(&held[arrives]);
+        world.restart(Stretching::CHEAP);
+        assert!(match (arrives, resumes) {
+            (11, true) => resume(&mut world).name() == "changed",
+            (11, false) => is_refused(&world.recover(PASSWORD), Obstacle::EarlierChange),
+            (_, true) => is_unknown(&resume(&mut world), Obstacle::MaybeChanged),
+            (_, false) => is_refused(&world.recover(PASSWORD), Obstacle::MaybeChanged),
+        });
+        assert_eq!(key_of(world.recover(NEW)), KEY);
+        assert!(world.session.receipt().is_none() && world.vault.wrong.is_empty());
+    }
+}
+
+#[test]
+fn an_app_is_not_sent_to_the_password_of_a_change_that_never_left() {
+    for resumes in [false, true] {
+        let mut world = World::usual();
+        lose_the_answer(&mut world, change());
+        world.conduct = Box::new(|_, _| Vec::new());
+        assert_eq!(world.call(reset_to("medlar-row-9")).name(), "refused");
+        world.conduct = honest();
+        world.restart(Stretching::CHEAP);
+        assert!(match resumes {
+            true => is_unknown(&resume(&mut world), Obstacle::MaybeChanged),
+            false => is_refused(&world.recover(PASSWORD), Obstacle::MaybeChanged),
+        });
+    }
+}
+
+#[test]
+fn the_result_of_the_latest_write_does_not_hide_a_new_password_before_it() {
+    for (password, result) in [(NEW, "changed"), ("typo", "unknown")] {
+        let mut world = World::usual();
+        let held = hold_back_and_restart(&mut world, change_to("medlar-row-9"));
+        if password == NEW {
+            lose_the_answer(&mut world, change());
+        }
+        let (password, key) = (typed(password), BackupKey::new([7; 32]));
+        lose_the_answer(&mut world, AppRequest::ReplaceKey { password, key });
+        world.vault.serve(&held);
+        world.restart(Stretching::CHEAP);
+        assert_eq!(world.recover(PASSWORD).name(), "refused");
+        world.restart(Stretching::CHEAP);
+        assert_eq!(resume(&mut world).name(), result);
+    }
+}
+
+#[test]
+fn a_stored_receipt_that_is_damaged_still_stops_the_first_try() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, change());
+    world.stored.lock().unwrap().as_mut().unwrap().truncate(40);
+    world.restart(Stretching::CHEAP);
+    assert!(is_refused(&world.call(change()), Obstacle::MaybeChanged));
+    assert_eq!(key_of(world.recover(NEW)), KEY);
+}
+
+/// Holds back these writes, and stores the list that version 4 made of them. Gives the calls that are held.
+fn as_version_4(world: &mut World, writes: &[fn() -> AppRequest]) -> Vec<Vec<u8>> {
+    let (mut entries, mut held) = (Vec::new(), Vec::new());
+    for write in writes {
+        held.push(hold_back_and_restart(world, write()));
+        let new = hex::decode(world.receipt().unwrap()).unwrap();
+        entries.push(new[1] % 64 + 128 * u8::from(held.len() == writes.len()));
+        entries.extend([&new[10..46], &1_800_000_000_000_u64.to_be_bytes()].concat());
+    }
+    let check = Sha256::digest([&b"hushvault v4 receipt"[..], &FLEET.0, &entries, b"ana"].concat());
+    *world.stored.lock().unwrap() = Some(hex::encode(entries) + &hex::encode(&check[..4]) + "\r\n");
+    world.restart(Stretching::CHEAP);
+    held
+}
+
+#[test]
+fn a_receipt_of_version_4_gives_the_result_of_its_write() {
+    for (write, result) in [change, reset, replace, erase]
+        .into_iter()
+        .zip(["changed", "changed", "changed", "erased"])
+    {
+        let mut world = World::usual();
+        let held = as_version_4(&mut world, &[write]);
+        assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
+        assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+        world.vault.serve(&held[0]);
+        assert_eq!(resume(&mut world).name(), result);
+    }
+}
+
+#[test]
+fn a_receipt_of_version_4_covers_every_write_in_its_list() {
+    for (arrives, reason) in [(0, Obstacle::MaybeChanged), (2, Obstacle::EarlierChange)] {
+        let mut world = World::usual();
+        let held = as_version_4(&mut world, &[reset, replace, change]);
+        world.vault.serve(&held[arrives]);
+        assert!(is_refused(&world.recover(PASSWORD), reason));
+        assert_eq!(key_of(world.recover(NEW)), KEY);
+    }
+}
+
+/// See journal/bugs/a-retyped-typo-costs-again.md.
+#[test]
+fn a_password_that_was_called_wrong_costs_no_second_guess_while_the_record_is_the_same() {
+    let mut world = World::usual();
+    for password in [NEW, "typo", NEW, "typo"] {
+        assert_eq!(world.recover(password).name(), "wrong");
+    }
+    assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+    world.vault.count(Share([1; 32]));
+    let outcome = world.call(AppRequest::Erase {
+        password: typed(NEW),
+    });
+    assert!(
+        matches!(
+            outcome,
+            Outcome::Wrong {
+                guesses_left: 7,
+                is_outdated: false
+            }
+        ),
+        "{outcome}"
+    );
+    world.vault.write(Some(record(NEW, Stretching::CHEAP, KEY)));
+    assert_eq!(key_of(world.recover(NEW)), KEY);
+}
+
+#[test]
+fn the_tenth_wrong_password_is_locked_when_it_is_typed_again() {
+    let mut world = World::usual();
+    (0..9).for_each(|spent| world.vault.count(Share([spent; 32])));
+    assert_eq!(world.recover("typo").name(), "wrong");
+    assert_eq!(world.recover("typo").name(), "locked");
+}
+
+/// See journal/bugs/a-preparation-ends-a-doubt.md.
+#[test]
+fn a_preparation_that_hears_locked_leaves_the_tenth_try_in_doubt() {
+    let (mut world, password) = (World::usual(), typed("typo"));
+    (0..9).for_each(|spent| world.vault.count(Share([spent; 32])));
+    lose_the_answer(&mut world, AppRequest::Recover { password });
+    world.session.renew(credentials()).unwrap();
+    world.prepare(ms(1000));
+    world.conduct = Box::new(|_, _| Vec::new());
+    assert_eq!(world.recover("typo").name(), "unknown");
+}
