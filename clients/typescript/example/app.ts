@@ -8,8 +8,16 @@ import * as view from "./view.js";
 const fleet = parseFleet(await (await fetch("fleet.json")).text());
 const client = new Client(fleet, { fetch: view.timedFetch });
 
+// All that must outlive a restart is in `localStorage`. A real app has its key in a keystore, and its backup in a cloud.
+const save = (item: string, bytes: Uint8Array) => localStorage.setItem(item, bytes.join());
+function load(item: string): Uint8Array<ArrayBuffer> | undefined {
+  const text = localStorage.getItem(item);
+  return text ? Uint8Array.from(text.split(","), Number) : undefined;
+}
+
 // The name is what the app itself knows. It never comes from the account service.
-const name = `ana-${crypto.randomUUID().slice(0, 6)}`;
+const name = localStorage.getItem("name") ?? `ana-${crypto.randomUUID().slice(0, 6)}`;
+localStorage.setItem("name", name);
 view.showName(name);
 
 async function credentials(): Promise<string> {
@@ -24,35 +32,68 @@ async function credentials(): Promise<string> {
 /** The password screen appears. Preparing now leaves one round trip for after the tap. */
 async function signIn(): Promise<Account> {
   const account = client.account(name, await credentials(), {
+    keepReceiptsIn: localStorage,
     onObstacle: (_, why) => view.notify(`Still trying: ${why}.`),
   });
   void view.logPreparation(() => account.prepare());
   return account;
 }
 
-/** Gives the encrypted backup. Its key is forgotten when this returns. */
-async function protect(chats: string[]): Promise<Uint8Array<ArrayBuffer>> {
-  const key = crypto.getRandomValues(new Uint8Array(32));
+const askNewPassword = (screen: string, account: Account) =>
+  view.askPassword(screen, (text) => {
+    account.typed("new", text);
+    return weaknessOf(text)?.reason;
+  });
+
+const isGone = (outcome: Outcome) =>
+  ["locked", "no_account"].includes(outcome.result) ||
+  (outcome.result === "wrong" && outcome.guessesLeft === 0);
+
+// Each of the next three is one screen, and gives false if the vault no longer has the key.
+
+async function protect(chats: string[]): Promise<boolean> {
+  // The key is saved before it is sent, since an enrollment may arrive after the app has ended.
+  const key = load("key") ?? crypto.getRandomValues(new Uint8Array(32));
+  save("key", key);
   const account = await signIn();
   for (;;) {
-    const password = await view.askPassword("enroll", (text) => {
-      account.typed("new", text);
-      return weaknessOf(text)?.reason;
-    });
-    const outcome = await view.timed(() => account.enroll(password, key), wordsFor);
-    if (outcome.result === "enrolled") return encrypt(key, chats);
+    const password = await askNewPassword("enroll", account);
+    const outcome = await view.timed(async () => {
+      const enrolled = await account.enroll(password, key);
+      // Such an enrollment has this key, but perhaps another password.
+      return enrolled.result === "exists" ? account.resetPassword(key, password) : enrolled;
+    }, wordsFor);
+    account.acknowledge();
+    if (isGone(outcome)) return false;
+    if (outcome.result === "enrolled" || outcome.result === "changed") break;
   }
+  save("backup", await encrypt(key, chats));
+  return true;
+}
+
+/** A phone that has the key needs no old password. So whatever is in doubt, one reset that is confirmed settles it. */
+async function changePassword(key: Uint8Array): Promise<boolean> {
+  const account = await signIn();
+  // There is a receipt if the app ended in the middle of a change.
+  const { receipt } = account;
+  let outcome = receipt ? await view.timed(() => account.resume(receipt), wordsFor) : undefined;
+  while (!outcome || !(outcome.result === "changed" || isGone(outcome))) {
+    const password = await askNewPassword("change", account);
+    outcome = await view.timed(() => account.resetPassword(key, password), wordsFor);
+  }
+  localStorage.removeItem("is changing");
+  account.acknowledge();
+  return !isGone(outcome);
 }
 
 /** A new phone has the name and the backup, and nothing else. It keeps one `Account` through all its typos. */
-async function restore(backup: Uint8Array<ArrayBuffer>): Promise<string[] | undefined> {
+async function restore(): Promise<boolean> {
   const account = await signIn();
   for (;;) {
     const password = await view.askPassword("recover", (text) => void account.typed("current", text));
     const outcome = await view.timed(() => account.recover(password), wordsFor);
-    if (outcome.result === "key") return decrypt(outcome.key, backup);
-    if (outcome.result === "locked" || (outcome.result === "wrong" && outcome.guessesLeft === 0))
-      return undefined;
+    if (outcome.result === "key") save("key", outcome.key);
+    if (outcome.result === "key" || isGone(outcome)) return !isGone(outcome);
   }
 }
 
@@ -62,6 +103,8 @@ function wordsFor(outcome: Outcome): string {
       return outcome.guessesLeft === 10
         ? "Your backup is protected."
         : `Warning: wrong passwords were tried on this account before. Tries left: ${outcome.guessesLeft}.`;
+    case "changed":
+      return "Your new password is set.";
     case "key":
       return "Right password. It cost no try.";
     case "wrong":
@@ -71,6 +114,8 @@ function wordsFor(outcome: Outcome): string {
     case "refused":
       return `No try was used, but ${outcome.reason}.`;
     case "unknown":
+      if (["not_yet", "maybe_changed"].includes(outcome.obstacle))
+        return "Your last change of password was not confirmed. Set the password once more.";
       return "We couldn't confirm that. Type the same password again: it costs no second try.";
     default:
       return "reason" in outcome ? view.sentence(outcome.reason) : `The vault says "${outcome.result}".`;
@@ -84,8 +129,19 @@ const CHATS = [
   "I'll keep it here, where it can't get lost.",
 ];
 
-const backup = await protect(CHATS);
-for (let chats: string[] | undefined = CHATS; chats; chats = await restore(backup))
-  await view.showChatsUntilLost(chats);
+/** What is saved decides the screen, so a restart goes on where the app was. */
+async function nextScreen(): Promise<boolean> {
+  const [key, backup] = [load("key"), load("backup")];
+  if (!backup) return protect(CHATS);
+  if (!key) return restore();
+  if (localStorage.getItem("is changing")) return changePassword(key);
+  if ((await view.showChats(await decrypt(key, backup))) === "change")
+    localStorage.setItem("is changing", "yes");
+  else localStorage.removeItem("key");
+  return true;
+}
+
+while (await nextScreen());
 await view.showLocked();
+localStorage.clear();
 location.reload();

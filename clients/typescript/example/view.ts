@@ -29,8 +29,8 @@ function log(words: string, tone: Tone, ms?: number): void {
 
 let step = 0;
 
-/** Shows one screen of the phone, and waits for its button. */
-function show(screen: string): Promise<HTMLFormElement> {
+/** Shows one screen of the phone, and gives the value of the button that is pressed. */
+function show(screen: string): Promise<string> {
   byId("steps")
     .querySelectorAll("li")
     .forEach((item, at) => {
@@ -39,14 +39,14 @@ function show(screen: string): Promise<HTMLFormElement> {
     });
   for (const form of document.forms) form.hidden = form.id !== screen;
   const form = byId(screen) as HTMLFormElement;
-  const button = form.querySelector("button")!;
-  button.disabled = false;
+  const buttons = form.querySelectorAll("button");
+  for (const button of buttons) button.disabled = false;
   form.querySelector("input")?.select();
   return new Promise((resolve) => {
     form.onsubmit = (event) => {
       event.preventDefault();
-      button.disabled = true;
-      resolve(form);
+      for (const button of buttons) button.disabled = true;
+      resolve((event.submitter as HTMLButtonElement).value);
     };
   });
 }
@@ -65,16 +65,17 @@ export async function askPassword(
   return input.value;
 }
 
-export async function showChatsUntilLost(chats: string[]): Promise<void> {
+export async function showChats(chats: string[]): Promise<"change" | "lost"> {
   step = Math.max(step, 1);
   for (const form of document.forms) form.reset();
   byId("messages").replaceChildren(...chats.map((chat) => make("li", chat)));
-  await show("chats");
+  if ((await show("chats")) === "change") return "change";
   step = 2;
   byId("messages").replaceChildren();
   byId("device").textContent = "Your new phone";
   notify("");
   log("The phone is lost, and the key with it.", "");
+  return "lost";
 }
 
 export const showLocked = () => show("locked");
@@ -103,7 +104,7 @@ export async function timed<T extends Outcome>(
   const outcome = await call();
   const [end, tone] = [
     performance.now(),
-    ["enrolled", "key"].includes(outcome.result) ? "good" : "bad",
+    ["enrolled", "key", "changed"].includes(outcome.result) ? "good" : "bad",
   ] as const;
   notify(wordsFor(outcome), tone);
   if (outcome.result === "invalid") return outcome;

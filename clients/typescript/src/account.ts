@@ -1,22 +1,11 @@
-// The calls that an app makes. Each does its own retries: after `wrong`, calling again is another guess.
+// The calls that an app makes. Each does its own retries.
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import { Attempt } from "./attempt.js";
 import { Call } from "./call.js";
 import type { CallOptions, Settings } from "./options.js";
 import { denied } from "./outcome.js";
-import type {
-  Active,
-  Changed,
-  Enrolled,
-  Erased,
-  Exists,
-  Failure,
-  Key,
-  News,
-  Outcome,
-  Wrong,
-} from "./outcome.js";
+import type { Active, Changed, Enrolled, Erased, Exists, Failure, Key, Outcome, Wrong } from "./outcome.js";
 import { onAbort, type Platform } from "./platform/platform.js";
 import { parseCredentials, type Credentials } from "./protocol/credentials.js";
 import type { Fleet, Owner, Stretching } from "./protocol/fleet.js";
@@ -24,7 +13,9 @@ import { EMPTY, resetSecret } from "./protocol/password.js";
 import { join } from "./protocol/primitives.js";
 import { decodeReceipt } from "./protocol/receipt.js";
 import { canNormalise } from "./protocol/spelling.js";
-import { Session, type Request } from "./session.js";
+import { Passwords, type Request } from "./request.js";
+import { Run } from "./run.js";
+import { Session } from "./session.js";
 import { weaknessOf } from "./strength.js";
 import { Typing, type Field } from "./typing.js";
 
@@ -40,7 +31,7 @@ export class BadAccount extends Error {
 
 /**
  * One account on one phone. Keep it for as long as the password screen is shown: it holds the ticket that makes
- * the next try quick, and recognises a password that is typed again after `unknown`. Then let go of it.
+ * the next try quick, and recognises a password that is typed again after `unknown` or `wrong`. Then let go of it.
  */
 export class Account {
   readonly #platform: Platform;
@@ -66,8 +57,7 @@ export class Account {
     this.#isPeppered = fleet.pepper !== null;
     this.#cost = fleet.stretching;
     this.#typing = new Typing(platform, (field, text) => this.#session.jobFor(field, text));
-    const stretch = this.#typing.take.bind(this.#typing);
-    this.#session = new Session(platform, fleet, settings, name, this.#checked(credentials), stretch);
+    this.#session = new Session(platform, fleet, settings, this.#owner, this.#checked(credentials));
   }
 
   /** Takes newer credentials for the same account, and keeps what is known of tries in doubt. */
@@ -180,27 +170,25 @@ export class Account {
     return this.#alone((call) => this.#session.status(call), options);
   }
 
-  /** The writes that are not settled. Once the app has acted on a result, it stores this in place of the old one. */
+  /** Stands for every write in doubt. An app with `onReceipt` stores this instead once it has acted on a result. */
   get receipt(): string | undefined {
-    return this.#session.receipt;
+    return this.#session.receipts.text;
   }
 
-  /** What the last call has found of the writes in doubt. Read it after `resume`, and after any `earlier_change`. */
-  get news(): News {
-    return this.#session.news;
+  /**
+   * Says that the app has acted on the last result, so that `keepReceiptsIn` may drop what that settled. The next call
+   * says so too. If neither comes, the next process is told of that change once more, at no guess.
+   */
+  acknowledge(): void {
+    if (!this.#isBusy) this.#session.receipts.acknowledge();
   }
 
   /** Learns what became of the write that a receipt was given for, with no password and at no guess. */
   async resume(receipt: string, options?: CallOptions): Promise<Changed | Erased | Wrong | Failure> {
-    this.#forgetNews();
-    const entries = decodeReceipt(receipt, this.#owner);
-    if (!entries) return invalid("the receipt is damaged, or is for another account or fleet");
-    return this.#alone((call) => this.#session.resume(entries, call), options);
-  }
-
-  /** A call under way keeps its own. */
-  #forgetNews(): void {
-    if (!this.#isBusy) this.#session.news = {};
+    const [session, stored] = [this.#session, decodeReceipt(receipt, this.#owner)];
+    if (!stored) return invalid("the receipt is damaged, or is for another account or fleet");
+    const isInDoubt = () => true;
+    return this.#alone((call) => session.run(() => session.resume(stored, call), isInDoubt), options);
   }
 
   #reset(
@@ -212,7 +200,7 @@ export class Account {
     const copy = Uint8Array.from(key);
     const attempt: Request["attempt"] = ({ next }) => {
       const [secret, record] = [resetSecret(copy, this.#owner), next!.record(copy, this.#owner)];
-      return new Attempt({ kind: "reset", id: randomBytes(16), secret, record }, name === "repair");
+      return new Attempt({ kind: "reset", id: randomBytes(16), secret, record });
     };
     return this.#ask({ name, purpose: "exchange", next: newPassword, key: copy, attempt }, options);
   }
@@ -224,7 +212,6 @@ export class Account {
   }
 
   async #ask<T extends Outcome>(request: Request, options?: CallOptions): Promise<T | Failure> {
-    this.#forgetNews();
     const flaw = this.#flawIn(request);
     return flaw ? invalid(flaw) : this.#alone<T>((call) => this.#carryOut(request, call), options);
   }
@@ -234,7 +221,8 @@ export class Account {
     if ((request.current ?? request.next) !== undefined) this.#platform.prepare?.(call.signal);
     this.#typing.hold();
     try {
-      const outcome = await this.#session.carryOut(request, call);
+      const passwords = new Passwords(this.#session, request, call, this.#typing);
+      const outcome = await new Run(this.#session, request, call, passwords).toItsEnd();
       if (ENDS_THE_SCREEN.includes(outcome.result)) this.#closeScreen();
       return outcome;
     } finally {

@@ -1,7 +1,7 @@
 // One call of the app's: its deadline, its cancellation, and what the app is told while it waits.
 
 import type { Settings } from "./options.js";
-import { OBSTACLES, Stop, type Obstacle } from "./outcome.js";
+import { OBSTACLES, Stop, type Failure, type Obstacle } from "./outcome.js";
 import { onAbort, type Platform } from "./platform/platform.js";
 
 /** An election takes less, and should not alarm anyone. */
@@ -10,7 +10,21 @@ const TELL_AFTER_MS = 1500;
 const rank = (obstacle?: Obstacle) => Object.keys(OBSTACLES).indexOf(obstacle ?? "");
 
 /** The deadline has come, or the app has cancelled. */
-export class CallEnded extends Stop {}
+class CallEnded extends Stop {}
+
+/** The only way to `refused`. Once a `Finish` has left, nothing but `locked` proves that it no longer matters. */
+export function toFailure(error: unknown, inDoubt = false): Failure {
+  if (!(error instanceof Stop)) throw error;
+  const { why } = error;
+  if (typeof why !== "string") {
+    if (!inDoubt || why.result === "locked") return why;
+    return toFailure(new Stop(why.result === "denied" ? "credentials" : "overtaken"), true);
+  }
+  // It takes several sites to deny a call, even at its deadline.
+  if (["bad_pass", "credentials", "other_pepper"].includes(why) && !inDoubt && !(error instanceof CallEnded))
+    return { result: "denied", reason: OBSTACLES[why] };
+  return { result: inDoubt ? "unknown" : "refused", obstacle: why, reason: OBSTACLES[why] };
+}
 
 export class Call {
   readonly #platform: Platform;

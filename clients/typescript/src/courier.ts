@@ -74,11 +74,11 @@ export class Courier {
     sealed: SealedCall,
     credentials: Credentials,
     call: Call,
-    leaving = async () => {},
+    leaving = () => {},
   ): Promise<Answer> {
     if (this.#tour.length === 0) this.#tour = await this.#planTour(credentials, call);
     call.signal.throwIfAborted();
-    await call.race(leaving());
+    leaving();
     const packet = pack(credentials, sealed.id, sealed.bytes, this.settings.onlyBox);
     const posts = new Set<Post>();
     const said = new Map<string, Obstacle>();

@@ -9,7 +9,6 @@ export type {
   Exists,
   Failure,
   Key,
-  News,
   Obstacle,
   Outcome,
   Wrong,

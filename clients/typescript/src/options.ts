@@ -17,14 +17,18 @@ export type Options = {
   mostCost?: Omit<Stretching, "lanes">;
   /** Hears within about two seconds why a call is still waiting, and again if a better reason is found. */
   onObstacle?: (obstacle: Obstacle, reason: string) => void;
-  // `onReceipt` spares a guess when the app restarts in the middle of a change, a gain that was not measured. It is off
-  // because only the app can store a receipt. Set it on every screen that changes, resets or erases. See
-  // journal/bugs/cli-says-to-repeat-a-change.md.
   /**
-   * Is awaited before each write leaves. Store the text durably, and give it to `resume` if the app ends before it
-   * has acted on the result. It has no secret. If this throws, nothing more is sent, and the call throws too.
+   * Where the account saves its receipt, and finds it after a restart: `localStorage`, or in Node a folder's path.
+   * Accounts and processes may share one. Without this or `onReceipt`, no password can be changed or reset.
+   */
+  keepReceiptsIn?: Storage | string;
+  /**
+   * For an app that stores the receipt itself. It is awaited before each write leaves, and must replace the stored text
+   * durably. The text has no secret. If this throws, the write is not sent.
    */
   onReceipt?: (receipt: string) => void | Promise<void>;
+  /** What such an app last stored for this account, if anything. */
+  storedReceipt?: string | null;
   // `onlyBox` shows what one box answers, and there is no gain to measure. It is off because no other box can then step
   // in. Never set it in an app. It has no journal entry: see `box` in docs/interface.md.
   /** Have this box alone take the calls. This is for tests and probers. */

@@ -24,17 +24,6 @@ export type Failure =
 
 export type Outcome = Enrolled | Exists | Key | Changed | Erased | Wrong | Active | Failure;
 
-/**
- * Which of this phone's writes in doubt a call has found to have taken effect. A write is named by the `Date.now()` of
- * the last call that sent it.
- */
-export type News = {
-  /** The last change of password, reset or repair to take effect. */
-  passwordSetAt?: number;
-  /** A new key took effect. Only `recover` shows which key is in force, with this or without it. */
-  hasNewKey?: true;
-};
-
 /** Why a call has no answer. Of several, the one listed last is reported, since it says the most. */
 export const OBSTACLES = {
   unreachable: "no gateway answered; check the network and try again",
@@ -58,6 +47,10 @@ export const OBSTACLES = {
   no_worker:
     "the script that stretches passwords did not run; check the network, and that browser-worker.js is served",
   cancelled: "the app cancelled the call",
+  maybe_changed:
+    "the record has changed, perhaps by an earlier request from this device; its password and key may be any that were sent since the last confirmed change",
+  not_saved:
+    "the receipt could not be saved, so the change was not sent; give the account a place for receipts that it can write to",
 } as const;
 
 export type Obstacle = keyof typeof OBSTACLES;

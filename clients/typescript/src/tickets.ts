@@ -1,5 +1,6 @@
 // The first call, `Open`. It needs no password and changes nothing, so it can be made while the person types.
 
+import { randomBytes } from "@noble/hashes/utils.js";
 import type { Call } from "./call.js";
 import type { Courier } from "./courier.js";
 import { Stop, denied, objected } from "./outcome.js";
@@ -9,10 +10,10 @@ import { sealOpen } from "./protocol/envelope.js";
 import type { Fleet } from "./protocol/fleet.js";
 import type { Answer, Purpose } from "./protocol/messages.js";
 import { spellingShown } from "./protocol/pepper.js";
-import type { Entry } from "./protocol/receipt.js";
 
 /** A box honours a ticket for ten minutes. */
 const TICKET_LIFE_MS = 9 * 60_000;
+const RESET_ID_BYTES = 16;
 const AFTER_LAG_MS = { first: 100, longest: 800 };
 
 const ANSWERS_TO: Record<Purpose, Answer["kind"][]> = {
@@ -26,6 +27,12 @@ const ANSWERS_TO: Record<Purpose, Answer["kind"][]> = {
 };
 
 export type Opened = Extract<Answer, { kind: "exchange" | "ticket" }>;
+
+/** What became of a try or a reset, and the account's version after that was heard. It is 0 if it was not asked for. */
+export type Finding = {
+  fate: { kind: "changed" } | { kind: "wrong"; guessesLeft: number } | { kind: "unseen"; version: number };
+  present: number;
+};
 
 export class Tickets {
   #held?: { opened: Opened; since: number; confirmedIn?: Call };
@@ -78,18 +85,28 @@ export class Tickets {
     return this.#highestVersion;
   }
 
-  /** Asks what became of the try that has this share, or of the reset with this id. It is never a guess. */
-  async recall(
-    { share, kind }: Pick<Entry, "share"> & Partial<Entry>,
-    credentials: Credentials,
-    call: Call,
-  ): Promise<Answer> {
-    const fate = await this.open(kind === "reset" ? "recall_reset" : "recall", credentials, call, share);
-    if (fate.kind === "unseen") this.#highestVersion = Math.max(this.#highestVersion, fate.version);
+  /**
+   * Asks what became of the try that has this share, or of the reset with this id. It is never a guess. A fate alone may
+   * speak of a record that is gone, so it is dated, unless the account is locked and has no version.
+   */
+  async inquire(name: Uint8Array, credentials: Credentials, call: Call, isDated = true): Promise<Finding> {
+    const purpose = name.length === RESET_ID_BYTES ? "recall_reset" : "recall";
+    const fate = (await this.open(purpose, credentials, call, name)) as Finding["fate"];
+    if (fate.kind !== "unseen") {
+      const hasVersion = fate.kind === "changed" || fate.guessesLeft > 0;
+      return { fate, present: isDated && hasVersion ? await this.present(credentials, call) : 0 };
+    }
+    this.#highestVersion = Math.max(this.#highestVersion, fate.version);
     const opened = this.#held?.opened;
-    const isOutdated = opened?.kind === "exchange" && opened.version < this.#highestVersion;
-    if (isOutdated || fate.kind === "changed") this.drop();
-    return fate;
+    if (opened?.kind === "exchange" && opened.version < this.#highestVersion) this.drop();
+    return { fate, present: fate.version };
+  }
+
+  /** A recall of an unused id hears the account's version. */
+  async present(credentials: Credentials, call: Call): Promise<number> {
+    const { fate, present } = await this.inquire(randomBytes(RESET_ID_BYTES), credentials, call, false);
+    if (fate.kind !== "unseen") throw new Stop("false_fleet");
+    return present;
   }
 
   drop(): void {

@@ -14,7 +14,7 @@ import { launch } from "./browser.js";
 
 const PASSWORD = "plum-tree-41";
 
-test("a person sets a password, loses the phone, recovers, and at last locks the account", async (t) => {
+test("a person sets a password, loses the phone, recovers, and locks the account; the next restarts in every write", async (t) => {
   const dir = mkdtempSync(join(tmpdir(), "hushvault-page-"));
   const shape = ["--sites", "5", "--boxes-per-site", "1", "--rtt-ms", "80"];
   const up = spawn(process.env.HUSHVAULT!, ["up", "--dir", dir, ...shape, "--page", "example/dist"], {
@@ -116,5 +116,34 @@ test("a person sets a password, loses the phone, recovers, and at last locks the
   await page.evaluate("self.lacksScript = false");
   for (let left = 8; left >= 0; left--) await submit(`typo ${left}`, `Wrong password. ${left} tr`);
   await page.getByText("This backup is gone").waitFor();
+
+  /** The write takes effect, and the page ends before it hears so. */
+  async function submitAndRestart(password: string) {
+    await page.evaluate(`{ const real = fetch;
+      self.fetch = async (url, request) => {
+        const response = await real(url, request);
+        if (request.body[28] !== 2) return response;
+        await response.arrayBuffer();
+        self.wasAnswered = true;
+        return new Promise(() => {});
+      }; 0 }`);
+    await field.fill(password);
+    await field.press("Enter");
+    await page.waitForFunction("self.wasAnswered");
+    await page.reload();
+  }
+
+  await page.getByRole("button", { name: "Start again" }).click();
+  await page.getByText("Protect your backup").waitFor();
+  await submitAndRestart("medlar-row-91");
+  await submit("quince-hedge-73", "Your new password is set.");
+  await page.getByRole("button", { name: "Change the password" }).click();
+  await submitAndRestart(PASSWORD);
+  await notice("Your new password is set.");
+  await lose();
+  await page.reload();
+  await submit(PASSWORD, "Right password");
+  await page.getByText("gate code is 4417").waitFor();
+  assert.equal(await page.locator("#left").textContent(), "10");
   assert.deepEqual(errors, []);
 });

@@ -142,6 +142,7 @@ export class FakeFleet {
       credentialsWith(PEPPER),
       {
         site: 0,
+        onReceipt() {},
         ...options,
       },
     );
@@ -176,7 +177,6 @@ export class FakeFleet {
   readonly #platform: Platform = {
     multiplexes: true,
     now: () => this.now,
-    date: () => Math.floor(this.now),
     after: (ms, then) => {
       const timer = { at: this.now + ms, then };
       this.#timers.add(timer);

@@ -28,7 +28,6 @@ export async function obey(line: string): Promise<string> {
     delete: () => account.delete(),
     renew: async () => renew(first),
     receipt: async () => receipt,
-    news: async () => `${account.news.passwordSetAt ?? "none"}\t${account.news.hasNewKey ?? false}`,
     resume: () => account.resume(first),
     refresh: () => client.refresh().then((signed) => (signed ? bytesToHex(signed) : "none")),
     adopt: async () => adopt(hexToBytes(first)),
@@ -38,14 +37,17 @@ export async function obey(line: string): Promise<string> {
   return typeof reply === "string" ? reply : fieldsOf(reply).join("\t");
 }
 
-function signIn(file: string, name: string, credentials = "", deadlineMs = ""): string {
+function signIn(file: string, name: string, credentials = "", deadlineMs = "", stored = ""): string {
   told = [];
   try {
     const options = {
       site: 0,
       deadlineMs: Number(deadlineMs),
       onObstacle: (obstacle: string) => told.push(obstacle),
-      onReceipt: (latest: string) => void (receipt = latest),
+      ...(stored !== "unsaved" && {
+        storedReceipt: stored,
+        onReceipt: (latest: string) => void (receipt = latest),
+      }),
     };
     if (file) client = new Client(parseFleet(file, { allowTestFleets: true }));
     account = client.account(name, credentials, options);

@@ -3,61 +3,22 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import type { Account, Options, Outcome } from "../src/index.js";
-import { ANSWER, COST, FakeFleet, PEPPER, credentialsWith, type Heard, type Script } from "./fake-fleet.js";
-import { Vault, isWritingTry } from "./vault.js";
-
-const [OLD, NEW, TYPO] = ["plum-tree-41", "pear-orchard-77", "plum-tree-14"];
-const [KEY, NEW_KEY] = [new Uint8Array(32).fill(1), new Uint8Array(32).fill(2)];
-const DEAR = { memory_kib: 64, passes: 2, lanes: 1 };
-
-type Request = (account: Account) => Promise<Outcome>;
-const change: Request = (account) => account.changePassword(OLD, NEW);
-const WRITES: [Request, string][] = [
-  [change, "changed"],
-  [(account) => account.replaceKey(OLD, NEW_KEY), "changed"],
-  [(account) => account.erase(OLD), "erased"],
-];
-
-/** A phone whose fleet file has a higher cost than the record. */
-class Phone {
-  readonly vault = new Vault().store(OLD, KEY);
-  readonly fleet = new FakeFleet([this.vault.serve]);
-  readonly held: Heard[] = [];
-  receipt?: string;
-  account = this.restart();
-
-  restart(options?: Options): Account {
-    const onReceipt = (receipt: string) => void (this.receipt = receipt);
-    return (this.account = this.fleet.account({ onReceipt, ...options }, DEAR, COST));
-  }
-
-  async ask(request: Request, script: Script = this.vault.serve): Promise<string> {
-    this.fleet.scripts = [script];
-    const outcome = await this.fleet.run(request(this.account));
-    const detail =
-      "obstacle" in outcome ? outcome.obstacle : "guessesLeft" in outcome ? outcome.guessesLeft : "";
-    return `${outcome.result} ${detail}`.trim();
-  }
-
-  /** The gateway loses the answers to such calls, or holds the calls back. */
-  async doubt(request: Request, how: "lose" | "hold", isStruck = isWritingTry): Promise<void> {
-    const said = await this.ask(request, (heard) => {
-      if (!isStruck(heard)) return this.vault.serve(heard);
-      how === "lose" ? this.vault.serve(heard) : this.held.push(heard);
-      return "silence";
-    });
-    assert.match(said, /^unknown/);
-  }
-
-  /** It delivers what it has held just before the next `Finish`. */
-  readonly atTheWorstMoment: Script = (heard) => {
-    if (heard.kind === "finish") this.held.splice(0).forEach(this.vault.serve);
-    return this.vault.serve(heard);
-  };
-}
-
-const isFinish = ({ kind }: Heard) => kind === "finish";
+import type { Account } from "../src/index.js";
+import { ANSWER, PEPPER, credentialsWith, type Script } from "./fake-fleet.js";
+import {
+  DEAR,
+  KEY,
+  NEW,
+  NEW_KEY,
+  OLD,
+  Phone,
+  TYPO,
+  WRITES,
+  change,
+  isFinish,
+  type Request,
+} from "./troubled-phone.js";
+import { isWritingTry } from "./vault.js";
 
 test("a repeated write hears what it did, after a new cost, a preparation, a renewal and an hour", async () => {
   for (const [request, result] of WRITES) {
@@ -111,7 +72,7 @@ test("a repeat does not call a password wrong that has become right", async () =
     phone.fleet.scripts = [phone.vault.serve];
     const expected = { result: "wrong", guessesLeft: 9, ...(isReplaced && { isOutdated: true }) };
     assert.deepEqual(await phone.fleet.run(recover(phone.account)), expected);
-    assert.equal(await phone.ask(recover), isReplaced ? "key 9" : "wrong 8");
+    assert.equal(await phone.ask(recover), isReplaced ? "key 9" : "wrong 9");
   }
 });
 
@@ -190,7 +151,7 @@ test("a reset that the app has heard of does not answer for a later one", async 
   await phone.doubt(reset, "lose", isFinish);
   assert.equal(await phone.ask((account) => account.recover(OLD)), "refused earlier_change");
   phone.vault.store("medlar-row-9", KEY);
-  assert.equal(await phone.ask(reset), "unknown earlier_change");
+  assert.equal(await phone.ask(reset), "unknown maybe_changed");
   assert.equal(await phone.ask(reset), "changed");
   assert.equal(await phone.ask((account) => account.recover(NEW)), "key 10");
 });
@@ -203,7 +164,7 @@ test("a write that is made again after another call does not claim a record that
       await phone.doubt(request, "lose", request === reset ? isFinish : isWritingTry);
       if (isReplaced) phone.vault.store("medlar-row-9", KEY);
       await phone.ask((account) => account.status());
-      assert.equal(await phone.ask(request), isReplaced ? "unknown earlier_change" : result);
+      assert.equal(await phone.ask(request), isReplaced ? "unknown maybe_changed" : result);
       assert.equal(phone.vault.guessesLeft, 10);
     }
   }
@@ -217,7 +178,7 @@ test("an enrollment that is made again after no_account is enrolled only if the 
     await phone.doubt(enroll, how, isFinish);
     if (how === "lose") [phone.vault.record, phone.vault.version] = [undefined, 2];
     assert.equal(await phone.ask((account) => account.status()), "no_account");
-    if (how === "lose") assert.equal(await phone.ask(enroll), "unknown overtaken");
+    if (how === "lose") assert.equal(await phone.ask(enroll), "unknown maybe_changed");
     assert.deepEqual([await phone.ask(enroll), phone.vault.keyUnder(OLD)], ["enrolled 10", KEY]);
   }
 });
@@ -229,7 +190,7 @@ test("a reset whose password was found wrong does not answer for a later one", a
   // Racing resets take effect together, and make one version.
   phone.vault.store("medlar-row-9", KEY).version--;
   assert.equal(await phone.ask((account) => account.recover(NEW)), "wrong 9");
-  assert.deepEqual([await phone.ask(reset), await phone.ask(reset)], ["unknown earlier_change", "changed"]);
+  assert.deepEqual([await phone.ask(reset), await phone.ask(reset)], ["unknown maybe_changed", "changed"]);
   assert.deepEqual(phone.vault.keyUnder(NEW), KEY);
 });
 
@@ -245,7 +206,7 @@ async function sendAResetUnderTheVersionThatItMade(phone: Phone): Promise<void> 
   assert.match(said, /^unknown/);
 }
 
-test("news of a reset leaves a change of the version that it made in doubt", async () => {
+test("word of a reset leaves a change of the version that it made in doubt", async () => {
   const phone = new Phone();
   await sendAResetUnderTheVersionThatItMade(phone);
   await phone.doubt((account) => account.changePassword(NEW, "medlar-row-9"), "hold");
@@ -254,7 +215,7 @@ test("news of a reset leaves a change of the version that it made in doubt", asy
   const resume: Request = (account) => account.resume(phone.receipt!);
   assert.match(await phone.ask(resume, () => "silence"), /^unknown/);
   const recover: Request = (account) => account.recover(NEW);
-  assert.equal(await phone.ask(recover), "refused earlier_change");
+  assert.equal(await phone.ask(recover), "refused maybe_changed");
   phone.held.forEach(phone.vault.serve);
   assert.equal(await phone.ask(recover), "refused earlier_change");
 });
@@ -294,7 +255,7 @@ test("a write that is taken up again does not claim a record that a later write 
   await phone.doubt((account) => account.replaceKey(OLD, KEY), "lose");
   assert.deepEqual(
     [await phone.ask(replace), await phone.ask(replace)],
-    ["unknown earlier_change", "changed"],
+    ["unknown maybe_changed", "changed"],
   );
   assert.deepEqual(phone.vault.keyUnder(OLD), NEW_KEY);
 });
@@ -303,7 +264,7 @@ test("a change that a later write has followed can be repeated for ever at no gu
   const phone = new Phone();
   await phone.doubt(change, "lose");
   await phone.doubt((account) => account.replaceKey(NEW, NEW_KEY), "lose");
-  for (const _ of [1, 2]) assert.equal(await phone.ask(change), "unknown earlier_change");
+  for (const _ of [1, 2]) assert.equal(await phone.ask(change), "unknown maybe_changed");
   assert.equal(phone.vault.guessesLeft, 10);
 });
 
@@ -347,7 +308,7 @@ test("a receipt does not answer for a later call that has no entry in it", async
     (account) => account.delete(),
   ];
   for (const later of laterCalls) {
-    for (const obstacle of ["earlier_change", "overtaken"]) {
+    for (const obstacle of ["maybe_changed", "overtaken"]) {
       const phone = new Phone();
       await phone.doubt(change, "hold");
       await phone.doubt(later, "hold", isFinish);
@@ -361,7 +322,7 @@ test("a receipt does not answer for a later call that has no entry in it", async
 
 test("a receipt answers for a repeat that was cut off only if no other call came between", async () => {
   const replace: Request = (account) => account.replaceKey(OLD, NEW_KEY);
-  for (const result of ["changed", "unknown earlier_change"]) {
+  for (const result of ["changed", "unknown maybe_changed"]) {
     const phone = new Phone();
     await phone.doubt(replace, "lose");
     if (result !== "changed") await phone.doubt((account) => account.erase(OLD), "lose");
@@ -399,7 +360,7 @@ test("a new key that arrives after not_yet is not taken for another device's", a
   await phone.doubt(replace, "hold");
   phone.restart();
   assert.equal(await phone.ask((account) => account.resume(phone.receipt!)), "unknown not_yet");
-  assert.equal(await phone.ask(replace, phone.atTheWorstMoment), "refused earlier_change");
+  assert.equal(await phone.ask(replace, phone.atTheWorstMoment), "refused maybe_changed");
   assert.equal(await phone.ask((account) => account.recover(OLD)), "key 10");
 });
 
@@ -417,46 +378,24 @@ async function resumeAnew(phone: Phone): Promise<string> {
   return said;
 }
 
-/** Leaves a write in doubt, and gives the time of its call. */
-async function doubtAt(phone: Phone, ...write: Parameters<Phone["doubt"]>): Promise<number> {
-  const at = Math.floor(phone.fleet.now);
-  await phone.doubt(...write);
-  return at;
-}
-
-/** The app does as the guide says, knowing when it asked for each new password. */
-function recoverByTheNews(phone: Phone, chosen: Record<number, string>): Promise<string> {
-  const at = phone.account.news.passwordSetAt;
-  return phone.ask((account) => account.recover(at === undefined ? OLD : chosen[at]!));
-}
-
 test("a write that may yet arrive does not hide an earlier one that has", async () => {
   for (const [request] of WRITES.slice(0, 2)) {
     for (const repeated of [undefined, request]) {
       const phone = new Phone();
-      const at = await doubtAt(phone, request, "lose");
-      assert.equal(await resumeBehindALiveReset(phone, repeated), "unknown earlier_change");
-      assert.deepEqual(phone.account.news, request === change ? { passwordSetAt: at } : { hasNewKey: true });
+      await phone.doubt(request, "lose");
+      assert.equal(await resumeBehindALiveReset(phone, repeated), "unknown maybe_changed");
       assert.equal(await resumeAnew(phone), "unknown not_yet");
     }
   }
-});
-
-test("an app is not sent to the password that a partly done receipt has replaced", async () => {
-  const phone = new Phone();
-  const at = await doubtAt(phone, change, "lose");
-  await resumeBehindALiveReset(phone);
-  assert.equal(await recoverByTheNews(phone, { [at]: NEW }), "key 10");
 });
 
 test("an app is not sent to the password of a change that never left, or that may yet arrive", async () => {
   for (const isStruck of [isFinish, isWritingTry]) {
     const phone = new Phone();
     await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
-    const at = await doubtAt(phone, change, "hold", isStruck);
-    assert.equal(await resumeAnew(phone), "unknown earlier_change");
-    assert.deepEqual(phone.account.news, { hasNewKey: true });
-    assert.equal(await recoverByTheNews(phone, { [at]: NEW }), "key 10");
+    await phone.doubt(change, "hold", isStruck);
+    assert.equal(await resumeAnew(phone), "unknown maybe_changed");
+    assert.equal(await phone.ask((account) => account.recover(OLD)), "key 10");
   }
 });
 
@@ -464,124 +403,63 @@ test("a change that may yet arrive is not reported as one that may have", async 
   const phone = new Phone();
   await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
   await phone.doubt(change, "hold");
-  assert.equal(await resumeAnew(phone), "unknown earlier_change");
+  assert.equal(await resumeAnew(phone), "unknown maybe_changed");
   assert.equal(await resumeAnew(phone), "unknown not_yet");
   assert.equal(await phone.ask((account) => account.recover(OLD)), "key 10");
 });
 
-test("a new key that arrives after the news of a try is reported", async () => {
+test("a new key that arrives after a try was refused is reported", async () => {
   const phone = new Phone();
-  const passwordSetAt = await doubtAt(phone, (account) => account.resetPassword(KEY, NEW), "lose", isFinish);
+  await phone.doubt((account) => account.resetPassword(KEY, NEW), "lose", isFinish);
   await phone.doubt((account) => account.replaceKey(NEW, NEW_KEY), "hold");
-  assert.equal(await phone.ask((account) => account.recover(OLD)), "refused earlier_change");
-  assert.deepEqual(phone.account.news, { passwordSetAt });
+  assert.equal(await phone.ask((account) => account.recover(OLD)), "refused maybe_changed");
   phone.held.forEach(phone.vault.serve);
   assert.equal(await phone.ask((account) => account.changePassword(NEW, OLD)), "refused earlier_change");
-  assert.deepEqual(phone.account.news, { hasNewKey: true });
 });
 
-test("an invalid call does not keep the news of the call before", async () => {
-  for (const invalid of [(account) => account.resume("zz"), (account) => account.recover("")] as Request[]) {
-    const phone = new Phone();
-    await phone.doubt(change, "lose");
-    assert.equal(await resumeAnew(phone), "changed");
-    assert.equal(await phone.ask(invalid), "invalid");
-    assert.deepEqual(phone.account.news, {});
-  }
-});
-
-test("an erasure leaves no news of the writes before it", async () => {
+test("an erasure that came last is the result of the writes before it", async () => {
   const phone = new Phone();
   await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
   await phone.doubt(change, "lose");
   await phone.doubt((account) => account.erase(NEW), "lose");
   assert.equal(await resumeAnew(phone), "erased");
-  assert.deepEqual(phone.account.news, {});
-});
-
-test("the news has the time of the last call that sent the write", async () => {
-  const [phone, reset] = [new Phone(), (account: Account) => account.resetPassword(KEY, NEW)];
-  await phone.fleet.run(phone.fleet.sleep(1000));
-  await phone.doubt(reset, "hold", isFinish);
-  const passwordSetAt = await doubtAt(phone, reset, "lose", isFinish);
-  assert.equal(await resumeAnew(phone), "changed");
-  assert.deepEqual(phone.account.news, { passwordSetAt });
 });
 
 test("a repeat does not end the receipt of a later write that may yet arrive", async () => {
   const [phone, replace] = [new Phone(), (account: Account) => account.replaceKey(OLD, NEW_KEY)];
   await phone.doubt(replace, "lose");
   await phone.doubt(change, "hold");
-  assert.equal(await phone.ask(replace), "unknown earlier_change");
+  assert.equal(await phone.ask(replace), "unknown maybe_changed");
   assert.equal(
     await phone.ask((account) => account.recover(OLD), phone.atTheWorstMoment),
-    "refused earlier_change",
+    "refused maybe_changed",
   );
 });
 
-test("the news names whichever of several resets took effect", async () => {
-  for (const arrives of [0, 1, 2]) {
-    const [phone, chosen, held] = [new Phone(), {} as Record<number, string>, [] as Heard[]];
-    for (const password of [NEW, "medlar-row-9", "oak-leaf-74"]) {
-      const reset: Request = (account) => account.resetPassword(KEY, password);
-      chosen[await doubtAt(phone, reset, "hold", isFinish)] = password;
-      held.push(phone.held.at(-1)!);
-      assert.equal(await resumeAnew(phone), "unknown not_yet");
-    }
-    phone.vault.serve(held[arrives]!);
-    assert.equal(await phone.ask((account) => account.recover(OLD)), "refused earlier_change");
-    assert.equal(await recoverByTheNews(phone, chosen), "key 10");
-  }
+test("a mistyped write does not hide a new password before it", async () => {
+  const phone = new Phone();
+  await phone.doubt(change, "lose");
+  assert.equal(await phone.ask((account) => account.replaceKey(TYPO, NEW_KEY)), "refused earlier_change");
+  assert.equal(phone.vault.guessesLeft, 10);
 });
 
-test("the result of the latest write does not hide a new password or key before it", async () => {
-  for (const password of [NEW, TYPO]) {
-    const phone = new Phone();
-    await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
-    const passwordSetAt = await doubtAt(phone, change, "lose");
-    await phone.doubt((account) => account.replaceKey(password, KEY), "lose");
-    assert.equal(await resumeAnew(phone), password === NEW ? "changed" : "wrong 9");
-    assert.deepEqual(phone.account.news, { passwordSetAt, hasNewKey: true });
-    assert.equal(phone.receipt, undefined);
-  }
-});
-
-test("a new password does not hide the new key before it", async () => {
+test("a new password is reported though a new key came before it", async () => {
   for (const byATry of [false, true]) {
     const phone = new Phone();
     await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
-    const passwordSetAt = await doubtAt(phone, change, "lose");
+    await phone.doubt(change, "lose");
     if (byATry) assert.equal(await phone.ask((account) => account.recover(OLD)), "refused earlier_change");
     else assert.equal(await resumeAnew(phone), "changed");
-    assert.deepEqual(phone.account.news, { passwordSetAt, hasNewKey: true });
   }
-});
-
-test("a dead key is no news", async () => {
-  const phone = new Phone();
-  await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "hold");
-  const passwordSetAt = await doubtAt(phone, change, "lose");
-  assert.equal(await resumeAnew(phone), "changed");
-  assert.deepEqual(phone.account.news, { passwordSetAt });
-});
-
-test("a new key is news once", async () => {
-  const phone = new Phone();
-  await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
-  assert.equal(await resumeAnew(phone), "changed");
-  const passwordSetAt = await doubtAt(phone, change, "lose");
-  assert.equal(await phone.ask((account) => account.recover(OLD)), "refused earlier_change");
-  assert.deepEqual(phone.account.news, { passwordSetAt });
 });
 
 test("a change that is made again after not_yet is not taken for another device's", async () => {
   const phone = new Phone();
   await phone.doubt(change, "hold");
   assert.equal(await resumeAnew(phone), "unknown not_yet");
-  const passwordSetAt = await doubtAt(phone, change, "lose");
-  assert.equal(await phone.ask((account) => account.recover(NEW)), "refused earlier_change");
-  assert.deepEqual(phone.account.news, { passwordSetAt });
+  await phone.doubt(change, "lose");
   assert.match(await phone.ask((account) => account.recover(NEW)), /^key/);
+  assert.equal(await phone.ask((account) => account.recover(OLD)), "refused earlier_change");
   assert.equal(phone.vault.guessesLeft, 10);
 });
 
@@ -611,9 +489,7 @@ test("a write that may yet arrive does not vouch for the password of an earlier 
   const phone = new Phone();
   await phone.doubt(change, "hold");
   phone.vault.store("oak-leaf-74", KEY);
-  assert.equal(await resumeBehindALiveReset(phone, change), "unknown not_yet");
-  assert.equal(await resumeAnew(phone), "unknown not_yet");
-  assert.deepEqual([await phone.ask(change), phone.vault.guessesLeft], ["refused overtaken", 10]);
+  assert.equal(await resumeBehindALiveReset(phone, change), "unknown maybe_changed");
 });
 
 test("a damaged receipt is invalid", async () => {
@@ -622,15 +498,6 @@ test("a damaged receipt is invalid", async () => {
   for (const text of ["", "junk", phone.receipt!.slice(2), `81${phone.receipt!.slice(2)}`]) {
     assert.equal(await phone.ask((account) => account.resume(text)), "invalid");
   }
-});
-
-test("no write leaves before its receipt is stored", async () => {
-  const phone = new Phone();
-  phone.restart({ onReceipt: () => new Promise(() => {}) });
-  assert.match(await phone.ask(change), /^unknown/);
-  phone.restart({ onReceipt: () => Promise.reject(new Error("the disk is full")) });
-  await assert.rejects(phone.ask(change), /disk is full/);
-  assert.ok(!phone.fleet.heard.some(isWritingTry));
 });
 
 test("a call has one deadline, through both halves of a change and a second stretch", async () => {

@@ -211,7 +211,7 @@ test("a phone that was frozen in a call leaves a silent gateway as one that has 
   await fleet.run(account.recover("plum-tree-41"));
   fleet.scripts[0] = () => "silence";
   const tappedAt = fleet.now;
-  assert.equal((await fleet.run(account.recover("plum-tree-41"))).result, "wrong");
+  assert.equal((await fleet.run(account.recover("plum-tree-14"))).result, "wrong");
   assert.equal(fleet.now - tappedAt, 405 + 150);
 });
 

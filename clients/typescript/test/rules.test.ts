@@ -123,7 +123,10 @@ test("an erasure that is asked for again hears what it did, though the record is
   const account = fleet.account();
   assert.equal((await fleet.run(account.erase(PASSWORD))).result, "unknown");
   const isOfTheTry = (heard: Heard) => heard.kind === "finish" || purposeIn(heard) === 4;
-  fleet.scripts = [(heard) => (isOfTheTry(heard) ? ANSWER.changed : ANSWER.noAccount)];
+  fleet.scripts = [
+    (heard) =>
+      isOfTheTry(heard) ? ANSWER.changed : purposeIn(heard) === 5 ? ANSWER.unseen(2) : ANSWER.noAccount,
+  ];
   await fleet.run(fleet.sleep(3600_000));
   assert.equal(said(await fleet.run(account.erase(PASSWORD))), "erased");
 });

@@ -63,10 +63,10 @@ test("a record of either spelling takes the password as it was typed", async () 
 test("a spelling that changes between open and finish costs no guess", async () => {
   for (const [before, after] of [SPELLINGS, SPELLINGS.toReversed()]) {
     for (const [call, expected] of TRIES) {
-      const vault = store(new Vault(), before!, PERSIAN);
+      const vault = store(new Vault(), before, PERSIAN);
       const fleet = new FakeFleet([
         (heard) => {
-          if (heard.kind === "finish" && vault.version === 1) store(vault, after!, PERSIAN);
+          if (heard.kind === "finish" && vault.version === 1) store(vault, after, PERSIAN);
           return vault.serve(heard);
         },
       ]);

@@ -1,6 +1,6 @@
 // Random stories of one person and a hostile gateway: lost and late answers, renewals, cancels, new costs, other
 // devices and restarts. No right password may cost a guess, no typed password two, and every result must be true.
-// The app learns what its own writes did only from its results and their news.
+// The app learns what its own writes did only from its results.
 //
 // `STORIES=5000` runs more seeds, and `STORY=17` one.
 
@@ -8,17 +8,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { bytesToHex as hex } from "@noble/hashes/utils.js";
 import type { Account, CallOptions, Outcome } from "../src/index.js";
-import { decodeReceipt } from "../src/protocol/receipt.js";
-import {
-  COST,
-  FLEET_ID,
-  FakeFleet,
-  HINT,
-  PEPPER,
-  credentialsWith,
-  type Heard,
-  type Reply,
-} from "./fake-fleet.js";
+import { COST, FakeFleet, HINT, PEPPER, credentialsWith, type Heard, type Reply } from "./fake-fleet.js";
+import { newStorage } from "./troubled-phone.js";
 import { Vault, idIn, isWritingTry } from "./vault.js";
 
 const STEPS = 30;
@@ -52,22 +43,26 @@ class Story {
   #believed = this.#passwords[0]!;
   /** The key, unless the guide says that only `recover` can show it. */
   #key?: Uint8Array;
-  /** What the call at each time was for. */
-  readonly #calls = new Map<number, Wish>();
+  /** The last write that the app has asked for. */
+  #latest?: Wish;
   /** Those that ended as `unknown` on this `Account`. */
   #pending: Wish[] = [];
   /** Those that came before another device's new password. The person knows that theirs are out of date. */
   #overwritten = new Set<Wish | undefined>();
   #wish?: Wish;
-  #trouble: (heard: Heard) => "none" | "lose" | "hold" | "late" = () => "none";
+  #trouble: (heard: Heard) => "calm" | "none" | "lose" | "hold" | "late" = () => "none";
   #account!: Account;
   #receipt?: string;
+  /** The app leaves its receipts to the library, or else stores them itself. */
+  readonly #storage?: Storage;
   #serial = 0;
 
   constructor(
     private readonly random: () => number,
     private readonly isForgetful: boolean,
+    private readonly isSwamped: boolean,
   ) {
+    if (isSwamped && random() < 0.5) this.#storage = newStorage();
     this.#fleet.seals = false;
     this.#fleet.stretchMs = STRETCH_MS;
     this.#vault.store(this.#believed, (this.#key = this.#newKey()));
@@ -76,6 +71,7 @@ class Story {
   async tell(): Promise<void> {
     await this.#restart();
     for (let step = 0; step < STEPS && this.#vault.guessesLeft > 0; step++) {
+      if (this.isSwamped && step === 5) await this.#swamp();
       if (this.random() < 0.45) await this.#meanwhile();
       else
         await this.#ask(
@@ -188,23 +184,38 @@ class Story {
     if (this.#held.length > 0) this.#vault.serve(this.#pick(this.#held));
   }
 
+  /** A dozen writes or more are held back, across restarts. Then one of them arrives. */
+  async #swamp(): Promise<void> {
+    const from = this.#held.length;
+    const held = () =>
+      this.#held.slice(from).filter((it) => isWritingTry(it) || this.#owners.get(idIn(it))!.isFree);
+    while (new Set(held().map(idIn)).size < 12) {
+      if (!this.#vault.record) this.#vault.store(this.#believed, (this.#key = this.#newKey()));
+      const wish = this.#newWish();
+      if (wish.isTypo || wish.name.startsWith("recover")) continue;
+      await this.#ask(wish, true);
+      if (this.random() < 0.5) await this.#restart();
+    }
+    this.#vault.serve(this.random() < 0.5 ? held()[0]! : this.#pick(held()));
+  }
+
   async #restart(): Promise<void> {
     const onReceipt = (receipt: string) => void (this.#receipt = receipt);
-    this.#account = this.#fleet.account({ deadlineMs: DEADLINE_MS, onReceipt }, this.#pick(COSTS), COST);
+    const place = this.#storage
+      ? { keepReceiptsIn: this.#storage }
+      : { onReceipt, storedReceipt: this.isSwamped ? this.#receipt : undefined };
+    this.#account = this.#fleet.account({ deadlineMs: DEADLINE_MS, ...place }, this.#pick(COSTS), COST);
     this.#pending = [];
-    const receipt = this.#receipt;
-    if (!receipt) return;
-    const latest = decodeReceipt(receipt, { fleet: FLEET_ID, account: "ana" })!.find(
-      ({ isLatest }) => isLatest,
-    );
-    const wish = latest && this.#owners.get(hex(latest.share));
+    const [receipt, wish] = [this.#storage ? this.#account.receipt : this.#receipt, this.#latest];
+    // An account that has its receipt needs no `resume`.
+    if (!receipt || (this.isSwamped && this.random() < 0.5)) return;
     this.#trouble = this.#pick([() => "none" as const, () => "none" as const, () => "lose" as const]);
     const guessesBefore = this.#vault.guessesLeft;
     const outcome = await this.#fleet.run(this.#account.resume(receipt));
     this.#hear(`resume ${wish?.name}`, outcome, wish, guessesBefore);
   }
 
-  async #ask(wish: Wish): Promise<void> {
+  async #ask(wish: Wish, isHeld = false): Promise<void> {
     const fleet = this.#fleet;
     if (wish.name.startsWith("enroll")) this.#key = undefined;
     const fault = this.#pick(["none", "none", "lose", "lose", "hold", "late"] as const);
@@ -215,6 +226,9 @@ class Story {
       () => this.random() < 0.7,
     ]);
     [this.#wish, this.#trouble] = [wish, (heard) => (isStruck(heard) ? fault : "none")];
+    if (isHeld)
+      this.#trouble = (heard) =>
+        isWritingTry(heard) || (wish.isFree && heard.kind === "finish") ? "hold" : "calm";
     const [stop, end] = [
       new AbortController(),
       this.#pick(["wait", "wait", "wait", "wait", "cancel", "crash"]),
@@ -225,7 +239,8 @@ class Story {
       this.#vault.guessesLeft,
       fleet.stretched.length,
     ];
-    this.#calls.set(Math.floor(startedAt), wish);
+    const earlier = this.#latest;
+    if (!wish.name.startsWith("recover")) this.#latest = wish;
     const outcome = await fleet.run(wish.make(this.#account, stop));
     const stretchingMs = STRETCH_MS * (fleet.stretched.length - stretches);
     assert.ok(fleet.now - startedAt <= DEADLINE_MS + stretchingMs + 1, "the call outlasted its deadline");
@@ -237,13 +252,23 @@ class Story {
     this.#pending = this.#pending.filter((other) => other !== wish);
     const obstacle = "obstacle" in outcome ? outcome.obstacle : undefined;
     // A write that another has followed is over, and to ask again is to ask for a new one.
-    const isOver = wish.name.startsWith("enroll")
-      ? obstacle === "overtaken"
-      : obstacle === "earlier_change" && /^(key|reset)/.test(wish.name);
+    const isDone = this.#vault.done.some((id) => this.#owners.get(id) === wish);
+    const isOver = obstacle === "maybe_changed" && isDone && /^(enroll|key|reset)/.test(wish.name);
+    if (obstacle === "earlier_change") {
+      assert.ok(
+        this.#vault.done.some((id) => this.#owners.get(id) === earlier),
+        "the last write had no effect",
+      );
+      this.#tookEffect(earlier);
+    }
     if (outcome.result === "unknown" && !isOver) this.#pending.push(wish);
     this.#hear(`${wish.name} (${fault}, ${end})`, outcome, wish, guessesBefore);
-    if (wasPending && fault === "none" && end === "wait" && outcome.result === "unknown") {
-      assert.match(obstacle!, /overtaken|earlier_change/, "a repeat on a good network learned nothing");
+    if (wasPending && !isHeld && fault === "none" && end === "wait" && outcome.result === "unknown") {
+      assert.match(
+        obstacle!,
+        /overtaken|earlier_change|maybe_changed/,
+        "a repeat on a good network learned nothing",
+      );
     }
   }
 
@@ -257,15 +282,10 @@ class Story {
         "the count is false",
       );
     }
-    const { passwordSetAt, hasNewKey } = this.#account.news;
-    this.#tookEffect(this.#calls.get(passwordSetAt!));
-    if (hasNewKey) {
-      assert.ok(
-        vault.done.some((id) => this.#owners.get(id)?.name.startsWith("key")),
-        "no new key took effect",
-      );
-      this.#key = undefined;
-    }
+    if (this.#storage && this.random() < 0.7) this.#account.acknowledge();
+    if (obstacle === "maybe_changed" || obstacle === "earlier_change") this.#key = undefined;
+    // The app names no password then. The person resets it, or asks their other device.
+    if (obstacle === "maybe_changed") this.#learn(this.#truth?.password);
     switch (outcome.result) {
       case "key":
         this.#key = outcome.key;
@@ -280,13 +300,14 @@ class Story {
       case "changed":
       case "erased":
       case "enrolled": {
-        const last = vault.done.findLast((id) => id !== "rival")!;
+        const last = this.#owners.get(vault.done.findLast((id) => id !== "rival")!);
+        // Two resets with one key and one new password are one request, whatever the person believed at the time.
+        const requestOf = (it?: Wish) => (it?.name.startsWith("reset") ? it.name.split(" from ")[0] : it);
         assert.ok(
-          this.#owners.get(last) === wish,
+          last === wish || (requestOf(last) === requestOf(wish) && this.#truth?.password === wish!.password),
           "it is not the last of this phone's writes to have taken effect",
         );
         this.#pending = [];
-        if (what.startsWith("resume")) break;
         // A change of password may have carried a new key along, and has ended the receipt.
         this.#key = undefined;
         this.#tookEffect(wish, wish);
@@ -323,7 +344,7 @@ class Story {
     const trouble = this.#trouble(heard);
     if (heard.kind === "finish") this.#held.push(heard);
     if (trouble === "hold") return "silence";
-    if (this.random() < 0.15) this.#deliver();
+    if (trouble !== "calm" && this.random() < 0.15) this.#deliver();
     const answer = vault.serve(heard);
     if (answer instanceof Uint8Array && answer[0] === 2) this.#keys.add(hex(this.#truth!.key));
     await fleet.sleep(this.random() * (trouble === "late" ? 2 * DEADLINE_MS : 100));
@@ -357,12 +378,15 @@ test("in random stories no right password costs a guess, no typed one costs two,
 
 test("nor in those of a person who often resets to a new password", () => tellStories(true));
 
-async function tellStories(isForgetful: boolean): Promise<void> {
+test("nor in those with a dozen writes in doubt, of an app that need not resume", () =>
+  tellStories(true, true));
+
+async function tellStories(isForgetful: boolean, isSwamped = false): Promise<void> {
   const { STORY, STORIES = STORY ? 1 : 40 } = process.env;
   for (let seed = Number(STORY ?? 0), left = Number(STORIES); left-- > 0; seed++) {
     // The client's jitter is part of the story. This file has a process to itself.
     Math.random = seeded(seed);
-    const story = new Story(Math.random, isForgetful);
+    const story = new Story(Math.random, isForgetful, isSwamped);
     await story.tell().catch((cause) => {
       throw new Error(`story ${seed}: ${cause.message}\n${story.log.join("\n")}`, { cause });
     });

@@ -4,6 +4,7 @@ import type { SealedCall } from "../protocol/envelope.js";
 import type { Fleet, Stretching } from "../protocol/fleet.js";
 import type { Open } from "../protocol/messages.js";
 import type { Job } from "../protocol/password.js";
+import type { Store } from "../receipts.js";
 
 export type Fetch = (url: string, request: RequestInit) => Promise<Response>;
 
@@ -19,10 +20,10 @@ export type Platform = {
   stretch(job: Job, signal: AbortSignal): Promise<Uint8Array>;
   /** Seals on another thread. It never waits for a stretch, or its packet would follow the keys. */
   sealOpen?(fleet: Pick<Fleet, "id" | "key">, open: Open): Promise<SealedCall>;
+  /** A browser has no folders. */
+  folder?(path: string): Store;
   /** In milliseconds. */
   now(): number;
-  /** In place of `Date.now`. */
-  date?(): number;
   /** Gives a function that cancels the timer. */
   after(ms: number, then: () => void): () => void;
 };

@@ -1,72 +1,69 @@
-// A receipt: the unsettled writing tries and resets, as text that an app keeps for its next process. It has no secret.
+// A receipt: a bookmark as the text that an app stores. docs/protocol.md has the format.
 
 import { equalBytes, bytesToNumberBE, numberToBytesBE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { KINDS, covering, type Bookmark } from "../bookmark.js";
 import { Reader } from "./encoding.js";
 import type { Owner } from "./fleet.js";
 import { join } from "./primitives.js";
 
-const KINDS = ["password", "key", "erase", "reset"] as const;
-const LATEST = 128;
-const RESENT = 64;
-const CHECK_BYTES = 4;
-export const MOST_ENTRIES = 10;
+const [FORMAT, LATEST, OTHERS, CHECK_BYTES] = [5, 128, 64, 4];
+const [ENTRY_IN_4, MOST_ENTRIES_IN_4] = [45, 10];
 
-export type Entry = {
-  kind: (typeof KINDS)[number];
-  /** The last version under which it was sent. */
-  version: number;
-  /** It has replaced no earlier one. A reset goes from version to version with no recall, so this may be lower. */
-  earliest: number;
-  /** This try may have been counted on a lower version than `version`. */
-  isResent: boolean;
-  /** Or a reset's id. */
-  share: Uint8Array;
-  /** The app has asked for no other write since. */
-  isLatest: boolean;
-  /** When the last call that sent it began. This is how the app knows it. */
-  calledAt: number;
-};
+const checkOf = (format: number, body: Uint8Array, { fleet, account }: Owner) =>
+  sha256(join(`hushvault v${format} receipt`, fleet, body, account)).subarray(0, CHECK_BYTES);
 
-const checkOf = (entries: Uint8Array, { fleet, account }: Owner) =>
-  sha256(join("hushvault v4 receipt", fleet, entries, account)).subarray(0, CHECK_BYTES);
-
-export function encodeReceipt(entries: Entry[], owner: Owner): string {
-  const encode = ({ kind, version, share, isLatest, isResent, calledAt }: Entry) =>
-    join(
-      KINDS.indexOf(kind) + (isLatest ? LATEST : 0) + (isResent ? RESENT : 0),
-      numberToBytesBE(version, 4),
-      share,
-      new Uint8Array(32 - share.length),
-      numberToBytesBE(calledAt, 8),
-    );
-  const bytes = join(...entries.map(encode));
-  return bytesToHex(join(bytes, checkOf(bytes, owner)));
+export function encodeReceipt(it: Bookmark, owner: Owner): string {
+  const flags = KINDS.indexOf(it.kind) + (it.isLatest ? LATEST : 0) + (it.hasOthers ? OTHERS : 0);
+  const versions = [it.floor, it.first, it.last].map((version) => numberToBytesBE(version, 4));
+  const body = join(FORMAT, flags, ...versions, it.name, new Uint8Array(32 - it.name.length));
+  return bytesToHex(join(body, checkOf(FORMAT, body, owner)));
 }
 
 /** Gives nothing for text that is damaged, or is another account's. */
-export function decodeReceipt(text: string, owner: Owner): Entry[] | undefined {
+export function decodeReceipt(text: string, owner: Owner): Bookmark | undefined {
   try {
-    const bytes = hexToBytes(text);
-    const [reader, entries] = [new Reader(bytes.subarray(0, -CHECK_BYTES)), [] as Entry[]];
-    if (!equalBytes(checkOf(reader.rest, owner), bytes.subarray(-CHECK_BYTES))) return undefined;
-    do {
-      const first = reader.byte();
-      const kind = KINDS[first % RESENT];
-      if (!kind || entries.length === MOST_ENTRIES) return undefined;
-      const version = Number(bytesToNumberBE(reader.bytes(4)));
-      const [earliest, length] = kind === "reset" ? [0, 16] : [version, 32];
-      const flags = { isLatest: first >= LATEST, isResent: (first & RESENT) !== 0 };
-      const share = reader.bytes(length);
-      if (reader.bytes(32 - length).some(Boolean)) return undefined;
-      const calledAt = Number(bytesToNumberBE(reader.bytes(8)));
-      // It could not be written again.
-      if (!Number.isSafeInteger(calledAt)) return undefined;
-      entries.push({ kind, version, earliest, share, calledAt, ...flags });
-    } while (reader.rest.length > 0);
-    return entries;
+    const bytes = hexToBytes(text.trim());
+    const [reader, format] = [new Reader(bytes.subarray(0, -CHECK_BYTES)), bytes[0] === FORMAT ? FORMAT : 4];
+    if (!equalBytes(checkOf(format, reader.rest, owner), bytes.subarray(-CHECK_BYTES))) return undefined;
+    if (format === 4) return readVersion4(reader);
+    const [, flags, floor, first, last] = [
+      reader.byte(),
+      reader.byte(),
+      version(reader),
+      version(reader),
+      version(reader),
+    ];
+    const bookmark = { ...write(flags, reader), floor, first, last };
+    return reader.rest.length === 0 ? bookmark : undefined;
   } catch {
     return undefined;
   }
+}
+
+/** That was a list of writes, the oldest first: kind and flags, highest version, name, and a time. */
+function readVersion4(reader: Reader): Bookmark | undefined {
+  const isFull = reader.rest.length >= MOST_ENTRIES_IN_4 * ENTRY_IN_4;
+  let bookmark: Bookmark | undefined;
+  while (reader.rest.length > 0) {
+    const entry = new Reader(reader.bytes(ENTRY_IN_4));
+    const [flags, last] = [entry.byte(), version(entry)];
+    // There that flag meant that the try may have been counted on a lower version.
+    const { hasOthers: isResent, ...named } = write(flags, entry);
+    // It did not say where a reset began, and a full list may have dropped a write.
+    const floor = isResent || isFull || named.kind === "reset" ? 0 : last;
+    const first = Math.max(last - Number(isResent), 0);
+    bookmark = covering(bookmark, { ...named, floor, first, last, hasOthers: false });
+  }
+  return bookmark;
+}
+
+const version = (reader: Reader) => Number(bytesToNumberBE(reader.bytes(4)));
+
+function write(flags: number, reader: Reader): Omit<Bookmark, "floor" | "first" | "last"> {
+  const kind = KINDS[flags % OTHERS];
+  const name = reader.bytes(kind === "reset" ? 16 : 32);
+  if (!kind || reader.bytes(32 - name.length).some(Boolean)) throw new RangeError("that is no write");
+  return { kind, name, hasOthers: (flags & OTHERS) !== 0, isLatest: (flags & LATEST) !== 0 };
 }

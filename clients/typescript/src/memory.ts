@@ -1,0 +1,41 @@
+// What an account remembers between calls, so that none costs a guess that an earlier one could have spared.
+
+import { equalBytes } from "@noble/curves/utils.js";
+import type { Attempt } from "./attempt.js";
+import { names } from "./bookmark.js";
+
+/** Far more than a person makes on one screen. The bookmark still covers a write that is dropped. */
+const MOST_DOUBTS = 100;
+const MOST_REFUNDS = 9;
+
+/** Hashes of a request, and of each of its passwords. */
+export type Intent = { whole: string; current: string; next: string };
+
+export class Memory {
+  /** The attempts in doubt, by their whole intent. The same request takes its own up again, at no second guess. */
+  readonly doubts = new Map<string, { intent: Intent; attempt: Attempt }>();
+  /** The tries that the app has heard to be wrong, by their password, with the versions that they were sent against. */
+  readonly typos = new Map<string, { name: Uint8Array; first: number; last: number }>();
+  /** The wrong tries since the last right one. The next right try names them, which refunds the fleet's allowance. */
+  unrefunded: Uint8Array[] = [];
+
+  keep(intent: Intent, attempt: Attempt): void {
+    const [oldest] = this.doubts.set(intent.whole, { intent, attempt }).keys();
+    if (this.doubts.size > MOST_DOUBTS) this.doubts.delete(oldest!);
+  }
+
+  doubtOf(write: { name: Uint8Array }): { intent: Intent; attempt: Attempt } | undefined {
+    return [...this.doubts.values()].find(({ attempt }) => names(write, attempt.name));
+  }
+
+  /** The app is being told that this try was wrong. If that is outdated, the same password is a new try. */
+  wasWrong(name: Uint8Array, isOutdated: boolean): void {
+    if (this.unrefunded.length < MOST_REFUNDS && !this.unrefunded.some((it) => equalBytes(it, name)))
+      this.unrefunded.push(name);
+    const { intent, attempt } = this.doubtOf({ name }) ?? {};
+    if (!intent || !attempt?.sent) return;
+    this.doubts.delete(intent.whole);
+    if (!isOutdated)
+      this.typos.set(intent.current, { name, first: attempt.sent.first, last: attempt.sent.last });
+  }
+}

@@ -1,0 +1,322 @@
+// One request, by section 9 of docs/protocol.md: the rules that keep the promises, whatever the gateways do.
+
+import { fromTrueFleet, type Attempt, type Sent, type Try } from "./attempt.js";
+import { covering, keepsThePassword, names, verdictOn, type Bookmark } from "./bookmark.js";
+import { toFailure, type Call } from "./call.js";
+import type { Intent } from "./memory.js";
+import { Stop, objected, recovered, type Outcome } from "./outcome.js";
+import type { Answer } from "./protocol/messages.js";
+import { spellingShown } from "./protocol/pepper.js";
+import { isSameCost } from "./protocol/fleet.js";
+import { intentOf, type Passwords, type Request } from "./request.js";
+import type { Session } from "./session.js";
+import type { Finding, Opened } from "./tickets.js";
+
+/** A false box gets one uncounted guess for each share that is answered, so a try answers no more. */
+const MOST_FINISHES = 4;
+
+/** How an attempt ends. A try that is `dead` has had no effect and never will, so a fresh `x` is no second guess. */
+type Ending = Outcome | { result: "dead" };
+
+export class Run {
+  readonly #intent: Intent;
+  /** It takes up an attempt that an earlier call left in doubt. */
+  #isRepeat = false;
+  /** When it began, the bookmark was of the app's latest write. */
+  #knowsLatest = false;
+  /** A recall has found that no write in doubt has made its password wrong, as of this version. */
+  #cleared = 0;
+  /** How many have left since a box last proved that it has the record. A fresh `x` earns no more. */
+  #finishes = 0;
+
+  constructor(
+    private readonly session: Session,
+    private readonly request: Request,
+    private readonly call: Call,
+    private readonly passwords: Passwords,
+  ) {
+    this.#intent = intentOf(request, passwords.pepper);
+  }
+
+  get #inDoubt(): Attempt | undefined {
+    return this.session.memory.doubts.get(this.#intent.whole)?.attempt;
+  }
+
+  async toItsEnd(): Promise<Outcome> {
+    const work = async () => (await this.#begin()) ?? this.#act();
+    const outcome = await this.session.run(work, () => !!this.#inDoubt);
+    // The write may have put its ticket out of date.
+    if (this.#inDoubt && this.#inDoubt.kind !== "recover") this.session.tickets.drop();
+    return outcome;
+  }
+
+  /** Gives an outcome if this password has been called wrong, and the record is still the same. */
+  async #begin(): Promise<Outcome | undefined> {
+    const [{ receipts, tickets, memory }, { name }] = [this.session, this.request];
+    const [it, resets] = [receipts.bookmark, name === "reset" || name === "repair"];
+    if ((resets || name === "change") && !receipts.haveAPlace) throw new Stop("not_saved");
+    [this.#isRepeat, this.#knowsLatest] = [!!this.#inDoubt, !!it?.isLatest];
+    // A write asks whatever the version, since its own name is about to take the other's place.
+    if (name === "recover") this.#cleared = it?.floor ?? 0;
+    // It may be cut off before its write leaves, and `resume` must not then give it another's result.
+    if (name !== "recover" && it?.isLatest && !names(it, this.#inDoubt?.name))
+      await receipts.save({ ...it, isLatest: false }, this.call);
+    // An older ticket could pass it off as earlier than a reset that ended before it, whose password would then stay.
+    if (resets) tickets.drop();
+    const typo = !this.#isRepeat && memory.typos.get(this.#intent.current);
+    if (!typo) return undefined;
+    const { fate, present } = await this.#askAbout(typo.name);
+    if (present > typo.first) memory.typos.delete(this.#intent.current);
+    if (fate.kind !== "wrong" || present > typo.last) return undefined;
+    return this.session.wasWrong(typo.name, fate.guessesLeft, present > typo.first);
+  }
+
+  async #act(): Promise<Outcome> {
+    const { request, passwords } = this;
+    for (let attempt = this.#inDoubt; ;) {
+      attempt ??= request.attempt(await passwords.stretchWhileOpening());
+      const ending = await this.#settle(attempt);
+      this.session.memory.doubts.delete(this.#intent.whole);
+      this.session.receipts.strike(attempt.name);
+      if (ending.result === "dead") {
+        [attempt, this.#isRepeat] = [undefined, false];
+      } else if (ending.result === "key" && request.withKey) {
+        try {
+          passwords.current = (attempt.deed as Try).password;
+          await passwords.stretchNew();
+          [attempt, this.#finishes] = [request.withKey(passwords, ending.key, attempt.sent!.last), 0];
+        } finally {
+          ending.key.fill(0);
+        }
+      } else {
+        return ending;
+      }
+    }
+  }
+
+  /** Sends the attempt until an answer settles it, or throws a `Stop`. */
+  async #settle(attempt: Attempt): Promise<Ending> {
+    const [{ deed }, { tickets }] = [attempt, this.session];
+    // A box would say the same to the old `Finish`, but with the count of that day, and not whether it is dead.
+    const recalled = attempt.sent && attempt.name && (await this.#recall(attempt, attempt.sent));
+    if (recalled) return recalled;
+    // A reset answers no share, and goes on until its deadline.
+    for (let agains = 0; this.#finishes < MOST_FINISHES || deed.kind === "reset"; agains++) {
+      // A repeat seals anew too. A gateway may have kept an answer to the old `Finish`, and a reset's could count as
+      // before a write that ended before this repeat began.
+      const sent = await this.#seal(attempt);
+      if ("result" in sent) return sent;
+      // If the record has moved on, no box lags, and to wait would only lose the next race too.
+      if (sent.last > (attempt.sent?.last ?? 0)) agains = 0;
+      this.#finishes += 1;
+      const answer = await this.#send(attempt, sent);
+      if (deed.kind === "enroll" && answer.kind === "vacant" && answer.version > deed.version) {
+        // Every copy so far names an earlier version, and versions only rise.
+        [deed.version, attempt.sent, this.#isRepeat] = [answer.version, undefined, false];
+        this.session.memory.doubts.delete(this.#intent.whole);
+        continue;
+      }
+      const ending = await this.#read(attempt, sent, answer);
+      if (ending) return ending;
+      tickets.drop();
+      if (answer.kind === "exchange" && answer.version > sent.last) {
+        tickets.hold(answer);
+        if (deed.kind !== "try") continue;
+        // To a try, the next ticket says all that a recall would.
+        sent.first = answer.version;
+        if (answer.isSameKey) deed.onlyFrom &&= answer.version;
+        if (attempt.isOutdatedBy(answer)) return this.#bury(attempt, answer.version);
+      } else if (agains > 0) await tickets.waitOutLag(agains - 1, this.call);
+    }
+    return this.#overtaken(attempt);
+  }
+
+  #send(attempt: Attempt, sent: Sent): Promise<Answer> {
+    return this.session.courier.deliver(sent.finish, this.session.credentials, this.call, () => {
+      attempt.sent = sent;
+      this.session.memory.keep(this.#intent, attempt);
+    });
+  }
+
+  /** Gives the next `Finish`, unless the attempt turns out to have ended. No retry gets round these checks. */
+  async #seal(attempt: Attempt): Promise<Sent | Ending> {
+    const [{ session, passwords }, { deed, sent, kind, name }] = [this, attempt];
+    let opened: Opened;
+    try {
+      opened = await session.open(this.request.purpose, this.call, deed.kind !== "try");
+    } catch (stop) {
+      const said = sent && stop instanceof Stop && typeof stop.why !== "string" && stop.why.result;
+      // A try may be the very one that locked the account, and a reset may have come before its erasure. Only their
+      // `Finish` can hear that.
+      if (name && said === (deed.kind === "try" ? "locked" : "no_account")) return sent!;
+      if (said === "no_account") return this.#overtaken(attempt);
+      throw stop;
+    }
+    // With another pepper than the record's, a right password would be counted wrong, and a reset would leave a record
+    // that the right pepper cannot open. Only a repair is meant to replace such a record.
+    const hasOtherPepper =
+      name && this.request.name !== "repair" && !spellingShown(opened.ticket, passwords.pepper);
+    // No proof goes to a version that another write in doubt may have made, since that may have another password.
+    const [others, highest] = [
+      deed.kind === "try" && session.receipts.besides(name),
+      session.tickets.highestVersion,
+    ];
+    const isGuarded = others && highest > this.#cleared;
+    // What has left for an earlier record may have come first.
+    if (
+      sent &&
+      sent.last < highest &&
+      (isGuarded || hasOtherPepper || (this.#isRepeat && deed.kind === "try"))
+    ) {
+      const recalled = await this.#recall(attempt, sent);
+      if (recalled) return recalled;
+      if (hasOtherPepper && sent.first > sent.last) return toFailure(new Stop("other_pepper"));
+    }
+    if (isGuarded) {
+      await this.#guard(others);
+      return this.#seal(attempt);
+    }
+    if (attempt.isOutdatedBy(opened)) return sent ? this.#overtaken(attempt) : { result: "dead" };
+    // A reset outlives the record that it was made for, and the next may have another cost.
+    if (deed.kind === "reset" && !isSameCost(deed.record.cost, session.termsFor("new").cost))
+      deed.record = (await passwords.stretchNew())!.record(this.request.key!, session.owner);
+    let next: Sent;
+    try {
+      if (hasOtherPepper) throw new Stop("other_pepper");
+      next = attempt.seal(opened, session.owner.account, session.memory.unrefunded);
+    } catch (stop) {
+      session.tickets.drop();
+      throw stop;
+    }
+    if (kind === "recover" || kind === "enroll" || kind === "delete") return next;
+    const { first, last } = next;
+    const own = { kind, name: name!, floor: first, first, last, hasOthers: false, isLatest: true };
+    await session.receipts.save(covering(session.receipts.bookmark, own), this.call);
+    return next;
+  }
+
+  /** Gives an ending only for an answer that every box would give from now on. Without one, open again. */
+  async #read(attempt: Attempt, sent: Sent, answer: Answer): Promise<Ending | undefined> {
+    const [{ session }, { kind, name }, isTry] = [this, attempt, attempt.deed.kind === "try"];
+    switch (answer.kind) {
+      case "key": {
+        if (kind !== "recover") return undefined;
+        const key = fromTrueFleet(() => sent.proved!.openParcel(answer.proof, answer.parcel));
+        session.memory.unrefunded = [];
+        // The app now sees which key is in force, and such a bookmark has no more to say.
+        if (!this.request.withKey && keepsThePassword(session.receipts.bookmark))
+          session.receipts.tell(sent.last);
+        return recovered(key, answer.guessesLeft);
+      }
+      case "wrong":
+        return isTry ? session.wasWrong(name!, answer.guessesLeft, false) : undefined;
+      case "changed":
+        return name && kind !== "recover" ? session.changed(kind) : undefined;
+      case "enrolled":
+        if (kind !== "enroll") return undefined;
+        // An enrollment hears this even once its record is gone.
+        return (
+          (this.#isRepeat &&
+            this.#ifReplaced(attempt, await session.tickets.present(session.credentials, this.call))) ||
+          session.wrote({ result: "enrolled", guessesLeft: answer.guessesLeft })
+        );
+      case "exists":
+        return kind === "enroll" ? { result: "exists" } : undefined;
+      // These two speak for this `Finish` alone. An earlier one, under another ticket, may have done more.
+      case "no_account":
+        session.tickets.drop();
+        // A reset hears it only if no copy is done, and every version that it named is gone.
+        return sent.copies === 1 || kind === "reset" ? { result: "no_account" } : this.#overtaken(attempt);
+      case "invalid":
+        session.tickets.drop();
+        if (sent.copies === 1 || answer.objection === "other_key") return objected(answer.objection);
+        if (!isTry || answer.objection !== "too_many_changes") throw new Stop("overtaken");
+        // Every copy under this version has the same flaw, and a recall shows whether an earlier one did more.
+        return (await this.#recall(attempt, sent)) ?? objected(answer.objection);
+      case "locked":
+        throw new Stop({ result: "locked" });
+      case "allowance_spent":
+        throw new Stop(answer.kind);
+      default:
+        return undefined;
+    }
+  }
+
+  /** Another write is in the way. The fleet knows whether a try that has left came first, so ask it. */
+  async #overtaken(attempt: Attempt): Promise<Ending> {
+    const recalled =
+      attempt.deed.kind === "try" && attempt.sent && (await this.#recall(attempt, attempt.sent));
+    if (recalled) return recalled;
+    throw new Stop("overtaken");
+  }
+
+  /** Asks what became of the request's own try or reset. Gives nothing if it has had no effect, and still may. */
+  async #recall(attempt: Attempt, sent: Sent): Promise<Ending | undefined> {
+    const { session } = this;
+    // What this very call has done needs no date.
+    const { fate, present } = await session.tickets.inquire(
+      attempt.name!,
+      session.credentials,
+      this.call,
+      this.#isRepeat,
+    );
+    if (fate.kind === "unseen") {
+      // A reset goes on from version to version, since it tries no password.
+      if (present > sent.last && attempt.kind !== "reset") return this.#bury(attempt, present);
+      sent.first = present;
+      return undefined;
+    }
+    if (fate.kind === "changed")
+      return (this.#isRepeat && this.#ifReplaced(attempt, present)) || this.#read(attempt, sent, fate);
+    // A recall has the present count, which another try may have been told. The `Finish` hears the one that it left.
+    const own = this.#isRepeat ? fate : await this.#send(attempt, sent);
+    return session.wasWrong(
+      attempt.name!,
+      (own.kind === "wrong" ? own : fate).guessesLeft,
+      present > sent.first,
+    );
+  }
+
+  /** The try has had no effect, and every version that it named is gone. */
+  #bury({ name }: Attempt, present: number): Ending {
+    // A repeated write goes no further: its password was right for a record that is gone, and may be wrong for this
+    // one. Any other request goes on as if it began now.
+    if (!this.#isRepeat || this.request.name === "recover") return { result: "dead" };
+    const mayBeOurs = present > (this.session.receipts.besides(name)?.floor ?? present);
+    this.session.receipts.tell(present);
+    return toFailure(new Stop(mayBeOurs ? "maybe_changed" : "overtaken"));
+  }
+
+  /** The app will go by a repeat's success. So its record must be in force, with no later write on its way. */
+  #ifReplaced({ kind, name, sent }: Attempt, present: number): Outcome | undefined {
+    const { receipts, memory } = this.session;
+    // A reset that lost a race is done, though its password is wrong.
+    const against = [receipts.besides(name), memory.typos.get(this.#intent.next)];
+    if (present <= sent!.first + 1 && !against.some((it) => it && it.last >= present)) return undefined;
+    receipts.tell(present);
+    // These have done away with their own password. They stay in doubt, and so are never made anew.
+    if (kind === "password" || kind === "erase") throw new Stop("maybe_changed");
+    return toFailure(new Stop("maybe_changed"), true);
+  }
+
+  /** The try goes on if no write in doubt can have made its password wrong. Otherwise the app is told, once. */
+  async #guard(it: Bookmark): Promise<void> {
+    const { receipts, memory } = this.session;
+    const { fate } = await this.#askAbout(it.name);
+    const present = (this.#cleared = this.session.tickets.highestVersion);
+    const verdict = verdictOn(it, fate.kind === "changed", present);
+    const hasThisPassword = keepsThePassword(it) || memory.doubtOf(it)?.intent.next === this.#intent.current;
+    if (verdict === "unchanged" || (verdict === "in_force" && hasThisPassword)) return;
+    receipts.tell(verdict === "in_force" ? Infinity : present);
+    if (verdict === "overtaken") throw new Stop(verdict);
+    // Unless it was the latest, the person may think of a later change, which never left.
+    throw new Stop(verdict === "in_force" && this.#knowsLatest ? "earlier_change" : "maybe_changed");
+  }
+
+  /** For another request's try or write, whose tenth wrong guess means only that the account is locked. */
+  async #askAbout(name: Uint8Array): Promise<Finding> {
+    const found = await this.session.tickets.inquire(name, this.session.credentials, this.call);
+    if (found.fate.kind === "wrong" && found.fate.guessesLeft === 0) throw new Stop({ result: "locked" });
+    return found;
+  }
+}

@@ -1,0 +1,212 @@
+// The saved bookmark: any number of writes in doubt, the places where it is kept, and the receipts of 0.1.0.
+
+import assert from "node:assert/strict";
+import { mkdtempSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { test, type TestContext } from "node:test";
+import { numberToBytesBE } from "@noble/curves/utils.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { join } from "../src/protocol/primitives.js";
+import { decodeReceipt, encodeReceipt } from "../src/protocol/receipt.js";
+import { OWNER, type Heard } from "./fake-fleet.js";
+import {
+  KEY,
+  NEW,
+  NEW_KEY,
+  OLD,
+  Phone,
+  TYPO,
+  WRITES,
+  change,
+  isFinish,
+  newStorage,
+  type Request,
+} from "./troubled-phone.js";
+import { idIn, isWritingTry } from "./vault.js";
+
+const recover =
+  (password: string): Request =>
+  (account) =>
+    account.recover(password);
+const reset =
+  (password: string): Request =>
+  (account) =>
+    account.resetPassword(KEY, password);
+const resume: Request = (account) => account.resume(account.receipt!);
+
+function newFolder(t: TestContext): string {
+  const folder = mkdtempSync(`${tmpdir()}/hushvault-receipts-`);
+  t.after(() => rmSync(folder, { recursive: true }));
+  return `${folder}/receipts`;
+}
+
+test("whichever of twelve resets in doubt arrives, the old password is not tried", async () => {
+  for (const arrives of [0, 5, 11]) {
+    for (const resumes of [false, true]) {
+      const [phone, held] = [new Phone(), [] as Heard[]];
+      for (let count = 0; count < 12; count++) {
+        await phone.doubt(reset(`${NEW}-${count}`), "hold", isFinish);
+        held.push(phone.held.at(-1)!);
+        phone.restart({ storedReceipt: phone.receipt });
+        assert.equal(await phone.ask(resume), "unknown not_yet");
+      }
+      phone.vault.serve(held[arrives]!);
+      const expected =
+        arrives === 11
+          ? ["refused earlier_change", "changed"]
+          : ["refused maybe_changed", "unknown maybe_changed"];
+      assert.equal(await phone.ask(resumes ? resume : recover(OLD)), expected[Number(resumes)]);
+      assert.equal(await phone.ask(recover(`${NEW}-${arrives}`)), "key 10");
+    }
+  }
+});
+
+test("a change that another device has since replaced is not reported as in force", async () => {
+  const phone = new Phone();
+  await phone.doubt(change, "lose");
+  phone.vault.store("medlar-row-9", KEY);
+  phone.restart({ storedReceipt: phone.receipt });
+  assert.equal(await phone.ask(resume), "unknown maybe_changed");
+});
+
+test("a write that is done does not end the receipt of another that can still replace it", async () => {
+  const phone = new Phone();
+  await phone.doubt(reset(NEW), "lose", isFinish);
+  // As if it had been sent once more, under the version that it made.
+  const storedReceipt = encodeReceipt({ ...decodeReceipt(phone.receipt!, OWNER)!, last: 2 }, OWNER);
+  phone.restart();
+  await phone.doubt((account) => account.changePassword(NEW, "medlar-row-9"), "hold");
+  phone.restart({ storedReceipt });
+  assert.equal(await phone.ask((account) => account.resume(phone.receipt!)), "unknown maybe_changed");
+  assert.equal(await phone.ask(recover(NEW), phone.atTheWorstMoment), "refused maybe_changed");
+});
+
+test("with nowhere to save, a call that replaces the password sends nothing", async () => {
+  const phone = new Phone();
+  phone.restart({ onReceipt: undefined });
+  for (const request of [change, reset(NEW), (account) => account.repair(KEY, NEW)] as Request[])
+    assert.equal(await phone.ask(request), "refused not_saved");
+  assert.deepEqual(phone.fleet.heard, []);
+  for (const [request, result] of WRITES.slice(1)) assert.equal(await phone.ask(request), result);
+});
+
+test("no write leaves before its receipt is stored", async (t) => {
+  const [phone, file] = [new Phone(), newFolder(t)];
+  writeFileSync(file, "");
+  for (const place of [
+    { onReceipt: () => new Promise<void>(() => {}) },
+    { onReceipt: () => Promise.reject(new Error("the disk is full")) },
+    { keepReceiptsIn: { ...newStorage(), setItem: () => assert.fail("over the quota") } },
+    { keepReceiptsIn: file },
+  ]) {
+    phone.restart(place);
+    assert.deepEqual([await phone.ask(change), phone.account.receipt], ["refused not_saved", undefined]);
+    assert.equal(await phone.ask(recover(OLD)), "key 10");
+  }
+  assert.ok(!phone.fleet.heard.some(isWritingTry));
+});
+
+test("a store keeps a receipt until the app has acted on the result", async (t) => {
+  for (const keepReceiptsIn of [newStorage(), newFolder(t)]) {
+    const phone = new Phone();
+    const restart = () => phone.restart({ keepReceiptsIn, onReceipt: undefined });
+    restart();
+    assert.equal(await phone.ask(change), "changed");
+    for (const _ of [1, 2]) {
+      restart();
+      assert.equal(await phone.ask(recover(OLD)), "refused earlier_change");
+      await phone.ask((account) => account.status());
+    }
+    phone.account.acknowledge();
+    assert.equal(restart().receipt, undefined);
+  }
+});
+
+test("accounts that share a store hear of each other's writes, and leave a stranger's receipt alone", async (t) => {
+  const [phone, keepReceiptsIn] = [new Phone(), newFolder(t)];
+  const otherTab = phone.restart({ keepReceiptsIn });
+  phone.restart({ keepReceiptsIn });
+  await phone.doubt(change, "lose");
+  const strangers = encodeReceipt(decodeReceipt(phone.receipt!, OWNER)!, { ...OWNER, account: "ben" });
+  writeFileSync(`${keepReceiptsIn}/${strangers}`, "");
+  phone.account = otherTab;
+  assert.equal(await phone.ask(recover(OLD)), "refused earlier_change");
+  assert.equal(await phone.ask(recover(NEW)), "key 10");
+  assert.deepEqual(readdirSync(keepReceiptsIn), [strangers]);
+});
+
+test("a stored receipt that is damaged costs one refusal, and no guess", async () => {
+  const phone = new Phone();
+  await phone.doubt(change, "lose");
+  phone.restart({ storedReceipt: phone.receipt!.slice(0, 50) });
+  assert.deepEqual(
+    [await phone.ask(recover(OLD)), await phone.ask(recover(NEW))],
+    ["refused maybe_changed", "key 10"],
+  );
+  phone.restart({ storedReceipt: `\ufeff${phone.receipt!.toUpperCase()}\r\n` });
+  assert.equal(await phone.ask(resume), "changed");
+});
+
+test("the receipt of a new key lasts until a recovery has shown that key", async () => {
+  const phone = new Phone();
+  await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
+  phone.restart({ storedReceipt: phone.receipt });
+  assert.deepEqual([await phone.ask(recover(TYPO)), phone.account.receipt], ["wrong 9", phone.receipt]);
+  assert.deepEqual([await phone.ask(recover(OLD)), phone.account.receipt], ["key 9", undefined]);
+});
+
+test("a password that was called wrong costs no second guess until the record changes", async () => {
+  const phone = new Phone();
+  assert.equal(await phone.ask(recover(NEW)), "wrong 9");
+  assert.equal(await phone.ask(recover(TYPO)), "wrong 8");
+  for (const again of [recover(NEW), recover(NEW), (account) => account.erase(NEW)] as Request[])
+    assert.equal(await phone.ask(again), "wrong 8");
+  assert.equal(phone.fleet.finishes.length, 2);
+  phone.vault.store(NEW, KEY);
+  assert.deepEqual([await phone.ask(recover(TYPO)), await phone.ask(recover(NEW))], ["wrong 7", "key 7"]);
+});
+
+/** As release 0.1.0 wrote it. */
+function receiptOfVersion4(...entries: [flags: number, version: number, finish: Heard][]): string {
+  const body = join(
+    ...entries.map(([flags, version, finish]) =>
+      join(
+        flags,
+        numberToBytesBE(version, 4),
+        hexToBytes(idIn(finish).padEnd(64, "0")),
+        numberToBytesBE(Date.now(), 8),
+      ),
+    ),
+  );
+  return bytesToHex(
+    join(body, sha256(join("hushvault v4 receipt", OWNER.fleet, body, "ana")).subarray(0, 4)),
+  );
+}
+
+test("a receipt of version 4 still says what its write did", async () => {
+  for (const [kind, [request, result]] of [...WRITES, [reset(NEW), "changed"] as const].entries()) {
+    const phone = new Phone();
+    await phone.doubt(request, "hold", kind === 3 ? isFinish : isWritingTry);
+    const old = receiptOfVersion4([kind + 128, 1, phone.held[0]!]);
+    phone.restart();
+    assert.equal(await phone.ask((account) => account.resume(old)), "unknown not_yet");
+    phone.vault.serve(phone.held[0]!);
+    assert.equal(await phone.ask((account) => account.resume(old)), result);
+  }
+});
+
+test("a full receipt of version 4 stands also for the write that it dropped", async () => {
+  const phone = new Phone();
+  await phone.doubt(change, "lose");
+  await phone.doubt((account) => account.replaceKey(NEW, NEW_KEY), "hold");
+  phone.restart({
+    storedReceipt: receiptOfVersion4(
+      ...Array(10).fill([1, 2, phone.held[0]!]).with(0, [1, 2, phone.fleet.finishes[0]!]),
+    ),
+  });
+  assert.deepEqual(
+    [await phone.ask(recover(OLD)), await phone.ask(recover(NEW))],
+    ["refused maybe_changed", "key 10"],
+  );
+});
