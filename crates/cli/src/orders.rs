@@ -164,6 +164,11 @@ pub enum Proposal {
         #[arg(long)]
         writes: u64,
     },
+    /// Switch on the next format, once every box runs a release that knows it. There is no way back.
+    Format {
+        #[arg(long, value_name = "FORMAT")]
+        to: u16,
+    },
     /// Give phones other gateways, or another cost for new records.
     FleetFile {
         /// A copy of fleet.json, edited. Only `stretching`, `sites`, `nearest` and `gateway_roots` are taken.
@@ -329,6 +334,7 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
                 gateway_roots: file.gateway_roots,
             })
         }
+        Proposal::Format { to } => Provision::Format { format: to },
         Proposal::TopUp { guesses } => Provision::TopUp { guesses },
         Proposal::TopUpDeletions { deletions } => Provision::TopUpDeletions { deletions },
         Proposal::WriteBudget { writes } => Provision::WriteBudget { writes },

@@ -66,7 +66,7 @@ mod vault;
 
 pub use base::tuning::{MAX_FRAME, Tuning};
 pub use base::{LOGS, RequestId, Seat, encode, hardware, tuning};
-pub use charter::{amendment, budget, edition, order, releases};
+pub use charter::{amendment, budget, edition, formats, order, releases};
 pub use context::{Outcome, Receipt, Situation, host};
 pub use disk::distrust_the_cache;
 pub use disk::double_write::mend_torn_blocks;

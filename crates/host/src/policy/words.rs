@@ -51,6 +51,7 @@ impl Notice {
         matches!(
             notice,
             Vault::Halted(_)
+                | Vault::LaterFormat(_)
                 | Vault::StaleDisk
                 | Vault::DamagedLedger(_)
                 | Vault::TablesNotSaved(_)
@@ -86,6 +87,7 @@ impl fmt::Display for Notice {
 
 fn words(notice: &Vault) -> String {
     match notice {
+        Vault::LaterFormat(why) => format!("this box has halted: {why}"),
         Vault::Halted(why) => format!(
             "the disk or chip failed ({why}); this box acknowledges nothing more: mend it and restart the box"
         ),

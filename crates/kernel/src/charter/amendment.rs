@@ -10,10 +10,10 @@ use hushvault_protocol::token::Issuers;
 use serde::{Deserialize, Serialize};
 
 use crate::base::{PublicKey, Seat};
-use crate::charter::Charter;
 use crate::charter::edition::Edition;
 use crate::charter::order::{Order, OrderError, Roster, Signed};
 use crate::charter::releases::Approvals;
+use crate::charter::{Charter, formats};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
@@ -46,6 +46,8 @@ pub enum Provision {
     FleetFile(Edition),
     /// Sets the budget for writes, counted from founding. It may be lower than before.
     WriteBudget { writes: u64 },
+    /// Switches on the next format, for good. Releases that do not know that format must still decode this.
+    Format { format: u16 },
 }
 
 impl Order for Amendment {
@@ -90,6 +92,9 @@ pub struct InForce {
     pub retired: Vec<(Seat, PublicKey)>,
     /// Seats whose new chip this log has yet to swap in.
     pub changing_hands: Vec<Seat>,
+    /// The reports in the order files of release 0.1.0 lack it.
+    #[serde(default = "formats::at_founding")]
+    pub format: u16,
 }
 
 impl InForce {
@@ -103,6 +108,7 @@ impl InForce {
             releases_serial: 0,
             retired: Vec::new(),
             changing_hands: Vec::new(),
+            format: formats::at_founding(),
         }
     }
 
@@ -176,6 +182,12 @@ impl InForce {
         if let Provision::FleetFile(edition) = &amendment.change {
             edition.may_follow(self)?;
         }
+        // Whether this release knows the format must not matter here, where every box has to decide alike.
+        if let Provision::Format { format } = amendment.change
+            && format.checked_sub(1) != Some(self.format)
+        {
+            return Err(OrderError::NotNextFormat(self.format));
+        }
         let mut next = self.clone();
         next.change(amendment);
         next.charter.validate()?;
@@ -223,6 +235,7 @@ impl InForce {
                 charter.deletions = charter.deletions.saturating_add(*deletions)
             }
             Provision::WriteBudget { writes } => charter.writes = *writes,
+            Provision::Format { format } => self.format = *format,
             Provision::Custodians {
                 custodians,
                 threshold,
@@ -356,6 +369,19 @@ mod tests {
         assert_eq!(in_force.after(None, &[unsigned.clone()]), in_force.charter);
         assert!(!in_force.allows(&CharterCommand::Amend(unsigned)));
         assert!(in_force.allows(&CharterCommand::Amend(succession(0, 1, 1))));
+    }
+
+    #[test]
+    fn the_format_rises_by_one_and_only_on_the_custodians_order() {
+        let (mut in_force, now) = (founding(), founding().format);
+        let switch =
+            |by, format| CharterCommand::Amend(signed(by, 1, Provision::Format { format }));
+        for refused in [now - 1, now, now + 2].map(|format| switch(0, format)) {
+            assert!(!in_force.allows(&refused));
+        }
+        assert!(!in_force.allows(&switch(1, now + 1)) && in_force.allows(&switch(0, now + 1)));
+        in_force.apply(&switch(0, now + 1));
+        assert_eq!(in_force.format, now + 1);
     }
 
     #[test]

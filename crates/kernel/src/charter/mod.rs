@@ -4,6 +4,7 @@
 pub mod amendment;
 pub mod budget;
 pub mod edition;
+pub mod formats;
 pub mod order;
 pub mod releases;
 

@@ -170,6 +170,10 @@ pub enum OrderError {
     OutOfTurn(u32),
     #[error("a new chip needs a seat that exists, and must never have held one")]
     BadChip,
+    #[error("format {0} is in force, and an order can switch on only the next")]
+    NotNextFormat(u16),
+    #[error("this box's release does not know format {0}; upgrade the boxes first")]
+    UnknownFormat(u16),
     #[error(
         "this chip has lost its marks, and has no say in a reopening until it has served again"
     )]

@@ -1,6 +1,7 @@
 //! What the vault tells the operator. The host has the words. Each doubles as a metric, and none names an account.
 
 use crate::base::Seat;
+use crate::charter::formats::LaterFormat;
 use crate::charter::order::OrderError;
 
 /// A lone `usize` is a log, and a lone `u32` an era.
@@ -8,6 +9,7 @@ use crate::charter::order::OrderError;
 #[strum(serialize_all = "snake_case")]
 pub enum Notice {
     Halted(String),
+    LaterFormat(LaterFormat),
     StaleDisk,
     RegainedMarks,
     DamagedLedger(usize),

@@ -2,10 +2,13 @@
 
 use super::{Replica, Rulings};
 use crate::base::Seat;
+use crate::charter::amendment::{CharterCommand, Provision};
+use crate::charter::formats::LaterFormat;
 use crate::consensus::CommittedEntry;
 use crate::context::Context;
 use crate::context::host::Effect;
 use crate::frames::Batch;
+use crate::ledger::command::Command;
 use crate::operator::Notice;
 
 impl Replica {
@@ -16,7 +19,12 @@ impl Replica {
     }
 
     pub fn is_usable(&self) -> bool {
-        self.agrees() && !self.ledger.is_lent()
+        self.agrees() && !self.ledger.is_lent() && self.later_format().is_none()
+    }
+
+    /// This release would rule otherwise than the fleet does. A ledger from a disk or a peer may be past the switch.
+    pub fn later_format(&self) -> Option<LaterFormat> {
+        (self.stopped_before).or(LaterFormat::unless_known(self.ledger.in_force().format))
     }
 
     /// The ledger will never agree.
@@ -43,6 +51,10 @@ impl Replica {
                 break;
             };
             let commands = batches.iter().flat_map(|batch| &batch.commands);
+            self.stopped_before = commands.clone().find_map(|it| later_format_in(it));
+            if self.stopped_before.is_some() {
+                break;
+            }
             let mut accounts = Vec::with_capacity(commands.clone().count());
             accounts.extend(commands.filter_map(|command| command.usual_account()));
             self.ledger.prefetch(&accounts);
@@ -83,4 +95,15 @@ impl Replica {
         cx.seen[self.log] = self.ledger.tip().through;
         origins
     }
+}
+
+/// The commands after it in its entry would have the new format's rulings, and an entry is applied whole or not at all.
+fn later_format_in(command: &Command) -> Option<LaterFormat> {
+    if let Command::Enact(command) = command
+        && let CharterCommand::Amend(signed) = &**command
+        && let Provision::Format { format } = signed.order.change
+    {
+        return LaterFormat::unless_known(format);
+    }
+    None
 }

@@ -12,6 +12,7 @@ pub(crate) use self::proposer::Rulings;
 use crate::base::hardware::Position;
 use crate::base::{LOGS, Seat};
 use crate::charter::budget::Budget;
+use crate::charter::formats::LaterFormat;
 use crate::consensus::{Consensus, Joiners, Touch};
 use crate::context::Context;
 use crate::context::host::Effect;
@@ -49,6 +50,8 @@ pub(crate) struct Replica {
     pending: Option<PendingRestore>,
     older_copy: Option<Box<Reopened>>,
     objection: Option<RefusedCopy>,
+    /// The next entry to apply orders it.
+    stopped_before: Option<LaterFormat>,
     /// As leader of this term, it proposes no more charter commands until then.
     next_charter_commands: (u64, Duration),
     pub proposer: Proposer,
@@ -70,6 +73,7 @@ impl Replica {
             pending: None,
             older_copy: None,
             objection: None,
+            stopped_before: None,
             next_charter_commands: Default::default(),
             proposer: Proposer::default(),
             proposer_term: 0,

@@ -215,9 +215,12 @@ impl<H: Host> Vault<H> {
             } else {
                 self.requests.dismiss(&mut self.cx);
             }
-            match self.logs.iter().any(Replica::is_forked) {
-                true => self.halt(&std::io::Error::other(FORKED)),
-                false => self.start_journal_job(),
+            if self.logs.iter().any(Replica::is_forked) {
+                self.halt(&std::io::Error::other(FORKED));
+            } else if let Some(later) = self.logs.iter().find_map(Replica::later_format) {
+                self.fall_silent(later.to_string(), Notice::LaterFormat(later));
+            } else {
+                self.start_journal_job();
             }
         }
     }
@@ -488,8 +491,12 @@ impl<H: Host> Vault<H> {
 
     /// After a failed sync nothing is known about the disk, so the box says so and falls silent, and its peers go on.
     fn halt(&mut self, error: &std::io::Error) {
-        self.halted = Some(error.to_string());
-        self.cx.notice(Notice::Halted(error.to_string()));
+        self.fall_silent(error.to_string(), Notice::Halted(error.to_string()));
+    }
+
+    fn fall_silent(&mut self, why: String, notice: Notice) {
+        self.halted = Some(why);
+        self.cx.notice(notice);
         for seat in self.cx.linked.clone() {
             self.say_halted(seat);
         }

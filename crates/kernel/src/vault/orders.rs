@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use super::Vault;
 use crate::base::{Seat, Signature};
 use crate::charter::amendment::{Amendment, CharterCommand, InForce, Provision, Tenure};
+use crate::charter::formats::FORMATS;
 use crate::charter::order::{OrderError, OrderId, Signed, SignedOrder};
 use crate::context::host::Host;
 use crate::ledger::command::Command;
@@ -42,6 +43,10 @@ impl<H: Host> Vault<H> {
         }
         let in_force = self.in_force();
         let next = in_force.accept(&signed)?;
+        // A format that no release knows would close the vault until one does.
+        if !FORMATS.includes(next.format) {
+            return Err(OrderError::UnknownFormat(next.format));
+        }
         // Seats that are changing hands have no say in a reopening, so a majority must stay as it is.
         let steady = |tenure: &Tenure| {
             self.logs
@@ -88,6 +93,12 @@ impl<H: Host> Vault<H> {
     /// By what this box knows log 0 to have committed.
     pub fn in_force(&self) -> &InForce {
         self.logs[0].ledger.in_force()
+    }
+
+    /// The highest in any of its logs, and so in anything that it writes.
+    pub fn format(&self) -> u16 {
+        let formats = self.logs.iter().map(|log| log.ledger.in_force().format);
+        formats.fold(0, u16::max)
     }
 
     /// Those that log 0 has carried out after this serial, the oldest first.

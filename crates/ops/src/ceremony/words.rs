@@ -78,6 +78,9 @@ fn caution(change: &Provision) -> &'static str {
         Provision::WriteBudget { .. } => {
             "Each takes memory and disk on every box for good. Check that they have room."
         }
+        Provision::Format { .. } => {
+            "No box can then go back to a release that does not know it. Check that the new release has served well."
+        }
         Provision::Custodians { .. } => {
             "Anyone not listed loses their say for good. Confirm each key with its owner. Every new custodian must sign \
              too, and as many of this list as it needs."
@@ -131,6 +134,9 @@ impl Display for Words<'_, Amendment> {
                     "from now on, accept tokens from these issuers only.\n{}",
                     Words(issuers)
                 )
+            }
+            Provision::Format { format } => {
+                writeln!(f, "switch the fleet to format {format}, for good.")
             }
             Provision::Releases(approvals) => write!(f, "from now on, {}", Words(approvals)),
             Provision::FleetFile(edition) => {

@@ -1,6 +1,7 @@
 //! A fleet of one box is rolled back, and its host keeps what it had from the abandoned history.
 
 mod erasure;
+mod formats;
 mod issuers;
 mod resets;
 

@@ -1,0 +1,27 @@
+//! The fleet's *format*: one number for all that boxes must do alike. It covers the logs' commands and the rulings on
+//! them, the frames that boxes pass on for each other, and the files on a disk.
+//!
+//! A release behaves by the format in force in each log, and never by the newest that it knows. Only an amendment raises
+//! that, so every box changes at the same command. A box that does not know the format halts before that entry.
+
+use hushvault_protocol::format::Versions;
+
+/// Those that this release knows.
+pub const FORMATS: Versions = Versions::only(4);
+
+/// In force until an amendment raises it.
+pub(super) fn at_founding() -> u16 {
+    4
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the fleet has switched to format {0}, and this release knows only format {FORMATS}; install a release that knows it"
+)]
+pub struct LaterFormat(pub u16);
+
+impl LaterFormat {
+    pub fn unless_known(format: u16) -> Option<Self> {
+        (!FORMATS.includes(format)).then_some(Self(format))
+    }
+}
