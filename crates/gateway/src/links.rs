@@ -6,6 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use hushvault_link::dial::Name;
+use hushvault_link::greeting::{Mismatch, agree};
 use hushvault_link::{self as link, ToGateway};
 use hushvault_protocol::envelope::MAX_CALL;
 use mio::net::TcpStream;
@@ -25,7 +26,7 @@ const KEPT_BYTES: usize = 64 << 10;
 
 /// Keeps one box connected: hands each new link to the pump, and waits until the pump drops it.
 pub async fn dial(seat: Seat, address: String, hub: Arc<Hub>, pump: mpsc::Sender<(Seat, Link)>) {
-    let mut has_warned = false;
+    let (mut has_warned, mut last_mismatch) = (false, None);
     let mut name = Name::new(address.clone());
     loop {
         match connect(&mut name).await {
@@ -36,7 +37,11 @@ pub async fn dial(seat: Seat, address: String, hub: Arc<Hub>, pump: mpsc::Sender
                     return;
                 }
                 hub.wake_pump();
-                let _ = dropped.await;
+                let mismatch = dropped.await.ok();
+                if let Some(error) = mismatch.filter(|_| mismatch != last_mismatch) {
+                    tracing::warn!(seat, address, %error, "no link to a box; still trying");
+                }
+                last_mismatch = mismatch;
             }
             Err(_) if has_warned => {}
             Err(error) => {
@@ -67,11 +72,12 @@ pub struct Link {
     arriving: VecDeque<(Instant, ToGateway)>,
     leaving: VecDeque<(Instant, Vec<u8>)>,
     unwritten: Vec<u8>,
-    _alive: oneshot::Sender<()>,
+    /// Tells the dialer that the link has ended, and of a mismatch.
+    alive: Option<oneshot::Sender<Mismatch>>,
 }
 
 impl Link {
-    fn new(stream: TcpStream, alive: oneshot::Sender<()>) -> Self {
+    fn new(stream: TcpStream, alive: oneshot::Sender<Mismatch>) -> Self {
         Self {
             stream,
             readable: false,
@@ -81,7 +87,7 @@ impl Link {
             arriving: VecDeque::new(),
             leaving: VecDeque::new(),
             unwritten: Vec::new(),
-            _alive: alive,
+            alive: Some(alive),
         }
     }
 
@@ -101,8 +107,13 @@ impl Link {
             self.unread.extend(&scratch[..count]);
             let mut rest = &self.unread[..];
             while let Some(frame) = link::read(&mut rest).map_err(io::Error::other)? {
-                if let ToGateway::State { state, .. } = frame {
-                    self.site = Some(state.site);
+                match frame {
+                    ToGateway::State { state, .. } => self.site = Some(state.site),
+                    ToGateway::Speaks(theirs) if let Err(mismatch) = agree(theirs) => {
+                        self.alive.take().map(|dialer| dialer.send(mismatch));
+                        return Err(io::Error::other(mismatch));
+                    }
+                    ToGateway::Speaks(_) | ToGateway::Reply { .. } => {}
                 }
                 self.arriving.push_back((now + self.delay, frame));
             }

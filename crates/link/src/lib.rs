@@ -4,15 +4,17 @@
 //! by what it has carried. The two programs also share their way of writing a [`log`].
 
 pub mod dial;
+pub mod greeting;
 pub mod log;
 
 use hushvault_protocol::bytes::encoded_size;
 use hushvault_protocol::envelope::MAX_CALL;
+use hushvault_protocol::format::Versions;
 use hushvault_protocol::wire::Reply;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 
-/// A gateway's first bytes.
-pub const GREETING: &[u8; 16] = b"hushvault link 2";
+pub use self::greeting::{GREETING, VERSIONS};
+
 /// A box closes a link that has been silent for this many seconds, so a gateway pings more often.
 pub const SILENCE_S: u64 = 10;
 /// The most calls that a gateway keeps under way on one link. A box takes twice as many on all its links together.
@@ -32,8 +34,7 @@ pub enum ToBox<'a> {
         suspect: bool,
         #[serde(serialize_with = "all_at_once")]
         call: &'a [u8],
-        /// Of the call's pass. It orders calls only within their rank. An older gateway leaves it out.
-        #[serde(deserialize_with = "if_present")]
+        /// Of the call's pass. It orders calls only within their rank.
         pass: Freshness,
     },
     /// Asks for the box's state. It is answered in turn, so the wait shows the distance and the queue.
@@ -61,13 +62,15 @@ impl Default for Freshness {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToGateway {
+    /// The box's first frame, with the versions that it knows. It must stay the first variant.
+    Speaks(Versions),
     /// Each call gets exactly one, within a few seconds.
     Reply {
         number: u64,
         reply: Reply,
         blame: Blame,
     },
-    /// Sent after the greeting, in answer to a ping, and whenever it changes.
+    /// Sent as the second frame, in answer to a ping, and whenever it changes.
     State { ping: Option<u64>, state: State },
 }
 
@@ -136,10 +139,6 @@ pub fn read<'a, T: Deserialize<'a>>(unread: &mut &'a [u8]) -> Result<Option<T>, 
     };
     *unread = rest;
     postcard::from_bytes(frame).map(Some).map_err(|_| BadFrame)
-}
-
-fn if_present<'a, D: Deserializer<'a>>(rest: D) -> Result<Freshness, D::Error> {
-    Ok(Freshness::deserialize(rest).unwrap_or_default())
 }
 
 fn all_at_once<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {

@@ -51,7 +51,10 @@ impl Link {
             let mut rest = &self.unread[..];
             if let Some(frame) = link::read(&mut rest).unwrap() {
                 self.unread = rest.into();
-                return Some(frame);
+                match frame {
+                    ToGateway::Speaks(_) => continue,
+                    frame => return Some(frame),
+                }
             }
             let read = timeout(PATIENCE, self.stream.read_buf(&mut self.unread))
                 .await

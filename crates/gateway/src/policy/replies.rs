@@ -30,6 +30,7 @@ impl<W: WayBack> Policy<W> {
         };
         health.hear(now);
         match frame {
+            ToGateway::Speaks(_) => {}
             ToGateway::Reply {
                 number,
                 reply,

@@ -60,14 +60,20 @@ pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Optio
     place
         .wait_for(from, tcp.read_exact(&mut greeting))
         .await?
-        .ok()
-        .filter(|_| greeting == *GREETING)?;
-    let (standing, unsent, posted, written, was_useful) = Default::default();
+        .ok()?;
+    let theirs = link::greeting::versions_in(greeting)?;
+    let mut unsent = Vec::new();
+    link::write(&ToGateway::Speaks(link::VERSIONS), &mut unsent);
+    // Anyone can greet, so it is for the gateway to log a mismatch.
+    if link::greeting::agree(theirs).is_err() {
+        return tcp.write_all(&unsent).await.ok();
+    }
+    let (standing, posted, written, was_useful) = Default::default();
     let link = Arc::new(Link {
         name: calls.namer.hash_one(from.address) as u8,
         calls,
         standing,
-        unsent,
+        unsent: unsent.into(),
         posted,
         written,
         was_useful,
@@ -436,6 +442,24 @@ mod tests {
             .expect("it was never let in")
             .unwrap();
         tcp
+    }
+
+    #[tokio::test]
+    async fn any_gateway_is_told_the_boxes_versions_and_is_served_if_it_shares_one() {
+        let calls = calls();
+        let address = port(8, move |tcp, place| serve(calls.clone(), tcp, place)).await;
+        let (ours, mut told) = (link::VERSIONS.newest, Vec::new());
+        link::write(&ToGateway::Speaks(link::VERSIONS), &mut told);
+        for oldest in [ours, ours + 1] {
+            let mut theirs = link::VERSIONS;
+            (theirs.oldest, theirs.newest) = (oldest, ours + 2);
+            let mut tcp = TcpStream::connect(address).await.unwrap();
+            let (greeting, mut first) = (link::greeting::greeting(theirs), vec![0; told.len()]);
+            tcp.write_all(&greeting).await.unwrap();
+            tcp.read_exact(&mut first).await.unwrap();
+            assert_eq!(first, told);
+            assert_eq!(is_served(&mut tcp).await, oldest == ours);
+        }
     }
 
     #[tokio::test]
