@@ -194,6 +194,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 
 ## Ceremonies and tools
 
+- [The runbook gave an old version for links between boxes](runbook-has-an-old-link-version.md)
 - [The runbook said that a reset or a lockout ends the alert for a lost record](reset-ends-no-alert.md)
 - [`batch` rounded a huge `id`, and misread an overlong line](batch-rounds-an-id.md)
 - [Heirs who never took office could reopen the vault](uncommitted-heirs-reopen.md)

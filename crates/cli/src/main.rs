@@ -37,7 +37,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 /// A vault that gives people their chat-backup key back for a short password.
 #[derive(Parser)]
-#[command(name = "hushvault", version)]
+#[command(name = "hushvault", version = version())]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -125,6 +125,12 @@ fn run(command: Command) -> Result<ExitCode> {
         #[cfg(feature = "lab")]
         Command::Lab(command) => lab::run(command),
     }
+}
+
+fn version() -> &'static str {
+    let (release, commit) = (env!("CARGO_PKG_VERSION"), hushvault_stamp::commit!());
+    let formats = hushvault_kernel::formats::FORMATS;
+    format!("{release} (commit {commit}; formats {formats})").leak()
 }
 
 /// Parses `--dir`, which only the lab understands.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::hardware::Position;
 use hushvault_kernel::{Event, LOGS, MAX_FRAME, Seat, Wire, encode};
-use hushvault_platform::parsers;
+use hushvault_platform::{KNOWN, parsers};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::fleet::{ENROLLED, ERA, Fleet, KEYS, MEMBERSHIP, Reused, SEATS};
@@ -27,11 +27,11 @@ impl Target for Hellos {
     fn seeds(&self) -> Vec<Vec<u8>> {
         // A member's hello, a blank chip's, and a welcome.
         let hellos = [
-            encode(&(0_u8, [1_u8; 32], MEMBERSHIP.tenure)),
+            encode(&(0_u8, [1_u8; 32], MEMBERSHIP.tenure, KNOWN, 4_u16)),
             encode(&(1_u8, [[1_u8; 32]; 3])),
             encode(&(2_u8, &*MEMBERSHIP, None::<()>, false)),
         ];
-        let framed = |body: Vec<u8>| [&[0, 5], &(body.len() as u16).to_be_bytes(), &*body].concat();
+        let framed = |body: Vec<u8>| [&[0, 6], &(body.len() as u16).to_be_bytes(), &*body].concat();
         hellos.map(framed).into()
     }
 

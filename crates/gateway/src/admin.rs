@@ -38,6 +38,7 @@ const ROOMS: [(&str, Option<Room>); 5] = [
 pub struct Admin {
     pub hub: Arc<Hub>,
     pub site: u8,
+    pub commit: &'static str,
     pub connections: Arc<Connections>,
     pub tls: Option<Arc<Reloaded<Identity>>>,
     pub fleet_file: FleetFile,
@@ -142,10 +143,13 @@ impl Admin {
             "From sending a call to a box until it ends",
             snapshot.call_seconds,
         );
-        let release = Family::<[(&str, &str); 1], Gauge>::default();
-        release
-            .get_or_create(&[("release", env!("CARGO_PKG_VERSION"))])
-            .set(1);
+        let release = Family::<_, Gauge>::default();
+        let labels = [
+            ("release", env!("CARGO_PKG_VERSION").to_owned()),
+            ("commit", self.commit.to_owned()),
+            ("gateway_links", hushvault_link::VERSIONS.to_string()),
+        ];
+        release.get_or_create(&labels).set(1);
         registry.register(
             "release_info",
             "The release that this gateway runs",

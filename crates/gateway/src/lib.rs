@@ -44,7 +44,7 @@ const WEB_ROUND: Duration = Duration::from_millis(1);
 
 /// Serves until SIGTERM or SIGINT. Then it fails `/ready`, serves on for `notice` so that a balancer can
 /// see that, sends new calls away, and returns once the calls under way have their replies.
-pub fn run(config: &Config, notice: Duration) -> anyhow::Result<()> {
+pub fn run(config: &Config, notice: Duration, commit: &'static str) -> anyhow::Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime
         .worker_threads(config.workers())
@@ -52,13 +52,13 @@ pub fn run(config: &Config, notice: Duration) -> anyhow::Result<()> {
         .on_thread_park(|| std::thread::sleep(WEB_ROUND))
         .enable_all()
         .build()?;
-    let result = runtime.block_on(serve(config, notice));
+    let result = runtime.block_on(serve(config, notice, commit));
     // A look-up of a box's name may hang.
     runtime.shutdown_background();
     result
 }
 
-async fn serve(config: &Config, notice: Duration) -> anyhow::Result<()> {
+async fn serve(config: &Config, notice: Duration, commit: &'static str) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (
         signal(SignalKind::terminate())?,
         signal(SignalKind::interrupt())?,
@@ -93,6 +93,7 @@ async fn serve(config: &Config, notice: Duration) -> anyhow::Result<()> {
     let admin = Arc::new(Admin {
         hub: hub.clone(),
         site: config.site,
+        commit,
         connections,
         tls,
         fleet_file,

@@ -8,9 +8,11 @@ use clap::Parser;
 use hushvault_gateway::Config;
 use hushvault_link::log::{Log, last_words};
 
+const COMMIT: &str = hushvault_stamp::commit!();
+
 /// Takes sealed calls from phones, and hands each to the nearest box that has room
 #[derive(Parser)]
-#[command(name = "hushvault-gateway", version)]
+#[command(name = "hushvault-gateway", version = version())]
 struct Arguments {
     /// The gateway's TOML config; see docs/configuration.md
     #[arg(long, value_name = "FILE")]
@@ -24,6 +26,11 @@ struct Arguments {
     /// Log one JSON object a line
     #[arg(long)]
     log_json: bool,
+}
+
+fn version() -> &'static str {
+    let (release, links) = (env!("CARGO_PKG_VERSION"), hushvault_link::VERSIONS);
+    format!("{release} (commit {COMMIT}; gateway links {links})").leak()
 }
 
 fn main() -> ExitCode {
@@ -49,5 +56,6 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
     hushvault_gateway::run(
         &Config::load(&arguments.config)?,
         Duration::from_millis(arguments.notice_ms),
+        COMMIT,
     )
 }

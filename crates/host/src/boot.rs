@@ -18,6 +18,7 @@ use crate::admin::server::Admin;
 use crate::calls::Calls;
 use crate::config::{Config, ConfigError};
 use crate::disk::FileDisk;
+use crate::disk_format::Marker;
 use crate::driver::Driver;
 use crate::error::BoxError;
 use crate::handle::Input;
@@ -30,20 +31,20 @@ use crate::tuning::{
     ADMIN_CONNECTIONS, HANDSHAKES, MAX_LINKS, MIN_LINKS, OWN_FILES, PORT_PATIENCE, STOP_PATIENCE,
     TPM_PARTING,
 };
-use crate::{disk_format, process, tpm};
+use crate::{process, tpm};
 
 /// Runs a box until SIGTERM, which stops it gracefully, or SIGINT, which stops it at once. It takes over the
 /// process, which must exit when this returns.
 ///
 /// There is nothing to flush on the way out: whatever a box has acknowledged is already synced.
-pub fn run(config: Config, config_file: PathBuf) -> Result<(), BoxError> {
+pub fn run(config: Config, config_file: PathBuf, commit: &'static str) -> Result<(), BoxError> {
     // The lab keeps a whole fleet in one folder.
     if !cfg!(feature = "lab") {
         let volume_of = |path: &Path| Ok(std::fs::metadata(path)?.dev());
         let checked = (config.check_names_a_fleet()).and(config.check_apart(volume_of));
         checked.map_err(|why| ConfigError::Wrong(config_file.clone(), why))?;
     }
-    let (booting, admin_port) = Booting::new(config)?;
+    let (booting, admin_port) = Booting::new(config, commit)?;
     let admin = booting.admin.clone();
     let ending = one_thread_runtime()?.block_on(async {
         let (mut terminate, mut interrupt) = (
@@ -93,6 +94,7 @@ pub fn keep_marks() -> Result<(), BoxError> {
 struct Booting {
     config: Config,
     disk: FileDisk,
+    marker: Marker<FileDisk>,
     gateway_port: Port,
     peer_port: Port,
     max_links: usize,
@@ -100,7 +102,7 @@ struct Booting {
 }
 
 impl Booting {
-    fn new(config: Config) -> Result<(Self, Port), BoxError> {
+    fn new(config: Config, commit: &'static str) -> Result<(Self, Port), BoxError> {
         let admin = Admin {
             platform: Platform::take(
                 &config.chip,
@@ -108,6 +110,7 @@ impl Booting {
                 config.tpm.as_ref(),
             )?,
             config: config.clone(),
+            commit,
             restart_lock: Default::default(),
             metrics: Arc::new(Metrics::new(config.peers.len(), &config.disk)),
             founding: SetOnce::new(),
@@ -119,9 +122,11 @@ impl Booting {
             Port::bind(address, PORT_PATIENCE).map_err(|error| BoxError::Listen(address, error))
         };
         let admin_port = bind(config.listen.admin)?;
+        let unusable = |error| BoxError::Disk(config.disk.clone(), error);
+        let disk = FileDisk::open(&config.disk).map_err(unusable)?;
         let booting = Self {
-            disk: open_disk(&config.disk)
-                .map_err(|error| BoxError::Disk(config.disk.clone(), error))?,
+            marker: Marker::claim(disk.view()).map_err(unusable)?,
+            disk,
             gateway_port: bind(config.listen.gateways)?,
             peer_port: bind(config.listen.peers)?,
             max_links: max_links(config.peers.len())?,
@@ -136,6 +141,7 @@ impl Booting {
         let Self {
             config,
             disk,
+            marker,
             gateway_port,
             peer_port,
             max_links,
@@ -168,7 +174,7 @@ impl Booting {
         let view = || PatientDisk::new(disk.view(), watch.clone());
         let started = member.start(view, config.tuning(), Policy::default())?;
         let (driver, vault) = Driver::new(started, watch, member.clone(), metrics.clone())?;
-        tracing::info!(seat = member.seat(), fleet = %member.founding().fleet, "started");
+        tracing::info!(seat = member.seat(), fleet = %member.founding().fleet, commit = admin.commit, "started");
         admin.vault.set(vault.clone()).ok();
         let site_delay = Duration::from_millis(config.site_delay_ms.unwrap_or(0));
         let addresses = Addresses::follow(config_file, config.peers)?;
@@ -188,7 +194,7 @@ impl Booting {
         let tend = tpm::tend(&vault, &admin.metrics.tpm_writes);
         runtime.block_on(async {
             tokio::select! {
-                Err(error) = driver.run() => Err(error.into()),
+                Err(error) = driver.run(marker) => Err(error.into()),
                 () = leave => Ok(()),
                 Err(error) = tend => Err(error.into()),
                 Err(error) = tpm::advance(&member, advance_ms) => Err(error.into()),
@@ -223,12 +229,6 @@ async fn belong(
         return Err(BoxError::Peers { peers, seats });
     }
     Ok(member)
-}
-
-fn open_disk(folder: &Path) -> io::Result<FileDisk> {
-    let mut disk = FileDisk::open(folder)?;
-    disk_format::claim(&mut disk)?;
-    Ok(disk)
 }
 
 /// Gateways get the file descriptors that nothing else can need, so they cannot starve peers or the disk.

@@ -5,31 +5,48 @@
 
 use std::io;
 
-use hushvault_protocol::format::Format;
-
+use crate::kernel::formats::FORMATS;
 use crate::kernel::hardware::Disk;
-
-type OurFormat = Format<4>;
 
 const FILE: &str = "version";
 const MAX_LINE: usize = 128;
 
-/// Refuses a disk that is marked with another format. A missing or damaged marker is written anew.
-pub fn claim(disk: &mut impl Disk) -> io::Result<()> {
-    if let Some(found) = parse(&disk.read(FILE, 0, MAX_LINE)?) {
-        return OurFormat::try_from(found)
-            .map(drop)
-            .map_err(io::Error::other);
+pub struct Marker<D> {
+    disk: D,
+    format: u16,
+}
+
+impl<D: Disk> Marker<D> {
+    /// Refuses a disk that is marked with a format which this release does not know. A missing or damaged marker is
+    /// written anew, with the oldest that it knows, so that going back works until the fleet has switched.
+    pub fn claim(disk: D) -> io::Result<Self> {
+        if let Some(format) = parse(&disk.read(FILE, 0, MAX_LINE)?) {
+            FORMATS.check(format).map_err(io::Error::other)?;
+            return Ok(Self { disk, format });
+        }
+        let format = FORMATS.oldest;
+        let mut marker = Self { disk, format };
+        // A disk that fails here fails the journal too, which halts the box and leaves it up to say why.
+        if let Err(error) = marker.write() {
+            tracing::warn!(%error, "cannot mark the disk's format");
+        }
+        Ok(marker)
     }
-    let line = marker(OurFormat::default().into());
-    // A disk that fails here fails the journal too, which halts the box and leaves it up to say why.
-    if let Err(error) = disk
-        .write(FILE, 0, line.as_bytes())
-        .and_then(|()| disk.sync(FILE))
-    {
-        tracing::warn!(%error, "cannot mark the disk's format");
+
+    /// Call it before anything of that format is written.
+    pub fn raise(&mut self, format: u16) -> io::Result<()> {
+        if format <= self.format {
+            return Ok(());
+        }
+        tracing::info!(format, "the fleet has switched to this format");
+        self.format = format;
+        self.write()
     }
-    Ok(())
+
+    fn write(&mut self) -> io::Result<()> {
+        self.disk.write(FILE, 0, marker(self.format).as_bytes())?;
+        self.disk.sync(FILE)
+    }
 }
 
 /// The checksum keeps a flipped bit from passing for a later format.
@@ -65,7 +82,7 @@ mod tests {
         let path = folder.path().join(FILE);
         fs::write(&path, bytes).unwrap();
         (
-            claim(&mut FileDisk::open(folder.path()).unwrap()).is_ok(),
+            Marker::claim(FileDisk::open(folder.path()).unwrap()).is_ok(),
             parse(&fs::read(path).unwrap()),
         )
     }
@@ -73,6 +90,17 @@ mod tests {
     #[test]
     fn a_later_format_is_refused_and_left_alone() {
         assert_eq!(claim_with(marker(5).as_bytes()), (false, Some(5)));
+    }
+
+    #[test]
+    fn a_marker_follows_the_fleets_format_up_and_never_down() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut marker = Marker::claim(FileDisk::open(folder.path()).unwrap()).unwrap();
+        for (format, marked) in [(4, 4), (5, 5), (4, 5)] {
+            marker.raise(format).unwrap();
+            let bytes = fs::read(folder.path().join(FILE)).unwrap();
+            assert_eq!(parse(&bytes), Some(marked));
+        }
     }
 
     #[test]

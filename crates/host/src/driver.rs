@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use crate::admission_state::AdmissionState;
 use crate::alarm::Alarm;
 use crate::disk::FileDisk;
+use crate::disk_format::Marker;
 use crate::handle::{Fetched, Input, Requested, VaultHandle};
 use crate::kernel::{Event, JournalJob, Outcome, RequestId, Seat, Stall, Store, Usage};
 use crate::metrics::Metrics;
@@ -98,8 +99,8 @@ impl Driver {
         ))
     }
 
-    /// Runs for as long as the process does, unless the kernel refuses it a timer.
-    pub async fn run(mut self) -> io::Result<Infallible> {
+    /// Runs for as long as the process does, unless it is refused a timer or cannot mark the disk.
+    pub async fn run(mut self, mut marker: Marker<FileDisk>) -> io::Result<Infallible> {
         let (mut inputs, mut requests) = (Vec::new(), Vec::new());
         let (alarm, mut set_for) = (Alarm::new()?, None);
         let mut is_due = true;
@@ -119,6 +120,7 @@ impl Driver {
             requests.drain(..).for_each(|it| self.take_request(it));
             self.admission.exchange(&mut self.engine);
             let effects = self.engine.poll();
+            marker.raise(self.engine.vault.format())?;
             let polled = Instant::now();
             effects
                 .into_iter()

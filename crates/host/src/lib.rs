@@ -31,6 +31,7 @@ mod outbox;
 mod peers;
 pub mod policy;
 mod process;
+mod release;
 mod sockets;
 mod stalls;
 mod tpm;
@@ -42,6 +43,7 @@ pub use disk::FileDisk;
 pub use error::BoxError;
 use hushvault_platform::{kernel, lock};
 pub use process::ProcessUsage;
+pub use release::version;
 
 /// What first touches the bytes from the admin port, so that it can be fuzzed without a socket.
 pub mod parsers {

@@ -8,11 +8,13 @@ use std::process::ExitCode;
 use hushvault_box::Config;
 use hushvault_link::log::{Log, last_words};
 
+const COMMIT: &str = hushvault_stamp::commit!();
+
 const USAGE: &str = "Usage: hushvault-box --config FILE [--log-json]
 
   --config FILE   The box's TOML config; see docs/configuration.md
   --log-json      Log one JSON object a line
-  --version       Print the version";
+  --version       Print the release, its commit and the formats that it knows";
 
 enum Command {
     Run { config: PathBuf, log_json: bool },
@@ -58,14 +60,14 @@ fn run(command: Command) -> Result<(), Box<dyn Error>> {
     match command {
         Command::KeepMarks => hushvault_box::keep_marks()?,
         Command::Help => writeln!(stdout(), "{USAGE}")?,
-        Command::Version => writeln!(stdout(), "hushvault-box {}", env!("CARGO_PKG_VERSION"))?,
+        Command::Version => writeln!(stdout(), "hushvault-box {}", hushvault_box::version(COMMIT))?,
         Command::Run {
             config: file,
             log_json,
         } => {
             let config = Config::load(&file)?;
             start_logging(log_json)?;
-            hushvault_box::run(config, file)?
+            hushvault_box::run(config, file, COMMIT)?
         }
     }
     Ok(())

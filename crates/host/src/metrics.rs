@@ -268,9 +268,6 @@ fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
         "Amendments to the charter",
         status.in_force.serial().into(),
     );
-    let release: Family<_, Gauge> = add(&mut registry, "release_info", "The release that runs");
-    let label = [("release", status.release.clone())];
-    release.get_or_create(&label).set(1);
     let mut for_each_log = |name: &str, help, read: &dyn Fn(&LogStatus) -> i64| {
         let family: Family<[(&str, usize); 1], Gauge> = add(&mut registry, name, help);
         for (number, log) in status.logs.iter().enumerate() {

@@ -103,6 +103,9 @@ pub fn genuine_report(signed: &SignedFile<Report>, id: FleetId) -> Option<Report
     let mut report = signed.signed_by(&root.0).ok()?;
     // The box signs this as it came from the host, which chooses the names of its files.
     report.status.halted = report.status.halted.as_deref().map(printable);
+    if let Some(program) = &mut report.program {
+        program.commit = printable(&program.commit);
+    }
     // Anyone can make a root and an id of their own, and sign for the true fleet's id, seats and custodians.
     let is_ours = report.fleet.id == id && report.status.in_force.fleet == id;
     (is_ours && bears_out_its_id(&report.fleet)).then_some(report)

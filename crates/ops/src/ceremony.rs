@@ -5,6 +5,7 @@
 
 mod custodian;
 mod draft;
+mod formats;
 mod found;
 mod key_file;
 mod names;

@@ -22,6 +22,8 @@ use hushvault_protocol::format::Format;
 use hushvault_protocol::signed_file::{Document, SignedFile};
 use serde::{Deserialize, Serialize};
 
+use crate::Program;
+
 /// Each came in one request of at most 64 KiB, so a report stays within the 4 MiB that the tools read.
 const AMENDMENTS_IN_A_REPORT: usize = 50;
 
@@ -94,6 +96,8 @@ pub struct Report {
     pub runs: Option<Measurement>,
     /// How long its process has run.
     pub age: Option<Duration>,
+    /// Release 0.1.0 left it out.
+    pub program: Option<Program>,
     /// The first few of those that were asked for.
     pub amendments: Vec<Signed<Amendment>>,
 }
@@ -128,6 +132,7 @@ pub fn report(
     vault: &Vault<impl Host>,
     tpm: Option<&TpmHandle>,
     age: Duration,
+    program: Program,
     Asked(question): Asked,
 ) -> SignedFile<Report> {
     let amendments = vault.amendments(question.after.unwrap_or(u32::MAX));
@@ -138,6 +143,7 @@ pub fn report(
         unseals_for: tpm.map(|tpm| tpm.anchor().carried_out()),
         runs: tpm.map(TpmHandle::measurement),
         age: Some(age),
+        program: Some(program),
         amendments: amendments.take(AMENDMENTS_IN_A_REPORT).cloned().collect(),
     };
     signed_by_root(keys, &report)

@@ -2,6 +2,7 @@
 //!
 //! This file holds the only path by which a fleet's secrets leave a box, and the two by which they reach one.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex};
 
@@ -11,10 +12,12 @@ use hushvault_chip::tpm::evidence::{Answer, Challenge, Claim, Evidence, Unproven
 use hushvault_chip::{ChipError, lock, random};
 use hushvault_kernel::amendment::{InForce, Tenure};
 use hushvault_kernel::charter::{Charter, PublicKey, Signature};
+use hushvault_kernel::formats::FORMATS;
 use hushvault_kernel::keys::{Keys, Membership, Seed};
 use hushvault_kernel::order::Signed;
 use hushvault_kernel::releases::DatedApprovals;
 use hushvault_kernel::{Seat, Unwelcome, encode};
+use hushvault_protocol::format::Versions;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -22,16 +25,25 @@ use zeroize::Zeroizing;
 
 use crate::roll::Roll;
 use crate::tls::{Certified, ChipTls};
+use crate::versions::{Known, Mismatch, Terms};
 use crate::{Link, Offer};
 
-/// Boxes link only if they agree on this. It covers the hello and every frame after it.
-const VERSION: u16 = 5;
+/// The newest version of the link. It covers what follows the hellos, and begins each of those.
+const VERSION: u16 = 6;
+/// The hellos have been as they are since this version, and must stay so for any two releases to understand them.
+const HELLOS_SINCE: u16 = 6;
+
+/// What this release knows.
+pub const KNOWN: Known = Known {
+    box_links: Versions::only(VERSION),
+    formats: FORMATS,
+};
 
 #[derive(Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "a connection has one at a time")]
 pub enum Hello {
     /// "I hold the fleet's secrets", with the link proof and the tenure that came with them.
-    Member([u8; 32], Tenure),
+    Member([u8; 32], Tenure, Terms),
     /// "I belong to no fleet yet", with the chip's claim, and its signature on this connection.
     Unfounded(PublicKey, Signature),
     /// A member's answer to an unfounded chip that holds a seat. A TPM gets the approvals too. The last says
@@ -47,10 +59,8 @@ pub enum Hello {
 pub enum LinkError {
     #[error("{0}")]
     Io(#[from] io::Error),
-    #[error(
-        "the peer speaks version {0} and this box version {VERSION}; run the same release on both"
-    )]
-    Version(u16),
+    #[error("version mismatch: {0}")]
+    Mismatch(Mismatch),
     #[error("the chip {0} holds no seat in this fleet")]
     NoSeat(PublicKey),
     #[error(transparent)]
@@ -113,6 +123,9 @@ pub struct Credentials {
     pub membership: Membership,
     pub keys: Arc<Keys>,
     pub roll: Mutex<Roll>,
+    pub known: Known,
+    /// What each box's last hello showed of its release.
+    pub peers: Mutex<BTreeMap<Seat, Result<Known, Mismatch>>>,
 }
 
 impl Credentials {
@@ -133,27 +146,29 @@ impl Credentials {
                 .ok_or(LinkError::OtherSeat(found))
         };
         expect(in_force.charter.seat_of(&peer.chip).unwrap_or(seat))?;
-        self.prove(&mut peer).await?;
-        let Hello::Member(proof, tenure) = hear(&mut peer.stream).await? else {
+        self.prove(&mut peer, in_force).await?;
+        let Hello::Member(proof, tenure, terms) = self.hear_first(&mut peer, in_force).await?
+        else {
             return Err(LinkError::Unexpected);
         };
         self.check(&peer, proof, tenure, in_force)?;
-        expect(tenure.seat).map(|()| self.link(peer, tenure))
+        expect(tenure.seat)?;
+        self.link(peer, tenure, terms, in_force)
     }
 
     pub async fn answer(&self, tcp: TcpStream, in_force: &InForce) -> Result<Greeted, LinkError> {
         let mut peer = self.tls.accept(tcp).await?;
-        let hello = hear(&mut peer.stream).await;
-        if let Err(LinkError::Version(_)) = hello {
+        let hello = self.hear_first(&mut peer, in_force).await;
+        if let Err(LinkError::Mismatch(_)) = hello {
             // The dialer is the one who reports a failed link, so it needs our version.
             peer.stream.write_u16(VERSION).await?;
             peer.stream.flush().await?;
         }
         match hello? {
-            Hello::Member(proof, tenure) if tenure.seat < self.seat() => {
+            Hello::Member(proof, tenure, terms) if tenure.seat < self.seat() => {
                 self.check(&peer, proof, tenure, in_force)?;
-                self.prove(&mut peer).await?;
-                Ok(Greeted::Linked(self.link(peer, tenure)))
+                self.prove(&mut peer, in_force).await?;
+                Ok(Greeted::Linked(self.link(peer, tenure, terms, in_force)?))
             }
             blank @ (Hello::Unfounded(..) | Hello::Attested(_)) => {
                 // A genuine chip is not enough, or an operator could buy one and ask for the secrets. Nor is a
@@ -234,18 +249,50 @@ impl Credentials {
         Ok(approved)
     }
 
-    fn link(&self, peer: Certified, tenure: Tenure) -> Link {
-        Link {
+    async fn hear_first(
+        &self,
+        peer: &mut Certified,
+        in_force: &InForce,
+    ) -> Result<Hello, LinkError> {
+        let hello = hear(&mut peer.stream).await;
+        if let Err(LinkError::Mismatch(mismatch)) = hello
+            && let Some(seat) = in_force.charter.seat_of(&peer.chip)
+        {
+            lock(&self.peers).insert(seat, Err(mismatch));
+        }
+        hello
+    }
+
+    fn link(
+        &self,
+        peer: Certified,
+        tenure: Tenure,
+        theirs: Terms,
+        in_force: &InForce,
+    ) -> Result<Link, LinkError> {
+        let agreed = self.terms(in_force).agree(theirs);
+        lock(&self.peers).insert(tenure.seat, agreed.map(|_| theirs.known));
+        Ok(Link {
+            version: agreed.map_err(LinkError::Mismatch)?,
+            formats: theirs.known.formats,
             chip: peer.chip,
             tenure,
             stream: peer.stream,
             keys: self.keys.clone(),
+        })
+    }
+
+    fn terms(&self, in_force: &InForce) -> Terms {
+        Terms {
+            known: self.known,
+            format: in_force.format,
         }
     }
 
-    async fn prove(&self, peer: &mut Certified) -> io::Result<()> {
+    async fn prove(&self, peer: &mut Certified, in_force: &InForce) -> io::Result<()> {
         let proof = self.keys.link_proof(&peer.channel, &self.tls.chip);
-        say(peer, &Hello::Member(proof.into(), self.membership.tenure)).await
+        let hello = Hello::Member(proof.into(), self.membership.tenure, self.terms(in_force));
+        say(peer, &hello).await
     }
 
     fn check(
@@ -392,8 +439,9 @@ pub async fn say(peer: &mut Certified, hello: &Hello) -> io::Result<()> {
 
 pub async fn hear(stream: &mut (impl AsyncRead + Unpin)) -> Result<Hello, LinkError> {
     let version = stream.read_u16().await?;
-    if version != VERSION {
-        return Err(LinkError::Version(version));
+    if version < HELLOS_SINCE {
+        let (ours, theirs) = (KNOWN.box_links, Versions::only(version));
+        return Err(LinkError::Mismatch(Mismatch::Links { ours, theirs }));
     }
     let mut body = Zeroizing::new(vec![0; stream.read_u16().await?.into()]);
     stream.read_exact(&mut body).await?;

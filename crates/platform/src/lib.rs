@@ -17,6 +17,7 @@ mod roll;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod versions;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -41,17 +42,19 @@ use hushvault_kernel::{
     Journal, JournalDone, JournalJob, LOGS, Seat, Start, Store, Tuning, Unwelcome, Vault,
 };
 use hushvault_protocol::FleetId;
+use hushvault_protocol::format::Versions;
 use hushvault_protocol::signed_file::SignedFile;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
 pub use self::documents::{Asked, Fleet, Question, Report};
 use self::hello::Credentials;
-pub use self::hello::{Applicant, Greeted, LinkError, Welcome};
+pub use self::hello::{Applicant, Greeted, KNOWN, LinkError, Welcome};
 pub use self::link::{Link, PEER_SILENCE, Receiver, Sender};
 pub use self::process::{CHIP_PATIENCE, keep_marks};
 use self::roll::Roll;
 use self::tls::ChipTls;
+pub use self::versions::{Known, Mismatch, Program};
 
 /// The kernel without its `keys`. All that is dangerous in the rest is private, or takes a `&Keys`.
 pub mod kernel {
@@ -59,8 +62,8 @@ pub mod kernel {
         CHUNK, Event, Files, Head, JournalDone, JournalJob, LEDGER_FILES, LOGS, Ledger, Locator,
         LogStatus, MAX_FRAME, NO_VERSION, Notice, Outcome, Parcel, Put, RECORD_FILES, Request,
         RequestId, Sealed, Seat, Situation, Slot, Stall, Status, Store, StoreJob, Tip, Tuning,
-        Unwelcome, Usage, Vault, Wire, amendment, budget, chained_frames, charter, hardware, host,
-        order, tuning,
+        Unwelcome, Usage, Vault, Wire, amendment, budget, chained_frames, charter, formats,
+        hardware, host, order, tuning,
     };
 
     pub mod calls {
@@ -202,6 +205,8 @@ impl Platform {
                 membership,
                 keys,
                 roll,
+                known: KNOWN,
+                peers: Mutex::default(),
             },
         };
         self.member.get_or_init(|| member.into()).clone()
@@ -336,12 +341,26 @@ impl Member {
 
     /// Ends once an amendment has retired the chip at the other end. The host must then drop the link, or that box
     /// would keep its vote and the log that it leads, among those who have not yet linked with its successor.
+    ///
+    /// It also ends once the fleet has left the peer's formats behind. The next hello tells the peer so.
     pub fn retirement(&self, link: &Link) -> impl Future<Output = ()> + use<> {
         let (chip, tenure, mut known) = (link.chip, link.tenure, self.known.subscribe());
+        let newest = link.formats.newest;
         async move {
-            let retired = known.wait_for(|(in_force, _)| !in_force.may_link_with(&chip, tenure));
-            retired.await.ok();
+            let is_over = |it: &InForce| !it.may_link_with(&chip, tenure) || it.format > newest;
+            known.wait_for(|(in_force, _)| is_over(in_force)).await.ok();
         }
+    }
+
+    /// Whether this box and those that it has links to include a majority that knows the format.
+    pub fn majority_knows(&self, vault: &Vault<impl Host>, format: u16) -> bool {
+        let peers = lock(&self.credentials.peers);
+        let linked = vault.situation().linked.iter();
+        let known = linked
+            .filter_map(|seat| peers.get(seat)?.ok())
+            .chain([KNOWN]);
+        known.filter(|it| it.formats.includes(format)).count()
+            >= vault.in_force().charter.majority()
     }
 
     /// The time of day is the host's word, since an attacker has every clock. No count depends on it.
@@ -366,10 +385,29 @@ impl Member {
         documents::fleet_file(self.keys(), vault)
     }
 
-    /// Signed by the root.
-    pub fn report(&self, vault: &Vault<impl Host>, asked: Asked) -> SignedFile<Report> {
+    /// Signed by the root. The host names the commit, and the versions of its links to gateways.
+    pub fn report(
+        &self,
+        vault: &Vault<impl Host>,
+        asked: Asked,
+        commit: &str,
+        gateway_links: Versions,
+    ) -> SignedFile<Report> {
         let tpm = self.credentials.tls.tpm.as_deref();
-        documents::report(self.keys(), vault, tpm, self.started.elapsed(), asked)
+        let (age, program) = (self.started.elapsed(), self.program(commit, gateway_links));
+        documents::report(self.keys(), vault, tpm, age, program, asked)
+    }
+
+    pub fn program(&self, commit: &str, gateway_links: Versions) -> Program {
+        let peers = lock(&self.credentials.peers);
+        Program {
+            commit: commit.into(),
+            known: KNOWN,
+            gateway_links,
+            mismatches: (peers.iter())
+                .filter_map(|(seat, it)| Some((*seat, it.err()?.to_string())))
+                .collect(),
+        }
     }
 
     fn is_founder(&self) -> bool {

@@ -9,6 +9,7 @@ use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::charter::PublicKey;
 use hushvault_kernel::keys::Keys;
 use hushvault_kernel::{MAX_FRAME, Seat, Wire};
+use hushvault_protocol::format::Versions;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -20,6 +21,9 @@ pub const PEER_SILENCE: Duration = Duration::from_secs(3);
 
 /// To a box that has shown that it holds this seat and the fleet's secrets.
 pub struct Link {
+    pub(crate) version: u16,
+    /// Those that the peer knows.
+    pub(crate) formats: Versions,
     pub(crate) chip: PublicKey,
     pub(crate) tenure: Tenure,
     pub(crate) stream: Stream,
@@ -33,6 +37,11 @@ pub struct Receiver(ReadHalf<Stream>, Arc<Keys>);
 impl Link {
     pub fn seat(&self) -> Seat {
         self.tenure.seat
+    }
+
+    /// The highest that both ends know.
+    pub fn version(&self) -> u16 {
+        self.version
     }
 
     /// Below TLS, for its options.

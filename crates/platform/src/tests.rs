@@ -11,6 +11,7 @@ use self::fixtures::{TestChip, membership};
 use super::*;
 
 mod hostile;
+mod versions;
 
 #[path = "../../chip/src/tests/fixtures.rs"]
 mod fixtures;
@@ -62,6 +63,8 @@ fn member(chip: &TestChip, membership: &Membership) -> Credentials {
         tls: ChipTls::new(&held.device, None).unwrap(),
         keys: Arc::new(Keys::new(membership)),
         roll: Roll::new(held.claims()).into(),
+        known: KNOWN,
+        peers: Default::default(),
         membership: Membership {
             tenure: Tenure {
                 seat,
@@ -315,21 +318,6 @@ async fn an_unfounded_box_takes_no_charter_that_is_invalid_or_leaves_out_the_sen
         assert!(matches!(given, Err(LinkError::BadOffer)));
     }
     assert!(offered(&a, &membership(&[&a, &b]), &b).await.is_ok());
-}
-
-#[tokio::test]
-async fn a_peer_that_speaks_another_version_is_told_ours_and_gets_no_link() {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-
-    let [a, b] = chips();
-    let newer = async |at: &str| {
-        let mut stream = tls(&a).connect(tcp(at).await).await?.stream;
-        stream.write_u16(6).await?;
-        stream.flush().await?;
-        stream.read_u16().await
-    };
-    let met = meet(member(&b, &membership(&[&a, &b])), newer).await;
-    assert!(matches!(met, (Ok(5), Err(LinkError::Version(6)))));
 }
 
 #[tokio::test]

@@ -27,3 +27,4 @@ mod soak;
 mod ssh;
 mod terminal;
 mod upkeep;
+mod versions;

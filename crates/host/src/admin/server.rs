@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use hushvault_link::VERSIONS as GATEWAY_LINKS;
 use hushvault_platform::{Challenge, ChipError, Member, Offer, Platform, Question};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -19,6 +20,7 @@ use crate::kernel::amendment::{Amendment, Provision};
 use crate::kernel::charter::Charter;
 use crate::kernel::order::{OrderError, Signed, SignedOrder};
 use crate::metrics::Metrics;
+use crate::release::FullStatus;
 use crate::tuning::{
     ADMIN_CONNECTIONS, ADMIN_PATIENCE, ADMIN_REST, LONGEST_ADMIN_REST, MAX_ADMIN_REQUEST_BYTES,
 };
@@ -32,6 +34,7 @@ const UNAVAILABLE: &str = "503 Service Unavailable";
 pub struct Admin {
     pub platform: Platform,
     pub config: Config,
+    pub commit: &'static str,
     pub restart_lock: RestartLock,
     pub metrics: Arc<Metrics>,
     /// The fleet that this box has been asked to found.
@@ -101,11 +104,8 @@ impl Admin {
     async fn answer(&self, call: Call) -> Result<Page, Problem> {
         match call {
             Call::Ready => self.ready().await,
-            Call::Metrics => Ok((
-                "text/plain; version=0.0.4",
-                self.metrics.render(self.status().await.ok().as_ref()),
-            )),
-            Call::Status => Ok(json(&self.status().await?)),
+            Call::Metrics => Ok(("text/plain; version=0.0.4", self.metrics().await)),
+            Call::Status => Ok(json(&self.full_status().await?)),
             Call::Report(question) => self.report(question).await,
             Call::Found(signed) => self.found(signed).await,
             Call::Fleet => {
@@ -147,7 +147,9 @@ impl Admin {
         let why = "no majority confirms that this box is up to date";
         let asked = question.catch_up(request).await;
         let asked = asked.ok_or_else(|| Problem(UNAVAILABLE, why.into()))?;
-        let report = self.with(|member, vault| member.report(vault, asked));
+        let commit = self.commit;
+        let report =
+            self.with(move |member, vault| member.report(vault, asked, commit, GATEWAY_LINKS));
         Ok(json(&report.await?))
     }
 
@@ -160,6 +162,12 @@ impl Admin {
             let why =
                 "the amendment retires the release that this box runs; upgrade the boxes first";
             return Err(Problem(BAD_REQUEST, why.into()));
+        }
+        if let Provision::Format { format } = signed.order.change
+            && !(self.with(move |member, vault| member.majority_knows(vault, format))).await?
+        {
+            let why = format!("too few boxes know format {format}; upgrade the boxes first");
+            return Err(Problem(BAD_REQUEST, why));
         }
         taken(self.with(|_, vault| vault.amend(*signed)).await?)
     }
@@ -208,6 +216,20 @@ impl Admin {
     async fn status(&self) -> Result<Status, Problem> {
         let status = self.vault()?.with(|_, vault| vault.status()).await;
         status.ok_or_else(|| self.not_running())
+    }
+
+    async fn full_status(&self) -> Result<FullStatus, Problem> {
+        Ok(FullStatus {
+            status: self.status().await?,
+            program: self.vault()?.member.program(self.commit, GATEWAY_LINKS),
+        })
+    }
+
+    async fn metrics(&self) -> String {
+        match self.full_status().await {
+            Ok(full) => self.metrics.render(Some(&full.status)) + &full.release_metrics(),
+            Err(_) => self.metrics.render(None),
+        }
     }
 
     /// Anyone can ask for this work, and it is done on Raft's thread. So callers take turns, with a rest after each.

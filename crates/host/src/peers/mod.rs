@@ -166,13 +166,13 @@ impl Peers {
                 .for_each(|congestion| congestion.wrote(bytes, took));
         };
         let retirement = self.member.retirement(&link);
+        tracing::info!(seat, version = link.version(), "linked");
         let (sender, receiver) = link.split();
-        tracing::info!(seat, "linked");
         self.vault.tell(Input::LinkUp(seat, outbox)).await;
         let Err(error) = tokio::select! {
             ended = send(sender, queue, wrote) => ended,
             ended = self.deliver(seat, receiver) => ended,
-            () = retirement => Err(io::Error::other("its chip is retired")),
+            () = retirement => Err(io::Error::other("its chip is retired, or its release too old")),
         };
         tracing::info!(seat, %error, "link lost");
         self.vault.tell(Input::LinkDown(seat)).await;

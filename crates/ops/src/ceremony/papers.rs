@@ -16,6 +16,7 @@ use hushvault_protocol::signed_file::SignedFile;
 use serde::{Deserialize, Serialize};
 
 use super::draft::{has_serving_majority, is_ahead};
+use super::formats::Readers;
 use super::open::{WAIT_FOR_LEADERS, advice_to_go_without, all_but};
 use super::{
     StaysClosed, check_commits, draft, failed_openers, has_seated_majority, latest_in_force,
@@ -37,7 +38,7 @@ pub struct OrderFile {
     pub paper: Paper,
     /// How the fleet stood at the proposal, so that a custodian's machine needs no network to know. A charter has none.
     report: Option<SignedFile<Report>>,
-    /// For a reopening, every report that the proposer was given, whether or not the order names that box.
+    /// For a reopening or a new format, every report that the proposer was given, whether or not the order names that box.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     witnesses: Vec<SignedFile<Report>>,
 }
@@ -78,11 +79,15 @@ impl OrderFile {
             change,
         };
         in_force.preview(&order)?;
+        let witnesses = match order.change {
+            Provision::Format { .. } => hear(admins).await.0,
+            _ => Vec::new(),
+        };
         Ok(Self {
             version: Format,
             paper: Paper::Amendment(unsigned(order)),
             report: Some(signed),
-            witnesses: Vec::new(),
+            witnesses,
         })
     }
 
@@ -212,10 +217,13 @@ impl OrderFile {
                     .custodians
                     .iter()
                     .chain(heirs(order));
-                (
-                    all.copied().collect(),
-                    warnings::of_amendment(order, &status),
-                )
+                let mut warnings = warnings::of_amendment(order, &status);
+                if let Provision::Format { format } = order.change {
+                    let witnesses = self.witnesses.iter();
+                    let reports = witnesses.filter_map(|it| genuine_report(it, order.fleet));
+                    warnings.extend(Readers::of(format, &status.in_force, reports).warning());
+                }
+                (all.copied().collect(), warnings)
             }
         };
         Ok(Review {
@@ -527,6 +535,10 @@ fn retires_a_release(amendment: &Amendment, before: &InForce) -> bool {
 async fn check_upgraded(admins: &Admins, amendment: &Amendment, in_force: &InForce) -> Result<()> {
     let next = match &amendment.change {
         Provision::Releases(next) if retires_a_release(amendment, in_force) => next,
+        Provision::Format { format } => {
+            let reports = admins.signed_reports(None).await.into_iter();
+            return Readers::of(*format, in_force, reports.map(|(_, it)| it)).check();
+        }
         _ => return Ok(()),
     };
     // A box that is silent may serve all the same, on the release that goes.

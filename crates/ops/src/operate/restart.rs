@@ -181,6 +181,7 @@ mod tests {
             })
             .collect();
         Standing {
+            format: None,
             majority: 3,
             ready,
             serves: ready >= 3,

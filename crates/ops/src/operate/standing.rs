@@ -1,6 +1,6 @@
 //! How a fleet stands, and how many more boxes it can lose.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::time::Instant;
@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, select_ok};
 use hushvault_kernel::Locator;
 use hushvault_kernel::{LOGS, LogStatus, Seat, Status};
+use hushvault_platform::Program;
 use serde::Serialize;
 
 use crate::admin::{Admin, AdminError, Admins};
@@ -34,6 +35,8 @@ pub struct Standing {
     /// Too many boxes have signed that they have no vote, so only the custodians can make the vault serve.
     pub closed: bool,
     pub era: u32,
+    /// In force, by the box that knows most amendments.
+    pub format: Option<u16>,
     pub boxes: Vec<BoxStanding>,
 }
 
@@ -65,10 +68,11 @@ pub struct BoxStanding {
     /// `ready`, or why it is not.
     pub state: String,
     pub incarnation: Option<String>,
-    /// When its process started, by the operator's clock.
+    /// When its process started at the earliest, by the operator's clock.
     #[serde(skip)]
     pub started: Option<Instant>,
     pub release: Option<String>,
+    pub program: Option<Program>,
     /// Entries behind the freshest box, in the log where it is furthest behind.
     pub lag: Option<u64>,
     /// The logs that it leads.
@@ -103,18 +107,31 @@ impl Operator {
         })
     }
 
-    /// A box's status, and when its process started, at the earliest.
-    async fn ask(&self, admin: &Admin) -> (Result<Status, AdminError>, Option<Instant>) {
+    /// A box's status, and what is known of it besides.
+    async fn ask(&self, seat: usize, admin: &Admin) -> (Result<Status, AdminError>, BoxStanding) {
         let asked = Instant::now();
         let answer = admin.signed_report(self.admins.fleet, None).await;
-        let age = answer.as_ref().ok().and_then(|(_, report)| report.age);
-        let started = age.and_then(|age| asked.checked_sub(age));
-        (answer.map(|(_, report)| report.status), started)
+        let report = answer.as_ref().ok().map(|(_, report)| report);
+        let own = report.filter(|it| usize::from(it.status.incarnation.seat()) == seat);
+        let place = BoxStanding {
+            seat,
+            site: self.sites[seat],
+            admin: admin.0.clone(),
+            started: report.and_then(|it| asked.checked_sub(it.age?)),
+            program: own.and_then(|it| it.program.clone()),
+            ..BoxStanding::default()
+        };
+        (answer.map(|(_, report)| report.status), place)
     }
 
     pub async fn look(&self) -> Standing {
-        let asked = self.admins.ports.iter().map(|admin| self.ask(admin));
-        let (answers, started): (Vec<_>, Vec<_>) = join_all(asked).await.into_iter().unzip();
+        let asked = self
+            .admins
+            .ports
+            .iter()
+            .enumerate()
+            .map(|(seat, admin)| self.ask(seat, admin));
+        let (answers, places): (Vec<_>, Vec<_>) = join_all(asked).await.into_iter().unzip();
         let answers = Vec::from_iter(answers.into_iter().enumerate().map(in_its_seat));
         let majority = answers.len() / 2 + 1;
         // A chip that was out of reach never hears that it is retired, and goes on signing that it has its vote.
@@ -133,15 +150,7 @@ impl Operator {
         let ends =
             std::array::from_fn(|log| statuses().map(|status| status.logs[log].committed).max());
         let mut boxes = Vec::new();
-        for (seat, answer) in answers.iter().enumerate() {
-            let admin = self.admins.ports[seat].0.clone();
-            let place = BoxStanding {
-                seat,
-                site: self.sites[seat],
-                admin,
-                started: started[seat],
-                ..BoxStanding::default()
-            };
+        for (answer, place) in answers.iter().zip(places) {
             boxes.push(match answer {
                 Ok(status) if is_retired(status) => BoxStanding {
                     state:
@@ -160,6 +169,7 @@ impl Operator {
                 },
             });
         }
+        name_mismatches(&mut boxes);
         let ready = boxes.iter().filter(|one| one.ready).count();
         let swapping =
             statuses().any(|status| status.ready && status.logs.iter().any(|log| log.swapping));
@@ -179,6 +189,7 @@ impl Operator {
             swapping,
             closed: (0..LOGS).any(|log| answers.len() - voteless(log) < majority),
             era,
+            format: latest.map(|it| it.format),
             boxes,
         }
     }
@@ -188,6 +199,29 @@ impl Standing {
     /// One box's word is enough, since the others may not have read that block of their own yet.
     fn has_lost_block(&self) -> bool {
         self.boxes.iter().any(|one| one.lost_block)
+    }
+}
+
+/// A box that makes no link says only that it hears no leader, and one of release 0.1.0 cannot say more.
+fn name_mismatches(boxes: &mut [BoxStanding]) {
+    let (mut own, mut by_peers) = (BTreeMap::new(), BTreeMap::new());
+    for one in boxes.iter() {
+        for (peer, why) in one.program.iter().flat_map(|it| &it.mismatches) {
+            own.entry(one.seat)
+                .or_insert(format!("with box {peer}: {why}"));
+            let words = format!("as box {} sees it: {why}", one.seat);
+            by_peers.entry(usize::from(*peer)).or_insert(words);
+        }
+    }
+    for one in boxes.iter_mut().filter(|one| !one.ready && !one.halted) {
+        let known = if one.program.is_some() {
+            &own
+        } else {
+            &by_peers
+        };
+        if let Some(words) = known.get(&one.seat) {
+            one.state = format!("{}; version mismatch {words}", one.state);
+        }
     }
 }
 
@@ -321,7 +355,7 @@ impl fmt::Display for Standing {
             .unwrap_or_default();
         writeln!(
             f,
-            "seat  site  {:width$}  release     lag  leads      state",
+            "seat  site  {:width$}  release    commit    formats     lag  leads      state",
             "admin"
         )?;
         for BoxStanding {
@@ -330,12 +364,15 @@ impl fmt::Display for Standing {
             admin,
             state,
             release,
+            program,
             lag,
             leads,
             ..
         } in &self.boxes
         {
             let release = release.as_deref().unwrap_or("-");
+            let commit = program.as_ref().map_or("-", |it| &it.commit);
+            let formats = (program.as_ref()).map_or("-".into(), |it| it.known.formats.to_string());
             let lag = lag.map_or("-".into(), |lag| lag.to_string());
             let leads = leads
                 .iter()
@@ -344,8 +381,11 @@ impl fmt::Display for Standing {
                 .join(",");
             writeln!(
                 f,
-                "{seat:4}  {site:4}  {admin:width$}  {release:7}  {lag:>6}  {leads:9}  {state}"
+                "{seat:4}  {site:4}  {admin:width$}  {release:9}  {commit:8}  {formats:7}  {lag:>6}  {leads:9}  {state}"
             )?;
+        }
+        if let Some(format) = self.format {
+            write!(f, "\nFormat {format} is in force.")?;
         }
         let Self {
             ready,

@@ -4,6 +4,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::*;
 use crate::hello::{Hello, hear, say};
+use crate::versions::Terms;
 
 /// What a caller says first to whoever answers with this chip.
 async fn overhear<T>(chip: &TestChip, call: impl AsyncFnOnce(&str) -> T) -> Hello {
@@ -36,12 +37,12 @@ async fn a_new_chip_makes_no_link_with_a_blank_copy_that_sends_its_proof_back() 
     let (listener, at) = listen().await;
     let reflect = async {
         let mut peer = tls(&new).accept(listener.accept().await?.0).await?;
-        let Ok(Hello::Member(proof, tenure)) = hear(&mut peer.stream).await else {
+        let Ok(Hello::Member(proof, tenure, terms)) = hear(&mut peer.stream).await else {
             panic!("the dialer speaks first");
         };
         say(
             &mut peer,
-            &Hello::Member(proof, Tenure { seat: 1, ..tenure }),
+            &Hello::Member(proof, Tenure { seat: 1, ..tenure }, terms),
         )
         .await
     };
@@ -96,7 +97,11 @@ async fn a_hello_out_of_turn_or_for_any_other_tenure_is_refused() {
     assert!(matches!(why, LinkError::Unexpected));
     for (seat, generation) in [(0, 0), (0, 255), (1, 0), (255, 255)] {
         for chip in [&a, &b, &stranger] {
-            let hello = Hello::Member([0; 32], Tenure { seat, generation });
+            let terms = Terms {
+                known: KNOWN,
+                format: 4,
+            };
+            let hello = Hello::Member([0; 32], Tenure { seat, generation }, terms);
             refusal(member(&b, &fleet), chip, &hello).await;
         }
     }
@@ -106,7 +111,7 @@ async fn a_hello_out_of_turn_or_for_any_other_tenure_is_refused() {
 async fn no_length_in_a_hello_is_believed() {
     let [a, b] = chips();
     let fleet = membership(&[&a, &b]);
-    let framed = |len: u16, body: &[u8]| [&[0, 5], &len.to_be_bytes(), body].concat();
+    let framed = |len: u16, body: &[u8]| [&[0, 6], &len.to_be_bytes(), body].concat();
     // A welcome whose charter has 2^63 seats.
     let endless = [&[2][..], &[0; 32], &[0x80; 9], &[1]].concat();
     for bytes in [

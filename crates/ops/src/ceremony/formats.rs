@@ -1,0 +1,76 @@
+//! Whether the boxes are ready for a new format, by what they have signed.
+//!
+//! A box that does not know it halts, and so gives no wrong answer. These checks only keep the vault open.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use hushvault_kernel::Seat;
+use hushvault_kernel::amendment::InForce;
+use hushvault_platform::Report;
+
+use super::draft::has_serving_majority;
+
+/// The reports of the chips that hold seats, by whether they know the format.
+pub struct Readers<'a> {
+    format: u16,
+    in_force: &'a InForce,
+    able: Vec<Report>,
+    unable: Vec<Report>,
+}
+
+impl<'a> Readers<'a> {
+    pub fn of(format: u16, in_force: &'a InForce, reports: impl Iterator<Item = Report>) -> Self {
+        let (able, unable) = reports
+            .filter(|it| !in_force.is_retired(it.status.incarnation.tenure()))
+            .partition(|it| {
+                it.program
+                    .iter()
+                    .any(|it| it.known.formats.includes(format))
+            });
+        Self {
+            format,
+            in_force,
+            able,
+            unable,
+        }
+    }
+
+    /// For the custodians, unless every seat is ready.
+    pub fn warning(&self) -> Option<String> {
+        let (format, able) = (self.format, &seats(&self.able) - &seats(&self.unable));
+        let others = Vec::from_iter(
+            self.in_force
+                .charter
+                .all_seats()
+                .filter(|it| !able.contains(it)),
+        );
+        (!others.is_empty()).then(|| {
+            format!("seats {others:?} have not signed that they know format {format}; one that does not stays out until it is upgraded")
+        })
+    }
+
+    /// Just before the order is submitted, since boxes may have gone back meanwhile. One that is down holds nothing up.
+    pub fn check(self) -> Result<()> {
+        let format = self.format;
+        ensure!(
+            self.unable.is_empty(),
+            "seats {:?} run a release that does not know format {format}; upgrade the boxes first",
+            Vec::from_iter(seats(&self.unable))
+        );
+        let able = Vec::from_iter(self.able.into_iter().map(|it| it.status));
+        ensure!(
+            has_serving_majority(&self.in_force.charter, able),
+            "too few boxes have signed that they serve and know format {format}; \
+             give every box's admin address, and see that they are ready and reach each other"
+        );
+        Ok(())
+    }
+}
+
+fn seats(reports: &[Report]) -> BTreeSet<Seat> {
+    reports
+        .iter()
+        .map(|it| it.status.incarnation.seat())
+        .collect()
+}
