@@ -107,6 +107,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [The fleet's file over the air](fleet-file-over-the-air.md): signing only what was ordered
 - [Versions of formats](versions.md)
 - [A reproducible build, and an upgrade across formats](releases.md)
+- [Upgrades that roll, and a kept fleet](rolling-upgrades.md)
 - [A prober](prober.md) that holds no key and spends no guess
 - [Checking what operators use](operations-checks.md)
 
