@@ -45,7 +45,9 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A repeated change cost a guess in TypeScript](ts-repeated-change-costs-a-guess.md)
 - [The command line said to repeat a change, and that cost a guess](cli-says-to-repeat-a-change.md)
 - [A phone's own change was reported as another device's](own-change-seems-anothers.md)
-- [An eleventh write in doubt drops the first from the receipt](an-eleventh-write-in-doubt.md) \*
+- [An eleventh write in doubt drops the first from the receipt](an-eleventh-write-in-doubt.md)
+- [A password that had just been called wrong cost a second guess](a-retyped-typo-costs-again.md)
+- [A preparation that heard `locked` ended a doubt](a-preparation-ends-a-doubt.md)
 - [A new process can spend a guess that the old one would have saved](a-new-process-forgets.md) \*
 - [Kotlin reported a cancelled call as refused although it took effect](kotlin-cancel-says-refused.md)
 - [A call that was cancelled before it began got the result of the one before](cancel-revives-a-receipt.md)

@@ -22,7 +22,7 @@ No fixed set of obstacles can carry this. Of three resets that are held back, an
 An entry that took effect leaves the receipt only with that news. `PartlyDone` is gone. The time was chosen over a number because the person knows a password by it, and the app need store nothing more to ask for the right one.
 
 **Cost.** Apps must read `news`. Receipts are version 4, with 8 more bytes in each entry, and show when a write was made. A call that hears of an earlier change waits for one commit for each other entry, nine at most, which was not measured.
-[The guide](../../docs/apps.md#which-password-is-in-force) lists what the library still cannot know.
+Until [the bookmark](../one-bookmark.md) replaced the news, the guide listed what the library still cannot know.
 
 **Test.** `an_app_is_not_sent_to_the_password_that_a_partly_done_receipt_has_replaced` and the next four in `crates/client/tests/virtual_time/repeats.rs`, and their twins in TypeScript. The two tests that demanded `PartlyDone` now demand `EarlierChange` and the right news.
 The random stories of both clients learn of their own writes only from results and news. Whenever no receipt is left, they also demand that the app has the true password, and no false key.

@@ -336,6 +336,6 @@ fn a_key_and_a_paper_are_synced_and_then_their_folder() {
     make("factory factory.key");
     let chip = make("chip --factory factory.key a.chip");
     make(&format!(
-        "charter charter.json --despite-warnings --no-pepper --site {chip} --custodians {custodian} --threshold 1 --issuers {issuer}"
+        "charter charter.json --despite-warnings --stand-in-chips --no-pepper --site {chip} --custodians {custodian} --threshold 1 --issuers {issuer}"
     ));
 }
