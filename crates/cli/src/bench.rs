@@ -157,6 +157,10 @@ pub struct Fill {
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
+    run_workload(args).map_err(|error| Workload::locate(error, &args.workload))
+}
+
+fn run_workload(args: &Args) -> Result<ExitCode> {
     let workload = Workload::read(&args.workload)?.scaled(args.rate_scale, args.account_scale)?;
     let bench = Bench {
         workload,

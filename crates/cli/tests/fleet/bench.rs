@@ -511,3 +511,12 @@ async fn phones_in_an_outage_leave_the_runner_its_files_and_come_back() {
         ],
     );
 }
+
+#[test]
+fn a_target_that_the_fleet_lacks_is_named_with_its_line() {
+    let dir = folder_with(&SLOW.replace("gateway:0", "gateway:5"));
+    assert_fails(
+        &run(&mut bench(dir.path(), "out"), ""),
+        "line 9: a fault aims at gateway:5",
+    );
+}

@@ -5,7 +5,7 @@ mod mistakes;
 use std::ops::Range;
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::past::Past;
@@ -294,10 +294,13 @@ impl Workload {
 
     pub fn parse(text: &str) -> Result<Self> {
         let workload: Self = toml::from_str(text)?;
-        mistakes::check(&workload).map_err(|mistake| {
-            anyhow!("line {}: {}", mistake.line(text).unwrap_or(1), mistake.what)
-        })?;
+        mistakes::check(&workload).map_err(|mistake| mistakes::locate(mistake.into(), text))?;
         Ok(workload)
+    }
+
+    /// Adds the line to an error that is a mistake in this file, but showed only later: once scaled, or beside the fleet.
+    pub fn locate(error: anyhow::Error, path: &Path) -> anyhow::Error {
+        mistakes::locate(error, &std::fs::read_to_string(path).unwrap_or_default())
     }
 
     pub fn to_toml(&self) -> Result<String> {
@@ -327,41 +330,17 @@ impl Workload {
             }
         }
         self.accounts = scale(self.accounts);
-        mistakes::check(&self).map_err(|mistake| anyhow!("after scaling: {}", mistake.what))?;
+        mistakes::check(&self).context("after scaling")?;
         Ok(self)
     }
 
     /// Checks that every fault and attack has its targets in this fleet.
     pub fn fits(&self, layout: &Layout) -> Result<()> {
-        let (sites, boxes, gateways) = (layout.sites(), layout.boxes.len(), layout.gateways.len());
-        for number in self
-            .phases
-            .iter()
-            .flat_map(|phase| &phase.attacks)
-            .filter_map(|attack| attack.only_box)
-        {
-            ensure!(
-                number < boxes,
-                "an attack aims at box {number}, but the fleet has {boxes}, numbered from 0"
-            );
-        }
-        for Fault { target, .. } in self.faults() {
-            ensure!(
-                target.fits(layout),
-                "a fault aims at {target}, but the fleet has {boxes} boxes and {gateways} gateways in {sites} \
-                 sites, numbered from 0"
-            );
-        }
-        self.has_room_for_writes(sites)
+        Ok(mistakes::fit(self, layout)?)
     }
 
     pub fn has_room_for_writes(&self, sites: usize) -> Result<()> {
-        let writers = self.writers(sites);
-        ensure!(
-            writers < self.accounts - self.aimed_at(&AttackKind::ON_OWN),
-            "each write takes an account of its own, and {writers} set aside for them leave none for recoveries; raise `accounts`"
-        );
-        Ok(())
+        Ok(mistakes::room_for_writes(self, sites)?)
     }
 
     /// How many accounts are set aside for writes: in each site, more than the busiest will use.

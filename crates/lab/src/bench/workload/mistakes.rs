@@ -1,22 +1,24 @@
 //! What a well-formed workload can still get wrong, and on which line.
 
-use std::fmt::Display;
+use std::fmt::{self, Display};
 
 use hushvault_map::line_of;
 use toml::de::{DeTable, DeValue};
 
-use super::{Attack, Fault, FaultKind, Phase, Workload};
+use super::{Attack, AttackKind, Fault, FaultKind, Phase, Workload};
+use crate::folder::Layout;
 
+#[derive(Debug)]
 pub struct Mistake {
     /// The lists that lead to the field, each with a position in it. The innermost is first.
     within: Vec<(&'static str, usize)>,
     field: &'static str,
-    pub what: String,
+    what: String,
 }
 
 impl Mistake {
     /// That of the field or, if the file leaves it out, of its table.
-    pub fn line(&self, text: &str) -> Option<usize> {
+    fn line(&self, text: &str) -> Option<usize> {
         let file = DeTable::parse(text).ok()?;
         let file = toml::Spanned::new(file.span(), DeValue::Table(file.into_inner()));
         let mut table = &file;
@@ -26,6 +28,55 @@ impl Mistake {
         let value = table.get_ref().get(self.field).unwrap_or(table);
         Some(line_of(text, value.span()))
     }
+}
+
+impl Display for Mistake {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.what)
+    }
+}
+
+impl std::error::Error for Mistake {}
+
+/// Adds the line of `text` to an error that is a [`Mistake`].
+pub fn locate(error: anyhow::Error, text: &str) -> anyhow::Error {
+    match error.downcast_ref().and_then(|it: &Mistake| it.line(text)) {
+        Some(line) => anyhow::anyhow!("line {line}: {error:#}"),
+        None => error,
+    }
+}
+
+pub fn fit(workload: &Workload, layout: &Layout) -> Result<(), Mistake> {
+    let (sites, boxes, gateways) = (layout.sites(), layout.boxes.len(), layout.gateways.len());
+    let attack_fits = |attack: &Attack| {
+        let number = attack.only_box.unwrap_or(0);
+        let what =
+            format!("an attack aims at box {number}, but the fleet has {boxes}, numbered from 0");
+        require("box", number < boxes, what)
+    };
+    let fault_fits = |Fault { target, .. }: &Fault| {
+        let what = format!(
+            "a fault aims at {target}, but the fleet has {boxes} boxes and {gateways} gateways in {sites} \
+             sites, numbered from 0"
+        );
+        require("target", target.fits(layout), what)
+    };
+    each("phase", &workload.phases, |phase| {
+        each("attack", &phase.attacks, attack_fits)?;
+        each("fault", &phase.faults, fault_fits)
+    })?;
+    room_for_writes(workload, sites)
+}
+
+pub fn room_for_writes(workload: &Workload, sites: usize) -> Result<(), Mistake> {
+    let writers = workload.writers(sites);
+    require(
+        "accounts",
+        writers < workload.accounts - workload.aimed_at(&AttackKind::ON_OWN),
+        format!(
+            "each write takes an account of its own, and {writers} set aside for them leave none for recoveries; raise `accounts`"
+        ),
+    )
 }
 
 pub fn check(workload: &Workload) -> Result<(), Mistake> {
