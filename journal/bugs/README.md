@@ -240,6 +240,14 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A token without `nbf` could be used for a day after it expired](undated-tokens.md)
 - [A real founding used stand-in chips unless told otherwise](stand-ins-by-default.md)
 - [The shipped configs put the admin ports on every address](admin-ports-on-every-address.md)
+- [Ordinary files were refused, with a misleading cause](ordinary-files-are-refused.md)
+- [Commands aborted on a closed pipe](closed-pipe-aborts.md)
+- [`widen-links` could cut a box off, and exit 0](widen-links-cuts-a-box-off.md)
+- [The shipped proxy held back acknowledgements, and kept an old certificate](the-shipped-proxy.md)
+- [The prober counted only successes while no datagram got through](prober-misses-dead-datagrams.md)
+- [A ready box answered 404 to ordinary health checks](ready-only-by-get.md)
+- [SIGHUP ended a server at once](sighup-ends-a-server.md)
+- [After `cargo install`, `up` lacked `hushvault-box`](cargo-install-lacks-the-box.md)
 
 ## Tests
 

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::{Mutex, PoisonError};
 
 use anyhow::Context;
+use hushvault_protocol::text::decode;
 use rayon::prelude::*;
 
 use super::{conditions::Conditions, entry::Entry, shard::Shard};
@@ -19,7 +20,7 @@ const CHUNK_BYTES: usize = 1 << 20;
 /// Whole lines of the file.
 struct Chunk {
     first_line: u64,
-    text: String,
+    text: Vec<u8>,
 }
 
 pub fn file(path: &Path) -> anyhow::Result<(Vec<Shard>, Conditions)> {
@@ -44,10 +45,10 @@ fn chunks(mut reader: impl BufRead) -> impl Iterator<Item = io::Result<Chunk>> {
     std::iter::from_fn(move || {
         let mut chunk = Chunk {
             first_line: next_line,
-            text: String::new(),
+            text: Vec::new(),
         };
         while chunk.text.len() < CHUNK_BYTES {
-            match reader.read_line(&mut chunk.text) {
+            match reader.read_until(b'\n', &mut chunk.text) {
                 Ok(0) => break,
                 Ok(_) => next_line += 1,
                 Err(error) => return Some(Err(error)),
@@ -62,7 +63,7 @@ fn deal(
     shards: &[Mutex<Shard>],
     conditions: &Mutex<Conditions>,
 ) -> anyhow::Result<()> {
-    let numbered = (chunk.first_line..).zip(chunk.text.lines());
+    let numbered = (chunk.first_line..).zip(decode(&chunk.text)?.lines());
     for (number, text) in numbered.filter(|(_, text)| !text.trim().is_empty()) {
         let line: Line = serde_json::from_str(text)
             .with_context(|| format!("line {number} is not in the format of docs/history.md"))?;

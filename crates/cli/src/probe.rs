@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use hushvault_ops::files;
 use hushvault_ops::probe::Prober;
 use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -46,6 +47,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         deadline,
     )?;
     if let Some(address) = args.listen {
+        // As a box and a gateway do, it outlives this signal.
+        let _hangup = signal(SignalKind::hangup())?;
         let listener = TcpListener::bind(address)
             .await
             .with_context(|| format!("cannot listen on {address}"))?;

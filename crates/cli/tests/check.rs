@@ -24,6 +24,7 @@ fn the_documented_example_passes_but_not_when_it_is_false_cut_short_or_empty() {
         .collect::<Vec<_>>()
         .join("\n");
     assert!(passes(&example));
+    assert!(passes(&format!("\u{feff}{example}").replace('\n', "\r\n")));
     assert!(!passes(
         &example.replace(r#""guesses_left": 9"#, r#""guesses_left": 8"#)
     ));

@@ -63,6 +63,8 @@ async fn serve(config: &Config, notice: Duration, commit: &'static str) -> anyho
         signal(SignalKind::terminate())?,
         signal(SignalKind::interrupt())?,
     );
+    // Tools send it to ask for a reload, and the files are reread anyway.
+    let _hangup = signal(SignalKind::hangup())?;
     let connections = Connections::new(connection_limit(config));
     let tls = config
         .tls

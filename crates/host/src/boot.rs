@@ -51,6 +51,8 @@ pub fn run(config: Config, config_file: PathBuf, commit: &'static str) -> Result
             signal(SignalKind::terminate())?,
             signal(SignalKind::interrupt())?,
         );
+        // Tools send it to ask for a reload. `peers` is reread anyway, and an exit would cost the box its vote.
+        let _hangup = signal(SignalKind::hangup())?;
         // Handled, a limit on file size fails the write. Unhandled, it kills without a word.
         let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
         let ((stop, stopping), (end, mut ended)) = (oneshot::channel(), oneshot::channel());

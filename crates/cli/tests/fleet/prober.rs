@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::rig::*;
 
 pub struct Prober {
-    _running: Started,
+    pub running: Started,
     _lease: Lease,
     pub admin: Admin,
 }
@@ -64,7 +64,7 @@ impl Prober {
             &BRIEF_MS.to_string(),
         ];
         Self {
-            _running: Started::quietly(command.args(arguments)),
+            running: Started::quietly(command.args(arguments)),
             _lease: lease,
             admin,
         }

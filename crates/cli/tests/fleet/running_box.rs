@@ -8,6 +8,7 @@ use hushvault_lab::admin::{AdminError, genuine_fleet};
 use hushvault_lab::ceremony::sign;
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::prober::{Prober, enroll_accounts};
 use crate::rig::*;
 
 #[tokio::test]
@@ -131,4 +132,20 @@ async fn a_health_check_may_use_head_or_options_or_add_a_query() {
         .await;
     }
     assert!(ask("HEAD /order").starts_with("HTTP/1.1 404"));
+}
+
+/// Tools that rotate logs send it, and a majority that ended together would close the vault.
+#[tokio::test]
+async fn sighup_ends_no_box_gateway_or_prober() {
+    let rig = Rig::five().await;
+    enroll_accounts(&rig);
+    let prober = Prober::start(&rig);
+    prober.sees(1, 0, "key").await;
+    let servers = || rig.boxes().iter().chain(rig.gateways());
+    for pid in servers().map(|it| it.pid()).chain([prober.running.0.id()]) {
+        kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::HUP).unwrap();
+    }
+    rig.people().enroll(0..1);
+    assert!(servers().all(|it| it.is_alive()));
+    prober.sees(1, 0, "key").await;
 }

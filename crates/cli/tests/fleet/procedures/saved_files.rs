@@ -36,7 +36,13 @@ async fn each_file_reads_the_same_from_windows_and_is_told_apart_in_utf_16() {
     let verify = "statement verify --fleet fleet.json statement";
     let sign = "order sign --yes --fleet fleet.json --key custodians/0.key order.0";
     let split = "pepper split pepper.key --threshold 2 --shares 3 --out out/shares";
+    let status = format!(
+        "status --fleet fleet.json --token-file token --account {}",
+        account(0).as_str()
+    );
     for (file, line) in [
+        ("token", &*status),
+        ("fleet.json", &*status),
         ("fleet.json", verify),
         ("statement", verify),
         ("order.0", sign),
