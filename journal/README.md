@@ -83,6 +83,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [The client's timers](client-timers.md): racing datagrams against HTTPS
 - [Getting away from a slow gateway or a dead site](hedges.md): acknowledgements, one hedge, and probes while typing
 - [When the answer is late, or the whole site is](late-answers.md): a hedge for acknowledged calls, probes in a browser, and the timers that went
+- [Leaders are chosen by one cost](one-cost.md), judged against the fleet's median
 - [Leaving a slow leader](a-slow-leader.md): a try takes the quickest lane
 - [The first contact](first-contact.md): racing addresses, and no wait for DNS
 - [Stretching while the person types](typing.md)

@@ -153,8 +153,10 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A detour let one host speak for any seat](detours-speak-for-any-seat.md)
 - [A log stood still if only its leader had a block, and could not lend it](only-the-leader-has-a-block.md)
 - [Leaders on lossy links, or that stuttered, kept their logs](unsteady-leaders.md)
-- [A box on lossy links could take over from another](lossy-boxes-win-elections.md) \*
-- [Leaders gave way to a box whose disk was hung](leaders-give-way-to-a-hung-box.md) \*
+- [A box on lossy links could take over from another](lossy-boxes-win-elections.md)
+- [Leaders gave way to a box whose disk was hung](leaders-give-way-to-a-hung-box.md)
+- [On real distances, calls were refused with a majority up](refusals-with-a-majority.md)
+- [A leader that was elected again started its followers from the first entry](reelected-leader-sends-snapshots.md)
 - [Leaders stepped down for boxes whose links were no better](leaders-give-way-to-no-better.md)
 - [A box whose log blocked swallowed every call](blocked-log-swallows-calls.md)
 - [Gateways kept choosing a box that answered pings and no calls](mute-box-keeps-its-calls.md)

@@ -3,7 +3,7 @@
 use std::panic;
 use std::process::ExitCode;
 
-use hushvault_sim::{self as simulate, Options};
+use hushvault_sim::{self as simulate, Map, Options};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,6 +34,29 @@ pub struct Args {
     /// How many boxes each fleet has
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..=127))]
     boxes: u8,
+    /// The round trips between five sites: even, atlantic, world, or a file. Faults then hit single links too
+    #[arg(long, value_parser = named_map)]
+    map: Option<NamedMap>,
+}
+
+#[derive(Clone)]
+struct NamedMap {
+    name: String,
+    map: &'static Map,
+}
+
+fn named_map(name: &str) -> Result<NamedMap, String> {
+    let map: Map = name.parse().map_err(|error| format!("{error:#}"))?;
+    if map.sites() != 5 {
+        return Err(format!(
+            "the simulator needs a map of 5 sites, not {}",
+            map.sites()
+        ));
+    }
+    Ok(NamedMap {
+        name: name.to_owned(),
+        map: Box::leak(Box::new(map)),
+    })
 }
 
 pub fn run(args: &Args) -> ExitCode {
@@ -47,6 +70,7 @@ pub fn run(args: &Args) -> ExitCode {
         tpm: args.tpm,
         hostile: args.hostile,
         load: args.load,
+        map: args.map.as_ref().map(|it| it.map),
         trace: args.trace,
     };
     let totals = match args.seed {
@@ -61,8 +85,9 @@ pub fn run(args: &Args) -> ExitCode {
     let tpm = if args.tpm { " --tpm" } else { "" };
     let hostile = if args.hostile { " --hostile" } else { "" };
     let load = if args.load { " --load" } else { "" };
+    let map = (args.map.as_ref()).map_or_else(String::new, |it| format!(" --map {}", it.name));
     eprintln!(
-        "replay with: hushvault simulate --boxes {}{amendments}{tpm}{hostile}{load} --seed {} --trace",
+        "replay with: hushvault simulate --boxes {}{amendments}{tpm}{hostile}{load}{map} --seed {} --trace",
         args.boxes, failure.seed
     );
     ExitCode::FAILURE

@@ -1,4 +1,4 @@
-//! `seeds FIRST COUNT [boxes=N] [amendments] [tpm] [hostile] [load] [trace]`: the simulator alone, which builds much sooner than
+//! `seeds FIRST COUNT [boxes=N] [map=NAME] [amendments] [tpm] [hostile] [load] [trace]`: the simulator alone, which builds much sooner than
 //! `hushvault simulate`. `verification/planted/run` builds it once for every bug.
 
 use hushvault_sim::Options;
@@ -11,12 +11,14 @@ fn main() -> std::process::ExitCode {
         .iter()
         .find_map(|word| word.strip_prefix("boxes=")?.parse().ok())
         .unwrap_or(5);
+    let map = words.iter().find_map(|word| word.strip_prefix("map="));
     let options = Options {
         boxes,
         amendments: has("amendments"),
         tpm: has("tpm"),
         hostile: has("hostile"),
         load: has("load"),
+        map: map.map(|name| &*Box::leak(Box::new(name.parse().expect("a map")))),
         trace: has("trace"),
     };
     let totals = hushvault_sim::seeds(first..first + count, options);

@@ -320,13 +320,12 @@ pub mod tests {
 
     /// See `journal/bugs/leaders-give-way-to-a-hung-box.md`. Its journal has yet to sync its first snapshot.
     #[test]
-    #[should_panic(expected = "known issue")]
     fn no_leader_gives_way_to_a_box_that_has_no_seat() {
         let mut world = calm(0, 5);
         world.kill(4);
         world.start(4).unwrap();
         world.machines[4].sync_time = seconds(3600);
-        assert!(keeps_its_leaders_beside_box_4(world), "known issue");
+        assert!(keeps_its_leaders_beside_box_4(world));
     }
 
     fn elections_won_on_lossy_links() -> usize {
@@ -373,10 +372,9 @@ pub mod tests {
 
     /// See `journal/bugs/lossy-boxes-win-elections.md`.
     #[test]
-    #[should_panic(expected = "known issue")]
     #[ignore = "slow"]
     fn boxes_on_lossy_links_win_no_election() {
-        assert_eq!(elections_won_on_lossy_links(), 0, "known issue");
+        assert_eq!(elections_won_on_lossy_links(), 0);
     }
 
     /// Its queue may have drained only because it no longer leads.

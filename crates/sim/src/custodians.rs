@@ -10,7 +10,8 @@ use super::dice::Dice;
 use super::machine::Address;
 use super::process::Input;
 use super::world::{Happening, World};
-use hushvault_ops::ceremony::{self, Custodian};
+use hushvault_check::history::Got;
+use hushvault_ops::ceremony::{self, Custodian, StaysClosed};
 
 pub struct Custodians {
     /// Whoever is in office, and those named after them in amendments that may yet be committed.
@@ -56,6 +57,14 @@ impl World {
 
     pub fn seems_closed(&self) -> bool {
         !ceremony::has_seated_majority(&self.charter, &self.statuses())
+    }
+
+    /// Seat 0 lost its disk before the first opening had committed. The fleet holds nothing, and no order can open it.
+    pub fn must_be_founded_again(&self) -> bool {
+        let order = ceremony::draft(self.keys.fleet(), &self.charter, &self.statuses(), true);
+        matches!(order, Err(StaysClosed::NoFounder))
+            && self.machines[0].is_unsound()
+            && (self.clients.calls.iter()).all(|it| it.result != Some(Got::Enrolled))
     }
 
     /// An honest ceremony. Returns whether it could draft an order.

@@ -115,7 +115,7 @@ impl World {
             self.note("service returned unaided");
             return Ok(true);
         }
-        if self.plan.plot == Plot::CopiedChips {
+        if self.plan.plot == Plot::CopiedChips || self.must_be_founded_again() {
             return Ok(false);
         }
         if !self.seems_closed() {

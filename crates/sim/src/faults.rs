@@ -42,6 +42,8 @@ pub enum Fault {
     FalseOrder,
     RivalOrders,
     ReplayedOrder,
+    /// The link between two sites is cut or slow. Only seeds on a map have it.
+    OneLink,
 }
 
 /// Points in a box's work at which a fault can lie in wait.
@@ -62,6 +64,7 @@ pub enum FaultEvent {
     Restart(usize),
     Resume(usize),
     Heal(Vec<(usize, usize)>),
+    QuickenLink([usize; 2]),
     ClearWeather,
     QuickenDisk(usize),
     SetClock(usize),
@@ -89,6 +92,7 @@ struct Backup {
 }
 
 impl Fault {
+    /// Those that a seed draws from. One more would change every seed.
     #[rustfmt::skip]
     pub const ALL: [Self; 23] = [
         Self::Crash, Self::PowerCut, Self::FleetPowerCut, Self::Pause, Self::ClockJump, Self::Partition,
@@ -147,6 +151,7 @@ impl World {
             FaultEvent::Restart(machine) => self.start(machine)?,
             FaultEvent::Resume(machine) => self.resume(machine),
             FaultEvent::Heal(ways) => self.heal(&ways),
+            FaultEvent::QuickenLink(sites) => drop(self.network.slow_links.remove(&sites)),
             FaultEvent::ClearWeather => self.network.weather = Weather::default(),
             FaultEvent::QuickenDisk(machine) => self.machines[machine].slow_disk = false,
             FaultEvent::SetClock(machine) => self.machines[machine].clock_error_s = 0,
@@ -258,6 +263,7 @@ impl World {
             Fault::Partition | Fault::OneWayPartition | Fault::RandomCuts => {
                 self.partition(fault, &victims)
             }
+            Fault::OneLink => self.strike_a_link(victims[0]),
             Fault::BadNetwork => {
                 let [loss, repeat, delay] =
                     [(); 3].map(|()| self.dice.pick(&[0.0, 0.02, 0.1, 0.4]));
@@ -434,6 +440,29 @@ impl World {
             }
             _ => ways.extend(back),
         }
+        self.cut_for_a_time(ways);
+    }
+
+    /// The link from this machine's site to another.
+    fn strike_a_link(&mut self, machine: usize) {
+        let (own, all) = (self.site_of(machine), 0..self.machines.len());
+        let (here, elsewhere): (Vec<_>, Vec<_>) = all.partition(|it| self.site_of(*it) == own);
+        let far_end = self.dice.pick(&elsewhere);
+        let other = self.site_of(far_end);
+        if self.dice.chance(0.5) {
+            let (sites, lag) = (
+                [own.min(other), own.max(other)],
+                self.dice.up_to(seconds(1)),
+            );
+            self.network.slow_links.insert(sites, lag);
+            return self.lasts(FaultEvent::QuickenLink(sites));
+        }
+        let mut ways = self.ways_around(&here);
+        ways.retain(|&(from, to)| self.site_of(from) == other || self.site_of(to) == other);
+        self.cut_for_a_time(ways);
+    }
+
+    fn cut_for_a_time(&mut self, ways: Vec<(usize, usize)>) {
         self.network.cut(&ways);
         // Links either break or just fall silent.
         if self.dice.chance(0.4) {

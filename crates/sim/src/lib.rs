@@ -25,6 +25,8 @@ mod hostile;
 mod load;
 mod machine;
 mod network;
+#[cfg(test)]
+mod outages;
 mod phone;
 mod plan;
 mod process;
@@ -49,6 +51,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::panic;
 
+pub use hushvault_map::Map;
 use rayon::prelude::*;
 
 pub use self::totals::{Failure, Totals};
@@ -66,6 +69,9 @@ pub struct Options {
     pub hostile: bool,
     /// Every seed runs under load. Otherwise one in a thousand does, unless there are amendments.
     pub load: bool,
+    /// The round trips between at least five sites. Faults then hit single links too. Without a map, each seed draws
+    /// one distance for all sites.
+    pub map: Option<&'static Map>,
     /// Print every step to standard output.
     pub trace: bool,
 }

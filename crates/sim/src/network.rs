@@ -1,5 +1,6 @@
 //! Links between boxes, and what becomes of the frames on them.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::{MAX_FRAME, Seat, Wire};
 use hushvault_twin::inside::is_detour;
 
-use super::agenda::seconds;
+use super::agenda::{millis, seconds};
 use super::machine::{Address, Machine};
 use super::process::Input;
 use super::world::{Happening, World};
@@ -22,6 +23,8 @@ pub struct Network {
     pub drops_detours: bool,
     /// For each sender, how late all its frames are.
     pub lags: Vec<Duration>,
+    /// For two sites, the lower first, how late all frames between them are.
+    pub slow_links: BTreeMap<[usize; 2], Duration>,
     /// A box, and a span. What it sends within the span arrives at its end.
     pub straggler: Option<(usize, Range<Duration>)>,
 }
@@ -40,6 +43,7 @@ impl Network {
             cuts: vec![vec![0; 2 * boxes]; 2 * boxes],
             weather: Weather::default(),
             lags: vec![Duration::ZERO; 2 * boxes],
+            slow_links: BTreeMap::new(),
             drops_detours: false,
             straggler: None,
         }
@@ -105,10 +109,8 @@ impl World {
             return;
         };
         let (from, weather) = (machine.seat, self.network.weather);
-        let near = self.charter.site_of(from) == self.charter.site_of(to);
-        let latency = wait
-            + if near { WITHIN_SITE } else { self.plan.latency }
-            + self.network.lag(sender, self.now());
+        let latency =
+            wait + self.one_way(sender, receiver.machine) + self.network.lag(sender, self.now());
         if self.dice.chance(weather.repeat) {
             let late = latency + self.dice.any_scale_up_to(seconds(8));
             self.deliver(late, receiver, Input::Frame(from, frame.clone()));
@@ -124,6 +126,23 @@ impl World {
                 Input::Frame(from, frame),
             );
         }
+    }
+
+    pub fn site_of(&self, machine: usize) -> usize {
+        self.charter.seats[usize::from(self.machines[machine].seat)]
+            .site
+            .into()
+    }
+
+    fn one_way(&self, sender: usize, receiver: usize) -> Duration {
+        let (from, to) = (self.site_of(sender), self.site_of(receiver));
+        let usual = match self.plan.map {
+            _ if from == to => WITHIN_SITE,
+            Some(map) => millis(map.rtt_ms(from, to)) / 2,
+            None => self.plan.latency,
+        };
+        let added = self.network.slow_links.get(&[from.min(to), from.max(to)]);
+        usual + added.copied().unwrap_or_default()
     }
 
     fn deliver(&mut self, delay: Duration, receiver: Address, input: Input) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hushvault_kernel::Tuning;
+use hushvault_map::Map;
 
 use super::Options;
 use super::agenda::{millis, seconds};
@@ -48,8 +49,9 @@ pub struct Plan {
     pub repeats_entropy: bool,
     pub tuning: Tuning,
     pub block_facts: u32,
-    /// One way, between sites.
+    /// One way, between sites. On a map it is the longest.
     pub latency: Duration,
+    pub map: Option<&'static Map>,
     pub disk_latency: Duration,
     /// A crowd calls, and links and processors have a speed.
     pub load: bool,
@@ -69,6 +71,15 @@ pub enum Plot {
 
 impl Plan {
     pub fn draw(seed: u64, options: Options, dice: &mut Dice) -> Self {
+        let mut plan = Self::without_a_map(seed, options, dice);
+        if let Some(map) = options.map {
+            (plan.map, plan.latency) = (Some(map), millis(map.longest_ms()) / 2);
+            plan.faults.push(Fault::OneLink);
+        }
+        plan
+    }
+
+    fn without_a_map(seed: u64, options: Options, dice: &mut Dice) -> Self {
         let mut plan = Self::of_a_storm(options, dice);
         // No follower can catch up with a log that outgrows its leader's memory within every round trip.
         plan.tuning.rollback = match plan.tuning.memory_log_bytes {
@@ -164,6 +175,7 @@ impl Plan {
             },
             block_facts: dice.pick(&[1, 2, 3, 5, 16, 2048]),
             latency: millis(dice.pick(&[1, 10, 40, 40])),
+            map: None,
             disk_latency: millis(dice.pick(&[1, 4, 30])),
             load: false,
             uplink_mb_s: f64::INFINITY,

@@ -8,16 +8,10 @@ pub const FIVE: Options = Options {
     tpm: false,
     hostile: false,
     load: false,
+    map: None,
     trace: false,
 };
-const FORTY_FIVE: Options = Options {
-    boxes: 45,
-    amendments: false,
-    tpm: false,
-    hostile: false,
-    load: false,
-    trace: false,
-};
+const FORTY_FIVE: Options = Options { boxes: 45, ..FIVE };
 
 /// Every seed that ever failed, with its number of boxes.
 const ONCE_FAILED: &str = include_str!("once-failed.txt");
@@ -146,6 +140,16 @@ fn hostile_hosts_may_stop_the_service_and_break_no_other_promise() {
 }
 
 #[test]
+#[ignore = "slow"]
+fn a_worldwide_fleet_keeps_the_promises_under_every_fault() {
+    let map = Some(&*Box::leak(Box::new(Map::world())));
+    let totals = seeds(0..200, Options { map, ..FIVE });
+    assert_passes(&totals);
+    let on_one_link = faults::Fault::OneLink;
+    assert!(totals.faults.contains_key(&on_one_link), "{totals}");
+}
+
+#[test]
 fn forty_five_boxes_keep_the_promises() {
     assert_passes(&seeds(0..10, FORTY_FIVE));
 }
@@ -164,11 +168,8 @@ fn every_seed_that_once_failed_passes() {
             .map(|number| number.parse::<u64>().unwrap());
         let options = Options {
             boxes: numbers.next().unwrap() as usize,
-            amendments: false,
-            tpm: false,
             hostile: hostile.is_some(),
-            load: false,
-            trace: false,
+            ..FIVE
         };
         numbers.map(move |number| seed(number, options))
     });

@@ -39,6 +39,8 @@ pub struct Watch {
     existing: BTreeSet<usize>,
     /// The accounts that someone has set out to erase.
     erasable: BTreeSet<usize>,
+    /// The calls that some box has told that there is no majority.
+    pub refused: BTreeSet<usize>,
     /// What boxes knew as they died, until the next inspection.
     pub last_words: Vec<Status>,
     incarnations: BTreeSet<Incarnation>,
@@ -125,6 +127,7 @@ impl Watch {
             unrefused: BTreeMap::new(),
             existing: BTreeSet::new(),
             erasable: BTreeSet::new(),
+            refused: BTreeSet::new(),
             last_words: Vec::new(),
             incarnations: BTreeSet::new(),
             requests: BTreeMap::new(),
@@ -277,6 +280,9 @@ impl World {
             "box {index} answers call {call}, envelope {envelope}: {kind}"
         ));
         count(&mut self.totals.results, kind);
+        if ending.reply == Reply::Hint(Hint::NoMajority) {
+            self.watch.refused.insert(call);
+        }
         self.watch.probe.observe(
             self.agenda.now(),
             [index, delivery, kind.bytes().map(usize::from).sum()],

@@ -1,19 +1,20 @@
 //! Who stands for election when. Candidates take turns, so that 45 voters do not split their votes.
 //!
-//! The first in the succession stands at once, and nearly always wins. But with 23 boxes left only one with the
-//! longest log can, and its turn might be 3 s away. So boxes tell each other how long their logs are, and the
-//! other turns go by that.
+//! The first in the succession stands at once, and nearly always wins. But it may be dead, and with 23 boxes left only
+//! one with the longest log can win. So boxes tell each other how long their logs are. The others wait a round trip for
+//! that news, and then take turns, longest log first. A turn is two round trips: one for the pre-vote and one for the
+//! vote. None is left for a box that is silent, or cannot win.
 //!
-//! A box that would have to step down again lets the others go first. It knows little of its rivals, and its votes come
-//! by detours, so such boxes would tie. It does stand in the end, since it may have the only log that can win.
+//! A box with a poor grade lets the others go first. It does stand in the end, since it may have the only log that can win.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::context::Context;
+use super::costs::Grade;
 use super::messages::LogMessage;
-use super::tuning::{CANDIDACY_TICKS, OUTCLASSED_TURNS, UNFIT_TURNS};
+use super::tuning::{CANDIDACY_TICKS, LONGEST_TRIP_TICKS};
 use crate::kernel::hardware::Position;
 use crate::kernel::host::Candidacy;
 use crate::kernel::{Seat, Situation};
@@ -27,30 +28,32 @@ impl Candidates {
         self.0.insert(from, (end, cx.now));
     }
 
-    /// How many boxes should stand before this one.
-    pub fn rank(&mut self, cx: &mut Context, mut own: Candidacy) -> usize {
+    /// How many ticks this box leaves for others to stand.
+    pub fn wait_to_stand(&mut self, cx: &mut Context, mut own: Candidacy) -> usize {
         let me = cx.me.seat();
         if self.end_of(cx, me, CANDIDACY_TICKS) != Some(own.end) {
             self.heard(cx, me, own.end);
             cx.say_to_all(own.log, LogMessage::Leaderless(own.end));
         }
         let links = &cx.shared.links;
-        if links.rests() {
-            return own.field.len().max(UNFIT_TURNS);
-        }
-        // The sort is stable, so the succession decides between equals, and for those who have said nothing.
-        let end = |seat| self.end_of(cx, seat, 2 * CANDIDACY_TICKS);
-        own.field[1..].sort_by_key(|seat| Reverse(end(*seat).unwrap_or(own.presumed_end)));
+        let said = |seat: &Seat| self.end_of(cx, *seat, 3 * CANDIDACY_TICKS);
+        let ends = Vec::from_iter(self.0.keys().filter_map(said));
+        // Until a majority has spoken, it may be this box that hears badly.
+        let presumed = (ends.len() < cx.charter.majority()).then_some(own.presumed_end);
+        let end = |seat: &Seat| said(seat).or(presumed);
+
+        // The sorts are stable, so the succession decides between equals.
+        let is_poor = |seat: &Seat| links.grade(cx, *seat) == Grade::Poor;
+        own.field.sort_by_key(is_poor);
+        own.field[1..].sort_by_key(|seat| (is_poor(seat), Reverse(end(seat))));
+
+        let votes = |end: &Position| ends.iter().filter(|it| *it <= end).count();
+        let could_win = |end: &Position| *end >= own.end || votes(end) >= cx.charter.majority();
         let before = own.field.iter().take_while(|seat| **seat != me);
-        if links.are_quick(cx) {
-            before.filter(|seat| links.offers(cx, **seat)).count()
-        } else if links.befit_a_leader(cx) {
-            before.count()
-        } else if links.knows_of_a_fit_box() {
-            before.count() + OUTCLASSED_TURNS
-        } else {
-            before.count() + UNFIT_TURNS
-        }
+        let turns = before.filter_map(end).filter(could_win).count();
+        let trips = usize::from(own.field[0] != me) + 2 * turns;
+        let trip = 1 + links.longest_trip(cx).min(LONGEST_TRIP_TICKS.into()) as usize;
+        trips * trip
     }
 
     fn end_of(&self, cx: &Situation, seat: Seat, ticks: u32) -> Option<Position> {

@@ -56,6 +56,7 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
                 return self.receive(*from, message);
             }
             kernel::Event::Request(..) => drop(self.takes_request()),
+            kernel::Event::Journal(_) => self.policy().shared.links.note_syncing(false),
             kernel::Event::Store(_) => self.policy().shared.store_backlog -= 1,
             _ => {}
         }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use super::context::Context;
-use super::tuning::{APART_TICKS, LINK_REPORT_TICKS, SETTLE_TICKS, SLOW_DISK_TICKS};
+use super::costs::Grade;
+use super::tuning::{LINK_REPORT_TICKS, POOR_TICKS, SETTLE_TICKS};
 use super::words::Notice;
 use crate::kernel::charter::Charter;
 use crate::kernel::host::{Follower, Lead};
@@ -14,11 +15,9 @@ pub struct Leaders {
     succession: Vec<Seat>,
     /// When this box last won the log, or tried to pass it on.
     last_handover: Duration,
-    /// For how long it has led on links that do not befit a leader, and when it last looked.
-    apart: Duration,
+    /// For how long it has led with a poor grade, and when it last looked.
+    poor_for: Duration,
     last_look: Duration,
-    /// A commit that this box's own disk lacks, and when that was first seen.
-    outrun: Option<(u64, Duration)>,
 }
 
 impl Leaders {
@@ -26,51 +25,60 @@ impl Leaders {
         Self {
             succession: succession(&at.charter, log),
             last_handover: at.now,
-            apart: Duration::ZERO,
+            poor_for: Duration::ZERO,
             last_look: at.now,
-            outrun: None,
         }
     }
 
     /// Raft deposes only a leader that is silent. One that lags, or leads by detours, is heard as evenly as any.
+    /// It steps down only when it has had time to hand over, and could not.
     pub fn steps_down(&mut self, cx: &mut Context, log: usize) -> bool {
         // A box that is starved of time has few ticks. One long pause is not enough.
         let gap = cx.now - std::mem::replace(&mut self.last_look, cx.now);
-        self.apart = match cx.shared.links.befit_a_leader(cx) {
-            true => Duration::ZERO,
-            false => self.apart + gap.min(cx.ticks(LINK_REPORT_TICKS)),
+        self.poor_for = match cx.shared.links.own_grade() {
+            Grade::Poor => self.poor_for + gap.min(cx.ticks(LINK_REPORT_TICKS)),
+            _ => Duration::ZERO,
         };
-        let must_go = self.apart > cx.ticks(APART_TICKS) && !cx.shared.links.may_have_recovered(cx);
+        let must_go = self.poor_for > cx.ticks(2 * POOR_TICKS);
         if must_go {
-            cx.shared.links.rest();
             cx.notice(Notice::SteppingDown(log));
         }
         must_go
     }
 
-    /// Passes the log to its home site, or to anyone if this box is leaving or its disk holds the log up.
+    /// Passes the log to its home site, or to anyone if this box is leaving or holds the log up.
     pub fn heir(&mut self, cx: &mut Context, lead: &Lead) -> Option<Incarnation> {
         let log = lead.log;
         let at_home = |seat| cx.charter.site_of(seat) == Some(cx.charter.preferred_site(log));
-        let stuck = self.disk_trails(cx, lead) || lead.is_choked;
+        let stuck = self.poor_for > cx.ticks(POOR_TICKS) || lead.is_choked;
         let content =
             cx.within(SETTLE_TICKS, self.last_handover) || (at_home(cx.me.seat()) && !stuck);
         if lead.is_handing_over || (content && !cx.leaving) {
             return None;
         }
-        let is_fit = |it: &&Follower| {
-            let seat = it.who.seat();
-            it.could_lead
-                && is_settled(cx, it)
-                && (cx.leaving
-                    || (cx.shared.links.could_inherit(cx, seat) && (stuck || at_home(seat))))
-        };
-        let heirs = lead.followers.iter().filter(is_fit);
+        let links = &cx.shared.links;
+        // A box that is leaving cannot wait as long for an heir to settle.
+        let ticks = SETTLE_TICKS / if cx.leaving { 2 } else { 1 };
+        let heirs =
+            (lead.followers.iter()).filter(|it| it.could_lead && has_settled(cx, it, ticks));
         let heir = if cx.leaving {
             // When boxes restart in turn, the one that has just done so, or else the last, keeps the log longest.
-            heirs.max_by_key(|it| (at_home(it.who.seat()), it.last_join, it.who.seat()))
+            heirs.max_by_key(|it| {
+                let seat = it.who.seat();
+                (
+                    links.grade(cx, seat) != Grade::Poor,
+                    at_home(seat),
+                    it.last_join,
+                    seat,
+                )
+            })
         } else {
-            heirs.min_by_key(|it| self.place(it.who.seat()))
+            let is_better = |seat| {
+                links.fresh_grade(cx, seat) == Grade::Good
+                    && (stuck || (at_home(seat) && !links.is_slow(cx, seat)))
+            };
+            let heirs = heirs.filter(|it| is_better(it.who.seat()));
+            heirs.min_by_key(|it| (!at_home(it.who.seat()), self.place(it.who.seat())))
         }?;
         self.last_handover = cx.now;
         let to = heir.who.seat();
@@ -78,21 +86,14 @@ impl Leaders {
         Some(heir.who)
     }
 
-    /// Whether its disk is far behind a majority's. Where all are as slow, another leader would be no help.
-    fn disk_trails(&mut self, at: &Situation, lead: &Lead) -> bool {
-        let mut commits = self.outrun.into_iter().chain([(lead.committed, at.now)]);
-        self.outrun = commits.find(|(index, _)| *index > lead.synced);
-        (self.outrun).is_some_and(|(_, since)| !at.within(SLOW_DISK_TICKS, since))
-    }
-
     pub fn place(&self, seat: Seat) -> Option<usize> {
         self.succession.iter().position(|it| *it == seat)
     }
 }
 
-/// Its box has not lately asked for its seat, or said that it is about to stop.
-pub fn is_settled(at: &Situation, follower: &Follower) -> bool {
-    (follower.last_join).is_none_or(|then| !at.within(SETTLE_TICKS, then))
+/// Its box has not asked for its seat for so long, or said that it is about to stop.
+pub fn has_settled(at: &Situation, follower: &Follower, ticks: u32) -> bool {
+    (follower.last_join).is_none_or(|then| !at.within(ticks, then))
 }
 
 /// The order in which boxes would rather lead a log. It starts at the log's home and takes the sites in

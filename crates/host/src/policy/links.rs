@@ -3,16 +3,16 @@
 //! A link can be open and useless: cut in one direction, seconds behind, or ending at a box that has halted. So hosts
 //! send each other reports, and time the echoes. A link is *sound* while those come back soon.
 //!
-//! A box goes on leading only while it has sound links to a majority. Any two majorities share a box, so every other
-//! box with such links reaches every leader, directly or by one detour. Where all links are late, late ones must do.
+//! A box goes on leading only while a majority answers it directly. Any two majorities share a box, so every other
+//! such box reaches every leader, directly or by one detour. Where all links are late, late ones must do.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::costs::{Cost, Grade};
 use super::messages::Report;
 use super::tuning::{
-    BRISK_TRIP_TICKS, LINK_REPORT_TICKS, MAX_STRAIN, NEARLY_QUICK_TRIP_TICKS, OVERDUE_TICKS,
-    QUICK_TRIP_TICKS, SLOW_TRIPS, SOUND_LINK_TICKS, SOUND_TRIP_TICKS, STEPPED_DOWN_TICKS,
-    STRAIN_FOR_A_CLOSE, STRAIN_FOR_A_TICK, UNSTEADY_STRAIN,
+    LINK_REPORT_TICKS, OVERDUE_TICKS, SILENCE_TICKS, SLOW_LINK_TICKS, SOUND_LINK_TICKS,
+    SOUND_TRIP_TICKS,
 };
 use crate::kernel::{Seat, Situation};
 
@@ -22,12 +22,16 @@ pub struct Links {
     clock: u64,
     /// A link that is not here yet is new, and is taken to be sound.
     peers: BTreeMap<Seat, Peer>,
-    /// For each seat, its links' recent stalls and closes. One that loses packets is quick between them.
-    strains: BTreeMap<Seat, u32>,
-    /// When a strain last rose, at either end.
-    last_stall: u64,
-    /// This box has stepped down, and wants no log until then.
-    rests_until: u64,
+    /// For each seat, the average round trip. It outlasts a link, so that one which keeps closing is known.
+    trips: BTreeMap<Seat, Cost>,
+    /// Each box's last word of its cost. That too outlasts a link, so that a box which hears few knows the median.
+    reported: BTreeMap<Seat, Cost>,
+    /// The journal's average sync, and when the one under way began.
+    syncs: Cost,
+    syncing_since: Option<u64>,
+    /// This box's cost and the fleet's median, as of the last tick.
+    cost: Cost,
+    median: Cost,
 }
 
 #[derive(Default)]
@@ -37,33 +41,34 @@ struct Peer {
     echoed: u64,
     /// When the newest report that it has echoed was sent.
     newest_echo: u64,
-    /// How many round trips in a row have not been quick, and how many not nearly so.
-    slow_trips: u32,
-    late_trips: u32,
-    last_trip: Option<u64>,
+    last_trip: u64,
     /// When its last report was sent, by its clock, and when that came, by ours.
     heard: Option<(u64, u64)>,
     reaches: BTreeSet<Seat>,
-    declines_logs: bool,
-    is_brisk: bool,
     /// As its last report had it.
-    our_strain: u32,
+    link_cost: Cost,
+}
+
+impl Peer {
+    fn is_silent(&self, clock: u64) -> bool {
+        (self.heard)
+            .is_some_and(|(_, came)| clock - came > (LINK_REPORT_TICKS + OVERDUE_TICKS).into())
+    }
 }
 
 impl Links {
     /// Returns the reports that are due.
     pub fn tick(&mut self, at: &Situation) -> Vec<(Seat, Report)> {
         self.clock += 1;
-        self.note_strains(at);
+        self.take_samples(at);
         self.peers.retain(|seat, _| at.linked.contains(seat));
+        self.reckon_costs(at);
         if !self.clock.is_multiple_of(LINK_REPORT_TICKS.into()) {
             return Vec::new();
         }
         let (now, reaches) = (self.clock, Vec::from_iter(self.sound(at)));
-        let would_lead = self.are_quick(at) && !self.rests() && !at.leaving;
-        let is_brisk = self.are_brisk(at);
+        let cost = self.own_word(at);
         let report = |&seat| {
-            let strain = self.strain(seat);
             let peer = self.peers.entry(seat).or_insert_with(|| Peer {
                 proven: now,
                 ..Peer::default()
@@ -72,35 +77,72 @@ impl Links {
                 sent: now,
                 echo: peer.heard.map(|(sent, came)| (sent, now - came)),
                 reaches: reaches.clone(),
-                would_lead,
-                is_brisk,
-                strain,
+                cost,
+                link_cost: self.trips.get(&seat).copied().unwrap_or_default(),
             };
             (seat, report)
         };
         at.linked.iter().map(report).collect()
     }
 
-    fn note_strains(&mut self, at: &Situation) {
-        (self.strains.values_mut()).for_each(|it| *it = it.saturating_sub(1));
-        for (seat, peer) in &self.peers {
-            let due = |(_, came)| came + u64::from(LINK_REPORT_TICKS + OVERDUE_TICKS);
-            let more = match peer.heard.map(due) {
-                _ if !at.linked.contains(seat) => STRAIN_FOR_A_CLOSE,
-                Some(due) if self.clock > due => STRAIN_FOR_A_TICK,
-                _ => continue,
-            };
-            let strain = self.strains.entry(*seat).or_default();
-            *strain = (*strain + more).min(MAX_STRAIN);
-            // A link that stays silent is one old stall.
-            if *strain < MAX_STRAIN {
-                self.last_stall = self.clock;
+    fn take_samples(&mut self, at: &Situation) {
+        for seat in at.charter.all_seats() {
+            let trip = self.trips.entry(seat).or_default();
+            match self.peers.get(&seat) {
+                // A close counts as a short silence, so a restart is soon forgiven.
+                Some(_) if !at.linked.contains(&seat) => {
+                    (0..LINK_REPORT_TICKS).for_each(|_| trip.sample(SILENCE_TICKS.into()))
+                }
+                Some(peer) if peer.is_silent(self.clock) => trip.sample(SILENCE_TICKS.into()),
+                Some(peer) => trip.sample(peer.last_trip),
+                None => trip.sample(0),
             }
+        }
+        // On average, the sync under way is half done.
+        let waited = self.syncing_since.map_or(0, |since| self.clock - since - 1);
+        self.syncs.sample(2 * waited);
+    }
+
+    fn reckon_costs(&mut self, at: &Situation) {
+        let answers = |it: &Peer| self.clock - it.echoed.max(it.proven) <= SOUND_LINK_TICKS.into();
+        let direct = (at.linked.iter()).filter(|seat| self.peers.get(seat).is_none_or(answers));
+        let mut trips = Vec::from_iter(direct.map(|seat| self.link_cost(*seat)));
+        trips.push(Cost::default());
+        trips.sort_unstable();
+        self.cost = (trips.get(at.charter.majority() - 1))
+            .map_or(Cost::INFINITE, |trip| trip.plus(self.syncs));
+
+        let reported = self.reported.values().copied();
+        let mut costs = Vec::from_iter(reported.chain([self.cost]));
+        costs.retain(|it| *it < Cost::INFINITE);
+        costs.sort_unstable();
+        self.median = costs
+            .iter()
+            .nth_back(costs.len() / 2)
+            .copied()
+            .unwrap_or_default();
+    }
+
+    fn own_word(&self, at: &Situation) -> Cost {
+        if at.leaving {
+            Cost::INFINITE
+        } else {
+            self.cost
         }
     }
 
-    fn strain(&self, seat: Seat) -> u32 {
-        self.strains.get(&seat).copied().unwrap_or_default()
+    /// By the end that finds it worse.
+    fn link_cost(&self, seat: Seat) -> Cost {
+        let theirs = self.peers.get(&seat).map(|it| it.link_cost);
+        self.trips
+            .get(&seat)
+            .copied()
+            .max(theirs)
+            .unwrap_or_default()
+    }
+
+    pub fn note_syncing(&mut self, is_syncing: bool) {
+        self.syncing_since = is_syncing.then_some(self.clock);
     }
 
     pub fn hear(&mut self, from: Seat, report: Report) {
@@ -109,24 +151,15 @@ impl Links {
         };
         peer.heard = Some((report.sent, self.clock));
         peer.reaches = report.reaches.into_iter().collect();
-        (peer.declines_logs, peer.is_brisk) = (!report.would_lead, report.is_brisk);
-        if report.strain > 0 && report.strain >= peer.our_strain {
-            self.last_stall = self.clock;
-        }
-        peer.our_strain = report.strain;
+        peer.link_cost = report.link_cost;
+        self.reported.insert(from, report.cost);
         if let Some((sent, held)) = report.echo.filter(|(sent, _)| *sent <= self.clock) {
             // A peer that no longer hears this box echoes one report for ever, and holds it ever longer.
             let back = self.clock.saturating_sub(held).max(sent);
-            let round_trip = back - sent;
-            let count = |trips: u32, limit: u32| {
-                u32::from(round_trip > limit.into()) * trips.saturating_add(1)
-            };
-            peer.slow_trips = count(peer.slow_trips, QUICK_TRIP_TICKS);
-            peer.late_trips = count(peer.late_trips, NEARLY_QUICK_TRIP_TICKS);
-            peer.last_trip = Some(round_trip);
+            peer.last_trip = back - sent;
             peer.echoed = peer.echoed.max(back);
             peer.newest_echo = peer.newest_echo.max(sent);
-            if round_trip <= SOUND_TRIP_TICKS.into() {
+            if peer.last_trip <= SOUND_TRIP_TICKS.into() {
                 peer.proven = peer.proven.max(back);
             }
         }
@@ -166,34 +199,33 @@ impl Links {
         })
     }
 
-    /// Whether this box should go on leading. Slow links will do only while no other box offers better.
-    pub fn befit_a_leader(&self, at: &Situation) -> bool {
-        let offers = |seat| self.peers.contains_key(&seat) && self.offers(at, seat);
-        let reach_a_majority = makes_a_majority(at, self.sound(at).count());
-        let is_much_better = |seat| offers(seat) && self.peers[&seat].is_brisk;
-        self.are_quick(at)
-            || (self.are_nearly_quick(at) && !self.sound(at).any(is_much_better))
-            || (reach_a_majority && !self.sound(at).any(offers))
-            || self.all_lag(at)
+    /// By its links and its disk alone, even if it is leaving.
+    pub fn own_grade(&self) -> Grade {
+        Grade::of(self.cost, self.median)
     }
 
-    /// With no margin, boxes whose links are all at the limit would find each other better by turns.
-    fn are_nearly_quick(&self, at: &Situation) -> bool {
-        let is_late = |seat| (self.peers.get(seat)).is_some_and(|it| it.late_trips >= SLOW_TRIPS);
-        let sound = Vec::from_iter(self.sound(at));
-        let good = (sound.iter()).filter(|seat| !is_late(seat) && !self.is_strained(**seat));
-        makes_a_majority(at, good.count())
+    /// By that box's last word.
+    pub fn grade(&self, at: &Situation, seat: Seat) -> Grade {
+        match self.reported.get(&seat) {
+            _ if seat == at.me.seat() => Grade::of(self.own_word(at), self.median),
+            Some(cost) => Grade::of(*cost, self.median),
+            None => Grade::Fair,
+        }
     }
 
-    fn are_brisk(&self, at: &Situation) -> bool {
-        let trips = (self.sound(at)).filter_map(|seat| self.peers.get(&seat)?.last_trip);
-        let brisk = trips.filter(|trip| *trip <= BRISK_TRIP_TICKS.into());
-        makes_a_majority(at, brisk.count())
+    /// The same, but poor if that word is stale. Bad links keep the news of themselves from arriving.
+    pub fn fresh_grade(&self, at: &Situation, seat: Seat) -> Grade {
+        let is_fresh = |it: &Peer| it.heard.is_some() && !it.is_silent(self.clock);
+        match self.reported.contains_key(&seat) && !self.peers.get(&seat).is_some_and(is_fresh) {
+            true => Grade::Poor,
+            false => self.grade(at, seat),
+        }
     }
 
-    /// Whether any peer's last word was that it would lead, however bad the link to it is.
-    pub fn knows_of_a_fit_box(&self) -> bool {
-        self.peers.values().any(|it| !it.declines_logs)
+    /// In ticks, of the sound links.
+    pub fn longest_trip(&self, at: &Situation) -> u64 {
+        let sound = self.sound(at).filter_map(|seat| self.peers.get(&seat));
+        sound.map(|it| it.last_trip).max().unwrap_or(0)
     }
 
     /// Whether a majority answers, however late, and none of them has sound links to one either.
@@ -222,60 +254,21 @@ impl Links {
             && (self.sound(at)).any(|seat| self.peers.get(&seat).is_some_and(is_hub))
     }
 
-    /// Whether that box would lead, as far as this one can tell.
-    pub fn offers(&self, at: &Situation, seat: Seat) -> bool {
-        self.is_sound(at, seat) && self.peers.get(&seat).is_none_or(|it| !it.declines_logs)
-    }
-
-    /// To a majority.
-    pub fn are_quick(&self, at: &Situation) -> bool {
-        let quick = self.sound(at).filter(|seat| !self.is_slow(at, *seat));
-        makes_a_majority(at, quick.count())
-    }
-
     /// Whether so many links stay too slow to be sound that the rest are no majority. Such a box still hears its
     /// leaders, but other boxes would serve its calls sooner.
     pub fn lag(&self, at: &Situation) -> bool {
-        let is_late =
-            |(seat, it): &(&Seat, &Peer)| it.slow_trips >= SLOW_TRIPS && !self.is_sound(at, **seat);
+        let is_late = |(seat, it): &(&Seat, &Peer)| {
+            it.last_trip > SOUND_TRIP_TICKS.into() && !self.is_sound(at, **seat)
+        };
         let late = self.peers.iter().filter(is_late).count();
         late + at.charter.majority() > at.charter.seats.len() && !self.all_lag(at)
     }
 
     /// Others should not depend on such a box, if there is a choice.
     pub fn is_slow(&self, at: &Situation, seat: Seat) -> bool {
-        self.has_slow_trips(at, seat) || self.is_strained(seat)
-    }
-
-    fn is_strained(&self, seat: Seat) -> bool {
-        let theirs = self.peers.get(&seat).map_or(0, |it| it.our_strain);
-        self.strain(seat).max(theirs) > UNSTEADY_STRAIN
-    }
-
-    fn has_slow_trips(&self, at: &Situation, seat: Seat) -> bool {
-        let stays_slow = |it: &Peer| it.slow_trips >= SLOW_TRIPS;
-        !self.is_sound(at, seat) || self.peers.get(&seat).is_some_and(stays_slow)
-    }
-
-    /// Whether all that is wrong with them is stalls that may be over. Those are not worth an election.
-    pub fn may_have_recovered(&self, at: &Situation) -> bool {
-        let quick = (self.sound(at)).filter(|seat| !self.has_slow_trips(at, *seat));
-        makes_a_majority(at, quick.count()) && self.clock > self.last_stall + 1
-    }
-
-    /// Whether that box would take a log, and is quick enough to win and keep it.
-    pub fn could_inherit(&self, at: &Situation, seat: Seat) -> bool {
-        let is_fit = |it: &Peer| !it.declines_logs && it.slow_trips == 0;
-        !self.is_slow(at, seat) && self.peers.get(&seat).is_none_or(is_fit)
-    }
-
-    /// Its links may seem well again only because it no longer leads.
-    pub fn rest(&mut self) {
-        self.rests_until = self.clock + u64::from(STEPPED_DOWN_TICKS);
-    }
-
-    pub fn rests(&self) -> bool {
-        self.clock < self.rests_until
+        !self.is_sound(at, seat)
+            || self.link_cost(seat) > Cost::of_ticks(SLOW_LINK_TICKS)
+            || self.grade(at, seat) == Grade::Poor
     }
 
     fn sound(&self, at: &Situation) -> impl Iterator<Item = Seat> {

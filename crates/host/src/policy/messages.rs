@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::costs::Cost;
 use crate::kernel::hardware::Position;
 use crate::kernel::{Locator, Seat};
 
@@ -29,11 +30,9 @@ pub struct Report {
     pub echo: Option<(u64, u64)>,
     /// The boxes that it has sound links to.
     pub reaches: Vec<Seat>,
-    pub would_lead: bool,
-    /// Its links to a majority are quick by a wide margin.
-    pub is_brisk: bool,
-    /// How the receiver's reports have stalled lately. A box that is starved of time cannot see that by its own clock.
-    pub strain: u32,
+    pub cost: Cost,
+    /// Of this link. A box that is starved of time cannot see that by its own clock.
+    pub link_cost: Cost,
 }
 
 #[derive(Serialize, Deserialize)]

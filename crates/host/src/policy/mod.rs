@@ -8,6 +8,7 @@
 //! | `routes`, `relay` | how an append reaches a site once, and is handed on there |
 //! | `links` | which links are sound, and the detours round the others |
 //! | `pacing` | how fast a leader sends to followers that lag |
+//! | `costs` | how well a box would lead |
 //! | `leaders`, `candidates` | who should lead, and who stands for election first |
 //! | `upkeep` | fetching, repair and the scrub |
 //! | `engine` | ties the policy to a vault: events in, effects out |
@@ -16,6 +17,7 @@ pub mod admission;
 mod beat;
 mod candidates;
 mod context;
+mod costs;
 mod engine;
 #[cfg(test)]
 pub(crate) mod fixtures;
@@ -36,6 +38,8 @@ use self::beat::Beat;
 use self::candidates::Candidates;
 pub use self::context::Effect;
 use self::context::{Duty, Shared};
+pub use self::costs::Cost;
+use self::costs::Grade;
 pub use self::engine::{Engine, Event};
 use self::leaders::Leaders;
 pub use self::leaders::succession;
@@ -142,6 +146,7 @@ impl Policy {
         match *notice {
             kernel::Notice::Leading { log, .. } => {
                 self.logs[log].pacing = Pacing::default();
+                self.logs[log].routes = Routes::new(at);
                 self.logs[log].leaders = Leaders::new(at, log);
             }
             kernel::Notice::Entered(_) => {
@@ -173,7 +178,10 @@ impl Host for Policy {
             host::Effect::Route { parcels, fed_by } => self.route(at, parcels, fed_by),
             host::Effect::Relay(parcel, to) => self.relay.hold_append(at.now, &parcel, &to),
             host::Effect::Outcome(id, outcome) => cx.push(Effect::Outcome(id, outcome)),
-            host::Effect::Journal(job) => cx.push(Effect::Journal(job)),
+            host::Effect::Journal(job) => {
+                cx.shared.links.note_syncing(true);
+                cx.push(Effect::Journal(job));
+            }
             host::Effect::Store(job) => cx.queue([job]),
             host::Effect::Absorbed(log, records) => self.logs[log].upkeep.absorbed(cx, records),
             host::Effect::Notice(notice) => {
@@ -225,11 +233,15 @@ impl Host for Policy {
         paces
     }
 
-    fn rank(&mut self, at: &Situation, mut own: Candidacy) -> usize {
+    fn wait_to_stand(&mut self, at: &Situation, mut own: Candidacy) -> usize {
         let log = &mut self.logs[own.log];
         own.field
             .sort_by_cached_key(|seat| log.leaders.place(*seat));
-        log.candidates.rank(&mut self.shared.at(at), own)
+        log.candidates.wait_to_stand(&mut self.shared.at(at), own)
+    }
+
+    fn is_fit_to_lead(&self, at: &Situation, seat: Seat) -> bool {
+        self.shared.links.fresh_grade(at, seat) != Grade::Poor
     }
 
     fn reached_by(&self, at: &Situation, seat: Seat) -> BTreeSet<Seat> {

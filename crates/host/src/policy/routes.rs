@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::leaders::{is_settled, succession};
+use super::leaders::{has_settled, succession};
 use super::links::Links;
 use super::pacing::is_presumed;
 use super::tuning::{
     RELAY_BEGIN_ENTRIES, RELAY_LONG_REST_TICKS, RELAY_MOVE_TICKS, RELAY_REST_TICKS,
-    RELAY_SLOW_ENTRIES, RELAY_STEP_ENTRIES, RELAY_TRAIL_TICKS,
+    RELAY_SLOW_ENTRIES, RELAY_STEP_ENTRIES, RELAY_TRAIL_TICKS, SETTLE_TICKS,
 };
 use crate::kernel::host::{Follower, Lead};
 use crate::kernel::order::Incarnation;
@@ -64,7 +64,10 @@ impl Routes {
         let best = neighbours.map(|(_, matched)| *matched).max();
         streaming.extend(best.map(|best| (cx.me, best)));
         // A box that is about to stop announces itself, and one that leads has work enough.
-        let announced = lead.followers.iter().filter(|it| !is_settled(cx, it));
+        let announced = lead
+            .followers
+            .iter()
+            .filter(|it| !has_settled(cx, it, SETTLE_TICKS));
         let announced: Vec<Seat> = announced.map(|it| it.who.seat()).collect();
         let unsettled = |seat| match seat == cx.me.seat() {
             true => cx.leaving,

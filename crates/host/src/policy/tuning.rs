@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hushvault_protocol::GUESSES;
 
-pub use crate::kernel::tuning::{APPENDS_IN_FLIGHT, MAX_FRAME, MAX_USAGES};
+pub use crate::kernel::tuning::{APPENDS_IN_FLIGHT, LONGEST_TRIP_TICKS, MAX_FRAME, MAX_USAGES};
 use crate::kernel::tuning::{OUTCOME_TICKS, Tuning};
 use crate::kernel::{LOGS, Locator};
 
@@ -17,8 +17,6 @@ pub const CANDIDACY_TICKS: u32 = 15;
 /// A box must have settled for this long before it is given a log or a relay's work, and so must a
 /// leader before it hands a log on.
 pub const SETTLE_TICKS: u32 = 100;
-/// A leader whose own sync comes this long after a majority's hands its log over.
-pub const SLOW_DISK_TICKS: u32 = 50;
 /// What may wait for one link to a peer. A slower peer loses frames.
 pub const LINK_QUEUE_BYTES: usize = 4 * MAX_FRAME;
 /// On their way to a follower that lags, while it has its turn.
@@ -41,32 +39,21 @@ pub const LINK_REPORT_TICKS: u32 = 25;
 pub const SOUND_TRIP_TICKS: u32 = 25;
 /// A link is sound for this long after such a round trip. One lost report does no harm.
 pub const SOUND_LINK_TICKS: u32 = 80;
-/// The longest round trip to a box that is handed a log. Beyond an election timeout it would lose the log at once.
-pub const QUICK_TRIP_TICKS: u32 = 16;
-/// A leader whose round trips are no longer than this gives way only to a box whose own are brisk.
-pub const NEARLY_QUICK_TRIP_TICKS: u32 = 20;
-pub const BRISK_TRIP_TICKS: u32 = 11;
-/// After so many longer ones in a row, a box is the last choice for a relay or a detour. A burst is over sooner.
-pub const SLOW_TRIPS: u32 = 4;
-/// A report that is this late shows a stall, of the link or of its sender.
+/// Over a slower link than this a handover would time out. Its box is the last choice for a relay or a detour.
+pub const SLOW_LINK_TICKS: u32 = LONGEST_TRIP_TICKS + 2;
+
+// Costs.
+
+/// The time over which costs are averaged. One hiccup then moves no log, and a long silence is forgiven in 12 s.
+pub const AVERAGE_TICKS: u32 = 200;
+/// A link is silent once its report is this late.
 pub const OVERDUE_TICKS: u32 = 10;
-/// Each tick that a report is overdue adds this to its link's strain, and each other tick takes one away.
-pub const STRAIN_FOR_A_TICK: u32 = 50;
-/// A link that closes adds this. One restart makes no box slow.
-pub const STRAIN_FOR_A_CLOSE: u32 = 400;
-/// Above this a link counts as slow. One stall that is too short for an election stays below it.
-pub const UNSTEADY_STRAIN: u32 = 500;
-/// So any stall is forgiven 10 s after its end.
-pub const MAX_STRAIN: u32 = 1000;
-/// A leader without sound links to a majority steps down after this long. By then a hiccup is over, and its links
-/// have been proven again.
-pub const APART_TICKS: u32 = 75;
-/// For this long it is then handed no log, and stands last in elections.
-pub const STEPPED_DOWN_TICKS: u32 = 1500;
-/// A box whose links do not befit a leader stands so many turns late. By then one whose links do has won, if it can.
-pub const UNFIT_TURNS: usize = 3;
-/// Or so many, if it has heard of such a box. With a bare majority, that one may need several turns.
-pub const OUTCLASSED_TURNS: usize = 12;
+/// A silent link counts as a round trip of this length, and nothing as a longer one. No request would outlast it.
+pub const SILENCE_TICKS: u32 = OUTCOME_TICKS;
+/// Each grade allows half the median cost, and this much more. Smaller differences are not worth a handover.
+pub const MARGIN_TICKS: u32 = 4;
+/// A leader whose grade has been poor for this long hands its log over, and after twice as long steps down.
+pub const POOR_TICKS: u32 = 75;
 
 // Relays and the beat.
 
@@ -196,8 +183,8 @@ const _: () = {
     assert!(REPAIR_PATIENCE_TICKS + 2 <= OUTCOME_TICKS && USAGES_FOR_A_BATCH <= MAX_USAGES);
 
     // An echo is held for up to one report's time, and the next comes one later.
-    assert!(3 * LINK_REPORT_TICKS < SOUND_LINK_TICKS && 2 * LINK_REPORT_TICKS < APART_TICKS);
-    assert!(QUICK_TRIP_TICKS < SOUND_TRIP_TICKS && 5 * SOUND_TRIP_TICKS < OUTCOME_TICKS);
+    assert!(3 * LINK_REPORT_TICKS < SOUND_LINK_TICKS && 2 * LINK_REPORT_TICKS < POOR_TICKS);
+    assert!(SLOW_LINK_TICKS < SOUND_TRIP_TICKS && 5 * SOUND_TRIP_TICKS < OUTCOME_TICKS);
 
     // A follower leaves its relay before it counts as lagging.
     assert!(RELAY_STEP_ENTRIES < RELAY_BEGIN_ENTRIES && RELAY_BEGIN_ENTRIES < RELAY_SLOW_ENTRIES);

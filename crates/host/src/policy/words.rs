@@ -70,7 +70,7 @@ impl fmt::Display for Notice {
             Self::Vault(notice) => words(notice),
             Self::HandingOver { log, to } => format!("handing log {log} over to box {to}"),
             Self::SteppingDown(log) => format!(
-                "giving up log {log}, since this box's links to a majority are cut or slow; check its network"
+                "giving up log {log}, since this box's disk or its links to a majority are slow, or they are cut; check both"
             ),
             Self::DamagedRecords { log, count } => format!(
                 "{count} records of log {log} are damaged or missing; fetching them from peers"

@@ -138,9 +138,13 @@ pub(crate) const FOLLOWED_ORDERS: usize = 16;
 pub(crate) const HEARTBEAT_TICKS: usize = 5;
 /// A follower refuses other candidates for this long after it last heard its leader.
 pub(crate) const ELECTION_TICKS: usize = 20;
-/// Long enough for one candidate to ask twice across the wide area before the next begins.
-pub(crate) const RANK_TICKS: usize = 7;
-/// A candidate's jitter grows by two ranks with each term that finds no leader, for so many terms.
+/// The longest round trip between two sites that the timers allow for: 350 ms.
+pub const LONGEST_TRIP_TICKS: u32 = 18;
+/// For this long after it last heard a leader, a box backs no candidate that its host finds unfit. By then a fit one has won, if any can.
+pub(crate) const RELUCTANCE_TICKS: u32 = 75;
+/// The longest that a host can keep its box from standing for election.
+pub(crate) const MAX_WAIT_TO_STAND_TICKS: usize = 500;
+/// A candidate's jitter grows by the longest round trip with each term that finds no leader, for so many terms.
 pub(crate) const MAX_JITTER_TERMS: usize = 6;
 /// The longest silences that `Touch::Close`, `Interrupted` and `Out` allow. Their reasons are there.
 pub(crate) const CLOSE_TICKS: u32 = 8;
@@ -156,7 +160,7 @@ pub(crate) const ANNOUNCE_TICKS: u32 = 15;
 /// Its peers remember that for this long, so that a lost frame or two do no harm.
 pub(crate) const JOIN_MEMORY_TICKS: u32 = 50;
 /// How long a leader that is handing over waits for its last entries to commit.
-pub(crate) const LINGER_TICKS: u32 = 6;
+pub(crate) const LINGER_TICKS: u32 = LONGEST_TRIP_TICKS;
 
 // Replication.
 
@@ -187,8 +191,8 @@ pub(crate) const BEHIND_ENTRIES: u64 = 32;
 pub const APPENDS_IN_FLIGHT: usize = 512;
 /// A snapshot that is not acknowledged by now is offered again.
 pub(crate) const SNAPSHOT_TICKS: u32 = 75;
-/// How long a follower that has reported a gap says nothing of further ones.
-pub(crate) const GAP_TICKS: u32 = 15;
+/// How long a follower that has reported a gap says nothing of further ones. By then the leader has answered.
+pub(crate) const GAP_TICKS: u32 = LONGEST_TRIP_TICKS;
 
 // Calls and storage.
 
@@ -219,6 +223,8 @@ const _: () = {
     assert!(
         CLOSE_TICKS < election && 2 * election < INTERRUPTED_TICKS && INTERRUPTED_TICKS < OUT_TICKS
     );
+    // A candidate has its answers before it stands again.
+    assert!(LONGEST_TRIP_TICKS < election);
     assert!(3 * ANNOUNCE_TICKS <= JOIN_MEMORY_TICKS);
 
     // A request outlasts an election and a resend, and is given up in time even if its tick comes late.

@@ -5,10 +5,16 @@
 use super::node::Node;
 use super::seats::{Joiners, holder};
 use crate::base::hardware::{Position, first_term};
-use crate::base::tuning::{ELECTION_TICKS, MAX_JITTER_TERMS, RANK_TICKS};
+use crate::base::tuning::{
+    ELECTION_TICKS, LONGEST_TRIP_TICKS, MAX_JITTER_TERMS, MAX_WAIT_TO_STAND_TICKS,
+};
 use crate::base::{Seat, encode};
 use crate::context::Context;
 use crate::context::host::Candidacy;
+
+/// Raft asserts that every election timeout is shorter.
+pub(super) const MAX_TIMEOUT_TICKS: usize =
+    ELECTION_TICKS + 2 + MAX_WAIT_TO_STAND_TICKS + MAX_JITTER_TERMS * LONGEST_TRIP_TICKS as usize;
 
 impl Node {
     /// Whether the leader is silent and this node may stand. In a new era most voters are behind and vote
@@ -19,8 +25,8 @@ impl Node {
         has_copy && !self.is_restoring() && self.raw.raft.election_elapsed >= ELECTION_TICKS
     }
 
-    /// How many boxes should stand before this one. The leader that it has `lost` will not.
-    pub fn rank(&self, cx: &mut Context, joiners: &Joiners, lost: Option<Seat>) -> usize {
+    /// How many ticks it leaves for others to stand. The leader that it has `lost` will not.
+    pub fn wait_to_stand(&self, cx: &mut Context, joiners: &Joiners, lost: Option<Seat>) -> usize {
         let could_stand = |seat: &Seat| {
             let voter = holder(&self.memory().seats.voters, *seat);
             let restarted = joiners
@@ -38,16 +44,15 @@ impl Node {
             field: cx.charter.all_seats().filter(could_stand).collect(),
         };
         cx.host
-            .rank(&cx.situation, candidacy)
-            .min(cx.charter.seats.len())
+            .wait_to_stand(&cx.situation, candidacy)
+            .min(MAX_WAIT_TO_STAND_TICKS)
     }
 
-    /// Candidates stand one after another, by rank. A node without a rank does not stand.
-    pub fn tick(&mut self, rank: Option<usize>) {
+    /// Candidates stand one after another. A node without a `wait` does not stand.
+    pub fn tick(&mut self, wait: Option<usize>) {
         let (jitter, raft) = (self.jitter(), &mut self.raw.raft);
-        match rank {
-            Some(rank) => raft
-                .set_randomized_election_timeout(ELECTION_TICKS + 2 + rank * RANK_TICKS + jitter),
+        match wait {
+            Some(wait) => raft.set_randomized_election_timeout(ELECTION_TICKS + 2 + wait + jitter),
             None => {
                 raft.election_elapsed = raft.election_elapsed.min(ELECTION_TICKS);
                 raft.set_randomized_election_timeout(ELECTION_TICKS + 2);
@@ -56,7 +61,7 @@ impl Node {
         self.raw.tick();
     }
 
-    /// Boxes that see the fleet differently can take the same rank, and would split the vote in step forever.
+    /// Boxes that see the fleet differently can take the same turn, and would split the vote in step forever.
     fn jitter(&self) -> usize {
         let raft = &self.raw.raft;
         // A candidate that has lost outright is a follower again, so it is known by its vote.
@@ -65,7 +70,8 @@ impl Node {
         }
         // An election by detours takes longer than a turn, so each term without a leader spreads them further.
         let failed = raft.term.saturating_sub(self.memory().last().term);
-        let spread = 2 * RANK_TICKS * failed.clamp(1, MAX_JITTER_TERMS as u64) as usize;
+        let spread =
+            LONGEST_TRIP_TICKS as usize * failed.clamp(1, MAX_JITTER_TERMS as u64) as usize;
         usize::from(blake3::hash(&encode(&(raft.id, raft.term))).as_bytes()[0]) % spread
     }
 

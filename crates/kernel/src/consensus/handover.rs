@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use raft::eraftpb::{Message, MessageType};
+
 use super::node::Node;
 use crate::base::Seat;
 use crate::base::tuning::LINGER_TICKS;
@@ -55,9 +57,20 @@ impl Node {
         }
     }
 
+    /// Raft gives a handover one election timeout. It takes a round trip to bring the heir level, and another to hear it stand.
+    pub fn give_the_heir_time(&mut self, sent: &[Message]) {
+        if sent
+            .iter()
+            .any(|it| it.msg_type == MessageType::MsgTimeoutNow)
+        {
+            self.raw.raft.election_elapsed = 0;
+        }
+    }
+
     pub fn vote_for_heir_if_due(&mut self, cx: &Context) {
-        let log = &self.raw.raft.raft_log;
-        let done = !self.leads() || self.memory().applied.index == log.last_index();
+        let raft = &self.raw.raft;
+        let done = raft.lead_transferee.is_none()
+            || self.memory().applied.index == raft.raft_log.last_index();
         if let Some((frame, _)) = self
             .handover
             .request

@@ -35,7 +35,7 @@ impl Leader {
             inbox: Inbox::default(),
             // Raft has just begun the term with one, so no handover, however soon, stops the log's clock.
             last_empty_entry: cx.now,
-            heard: Heard::new(cx.now),
+            heard: Heard::new(cx),
             saved: BTreeMap::new(),
             snapshots_sent: BTreeMap::new(),
         }
@@ -51,7 +51,7 @@ impl Leader {
         self.heard.forget_the_removed(node);
         self.count_the_saved(cx, node);
         self.retry_snapshots(cx, node);
-        if Touch::since(cx, self.heard.elected) != Touch::Close {
+        if Touch::since(cx, self.heard.presumed) != Touch::Close {
             node.doubt_the_silent();
         }
         self.heard.bear_with_silence(cx, node);

@@ -44,6 +44,7 @@ pub(crate) use self::seats::Joiners;
 pub(crate) use self::touch::Touch;
 use crate::base::Seat;
 use crate::base::hardware::{Position, first_term};
+use crate::base::tuning::RELUCTANCE_TICKS;
 use crate::charter::amendment::{InForce, Tenure};
 use crate::charter::order::Incarnation;
 use crate::charter::order::OrderId;
@@ -87,6 +88,8 @@ pub(crate) struct Consensus {
     leader: Option<Leader>,
     /// The last leader that was known to have a majority, and when.
     contact: Option<(Seat, Duration)>,
+    /// When any leader was last heard, with a majority or without.
+    led_at: Option<Duration>,
     /// When the link to a leader last closed.
     unlinked_at: Option<Duration>,
     was_seated: bool,
@@ -100,6 +103,7 @@ impl Consensus {
             node: Node::new(cx, log, era, MemoryLog::default()),
             leader: None,
             contact: None,
+            led_at: None,
             unlinked_at: None,
             was_seated: false,
         }
@@ -129,7 +133,10 @@ impl Consensus {
         let Some(frame) = self.node.unless_handing_over(cx, frame) else {
             return;
         };
-        if self.node.is_choked() || self.node.repeats_a_gap(cx, &frame) {
+        if self.node.is_choked()
+            || self.node.repeats_a_gap(cx, &frame)
+            || self.awaits_a_fitter_candidate(cx, &frame)
+        {
             return;
         }
         let RaftFrame {
@@ -145,6 +152,7 @@ impl Consensus {
         let leads = matches!(frame.kind, Kind::Append(_) | Kind::Heartbeat);
         // A leader that hears nothing sends only heartbeats. They must end the use of a relay, which may have halted.
         if leads {
+            self.led_at = Some(cx.now);
             self.node.fed_by = (sender != from.seat()).then_some(sender);
         }
         self.node.step(frame);
@@ -158,6 +166,13 @@ impl Consensus {
         if self.node.raw.raft.leader_id == from.raft_id() && backed {
             self.contact = Some((from.seat(), cx.now));
         }
+    }
+
+    /// A box on bad links misses its leader before the others do, so no turn can keep it from standing first.
+    fn awaits_a_fitter_candidate(&self, cx: &Context, frame: &RaftFrame) -> bool {
+        matches!(frame.kind, Kind::RequestVote { pre: true, .. })
+            && (self.led_at).is_some_and(|at| cx.within(RELUCTANCE_TICKS, at))
+            && !cx.host.is_fit_to_lead(cx, frame.from.seat())
     }
 
     /// Takes a snapshot, whose ledger and records must be on the disk by now.
@@ -208,8 +223,8 @@ impl Consensus {
 impl Consensus {
     pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners) {
         let lost = self.contact.map(|(leader, _)| leader);
-        let rank = || self.node.rank(cx, joiners, lost);
-        self.node.tick(self.node.is_overdue().then(rank));
+        let wait = || self.node.wait_to_stand(cx, joiners, lost);
+        self.node.tick(self.node.is_overdue().then(wait));
     }
 
     /// The rest of a tick, once its first part has been carried out.
@@ -223,7 +238,7 @@ impl Consensus {
             return;
         };
         let contact = leader.heard.majority(cx, &self.node);
-        self.contact = Some((cx.me.seat(), contact));
+        (self.contact, self.led_at) = (Some((cx.me.seat(), contact)), Some(cx.now));
         // A leader that has lost its majority goes on for a second or more. Its followers must not count on it, or
         // they would take commands all that while which they ought to refuse.
         self.node.backed = Touch::since(cx, contact) == Touch::Close;

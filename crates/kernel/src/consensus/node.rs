@@ -6,6 +6,7 @@ use std::time::Duration;
 use raft::eraftpb::{self, ConfState, EntryType, HardState, Message, MessageType, Snapshot};
 use raft::{Progress, ProgressState, RawNode, StateRole};
 
+use super::elections::MAX_TIMEOUT_TICKS;
 use super::handover::Handover;
 use super::memory_log::{MemoryLog, empty_entries, position};
 use super::message::frame_of;
@@ -14,8 +15,7 @@ use crate::base::Seat;
 use crate::base::hardware::{Position, first_term};
 use crate::base::tuning::{
     APPENDS_IN_FLIGHT, BEHIND_ENTRIES, ELECTION_TICKS, HEARTBEAT_TICKS, HUNG_SYNC_TICKS,
-    MAX_HELD_READIES, MAX_JITTER_TERMS, MAX_KEPT_BYTES, MAX_LOG_BYTES, RAFT_UNCOMMITTED_BYTES,
-    RANK_TICKS,
+    MAX_HELD_READIES, MAX_KEPT_BYTES, MAX_LOG_BYTES, RAFT_UNCOMMITTED_BYTES,
 };
 use crate::charter::order::{Incarnation, OrderId};
 use crate::consensus::opening::Opening;
@@ -77,7 +77,7 @@ impl Node {
             applied: memory.applied.index,
             heartbeat_tick: HEARTBEAT_TICKS,
             election_tick: ELECTION_TICKS,
-            max_election_tick: ELECTION_TICKS + (256 + 2 * MAX_JITTER_TERMS) * RANK_TICKS,
+            max_election_tick: MAX_TIMEOUT_TICKS,
             pre_vote: true,
             check_quorum: true,
             skip_bcast_commit: true,
@@ -260,6 +260,7 @@ impl Node {
     pub fn advance(&mut self, cx: &mut Context, tip: &Tip) {
         while self.raw.has_ready() {
             let mut ready = self.raw.ready();
+            self.give_the_heir_time(ready.messages());
             self.send(cx, ready.take_messages(), tip);
             let base = self.restoring.take();
             let skipped = (base.as_ref()).and_then(|base| self.restore(cx, base, ready.snapshot()));

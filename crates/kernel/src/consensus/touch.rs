@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::node::Node;
 use crate::base::tuning::{
-    CLOSE_TICKS, ELECTION_TICKS, HICCUP_TICKS, INTERRUPTED_TICKS, OUT_TICKS,
+    CLOSE_TICKS, ELECTION_TICKS, HICCUP_TICKS, INTERRUPTED_TICKS, LONGEST_TRIP_TICKS, OUT_TICKS,
 };
 use crate::context::Context;
 
@@ -50,14 +50,15 @@ impl Touch {
 
 /// When a leader last heard each follower, by Raft id.
 pub(super) struct Heard {
-    pub elected: Duration,
+    /// A follower that has yet to answer counts as heard then. No distant one could have answered sooner.
+    pub presumed: Duration,
     last: BTreeMap<u64, Duration>,
 }
 
 impl Heard {
-    pub fn new(elected: Duration) -> Self {
+    pub fn new(cx: &Context) -> Self {
         Self {
-            elected,
+            presumed: cx.now + cx.ticks(LONGEST_TRIP_TICKS),
             last: BTreeMap::new(),
         }
     }
@@ -85,7 +86,7 @@ impl Heard {
     /// When a majority was last known to follow.
     pub fn majority(&self, cx: &Context, node: &Node) -> Duration {
         let times = self.voters(cx, node);
-        times[(times.len() - 1) / 2]
+        times[(times.len() - 1) / 2].min(cx.now)
     }
 
     /// Has Raft count a follower as active for longer than it would. Not so for a leader that hears only a few: it
@@ -97,16 +98,15 @@ impl Heard {
             return;
         }
         for (id, follower) in node.raw.raft.mut_prs().iter_mut() {
-            follower.recent_active |= self
-                .last
-                .get(id)
-                .is_some_and(|at| cx.within(HICCUP_TICKS, *at));
+            follower.recent_active |= match self.last.get(id) {
+                Some(at) => cx.within(HICCUP_TICKS, *at),
+                None => cx.within(CLOSE_TICKS, self.presumed),
+            };
         }
     }
 
-    /// Everyone counts as heard at the election.
     fn at(&self, id: u64) -> Duration {
-        self.last.get(&id).copied().unwrap_or(self.elected)
+        self.last.get(&id).copied().unwrap_or(self.presumed)
     }
 
     /// When each was last heard, earliest first.

@@ -32,8 +32,10 @@ pub trait Host: 'static {
 
     /// Asked of a leader at each tick.
     fn pace(&mut self, at: &Situation, log: Lead) -> Vec<(Incarnation, Pace)>;
-    /// How many boxes should stand for election before this one.
-    fn rank(&mut self, at: &Situation, log: Candidacy) -> usize;
+    /// How many ticks past the election timeout this box should leave for others to stand.
+    fn wait_to_stand(&mut self, at: &Situation, log: Candidacy) -> usize;
+    /// Whether to back that candidate at once. Otherwise it must wait for `RELUCTANCE_TICKS`.
+    fn is_fit_to_lead(&self, at: &Situation, seat: Seat) -> bool;
     /// The boxes that this box, or a linked one, could lead by its own links.
     fn reached_by(&self, at: &Situation, seat: Seat) -> BTreeSet<Seat>;
 

@@ -224,11 +224,15 @@ impl Host for Liar {
         paces
     }
 
-    fn rank(&mut self, at: &Situation, own: Candidacy) -> usize {
+    fn wait_to_stand(&mut self, at: &Situation, own: Candidacy) -> usize {
         match self.lies(Lie::FalseRank) {
-            true => self.gang().dice.pick(&[0, 0, 1, usize::MAX]),
-            false => self.policy.rank(at, own),
+            true => self.gang().dice.pick(&[0, 0, 7, usize::MAX]),
+            false => self.policy.wait_to_stand(at, own),
         }
+    }
+
+    fn is_fit_to_lead(&self, at: &Situation, seat: Seat) -> bool {
+        self.policy.is_fit_to_lead(at, seat) != self.lies(Lie::FalseRank)
     }
 
     fn reached_by(&self, at: &Situation, seat: Seat) -> BTreeSet<Seat> {

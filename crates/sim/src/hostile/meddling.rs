@@ -1,6 +1,6 @@
 //! What a hostile host does unprompted, every few milliseconds.
 
-use hushvault_box::policy::{LogMessage, Message, Records, Report};
+use hushvault_box::policy::{Cost, LogMessage, Message, Records, Report};
 use hushvault_kernel::hardware::Position;
 use hushvault_kernel::{Event, LEDGER_FILES, LOGS, Seat, Wire};
 
@@ -99,9 +99,8 @@ impl World {
                     sent: a,
                     echo: Some((a, b)),
                     reaches: self.dice.bytes::<9>().map(|seat| seat % 16).into(),
-                    strain: u32::MAX * u32::from(self.dice.chance(0.5)),
-                    would_lead: true,
-                    is_brisk: true,
+                    link_cost: Cost::of_ticks(u32::MAX * u32::from(self.dice.chance(0.5))),
+                    cost: Cost::default(),
                 });
             }
             2 => LogMessage::GetBlocks { offset: a },

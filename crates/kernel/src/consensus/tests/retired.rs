@@ -209,8 +209,8 @@ fn the_only_box_with_the_named_copy_does_not_wait_for_the_turns_of_the_others() 
     };
     let (mut log, entries) = (Consensus::new(&cx, 0, 1), Vec::new());
     log.open(&mut cx, LogCopy { base, entries }, &opening, true);
-    let rank = (log.node).rank(&mut cx, &Joiners::default(), None);
-    assert_eq!(rank, 1);
+    let ticks = (log.node).wait_to_stand(&mut cx, &Joiners::default(), None);
+    assert_eq!(ticks, 1);
 }
 
 /// A host can keep that news from before a rollback. The box would then acknowledge its abandoned tail to the new
