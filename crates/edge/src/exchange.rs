@@ -1,6 +1,7 @@
 //! The phone's side of the password exchange. The box's side and the transcript are in `hushvault-protocol`.
 
 use curve25519_dalek::Scalar;
+use hushvault_protocol::arithmetic::encode_doubles;
 use hushvault_protocol::exchange::{
     Agreed, BadPoint, Binding, M, N, Parcel, Proof, Share, Transcript, WrappedKey,
 };
@@ -53,9 +54,9 @@ impl Prover {
             binding,
             client_share: &self.share,
             box_share,
-            halves: Zeroizing::new(
+            z_and_v: &encode_doubles(Zeroizing::new(
                 [&*self.x, &self.password.w1].map(|it| *unmasked * it.div_by_2()),
-            ),
+            )),
             w0: &self.password.w0,
         };
         let (proof, agreed) = transcript.conclude();

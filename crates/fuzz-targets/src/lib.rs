@@ -5,6 +5,7 @@
 
 mod admin;
 mod call;
+mod curves;
 mod disk;
 mod fleet;
 mod gateway;
@@ -25,10 +26,11 @@ pub trait Target {
 
 type Make = fn() -> Box<dyn Target>;
 
-pub const TARGETS: [(&str, Make); 13] = [
+pub const TARGETS: [(&str, Make); 14] = [
     ("gateway", make::<gateway::Gateways>),
     ("gateway-link", make::<call::Links>),
     ("token", make::<token::Tokens>),
+    ("curves", make::<curves::Curves>),
     ("call", make::<call::Calls>),
     ("hello", make::<peer::Hellos>),
     ("link", make::<peer::Links>),

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use hushvault_platform::{Curves, curves};
 use hushvault_protocol::wire::Hint;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -231,6 +232,16 @@ fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
         "ready",
         "Seated and in touch with a majority",
         status.is_some_and(|status| status.ready).into(),
+    );
+    gauge(
+        "curves_in_vectors",
+        "The curve arithmetic uses the vector code",
+        (curves() == Curves::Vectors).into(),
+    );
+    gauge(
+        "curves_fell_back",
+        "The vector code has disagreed with the curve library",
+        (curves() == Curves::FellBack).into(),
     );
     if let Some(free) = crate::disk::free_bytes(disk) {
         gauge("disk_free_bytes", "Room left on the disk", free as i64);

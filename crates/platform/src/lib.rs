@@ -30,6 +30,7 @@ use hushvault_chip::tpm::evidence::Claim;
 pub use hushvault_chip::tpm::evidence::{Answer, Challenge, Evidence};
 pub use hushvault_chip::{ChipError, lock, tpm::KEEPER_FLAG, tpm::TpmConfig};
 use hushvault_chip::{HeldChip, random};
+pub use hushvault_curves::{State as Curves, state as curves};
 use hushvault_kernel::amendment::{InForce, Tenure};
 use hushvault_kernel::calls::{Call, Circumstances, Ending};
 use hushvault_kernel::charter::{Charter, PublicKey};
@@ -113,6 +114,9 @@ impl Platform {
     ) -> Result<Self, ChipError> {
         let started = Instant::now();
         let chip = process::take_chip(path, key, tpm)?;
+        // Asking runs the check at the start, so that no call waits for it.
+        let curves = curves();
+        tracing::debug!(?curves, "the curve arithmetic is chosen");
         let platform = Self {
             tls: ChipTls::new(&chip.device, chip.tpm())?,
             blank: Mutex::default(),

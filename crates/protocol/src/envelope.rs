@@ -13,11 +13,12 @@
 
 use hpke::aead::AesGcm256;
 use hpke::kdf::HkdfSha256;
-use hpke::{Deserializable, HpkeError, Kem, OpModeR, Serializable};
+use hpke::{HpkeError, Kem, OpModeR, Serializable};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use crate::arithmetic::{Arithmetic, Library, only};
 use crate::bytes::encoded_size;
 use crate::kem::{self, ExpandedXWing};
 use crate::pepper::PepperCheck;
@@ -201,12 +202,27 @@ impl Unsealer {
         FleetKey(ExpandedXWing::sk_to_pk(&self.key).to_bytes().into())
     }
 
+    /// An envelope that does not open gets `None`, and makes no difference to the others.
+    pub fn open_all(
+        &self,
+        arithmetic: &dyn Arithmetic,
+        envelopes: &[OpenEnvelope],
+    ) -> impl Iterator<Item = Option<Unsealed<Open>>> {
+        let ciphertexts = envelopes.iter().map(|envelope| envelope.encapsulated);
+        (self.key.receive_all(arithmetic, ciphertexts).zip(envelopes))
+            .map(|(received, envelope)| self.decrypt(&received.ok()?, envelope))
+    }
+
+    /// One call by the [`Library`], for tools and tests.
     pub fn open(&self, envelope: OpenEnvelope) -> Option<Unsealed<Open>> {
-        let encapsulated = Deserializable::from_bytes(envelope.encapsulated).ok()?;
+        only(self.open_all(&Library, &[envelope]))
+    }
+
+    fn decrypt(&self, received: &kem::Received, envelope: &OpenEnvelope) -> Option<Unsealed<Open>> {
         let mut context = hpke::setup_receiver::<AesGcm256, HkdfSha256, ExpandedXWing>(
             &OpModeR::Base,
             &self.key,
-            &encapsulated,
+            received,
             &open_info(&self.fleet),
         )
         .ok()?;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256, Sha512};
 use zeroize::Zeroizing;
 
+use crate::arithmetic::{Arithmetic, Bytes, Library, Secrets, Terms, only};
 use crate::symmetric::{Key, Root, mac};
 use crate::{AccountId, FleetId, public_bytes, secret_bytes};
 
@@ -44,12 +45,14 @@ secret_bytes! {
 pub struct BadPoint;
 
 impl Share {
-    /// RFC 9383 refuses the identity as a share. The share is public, so that tells its sender nothing.
     fn point(&self) -> Result<RistrettoPoint, BadPoint> {
-        CompressedRistretto(self.0)
-            .decompress()
-            .filter(|_| self.0 != [0; 32])
-            .ok_or(BadPoint)
+        self.accept(CompressedRistretto(self.0).decompress())
+    }
+
+    /// Takes what came of this share, if it decoded. RFC 9383 also refuses the identity. The share is public, so
+    /// that tells its sender nothing.
+    fn accept<T>(&self, decoded: Option<T>) -> Result<T, BadPoint> {
+        decoded.filter(|_| self.0 != [0; 32]).ok_or(BadPoint)
     }
 }
 
@@ -100,16 +103,37 @@ pub struct BoxExchange {
     share: Share,
 }
 
+/// One call for [`BoxExchange::finish_all`].
+pub struct Finishing<'a> {
+    pub exchange: &'a BoxExchange,
+    pub binding: &'a Binding,
+    pub client_share: &'a Share,
+    /// For the blind. It must be fresh for each copy of a call, or replays would all draw the same power.
+    pub entropy: &'a [u8; 32],
+}
+
 impl BoxExchange {
-    /// The entropy must be the box's own, and fresh. Were it derived from the request, a gateway could replay
+    /// Each call's entropy must be the box's own, and fresh. Were it derived from the request, a gateway could replay
     /// that across a change of password, and get the same `y` for both records.
+    pub fn open_all(
+        arithmetic: &dyn Arithmetic,
+        calls: &[(&Verifier, &[u8; 64])],
+    ) -> impl Iterator<Item = Self> {
+        let scalars = calls.iter().map(|(verifier, entropy)| {
+            [Scalar::from_bytes_mod_order_wide(entropy), *verifier.w0()]
+        });
+        let scalars = Secrets::new(scalars.collect());
+        let shares = arithmetic.shares(&scalars).into_iter().enumerate();
+        shares.map(move |(at, share)| Self {
+            verifier: calls[at].0.clone(),
+            y: BoxScalar(scalars[at][0].to_bytes()),
+            share: Share(share),
+        })
+    }
+
+    /// One call by the [`Library`], for tools and tests.
     pub fn open(verifier: Verifier, entropy: &[u8; 64]) -> Self {
-        let y = Zeroizing::new(Scalar::from_bytes_mod_order_wide(entropy));
-        Self {
-            share: N.share(&y, &verifier.w0()),
-            y: BoxScalar(y.to_bytes()),
-            verifier,
-        }
+        only(Self::open_all(&Library, &[(&verifier, entropy)]))
     }
 
     /// Uniformly random whatever the password, so sending it costs no guess.
@@ -117,45 +141,65 @@ impl BoxExchange {
         self.share
     }
 
-    /// Gives the proof that the right password would make with this share of the client's. Only that share,
-    /// which is the client's own choice, can make this fail.
+    /// Gives the proof that the right password would make with each client's share. Only that share,
+    /// which is the client's own choice, can make a call fail.
+    pub fn finish_all(
+        arithmetic: &dyn Arithmetic,
+        calls: &[Finishing],
+    ) -> impl Iterator<Item = Result<(Proof, BoxReply), BadPoint>> {
+        let terms = Secrets::new(calls.iter().map(Finishing::terms).collect());
+        let results = arithmetic.z_and_v(&terms);
+        calls.iter().enumerate().map(move |(at, call)| {
+            // A client that sends w0′·M makes Z the identity exactly when its guess is right. Refusing that
+            // identity, as other implementations do, would be a verdict that nobody counted.
+            let z_and_v = call.client_share.accept(results[at].as_ref())?;
+            let transcript = Transcript {
+                binding: call.binding,
+                client_share: call.client_share,
+                box_share: &call.exchange.share,
+                z_and_v,
+                w0: &call.exchange.verifier.w0(),
+            };
+            let (expected, agreed) = transcript.conclude();
+            Ok((expected, BoxReply(agreed)))
+        })
+    }
+
+    /// One call by the [`Library`], for tools and tests. A box must not use it: copies of a call share their blind.
     pub fn finish(
         &self,
         binding: &Binding,
         client_share: &Share,
     ) -> Result<(Proof, BoxReply), BadPoint> {
-        let w0 = self.verifier.w0();
-        let half_y = Zeroizing::new(Scalar::from_bytes_mod_order(self.y.0).div_by_2());
-        let (blinded, blind) = self.blinded(client_share)?;
-        // A client that sends w0′·M makes this the identity exactly when its guess is right. Refusing the
-        // identity, as other implementations do, would be a verdict that nobody counted.
-        let half_z = Zeroizing::new(*blinded * *half_y - &M.table * &(*blind * *half_y));
-        // Enrollment validated L. Should it fail to decode all the same, nobody knows the logarithm of N.
-        let l = Zeroizing::new(self.verifier.l().unwrap_or_else(|| N.table.basepoint()));
-        let transcript = Transcript {
+        let call = Finishing {
+            exchange: self,
             binding,
             client_share,
-            box_share: &self.share,
-            halves: Zeroizing::new([*half_z, *l * *half_y]),
-            w0: &w0,
+            entropy: &[0; 32],
         };
-        let (expected, agreed) = transcript.conclude();
-        Ok((expected, BoxReply(agreed)))
+        only(Self::finish_all(&Library, &[call]))
     }
+}
 
-    /// `X − w0·M + r·M`, and the secret `r`. Without it a right guesser would choose the point that the box multiplies,
-    /// and could make it one that draws less power, which a processor turns into speed.
-    fn blinded(
-        &self,
-        client_share: &Share,
-    ) -> Result<(Zeroizing<RistrettoPoint>, Zeroizing<Scalar>), BadPoint> {
+impl Finishing<'_> {
+    /// `Z = y·(X − w0·M + r·M) − y·r·M`, with a secret blind `r`. Without it a right guesser would choose the point that
+    /// the box multiplies, and could make it one that draws less power, which a processor turns into speed.
+    fn terms(&self) -> Terms {
+        let BoxExchange { verifier, y, .. } = self.exchange;
         let hash = Sha512::new_with_prefix(b"hushvault blind")
-            .chain_update(self.y.0)
-            .chain_update(client_share.0);
+            .chain_update(y.0)
+            .chain_update(self.client_share.0)
+            .chain_update(self.entropy);
         let wide = Zeroizing::new(hash.finalize().into());
         let blind = Zeroizing::new(Scalar::from_bytes_mod_order_wide(&wide));
-        let mask = Zeroizing::new(*self.verifier.w0() - *blind);
-        Ok((Zeroizing::new(M.remove(client_share, &mask)?), blind))
+        let y = Zeroizing::new(Scalar::from_bytes_mod_order(y.0));
+        Terms {
+            y: *y,
+            before: *blind - *verifier.w0(),
+            after: Scalar::ZERO - *blind * *y,
+            x: self.client_share.0,
+            l: *verifier.half(1),
+        }
     }
 }
 
@@ -170,8 +214,8 @@ impl BoxReply {
 
 /// One of the two points that hide a share. They come from hashing, so nobody knows their logarithms.
 pub struct Mask {
-    encoding: [u8; 32],
-    table: RistrettoBasepointTable,
+    pub encoding: Bytes,
+    pub(crate) table: RistrettoBasepointTable,
 }
 
 pub static M: LazyLock<Mask> = LazyLock::new(|| Mask::from_label(b"M SPAKE2 ristretto255"));
@@ -202,8 +246,7 @@ pub struct Transcript<'a> {
     pub binding: &'a Binding,
     pub client_share: &'a Share,
     pub box_share: &'a Share,
-    /// Half of `Z` and half of `V`. Encoding two doubles takes one inversion, where two points take two square roots.
-    pub halves: Zeroizing<[RistrettoPoint; 2]>,
+    pub z_and_v: &'a [Bytes; 2],
     pub w0: &'a Scalar,
 }
 
@@ -225,8 +268,6 @@ impl Transcript<'_> {
     }
 
     fn hash(&self) -> Zeroizing<[u8; 32]> {
-        // This takes the same time for the identity as for any other point.
-        let z_and_v = Zeroizing::new(RistrettoPoint::double_and_compress_batch(&*self.halves));
         let fields: [&[u8]; 10] = [
             b"hushvault v1 exchange",
             self.binding.account.as_str().as_bytes(),
@@ -235,8 +276,8 @@ impl Transcript<'_> {
             &N.encoding,
             &self.client_share.0,
             &self.box_share.0,
-            z_and_v[0].as_bytes(),
-            z_and_v[1].as_bytes(),
+            &self.z_and_v[0],
+            &self.z_and_v[1],
             self.w0.as_bytes(),
         ];
         let mut hash = Sha256::new();
@@ -252,15 +293,30 @@ impl Transcript<'_> {
 mod tests {
     use super::*;
 
+    /// The point that a box multiplies when a right guesser has chosen `x`, less the `x·G` that it would be unblinded.
+    fn offset(x: Scalar, entropy: u8) -> RistrettoPoint {
+        let verifier = Verifier::new([1; _]);
+        let share = M.share(&x, &verifier.w0());
+        let call = Finishing {
+            exchange: &BoxExchange::open(verifier, &[2; 64]),
+            binding: &Binding {
+                fleet: FleetId([3; 32]),
+                account: AccountId::new("alice").unwrap(),
+            },
+            client_share: &share,
+            entropy: &[entropy; 32],
+        };
+        share.point().unwrap() + &M.table * &call.terms().before - RistrettoPoint::mul_base(&x)
+    }
+
     #[test]
     fn a_right_guess_does_not_choose_the_point_that_a_box_multiplies() {
-        let verifier = Verifier::new([1; _]);
-        let w0 = verifier.w0();
-        let exchange = BoxExchange::open(verifier, &[2; 64]);
-        let offsets = [Scalar::ZERO, Scalar::ONE].map(|x| {
-            let (point, _) = exchange.blinded(&M.share(&x, &w0)).unwrap();
-            *point - RistrettoPoint::mul_base(&x)
-        });
+        let offsets = [Scalar::ZERO, Scalar::ONE].map(|x| offset(x, 0));
         assert!(!offsets.contains(&RistrettoPoint::default()) && offsets[0] != offsets[1]);
+    }
+
+    #[test]
+    fn each_copy_of_a_call_has_its_own_blind() {
+        assert_ne!(offset(Scalar::ZERO, 1), offset(Scalar::ZERO, 2));
     }
 }

@@ -13,6 +13,8 @@ use shake::{ExtendableOutput, Shake256};
 use subtle::{Choice, ConstantTimeEq};
 use zeroize::Zeroizing;
 
+use crate::arithmetic::{Arithmetic, Bytes};
+
 /// ML-KEM-768's, then X25519's.
 pub const CIPHERTEXT: usize = 1088 + 32;
 
@@ -40,12 +42,50 @@ impl PrivateKey {
             x25519: Zeroizing::new(*x25519),
         }
     }
+
+    /// Does the X25519 of a whole batch, since `hpke` asks for one decapsulation at a time.
+    pub fn receive_all<'a>(
+        &self,
+        arithmetic: &dyn Arithmetic,
+        ciphertexts: impl Iterator<Item = &'a [u8; CIPHERTEXT]> + Clone,
+    ) -> impl Iterator<Item = Result<Received, HpkeError>> {
+        let point = |bytes: &[u8; CIPHERTEXT]| *bytes.last_chunk().expect("it ends in a point");
+        let points: Vec<_> = ciphertexts.clone().map(point).collect();
+        let shared = arithmetic.x25519(&self.x25519, &points);
+        ciphertexts.enumerate().map(move |(at, bytes)| {
+            Ok(Received {
+                shared: shared[at].map(Zeroizing::new),
+                ..Received::from_bytes(bytes)?
+            })
+        })
+    }
+}
+
+/// A ciphertext, with the X25519 secret that [`PrivateKey::receive_all`] found for it. Without one it does not open.
+#[derive(Clone)]
+pub struct Received {
+    sent: <XWing as Kem>::EncappedKey,
+    shared: Option<Zeroizing<Bytes>>,
+}
+
+impl Serializable for Received {
+    type OutputSize = <<XWing as Kem>::EncappedKey as Serializable>::OutputSize;
+
+    fn write_exact(&self, buffer: &mut [u8]) {
+        self.sent.write_exact(buffer);
+    }
+}
+
+impl Deserializable for Received {
+    fn from_bytes(bytes: &[u8]) -> Result<Self, HpkeError> {
+        Deserializable::from_bytes(bytes).map(|sent| Self { sent, shared: None })
+    }
 }
 
 impl Kem for ExpandedXWing {
     type PublicKey = <XWing as Kem>::PublicKey;
     type PrivateKey = PrivateKey;
-    type EncappedKey = <XWing as Kem>::EncappedKey;
+    type EncappedKey = Received;
     type NSecret = <XWing as Kem>::NSecret;
 
     const KEM_ID: u16 = XWing::KEM_ID;
@@ -60,15 +100,10 @@ impl Kem for ExpandedXWing {
             .split_last_chunk::<32>()
             .ok_or(HpkeError::DecapError)?;
         let ml_kem = ml_kem.try_into().map_err(|_| HpkeError::DecapError)?;
-        // X25519 by way of the Edwards form, for which the library has vector code. That form has no point for
-        // one on the twist, which no honest sender makes.
-        let theirs = MontgomeryPoint(*x25519)
-            .to_edwards(0)
-            .ok_or(HpkeError::DecapError)?;
-        let shared = Zeroizing::new(theirs.mul_clamped(*key.x25519).to_montgomery());
+        let shared = encapsulated.shared.as_ref().ok_or(HpkeError::DecapError)?;
         let combined = Sha3_256::new()
             .chain_update(Zeroizing::new(key.ml_kem.decapsulate(ml_kem)))
-            .chain_update(shared.as_bytes())
+            .chain_update(shared)
             .chain_update(x25519)
             .chain_update(key.x25519_public.as_bytes())
             .chain_update(br"\.//^\");
@@ -90,7 +125,7 @@ impl Kem for ExpandedXWing {
         random: &mut impl CryptoRng,
     ) -> Result<(SharedSecret<Self>, Self::EncappedKey), HpkeError> {
         XWing::encap_with_rng(recipient, None, random)
-            .map(|(secret, sent)| (SharedSecret(secret.0), sent))
+            .map(|(secret, sent)| (SharedSecret(secret.0), Received { sent, shared: None }))
     }
 }
 

@@ -10,6 +10,7 @@
 
 extern crate self as hushvault_protocol;
 
+pub mod arithmetic;
 pub mod bytes;
 pub mod envelope;
 pub mod exchange;
@@ -18,6 +19,7 @@ pub mod format;
 mod kem;
 pub mod pepper;
 pub mod reset;
+pub mod signature;
 pub mod signed_file;
 pub mod symmetric;
 pub mod text;

@@ -3,17 +3,18 @@
 //! They keep strangers from spending someone's guesses. Neither secrecy nor the count depends on them. A box
 //! holds only public keys, so its host can mint nothing.
 
+use std::iter::zip;
 use std::ops::Range;
-use std::sync::LazyLock;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
-use curve25519_dalek::constants::EIGHT_TORSION;
-use ed25519_dalek::{Signature, Verifier, VerifyingKey};
+use ed25519_dalek::{Signature, VerifyingKey};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
+use crate::arithmetic::{Arithmetic, Library, only};
+use crate::signature::Signer;
 use crate::{AccountId, FleetId, public_bytes};
 
 const MAX_ISSUERS: usize = 8;
@@ -23,10 +24,6 @@ pub const MAX_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 const CLOCK_SLACK: Duration = Duration::from_secs(30);
 /// One algorithm, as RFC 8037 and RFC 9864 name it.
 const ALGORITHMS: [&str; 2] = ["EdDSA", "Ed25519"];
-
-/// The encodings of the points of small order.
-static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> =
-    LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
 
 public_bytes! {
     /// An issuer's Ed25519 public key.
@@ -83,7 +80,7 @@ pub enum Denial {
 /// The issuers whose tokens a fleet accepts. Several let an old key and its successor overlap.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<IssuerKey>", into = "Vec<IssuerKey>")]
-pub struct Issuers(Vec<VerifyingKey>);
+pub struct Issuers(Vec<Signer>);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadIssuers {
@@ -104,14 +101,11 @@ impl TryFrom<Vec<IssuerKey>> for Issuers {
         }
         let mut issuers = Self(Vec::new());
         for key in keys {
-            let point = VerifyingKey::from_bytes(&key.0)
-                .ok()
-                .filter(|point| !point.is_weak());
-            let point = point.ok_or(BadIssuers::Weak(key))?;
-            if issuers.named(&kid(&point)).is_some() {
+            let signer = Signer::new(&key.0).ok_or(BadIssuers::Weak(key))?;
+            if issuers.includes(name_of(signer.key())) {
                 return Err(BadIssuers::Repeated(key));
             }
-            issuers.0.push(point);
+            issuers.0.push(signer);
         }
         Ok(issuers)
     }
@@ -125,11 +119,51 @@ impl From<Issuers> for Vec<IssuerKey> {
 
 impl Issuers {
     pub fn keys(&self) -> impl Iterator<Item = IssuerKey> {
-        self.0.iter().map(|key| IssuerKey(key.to_bytes()))
+        self.0.iter().map(|it| IssuerKey(it.key().to_bytes()))
     }
 
-    /// Costs at most one signature check, and none unless all else about the token is right.
+    /// Costs at most one signature check for each token, and none unless all else about it is right.
+    pub fn verify_all(
+        &self,
+        arithmetic: &dyn Arithmetic,
+        tokens: &[&str],
+        fleet: &FleetId,
+        now: SystemTime,
+    ) -> impl Iterator<Item = Result<Bearer, Denial>> {
+        let mut tokens: Vec<_> = tokens.iter().map(|it| self.read(it, fleet, now)).collect();
+        for signer in &self.0 {
+            let readable = tokens.iter_mut().flatten();
+            let (signed, verdicts): (Vec<_>, Vec<_>) = readable
+                .filter(|token| token.bearer.issuer == name_of(signer.key()))
+                .map(|token| (token.signed, &mut token.is_genuine))
+                .unzip();
+            if !signed.is_empty() {
+                for (verdict, found) in zip(verdicts, signer.verify_all(arithmetic, &signed)) {
+                    *verdict = found;
+                }
+            }
+        }
+        tokens.into_iter().map(|token| {
+            let token = token?;
+            token
+                .is_genuine
+                .then_some(token.bearer)
+                .ok_or(Denial::Forged)
+        })
+    }
+
+    /// One token by the [`Library`], for tools and tests.
     pub fn verify(&self, token: &str, fleet: &FleetId, now: SystemTime) -> Result<Bearer, Denial> {
+        only(self.verify_all(&Library, &[token], fleet, now))
+    }
+
+    /// Checks all but the signature.
+    fn read<'a>(
+        &self,
+        token: &'a str,
+        fleet: &FleetId,
+        now: SystemTime,
+    ) -> Result<Claimed<'a>, Denial> {
         let parts = Parts::of(token)?;
         let header: Header = decode_json(parts.header)?;
         if !ALGORITHMS.contains(&&*header.alg) || header.crit.is_some() {
@@ -146,30 +180,37 @@ impl Issuers {
         // Both the decoding and the check are strict, so a signature has one spelling and one fingerprint.
         let signature = BASE64.decode(parts.signature).map_err(|_| Denial::Forged)?;
         let signature = Signature::from_slice(&signature).map_err(|_| Denial::Forged)?;
-        // This accepts what `verify_strict` does, without its square root: no issuer's key is weak, and `verify`
-        // takes only the canonical encoding of R.
-        let verified = issuer.verify(parts.signed.as_bytes(), &signature);
-        if verified.is_err() || SMALL_ORDER.contains(signature.r_bytes()) {
-            return Err(Denial::Forged);
-        }
         let fingerprint = Fingerprint(std::array::from_fn(|at| signature.r_bytes()[at]));
-        Ok(Bearer {
-            account,
-            fingerprint,
-            issuer: name_of(issuer),
-            valid,
+        Ok(Claimed {
+            bearer: Bearer {
+                account,
+                fingerprint,
+                issuer: name_of(issuer),
+                valid,
+            },
+            signed: (parts.signed.as_bytes(), signature),
+            is_genuine: false,
         })
     }
 
     pub fn includes(&self, issuer: IssuerName) -> bool {
-        self.0.iter().any(|key| name_of(key) == issuer)
+        self.0.iter().any(|it| name_of(it.key()) == issuer)
     }
 
     fn named(&self, name: &str) -> Option<&VerifyingKey> {
+        let name = IssuerName(hex::FromHex::from_hex(name).ok()?);
         self.0
             .iter()
-            .find(|key| kid(key).eq_ignore_ascii_case(name))
+            .map(Signer::key)
+            .find(|key| name_of(key) == name)
     }
+}
+
+/// What a token says, which counts only once its signature has been found genuine.
+struct Claimed<'a> {
+    bearer: Bearer,
+    signed: (&'a [u8], Signature),
+    is_genuine: bool,
 }
 
 /// A token names its issuer by the first 16 hex digits of the public key.

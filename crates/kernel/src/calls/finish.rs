@@ -1,6 +1,8 @@
 //! The second call: a try, or a write. Each becomes a command that is harmless to repeat.
 
-use hushvault_protocol::exchange::{Binding, BoxReply, WrappedKey};
+use hushvault_curves::arithmetic;
+use hushvault_protocol::arithmetic::only;
+use hushvault_protocol::exchange::{Binding, BoxExchange, BoxReply, Finishing, WrappedKey};
 use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::wire::{
     Aim, Answer, Enroll, Finish, MAX_EARLIER, NewRecord, Objection, Reset, Try,
@@ -39,7 +41,7 @@ pub(super) fn start(mut line: Line, mut ticket: Ticket, finish: Finish, current:
         // Its phone can get no later ticket once the record has been erased.
         (Finish::Reset(new), _) if !current => recall(keys.reset(account, &new.id)),
         _ if !current => return line.answer(Answer::Again),
-        (Finish::Try(typed), Some(opened)) => attempt(keys, ticket, *opened, typed),
+        (Finish::Try(typed), Some(opened)) => attempt(&line, ticket, *opened, typed),
         (Finish::Reset(new), Some(opened)) => reset(keys, ticket, &opened, new),
         (Finish::Enroll(enroll), None) => enrollment(keys, account, enroll),
         (Finish::Delete, None) => Ok((Operation::Delete, Waiting::Answer)),
@@ -53,7 +55,7 @@ pub(super) fn start(mut line: Line, mut ticket: Ticket, finish: Finish, current:
 /// Makes the attempt, and compares nothing: `Ledger::judge` does that, after the commit. From here until then
 /// nothing depends on the password. No objection does either.
 fn attempt(
-    keys: &Keys,
+    line: &Line,
     ticket: Ticket,
     opened: Opened,
     typed: Try,
@@ -65,7 +67,7 @@ fn attempt(
         wrapped_key,
         reset_check,
     } = opened;
-    let account = ticket.account;
+    let (keys, account) = (&*line.keys, ticket.account);
     if typed.earlier.len() > MAX_EARLIER {
         return Err(Objection::Malformed);
     }
@@ -87,9 +89,14 @@ fn attempt(
         fleet: keys.fleet(),
         account: typed.account,
     };
-    let (expected, reply) = exchange
-        .finish(&binding, &typed.share)
-        .map_err(|_| Objection::Share)?;
+    let call = Finishing {
+        exchange: &exchange,
+        binding: &binding,
+        client_share: &typed.share,
+        entropy: &line.random("blind", &()),
+    };
+    let finished = only(BoxExchange::finish_all(arithmetic(), &[call]));
+    let (expected, reply) = finished.map_err(|_| Objection::Share)?;
     // The id leaves out the ticket, or a retry under a new one would be another guess.
     let try_id = keys.try_id(account, &typed.share);
     let attempt = Attempt::new(keys, (account, version, try_id), &expected, &typed.proof);

@@ -14,7 +14,9 @@ mod ticket;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use hushvault_curves::arithmetic;
 use hushvault_protocol::EnrollmentId;
+use hushvault_protocol::arithmetic::only;
 use hushvault_protocol::envelope::{AnswerKey, Envelope, Unsealed};
 use hushvault_protocol::reset::ResetCheck;
 use hushvault_protocol::token::{Denial, Issuers};
@@ -134,8 +136,8 @@ impl Call {
         };
         let (line, content) = match Envelope::of(bytes).ok_or(Hint::Unreadable)? {
             Envelope::Open(envelope) => {
-                let Unsealed { message, answers } =
-                    keys.envelopes.open(envelope).ok_or(Hint::Unreadable)?;
+                let opened = only(keys.envelopes.open_all(arithmetic(), &[envelope]));
+                let Unsealed { message, answers } = opened.ok_or(Hint::Unreadable)?;
                 (
                     line(answers),
                     message.map(|open| check_token(keys, circumstances, &open)),
@@ -190,9 +192,8 @@ impl Call {
 }
 
 fn check_token(keys: &Keys, circumstances: Circumstances, open: &Open) -> Result<Content, Denial> {
-    let bearer = circumstances
-        .issuers
-        .verify(&open.token, &keys.fleet(), circumstances.now)?;
+    let Circumstances { issuers, now, .. } = circumstances;
+    let bearer = only(issuers.verify_all(arithmetic(), &[&open.token], &keys.fleet(), now))?;
     // The name is the app's. Whoever could choose it by choosing the token would get ten guesses for each.
     if bearer.account != open.account {
         return Err(Denial::OtherAccount);

@@ -3,12 +3,14 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
+use hushvault_curves::arithmetic;
 use hushvault_edge::envelope::{Recipient, TicketExt};
 use hushvault_edge::exchange::Prover;
 use hushvault_edge::token::Issuer;
 use hushvault_protocol::FleetId;
+use hushvault_protocol::arithmetic::only;
 use hushvault_protocol::envelope::{Envelope, Ticket, TicketKey, Unsealer};
-use hushvault_protocol::exchange::{Binding, BoxExchange, Share};
+use hushvault_protocol::exchange::{Binding, BoxExchange, Finishing, Share};
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::token::Issuers;
@@ -28,6 +30,7 @@ struct Bench {
 }
 
 /// The median microseconds of a box's side of one `Open` and one `Finish`, in memory.
+/// Each is a batch of one, with the arithmetic that a box would choose on this machine.
 pub fn measure() -> Result<f64> {
     let (fleet, person) = (FleetId(rand::random()), People::newcomer("floor", 0));
     let unsealer = Unsealer::new(fleet, &rand::random(), rand::random::<[u8; 32]>().into());
@@ -74,16 +77,14 @@ impl Bench {
         };
 
         let start = Instant::now();
-        let opened = self
-            .unsealer
-            .open(envelope)
+        let opened = only(self.unsealer.open_all(arithmetic(), &[envelope]))
             .context("the `Open` does not open")?;
-        issuers.verify(
-            &opened.message.context("the `Open` does not decode")?.token,
-            fleet,
-            now,
-        )?;
-        let exchange = BoxExchange::open(verifier, &rand::random());
+        let token = opened.message.context("the `Open` does not decode")?.token;
+        only(issuers.verify_all(arithmetic(), &[&token], fleet, now))?;
+        let exchange = only(BoxExchange::open_all(
+            arithmetic(),
+            &[(&verifier, &rand::random())],
+        ));
         let ticket = self.unsealer.issue(
             &exchange,
             TicketKey::new(rand::random()),
@@ -126,7 +127,13 @@ impl Bench {
             .unsealer
             .finish::<BoxExchange>(envelope)
             .context("the ticket is bad")?;
-        let (expected, reply) = exchange.finish(&self.binding, &share)?;
+        let call = Finishing {
+            exchange: &exchange,
+            binding: &self.binding,
+            client_share: &share,
+            entropy: &rand::random(),
+        };
+        let (expected, reply) = only(BoxExchange::finish_all(arithmetic(), &[call]))?;
         let (proof, parcel) = reply.release(&wrapped);
         let answer = Answer::Key {
             proof,

@@ -1,0 +1,97 @@
+//! Looks for a time that depends on a secret in the vector code, by Welch's t between two classes of inputs.
+//!
+//! It fails if it notices a difference, or misses a planted one. The argument is the number of samples for each test.
+//! The simulator's example of this name times a whole box, on the path that a box would choose.
+
+#[path = "../../sim/src/timing/statistics.rs"]
+mod statistics;
+
+use std::hint::black_box;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use curve25519_dalek::{MontgomeryPoint, Scalar};
+use hushvault_curves::{Checked, unchecked_vectors};
+use hushvault_protocol::arithmetic::{Arithmetic, Terms};
+use hushvault_protocol::exchange::{M, N};
+use rand::random;
+
+fn is_noticed<T: Clone, R>(name: &str, input: impl Fn(bool) -> T, work: impl Fn(&T) -> R) -> bool {
+    let samples: usize =
+        (std::env::args().nth(1)).map_or(300_000, |n| n.parse().expect("give a number of samples"));
+    let classes = std::iter::repeat_with(random).take(2048);
+    let pool: Vec<_> = classes.map(|class| (class, input(class))).collect();
+    let sample = |_| {
+        let (class, input) = black_box(pool[rand::random_range(..pool.len())].clone());
+        // Let the copy finish before the clock starts.
+        black_box(Instant::now());
+        let start = Instant::now();
+        black_box(work(&input));
+        (start.elapsed().as_nanos() as f64, class)
+    };
+    let (times, classes): (Vec<f64>, Vec<bool>) = (0..samples).map(sample).unzip();
+    let difference = statistics::Comparison::new(vec![times]).between(&classes);
+    println!("{name:<50}{difference}");
+    difference.is_noticed()
+}
+
+fn scalar(is_zero: bool) -> Scalar {
+    Scalar::from_bytes_mod_order_wide(&random()) * Scalar::from(u8::from(!is_zero))
+}
+
+/// A guess whose sender chose `x = 0`, so that `Z` is the identity if it is right.
+fn guess(is_right: bool, are_zero: bool) -> Terms {
+    let [y, w0, blind] = [are_zero; 3].map(scalar);
+    Terms {
+        y,
+        before: blind - w0,
+        after: -(blind * y),
+        x: M.share(&Scalar::ZERO, &(w0 + scalar(is_right))).0,
+        l: N.share(&scalar(are_zero), &Scalar::ZERO).0,
+    }
+}
+
+fn main() -> ExitCode {
+    let Some(vectors) = unchecked_vectors() else {
+        println!("SKIPPED: this processor has no AVX-512 IFMA.");
+        return ExitCode::SUCCESS;
+    };
+    let path = Checked::new(Some(vectors));
+    let points = [false; 8].map(|it| MontgomeryPoint::mul_base(&scalar(it)).0);
+    let mut leaks = is_noticed(
+        "X25519: a key of zeros, or any",
+        |zero| scalar(zero).to_bytes(),
+        |key| path.x25519(key, &points),
+    );
+    for n in [1, 8] {
+        leaks |= is_noticed(
+            &format!("Y, {n} at once: zeros, or any"),
+            |zero| [[zero; 2]; 8].map(|it| it.map(scalar)),
+            |all| path.shares(&all[..n]),
+        );
+    }
+    for n in [1, 4] {
+        let work = |all: &[Terms; 4]| path.z_and_v(&all[..n]);
+        leaks |= is_noticed(
+            &format!("Z and V, {n} at once: secrets of zeros, or any"),
+            |zero| [zero; 4].map(|it| guess(false, it)),
+            work,
+        );
+        leaks |= is_noticed(
+            &format!("Z and V, {n} at once: right, or wrong"),
+            |right| [right; 4].map(|it| guess(it, false)),
+            work,
+        );
+    }
+    let sees = is_noticed(
+        "a planted product of two scalars if right",
+        |right| (right, [guess(right, false)]),
+        |(right, all)| {
+            (
+                path.z_and_v(all),
+                right.then(|| black_box(all[0].y) * all[0].after),
+            )
+        },
+    );
+    ExitCode::from(u8::from(leaks || !sees))
+}

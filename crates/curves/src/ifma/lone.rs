@@ -1,0 +1,95 @@
+//! The two long loops once more, for when there are only two points at most, which would leave six cells idle.
+//!
+//! Here a point takes four cells, one for each coordinate, so that four products of one formula run side by side.
+//! The formulas and their letters are those of `ladder` and `point`. Comments list the four cells in brackets.
+
+use super::field::{Bound, Fe, Product};
+use super::point::{Point, multiples, pick};
+use super::vector::{Avx512, V, kernel};
+use super::words::Words;
+
+/// Where the second element's cells begin, for [`mix`].
+const B: u64 = 8;
+
+/// Applies the same choice of four cells to both points.
+#[inline(always)]
+fn index(cpu: Avx512, [a, b, c, d]: [u64; 4]) -> V {
+    V::new(cpu, [a, b, c, d, a + 4, b + 4, c + 4, d + 4])
+}
+
+#[inline(always)]
+fn mix<T: Bound>(first: Fe<T>, second: Fe<T>, cells: [u64; 4]) -> Fe<T> {
+    first.permute(second, index(first.cpu(), cells))
+}
+
+/// From cells 0 and 1 of four elements, to the four cells of two points.
+#[inline(always)]
+fn pack([a, b, c, d]: [Fe; 4]) -> Fe {
+    let pairs = V::new(a.cpu(), [0, 8, 0, 8, 1, 9, 1, 9]);
+    mix(a.permute(b, pairs), c.permute(d, pairs), [0, 1, B, B + 1])
+}
+
+/// The reverse. The other cells repeat cells 0 and 1.
+#[inline(always)]
+fn unpack(packed: Fe) -> [Fe; 4] {
+    let cells = |at| std::array::from_fn(|cell| at + 4 * (cell as u64 % 2));
+    [0, 1, 2, 3].map(|at| packed.permute(packed, V::new(packed.cpu(), cells(at))))
+}
+
+kernel! {
+    /// What `ladder::climb` gives, in cells 0 and 1 only.
+    pub fn climb(cpu: Avx512, key: &Words, u: Fe) -> [Fe; 2] {
+        let (zero, one) = (Fe::small(cpu, 0), Fe::small(cpu, 1));
+        let (a24, last) = (Fe::small(cpu, 121_665), pack([one, one, one, u]));
+        let mut state = pack([one, zero, u, one]).times(1); // [x2, z2, x3, z3]
+        for at in (0..255).rev() {
+            let swap = key.bits(at, 1).xor(key.bits(at + 1, 1)).is(1);
+            let left = swap.choose(index(cpu, [2, B + 2, B + 2, 2]), index(cpu, [0, B, B + 2, 2]));
+            let right = swap.choose(index(cpu, [2, B + 2, 0, B]), index(cpu, [0, B, 0, B]));
+            let (sums, differences) = pairwise(state); // [a, _, c, _] and [b, _, d, _]
+            let first = sums.permute(differences, left) * sums.permute(differences, right); // [aa, bb, da, cb]
+            let ((sums, differences), first) = (pairwise(first), first.carry());
+            let terms = mix(sums, differences, [0, B, 2, B + 2]); // [_, e, da + cb, da − cb]
+            let second = mix(terms, first, [B, 1, 2, 3]) * mix(terms, mix(first, a24, [1, B, B, B]), [B, B + 1, 2, 3]);
+            // That was [x2, a24·e, x3, (da − cb)²].
+            state = (second + mix(first, zero, [B, 0, B, B])).carry() * mix(last, terms, [0, B + 1, 2, 3]);
+        }
+        let [x2, z2, ..] = unpack(state.carry());
+        [x2, z2]
+    }
+}
+
+/// The sum and the difference of cells 0 and 1, in cell 0, and of cells 2 and 3, in cell 2.
+#[inline(always)]
+fn pairwise(a: Fe<Product>) -> (Fe, Fe) {
+    let swapped = mix(a, a, [1, 0, 3, 2]);
+    ((a + swapped).carry(), (a - swapped).carry())
+}
+
+/// From [e, f, g, h] to [x, y, z, t].
+#[inline(always)]
+fn coordinates(factors: Fe) -> Fe<Product> {
+    mix(factors, factors, [0, 2, 1, 0]) * mix(factors, factors, [1, 3, 2, 3])
+}
+
+kernel! {
+    /// What `point::multiply` gives, in cells 0 and 1 only.
+    pub fn multiply(cpu: Avx512, point: &Point, digits: &Words) -> Point {
+        let (multiples, zero, one) = (multiples(point), Fe::small(cpu, 0), Fe::small(cpu, 1));
+        let (mut factors, zero) = (pack([zero, one, one, one]), zero.times(1));
+        for at in (0..64).rev() {
+            let p = coordinates(factors);
+            let terms = mix(p, p, [1, 1, 3, 2]) + mix(p, zero, [0, B, B, B]) - mix(p, zero, [B, 0, B, B]);
+            let q = terms.carry() * pack(pick(&multiples, digits.bits(4 * at, 4))); // [b, a, c, d]
+            factors = (mix(q, q, [0, 3, 3, 0]) + mix(q, zero, [B, B, 2, 1]) - mix(q, zero, [1, 2, B, B])).carry();
+            for _ in 0..if at > 0 { 4 } else { 0 } {
+                let p = coordinates(factors);
+                let q = (mix(p, p, [0, 1, 2, 0]) + mix(p, zero, [B, B, B, 1])).carry().square(); // [a, b, c, (x + y)²]
+                let sums = mix(q, q, [0; 4]) + mix(q, zero, [1, 2, B, 1]);
+                factors = (sums + (mix(q, zero, [B, 2, B, B]) - mix(q, zero, [3, 1, 1, B]))).carry();
+            }
+        }
+        let [x, y, z, t] = unpack(coordinates(factors).carry());
+        Point { x, y, z, t }
+    }
+}

@@ -1,0 +1,139 @@
+//! [`Arithmetic`] on vectors of eight *cells*, with AVX-512's 52-bit multiplier. Read from `vector` upwards:
+//! `words`, `field`, then `ladder` or `point`, `table`, `encoding` and `lone`.
+//!
+//! No branch and no address depends on a secret. Secrets live only on the stack, which [`wiped`] clears, and in the results.
+
+mod encoding;
+mod field;
+mod ladder;
+mod lone;
+mod point;
+mod table;
+#[cfg(all(test, target_os = "linux"))]
+mod tests;
+mod vector;
+mod words;
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
+use curve25519_dalek::scalar::{Scalar, clamp_integer};
+use hushvault_protocol::arithmetic::{Arithmetic, Bytes, Secrets, Terms};
+use hushvault_protocol::exchange::{M, N};
+use hushvault_protocol::signature::Signer;
+
+use self::encoding::{decode_edwards, decode_ristretto, encode_edwards, encode_ristretto};
+use self::point::{Point, add, biased};
+use self::table::{Table, sums, table};
+use self::vector::{Avx512, kernel};
+use self::words::Words;
+
+/// More than any operation uses of the stack, which a test checks.
+const STACK: usize = 64 << 10;
+/// Tables kept for issuers, at 160 kB each. Only a charter names issuers, eight at most, so no caller can push one out.
+const SIGNERS: usize = 64;
+
+pub struct Vectors {
+    cpu: Avx512,
+    g: Table,
+    m: Table,
+    n: Table,
+    n_point: Point,
+    /// The multiples of each key's negative, newest first.
+    signers: Mutex<VecDeque<(Bytes, Arc<Table>)>>,
+}
+
+impl Vectors {
+    pub fn new() -> Option<Self> {
+        let cpu = fearless_simd::Level::new().as_avx512()?;
+        let g = decode_edwards(cpu, &Words::new(cpu, &[ED25519_BASEPOINT_COMPRESSED.0; 8]));
+        let [m, n] = [M.encoding, N.encoding]
+            .map(|mask| decode_ristretto(cpu, &Words::new(cpu, &[mask; 8])).1);
+        Some(Self {
+            cpu,
+            g: table(cpu, &g),
+            m: table(cpu, &m),
+            n: table(cpu, &n),
+            n_point: n,
+            signers: Mutex::default(),
+        })
+    }
+
+    fn table_of(&self, signer: &Signer) -> Arc<Table> {
+        let (cpu, key) = (self.cpu, signer.key().to_bytes());
+        let mut signers = self.signers.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((_, table)) = signers.iter().find(|(known, _)| *known == key) {
+            return table.clone();
+        }
+        let negative = (-signer.key().to_edwards()).compress().0;
+        let negative = decode_edwards(cpu, &Words::new(cpu, &[negative; 8]));
+        let table = Arc::new(table(cpu, &negative));
+        signers.push_front((key, table.clone()));
+        signers.truncate(SIGNERS);
+        table
+    }
+}
+
+impl Arithmetic for Vectors {
+    fn x25519(&self, key: &Bytes, points: &[Bytes]) -> Secrets<Option<Bytes>> {
+        Secrets::new(wiped(points, |points| {
+            ladder::x25519(self.cpu, &clamp_integer(*key), points)
+        }))
+    }
+
+    fn commitments(&self, signer: &Signer, scalars: &[[Scalar; 2]]) -> Vec<Bytes> {
+        let negative = self.table_of(signer);
+        in_groups(scalars, |scalars| {
+            encode_edwards(self.cpu, &sums(self.cpu, [&self.g, &negative], scalars))
+        })
+    }
+
+    fn shares(&self, scalars: &[[Scalar; 2]]) -> Vec<Bytes> {
+        wiped(scalars, |scalars| {
+            encode_ristretto(self.cpu, &sums(self.cpu, [&self.g, &self.n], scalars))
+        })
+    }
+
+    fn z_and_v(&self, calls: &[Terms]) -> Secrets<Option<[Bytes; 2]>> {
+        Secrets::new(wiped(calls, |calls| z_and_v(self.cpu, self, calls)))
+    }
+}
+
+kernel! {
+    /// A call takes two cells: an even one for `Z`, and the next for `V`.
+    fn z_and_v(cpu: Avx512, vectors: &Vectors, calls: &[Terms]) -> [Option<[Bytes; 2]>; 4] {
+        let (mut points, mut digits, mut masks) = ([[0; 32]; 8], [[0; 32]; 8], [[Scalar::ZERO]; 8]);
+        for (at, call) in calls.iter().enumerate() {
+            points.as_chunks_mut().0[at] = [call.x, call.l];
+            digits.as_chunks_mut().0[at] = [biased::<4>(&call.y); 2];
+            masks.as_chunks_mut().0[at] = [[call.before], [call.after]];
+        }
+        let (is_valid, decoded) = decode_ristretto(cpu, &Words::new(cpu, &points));
+        let points = vectors.n_point.or_if(is_valid, &decoded);
+        let (masks, identity) = (sums(cpu, [&vectors.m], &masks[..2 * calls.len()]), Point::identity(cpu));
+        let blinded = add(cpu, &points, &masks.permute(&identity, [0, 8, 2, 8, 4, 8, 6, 8]));
+        let multiply = if calls.len() == 1 { lone::multiply } else { point::multiply };
+        let products = multiply(cpu, &blinded, &Words::new(cpu, &digits));
+        let results = add(cpu, &products, &masks.permute(&identity, [1, 8, 3, 8, 5, 8, 7, 8]));
+        let (bytes, is_valid) = (encode_ristretto(cpu, &results), is_valid.reveal());
+        std::array::from_fn(|at| is_valid[2 * at].then(|| bytes.as_chunks().0[at]))
+    }
+}
+
+/// [`in_groups`], and then clears the stack that it used. The compiler spills secrets where no variable names them.
+fn wiped<const N: usize, T, R>(calls: &[T], group: impl Fn(&[T]) -> [R; N]) -> Vec<R> {
+    let results = in_groups(calls, group);
+    zeroize::zeroize_stack::<STACK>();
+    results
+}
+
+/// Gives `group` 1 to `N` calls at a time. Were this inlined, its frame would lie above what is cleared.
+#[inline(never)]
+fn in_groups<const N: usize, T, R>(calls: &[T], group: impl Fn(&[T]) -> [R; N]) -> Vec<R> {
+    let mut results = Vec::with_capacity(calls.len());
+    for calls in calls.chunks(N) {
+        results.extend(group(calls).into_iter().take(calls.len()));
+    }
+    results
+}

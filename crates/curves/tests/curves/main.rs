@@ -1,0 +1,25 @@
+//! Every test runs on the library, and on the vector code too if the processor has AVX-512 IFMA.
+
+mod hostile;
+mod published;
+mod tries;
+
+use hushvault_curves::{Candidate, unchecked_vectors};
+use hushvault_protocol::arithmetic::Library;
+
+fn paths() -> impl Iterator<Item = Candidate> {
+    let vectors = unchecked_vectors();
+    if vectors.is_none() {
+        eprintln!("the vector code is not tested: this processor has no AVX-512 IFMA");
+    }
+    std::iter::once(Box::new(Library) as Candidate).chain(vectors)
+}
+
+#[test]
+fn a_phone_gets_its_key_from_a_batch_of_any_size() {
+    for path in paths() {
+        for calls in 0..=17 {
+            tries::Fleet::new().serve(&*path, calls);
+        }
+    }
+}
