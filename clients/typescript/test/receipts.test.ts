@@ -24,6 +24,7 @@ import {
   type Request,
 } from "./troubled-phone.js";
 import { idIn, isWritingTry } from "./vault.js";
+import { workspaceFile } from "./vectors.js";
 
 const recover =
   (password: string): Request =>
@@ -194,6 +195,20 @@ test("a receipt of version 4 still says what its write did", async () => {
     phone.vault.serve(phone.held[0]!);
     assert.equal(await phone.ask((account) => account.resume(old)), result);
   }
+});
+
+test("a receipt that release 0.1.0 saved is read", () => {
+  const read = (file: string) => JSON.parse(workspaceFile(`verification/released/0.1.0/${file}`));
+  const { receipt } = read("expected.json").accounts.settled;
+  const owner = { fleet: hexToBytes(read("test-fleet/fleet.json").fleet), account: "settled" };
+  const write = { kind: "password", name: hexToBytes(receipt.slice(10, 74)), isLatest: true };
+  assert.deepEqual(decodeReceipt(receipt, owner), {
+    ...write,
+    floor: 1,
+    first: 1,
+    last: 1,
+    hasOthers: false,
+  });
 });
 
 test("a full receipt of version 4 stands also for the write that it dropped", async () => {
