@@ -41,3 +41,6 @@ A call with nothing in doubt sends what it did before. A repeat that recalls `ch
 
 The design has no exhaustive model. The Rust stories now kill the app before it shows a result, and often do not resume. A fifth of them begin with 13 writes held back across restarts, of which any may arrive.
 After `MaybeChanged` their person picks the right password, so they check that the app is never *misled*, and not that the person never errs. They found [one old bug](bugs/a-preparation-ends-a-doubt.md).
+
+On a busy shared machine, 8,000 stories and 1,000 of the simulator's seeds then passed, and all 53 cases in Kotlin and in Swift. One run of the audit on 15 boxes, in the dev profile, found no violation in 88,765 calls.
+Each of its calls is a new phone, so it checks the races, and not the restarts.
