@@ -33,6 +33,11 @@ So the terms ride in the hello, whose encoding is now fixed. On the gateways' li
 
 Frames travel through relays and detours, so what two boxes agree on cannot govern them. They belong to the format.
 
+## The rehearsal
+
+`bench/rehearsal/upgrade` builds a release with another ruling, fact, journal and both links. It rolls five boxes and five gateways forward, back and forward, and then switches with one box down.
+With 100 recoveries a second and sites 80 ms apart, no call failed, in one run on stand-ins and one on software TPMs. On TPMs that was 8,222 recoveries, and the worst window's p99 was 380 ms, on a busy shared machine.
+
 ## The commit in `--version`
 
 A build script reruns for its whole package, so each commit would rebuild the box's and the gateway's libraries, the simulator and the lab. An environment variable leaves a plain `cargo build` with no commit.
