@@ -41,11 +41,7 @@ fn the_runbooks_table_has_the_versions_that_the_code_has() {
             "version: Format<",
         ),
         ("`fleet.json`", "protocol/src/fleet.rs", "version: Format<"),
-        (
-            "receipts",
-            "client/src/machine/receipt.rs",
-            "b\"hushvault v",
-        ),
+        ("receipts", "client/src/machine/receipt.rs", "FORMAT: u8 = "),
         ("clients' packets", "edge/src/packet.rs", "VERSION: u8 = "),
     ] {
         let source = read(&format!("crates/{file}"));
