@@ -132,6 +132,14 @@ tests:
       - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="RestartGettingSlow"}', value: 1}]}
       - {expr: *firing, eval_time: 4m, exp_samples: []}
 
+  - name: a box's vector code disagrees with the curve library
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_curves_fell_back{instance="a"}', values: 0x4 1x4}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+      - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="CurvesFellBack"}', value: 1}]}
+
   - name: a TPM advances as usual, and then its box keeps fetching snapshots
     interval: 1m
     input_series:

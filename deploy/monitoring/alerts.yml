@@ -117,6 +117,13 @@ groups:
           summary: A box would replay over 2 GB of ledger at its next start. If this lasts two hours, it cannot save its tables.
           runbook: docs/runbook.md#keeping-restarts-short
 
+      - alert: CurvesFellBack
+        expr: hushvault_curves_fell_back == 1
+        labels: {severity: page}
+        annotations:
+          summary: A box has computed a wrong result, and may have counted right passwords as wrong.
+          runbook: docs/runbook.md#a-box-that-computes-wrongly
+
       - alert: TpmWearingFast
         expr: increase(hushvault_tpm_writes_total[1d]) > 274
         labels: {severity: ticket}
