@@ -42,3 +42,13 @@ A margin is half the fleet's median cost, plus 80 ms. Within one margin of the m
 
 A box that was silent for long gets its log back after about 12 s. It was 10 s, or 30 s if it had stepped down. After a restart it is about 4 s from the stop, where it was 2 s from taking its seat.
 A site whose nearest majority is over twice the median away, plus 160 ms, does not keep its log. None on the three named maps is.
+
+## On real processes
+
+With Oregon and Frankfurt paused on the world map, 15 boxes had a leader for every log after 1.7 to 1.8 s, in four runs on a busy shared machine. No call was refused, and the slowest right password took 820 ms.
+The old boxes, run once beside them, took 4.2 s, refused 89 calls, and kept a right password waiting for 2,758 ms.
+
+## A change to the simulator's demands
+
+On the world map, seed 85 damages seat 0's disk after the first opening has seated every box, but before it has committed anything. No order can then be drafted, and the tool says to found a new fleet.
+The simulator demanded a reopening all the same. It now excuses exactly that: the draft fails for want of the founder, seat 0's disk was tampered with, and nobody has heard `enrolled`.

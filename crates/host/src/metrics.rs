@@ -1,6 +1,7 @@
 //! What a box counts. Every label comes from a short list of our own, never from a request.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 
 use hushvault_platform::{Curves, curves};
 use hushvault_protocol::wire::Hint;
@@ -13,6 +14,7 @@ use strum::VariantArray;
 
 use crate::kernel::budget::Budget;
 use crate::kernel::{LogStatus, Status};
+use crate::policy::RoundTrip;
 use crate::policy::admission::Rank;
 use crate::process::ProcessUsage;
 
@@ -117,12 +119,13 @@ impl Metrics {
     }
 
     /// `status` is `None` until the vault runs.
-    pub fn render(&self, status: Option<&Status>) -> String {
+    pub fn render(&self, status: Option<&Status>, trips: &[RoundTrip]) -> String {
         use prometheus_client::encoding::prometheus_text::encode;
         let mut text = String::new();
         encode(&mut text, &self.registry)
             .and_then(|()| encode(&mut text, &process()))
             .and_then(|()| encode(&mut text, &gauges(status, &self.disk)))
+            .and_then(|()| encode(&mut text, &distances(status, trips)))
             .expect("writing to memory cannot fail");
         text
     }
@@ -142,6 +145,34 @@ fn process() -> Registry {
         add::<Gauge>(&mut registry, "resident_memory_bytes", "Resident memory")
             .set(resident_bytes as i64);
         add::<Gauge>(&mut registry, "open_fds", "Open files and sockets").set(open_files as i64);
+    }
+    registry
+}
+
+/// What explains a longer wait.
+fn distances(status: Option<&Status>, trips: &[RoundTrip]) -> Registry {
+    type ByLog<N> = Family<[(&'static str, usize); 1], Counter<N>>;
+    let mut registry = Registry::with_prefix("hushvault");
+    let r = &mut registry;
+    let peers: Family<[(&str, u8); 2], Gauge<f64, AtomicU64>> = add(
+        r,
+        "peer_round_trip_seconds",
+        "The last round trip to a linked box",
+    );
+    for RoundTrip { seat, site, time } in trips {
+        let labels = [("peer", *seat), ("peer_site", *site)];
+        peers.get_or_create(&labels).set(time.as_secs_f64());
+    }
+    let commits: ByLog<u64> = add(r, "log_commits", "This box's batches that committed");
+    let seconds: ByLog<f64> = add(r, "log_commit_seconds", "Time that those batches took");
+    let all: ByLog<u64> = add(r, "log_attempts", "Tries that this box sent to the lane");
+    let distant: ByLog<u64> = add(r, "log_distant_attempts", "Those that left this site");
+    for (log, status) in status.iter().flat_map(|it| it.logs.iter().enumerate()) {
+        let (log, sent) = (&[("log", log)], status.proposals);
+        commits.get_or_create(log).inc_by(sent.commits);
+        (seconds.get_or_create(log)).inc_by(sent.commit_time.as_secs_f64());
+        all.get_or_create(log).inc_by(sent.attempts);
+        distant.get_or_create(log).inc_by(sent.distant_attempts);
     }
     registry
 }
@@ -316,7 +347,7 @@ mod tests {
 
     #[test]
     fn the_refusals_of_every_rank_start_at_zero() {
-        let text = Metrics::new(1, ".".as_ref()).render(None);
+        let text = Metrics::new(1, ".".as_ref()).render(None, &[]);
         for rank in Rank::VARIANTS.iter().map(<&str>::from) {
             let line = format!("hushvault_shed_total{{rank=\"{rank}\"}} 0\n");
             assert!(text.contains(&line), "{rank}");

@@ -75,6 +75,48 @@ impl Prometheus {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
+async fn metrics_show_the_distances_and_the_tries_that_leave_their_site() {
+    let rig = Rig::far_apart(110).await;
+    let sum = async |series: &str| {
+        let text = rig.boxes()[0].admin.metrics().await.unwrap();
+        let series = format!("hushvault_{series}");
+        let lines = text.lines().filter(|line| line.starts_with(&series));
+        let values = lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap());
+        values.sum::<f64>()
+    };
+    eventually(
+        "box 0 has timed box 3, and leads only its own log",
+        async || {
+            let trip = sum(r#"peer_round_trip_seconds{peer="3",peer_site="3"}"#).await;
+            let mut is_settled = (0.109..0.125).contains(&trip);
+            for log in 0..5 {
+                is_settled &= sum(&format!("log_leader{{log=\"{log}\"}}")).await == f64::from(log);
+            }
+            is_settled
+        },
+    )
+    .await;
+    rig.people().enroll(0..1);
+
+    // Its own lane can take only some of the ten guesses.
+    for _ in 0..10 {
+        assert_eq!(
+            rig.people().ask_one(with(guess(0), "box", 0))["result"],
+            "wrong"
+        );
+    }
+    let (all, own) = (
+        sum("log_attempts_total").await,
+        sum(r#"log_attempts_total{log="0"}"#).await,
+    );
+    assert!(all >= 10.0 && 0.0 < own && own < all, "{own} of {all}");
+    assert_eq!(sum("log_distant_attempts_total").await, all - own);
+    let mean = sum("log_commit_seconds_total").await / sum("log_commits_total").await;
+    assert!((0.11..3.0).contains(&mean), "{mean}");
+}
+
+#[tokio::test]
 #[ignore = "needs prometheus and promtool"]
 async fn metrics_pass_promtool_every_panel_has_data_and_a_closed_vault_raises_its_alert() {
     let rig = Rig::five().await;

@@ -226,10 +226,12 @@ impl Admin {
     }
 
     async fn metrics(&self) -> String {
-        match self.full_status().await {
-            Ok(full) => self.metrics.render(Some(&full.status)) + &full.release_metrics(),
-            Err(_) => self.metrics.render(None),
-        }
+        let (Ok(full), Ok(vault)) = (self.full_status().await, self.vault()) else {
+            return self.metrics.render(None, &[]);
+        };
+        let trips = vault.with(|_, it| it.host().round_trips(it.situation()));
+        let trips = trips.await.unwrap_or_default();
+        self.metrics.render(Some(&full.status), &trips) + &full.release_metrics()
     }
 
     /// Anyone can ask for this work, and it is done on Raft's thread. So callers take turns, with a rest after each.

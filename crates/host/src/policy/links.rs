@@ -7,6 +7,7 @@
 //! such box reaches every leader, directly or by one detour. Where all links are late, late ones must do.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::costs::{Cost, Grade};
 use super::messages::Report;
@@ -44,6 +45,9 @@ struct Peer {
     last_trip: u64,
     /// When its last report was sent, by its clock, and when that came, by ours.
     heard: Option<(u64, u64)>,
+    /// The same, and the last round trip, by clocks that count pauses too.
+    heard_at: Option<(Duration, Duration)>,
+    round_trip: Option<Duration>,
     reaches: BTreeSet<Seat>,
     /// As its last report had it.
     link_cost: Cost,
@@ -76,6 +80,10 @@ impl Links {
             let report = Report {
                 sent: now,
                 echo: peer.heard.map(|(sent, came)| (sent, now - came)),
+                sent_at: at.now,
+                echo_at: peer
+                    .heard_at
+                    .map(|(sent, came)| sent.saturating_add(at.now.saturating_sub(came))),
                 reaches: reaches.clone(),
                 cost,
                 link_cost: self.trips.get(&seat).copied().unwrap_or_default(),
@@ -145,11 +153,13 @@ impl Links {
         self.syncing_since = is_syncing.then_some(self.clock);
     }
 
-    pub fn hear(&mut self, from: Seat, report: Report) {
+    pub fn hear(&mut self, now: Duration, from: Seat, report: Report) {
         let Some(peer) = self.peers.get_mut(&from) else {
             return;
         };
         peer.heard = Some((report.sent, self.clock));
+        peer.heard_at = Some((report.sent_at, now));
+        peer.round_trip = report.echo_at.map(|sent| now.saturating_sub(sent));
         peer.reaches = report.reaches.into_iter().collect();
         peer.link_cost = report.link_cost;
         self.reported.insert(from, report.cost);
@@ -163,6 +173,10 @@ impl Links {
                 peer.proven = peer.proven.max(back);
             }
         }
+    }
+
+    pub fn round_trips(&self) -> impl Iterator<Item = (Seat, Duration)> {
+        (self.peers.iter()).filter_map(|(seat, it)| Some((*seat, it.round_trip?)))
     }
 
     pub fn clock(&self) -> u64 {

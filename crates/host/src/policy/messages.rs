@@ -1,5 +1,7 @@
 //! What hosts say to each other. The kernel carries these beside its own frames, and believes none of them.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,9 @@ pub struct Report {
     pub sent: u64,
     /// The `sent` of the receiver's last report, and how long ago that came.
     pub echo: Option<(u64, u64)>,
+    /// The same to the microsecond, for operators: when it was sent, and the receiver's last such time plus its age.
+    pub sent_at: Duration,
+    pub echo_at: Option<Duration>,
     /// The boxes that it has sound links to.
     pub reaches: Vec<Seat>,
     pub cost: Cost,

@@ -75,6 +75,13 @@ struct LogPolicy {
     upkeep: Upkeep,
 }
 
+/// The last one that was measured to a linked box, with the time spent in queues.
+pub struct RoundTrip {
+    pub seat: Seat,
+    pub site: u8,
+    pub time: Duration,
+}
+
 impl Policy {
     /// Call for each log in turn, before the vault's first poll.
     pub fn take_on(&mut self, at: &Situation, files: &Files) {
@@ -101,6 +108,14 @@ impl Policy {
         }
     }
 
+    pub fn round_trips(&self, at: &Situation) -> Vec<RoundTrip> {
+        let trip = |(seat, time)| {
+            let site = at.charter.site_of(seat)?;
+            Some(RoundTrip { seat, site, time })
+        };
+        self.shared.links.round_trips().filter_map(trip).collect()
+    }
+
     pub fn take_effects(&mut self) -> Vec<Effect> {
         std::mem::take(&mut self.shared.effects)
     }
@@ -111,7 +126,7 @@ impl Policy {
         match message {
             Message::Log(_, LogMessage::Leaderless(end)) => log.candidates.heard(cx, from, end),
             Message::Log(_, message) => log.upkeep.receive(cx, files, from, message),
-            Message::Links(report) => cx.shared.links.hear(from, report),
+            Message::Links(report) => cx.shared.links.hear(at.now, from, report),
             Message::AskPhase { asked_us } => self.beat.tell(cx, from, asked_us),
             Message::Phase { asked_us, phase_us } => self.beat.learn(cx, from, asked_us, phase_us),
         }

@@ -29,7 +29,6 @@ impl Leader {
         let lead = Lead {
             log: self.log,
             committed: raft.raft_log.committed,
-            synced: raft.raft_log.persisted,
             is_choked: node.is_choked(),
             is_handing_over: raft.lead_transferee.is_some(),
             followers: raft.prs().iter().map(follower).collect(),

@@ -82,8 +82,7 @@ pub enum Effect {
 pub struct Lead {
     pub log: usize,
     pub committed: u64,
-    /// How far its own disk has the log, and whether it holds so much that it takes no more.
-    pub synced: u64,
+    /// It holds so much that it takes no more.
     pub is_choked: bool,
     pub is_handing_over: bool,
     pub followers: Vec<Follower>,

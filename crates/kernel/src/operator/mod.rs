@@ -4,4 +4,4 @@ mod notice;
 mod status;
 
 pub use self::notice::Notice;
-pub use self::status::{LogStatus, RefusedCopy, Stall, Status, are_connected};
+pub use self::status::{LogStatus, Proposals, RefusedCopy, Stall, Status, are_connected};

@@ -1,6 +1,7 @@
 //! What a box says about itself, to operators and to the custodians' ceremony. It holds no secret.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -118,6 +119,20 @@ pub struct LogStatus {
     pub objection: Option<RefusedCopy>,
     /// A digest of the whole ledger, with the index that it is complete through. Boxes must agree on it.
     pub ledger_digest: (u64, u64),
+    /// Only for this box's metrics.
+    #[serde(skip)]
+    pub proposals: Proposals,
+}
+
+/// What this box has sent to one log since it started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Proposals {
+    /// The batches that have committed, and how long they took in all.
+    pub commits: u64,
+    pub commit_time: Duration,
+    pub attempts: u64,
+    /// Those that went while no box of this site led the log.
+    pub distant_attempts: u64,
 }
 
 /// Why this box would not open a log from its copy.

@@ -321,6 +321,7 @@ impl Replica {
             spent: totals.spent,
             amendments: self.ledger.in_force().serial(),
             ledger_digest: (self.ledger.through(), self.ledger.digest()),
+            proposals: self.proposer.totals,
         }
     }
 }

@@ -18,6 +18,7 @@ use crate::frames::{Batch, Usage};
 use crate::ledger::command::Command;
 use crate::ledger::dates::Dateline;
 use crate::ledger::rulings::Ruling;
+use crate::operator::Proposals;
 
 /// What became of the commands and barriers that requests wait for, in the log's order.
 pub(crate) type Rulings = Vec<(RequestId, Ruling)>;
@@ -62,6 +63,7 @@ pub(crate) struct Proposer {
     last_commit: Option<(Duration, Duration)>,
     /// Attempts that should have committed by the last tick.
     pub late_attempts: usize,
+    pub totals: Proposals,
 }
 
 impl Proposer {
@@ -108,7 +110,8 @@ impl Proposer {
 
     /// Only the numbers go on, since an old batch may yet commit.
     pub fn forget(&mut self) {
-        self.number = std::mem::take(self).number;
+        let Self { number, totals, .. } = std::mem::take(self);
+        (self.number, self.totals) = (number, totals);
     }
 
     pub fn is_idle(&self) -> bool {
@@ -211,6 +214,8 @@ impl Proposer {
             .got_through
             .max(sent.map_or_else(Default::default, |sent| (sent.first, number)));
         self.last_commit = Some((now, now - closed));
+        self.totals.commits += 1;
+        self.totals.commit_time = self.totals.commit_time.saturating_add(now - closed);
         let barriers = waiters
             .barriers
             .into_iter()

@@ -52,7 +52,11 @@ pub(crate) fn place(
                 })),
                 None => Command::Attempt(attempt),
             };
-            logs[lane].proposer.commit(cx, Some(request_id), command);
+            let is_distant = logs[lane].consensus.reach(cx) >= Reach::LedElsewhere;
+            let proposer = &mut logs[lane].proposer;
+            proposer.totals.attempts += 1;
+            proposer.totals.distant_attempts += u64::from(is_distant);
+            proposer.commit(cx, Some(request_id), command);
             return lane;
         }
         if let Some(id) = logs[lane]

@@ -1,5 +1,7 @@
 //! What a hostile host does unprompted, every few milliseconds.
 
+use std::time::Duration;
+
 use hushvault_box::policy::{Cost, LogMessage, Message, Records, Report};
 use hushvault_kernel::hardware::Position;
 use hushvault_kernel::{Event, LEDGER_FILES, LOGS, Seat, Wire};
@@ -98,6 +100,8 @@ impl World {
                 return Message::Links(Report {
                     sent: a,
                     echo: Some((a, b)),
+                    sent_at: Duration::from_secs(a),
+                    echo_at: Some(Duration::from_secs(b)),
                     reaches: self.dice.bytes::<9>().map(|seat| seat % 16).into(),
                     link_cost: Cost::of_ticks(u32::MAX * u32::from(self.dice.chance(0.5))),
                     cost: Cost::default(),

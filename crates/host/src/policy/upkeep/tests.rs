@@ -66,7 +66,9 @@ pub fn requests(
         for (peer, report) in shared.links.tick(&cx) {
             if echoes == Echoes::Come || (echoes == Echoes::Stop && cx.now < begins) {
                 let echo = Some((report.sent, 0));
-                shared.links.hear(peer, Report { echo, ..report });
+                shared
+                    .links
+                    .hear(report.sent_at, peer, Report { echo, ..report });
             }
         }
         if cx.now >= begins {
