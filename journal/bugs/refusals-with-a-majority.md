@@ -8,6 +8,8 @@ Four more timers assumed 80 ms. A new leader doubted its followers after 160 ms.
 
 **Fix.** A turn is two measured round trips, and none is left for a box that is silent or cannot win. The other timers allow for a round trip of 350 ms. [One cost](../one-cost.md) replaced the limit of 320 ms on a leader's links.
 
+Gateways had two such numbers. They kept to a full or stopping site unless another was within 100 ms, and they passed over a box whose only call had taken a second. Both now follow the measured distances, and each has a test in `policy/tests/routing.rs`.
+
 **Cost.** A leader that is cut off just as it is elected is trusted for 360 ms longer.
 
 **Test.** The simulator's `outages`: any one or two sites are killed, paused or cut off, which makes 45 cases for each fleet. Without the fix, these many had a refusal:

@@ -65,6 +65,10 @@ impl Health {
         self.under_way < MAX_UNDER_WAY && self.room().is_some_and(|room| room != Room::NoMajority)
     }
 
+    pub fn distance(&self) -> Duration {
+        self.distance.unwrap_or_default()
+    }
+
     pub fn site(&self) -> Option<u8> {
         self.state.map(|state| state.site)
     }
@@ -129,9 +133,9 @@ impl Health {
         (now - self.heard.max(self.pinged)).saturating_sub(self.distance.unwrap_or(HANG_UP / 2))
     }
 
-    /// What a call would lose by going to this box.
-    pub fn price(&self, near: bool, now: Instant) -> Duration {
-        let distance = self.distance.unwrap_or_default();
+    /// What a call would lose by going to this box. `farthest` is the distance of the fleet's farthest one.
+    pub fn price(&self, near: bool, farthest: Duration, now: Instant) -> Duration {
+        let (distance, owing) = (self.distance(), OWING.max(OWING_TRIPS * farthest));
         let steps = (distance.div_duration_f64(DISTANCE_STEP).round() as u32).max(u32::from(!near));
         let overdue = if self.awaits_pong {
             (now - self.pinged).saturating_sub(distance)
@@ -145,8 +149,8 @@ impl Health {
             // A queue counts twice: it is seen late, and has grown since.
             + 2 * self.queue.max(overdue).saturating_sub(PING_NOISE)
             + PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32
-            + PRICE_OF_FULL * u32::from(self.room() != Some(Room::Everyone))
-            + PRICE_OF_OWING * u32::from(self.owes_since.is_some_and(|since| now - since > OWING))
+            + PRICE_OF_FULL.max(farthest + DISTANCE_STEP) * u32::from(self.room() != Some(Room::Everyone))
+            + PRICE_OF_OWING * u32::from(self.owes_since.is_some_and(|since| now - since > owing))
     }
 
     fn load(&self, now: Instant) -> f64 {

@@ -101,9 +101,15 @@ impl Boxes {
 
     fn cheapest_of(&self, fits: impl Fn(Seat) -> bool, now: Instant) -> Result<Seat, Hint> {
         let others = || self.seats().filter(|seat| fits(*seat));
+        let distances = self.links.iter().flatten().map(Health::distance);
+        let farthest = distances.max().unwrap_or_default().min(LONGEST_DISTANCE);
         let priced = others().filter_map(|seat| {
             let health = self.get(seat).filter(|health| health.takes_calls())?;
-            Some((health.price(self.is_near(seat), now), self.turn(seat), seat))
+            Some((
+                health.price(self.is_near(seat), farthest, now),
+                self.turn(seat),
+                seat,
+            ))
         });
         let best_room = || others().filter_map(|seat| self.room(seat)).min();
         priced

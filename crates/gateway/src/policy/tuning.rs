@@ -56,11 +56,15 @@ pub const LOAD_AIMED_AT: u8 = 75;
 /// The time over which that rate is averaged, and the price of each call beyond it.
 pub const LOAD_WINDOW: Duration = ms(16);
 pub const PRICE_OF_EXCESS: Duration = Duration::from_micros(400);
-/// For a box that is full or leaving. It is more than the way to another site.
+/// For a box that is full or leaving. Where sites are farther apart, it is a step more than the way to any.
 pub const PRICE_OF_FULL: Duration = ms(100);
 /// For a box that answers pings, but has owed replies for this long and served no call. It is more than the way to any site.
 pub const PRICE_OF_OWING: Duration = ms(500);
 pub const OWING: Duration = ms(1000);
+/// Or for so many round trips to the farthest box, if that is longer. A change of password can take seven.
+pub const OWING_TRIPS: u32 = 8;
+/// No site is farther. A box that seems so is slow.
+pub const LONGEST_DISTANCE: Duration = ms(360);
 /// This many calls in a row go to one box, so that they share a write.
 pub const RUN: u8 = 8;
 
