@@ -196,6 +196,33 @@ fn calls_leave_a_full_site_unless_all_sites_are_full() {
     assert_eq!(world.ask(open(2)), (answer(), 90));
 }
 
+/// The other sites are 350 ms away. A delay that lasts is a distance.
+fn far_apart() -> World {
+    let mut world = World::new();
+    world.change(9..45, |fake| fake.queue_ms = 270);
+    world.wait(12_000);
+    world
+}
+
+#[test]
+fn calls_leave_a_site_that_is_full_or_stopping_however_far_the_others_are() {
+    for room in [Room::Full, Room::Leaving] {
+        let mut world = far_apart();
+        world.set_room(0..9, room);
+        assert_eq!(world.ask(open(1)), (answer(), 440));
+    }
+}
+
+#[test]
+fn a_box_is_not_passed_over_for_a_call_that_takes_five_long_round_trips() {
+    let mut world = far_apart();
+    world.boxes[8].work_ms = 5 * 350;
+    world.send(finish(1));
+    world.wait(1700);
+    world.ask(finish(2));
+    assert_eq!(world.calls(8..9), 2);
+}
+
 #[test]
 fn a_stopping_gateway_sees_its_calls_through_and_sends_new_ones_away() {
     let mut world = World::new();
