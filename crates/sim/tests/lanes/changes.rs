@@ -109,6 +109,10 @@ enum Step {
         lane: usize,
     },
     Tally(Tally),
+    Copy {
+        id: Id,
+        lane: usize,
+    },
     Change {
         by: Id,
         from: Version,
@@ -154,6 +158,14 @@ impl Home {
             Deletion::Unsettled => Some(DELETED),
             Deletion::Settled => None,
         }
+    }
+}
+
+impl Lane {
+    fn hold(&mut self, id: Id) {
+        self.held = Some(id);
+        self.ever_held.insert(id);
+        self.held_since_the_fence.insert(Some(id));
     }
 }
 
@@ -214,10 +226,7 @@ impl Changes {
         world.require(DELETED_IS_DEAD, world.home.deletion != Deletion::Settled);
         let (typed, new) = TRIES[usize::from(id)];
         if typed != world.home.password(version) {
-            let lane = &mut world.lanes[lane];
-            lane.held = Some(id);
-            lane.ever_held.insert(id);
-            lane.held_since_the_fence.insert(Some(id));
+            world.lanes[lane].hold(id);
             world.wrong.insert((id, version));
         } else if new.is_some() {
             world.right_changes.insert((id, version));
@@ -227,6 +236,7 @@ impl Changes {
     fn take(&self, world: &mut World, step: Step) {
         match step {
             Step::Attempt { id, version, lane } => self.judge(world, id, version, lane),
+            Step::Copy { id, lane } => world.lanes[lane].hold(id),
             Step::Fence { lane, version } => {
                 let lane = &mut world.lanes[lane];
                 (lane.fence, lane.held_since_the_fence) = (version, [lane.held].into());
@@ -313,10 +323,13 @@ impl Model for Changes {
 
     /// Commands that a log would ignore, such as an attempt that names an earlier hold, are not offered.
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        let tallies = &world.home.tallies;
         for (lane, state) in world.lanes.iter().enumerate() {
             if self
                 .scope
-                .is_free(&world.home.tallies, lane as u8, state.held)
+                .is_free(tallies, (lane as u8, state.held), |other| {
+                    world.lanes[other].ever_held.iter().copied()
+                })
             {
                 steps.extend(world.begun.iter().map(|&(id, version)| Step::Attempt {
                     id,
@@ -324,12 +337,19 @@ impl Model for Changes {
                     lane,
                 }));
             }
-            steps.extend(state.ever_held.iter().map(|&id| {
-                Step::Tally(Tally {
-                    id,
-                    lane: lane as u8,
-                })
-            }));
+            for &id in &state.ever_held {
+                steps.extend(
+                    self.scope
+                        .tallies_of(tallies, id)
+                        .into_iter()
+                        .map(Step::Tally),
+                );
+            }
+            let copies = world
+                .wrong
+                .iter()
+                .filter(|(id, _)| self.scope.may_copy(tallies, (lane as u8, state.held), *id));
+            steps.extend(copies.map(|&(id, _)| Step::Copy { id, lane }));
             steps.extend((state.fence < DELETED).then_some(Step::Skip(state.fence)));
             let versions = (1..=world.home.latest())
                 .chain((world.home.deletion != Deletion::None).then_some(DELETED));
@@ -404,7 +424,10 @@ impl Model for Changes {
 
 fn assert_sound(lanes: u8, limit: u8, whole_life: bool) {
     assert_holds(Changes {
-        scope: Scope::new(lanes, limit, 0),
+        scope: Scope {
+            stray_copies: lanes == 2,
+            ..Scope::new(lanes, limit, 0)
+        },
         flaw: None,
         whole_life,
         stray_fence: 0,

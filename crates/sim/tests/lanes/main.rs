@@ -1,4 +1,4 @@
-//! A model of recovery in one round trip: lanes, tallies, pardons and horizons, checked exhaustively.
+//! A model of recovery in one round trip: lanes, tallies, copies, pardons and horizons, checked exhaustively.
 //!
 //! Each log is an atomic committed sequence, which is what `tests/model` checks. What else is left out is in
 //! `journal/model-of-lanes.md`. Run it with `--nocapture` for state counts and counterexamples, and with
@@ -66,13 +66,13 @@ fn two_lanes_count_and_answer_exactly() {
 fn two_readers_at_once_are_answered_exactly() {
     assert_sound(Scope {
         readers: 2,
-        ..TWO_LANES
+        ..TWO_LANES.without_stray_copies()
     });
 }
 
 #[test]
 fn three_lanes_answer_exactly() {
-    assert_sound(Scope::new(3, 3, 1));
+    assert_sound(Scope::new(3, 3, 1).without_stray_copies());
 }
 
 #[test]
@@ -83,12 +83,12 @@ fn three_lanes_count_exactly_with_early_pardons() {
 
 #[test]
 fn several_early_pardons_keep_count_and_answers_exact() {
-    assert_sound(Scope::new(2, 4, 1));
+    assert_sound(Scope::new(2, 4, 1).without_stray_copies());
 }
 
 #[test]
 fn four_lanes_count_exactly() {
-    assert_sound(Scope::new(4, 4, 0));
+    assert_sound(Scope::new(4, 4, 0).without_stray_copies());
 }
 
 /// The real size is too large to exhaust, so it is sampled. `stateright` 0.31 can walk at random too, but
@@ -135,7 +135,8 @@ fn random_histories_find_broken_rules() {
         IdsNotBoundToPasswords,
         OnePardonTooMany,
         NoAfterCheck,
-        NoPardonForDuplicates,
+        PardonBeforeTheLaneIsShut,
+        NoCopies,
         NoWaitBeforeAnswering,
     ] {
         assert!(
@@ -156,8 +157,27 @@ fn pardoning_one_tally_too_many_buys_another_guess() {
 }
 
 #[test]
-fn without_the_pardon_for_duplicates_a_hedged_try_strands_a_guess() {
-    assert_broken(Flaw::NoPardonForDuplicates, NO_DEAD_END);
+fn a_pardon_before_every_named_lane_is_shut_buys_another_guess() {
+    assert_broken(Flaw::PardonBeforeTheLaneIsShut, WITHIN_THE_LIMIT);
+    assert_broken(Flaw::AnyHoldShuts, WITHIN_THE_LIMIT);
+    assert_broken(Flaw::EarlierTryShuts, WITHIN_THE_LIMIT);
+}
+
+#[test]
+fn naming_a_lane_twice_buys_another_guess() {
+    let flaw = Flaw::LaneNamedTwice;
+    assert_breaks(Scope::new(3, 3, 0).with(flaw), flaw, WITHIN_THE_LIMIT);
+}
+
+#[test]
+fn a_copy_that_replaces_any_but_an_earlier_try_buys_another_guess() {
+    assert_broken(Flaw::CopyOverAnUntalliedTry, WITHIN_THE_LIMIT);
+    assert_broken(Flaw::CopyOverALaterTry, WITHIN_THE_LIMIT);
+}
+
+#[test]
+fn without_copies_a_lane_that_holds_nothing_strands_a_guess() {
+    assert_broken(Flaw::NoCopies, NO_DEAD_END);
 }
 
 #[test]
@@ -186,24 +206,29 @@ fn answering_before_the_horizons_gives_back_a_spent_guess() {
     assert_broken(Flaw::NoWaitBeforeAnswering, LINEARIZABLE);
 }
 
+#[test]
+fn missing_a_hold_whose_tally_has_been_answered_gives_back_a_spent_guess() {
+    assert_broken(Flaw::HoldsNotRead, LINEARIZABLE);
+}
+
 mod larger {
     use super::*;
 
     #[test]
     #[ignore = "millions of states"]
     fn three_lanes_answer_exactly_with_an_early_pardon() {
-        assert_sound(Scope::new(3, 4, 1));
+        assert_sound(Scope::new(3, 4, 1).without_stray_copies());
     }
 
     #[test]
     #[ignore = "millions of states"]
     fn four_lanes_count_exactly_with_an_early_pardon() {
-        assert_sound(Scope::new(4, 5, 0));
+        assert_sound(Scope::new(4, 5, 0).without_stray_copies());
     }
 
     #[test]
     #[ignore = "millions of states"]
     fn five_lanes_count_exactly() {
-        assert_sound(Scope::new(5, 5, 0));
+        assert_sound(Scope::new(5, 5, 0).without_stray_copies());
     }
 }

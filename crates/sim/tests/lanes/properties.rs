@@ -2,7 +2,7 @@
 
 use stateright::Property;
 
-use crate::rules::{Tally, position};
+use crate::rules::position;
 use crate::scope::Scope;
 use crate::world::{Reader, World};
 
@@ -23,8 +23,19 @@ pub fn all(scope: &Scope) -> Vec<Property<Scope>> {
         }),
         Property::always(ONLY_WRONG_TRIES_COST, only_wrong_tries_cost),
         Property::always(NO_DEAD_END, no_dead_end),
+        Property::<Scope>::always("a lane's later holds have later tallies", |_, world| {
+            let tallied_at = |id| position(&world.home, id).unwrap_or(u8::MAX);
+            (world.lanes.iter()).all(|lane| {
+                lane.ids_ever_held()
+                    .map(tallied_at)
+                    .is_sorted_by(|a, b| a < b)
+            })
+        }),
         Property::<Scope>::sometimes("the account locks", |scope, world| {
             world.count() == scope.limit
+        }),
+        Property::<Scope>::sometimes("one lane holds every guess in turn", |scope, world| {
+            world.lanes[1].ever_held.len() == usize::from(scope.limit)
         }),
         Property::<Scope>::sometimes("one try fills every lane", |_, world| {
             world.lanes.iter().all(|lane| lane.held == Some(0))
@@ -69,22 +80,29 @@ fn only_wrong_tries_cost(_: &Scope, world: &World) -> bool {
 /// Plays a fresh try at an up-to-date box. Its comparison leads to another state that is checked in turn, so
 /// every remaining guess can be had.
 fn no_dead_end(scope: &Scope, world: &World) -> bool {
-    let any_free = |home: &[Tally]| {
-        world
-            .numbered_lanes()
-            .any(|(lane, state)| scope.is_free(home, lane, state.held))
+    let any_free = |world: &World| {
+        world.numbered_lanes().any(|(lane, state)| {
+            scope.is_free(&world.home, (lane, state.held), |other| {
+                world.lanes[other].held
+            })
+        })
     };
-    let mut home = world.home;
-    if !any_free(&home) {
-        for (lane, state) in world.numbered_lanes() {
-            if let Some(id) = state.held.filter(|&id| position(&home, id).is_none()) {
-                scope.tally(&mut home, Tally { id, lane });
+    let mut world = *world;
+    if !any_free(&world) {
+        for id in world.lanes.into_iter().filter_map(|lane| lane.held) {
+            let tally = scope.tallies_of(&world.home, id)[0];
+            scope.tally(&mut world.home, tally);
+        }
+        for (_, tally) in scope.late(&world.home) {
+            let lane = &mut world.lanes[usize::from(tally.shuts)];
+            if scope.may_copy(&world.home, (tally.shuts, lane.held), tally.id) {
+                lane.hold(tally.id);
             }
         }
     }
-    let locked = home.len() >= scope.limit.into();
+    let locked = world.count() >= scope.limit;
     if world.wrong_ids < scope.limit {
-        !locked && any_free(&home)
+        !locked && any_free(&world)
     } else {
         locked
     }

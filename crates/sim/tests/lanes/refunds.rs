@@ -52,6 +52,7 @@ enum Step {
     Wrong { id: Id, lane: usize },
     Right,
     Tally(Tally),
+    Copy { id: Id, lane: usize },
     Refund { id: Id, lane: usize },
 }
 
@@ -91,7 +92,13 @@ impl Model for Refunds {
             TYPOS
         };
         for (lane, state) in world.lanes.iter().enumerate() {
-            if state.spent < ALLOWANCE && self.scope.is_free(&world.home, lane as u8, state.held) {
+            if state.spent < ALLOWANCE
+                && self
+                    .scope
+                    .is_free(&world.home, (lane as u8, state.held), |other| {
+                        world.lanes[other].held
+                    })
+            {
                 steps.extend(
                     (0..IDS)
                         .filter(|id| state.held != Some(*id))
@@ -99,12 +106,21 @@ impl Model for Refunds {
                 );
                 steps.push(Step::Right);
             }
-            steps.extend(state.ever_held.iter().map(|&id| {
-                Step::Tally(Tally {
-                    id,
-                    lane: lane as u8,
-                })
-            }));
+            for &id in &state.ever_held {
+                steps.extend(
+                    self.scope
+                        .tallies_of(&world.home, id)
+                        .into_iter()
+                        .map(Step::Tally),
+                );
+            }
+            let copies = self.scope.late(&world.home).filter(|(_, it)| {
+                usize::from(it.shuts) == lane
+                    && self
+                        .scope
+                        .may_copy(&world.home, (it.shuts, state.held), it.id)
+            });
+            steps.extend(copies.map(|(_, it)| Step::Copy { id: it.id, lane }));
             steps.extend(
                 (0..listed)
                     .filter(|_| world.recovered)
@@ -122,6 +138,7 @@ impl Model for Refunds {
                 lane.ever_held.insert(id);
                 lane.charged.insert(id);
             }
+            Step::Copy { id, lane } => world.lanes[lane].held = Some(id),
             Step::Right => world.recovered = true,
             Step::Tally(tally) => self.scope.tally(&mut world.home, tally),
             Step::Refund { id, lane } => {

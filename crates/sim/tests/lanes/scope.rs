@@ -7,6 +7,8 @@ pub struct Scope {
     pub limit: u8,
     /// Right tries and status calls under way at once. With none, answers and horizons are left out too.
     pub readers: u8,
+    /// Whether any lane may get a copy of any try. Otherwise only a named lane does, of the try that names it.
+    pub stray_copies: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -14,12 +16,19 @@ pub struct Scope {
 pub enum Flaw {
     IdsNotBoundToPasswords,
     OnePardonTooMany,
-    NoPardonForDuplicates,
+    PardonBeforeTheLaneIsShut,
+    AnyHoldShuts,
+    EarlierTryShuts,
+    LaneNamedTwice,
+    CopyOverAnUntalliedTry,
+    CopyOverALaterTry,
+    NoCopies,
     NoAfterCheck,
     RetryTallied,
     IdsErasedWithTheRecord,
     NoWaitBeforeReading,
     NoWaitBeforeAnswering,
+    HoldsNotRead,
 }
 
 impl Scope {
@@ -28,6 +37,7 @@ impl Scope {
             lanes,
             limit,
             readers,
+            stray_copies: true,
             flaw: None,
         }
     }
@@ -35,6 +45,13 @@ impl Scope {
     pub const fn with(self, flaw: Flaw) -> Self {
         Self {
             flaw: Some(flaw),
+            ..self
+        }
+    }
+
+    pub const fn without_stray_copies(self) -> Self {
+        Self {
+            stray_copies: false,
             ..self
         }
     }

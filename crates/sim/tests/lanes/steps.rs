@@ -5,7 +5,7 @@ use stateright::{Model, Property};
 use crate::properties;
 use crate::rules::{Answer, HOME, Id, Judgement, RIGHT, Tally, position};
 use crate::scope::{Flaw, Scope};
-use crate::world::{Reader, World};
+use crate::world::{Lane, Reader, World};
 
 /// A command as its box proposed it, having applied `seen` tallies and found `after` in the lane.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -20,7 +20,9 @@ pub struct Attempt {
 pub enum Step {
     WrongAttempt(Attempt),
     Tally(Tally),
+    Copy { lane: u8, id: Id },
     EmptyBatch { lane: u8, seen: u8 },
+    AllHearOfHolds { lane: u8, holds: u8 },
     AnswerWrongTry { id: Id, answer: Answer },
     Begin { reader: usize },
     RightAttempt { reader: usize, attempt: Attempt },
@@ -42,12 +44,17 @@ impl Model for Scope {
         for id in 0..=world.wrong_ids {
             self.offer_attempts(world, id, |attempt| steps.push(Step::WrongAttempt(attempt)));
         }
-        for (lane, state) in world.numbered_lanes() {
+        for id in 0..world.wrong_ids {
             steps.extend(
-                state
-                    .ids_ever_held()
-                    .map(|id| Step::Tally(Tally { id, lane })),
+                self.tallies_of(&world.home, id)
+                    .into_iter()
+                    .map(Step::Tally),
             );
+            // A lane ignores a copy that names another try than it holds, so those are not offered.
+            let takers = world
+                .numbered_lanes()
+                .filter(|(lane, it)| self.may_copy(&world.home, (*lane, it.held), id));
+            steps.extend(takers.map(|(lane, _)| Step::Copy { lane, id }));
         }
         if self.readers > 0 {
             self.offer_batches_and_answers(world, steps);
@@ -79,9 +86,11 @@ impl Scope {
             (0..=world.count()).filter(|&seen| self.settled(world.prefix(seen), id).is_none())
         {
             for (lane, state) in world.numbered_lanes() {
-                let free = state
-                    .views()
-                    .filter(|&after| self.is_free(world.prefix(seen), lane, after));
+                let free = state.views().filter(|&after| {
+                    self.is_free(world.prefix(seen), (lane, after), |other| {
+                        world.lanes[other].ever_held
+                    })
+                });
                 free.for_each(|after| {
                     offer(Attempt {
                         id,
@@ -95,6 +104,13 @@ impl Scope {
     }
 
     fn offer_batches_and_answers(&self, world: &World, steps: &mut Vec<Step>) {
+        for (lane, state) in world.numbered_lanes() {
+            // To hear of any other hold allows no answer, and only makes readers read more.
+            let is_awaited =
+                |id| position(&world.home, id).is_some_and(|at| !self.may_show(world, at));
+            let awaited = (1..).zip(state.ever_held).filter(|(_, id)| is_awaited(*id));
+            steps.extend(awaited.map(|(holds, _)| Step::AllHearOfHolds { lane, holds }));
+        }
         for seen in 1..=world.count() {
             let behind = (0..self.lanes).filter(|&lane| world.horizon(lane) < seen);
             steps.extend(behind.map(|lane| Step::EmptyBatch { lane, seen }));
@@ -138,9 +154,27 @@ impl Scope {
         }
     }
 
+    /// The fewest tallies with which a box that has reached the horizon sees no hold without one.
+    ///
+    /// It may have read further. That makes no difference, since a lane's later holds have later tallies.
+    fn tallies_for_the_holds(&self, world: &World) -> u8 {
+        let last_heard = |lane: &Lane| lane.views().nth(lane.heard.into())?;
+        let holds = world.lanes.iter().filter_map(last_heard);
+        let tallies = holds.filter_map(|id| position(&world.home, id)).max();
+        tallies
+            .filter(|_| !self.has(Flaw::HoldsNotRead))
+            .unwrap_or(0)
+    }
+
+    /// Whether every lane has heard of the tally at this position, or else of its hold.
+    fn may_show(&self, world: &World, at: u8) -> bool {
+        let id = world.home[usize::from(at) - 1].id;
+        (0..self.lanes).all(|lane| world.horizon(lane) >= at)
+            || (world.lanes.iter()).any(|lane| lane.ever_held[..lane.heard.into()].contains(&id))
+    }
+
     fn may_answer(&self, world: &World, seen: u8) -> bool {
-        self.has(Flaw::NoWaitBeforeAnswering)
-            || (0..self.lanes).all(|lane| world.horizon(lane) >= seen)
+        self.has(Flaw::NoWaitBeforeAnswering) || (1..=seen).all(|at| self.may_show(world, at))
     }
 
     fn take(&self, world: &mut World, step: Step) {
@@ -149,6 +183,8 @@ impl Scope {
                 self.commit(world, attempt);
             }
             Step::Tally(tally) => self.tally(&mut world.home, tally),
+            Step::Copy { lane, id } => world.lanes[usize::from(lane)].hold(id),
+            Step::AllHearOfHolds { lane, holds } => world.lanes[usize::from(lane)].heard = holds,
             Step::EmptyBatch { lane, seen } => self.raise_horizon(world, lane, seen),
             Step::AnswerWrongTry { id, answer } => {
                 // A try that was counted takes effect as that tally, and so has only one true answer.
@@ -166,7 +202,9 @@ impl Scope {
                 if self.commit(world, attempt) == Judgement::Right {
                     let waits = attempt.lane == HOME || !self.has(Flaw::NoWaitBeforeReading);
                     let through = if waits {
-                        world.horizon(attempt.lane)
+                        world
+                            .horizon(attempt.lane)
+                            .max(self.tallies_for_the_holds(world))
                     } else {
                         attempt.seen
                     };

@@ -13,8 +13,10 @@ use crate::scope::Scope;
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub struct Lane {
     pub held: Option<Id>,
-    /// A bit for each id that some prefix of this log holds.
-    ever_held: u16,
+    /// Each id that some prefix of this log holds, in order.
+    pub ever_held: ArrayVec<[Id; 12]>,
+    /// So many of those are within every other lane's horizon.
+    pub heard: u8,
     /// In tallies: no other entry of home changes the count.
     pub horizon: u8,
 }
@@ -22,11 +24,12 @@ pub struct Lane {
 impl Lane {
     pub fn hold(&mut self, id: Id) {
         self.held = Some(id);
-        self.ever_held |= 1 << id;
+        self.ever_held.retain(|earlier| *earlier != id);
+        self.ever_held.push(id);
     }
 
     pub fn ids_ever_held(self) -> impl Iterator<Item = Id> {
-        (0..16).filter(move |id| self.ever_held & (1 << id) != 0)
+        self.ever_held.into_iter()
     }
 
     /// Every `held` that a stale box could see here.
