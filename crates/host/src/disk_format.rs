@@ -10,6 +10,8 @@ use crate::kernel::hardware::Disk;
 
 const FILE: &str = "version";
 const MAX_LINE: usize = 128;
+/// That of release 0.1.0. The next only adds commands and facts, so such a disk needs only [`Marker::raise`].
+const FIRST_RELEASED: u16 = 4;
 
 pub struct Marker<D> {
     disk: D,
@@ -21,7 +23,9 @@ impl<D: Disk> Marker<D> {
     /// written anew, with the oldest that it knows, so that going back works until the fleet has switched.
     pub fn claim(disk: D) -> io::Result<Self> {
         if let Some(format) = parse(&disk.read(FILE, 0, MAX_LINE)?) {
-            FORMATS.check(format).map_err(io::Error::other)?;
+            if format != FIRST_RELEASED {
+                FORMATS.check(format).map_err(io::Error::other)?;
+            }
             return Ok(Self { disk, format });
         }
         let format = FORMATS.oldest;
@@ -89,14 +93,20 @@ mod tests {
 
     #[test]
     fn a_later_format_is_refused_and_left_alone() {
-        assert_eq!(claim_with(marker(5).as_bytes()), (false, Some(5)));
+        assert_eq!(claim_with(marker(6).as_bytes()), (false, Some(6)));
+    }
+
+    #[test]
+    fn a_disk_of_the_first_release_is_taken_as_it_is() {
+        assert_eq!(claim_with(marker(4).as_bytes()), (true, Some(4)));
+        assert_eq!(claim_with(marker(3).as_bytes()), (false, Some(3)));
     }
 
     #[test]
     fn a_marker_follows_the_fleets_format_up_and_never_down() {
         let folder = tempfile::tempdir().unwrap();
         let mut marker = Marker::claim(FileDisk::open(folder.path()).unwrap()).unwrap();
-        for (format, marked) in [(4, 4), (5, 5), (4, 5)] {
+        for (format, marked) in [(5, 5), (6, 6), (5, 6)] {
             marker.raise(format).unwrap();
             let bytes = fs::read(folder.path().join(FILE)).unwrap();
             assert_eq!(parse(&bytes), Some(marked));
@@ -105,12 +115,12 @@ mod tests {
 
     #[test]
     fn a_marker_that_is_damaged_at_any_byte_is_repaired() {
-        for at in 0..marker(4).len() {
-            let mut bytes = marker(4).into_bytes();
+        for at in 0..marker(5).len() {
+            let mut bytes = marker(5).into_bytes();
             bytes[at] ^= 2;
-            assert_eq!(claim_with(&bytes), (true, Some(4)));
+            assert_eq!(claim_with(&bytes), (true, Some(5)));
         }
-        assert_eq!(claim_with(&[]), (true, Some(4)));
-        assert_eq!(claim_with(&[0xff; 1000]), (true, Some(4)));
+        assert_eq!(claim_with(&[]), (true, Some(5)));
+        assert_eq!(claim_with(&[0xff; 1000]), (true, Some(5)));
     }
 }

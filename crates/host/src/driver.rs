@@ -120,7 +120,10 @@ impl Driver {
             requests.drain(..).for_each(|it| self.take_request(it));
             self.admission.exchange(&mut self.engine);
             let effects = self.engine.poll();
-            marker.raise(self.engine.vault.format())?;
+            // A box takes no entry before it enters an era. So the old release can have the disk back until the reopening.
+            if self.engine.vault.era() > 0 {
+                marker.raise(self.engine.vault.format())?;
+            }
             let polled = Instant::now();
             effects
                 .into_iter()

@@ -15,8 +15,7 @@ use crate::rig::{PATIENCE, PROGRAM, People, eventually, hushvault, succeed, turn
 
 #[tokio::test]
 async fn a_fleet_of_release_0_1_0_opens_with_every_key_count_and_budget() {
-    let kept = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../verification/released/0.1.0");
-    check(&kept, PROGRAM.as_ref()).await;
+    check(&first_release(), PROGRAM.as_ref()).await;
 }
 
 #[tokio::test]
@@ -24,6 +23,51 @@ async fn a_fleet_of_release_0_1_0_opens_with_every_key_count_and_budget() {
 async fn a_fleet_that_the_release_has_just_made_opens_and_serves_its_client() {
     let path = |name| PathBuf::from(env::var_os(name).expect(name));
     check(&path("RELEASED_FLEET"), &path("RELEASED_CLIENT")).await;
+}
+
+/// That release refuses any other mark, and would take the new commands for damage.
+#[tokio::test]
+async fn a_disk_is_marked_for_release_0_1_0_until_the_reopening_and_no_longer() {
+    let _turn = turn(5).await;
+    let copy = copy_of(&first_release());
+    let options = Options {
+        rtt_ms: Some(0),
+        ..Options::new(PROGRAM, &copy.path().join("test-fleet"))
+    };
+    let fleet = LocalFleet::start(&options).await.unwrap();
+    let all_say = |words| {
+        let mut disks = fleet.boxes().iter().map(|one| one.disk());
+        disks.all(|disk| {
+            fs::read_to_string(disk.join("version"))
+                .unwrap()
+                .contains(words)
+        })
+    };
+    assert!(all_say("format 5"));
+    fleet.boxes().iter().for_each(|one| one.kill());
+    for one in fleet.boxes() {
+        let old_marker = first_release().join("test-fleet/boxes/0/disk/version");
+        fs::copy(old_marker, one.disk().join("version")).unwrap();
+        one.restart().unwrap();
+        eventually("a box has read its disk", async || {
+            one.status().await.is_ok()
+        })
+        .await;
+    }
+    assert!(all_say("format 4"));
+    fleet.open().await.unwrap();
+    assert!(all_say("format 5"));
+}
+
+fn first_release() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../verification/released/0.1.0")
+}
+
+fn copy_of(kept: &Path) -> TempDir {
+    let copy = TempDir::new().unwrap();
+    let mut cp = Command::new("cp");
+    succeed(cp.arg("-RP").arg(kept.join(".")).arg(copy.path()), "");
+    copy
 }
 
 async fn check(kept: &Path, client: &Path) {
@@ -46,9 +90,7 @@ struct Upgraded {
 
 impl Upgraded {
     async fn open(kept: &Path) -> Self {
-        let copy = TempDir::new().unwrap();
-        let mut cp = Command::new("cp");
-        succeed(cp.arg("-RP").arg(kept.join(".")).arg(copy.path()), "");
+        let copy = copy_of(kept);
         let folder = Folder::at(&copy.path().join("test-fleet")).unwrap();
         let mut old_file = read(&folder.fleet_path());
         let options = Options {

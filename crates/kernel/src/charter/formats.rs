@@ -7,11 +7,11 @@
 use hushvault_protocol::format::Versions;
 
 /// Those that this release knows.
-pub const FORMATS: Versions = Versions::only(4);
+pub const FORMATS: Versions = Versions::only(5);
 
-/// In force until an amendment raises it.
+/// In force until an amendment raises it. A fleet of release 0.1.0 comes to it from format 4 in one planned stop.
 pub(super) fn at_founding() -> u16 {
-    4
+    5
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

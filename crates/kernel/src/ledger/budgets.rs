@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use hushvault_protocol::Version;
 
+use super::rule::Tallies;
 use super::rulings::Ruling;
 use super::versions::DELETED;
 use super::{Fact, Ledger};
@@ -31,6 +32,21 @@ use crate::ledger::command::{Milestone, Refund, Successor};
 const ORDINARY_VERSIONS: Version = 8;
 /// No account gets more than one in so many of its log's extra writes. In a large fleet `MAX_VERSION` comes first.
 const EXTRA_SHARES: u64 = 75;
+
+impl Tallies {
+    /// Every lane may compare a try that is retried, but it is one guess, and stays charged once: in the lane that
+    /// reported it. A box that lags may report it from a lane that has only a copy, and then nothing is refunded.
+    pub fn refund_of_a_retry(
+        &self,
+        account: AccountHash,
+        lane: usize,
+        id: TryId,
+        is_charged: impl Fn(usize) -> bool,
+    ) -> Option<Refund> {
+        let reporter = usize::from(self.iter().find(|tally| tally.id == id)?.lane);
+        (reporter != lane && is_charged(reporter)).then(|| Refund::of_a_retry(account, id))
+    }
+}
 
 impl Ledger {
     /// Each log has a fifth, so that it need ask no other.
@@ -101,17 +117,9 @@ impl Ledger {
             && self.guesses.is_charged(account, try_id)
     }
 
-    /// Asked of the home ledger. Copies of a try may reach every lane, but it is one guess, and stays charged once.
-    pub(crate) fn refund_of_a_copy(
-        &self,
-        account: AccountHash,
-        lane: usize,
-        id: TryId,
-    ) -> Option<Refund> {
-        let mut tallied = self.guesses.tallied(account);
-        tallied
-            .any(|wrong| wrong.id == id && usize::from(wrong.lane) != lane)
-            .then(|| Refund::of_a_copy(account, id))
+    /// Whether this lane has compared the try, and not refunded it since.
+    pub(crate) fn is_charged(&self, account: AccountHash, try_id: TryId) -> bool {
+        self.guesses.is_charged(account, try_id)
     }
 
     /// Only what this lane charged, and only once, or right tries on his own account would pay for an insider's guesses.

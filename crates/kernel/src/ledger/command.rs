@@ -4,6 +4,8 @@ use hushvault_protocol::Version;
 use hushvault_protocol::reset::{ResetCheck, ResetSecret};
 use serde::{Deserialize, Serialize};
 
+use crate::base::LOGS;
+use crate::base::hardware::Position;
 use crate::charter::amendment::CharterCommand;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::dates::Dateline;
@@ -13,11 +15,12 @@ pub use crate::ledger::rule::{Attempt, Matched};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// This, `Fence` and `Refund` go to any log, as a lane. The others go to the account's home.
+    /// This, `HoldCopy`, `Fence` and `Refund` go to any log, as a lane. The others go to the account's home.
     #[serde(serialize_with = "Attempt::encode")]
     #[serde(deserialize_with = "Attempt::decode")]
     Attempt(Attempt),
-    Tally(Tally),
+    /// A tally as release 0.1.0 wrote it in its journals. No box proposes one now.
+    OldTally(AccountHash, WrongTry),
     Enroll(Enrollment),
     Change(Change),
     Fence(Milestone),
@@ -34,6 +37,8 @@ pub(crate) enum Command {
     /// It changes no account, and only orders the calls that wait.
     Wait((AccountHash, Wait)),
     Rewrite(Box<Rewrite>),
+    Tally(Tally),
+    HoldCopy(HoldCopy),
 }
 
 impl Command {
@@ -44,7 +49,7 @@ impl Command {
             Self::Rewrite(_) => true,
             Self::Tally(_) | Self::Fence(_) | Self::Settle(_) | Self::Skip(_) => false,
             Self::Enact(_) | Self::Refund(_) | Self::Refill(_) | Self::Dateline(_) => false,
-            Self::Wait(_) => false,
+            Self::Wait(_) | Self::OldTally(..) | Self::HoldCopy(_) => false,
         }
     }
 
@@ -87,6 +92,31 @@ impl Command {
 pub(crate) struct Tally {
     pub account: AccountHash,
     pub wrong: WrongTry,
+    /// In that lane, at or after the hold.
+    pub held: Position,
+    /// All five lanes. If one must be shut, home names the first of these that it has not named yet.
+    pub order: [u8; LOGS],
+}
+
+impl Tally {
+    /// Release 0.1.0 always named the lane that reported the try, which was shut by holding it.
+    pub(super) fn from_old(account: AccountHash, wrong: WrongTry) -> Self {
+        Self {
+            account,
+            wrong,
+            held: Position::UNKNOWN,
+            order: [wrong.lane; LOGS],
+        }
+    }
+}
+
+/// Asks a lane to hold a try that another has found wrong, which shuts it if home names it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HoldCopy {
+    pub account: AccountHash,
+    pub id: TryId,
+    /// What the lane held when the proposer looked. That try was tallied before this one.
+    pub over: Option<TryId>,
 }
 
 /// Asks a lane to take a wrong try off its allowance.
@@ -99,8 +129,8 @@ impl Refund {
         Self(right.account, earlier)
     }
 
-    /// Or a tally that names another lane, which keeps the charge.
-    pub(super) fn of_a_copy(account: AccountHash, id: TryId) -> Self {
+    /// Or a tally from another lane, which keeps the charge.
+    pub(super) fn of_a_retry(account: AccountHash, id: TryId) -> Self {
         Self(account, id)
     }
 

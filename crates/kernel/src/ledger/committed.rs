@@ -1,8 +1,8 @@
 //! The proof that a command is committed. Without it the ledger rules on nothing, and compares no password.
 
 use super::command::{
-    Attempt, Change, Command, Deletion, Enrollment, Matched, Milestone, Refund, Rewrite, Tally,
-    Wait,
+    Attempt, Change, Command, Deletion, Enrollment, HoldCopy, Matched, Milestone, Refund, Rewrite,
+    Tally, Wait,
 };
 use super::dates::Dateline;
 use crate::base::NeedsWitness;
@@ -24,6 +24,7 @@ impl<T> std::ops::Deref for Committed<T> {
 pub(crate) enum CommittedCommand {
     Attempt(Committed<Attempt>),
     Tally(Committed<Tally>),
+    HoldCopy(Committed<HoldCopy>),
     Enroll(Committed<Enrollment>),
     Change(Committed<Change>),
     Fence(Committed<Milestone>),
@@ -57,6 +58,10 @@ impl Committed<Command> {
         match self.0 {
             Command::Attempt(it) => CommittedCommand::Attempt(Committed(it)),
             Command::Tally(it) => CommittedCommand::Tally(Committed(it)),
+            Command::OldTally(account, wrong) => {
+                CommittedCommand::Tally(Committed(Tally::from_old(account, wrong)))
+            }
+            Command::HoldCopy(it) => CommittedCommand::HoldCopy(Committed(it)),
             Command::Enroll(it) => CommittedCommand::Enroll(Committed(it)),
             Command::Change(it) => CommittedCommand::Change(Committed(it)),
             Command::Fence(it) => CommittedCommand::Fence(Committed(it)),

@@ -14,7 +14,7 @@ use hushvault_protocol::Version;
 use tinyvec::TinyVec;
 
 use super::packed::PackedMap;
-use super::rule::WrongTry;
+use super::rule::{PARDONS, Tallied, WrongTry};
 use super::saved::Parts;
 use super::versions::CLOSED;
 use crate::base::LOGS;
@@ -27,6 +27,8 @@ const SHARDS: usize = 256;
 const NUMBERED: usize = 15;
 /// The buckets of this many edits fit the processor's nearest cache.
 const PREFETCHED: usize = 32;
+/// In an entry's third byte.
+const HAS_NAMES: u8 = 1 << 4;
 
 /// One log's view of the shared table.
 #[derive(Clone)]
@@ -40,9 +42,12 @@ pub(super) struct Guesses {
 pub(super) enum Edit {
     /// It also charges the try to this lane.
     Hold(TryId),
+    HoldCopy(TryId),
     Refund(TryId),
     Fence(Version),
     Tally(WrongTry),
+    /// The last tally names this lane, and not the one that reported it.
+    Name(u8),
 }
 
 impl Guesses {
@@ -74,17 +79,22 @@ impl Guesses {
     }
 
     /// In the order in which they were tallied. Only the home log has any.
-    pub fn tallied(&self, account: AccountHash) -> impl Iterator<Item = WrongTry> + use<> {
-        let tries = if account.home() == self.log {
-            self.read(account).tries
+    pub fn tallied(&self, account: AccountHash) -> impl Iterator<Item = Tallied> + use<> {
+        let Entry { tries, names, .. } = if account.home() == self.log {
+            self.read(account)
         } else {
-            TinyVec::new()
+            Entry::default()
         };
-        tries.into_iter().filter_map(|one| {
-            Some(WrongTry {
-                id: TryId(one.id),
-                lane: one.tallied_from?,
-            })
+        let tallied =
+            (tries.into_iter()).filter_map(|one| Some((TryId(one.id), one.tallied_from?)));
+        tallied.enumerate().map(move |(earlier, (id, lane))| {
+            let named = |shift| {
+                ((names >> shift & 7_u16) as u8)
+                    .checked_sub(1)
+                    .unwrap_or(lane)
+            };
+            let shuts = shift_in_names(earlier).map(named);
+            Tallied { id, lane, shuts }
         })
     }
 
@@ -181,6 +191,23 @@ fn shard_of(account: AccountHash) -> usize {
     usize::from(account.0[11]) % SHARDS
 }
 
+/// It only fills the unused places of a `TinyVec`.
+impl Default for Tallied {
+    fn default() -> Self {
+        Self {
+            id: TryId([0; _]),
+            lane: 0,
+            shuts: None,
+        }
+    }
+}
+
+/// For the tally that follows so many others, if it names a lane.
+fn shift_in_names(earlier: usize) -> Option<usize> {
+    let late = earlier.checked_sub(PARDONS)?;
+    (late < LOGS).then_some(3 * late)
+}
+
 #[derive(Default)]
 struct Entry {
     /// Every try that any log knows to be wrong. The rule allows ten, but a lane can keep its own through a rollback
@@ -188,6 +215,8 @@ struct Entry {
     tries: TinyVec<[CountedTry; NUMBERED]>,
     holds: [Option<TryId>; LOGS],
     fences: [Version; LOGS],
+    /// Three bits for each tally that names a lane: that lane, counted from 1, or 0 for the one that reported it.
+    names: u16,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -212,6 +241,10 @@ impl Entry {
                 self.tries[at].charged |= 1 << log;
                 self.holds[log] = Some(id);
             }
+            Edit::HoldCopy(id) => {
+                self.find_or_add(id);
+                self.holds[log] = Some(id);
+            }
             Edit::Refund(id) => {
                 self.tries
                     .iter_mut()
@@ -227,7 +260,13 @@ impl Entry {
                 one.tallied_from = Some(lane);
                 self.tries.push(one);
             }
-            Edit::Tally(_) => {}
+            Edit::Name(lane) if log == home && usize::from(lane) < LOGS => {
+                let tallied = self.tries.iter().filter(|one| one.tallied_from.is_some());
+                if let Some(shift) = tallied.count().checked_sub(1).and_then(shift_in_names) {
+                    self.names = self.names & !(7 << shift) | u16::from(lane + 1) << shift;
+                }
+            }
+            Edit::Tally(_) | Edit::Name(_) => {}
         }
     }
 
@@ -235,6 +274,9 @@ impl Entry {
     fn close(&mut self, log: usize, home: usize) {
         self.fences[log] = CLOSED;
         self.holds[log] = None;
+        if log == home {
+            self.names = 0;
+        }
         for one in &mut self.tries {
             one.charged &= !(1 << log);
             one.tallied_from.take_if(|_| log == home);
@@ -256,7 +298,8 @@ impl Entry {
 
     /// | bytes | hold |
     /// |---|---|
-    /// | 3 | five numbers of four bits: which try each lane holds, counted from 1 |
+    /// | 3 | five numbers of four bits: which try each lane holds, counted from 1; `HAS_NAMES` |
+    /// | 2 or none | `names`, unless it is zero |
     /// | 9 for each try | its id; five bits of `charged`; three of `tallied_from`, counted from 1 |
     /// | 10, 2 or none | the five fences; one if they are equal, and none if they are zero |
     fn pack(mut self) -> TinyVec<[u8; 256]> {
@@ -272,8 +315,12 @@ impl Entry {
         };
         let numbers = self.holds.iter().rev().map(|held| held.map_or(0, number));
         let head = numbers.fold(0, |head, number| head << 4 | number);
-        let mut bytes = TinyVec::new();
+        let mut bytes = TinyVec::<[u8; 256]>::new();
         bytes.extend_from_slice(&head.to_le_bytes()[..3]);
+        if self.names != 0 {
+            bytes[2] |= HAS_NAMES;
+            bytes.extend(self.names.to_le_bytes());
+        }
         for one in &self.tries {
             bytes.extend_from_slice(&one.id);
             bytes.push(one.tallied_from.map_or(0, |lane| lane + 1) << LOGS | one.charged);
@@ -290,9 +337,12 @@ impl Entry {
     /// The bytes leave memory only under seal, so they are exactly what [`Self::pack`] made.
     fn unpack(bytes: &[u8]) -> Self {
         let number = |at: usize| usize::from(bytes[at / 2] >> (at % 2 * 4) & 15);
+        let (names, rest) = match bytes[2] & HAS_NAMES {
+            0 => (0, &bytes[3..]),
+            _ => (u16::from_le_bytes([bytes[3], bytes[4]]), &bytes[5..]),
+        };
         // The three lengths of the fences leave different remainders.
-        let fence_bytes = [0, 10, 2][(bytes.len() - 3) % 9];
-        let (tries, fences) = bytes[3..].split_at(bytes.len() - 3 - fence_bytes);
+        let (tries, fences) = rest.split_at(rest.len() - [0, 10, 2][rest.len() % 9]);
         let (tries, fences) = (tries.as_chunks::<9>().0, fences.as_chunks().0);
         let one = |&[id @ .., flags]: &[u8; 9]| CountedTry {
             id,
@@ -310,6 +360,7 @@ impl Entry {
                 fence.map_or(0, |fence| Version::from_le_bytes(*fence))
             }),
             tries: tries.iter().map(one).collect(),
+            names,
         }
     }
 }

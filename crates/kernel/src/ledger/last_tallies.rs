@@ -1,4 +1,4 @@
-//! Where in the log each account's last tally stands. An answer waits until every lane has heard of that.
+//! Where in the logs the last tallies and their holds stand. An answer waits until every lane has heard of one or the other.
 //!
 //! Waiting for a later position is always safe, and costs nothing once the lanes have passed it. So only the latest
 //! tallies are remembered one by one, and a single position stands for all the older ones.
@@ -12,6 +12,17 @@ use crate::keys::AccountHash;
 /// It fills a table of 2^16 slots. That is over a minute of one log's tallies at peak, and seconds in a flood.
 pub(super) const GENERATION: usize = 57_344;
 
+/// An account, and how many tallies it had before this one.
+type Key = (AccountHash, u8);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct TallyPositions {
+    /// In the home log, at or after the tally.
+    pub tallied: Position,
+    /// In the lane that reported it, at or after the hold.
+    pub held: Position,
+}
+
 #[derive(Default)]
 pub(super) struct LastTallies {
     /// The newer first.
@@ -21,25 +32,25 @@ pub(super) struct LastTallies {
 
 #[derive(Default)]
 struct Generation {
-    positions: HashTable<(AccountHash, Position)>,
+    positions: HashTable<(Key, TallyPositions)>,
     last: Position,
 }
 
+fn hash((account, earlier): Key) -> u64 {
+    spread(account) ^ u64::from(earlier)
+}
+
 impl LastTallies {
-    pub fn record(&mut self, account: AccountHash, at: Position) {
+    pub fn record(&mut self, key: Key, at: TallyPositions) {
         let [newer, older] = &mut self.generations;
         if newer.positions.len() == GENERATION {
             self.forgotten_through = older.last.max(self.forgotten_through);
             older.positions.clear();
             std::mem::swap(newer, older);
         }
-        newer.last = at;
-        let entry = newer.positions.entry(
-            spread(account),
-            |entry| entry.0 == account,
-            |entry| spread(entry.0),
-        );
-        entry.insert((account, at));
+        newer.last = at.tallied;
+        let entry = (newer.positions).entry(hash(key), |it| it.0 == key, |it| hash(it.0));
+        entry.insert((key, at));
     }
 
     /// For tallies that come in a block of facts, which does not say where each stood.
@@ -47,17 +58,12 @@ impl LastTallies {
         self.forgotten_through = self.forgotten_through.max(at);
     }
 
-    /// A position at or after the account's last tally.
-    pub fn at_or_after(&self, account: AccountHash) -> Position {
-        let find = |of: &Generation| {
-            of.positions
-                .find(spread(account), |entry| entry.0 == account)
-                .copied()
+    pub fn at_or_after(&self, key: Key) -> TallyPositions {
+        let find = |of: &Generation| Some(of.positions.find(hash(key), |it| it.0 == key)?.1);
+        let forgotten = TallyPositions {
+            tallied: self.forgotten_through,
+            held: Position::UNKNOWN,
         };
-        self.generations
-            .iter()
-            .find_map(find)
-            .map_or_else(Position::default, |(_, at)| at)
-            .max(self.forgotten_through)
+        self.generations.iter().find_map(find).unwrap_or(forgotten)
     }
 }

@@ -40,7 +40,7 @@ pub(crate) use self::committed::Committed;
 use self::committed::CommittedCommand;
 use self::dates::Date;
 use self::guesses::{Edit, Guesses};
-use self::last_tallies::LastTallies;
+use self::last_tallies::{LastTallies, TallyPositions};
 use self::lines::Lines;
 use self::rule::WrongTry;
 use self::rulings::Ruling;
@@ -52,7 +52,7 @@ use crate::base::tuning::MAX_NEWLY_HELD;
 use crate::charter::amendment::InForce;
 use crate::charter::budget::{Budget, PerBudget};
 use crate::keys::{AccountHash, Keys, TryId};
-use crate::ledger::command::Command;
+use crate::ledger::command::{Command, Tally};
 use crate::ledger::record::{Digest, Locator, NO_VERSION, Sealed, Slot};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,7 +60,7 @@ pub(crate) enum Fact {
     Enrolled(AccountHash),
     /// In any log, as a lane.
     Held(AccountHash, TryId),
-    /// In the account's home log.
+    /// In the account's home log. After the fifth it names the lane that reported it, unless a `Named` follows.
     Wrong(AccountHash, WrongTry),
     Changed {
         account: AccountHash,
@@ -104,6 +104,10 @@ pub(crate) enum Fact {
     WrittenElsewhere(Version),
     /// Follows an `Enrolled` or a `Changed`, and names the proposed record that it wrote. No table keeps it.
     Wrote(Digest),
+    /// Follows a `Wrong`, and names the lane to be shut.
+    Named(AccountHash, u8),
+    /// In any log, as a lane.
+    HeldCopy(AccountHash, TryId),
 }
 
 /// What a fact means for the record file.
@@ -263,6 +267,14 @@ impl Ledger {
                 remember(&mut self.newly_held, (account, try_id));
                 None
             }
+            Fact::HeldCopy(account, try_id) => {
+                self.guesses.write(account, Edit::HoldCopy(try_id));
+                None
+            }
+            Fact::Named(account, lane) => {
+                self.guesses.write(account, Edit::Name(lane));
+                None
+            }
             Fact::Refunded(account, try_id) => {
                 self.totals.refunded += 1;
                 self.totals.refunds_left = self.totals.refunds_left.map(|it| it.saturating_sub(1));
@@ -367,6 +379,7 @@ impl Ledger {
         match command.into_kind() {
             CommittedCommand::Attempt(attempt) => self.judge(attempt, keys),
             CommittedCommand::Tally(tally) => self.tally(tally, puts),
+            CommittedCommand::HoldCopy(copy) => self.hold_copy(copy),
             CommittedCommand::Enroll(enrollment) => self.enroll(enrollment, keys, puts),
             CommittedCommand::Change(change) => self.change(change, keys, puts),
             CommittedCommand::Fence(fence) => self.raise_fence(fence),
@@ -422,11 +435,23 @@ impl Ledger {
         self.tip.through.index
     }
 
-    /// A position at or after the account's last tally.
-    pub(crate) fn last_tally(&self, account: AccountHash) -> Position {
-        let first = self.guesses.tallied(account).next();
-        first.map_or_else(Position::default, |_| {
-            self.last_tallies.at_or_after(account)
+    fn note_positions(&mut self, tally: &Tally, earlier: usize) {
+        let (tallied, held) = (self.tip.through, tally.held);
+        (self.last_tallies).record(
+            (tally.account, earlier as u8),
+            TallyPositions { tallied, held },
+        );
+    }
+
+    /// The account's tallies, the last first: the lane that reported each, and where it stands.
+    pub(crate) fn tally_positions(
+        &self,
+        account: AccountHash,
+    ) -> impl Iterator<Item = (usize, TallyPositions)> {
+        let last_first = self.tallies(account).0.into_iter().enumerate().rev();
+        last_first.map(move |(earlier, tally)| {
+            let at = self.last_tallies.at_or_after((account, earlier as u8));
+            (tally.lane.into(), at)
         })
     }
 

@@ -4,19 +4,20 @@
 //! a try, so that a box can use the one that is led in its own site. In that role a log is a *lane*.
 //!
 //! A lane that finds a try wrong *holds* it, and compares nothing more for that account until the try is
-//! *pardoned*. The home log pardons the first five wrong tries. Each later one blocks one lane for good: the one that
-//! its tally names. So five pardons and five lanes make ten guesses. A right try clears nothing.
+//! *pardoned*, which takes its tally. Each tally after the fifth also names a lane to be *shut* for good, and no such
+//! try is pardoned until all the named lanes are. So the tallies and the open lanes always make ten. A right try clears nothing.
 //!
 //! No counter goes up and down. "Count" is the commit of the attempt, and a wrong one is held in the same step that
 //! compares it. The tally only makes that show in `guesses_left`, and earns the pardon.
 //!
-//! "Never more" rests on two things elsewhere: no log loses a commit (see `lib.rs`), and `requests/lanes.rs` tallies a
-//! try under a lane that really holds it. "Never fewer" holds while every lane has allowance left.
+//! "Never more" rests on two things elsewhere: no log loses a commit (see `lib.rs`), and `requests/` reports truly what
+//! the lanes hold. "Never fewer" holds while every lane has allowance left. `docs/proofs.md` has the argument.
 
 mod attempt;
 
 use hushvault_protocol::GUESSES;
 use serde::{Deserialize, Serialize};
+use tinyvec::TinyVec;
 
 #[cfg(forgeries)]
 pub use self::attempt::Here;
@@ -28,10 +29,10 @@ use crate::base::LOGS;
 use crate::charter::budget::Budget;
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::Committed;
-use crate::ledger::command::Tally;
+use crate::ledger::command::{HoldCopy, Tally};
 use crate::ledger::record::{Locator, Sealed};
 
-const PARDONS: usize = GUESSES as usize - LOGS;
+pub(super) const PARDONS: usize = GUESSES as usize - LOGS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct WrongTry {
@@ -40,17 +41,96 @@ pub(crate) struct WrongTry {
     pub lane: u8,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Tallied {
+    pub id: TryId,
+    /// The lane that it was first reported from.
+    pub lane: u8,
+    /// The lane that it names. The first five name none.
+    pub shuts: Option<u8>,
+}
+
+/// An account's tallies, in order. Only its home ledger makes these.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Tallies(pub(super) TinyVec<[Tallied; GUESSES as usize]>);
+
 /// Evidence that the home log has pardoned this try, where this lane holds it. Nothing else frees a lane.
 ///
-/// Only [`Ledger::pardon`] makes one. It cannot be decoded but as part of a command.
+/// Only [`Tallies::pardon`] makes one. It cannot be decoded but as part of a command.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Pardon(TryId, u8);
 
-/// Why the home log gives no pardon for a try that a lane holds.
+/// Why a lane may not compare.
 #[derive(Debug, PartialEq)]
 pub(crate) enum NoPardon {
     Untallied,
+    /// Another lane must be shut first.
+    NotYetShut,
+    /// A tally names this one.
     Final,
+}
+
+impl Tallies {
+    /// May `lane` compare, and what must the attempt show? `held` says what each lane holds.
+    ///
+    /// No tally is undone and no shut lane opens again, so a box may go by stale ledgers.
+    pub fn pardon(
+        &self,
+        lane: usize,
+        held: impl Fn(usize) -> Option<TryId>,
+    ) -> Result<Option<Pardon>, NoPardon> {
+        if self.names(lane as u8) {
+            return Err(NoPardon::Final);
+        }
+        let Some(id) = held(lane) else {
+            return Ok(None);
+        };
+        match self.position(id) {
+            None => Err(NoPardon::Untallied),
+            Some(PARDONS..) if self.not_yet_shut(held).next().is_some() => {
+                Err(NoPardon::NotYetShut)
+            }
+            Some(_) => Ok(Some(Pardon(id, lane as u8))),
+        }
+    }
+
+    /// The named lanes that might still compare, each with the try that names it.
+    ///
+    /// A lane is shut once it holds that try or a later one: whoever has seen its tally has seen the lane named.
+    pub fn not_yet_shut(
+        &self,
+        held: impl Fn(usize) -> Option<TryId>,
+    ) -> impl Iterator<Item = (usize, TryId)> {
+        self.iter()
+            .enumerate()
+            .filter_map(move |(named_at, tally)| {
+                let lane = usize::from(tally.shuts?);
+                let is_shut = held(lane).and_then(|id| self.position(id)) >= Some(named_at);
+                (!is_shut).then_some((lane, tally.id))
+            })
+    }
+
+    /// The lane that one more tally would name, given this order of preference.
+    pub fn next_to_shut(&self, order: [u8; LOGS]) -> Option<u8> {
+        let open = order.into_iter().find(|lane| !self.names(*lane));
+        open.filter(|_| self.0.len() >= PARDONS)
+    }
+
+    fn names(&self, lane: u8) -> bool {
+        self.iter().any(|tally| tally.shuts == Some(lane))
+    }
+
+    fn position(&self, id: TryId) -> Option<usize> {
+        self.iter().position(|tally| tally.id == id)
+    }
+
+    pub fn has(&self, id: TryId) -> bool {
+        self.position(id).is_some()
+    }
+
+    pub fn iter(&self) -> std::slice::Iter<'_, Tallied> {
+        self.0.iter()
+    }
 }
 
 impl Ledger {
@@ -75,47 +155,35 @@ impl Ledger {
         Ruling::Held
     }
 
-    /// The last try that this lane found wrong.
+    /// Has this lane hold a try that another found wrong. Nothing is compared, and nothing charged.
+    pub(crate) fn hold_copy(&mut self, copy: Committed<HoldCopy>) -> Ruling {
+        let (held, fence) = self.guesses.held_and_fence(copy.account);
+        if held == copy.over && fence != CLOSED {
+            self.learn(Fact::HeldCopy(copy.account, copy.id));
+        }
+        Ruling::Passed
+    }
+
     pub(crate) fn held(&self, account: AccountHash) -> Option<TryId> {
         self.guesses.held_and_fence(account).0
     }
 
-    /// Asked of the home ledger: may `lane`, which holds the try `held`, compare again?
-    ///
-    /// A pardon or a final hold never changes, so a box may go by a stale home ledger.
-    pub(crate) fn pardon(
-        &self,
-        account: AccountHash,
-        lane: usize,
-        held: TryId,
-    ) -> Result<Pardon, NoPardon> {
-        let tallied = self
-            .guesses
-            .tallied(account)
-            .enumerate()
-            .find(|(_, wrong)| wrong.id == held);
-        match tallied {
-            None => Err(NoPardon::Untallied),
-            // A retry may have reached several lanes. It is one guess, so it blocks only one of them.
-            Some((earlier, wrong)) if earlier < PARDONS || usize::from(wrong.lane) != lane => {
-                Ok(Pardon(held, lane as u8))
-            }
-            Some(_) => Err(NoPardon::Final),
-        }
+    pub(crate) fn tallies(&self, account: AccountHash) -> Tallies {
+        Tallies(self.guesses.tallied(account).collect())
     }
 
     /// Puts a held try on the count, once. The tenth erases the record.
     ///
     /// It counts even if its record has since been changed or erased: the next may have the same password.
     pub(crate) fn tally(&mut self, tally: Committed<Tally>, puts: &mut Vec<Put>) -> Ruling {
-        if self.guesses_left(tally.account) > 0
-            && self
-                .guesses
-                .tallied(tally.account)
-                .all(|wrong| wrong.id != tally.wrong.id)
-        {
-            self.last_tallies.record(tally.account, self.tip.through);
+        let earlier = self.tallies(tally.account);
+        if self.guesses_left(tally.account) > 0 && !earlier.has(tally.wrong.id) {
+            self.note_positions(&tally, earlier.0.len());
             self.learn(Fact::Wrong(tally.account, tally.wrong));
+            let named = earlier.next_to_shut(tally.order);
+            if let Some(other) = named.filter(|lane| *lane != tally.wrong.lane) {
+                self.learn(Fact::Named(tally.account, other));
+            }
             if self.guesses_left(tally.account) == 0
                 && let Some(SlotChange::Freed(slot)) = self.learn(Fact::Locked(tally.account))
             {

@@ -4,11 +4,14 @@
 //! A barrier adds nothing to its batch. Once the batch commits, the ledger reflects everything that was
 //! acknowledged anywhere before the barrier was asked for, with no clock trusted.
 
+mod commit_times;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::commit_times::CommitTimes;
 use crate::base::tuning::{
     LATE_TICKS, MAX_BATCH_COMMANDS, MAX_ENROLLMENTS, PATIENCE_TICKS, RESEND_TICKS,
 };
@@ -55,12 +58,13 @@ pub(crate) struct Proposer {
     /// When the first of its tokens and tickets ends.
     expiry: Option<u64>,
     closes: Duration,
+    /// When a batch was last closed before its beat.
+    hurried: Duration,
     number: u64,
     pending: BTreeMap<u64, Pending>,
     /// Of the batches that have committed, the one that left last: when it first did, and its number.
     got_through: (Duration, u64),
-    /// When the last batch committed, and how long that had taken.
-    last_commit: Option<(Duration, Duration)>,
+    times: CommitTimes,
     /// Attempts that should have committed by the last tick.
     pub late_attempts: usize,
     pub totals: Proposals,
@@ -81,6 +85,14 @@ impl Proposer {
         self.waiters.barriers.push(request_id);
     }
 
+    /// Closes the batch at the next poll, since a leader in another site does not keep this site's beat. It does so
+    /// at most twice a beat.
+    pub fn hurry(&mut self, cx: &Context) {
+        if self.hurried + cx.tuning.batch / 2 <= cx.now {
+            (self.closes, self.hurried) = (cx.now, cx.now);
+        }
+    }
+
     /// What was proposed last rests on a token or ticket that ends then.
     pub fn expire_by(&mut self, expiry: u64) {
         self.expiry = self.expiry.into_iter().chain([expiry]).min();
@@ -99,13 +111,24 @@ impl Proposer {
     /// How long a commit takes at present: as long as the last one took, or as the next has waited. `unmeasured`
     /// stands in for a last one that is too old to go by.
     pub fn commit_time(&self, cx: &Context, unmeasured: Duration) -> Duration {
-        let last = self
-            .last_commit
-            .filter(|(at, _)| cx.within(RESEND_TICKS, *at));
+        let last = self.is_measured(cx).then(|| self.times.last());
         // A batch that a later one has overtaken is lost, and says nothing of the log's pace.
         let next = self.pending.range(self.got_through.1..).next();
         let waited = next.map_or(Duration::ZERO, |(_, it)| cx.now - it.closed);
-        waited.max(last.map_or(unmeasured, |(_, took)| took))
+        waited.max(last.unwrap_or(unmeasured))
+    }
+
+    /// Whether the last commit is recent enough to go by.
+    pub fn is_measured(&self, cx: &Context) -> bool {
+        (self.times.last_at()).is_some_and(|at| cx.within(RESEND_TICKS, at))
+    }
+
+    pub fn last_commit_time(&self) -> Duration {
+        self.times.last()
+    }
+
+    pub fn usual_commit_time(&self) -> Duration {
+        self.times.usual()
     }
 
     /// Only the numbers go on, since an old batch may yet commit.
@@ -213,9 +236,9 @@ impl Proposer {
         self.got_through = self
             .got_through
             .max(sent.map_or_else(Default::default, |sent| (sent.first, number)));
-        self.last_commit = Some((now, now - closed));
         self.totals.commits += 1;
         self.totals.commit_time = self.totals.commit_time.saturating_add(now - closed);
+        self.times.record(now, now - closed);
         let barriers = waiters
             .barriers
             .into_iter()
@@ -229,10 +252,10 @@ impl Proposer {
     pub fn tick(&mut self, cx: &Context, serving: bool) {
         self.pending
             .retain(|_, pending| serving && cx.within(PATIENCE_TICKS, pending.closed));
-        let late = self
-            .pending
-            .values()
-            .take_while(|pending| !cx.within(LATE_TICKS, pending.closed));
+        // Distance is no backlog. But a queue that never drains must not pass for distance.
+        let due =
+            (self.times.usual() * 3 / 2).clamp(cx.ticks(LATE_TICKS), 2 * cx.ticks(LATE_TICKS));
+        let late = (self.pending.values()).take_while(|pending| pending.closed + due < cx.now);
         self.late_attempts = late.map(|pending| pending.waiters.attempts).sum();
     }
 }

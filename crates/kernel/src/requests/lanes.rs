@@ -1,28 +1,26 @@
-//! Which lane judges a try, and how a held try reaches its tally.
+//! Which lane judges a try, and how a change passes the lanes.
 //!
 //! A lane compares only with a [`Pardon`] for the try that it holds, and only `ledger/rule.rs` can make one. So
-//! no choice of lane buys a guess. Two things here do bear on the promises: [`tally`] must report only what a lane
-//! really holds, since home believes it, and [`settle`] must wait for every fence and tally.
+//! no choice of lane buys a guess. Two things here do bear on the promises: [`pardon`] must tell the rule what the
+//! lanes really hold, and [`settle`] must wait for every fence and tally.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::base::tuning::{LATE_TICKS, ORPHAN_TICKS};
+use super::tallying::{tally, unblock};
+use crate::base::tuning::LATE_TICKS;
 use crate::base::{LOGS, RequestId};
 use crate::charter::budget::Budget;
 use crate::consensus::Reach;
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
-use crate::ledger::command::{
-    Attempt, Command, Matched, Milestone, Refund, Rewrite, Successor, Tally,
-};
-use crate::ledger::rule::{NoPardon, Pardon, WrongTry};
+use crate::ledger::command::{Attempt, Command, Matched, Milestone, Refund, Rewrite, Successor};
+use crate::ledger::rule::{NoPardon, Pardon};
 use crate::replica::{Logs, Replica};
 
 /// Sends an attempt to the quickest lane that may compare it, and returns the log to wait for.
 ///
-/// Tries that block quicker lanes are tallied on the way. If no lane is free, or the try is already known to be
-/// wrong, the wait is for a barrier behind those tallies, and then the request looks again.
+/// Quicker lanes are unblocked on the way. If no lane is free, or the try is already known to be wrong, the wait is
+/// for a barrier behind the tallies, and then the request looks again.
 ///
 /// A write that may go ahead brings its `successor`. Home is then the quickest, since it needs no second commit for step 1.
 pub(crate) fn place(
@@ -33,12 +31,19 @@ pub(crate) fn place(
     successor: Option<&Successor>,
 ) -> usize {
     let (account, home) = (attempt.account, attempt.account.home());
-    let judged = is_judged(logs, attempt);
-    let mut lanes = quickest_first(cx, logs, home);
+    if is_judged(logs, attempt) {
+        let holds = |lane: &Replica| lane.ledger.held(account) == Some(attempt.try_id);
+        if let Some(lane) = logs.iter().position(holds) {
+            tally(cx, logs, lane, account, attempt.try_id);
+        }
+        logs[home].proposer.barrier(Some(request_id));
+        return home;
+    }
+    let reach = logs.each_ref().map(|lane| lane.consensus.reach(cx));
+    let mut lanes = quickest_first(cx, logs, reach, home);
     lanes.sort_by_key(|lane| successor.is_some() && *lane != home);
     for lane in lanes {
-        if !judged
-            && !logs[lane].ledger.is_spent(Budget::Allowance)
+        if !logs[lane].ledger.is_spent(Budget::Allowance)
             && let Ok(pardon) = pardon(logs, lane, account)
         {
             let (from, mut attempt) = (attempt.version, attempt.clone());
@@ -59,37 +64,66 @@ pub(crate) fn place(
             proposer.commit(cx, Some(request_id), command);
             return lane;
         }
-        if let Some(id) = logs[lane]
-            .ledger
-            .held(account)
-            .filter(|id| !judged || *id == attempt.try_id)
-        {
-            tally(cx, logs, lane, account, id);
-        }
+        unblock(cx, logs, lane, account);
     }
     logs[home].proposer.barrier(Some(request_id));
     home
 }
 
 /// The nearest lane is the quickest by a wide-area round trip, unless its leader is slow. Among equals, home comes first.
-fn quickest_first(cx: &Context, logs: &mut Logs, home: usize) -> [usize; LOGS] {
-    let reach = logs.each_ref().map(|lane| lane.consensus.reach(cx));
-    let times: [Duration; LOGS] = std::array::from_fn(|lane| match reach[lane] {
-        Reach::Lost => Duration::MAX,
-        Reach::LedElsewhere => logs[lane].proposer.commit_time(cx, cx.ticks(LATE_TICKS)),
-        _ => logs[lane].proposer.commit_time(cx, Duration::ZERO),
+pub(super) fn quickest_first(
+    cx: &Context,
+    logs: &mut Logs,
+    reach: [Reach; LOGS],
+    home: usize,
+) -> [usize; LOGS] {
+    // A distant lane adds the way there and back to a commit. So it is not taken for a quicker one without a measurement.
+    let near = (0..LOGS).filter(|lane| reach[*lane] < Reach::LedElsewhere);
+    let near = near
+        .map(|lane| logs[lane].proposer.last_commit_time())
+        .min();
+    let late = cx.ticks(LATE_TICKS);
+    let unmeasured = late.max(2 * near.unwrap_or_default());
+    let times: [Duration; LOGS] = std::array::from_fn(|lane| {
+        let proposer = &logs[lane].proposer;
+        match reach[lane] {
+            Reach::Lost => Duration::MAX,
+            Reach::LedElsewhere => {
+                proposer.commit_time(cx, unmeasured.max(proposer.usual_commit_time()))
+            }
+            _ => proposer.commit_time(cx, Duration::ZERO),
+        }
     });
     let quickest = times.into_iter().min().unwrap_or_default();
     let is_slow = |lane: usize| times[lane] - quickest > cx.tuning.tick;
     for (lane, Replica { proposer, .. }) in logs.iter_mut().enumerate() {
-        // Unless something goes on measuring it, tries would find out again and again that it is slow.
-        if is_slow(lane) && reach[lane] < Reach::LedElsewhere && proposer.is_idle() {
+        // Empty batches do the measuring, or tries would find out again and again that a lane is slow.
+        let is_in_doubt = match reach[lane] {
+            Reach::Lost => false,
+            Reach::LedElsewhere => near > Some(late) && !proposer.is_measured(cx),
+            _ => is_slow(lane),
+        };
+        if is_in_doubt && proposer.is_idle() {
             proposer.barrier(None);
         }
     }
     let mut lanes = std::array::from_fn(|at| (home + at) % LOGS);
-    lanes.sort_by_key(|&lane| (is_slow(lane), reach[lane]));
+    let distances: [_; LOGS] = std::array::from_fn(|lane| distance(cx, reach[lane], &logs[lane]));
+    lanes.sort_by_key(|&lane| (is_slow(lane), distances[lane]));
     lanes
+}
+
+/// Orders lanes by how far away they are led. Those within a tick of each other are mostly equal.
+pub(super) fn distance(cx: &Context, reach: Reach, lane: &Replica) -> (Reach, u32) {
+    let ticks = (lane.proposer.usual_commit_time()).div_duration_f32(cx.tuning.tick);
+    (
+        reach,
+        if reach == Reach::LedElsewhere {
+            ticks as u32
+        } else {
+            0
+        },
+    )
 }
 
 /// Whether `place` would find the attempt a lane that has a leader.
@@ -189,10 +223,13 @@ fn is_free(logs: &Logs, lane: usize, account: AccountHash) -> bool {
 }
 
 /// What an attempt must show in this lane. A lane that holds nothing needs no pardon.
-fn pardon(logs: &Logs, lane: usize, account: AccountHash) -> Result<Option<Pardon>, NoPardon> {
-    let held = logs[lane].ledger.held(account);
-    held.map(|held| logs[account.home()].ledger.pardon(account, lane, held))
-        .transpose()
+pub(super) fn pardon(
+    logs: &Logs,
+    lane: usize,
+    account: AccountHash,
+) -> Result<Option<Pardon>, NoPardon> {
+    let tallies = logs[account.home()].ledger.tallies(account);
+    tallies.pardon(lane, |lane| logs[lane].ledger.held(account))
 }
 
 /// Whether every lane in which the account has a guess left has spent its allowance.
@@ -200,79 +237,4 @@ pub(crate) fn is_out_of_allowance(logs: &Logs, account: AccountHash) -> bool {
     let spent = |lane: usize| logs[lane].ledger.is_spent(Budget::Allowance);
     let blocked = |lane: usize| pardon(logs, lane, account) == Err(NoPardon::Final);
     (0..LOGS).any(spent) && (0..LOGS).all(|lane| spent(lane) || blocked(lane))
-}
-
-/// Proposes the tally of a held try, and says whether it needed one.
-fn tally(cx: &Context, logs: &mut Logs, lane: usize, account: AccountHash, id: TryId) -> bool {
-    let home = &mut logs[account.home()];
-    let untallied = home.ledger.pardon(account, lane, id) == Err(NoPardon::Untallied);
-    if untallied {
-        home.proposer.commit(
-            cx,
-            None,
-            Command::Tally(Tally {
-                account,
-                wrong: WrongTry {
-                    id,
-                    lane: lane as u8,
-                },
-            }),
-        );
-    }
-    untallied
-}
-
-/// A box may die between a lane's ruling and the tally. The guess is spent either way, but until it is tallied
-/// the count does not show it, and if it was the tenth the record is not erased. So every box looks back at the
-/// tries that the lanes have held, and looks again until it has seen each on the count.
-///
-/// The lane's leader proposes the tally. It may be unable to, so the other boxes take turns as well.
-///
-/// The same look finds the lanes that have charged a mere copy of a try, and has them refund it.
-#[derive(Default)]
-pub(crate) struct Orphans {
-    /// For each lane, by the tick at which they are due.
-    waiting: [VecDeque<VecDeque<(AccountHash, TryId)>>; LOGS],
-    ticks: usize,
-}
-
-impl Orphans {
-    pub fn tick(&mut self, cx: &Context, logs: &mut Logs) {
-        self.ticks += 1;
-        let turn = self.ticks / ORPHAN_TICKS % cx.charter.seats.len();
-        for (lane, by_tick) in self.waiting.iter_mut().enumerate() {
-            let mut later = std::mem::take(&mut logs[lane].ledger.newly_held);
-            let has_turn = logs[lane].consensus.leads() || turn == usize::from(cx.me.seat());
-            let is_due = by_tick.len() == ORPHAN_TICKS;
-            for (account, id) in by_tick.pop_front_if(|_| is_due).into_iter().flatten() {
-                // A locked account takes no tally, and a closed one has forgotten those that it took.
-                let home = &logs[account.home()].ledger;
-                if home.pardon(account, lane, id) == Err(NoPardon::Untallied)
-                    && home.guesses_left(account) > 0
-                {
-                    if has_turn {
-                        tally(cx, logs, lane, account, id);
-                    }
-                    later.push_back((account, id));
-                } else if let Some(refund) = home.refund_of_a_copy(account, lane, id)
-                    && logs[lane].ledger.is_refundable(account, id)
-                {
-                    if has_turn {
-                        logs[lane]
-                            .proposer
-                            .commit(cx, None, Command::Refund(refund));
-                    }
-                    later.push_back((account, id));
-                }
-            }
-            by_tick.push_back(later);
-        }
-    }
-
-    /// Before the tables are saved. A box that starts from them replays none of these tries.
-    pub fn hand_back(&mut self, logs: &mut Logs) {
-        for (log, by_tick) in logs.iter_mut().zip(&mut self.waiting) {
-            log.ledger.newly_held.extend(by_tick.drain(..).flatten());
-        }
-    }
 }

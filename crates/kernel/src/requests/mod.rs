@@ -5,10 +5,8 @@
 //! A right try needs one commit, in the lane that is led in this site: one wide-area round trip. A wrong try
 //! goes on to be tallied in the account's home log.
 //!
-//! A right try must still report every wrong one that anybody has been told of, without asking the home log.
-//! So each batch says how far its box had applied all five logs, and the most that a log has heard is its
-//! *horizon*. No answer shows a tally until every lane's horizon has passed it, and a right try reads the count
-//! only once this box has reached its lane's horizon. The waiting thus falls on wrong tries.
+//! A right try must still report every wrong one that anybody has been told of: see [`horizons`]. That waiting falls
+//! on wrong tries, which take three round trips.
 //!
 //! A host can keep its box ignorant of a retired issuer, or hold a call or a batch back until then. So a request ends as
 //! soon as any ledger here has retired its issuer, and a log voids what was proposed before the box had seen it do so.
@@ -18,10 +16,12 @@ mod closing;
 mod dating;
 mod deleting;
 mod enrolling;
+mod horizons;
 mod lanes;
 mod reading;
 mod refilling;
 mod resetting;
+mod tallying;
 #[cfg(test)]
 mod tests;
 mod trying;
@@ -37,11 +37,12 @@ use hushvault_protocol::wire::{self, Hint};
 pub(crate) use self::closing::Closing;
 pub(crate) use self::dating::Grant;
 use self::dating::Witnesses;
-pub(crate) use self::lanes::Orphans;
+use self::horizons::{CatchingUp, Decided, Queues};
 use self::lanes::{is_fenced, report_fence, settle};
 pub use self::reading::Read;
 pub(crate) use self::refilling::Refilling;
 pub(crate) use self::resetting::Resetting;
+pub(crate) use self::tallying::Orphans;
 pub use self::trying::Trying;
 use crate::base::hardware::Position;
 use crate::base::tuning::PATIENCE_TICKS;
@@ -142,7 +143,7 @@ enum Next {
     Settle(Version),
     /// It is another's turn. Look again at the next tick.
     Queue,
-    /// Answer, once every lane has heard of all the tallies that the answer may show.
+    /// Answer, once every lane has heard of all the wrong tries that the answer may show.
     Decide(Decision),
     /// Answer now. This is only for what shows nothing of the count.
     Reply(Decision),
@@ -243,12 +244,9 @@ struct Open {
 /// What a request waits for: after [`Next::Await`], [`Next::Settle`] or [`Next::Queue`], [`Next::CatchUp`] and [`Next::Decide`].
 enum Stage {
     Awaiting(usize),
-    CatchingUp(Matched),
-    Decided(Decision),
+    CatchingUp(CatchingUp),
+    Decided(Decided),
 }
-
-/// For each home log, requests by the position in that log which they wait for.
-type Queues = [BTreeSet<(Position, RequestId)>; LOGS];
 
 #[derive(Default)]
 pub(crate) struct Requests {
@@ -310,34 +308,13 @@ impl Requests {
         }
         for home in 0..LOGS {
             self.wake_the_settled(cx, logs, home);
-            while let Some(request_id) =
-                pop_through(&mut self.catching_up[home], logs[home].ledger.tip().through)
-            {
-                if let Some(Open {
-                    request,
-                    since,
-                    stage: Stage::CatchingUp(matched),
-                }) = self.open.remove(&request_id)
-                    && let Operation::Try(trying) = &request.operation
-                {
-                    let scene = &mut Scene::new(cx, logs, request_id, &request);
-                    let next = trying.caught_up(scene, matched);
-                    self.go_on(scene, request, since, next);
-                }
-            }
-            let lanes = (0..LOGS).filter(|lane| *lane != home);
-            let passed = lanes
-                .map(|lane| logs[lane].ledger.horizon()[home])
-                .min()
-                .unwrap_or_default();
-            while let Some(request_id) = pop_through(&mut self.decided[home], passed) {
-                if let Some(Open { request, stage, .. }) = self.open.remove(&request_id)
-                    && let Stage::Decided(decision) = stage
-                {
-                    request.end(cx, request_id, decision);
-                }
-            }
         }
+        self.poll_horizons(cx, logs);
+    }
+
+    fn take_if(&mut self, request_id: RequestId, is_due: impl Fn(&Open) -> bool) -> Option<Open> {
+        let mut due = (self.open).extract_if(request_id..=request_id, |_, open| is_due(open));
+        due.next().map(|(_, open)| open)
     }
 
     /// Another box may settle a change first. A request that waited for its own commit would by then find the next
@@ -395,13 +372,9 @@ impl Requests {
     ) {
         // An attempt may be in two lanes at once. Only a verdict matters from the one that it has left.
         let is_verdict = matches!(ruling, Ruling::Right(_) | Ruling::Held);
-        let awaited = |_: &RequestId, open: &mut Open| matches!(open.stage, Stage::Awaiting(awaited) if awaited == log || is_verdict);
-        let Some((_, Open { request, since, .. })) = self
-            .open
-            .extract_if(request_id..=request_id, awaited)
-            .next()
-        else {
-            return;
+        let awaited = |open: &Open| matches!(open.stage, Stage::Awaiting(awaited) if awaited == log || is_verdict);
+        let Some(Open { request, since, .. }) = self.take_if(request_id, awaited) else {
+            return self.note_commit(log, request_id);
         };
         let scene = &mut Scene::new(cx, logs, request_id, &request);
         let next = match &request.operation {
@@ -443,15 +416,8 @@ impl Requests {
                 self.queued.insert(request_id, home);
                 Stage::Awaiting(home)
             }
-            Next::CatchUp { lane, matched } => {
-                self.catching_up[home]
-                    .insert((scene.logs[lane].ledger.horizon()[home], request_id));
-                Stage::CatchingUp(matched)
-            }
-            Next::Decide(decision) => {
-                self.decided[home].insert((scene.home().last_tally(account), request_id));
-                Stage::Decided(decision)
-            }
+            Next::CatchUp { lane, matched } => self.wait_for_this_box(scene, lane, matched),
+            Next::Decide(decision) => self.wait_for_the_lanes(scene, decision),
             Next::Reply(decision) => return request.end(scene.cx, request_id, decision),
         };
         let open = Open {
@@ -497,20 +463,7 @@ impl Requests {
                 *lane = other;
             }
         }
-        // Any batch widens a horizon, so only a lane that this box is not using needs an empty one.
-        for (lane, log) in logs
-            .iter_mut()
-            .enumerate()
-            .filter(|(_, log)| log.proposer.is_idle())
-        {
-            let is_awaited = |home: usize| {
-                let last = self.decided[home].last();
-                last.is_some_and(|(at, _)| log.ledger.horizon()[home] < *at)
-            };
-            if (0..LOGS).any(|home| home != lane && is_awaited(home)) {
-                log.proposer.barrier(None);
-            }
-        }
+        self.tick_horizons(cx, logs);
     }
 
     /// The box has stopped serving, and its callers should go elsewhere.
@@ -534,9 +487,4 @@ fn newest_in_force(logs: &Logs) -> &InForce {
     last_first
         .max_by_key(|it| it.serial())
         .expect("there are logs")
-}
-
-fn pop_through(queue: &mut BTreeSet<(Position, RequestId)>, at: Position) -> Option<RequestId> {
-    queue.first().filter(|(awaited, _)| *awaited <= at)?;
-    queue.pop_first().map(|(_, request_id)| request_id)
 }

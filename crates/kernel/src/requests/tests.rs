@@ -2,11 +2,14 @@
 
 mod allowance;
 mod dates;
+mod distances;
+mod horizons;
 mod orphans;
 mod races;
 mod rewriting;
 mod rollback;
 mod turns;
+mod wear;
 mod writes;
 
 use std::time::Duration;

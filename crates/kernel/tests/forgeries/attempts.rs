@@ -8,7 +8,7 @@ use crate::base::encode;
 use crate::consensus::commit::Majority;
 use crate::keys::{Keys, TryId};
 use crate::ledger::command::{Attempt, Command, Matched, Refund};
-use crate::ledger::rule::{Here, Pardon};
+use crate::ledger::rule::{Here, Pardon, Tallies};
 use crate::ledger::{Committed, Ledger};
 
 fn honest_use_compiles(
@@ -17,7 +17,7 @@ fn honest_use_compiles(
     committed: Committed<Attempt>,
     keys: &Keys,
 ) {
-    attempt.pardon = home.pardon(attempt.account, 0, attempt.try_id).ok();
+    attempt.pardon = home.tallies(attempt.account).pardon(0, |_| None).unwrap();
     home.judge(committed, keys);
 }
 
@@ -85,6 +85,10 @@ fn refunding_without_a_match(attempt: Attempt, earlier: TryId) {
 fn pardoning_what_home_has_not(mut attempt: Attempt, held: TryId) {
     Pardon(held, 0); // E0423 cannot initialize a tuple struct which contains private fields
     attempt.pardon = Some(held); // E0308 expected `Pardon`, found `TryId`
+}
+
+fn making_up_tallies() {
+    Tallies(Default::default()); // E0423 cannot initialize a tuple struct which contains private fields
 }
 
 fn moving_a_pardon_to_another_lane(mut pardon: Pardon) {

@@ -99,7 +99,7 @@ async fn a_hello_out_of_turn_or_for_any_other_tenure_is_refused() {
         for chip in [&a, &b, &stranger] {
             let terms = Terms {
                 known: KNOWN,
-                format: 4,
+                format: 5,
             };
             let hello = Hello::Member([0; 32], Tenure { seat, generation }, terms);
             refusal(member(&b, &fleet), chip, &hello).await;

@@ -61,6 +61,8 @@ fn entry(cx: &Context, first: u64) -> Vec<u8> {
         commands.extend(wrong.then_some(Command::Tally(Tally {
             account,
             wrong: WrongTry { id, lane: 0 },
+            held: cx.seen[0],
+            order: [4, 3, 2, 1, 0],
         })));
         if number % 15 == 2 {
             let mut new: NewRecord = postcard::from_bytes(&[1; 200]).unwrap();

@@ -8,7 +8,7 @@ use super::*;
 use crate::base::hardware::Position;
 use crate::ledger::CLOSED;
 use crate::ledger::guesses::{Edit, Guesses};
-use crate::ledger::last_tallies::{GENERATION, LastTallies};
+use crate::ledger::last_tallies::{GENERATION, LastTallies, TallyPositions};
 
 /// What one log would know of one account, if it had tables of its own.
 #[derive(Default)]
@@ -92,6 +92,8 @@ fn facts_that_no_rule_produced_do_not_crash_a_box() {
         ledgers.logs[log].learn(Fact::Refunded(ledgers.account, id(number + 1)));
         ledgers.logs[log].learn(Fact::Held(ledgers.account, wrong.id));
         ledgers.logs[log].learn(Fact::Wrong(ledgers.account, wrong));
+        ledgers.logs[log].learn(Fact::Named(ledgers.account, wrong.lane));
+        ledgers.logs[log].learn(Fact::HeldCopy(ledgers.account, id(number + 2)));
         ledgers.logs[log].learn(Fact::Fenced(ledgers.account, Version::MAX));
     }
 }
@@ -144,17 +146,22 @@ fn an_account_keeps_a_thousand_changes_among_its_neighbours() {
 fn a_last_tally_is_never_placed_too_early_and_an_old_one_waits_for_no_recent_one() {
     let (mut tallies, count) = (LastTallies::default(), 3 * GENERATION as u64 + 100);
     let at = |index| Position { term: 1, index };
-    (1..=count).for_each(|index| tallies.record(account(index), at(index)));
+    let both = |index| TallyPositions {
+        tallied: at(index),
+        held: at(index / 2),
+    };
+    (1..=count).for_each(|index| tallies.record((account(index), 0), both(index)));
     for index in 1..=count {
         let allowed = at(index)..=at(index.max(count - GENERATION as u64));
+        let TallyPositions { tallied, held } = tallies.at_or_after((account(index), 0));
         assert!(
-            allowed.contains(&tallies.at_or_after(account(index))),
+            allowed.contains(&tallied) && held >= at(index / 2),
             "{index}"
         );
     }
     let again = account(count - GENERATION as u64);
-    tallies.record(again, at(count + 1));
-    assert_eq!(tallies.at_or_after(again), at(count + 1));
+    tallies.record((again, 1), both(count + 1));
+    assert_eq!(tallies.at_or_after((again, 1)), both(count + 1));
     tallies.forget_through(at(count + 9));
-    assert_eq!(tallies.at_or_after(again), at(count + 9));
+    assert_eq!(tallies.at_or_after((again, 2)).tallied, at(count + 9));
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use hushvault_protocol::exchange::Proof;
 
-use super::rule::WrongTry;
+use super::rule::{NoPardon, Pardon, WrongTry};
 use super::rulings::{NoRecord, Ruling};
 use super::{Fact, Ledger};
 use crate::base::LOGS;
@@ -84,17 +84,29 @@ impl Ledgers {
             &proof(RIGHT),
             &proof(number),
         );
-        attempt.pardon = self.logs[lane]
-            .held(account)
-            .and_then(|held| self.home().pardon(account, lane, held).ok());
+        attempt.pardon = self.pardon(lane).unwrap_or_default();
         attempt
+    }
+
+    fn pardon(&self, lane: usize) -> Result<Option<Pardon>, NoPardon> {
+        let tallies = self.home().tallies(self.account);
+        tallies.pardon(lane, |lane| self.logs[lane].held(self.account))
     }
 
     fn judge(&mut self, lane: usize, number: u64) -> Ruling {
         self.commit(lane, Command::Attempt(self.attempt(lane, number)))
     }
 
+    /// If a lane must be shut, this one is the first choice.
     fn tally(&mut self, lane: usize, number: u64) {
+        self.tally_shutting(
+            lane,
+            number,
+            std::array::from_fn(|at| ((lane + at) % LOGS) as u8),
+        );
+    }
+
+    fn tally_shutting(&mut self, lane: usize, number: u64, order: [u8; LOGS]) {
         let wrong = WrongTry {
             id: id(number),
             lane: lane as u8,
@@ -104,6 +116,8 @@ impl Ledgers {
             Command::Tally(Tally {
                 account: self.account,
                 wrong,
+                held: self.logs[lane].tip.through,
+                order,
             }),
         );
     }

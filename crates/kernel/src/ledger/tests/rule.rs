@@ -1,7 +1,6 @@
 use super::*;
 use crate::base::hardware::{Position, first_term};
-use crate::ledger::command::Enrollment;
-use crate::ledger::rule::NoPardon;
+use crate::ledger::command::{Enrollment, HoldCopy};
 use crate::ledger::rulings::{Known, NoRecord};
 
 #[test]
@@ -70,10 +69,7 @@ fn the_pardon_for_a_duplicate_does_not_free_the_lane_that_it_blocks() {
     ledgers.guess_five_times();
     ledgers.guess(1, 5);
     ledgers.guess(2, 5);
-    assert_eq!(
-        ledgers.home().pardon(ledgers.account, 1, id(5)),
-        Err(NoPardon::Final)
-    );
+    assert_eq!(ledgers.pardon(1), Err(NoPardon::Final));
     let for_lane_2 = ledgers.attempt(2, RIGHT);
     assert!(matches!(
         ledgers.commit(1, Command::Attempt(for_lane_2.clone())),
@@ -83,6 +79,88 @@ fn the_pardon_for_a_duplicate_does_not_free_the_lane_that_it_blocks() {
         ledgers.commit(2, Command::Attempt(for_lane_2)),
         Ruling::Right(_)
     ));
+}
+
+impl Ledgers {
+    fn copy(&mut self, lane: usize, number: u64, over: Option<u64>) {
+        let (account, id, over) = (self.account, id(number), over.map(id));
+        self.commit(lane, Command::HoldCopy(HoldCopy { account, id, over }));
+    }
+}
+
+const FAR_FIRST: [u8; LOGS] = [4, 3, 2, 1, 0];
+
+#[test]
+fn a_late_try_is_pardoned_only_once_every_named_lane_is_shut() {
+    let mut ledgers = Ledgers::new();
+    ledgers.guess_five_times();
+    let on_its_way = ledgers.attempt(4, 6);
+    ledgers.judge(0, 5);
+    ledgers.tally_shutting(0, 5, FAR_FIRST);
+    assert_eq!(ledgers.pardon(4), Err(NoPardon::Final));
+    assert_eq!(ledgers.pardon(0), Err(NoPardon::NotYetShut));
+
+    ledgers.commit(4, Command::Attempt(on_its_way));
+    ledgers.copy(4, 5, None);
+    assert_eq!(ledgers.logs[4].held(ledgers.account), Some(id(6)));
+    assert_eq!(ledgers.pardon(0), Err(NoPardon::NotYetShut));
+
+    ledgers.tally_shutting(4, 6, FAR_FIRST);
+    ledgers.copy(3, 5, None);
+    assert_eq!(ledgers.pardon(0), Err(NoPardon::NotYetShut));
+    ledgers.copy(3, 6, Some(5));
+    assert!(matches!(ledgers.judge(0, RIGHT), Ruling::Right(_)));
+}
+
+#[test]
+fn a_closed_lane_takes_no_copy() {
+    let mut ledgers = Ledgers::new();
+    let (account, version) = (ledgers.account, crate::ledger::CLOSED);
+    ledgers.commit(1, Command::Fence(Milestone { account, version }));
+    ledgers.copy(1, 5, None);
+    assert_eq!(ledgers.logs[1].held(account), None);
+}
+
+/// Even when one lane reports two late tries, as after a rollback. Any other fact would part this ledger from its peers'.
+#[test]
+fn a_tally_in_a_journal_of_the_first_release_gives_the_one_fact_that_it_gave_then() {
+    let mut ledgers = Ledgers::new();
+    let account = ledgers.account;
+    for number in 0..9 {
+        let bytes = [&[1], &account.0[..], &id(number).0, &[2]].concat();
+        let before = ledgers.home().tip.tail.len();
+        ledgers.commit_at_home(postcard::from_bytes(&bytes).unwrap());
+        let wrong = WrongTry {
+            id: id(number),
+            lane: 2,
+        };
+        assert_eq!(
+            ledgers.home().tip.tail[before..],
+            [Fact::Wrong(account, wrong)]
+        );
+    }
+    assert_eq!(ledgers.pardon(2), Err(NoPardon::Final));
+}
+
+#[test]
+fn named_lanes_and_their_copies_are_loaded_from_the_blocks() {
+    let mut first = Ledgers::new();
+    first.guess_five_times();
+    for (number, named) in (5..9).zip(FAR_FIRST) {
+        first.judge(0, number);
+        first.copy(named.into(), number, None);
+        first.tally_shutting(0, number, FAR_FIRST);
+    }
+    let mut loaded = Ledgers {
+        logs: Ledger::for_each_log(&first.keys),
+        ..Ledgers::new()
+    };
+    for log in [3, 1, 4, 0, 2] {
+        let block = first.logs[log].end_entry(&first.keys, 1).unwrap();
+        loaded.logs[log].absorb_blocks(&first.keys, &block.bytes, drop);
+    }
+    assert!((1..LOGS).all(|lane| loaded.pardon(lane) == Err(NoPardon::Final)));
+    assert!(matches!(loaded.judge(0, RIGHT), Ruling::Right(_)));
 }
 
 #[test]

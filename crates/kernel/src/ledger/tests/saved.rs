@@ -109,7 +109,8 @@ fn saved_tables_and_the_blocks_after_them_give_the_ledgers_that_never_stopped() 
         assert_eq!(whole(restored), whole(kept));
         for account in (0..3000).chain(1_000_000..1_003_000).map(account) {
             assert_eq!(view(restored, account), view(kept, account));
-            assert!(restored.last_tally(account) >= kept.last_tally(account));
+            let last_tally = |one: &Ledger| Some(one.tally_positions(account).next()?.1.tallied);
+            assert!(last_tally(restored) >= last_tally(kept));
         }
     }
 }

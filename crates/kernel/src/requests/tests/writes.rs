@@ -47,8 +47,7 @@ fn a_wrong_write_costs_a_guess_and_changes_nothing() {
 
 #[test]
 fn a_write_is_judged_in_another_lane_once_home_is_blocked_for_good() {
-    let mut bench = Bench::enrolled();
-    (1..=6).for_each(|number| drop(bench.serve(trying(number))));
+    let mut bench = Bench::worn();
     bench.request(bench.writing(1, RIGHT));
     bench.commit(HOME);
     assert_eq!(bench.version(), Ok(1));
