@@ -9,7 +9,7 @@ import type { Settings } from "./options.js";
 import { Stop, type Obstacle } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
 import type { Credentials } from "./protocol/credentials.js";
-import { isFinish, openAnswer, type SealedCall } from "./protocol/envelope.js";
+import { farthestCommitMs, isFinish, openAnswer, type SealedCall } from "./protocol/envelope.js";
 import type { Fleet } from "./protocol/fleet.js";
 import type { Answer } from "./protocol/messages.js";
 import { MAX_REPLY, PATH, pack, unpackReply, type Hint } from "./protocol/packet.js";
@@ -23,8 +23,8 @@ const LONGEST_ROUND_TRIP_MS = 2000;
 const FAR_MS = 150;
 /** Busy machines stall for tens of milliseconds, which is no reason to hedge, however near they are. */
 const EARLIEST_HEDGE_MS = 100;
-/** What a box takes over a `finish`, in a log that another site leads. */
-const COMMIT_MS = 190;
+/** What a box takes over a `finish`, in a log that another site leads, unless it tells of more. */
+const LEAST_COMMIT_MS = 190;
 /** While the person types, the gateway is probed this often, and for so long. Each probe is a request. */
 const PROBE = { everyMs: 1000, forMs: 15_000 };
 /** After so much silence the gateways are probed in turn. It outlasts an election, and leaves time for some twenty. */
@@ -62,6 +62,7 @@ export class Courier {
   #tour: string[] = [];
   /** The shortest seen to each gateway: the others include a handshake, a queue or a loss. */
   readonly #roundTripsMs = new Map<string, number>();
+  #commitMs = LEAST_COMMIT_MS;
 
   constructor(
     private readonly platform: Platform,
@@ -114,7 +115,7 @@ export class Courier {
         acknowledgedBy = Infinity;
         if (!heard && isInTime) {
           // An acknowledgement buys the time of the box's work and no more: the site may stop, or the gateway lie.
-          stalledAt = wakeAt + COMMIT_MS;
+          stalledAt = wakeAt + this.#commitMs;
           continue;
         }
         let pauseMs = 0;
@@ -250,7 +251,7 @@ export class Courier {
    * since a gateway can seem as far as it likes.
    */
   get #patienceMs(): number {
-    return 600 + 4 * Math.min(UNMEASURED_MS, ...this.#roundTripsMs.values());
+    return 410 + this.#commitMs + 4 * Math.min(UNMEASURED_MS, ...this.#roundTripsMs.values());
   }
 
   #isHopeless(said: Map<string, Obstacle>, obstacle: Obstacle): boolean {
@@ -267,7 +268,7 @@ export class Courier {
     if (second && posts.size === MOST_AT_ONCE && posts.delete(second)) second.stop.abort();
     const [gateway, stop] = [this.#tour[0]!, new AbortController()];
     const result = this.#post(gateway, packet, stop.signal, () => (post.isAcknowledged = true)).then(
-      (reply) => read(sealed, reply),
+      (reply) => this.#read(sealed, reply),
       (): Obstacle => "unreachable",
     );
     const post: Post = {
@@ -277,6 +278,18 @@ export class Courier {
       result: result.then((result) => [post, result]),
     };
     posts.add(post);
+  }
+
+  #read(sealed: SealedCall, bytes: Uint8Array): Answer | Obstacle {
+    try {
+      const reply = unpackReply(sealed.id, bytes);
+      if (typeof reply === "string") return OBSTACLE_OF[reply];
+      const answer = openAnswer(sealed, reply);
+      this.#commitMs = Math.max(LEAST_COMMIT_MS, farthestCommitMs(reply) + 20);
+      return answer;
+    } catch {
+      return "no_answer";
+    }
   }
 
   /** It sends no header of its own, so a browser needs no preflight. */
@@ -328,15 +341,6 @@ export class Courier {
     const site = await call.race(quickest, this.#patienceMs).finally(() => stop.abort());
     if (site === undefined) call.met("unreachable");
     return site ?? 0;
-  }
-}
-
-function read(sealed: SealedCall, bytes: Uint8Array): Answer | Obstacle {
-  try {
-    const reply = unpackReply(sealed.id, bytes);
-    return typeof reply === "string" ? OBSTACLE_OF[reply] : openAnswer(sealed, reply);
-  } catch {
-    return "no_answer";
   }
 }
 

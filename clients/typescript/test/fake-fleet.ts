@@ -108,6 +108,8 @@ export class FakeFleet {
   seals = true;
   /** How long the body of a response comes after its head. */
   bodyMs = (_: Heard) => 0;
+  /** The first bytes of each answer's salt. */
+  pace = [0x70, 0, 0];
   now = 0;
   #timers = new Set<{ at: number; then: () => void }>();
 
@@ -208,7 +210,9 @@ export class FakeFleet {
       if (reply === "silence") return new Promise(() => {});
       if (reply instanceof Response) return reply;
       const rest =
-        typeof reply === "number" ? join(1, reply) : join(0, sealAnswer(secret!, reply, randomBytes(16)));
+        typeof reply === "number"
+          ? join(1, reply)
+          : join(0, sealAnswer(secret!, reply, join(...this.pace, randomBytes(13))));
       const bytes = join(2, packet.subarray(17, 25), rest) as Uint8Array<ArrayBuffer>;
       if (this.bodyMs(heard) === 0) return new Response(bytes);
       const start = async (stream: ReadableStreamDefaultController) => {

@@ -165,6 +165,17 @@ test("a finish that is acknowledged and answered in time goes nowhere else", asy
   assert.deepEqual(await preparedTry(unhurried), [70 + 180, [0]]);
 });
 
+test("a finish is given the time that the box has told, if that is within the bounds", async () => {
+  const far = (pace: number[]) => (fleet: FakeFleet) => {
+    fleet.pace = pace;
+    fleet.bodyMs = ({ kind }) => (kind === "finish" ? 500 : 0);
+    return after(fleet, 70);
+  };
+  assert.deepEqual(await preparedTry(far([0x70, 18, 50])), [70 + 500, [0]]);
+  assert.deepEqual(await preparedTry(far([0x70, 18, 81])), [70 + 500, [0, 1]]);
+  assert.deepEqual(await preparedTry(far([0x71, 18, 50])), [70 + 500, [0, 1]]);
+});
+
 /** Gateways 0 and 1 share the phone's site, and 2 is elsewhere. After `prepare`, those that `fail` do as `how` says. */
 async function typingWhile(
   fail: "own" | "site" | "none",

@@ -44,6 +44,7 @@ use hushvault_kernel::{
 };
 use hushvault_protocol::FleetId;
 use hushvault_protocol::format::Versions;
+use hushvault_protocol::pace::Pace;
 use hushvault_protocol::signed_file::SignedFile;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -203,6 +204,7 @@ impl Platform {
             fleet: SignedFile::new(&Fleet::of(&keys), |digest| chip.sign(digest).0),
             chip: Mutex::new(Some(chip)),
             started: self.started,
+            pace: Mutex::default(),
             known: watch::Sender::new((keys.founding().clone().into(), 0)),
             credentials: Credentials {
                 tls: self.tls.clone(),
@@ -225,6 +227,7 @@ pub struct Member {
     chip: Mutex<Option<HeldChip>>,
     /// When the process did.
     started: Instant,
+    pace: Mutex<Pace>,
     /// What is in force, and the era, as the vault last told them.
     known: watch::Sender<(Arc<InForce>, u32)>,
 }
@@ -293,6 +296,7 @@ impl Member {
 
     /// Call after each poll. A host that does not leaves links and calls out of date, as an old disk would.
     pub fn follow(&self, vault: &Vault<impl Host>) {
+        *lock(&self.pace) = vault.pace();
         self.known.send_if_modified(|(in_force, era)| {
             *era = vault.era();
             let serial = vault.in_force().serial();
@@ -377,6 +381,7 @@ impl Member {
             call,
             random(),
         )
+        .map(|call| call.with_pace(*lock(&self.pace)))
     }
 
     /// Signed by the chip.

@@ -55,4 +55,9 @@ export function openAnswer({ answerSecret }: Pick<SealedCall, "answerSecret">, s
   return decodeAnswer(unseal(key, sealed.subarray(16)));
 }
 
+/** The box's usual commit in its slowest log, if the answer's salt tells that, and otherwise zero. */
+export function farthestCommitMs([mark, nearest = 0, farthest = 0]: Uint8Array): number {
+  return mark === 0x70 && nearest <= Math.min(farthest, 40) && farthest <= 80 ? 10 * farthest : 0;
+}
+
 export const isFinish = ({ bytes }: SealedCall): boolean => bytes[0] === FINISH;

@@ -9,11 +9,13 @@ use std::time::Duration;
 use hushvault_edge::envelope::SealedCall;
 use hushvault_edge::packet::{CallId, Packer, ReplyExt};
 use hushvault_protocol::envelope::Envelope;
+use hushvault_protocol::pace::Pace;
 use hushvault_protocol::wire::{Answer, Hint, Reply};
 
 use super::datagrams::Datagrams;
 use super::https::Https;
 use super::lookout::Lookout;
+use super::timing::{Distances, Work};
 use super::tour::{Setback, Tour};
 use super::{Event, Failure, Fleet, GatewayId, Turn, earliest};
 use crate::{Credentials, Obstacle, Options};
@@ -30,6 +32,7 @@ pub struct Call {
     probe_id: CallId,
     /// What a box should take over it.
     pub work: Duration,
+    pub distances: Distances,
     pub sent_at: Duration,
 }
 
@@ -82,6 +85,8 @@ pub struct Courier {
     /// Whether HTTPS has a part in this call at present.
     by_https: bool,
     only_box: Option<u8>,
+    /// As the last answer told them.
+    distances: Distances,
     call: Option<Call>,
     obstacle: Obstacle,
     /// The sites that have found the pass or the seal bad.
@@ -118,6 +123,7 @@ impl Courier {
             https: Https::new(https, known.is_none()),
             by_https: false,
             only_box: options.only_box,
+            distances: Distances::new(Pace::default()),
             call: None,
             obstacle: Obstacle::Unreachable,
             rejected_by: Vec::new(),
@@ -130,7 +136,7 @@ impl Courier {
     pub fn send(
         &mut self,
         sealed: SealedCall,
-        work: Duration,
+        work: Work,
         credentials: Arc<Credentials>,
         turn: &mut Turn,
     ) {
@@ -141,7 +147,8 @@ impl Courier {
             only_box: self.only_box,
             id,
             probe_id,
-            work,
+            work: self.distances.time_for(work),
+            distances: self.distances,
             sent_at: turn.now,
         };
         if let Some(datagrams) = &mut self.datagrams {
@@ -263,7 +270,7 @@ impl Courier {
             self.https.disconnect(turn);
         } else if let Some(call) = &self.call {
             if !std::mem::replace(&mut self.by_https, true) {
-                self.https.begin(self.datagrams.is_some(), turn);
+                self.https.begin(call, self.datagrams.is_some(), turn);
             }
             self.https.advance(call, turn);
         }
@@ -281,6 +288,8 @@ impl Courier {
             Reply::Answer(sealed) if id == call.id => {
                 *answer = call.sealed.answers.open(&sealed);
                 if answer.is_some() {
+                    let pace = sealed.0.first_chunk().and_then(Pace::from_salt);
+                    self.distances = Distances::new(pace.unwrap_or_default());
                     return Some(Heard::Answer);
                 }
                 Hint::Unreadable

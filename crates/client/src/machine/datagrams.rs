@@ -7,9 +7,7 @@ use std::time::Duration;
 
 use super::courier::{Call, Heard};
 use super::lookout::Lookout;
-use super::timing::{
-    COPY_SPACING, LATE_PROBE, SITE_DISTANCE, UNMEASURED, doubled, hedge_delay, patience, stall,
-};
+use super::timing::{COPY_SPACING, LATE_PROBE, UNMEASURED, doubled, hedge_delay, patience, stall};
 use super::tour::{Setback, Tour};
 use super::{Effect, GatewayId, Turn, earliest};
 
@@ -109,7 +107,7 @@ impl Datagrams {
             .iter_mut()
             .for_each(|socket| socket.asked_at = None);
         self.lookout = None;
-        self.tour.begin_call();
+        self.tour.begin_call(call.distances.other_site);
         self.unanswered_since = None;
         self.has_hedged = false;
         self.followed_a_probe = false;
@@ -332,9 +330,13 @@ impl Datagrams {
         // A call that comes round to the nearest site again must not move on faster than it did elsewhere.
         let round_trip = match self.tour.stalls() {
             0 => self.round_trip(),
-            _ => self.round_trip().max(SITE_DISTANCE),
+            _ => self.round_trip().max(call.distances.other_site),
         };
-        self.visit.begins + doubled(stall(round_trip) + self.work(call), self.tour.doublings())
+        self.visit.begins
+            + doubled(
+                stall(round_trip, call.distances) + self.work(call),
+                self.tour.doublings(),
+            )
     }
 
     fn transmit(&mut self, call: &Call, turn: &mut Turn) {

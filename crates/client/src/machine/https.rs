@@ -96,14 +96,14 @@ impl Https {
     }
 
     /// With `racing`, the same call has just left by datagram. A network that has needed HTTPS gets it at once.
-    pub fn begin(&mut self, racing: bool, turn: &mut Turn) {
+    pub fn begin(&mut self, call: &Call, racing: bool, turn: &mut Turn) {
         let current = self.tour.current();
         self.close(|connection| connection.gateway != current, turn);
         let has_posted = self
             .here()
             .any(|connection| connection.state != State::Connecting);
         self.race = (racing && !has_posted).then_some(turn.now);
-        self.tour.begin_call();
+        self.tour.begin_call(call.distances.other_site);
         self.search.put_off(turn);
         self.visit = Visit {
             begins: self.race.map_or(turn.now, |race| race + HEAD_START),
@@ -444,7 +444,7 @@ impl Https {
 
     /// A gateway gains no time by lying. It can seem as far as it likes, and can be late with one refusal after another.
     fn leave_at(&self, call: &Call) -> Duration {
-        let stall = https_stall(self.round_trip().min(UNMEASURED)) + call.work;
+        let stall = https_stall(self.round_trip().min(UNMEASURED), call.distances) + call.work;
         let allowed = doubled(stall, self.tour.doublings());
         let stalled_at = self.visit.begins + allowed.saturating_sub(self.visit.waited);
         // A spare connection to this gateway has its turn first.

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use hushvault_protocol::pace::Pace;
+
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
-/// What a box takes over a call that waits for the logs, with a little to spare.
-pub const COMMIT: Duration = ms(110);
-/// What another site adds to a round trip.
+/// With sites 80 ms apart: what a box takes over a call that waits for one commit, with a little to spare.
+const COMMIT: Duration = ms(110);
+/// Likewise, what another site adds to a round trip.
 pub const SITE_DISTANCE: Duration = ms(80);
 /// Until a round trip has been measured, the link is taken for a poor one.
 pub const UNMEASURED: Duration = ms(300);
@@ -44,6 +46,49 @@ pub const TELL_SILENCE_AFTER: Duration = ms(1000);
 /// A box honours a ticket for ten minutes.
 pub const TICKET_LIFE: Duration = Duration::from_secs(9 * 60);
 
+/// What a box must wait for before it answers a call.
+#[derive(Clone, Copy)]
+pub enum Work {
+    None,
+    /// A commit in any log.
+    InALane,
+    /// One in the account's home log, which another site may lead.
+    AtHome,
+}
+
+/// How far apart the sites are, in the waits that this causes.
+#[derive(Clone, Copy)]
+pub struct Distances {
+    /// A commit in the log that the site leads.
+    near_commit: Duration,
+    /// One in the log that is led farthest away.
+    far_commit: Duration,
+    /// What another site adds to a round trip.
+    pub other_site: Duration,
+}
+
+impl Distances {
+    /// By what a box has measured. A commit takes a round trip to the middle one of the sites.
+    ///
+    /// None is less than for sites 80 ms apart: near sites are busy as often as far ones.
+    pub fn new(pace: Pace) -> Self {
+        let near_commit = COMMIT.max(pace.nearest + ms(20));
+        Self {
+            near_commit,
+            far_commit: (COMMIT + SITE_DISTANCE).max(pace.farthest + ms(20)),
+            other_site: SITE_DISTANCE + (near_commit - COMMIT),
+        }
+    }
+
+    pub fn time_for(self, work: Work) -> Duration {
+        match work {
+            Work::None => Duration::ZERO,
+            Work::InALane => self.near_commit,
+            Work::AtHome => self.far_commit,
+        }
+    }
+}
+
 /// How long a reply may take before its packet is taken for lost.
 pub fn patience(round_trip: Duration) -> Duration {
     round_trip * 5 / 4 + ms(30)
@@ -59,14 +104,15 @@ pub fn clearly_under(round_trip: Duration) -> Duration {
     round_trip * 4 / 5
 }
 
-/// How long a site may keep a call that came by datagram, beyond the box's work, before another gets it too.
-pub fn stall(round_trip: Duration) -> Duration {
-    round_trip * 2 + ms(220)
+/// How long a site may keep a call that came by datagram, beyond the box's work, before another gets it too. It
+/// outlasts the tally of a wrong password.
+pub fn stall(round_trip: Duration, distances: Distances) -> Duration {
+    round_trip * 2 + distances.far_commit + ms(30)
 }
 
-/// The same for HTTPS, where moving costs a handshake. It outlasts the verdict on a wrong password.
-pub fn https_stall(round_trip: Duration) -> Duration {
-    round_trip * 5 + ms(600)
+/// The same for HTTPS, where moving costs a handshake.
+pub fn https_stall(round_trip: Duration, distances: Distances) -> Duration {
+    round_trip * 5 + distances.far_commit + ms(410)
 }
 
 /// A wait that doubles each time, up to a limit.

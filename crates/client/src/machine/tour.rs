@@ -44,6 +44,8 @@ pub struct Tour {
     /// The current one first. Neighbours are in different sites, as far as there are any.
     stops: Vec<Stop>,
     setbacks: Setbacks,
+    /// What a site that has not been measured is taken to add to the nearest one's round trip.
+    other_site: Duration,
 }
 
 /// When to ask the gateway that is now current, and how.
@@ -90,6 +92,7 @@ impl Tour {
         let mut tour = Self {
             stops,
             setbacks: Setbacks::default(),
+            other_site: SITE_DISTANCE,
         };
         let start = tour
             .stops
@@ -137,7 +140,7 @@ impl Tour {
         let here = self.current().site;
         let stops = self.stops.iter().filter(|stop| stop.gateway.site == here);
         let measured = stops.filter_map(|stop| stop.round_trip).min();
-        measured.or_else(|| Some(self.nearest()? + SITE_DISTANCE))
+        measured.or_else(|| Some(self.nearest()? + self.other_site))
     }
 
     /// The shortest round trip measured, which is that of the phone's own link.
@@ -179,7 +182,8 @@ impl Tour {
         self.stops.rotate_left(1);
     }
 
-    pub fn begin_call(&mut self) {
+    pub fn begin_call(&mut self, other_site: Duration) {
+        self.other_site = other_site;
         self.setbacks = Setbacks::default();
     }
 

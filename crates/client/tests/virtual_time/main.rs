@@ -6,6 +6,7 @@ mod bookmarks;
 #[cfg(feature = "driver")]
 mod by_https;
 mod dawdling;
+mod distances;
 mod driver;
 mod failover;
 mod hostile;

@@ -8,6 +8,7 @@ use hushvault_client::{AccountId, BackupKey, Password, Stretching};
 use hushvault_edge::password::NewRecordExt;
 use hushvault_protocol::envelope::{Envelope, TicketKey, Unsealer};
 use hushvault_protocol::exchange::{Binding, BoxExchange, Proof, Share};
+use hushvault_protocol::pace::Pace;
 use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::{
@@ -48,6 +49,8 @@ pub struct Vault {
     /// For want of allowance.
     pub refuses: &'static [Purpose],
     pub forges_its_proof: bool,
+    /// What it tells phones. A test that sets this also makes the answers take so long.
+    pub pace: Pace,
     pub opens: usize,
     pub tries: Vec<Try>,
 }
@@ -117,6 +120,7 @@ impl Vault {
             say: None,
             refuses: &[],
             forges_its_proof: false,
+            pace: Pace::default(),
             opens: 0,
             tries: Vec::new(),
         }
@@ -200,10 +204,9 @@ impl Vault {
             Answer::Wrong { .. } => WRONG,
             _ => COMMIT,
         };
-        (
-            takes,
-            Reply::Answer(key.seal(&answer, self.random.random()).into()),
-        )
+        let mut salt: [u8; 16] = self.random.random();
+        salt[..3].copy_from_slice(&self.pace.to_bytes());
+        (takes, Reply::Answer(key.seal(&answer, salt).into()))
     }
 
     pub fn guesses_left(&self) -> u8 {

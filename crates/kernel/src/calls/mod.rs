@@ -18,6 +18,7 @@ use hushvault_curves::arithmetic;
 use hushvault_protocol::EnrollmentId;
 use hushvault_protocol::arithmetic::only;
 use hushvault_protocol::envelope::{AnswerKey, Envelope, Unsealed};
+use hushvault_protocol::pace::Pace;
 use hushvault_protocol::reset::ResetCheck;
 use hushvault_protocol::token::{Denial, Issuers};
 use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose, Reply};
@@ -115,9 +116,16 @@ struct Line {
     goes_first: bool,
     has_waited: bool,
     entropy: Zeroizing<[u8; 32]>,
+    pace: Pace,
 }
 
 impl Call {
+    /// Its answer will tell the phone this pace.
+    pub fn with_pace(mut self, pace: Pace) -> Self {
+        self.line.pace = pace;
+        self
+    }
+
     /// `entropy` must be fresh for every delivery, even of the same bytes.
     pub fn unseal(
         keys: &Arc<Keys>,
@@ -133,6 +141,7 @@ impl Call {
             goes_first: false,
             has_waited: false,
             entropy: keys.harden(&entropy, bytes),
+            pace: Pace::default(),
         };
         let (line, content) = match Envelope::of(bytes).ok_or(Hint::Unreadable)? {
             Envelope::Open(envelope) => {
@@ -233,7 +242,9 @@ impl Line {
     }
 
     fn ending(self, answer: Answer) -> Ending {
-        let salt = self.random("answer's salt", &answer);
+        let mut salt = self.random("answer's salt", &answer);
+        // The key is this call's own, so the other 104 bits need only tell its replays apart.
+        salt[..3].copy_from_slice(&self.pace.to_bytes());
         let sealed = self.answers.seal(&answer, *salt);
         Ending {
             reply: Reply::Answer(sealed.into()),

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use hushvault_protocol::pace::Pace;
 use hushvault_protocol::wire::Hint;
 
 use self::canvass::Canvass;
@@ -259,6 +260,15 @@ impl<H: Host> Vault<H> {
 
     pub fn has_halted(&self) -> bool {
         self.halted.is_some()
+    }
+
+    pub fn pace(&self) -> Pace {
+        let times = self.logs.iter().map(|log| log.proposer.usual_commit_time());
+        let measured = times.filter(|time| !time.is_zero());
+        Pace {
+            nearest: measured.clone().min().unwrap_or_default(),
+            farthest: measured.max().unwrap_or_default(),
+        }
     }
 
     /// Those that should have committed by now.

@@ -15,7 +15,7 @@ use super::{Asked, Held, State};
 use crate::machine::Turn;
 use crate::machine::attempt::{Attempt, Deed, Record};
 use crate::machine::operation::Goal;
-use crate::machine::timing::{AFTER_FAILURE, COMMIT};
+use crate::machine::timing::{AFTER_FAILURE, Work};
 use crate::password::Terms;
 use crate::{Obstacle, Outcome, Spelling};
 
@@ -23,7 +23,7 @@ impl State {
     pub(super) fn answered(&mut self, answer: Answer, turn: &mut Turn) -> Option<Ending> {
         match (self.asked.take()?, answer) {
             (Asked::Open { .. }, answer) if let Some(finish) = self.finish_to_repeat(&answer) => {
-                self.send_finish(finish, COMMIT, None, turn)
+                self.send_finish(finish, Work::InALane, None, turn)
             }
             // The vault may have lost its majority between then and the start of this request, so ask again.
             (Asked::Open { early: true, .. }, Answer::Locked) => None,
@@ -76,7 +76,7 @@ impl State {
             Subject::Own(_) if is_locked || !running.is_repeat => {
                 running.step = Step::Acting;
                 match self.finish_to_repeat(&answer) {
-                    Some(finish) => self.send_finish(finish, COMMIT, None, turn),
+                    Some(finish) => self.send_finish(finish, Work::InALane, None, turn),
                     None => self.finished(None, answer, turn),
                 }
             }

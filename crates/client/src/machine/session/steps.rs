@@ -11,7 +11,7 @@ use super::{Asked, State};
 use crate::machine::attempt::{Attempt, MOST_FINISHES};
 use crate::machine::bookmark::Bookmark;
 use crate::machine::held_password::Need;
-use crate::machine::timing::{COMMIT, SITE_DISTANCE, TELL_AFTER, TELL_SILENCE_AFTER};
+use crate::machine::timing::{TELL_AFTER, TELL_SILENCE_AFTER, Work};
 use crate::machine::{Effect, Stretch, Turn};
 use crate::password::{Job, Recipe, Terms};
 use crate::{Obstacle, Outcome};
@@ -75,8 +75,8 @@ impl State {
             Purpose::Status
             | Purpose::CurrentExchange
             | Purpose::Recall(_)
-            | Purpose::RecallReset(_) => COMMIT,
-            Purpose::Exchange | Purpose::Reset | Purpose::Write => Duration::ZERO,
+            | Purpose::RecallReset(_) => Work::AtHome,
+            Purpose::Exchange | Purpose::Reset | Purpose::Write => Work::None,
         };
         self.courier
             .send(call, work, self.credentials.clone(), turn);
@@ -183,15 +183,18 @@ impl State {
         running.retries.finishes = running.retries.finishes.saturating_add(1);
         attempt.unsettled = attempt.unsettled.saturating_add(1);
         (attempt.first, attempt.last, attempt.last_finish) = (first, last, Some(sealed.clone()));
-        // A write waits for the account's home log, which another site may lead.
-        let work = COMMIT + SITE_DISTANCE * attempt.writes().into();
+        let work = if attempt.writes() {
+            Work::AtHome
+        } else {
+            Work::InALane
+        };
         self.send_finish(sealed, work, exchange, turn)
     }
 
     pub(super) fn send_finish(
         &mut self,
         sealed: SealedCall,
-        work: Duration,
+        work: Work,
         exchange: Option<ClientExchange>,
         turn: &mut Turn,
     ) -> Option<Ending> {
