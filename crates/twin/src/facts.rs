@@ -3,7 +3,8 @@
 use hushvault_protocol::wire::Enroll;
 use hushvault_protocol::{GUESSES, Version};
 
-use super::rule::WrongTry;
+use super::rule::PARDONS;
+use super::tallies::WrongTry;
 use super::versions::{CLOSED, DELETED};
 use super::{Fact, Ledger, Put, SlotChange};
 use crate::base::LOGS;
@@ -106,22 +107,28 @@ impl Ledger {
         slot
     }
 
-    /// The tries go to the owner's lane until the sixth blocks it. Each later one blocks another, starting at home.
+    /// The tries go to the owner's lane. Each after the fifth shuts a lane, and that one last.
     fn guess_wrong(&mut self, account: AccountHash, tries: u8, own: u8) {
         let others = (0..LOGS)
+            .rev()
             .map(|at| ((account.home() + at) % LOGS) as u8)
             .filter(|lane| *lane != own);
-        let lanes = std::iter::repeat_n(own, usize::from(GUESSES) + 1 - LOGS).chain(others);
-        for (number, lane) in (0..tries).zip(lanes) {
+        let named = std::iter::repeat_n(own, PARDONS).chain(others).chain([own]);
+        for (number, named) in (0..tries).zip(named) {
             let id = TryId([number; _]);
-            if lane == self.log {
+            if own == self.log {
                 self.learn(Fact::Held(account, id));
                 if tries < GUESSES {
                     self.learn(Fact::Refunded(account, id));
                 }
+            } else if named == self.log {
+                self.learn(Fact::HeldCopy(account, id));
             }
             if account.home() == usize::from(self.log) {
-                self.learn(Fact::Wrong(account, WrongTry { id, lane }));
+                self.learn(Fact::Wrong(account, WrongTry { id, lane: own }));
+                if named != own {
+                    self.learn(Fact::Named(account, named));
+                }
                 if number + 1 == GUESSES {
                     self.learn(Fact::Locked(account));
                 }

@@ -149,12 +149,7 @@ impl Accounts {
     }
 
     pub fn edit_past<T>(&mut self, account: AccountHash, edit: impl FnOnce(&mut Past) -> T) -> T {
-        let mut past = self.past(account).unwrap_or(Past {
-            version: 1,
-            unsettled: None,
-            charged: 0,
-            done: Vec::new(),
-        });
+        let mut past = self.past(account).unwrap_or(Past::NONE);
         let result = edit(&mut past);
         self.pasts.set(account, &encode(&past));
         result
@@ -178,10 +173,7 @@ impl Accounts {
     }
 
     fn next_version(&mut self, account: AccountHash) -> Version {
-        self.edit_past(account, |past| {
-            past.version = past.version.saturating_add(1);
-            past.version
-        })
+        self.edit_past(account, Past::next_version)
     }
 
     pub fn save(&self, parts: &mut Parts<&mut impl Disk>) -> io::Result<()> {

@@ -17,16 +17,18 @@ use std::time::Duration;
 
 use hushvault_protocol::Version;
 
-use super::rule::Tallies;
+use super::head::{Head, LaneHead};
 use super::rulings::Ruling;
+use super::tallies::Tallies;
 use super::versions::DELETED;
-use super::{Fact, Ledger};
+use super::{Fact, Ledger, Totals};
 use crate::base::LOGS;
 use crate::base::tuning::{REFILL_STEPS, REFILL_TIME};
+use crate::charter::Charter;
 use crate::charter::budget::Budget;
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::Committed;
-use crate::ledger::command::{Milestone, Refund, Successor};
+use crate::ledger::command::{Refund, Successor};
 
 /// An account's writes up to this version draw on `Budget::Writes`, and later ones on `Budget::ExtraWrites`.
 const ORDINARY_VERSIONS: Version = 8;
@@ -48,20 +50,109 @@ impl Tallies {
     }
 }
 
-impl Ledger {
+/// All that a command on an account may know of its log, besides that account's head.
+#[derive(Clone, Copy)]
+pub(crate) struct Budgets<'a> {
+    charter: &'a Charter,
+    totals: &'a Totals,
+}
+
+impl Budgets<'_> {
     /// Each log has a fifth, so that it need ask no other.
-    pub(crate) fn granted(&self, budget: Budget) -> u64 {
-        self.in_force.charter.granted(budget) / LOGS as u64
+    fn granted(self, budget: Budget) -> u64 {
+        self.charter.granted(budget) / LOGS as u64
     }
 
-    pub(crate) fn is_spent(&self, budget: Budget) -> bool {
+    pub(super) fn is_spent(self, budget: Budget) -> bool {
         let spent = self.totals.spent[budget as usize];
         match budget {
             Budget::ExtraWrites => {
-                spent + self.totals.extra_writes_elsewhere >= self.in_force.charter.granted(budget)
+                spent + self.totals.extra_writes_elsewhere >= self.charter.granted(budget)
             }
             _ => spent >= self.granted(budget),
         }
+    }
+}
+
+/// What the next enrollment, change or reset draws on, of an account that has had so many versions.
+fn write_budget(versions: Version) -> Budget {
+    match versions {
+        ORDINARY_VERSIONS.. => Budget::ExtraWrites,
+        _ => Budget::Writes,
+    }
+}
+
+impl Head {
+    /// An erasure needs the allowance. Otherwise an insider would go on, in another lane, with names whose home
+    /// has none left to charge.
+    pub(super) fn can_afford(&self, budgets: Budgets, successor: &Successor) -> bool {
+        match successor {
+            Successor::Record(_) => self.can_write(budgets),
+            Successor::Nothing { .. } => !budgets.is_spent(Budget::Allowance),
+        }
+    }
+
+    pub(super) fn can_write(&self, budgets: Budgets) -> bool {
+        let writes = self.vacant_version();
+        let most =
+            u64::from(ORDINARY_VERSIONS) + budgets.granted(Budget::ExtraWrites) / EXTRA_SHARES;
+        u64::from(writes) < most && !budgets.is_spent(write_budget(writes))
+    }
+
+    /// For the tallied tries that no earlier erasure charged, whether or not their lanes have refunded them.
+    pub(super) fn charge_erasure(&mut self) {
+        let tallied = self.tallies.iter().len() as u8;
+        let charged = self.past.as_ref().map_or(0, |past| past.charged);
+        if tallied > charged {
+            self.learn(Fact::Charged(self.account(), tallied - charged));
+        }
+    }
+}
+
+impl LaneHead {
+    /// Call before the fence is raised. An enrollment shows only at the account's next fence.
+    pub(super) fn count_writes_elsewhere(&mut self, version: Version) {
+        let counted = self.fence.max(ORDINARY_VERSIONS);
+        if self.account.home() != usize::from(self.log) && counted < version && version < DELETED {
+            self.learn(Fact::WrittenElsewhere(version - counted));
+        }
+    }
+
+    /// A refill does not say whose charges it takes off. Without a limit on refunds from then on, an insider could
+    /// save up typos of his own for a year, and have them all refunded in one burst.
+    pub(super) fn is_refundable(&self, Budgets { totals, .. }: Budgets, try_id: TryId) -> bool {
+        totals.refunds_left != Some(0)
+            && totals.spent[Budget::Allowance as usize] > 0
+            && self.is_charged(try_id)
+    }
+
+    /// Only what this lane charged, and only once, or right tries on his own account would pay for an insider's guesses.
+    pub(super) fn refund(&mut self, budgets: Budgets, refund: Committed<Refund>) {
+        let (account, try_id) = refund.of();
+        if self.is_refundable(budgets, try_id) {
+            self.learn(Fact::Refunded(account, try_id));
+        }
+    }
+}
+
+impl Ledger {
+    pub(super) fn budgets(&self) -> Budgets<'_> {
+        Budgets {
+            charter: &self.in_force.charter,
+            totals: &self.totals,
+        }
+    }
+
+    pub(crate) fn granted(&self, budget: Budget) -> u64 {
+        self.budgets().granted(budget)
+    }
+
+    pub(crate) fn is_spent(&self, budget: Budget) -> bool {
+        self.budgets().is_spent(budget)
+    }
+
+    pub(crate) fn can_afford(&self, account: AccountHash, successor: &Successor) -> bool {
+        self.head_of(account).can_afford(self.budgets(), successor)
     }
 
     pub(super) fn spend(&mut self, budget: Budget, amount: i64) {
@@ -69,66 +160,9 @@ impl Ledger {
         *spent = spent.saturating_add_signed(amount);
     }
 
-    /// What the account's next enrollment, change or reset draws on.
-    pub(super) fn write_budget(&self, account: AccountHash) -> Budget {
-        match self.accounts.past(account) {
-            Some(past) if past.version >= ORDINARY_VERSIONS => Budget::ExtraWrites,
-            _ => Budget::Writes,
-        }
-    }
-
-    /// Call before the fence is raised. An enrollment shows only at the account's next fence.
-    pub(super) fn count_writes_elsewhere(&mut self, Milestone { account, version }: Milestone) {
-        let counted = self.fence(account).max(ORDINARY_VERSIONS);
-        if account.home() != self.log() && counted < version && version < DELETED {
-            self.learn(Fact::WrittenElsewhere(version - counted));
-        }
-    }
-
-    /// An erasure needs the allowance. Otherwise an insider would go on, in another lane, with names whose home
-    /// has none left to charge.
-    pub(crate) fn can_afford(&self, account: AccountHash, successor: &Successor) -> bool {
-        match successor {
-            Successor::Record(_) => self.can_write(account),
-            Successor::Nothing { .. } => !self.is_spent(Budget::Allowance),
-        }
-    }
-
-    pub(super) fn can_write(&self, account: AccountHash) -> bool {
-        let writes = self.accounts.past(account).map_or(0, |past| past.version);
-        let most = u64::from(ORDINARY_VERSIONS) + self.granted(Budget::ExtraWrites) / EXTRA_SHARES;
-        u64::from(writes) < most && !self.is_spent(self.write_budget(account))
-    }
-
-    /// For the tallied tries that no earlier erasure charged, whether or not their lanes have refunded them.
-    pub(super) fn charge_erasure(&mut self, account: AccountHash) {
-        let tallied = self.guesses.tallied(account).count() as u8;
-        let charged = self.accounts.past(account).map_or(0, |past| past.charged);
-        if tallied > charged {
-            self.learn(Fact::Charged(account, tallied - charged));
-        }
-    }
-
-    /// A refill does not say whose charges it takes off. Without a limit on refunds from then on, an insider could
-    /// save up typos of his own for a year, and have them all refunded in one burst.
-    pub(crate) fn is_refundable(&self, account: AccountHash, try_id: TryId) -> bool {
-        self.totals.refunds_left != Some(0)
-            && self.totals.spent[Budget::Allowance as usize] > 0
-            && self.guesses.is_charged(account, try_id)
-    }
-
-    /// Whether this lane has compared the try, and not refunded it since.
-    pub(crate) fn is_charged(&self, account: AccountHash, try_id: TryId) -> bool {
-        self.guesses.is_charged(account, try_id)
-    }
-
-    /// Only what this lane charged, and only once, or right tries on his own account would pay for an insider's guesses.
-    pub(crate) fn refund(&mut self, refund: Committed<Refund>) -> Ruling {
-        let (account, try_id) = refund.of();
-        if self.is_refundable(account, try_id) {
-            self.learn(Fact::Refunded(account, try_id));
-        }
-        Ruling::Passed
+    pub(super) fn spend_a_write(&mut self, account: AccountHash) {
+        let versions = self.accounts.past(account).map_or(0, |past| past.version);
+        self.spend(write_budget(versions), 1);
     }
 
     /// If a refill would change anything: how long it must come after the last, and what it does.

@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 use crate::base::LOGS;
 use crate::base::hardware::Position;
 use crate::charter::amendment::CharterCommand;
-use crate::keys::{AccountHash, TryId};
+use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::dates::Dateline;
-use crate::ledger::record::Sealed;
-use crate::ledger::rule::WrongTry;
+use crate::ledger::record::{Record, Sealed};
 pub use crate::ledger::rule::{Attempt, Matched};
+use crate::ledger::tallies::WrongTry;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -61,18 +61,27 @@ impl Command {
         }
     }
 
-    /// The record that it proposes, if any.
-    pub fn into_record(self) -> Option<Box<Sealed>> {
-        let successor = match self {
-            Self::Enroll(enrollment) => return Some(enrollment.record),
-            Self::Change(change) => change.successor,
-            Self::Rewrite(rewrite) => rewrite.successor,
+    /// The record that it proposes, if any, and for whom.
+    fn record(&self) -> Option<(AccountHash, &Sealed)> {
+        let (account, successor) = match self {
+            Self::Enroll(enrollment) => return Some((enrollment.account, &enrollment.record)),
+            Self::Change(change) => (change.account, &change.successor),
+            Self::Rewrite(rewrite) => (rewrite.attempt.account, &rewrite.successor),
             _ => return None,
         };
         match successor {
-            Successor::Record(record) => Some(record),
+            Successor::Record(record) => Some((account, record)),
             Successor::Nothing { .. } => None,
         }
+    }
+
+    pub fn into_record(self) -> Option<Box<Sealed>> {
+        self.record().map(|(_, sealed)| Box::new(*sealed))
+    }
+
+    pub(super) fn proposed_record(&self, keys: &Keys) -> Option<Record> {
+        let (account, sealed) = self.record()?;
+        sealed.open_proposed(keys, account)
     }
 
     /// The account to prefetch, for the kinds of command that make up nearly all of a log.

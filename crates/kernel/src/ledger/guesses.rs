@@ -13,9 +13,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use hushvault_protocol::Version;
 use tinyvec::TinyVec;
 
+use super::head::LaneHead;
 use super::packed::PackedMap;
-use super::rule::{PARDONS, Tallied, WrongTry};
+use super::rule::PARDONS;
 use super::saved::Parts;
+use super::tallies::{Tallied, Tallies, WrongTry};
 use super::versions::CLOSED;
 use crate::base::LOGS;
 use crate::base::hardware::Disk;
@@ -64,7 +66,20 @@ impl Guesses {
         self.log
     }
 
-    /// Every attempt needs both, so they take one search.
+    pub fn lane_head(&self, account: AccountHash) -> LaneHead {
+        self.read(account).lane_head(account, self.log)
+    }
+
+    /// They take one search.
+    pub fn lane_head_and_tallies(&self, account: AccountHash) -> (LaneHead, Tallies) {
+        let entry = self.read(account);
+        let lane = entry.lane_head(account, self.log);
+        (
+            lane,
+            Tallies(entry.tallied(account.home() == self.log).collect()),
+        )
+    }
+
     pub fn held_and_fence(&self, account: AccountHash) -> (Option<TryId>, Version) {
         let entry = self.read(account);
         (entry.holds[self.log], entry.fences[self.log])
@@ -80,22 +95,7 @@ impl Guesses {
 
     /// In the order in which they were tallied. Only the home log has any.
     pub fn tallied(&self, account: AccountHash) -> impl Iterator<Item = Tallied> + use<> {
-        let Entry { tries, names, .. } = if account.home() == self.log {
-            self.read(account)
-        } else {
-            Entry::default()
-        };
-        let tallied =
-            (tries.into_iter()).filter_map(|one| Some((TryId(one.id), one.tallied_from?)));
-        tallied.enumerate().map(move |(earlier, (id, lane))| {
-            let named = |shift| {
-                ((names >> shift & 7_u16) as u8)
-                    .checked_sub(1)
-                    .unwrap_or(lane)
-            };
-            let shuts = shift_in_names(earlier).map(named);
-            Tallied { id, lane, shuts }
-        })
+        self.read(account).tallied(account.home() == self.log)
     }
 
     /// It takes effect at the next [`Self::flush`].
@@ -191,17 +191,6 @@ fn shard_of(account: AccountHash) -> usize {
     usize::from(account.0[11]) % SHARDS
 }
 
-/// It only fills the unused places of a `TinyVec`.
-impl Default for Tallied {
-    fn default() -> Self {
-        Self {
-            id: TryId([0; _]),
-            lane: 0,
-            shuts: None,
-        }
-    }
-}
-
 /// For the tally that follows so many others, if it names a lane.
 fn shift_in_names(earlier: usize) -> Option<usize> {
     let late = earlier.checked_sub(PARDONS)?;
@@ -234,6 +223,34 @@ impl CountedTry {
 }
 
 impl Entry {
+    fn lane_head(&self, account: AccountHash, log: usize) -> LaneHead {
+        let charged = self
+            .tries
+            .iter()
+            .filter(|one| one.charged & (1 << log) != 0);
+        let mut charged: TinyVec<_> = charged.map(|one| one.id).collect();
+        charged.sort_unstable();
+        LaneHead {
+            account,
+            log: log as u8,
+            held: self.holds[log],
+            fence: self.fences[log],
+            charged,
+            learnt: Vec::new(),
+        }
+    }
+
+    fn tallied(self, is_home: bool) -> impl Iterator<Item = Tallied> {
+        let Self { tries, names, .. } = self;
+        let tries = tries.into_iter().filter(move |_| is_home);
+        let tallied = tries.filter_map(|one| Some((TryId(one.id), one.tallied_from?)));
+        tallied.enumerate().map(move |(earlier, (id, lane))| {
+            let name = shift_in_names(earlier).map(|shift| (names >> shift & 7) as u8);
+            let shuts = name.map(|name| name.checked_sub(1).unwrap_or(lane));
+            Tallied { id, lane, shuts }
+        })
+    }
+
     fn edit(&mut self, log: usize, home: usize, edit: Edit) {
         match edit {
             Edit::Hold(id) => {

@@ -90,10 +90,10 @@ impl Ledger {
     }
 
     fn take_place(&self, account: AccountHash, line: &mut Line, place: Place) {
-        let (write, latest) = (place.write, self.latest_version(account));
+        let (write, latest) = (place.write, self.head_of(account).latest_version());
         let next = match self.comparable(account, write.id) {
             // Its phone has answered a ticket for the version that it made.
-            Err(Known::Changed) if self.has_made(account, write.id, write.version) => {
+            Err(Known::Changed) if self.head_of(account).has_made(write.id, write.version) => {
                 return line.outlive(write);
             }
             _ if latest.saturating_sub(write.version) > MAX_VERSIONS_BEHIND => return,
@@ -173,7 +173,7 @@ impl Ledger {
     pub(crate) fn awaits_word(&self, made: Milestone, id: TryId, key: TryId) -> bool {
         self.lines.of.get(&made.account).is_some_and(|line| {
             let waits = |it: &Waiter| it.key == Some(key) && !line.has_overwritten(it);
-            self.has_made(made.account, id, made.version)
+            self.head_of(made.account).has_made(id, made.version)
                 && line.outlived != Some((key, made.version))
                 && (line.awaited == made.version || line.waiting.iter().any(waits))
         })

@@ -1,12 +1,12 @@
 //! The ledger: who exists, who has guessed wrong and who is locked. It alone decides.
 //!
 //! Every command comes in through [`Ledger::rule_on`]. Tries are in [`rule`], and writes to a record in
-//! [`versions`]. What a command changes is a [`Fact`], and the ledger is nothing but its facts in order. So its
-//! snapshot is the list of them, which only grows: see [`blocks`].
+//! [`versions`]. Both see only one account's [`head`]. What a command changes is a [`Fact`], and the ledger is
+//! nothing but its facts in order. So its snapshot is the list of them, which only grows: see [`blocks`].
 
 mod accounts;
 pub(crate) mod blocks;
-mod budgets;
+pub(crate) mod budgets;
 pub(crate) mod chain;
 mod charter_commands;
 pub(crate) mod command;
@@ -16,6 +16,7 @@ pub(crate) mod dates;
 #[path = "../../../twin/src/facts.rs"]
 pub(crate) mod facts;
 mod guesses;
+pub(crate) mod head;
 mod last_tallies;
 pub(crate) mod lines;
 mod packed;
@@ -23,6 +24,8 @@ pub(crate) mod record;
 pub(crate) mod rule;
 pub(crate) mod rulings;
 pub(crate) mod saved;
+mod tables;
+pub(crate) mod tallies;
 #[cfg(test)]
 mod tests;
 mod versions;
@@ -42,8 +45,9 @@ use self::dates::Date;
 use self::guesses::{Edit, Guesses};
 use self::last_tallies::{LastTallies, TallyPositions};
 use self::lines::Lines;
-use self::rule::WrongTry;
-use self::rulings::Ruling;
+use self::rulings::{Enrolling, Ruling};
+use self::tables::Records;
+use self::tallies::WrongTry;
 pub(crate) use self::versions::CLOSED;
 use self::versions::{DELETED, Maker, Past};
 use crate::base::LOGS;
@@ -52,7 +56,7 @@ use crate::base::tuning::MAX_NEWLY_HELD;
 use crate::charter::amendment::InForce;
 use crate::charter::budget::{Budget, PerBudget};
 use crate::keys::{AccountHash, Keys, TryId};
-use crate::ledger::command::{Command, Tally};
+use crate::ledger::command::Command;
 use crate::ledger::record::{Digest, Locator, NO_VERSION, Sealed, Slot};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -249,7 +253,7 @@ impl Ledger {
             }
             Fact::Enrolled(account) => {
                 self.totals.enrollments += 1;
-                self.spend(self.write_budget(account), 1);
+                self.spend_a_write(account);
                 self.tip.records += 1;
                 let slot = self.accounts.insert(account);
                 self.locator(slot).map(SlotChange::Filled)
@@ -311,7 +315,7 @@ impl Ledger {
                 self.accounts.remove(account).map(SlotChange::Freed)
             }
             Fact::Changed { account, by } => {
-                self.spend(self.write_budget(account), 1);
+                self.spend_a_write(account);
                 self.tip.records += 1;
                 let slot = self.accounts.supersede(account, by)?;
                 self.locator(slot).map(SlotChange::Filled)
@@ -329,9 +333,7 @@ impl Ledger {
             Fact::Charged(account, tries) => {
                 self.totals.charged_by_erasures += u64::from(tries);
                 self.spend(Budget::Allowance, tries.into());
-                self.accounts.edit_past(account, |past| {
-                    past.charged = past.charged.saturating_add(tries);
-                });
+                self.accounts.edit_past(account, |past| past.charge(tries));
                 None
             }
             Fact::Deleted(account) => {
@@ -376,23 +378,70 @@ impl Ledger {
         if self.is_batch_outdated && command.rests_on_a_token() {
             return Ruling::Void;
         }
+        let proposed = command.proposed_record(keys);
+        let (opens, proposed) = (proposed.is_some(), proposed.as_ref());
+        let records = Records {
+            proposed,
+            keys,
+            puts,
+        };
         match command.into_kind() {
-            CommittedCommand::Attempt(attempt) => self.judge(attempt, keys),
-            CommittedCommand::Tally(tally) => self.tally(tally, puts),
-            CommittedCommand::HoldCopy(copy) => self.hold_copy(copy),
-            CommittedCommand::Enroll(enrollment) => self.enroll(enrollment, keys, puts),
-            CommittedCommand::Change(change) => self.change(change, keys, puts),
-            CommittedCommand::Fence(fence) => self.raise_fence(fence),
-            CommittedCommand::Settle(change) => self.settle(change),
-            CommittedCommand::Enact(command) => self.enact(command),
-            CommittedCommand::Refund(refund) => self.refund(refund),
-            CommittedCommand::Refill(number) => self.refill(number, keys),
-            CommittedCommand::Delete(deletion) => self.delete(deletion, puts),
-            CommittedCommand::Skip(fence) => self.skip(fence, puts),
-            CommittedCommand::Dateline(line) => self.take_dateline(line),
-            CommittedCommand::Wait(wait) => self.wait(wait),
-            CommittedCommand::Rewrite(rewrite) => self.rewrite(rewrite, keys, puts),
+            CommittedCommand::Attempt(it) => {
+                return self
+                    .with_lane_head(it.account, |lane, budgets| lane.judge(budgets, it, keys));
+            }
+            CommittedCommand::Tally(it) => {
+                if let Some(earlier) =
+                    self.with_head(it.account, records, |head, _| head.tally(&it))
+                {
+                    let (tallied, held) = (self.tip.through, it.held);
+                    let positions = TallyPositions { tallied, held };
+                    self.last_tallies.record((it.account, earlier), positions);
+                }
+            }
+            CommittedCommand::HoldCopy(it) => {
+                self.with_lane_head(it.account, |lane, _| lane.hold_copy(it))
+            }
+            CommittedCommand::Refund(it) => {
+                self.with_lane_head(it.of().0, |lane, budgets| lane.refund(budgets, it))
+            }
+            CommittedCommand::Enroll(it) => {
+                let (account, stored) = (it.account, self.stored(it.account));
+                return Ruling::Enrollment(proposed.map_or(Enrolling::Unreadable, |record| {
+                    let id = keys.enrollment(account, &record.enrollment_id);
+                    self.with_head(account, records, |head, budgets| {
+                        head.enroll(budgets, it, id, stored)
+                    })
+                }));
+            }
+            CommittedCommand::Rewrite(it) => {
+                return self.with_head(it.attempt.account, records, |head, budgets| {
+                    head.rewrite(budgets, it, opens, keys)
+                });
+            }
+            CommittedCommand::Change(it) => self.with_head(it.account, records, |head, budgets| {
+                head.change(budgets, it, opens)
+            }),
+            CommittedCommand::Fence(it) => {
+                self.with_head(it.account, records, |head, _| head.raise_fence(it))
+            }
+            CommittedCommand::Settle(it) => {
+                if self.with_head(it.account, records, |head, _| head.settle(&it)) {
+                    self.move_line(*it);
+                }
+            }
+            CommittedCommand::Delete(it) => {
+                self.with_head((*it).0, records, |head, budgets| head.delete(budgets, it))
+            }
+            CommittedCommand::Skip(it) => {
+                self.with_head(it.account, records, |head, _| head.skip(it))
+            }
+            CommittedCommand::Enact(command) => return self.enact(command),
+            CommittedCommand::Refill(number) => return self.refill(number, keys),
+            CommittedCommand::Dateline(line) => return self.take_dateline(line),
+            CommittedCommand::Wait(wait) => return self.wait(wait),
         }
+        Ruling::Passed
     }
 
     /// Only makes the coming commands on these accounts quicker.
@@ -433,14 +482,6 @@ impl Ledger {
     /// The log index up to which every command is reflected here.
     pub fn through(&self) -> u64 {
         self.tip.through.index
-    }
-
-    fn note_positions(&mut self, tally: &Tally, earlier: usize) {
-        let (tallied, held) = (self.tip.through, tally.held);
-        (self.last_tallies).record(
-            (tally.account, earlier as u8),
-            TallyPositions { tallied, held },
-        );
     }
 
     /// The account's tallies, the last first: the lane that reported each, and where it stands.

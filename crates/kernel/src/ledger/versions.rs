@@ -20,18 +20,20 @@
 //!
 //! A rollback may undo a change at home, and leave its fence in a lane. Home then *skips* to that fence's version.
 
-use hushvault_protocol::Version;
+use hushvault_protocol::{GUESSES, Version};
 use serde::{Deserialize, Serialize};
 
+use super::Fact;
+use super::budgets::Budgets;
+use super::head::Head;
 use super::rulings::{Enrolling, Known, NoRecord, Ruling};
-use super::{Fact, Ledger, Put, SlotChange};
 use crate::charter::budget::Budget;
-use crate::keys::{AccountHash, Keys, TryId};
+use crate::keys::{Keys, TryId};
 use crate::ledger::Committed;
 use crate::ledger::command::{
     Attempt, Change, Deletion, Enrollment, Milestone, Rewrite, Successor,
 };
-use crate::ledger::record::{NO_VERSION, Record, Sealed};
+use crate::ledger::record::{Locator, NO_VERSION};
 
 /// Above every version that a record can have, so a lane that is fenced at it compares nothing ever again.
 pub(super) const DELETED: Version = CLOSED - 1;
@@ -39,7 +41,7 @@ pub(super) const DELETED: Version = CLOSED - 1;
 pub(crate) const CLOSED: Version = Version::MAX;
 
 /// What the home log remembers of an account that has been changed, erased or deleted.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Past {
     /// The latest. An erasure takes a version too, and after a skip this is above the record's own.
     pub version: Version,
@@ -52,7 +54,7 @@ pub(super) struct Past {
     pub done: Vec<TryId>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Maker {
     Change {
         by: TryId,
@@ -63,6 +65,22 @@ pub(super) enum Maker {
 }
 
 impl Past {
+    pub const NONE: Self = Self {
+        version: 1,
+        unsettled: None,
+        charged: 0,
+        done: Vec::new(),
+    };
+
+    pub fn next_version(&mut self) -> Version {
+        self.version = self.version.saturating_add(1);
+        self.version
+    }
+
+    pub fn charge(&mut self, tries: u8) {
+        self.charged = self.charged.saturating_add(tries);
+    }
+
     pub fn settle(&mut self) {
         if let Some(Maker::Change { by, .. }) = self.unsettled.take() {
             self.done.push(by);
@@ -70,22 +88,19 @@ impl Past {
     }
 }
 
-impl Ledger {
-    pub(crate) fn enroll(
+impl Head {
+    /// `id` names the enrollment. `stored` is only passed on, and says where the account's record is.
+    pub(super) fn enroll(
         &mut self,
+        budgets: Budgets,
         new: Committed<Enrollment>,
-        keys: &Keys,
-        puts: &mut Vec<Put>,
-    ) -> Ruling {
-        let Some(record) = new.record.open_proposed(keys, new.account) else {
-            return Ruling::Enrollment(Enrolling::Unreadable);
-        };
-        let past = self.accounts.past(new.account);
-        let id = keys.enrollment(new.account, &record.enrollment_id);
-        let was_erased = past.as_ref().is_some_and(|past| past.done.contains(&id));
-        let version = self.vacant_version(new.account);
-        let guesses_left = self.guesses_left(new.account);
-        Ruling::Enrollment(match self.locate(new.account) {
+        id: TryId,
+        stored: Option<Locator>,
+    ) -> Enrolling {
+        let version = self.vacant_version();
+        let guesses_left = self.guesses_left();
+        let was_erased = self.has_done(id);
+        match self.in_force().and(stored.ok_or(NoRecord::NoAccount)) {
             // This comes first. An erasure that a lockout overtook is in `done` too, and `enrolled` would show
             // that its password was right.
             Err(why @ (NoRecord::Locked | NoRecord::Unsettled(_))) => Enrolling::Barred(why),
@@ -93,37 +108,31 @@ impl Ledger {
             Ok(first) => Enrolling::Taken(first, guesses_left),
             // An enrollment that lost its race long ago must not win after an erasure.
             Err(NoRecord::NoAccount) if new.version != version => Enrolling::Vacant(version),
-            Err(NoRecord::NoAccount) if !self.can_write(new.account) => Enrolling::Full,
+            Err(NoRecord::NoAccount) if !self.can_write(budgets) => Enrolling::Full,
             // The lanes need no new fence, since no try was ever made against an erasure.
             Err(NoRecord::NoAccount) => {
-                self.store(Fact::Enrolled(new.account), &record, keys, puts);
+                self.learn(Fact::Enrolled(new.account));
                 self.learn(Fact::Wrote(new.record.digest()));
                 Enrolling::Enrolled(guesses_left)
             }
-        })
+        }
     }
 
     /// Step 1. Of two changes from one version, or two copies of one, only the first does anything.
     ///
     /// Nor does one that is done already. A reset that is retried under a new ticket names the version then in force.
-    pub(crate) fn change(
-        &mut self,
-        change: Committed<Change>,
-        keys: &Keys,
-        puts: &mut Vec<Put>,
-    ) -> Ruling {
+    /// `opens` says whether the record that it proposes can be read.
+    pub(super) fn change(&mut self, budgets: Budgets, change: Committed<Change>, opens: bool) {
         let (account, by) = (change.account, change.by);
-        let old = match self.comparable(account, by) {
-            Ok(old) if old.version == change.from => old,
-            _ => return Ruling::Passed,
-        };
+        if self.comparable(by) != Ok(change.from) {
+            return;
+        }
         match &change.successor {
-            successor if !self.can_afford(account, successor) => {}
+            successor if !self.can_afford(budgets, successor) => {}
+            Successor::Record(_) if !opens => {}
             Successor::Record(sealed) => {
-                if let Some(record) = sealed.open_proposed(keys, account) {
-                    self.store(Fact::Changed { account, by }, &record, keys, puts);
-                    self.learn(Fact::Wrote(sealed.digest()));
-                }
+                self.learn(Fact::Changed { account, by });
+                self.learn(Fact::Wrote(sealed.digest()));
             }
             &Successor::Nothing { enrollment } => {
                 self.learn(Fact::Erased {
@@ -131,61 +140,37 @@ impl Ledger {
                     by,
                     enrollment,
                 });
-                self.charge_erasure(account);
-                puts.push((old.slot, Sealed::ERASED));
+                self.charge_erasure();
             }
         }
-        Ruling::Passed
     }
 
     /// An attempt and, if it is right, step 1. Two commands in a row would do just the same.
-    pub(crate) fn rewrite(
+    pub(super) fn rewrite(
         &mut self,
+        budgets: Budgets,
         rewrite: Committed<Rewrite>,
+        opens: bool,
         keys: &Keys,
-        puts: &mut Vec<Put>,
     ) -> Ruling {
-        let ruling = self.judge(rewrite.to_attempt(), keys);
+        let ruling = self.lane.judge(budgets, rewrite.to_attempt(), keys);
         if let Ruling::Right(matched) = &ruling {
-            self.change(rewrite.into_change(matched), keys, puts);
+            self.change(budgets, rewrite.into_change(matched), opens);
         }
         ruling
-    }
-
-    pub(crate) fn is_changing_by(&self, account: AccountHash, id: TryId) -> bool {
-        let maker = self.accounts.past(account).and_then(|it| it.unsettled);
-        matches!(maker, Some(Maker::Change { by, .. }) if by == id)
-    }
-
-    /// Whether this is the last change to have taken effect, and this the version of its record.
-    pub(super) fn has_made(&self, account: AccountHash, id: TryId, version: Version) -> bool {
-        self.accounts.past(account).is_some_and(|past| {
-            let in_force = match past.unsettled {
-                Some(Maker::Change { from, .. }) => Some(from),
-                _ => self.locate(account).ok().map(|it| it.version),
-            };
-            past.done.last() == Some(&id) && in_force == Some(version)
-        })
     }
 
     /// Step 1 of a deletion. It overtakes a change that is not yet settled, which then never takes effect.
     ///
     /// A name with no record is locked too, or an enrollment that is still on its way would outlive the deletion.
-    pub(crate) fn delete(&mut self, deletion: Committed<Deletion>, puts: &mut Vec<Put>) -> Ruling {
-        let Deletion(account) = *deletion;
+    pub(super) fn delete(&mut self, budgets: Budgets, deletion: Committed<Deletion>) {
         if !matches!(
-            self.locate(account),
+            self.in_force(),
             Err(NoRecord::Locked | NoRecord::Unsettled(DELETED))
-        ) && !self.is_spent(Budget::Deletions)
+        ) && !budgets.is_spent(Budget::Deletions)
         {
-            self.begin_deletion(account, puts);
-        }
-        Ruling::Passed
-    }
-
-    fn begin_deletion(&mut self, account: AccountHash, puts: &mut Vec<Put>) {
-        if let Some(SlotChange::Freed(slot)) = self.learn(Fact::Deleted(account)) {
-            puts.push((slot, Sealed::ERASED));
+            let Deletion(account) = *deletion;
+            self.learn(Fact::Deleted(account));
         }
     }
 
@@ -194,118 +179,127 @@ impl Ledger {
     ///
     /// An account that was locked or deleted is deleted again. Any other passes the fence, and keeps its record and
     /// its count. Its next change takes a version above the fence, and so raises it as usual.
-    pub(crate) fn skip(&mut self, fence: Committed<Milestone>, puts: &mut Vec<Put>) -> Ruling {
+    pub(super) fn skip(&mut self, fence: Committed<Milestone>) {
         match fence.version {
-            _ if !self.lacks_cause_of(*fence) => {}
-            DELETED.. => self.begin_deletion(fence.account, puts),
-            version => _ = self.learn(Fact::Skipped(fence.account, version)),
-        }
-        Ruling::Passed
-    }
-
-    /// Asked of the home ledger: does it know of nothing that would have raised this fence?
-    pub(crate) fn lacks_cause_of(&self, Milestone { account, version }: Milestone) -> bool {
-        self.latest_version(account) < version.min(DELETED)
-            && self.locate(account) != Err(NoRecord::Locked)
-    }
-
-    pub(super) fn latest_version(&self, account: AccountHash) -> Version {
-        self.accounts.past(account).map_or(1, |past| past.version)
-    }
-
-    /// Asked of the home ledger: the version by which lanes know the attempt's record. It is the record's own,
-    /// unless that record is in force and has skipped.
-    pub(crate) fn version_in_lanes(&self, attempt: &Attempt) -> Version {
-        match self.review(attempt) {
-            Ok(_) => self.latest_version(attempt.account),
-            Err(_) => attempt.version,
+            version if !self.lacks_cause_of(version) => {}
+            DELETED.. => self.learn(Fact::Deleted(fence.account)),
+            version => self.learn(Fact::Skipped(fence.account, version)),
         }
     }
 
     /// Step 2, in any log, as a lane.
-    pub(crate) fn raise_fence(&mut self, fence: Committed<Milestone>) -> Ruling {
-        if self.fence(fence.account) < fence.version {
-            self.count_writes_elsewhere(*fence);
+    pub(super) fn raise_fence(&mut self, fence: Committed<Milestone>) {
+        if self.lane.fence < fence.version {
+            self.lane.count_writes_elsewhere(fence.version);
             self.learn(Fact::Fenced(fence.account, fence.version));
         }
-        Ruling::Passed
     }
 
-    /// Step 3. If the last tallies locked the account, the change never takes effect.
-    pub(crate) fn settle(&mut self, change: Committed<Milestone>) -> Ruling {
-        if matches!(self.locate(change.account), Err(NoRecord::Unsettled(version)) if version == change.version)
-        {
+    /// Step 3, which says whether it was taken. If the last tallies locked the account, the change never takes effect.
+    pub(super) fn settle(&mut self, change: &Committed<Milestone>) -> bool {
+        let is_due = self.in_force() == Err(NoRecord::Unsettled(change.version));
+        if is_due {
             self.learn(Fact::Settled(change.account));
-            self.move_line(*change);
             // Tries that raced an erasure were tallied after its first step.
-            if self.locate(change.account) == Err(NoRecord::NoAccount) {
-                self.charge_erasure(change.account);
+            if self.in_force() == Err(NoRecord::NoAccount) {
+                self.charge_erasure();
             }
         }
-        Ruling::Passed
+        is_due
+    }
+
+    /// The version of the record that a try may be compared with, or the answer that it gets with no comparison.
+    pub(super) fn comparable(&self, id: TryId) -> Result<Version, Known> {
+        match self.tallies.position(id) {
+            Some(earlier) => Err(Known::Wrong {
+                guesses_left: GUESSES - earlier as u8 - 1,
+            }),
+            None if self.has_done(id) => Err(Known::Changed),
+            None => self.in_force().map_err(Known::NoRecord),
+        }
+    }
+
+    /// How many guesses the account has left, or why it has none.
+    pub(super) fn standing(&self) -> Result<u8, NoRecord> {
+        self.in_force().map(|_| self.guesses_left())
+    }
+
+    /// The version of the record that is in force.
+    pub(super) fn in_force(&self) -> Result<Version, NoRecord> {
+        match &self.past {
+            _ if self.record.is_none() && self.guesses_left() == 0 => Err(NoRecord::Locked),
+            Some(past) if past.unsettled.is_some() => Err(NoRecord::Unsettled(past.version)),
+            Some(past) if past.version == DELETED => Err(NoRecord::Locked),
+            _ => self.record.ok_or(NoRecord::NoAccount),
+        }
+    }
+
+    fn maker(&self) -> Option<Maker> {
+        self.past.as_ref()?.unsettled
+    }
+
+    /// Whether this change has taken effect, or this enrollment has been erased.
+    pub(super) fn has_done(&self, id: TryId) -> bool {
+        self.past.iter().any(|past| past.done.contains(&id))
+    }
+
+    pub(super) fn is_changing_by(&self, id: TryId) -> bool {
+        matches!(self.maker(), Some(Maker::Change { by, .. }) if by == id)
+    }
+
+    /// Whether this is the last change to have taken effect, and this the version of its record.
+    pub(super) fn has_made(&self, id: TryId, version: Version) -> bool {
+        let in_force = match self.maker() {
+            Some(Maker::Change { from, .. }) => Some(from),
+            _ => self.in_force().ok(),
+        };
+        self.past.iter().any(|past| past.done.last() == Some(&id)) && in_force == Some(version)
+    }
+
+    /// Whether home knows of nothing that would have raised this fence.
+    pub(super) fn lacks_cause_of(&self, fence: Version) -> bool {
+        self.latest_version() < fence.min(DELETED) && self.in_force() != Err(NoRecord::Locked)
+    }
+
+    pub(super) fn latest_version(&self) -> Version {
+        self.past.as_ref().map_or(1, |past| past.version)
     }
 
     /// The version of an account that has no record: that of its erasure, if it ever had one.
-    pub(crate) fn vacant_version(&self, account: AccountHash) -> Version {
-        let past = self.accounts.past(account);
-        past.map_or(NO_VERSION, |past| past.version)
+    pub(super) fn vacant_version(&self) -> Version {
+        self.past.as_ref().map_or(NO_VERSION, |past| past.version)
     }
 
-    /// The oldest version that this lane still compares with.
-    pub(crate) fn fence(&self, account: AccountHash) -> Version {
-        self.guesses.held_and_fence(account).1
+    /// The version by which lanes know the attempt's record. It is the record's own, unless that record is in force
+    /// and has skipped.
+    pub(super) fn version_in_lanes(&self, attempt: &Attempt) -> Version {
+        match self.review(attempt.version, attempt.try_id) {
+            Ok(_) => self.latest_version(),
+            Err(_) => attempt.version,
+        }
     }
 
-    /// How many guesses are left, if the attempt's record is still in force. Otherwise, the attempt's answer.
-    pub(crate) fn review(&self, attempt: &Attempt) -> Result<u8, Known> {
-        self.review_at(
-            Milestone {
-                account: attempt.account,
-                version: attempt.version,
-            },
-            attempt.try_id,
-        )
-    }
-
-    /// The same, but a record stays in force until the change that replaces it is settled. A lane compares with it
-    /// only before its fence, and so before anybody can have heard of that change.
-    pub(crate) fn review_until_settled(&self, attempt: &Attempt) -> Result<u8, Known> {
-        self.review(attempt).or_else(|known| {
-            let maker = self
-                .accounts
-                .past(attempt.account)
-                .and_then(|it| it.unsettled);
-            match (known, maker) {
-                (Known::NoRecord(NoRecord::Unsettled(_)), Some(Maker::Change { from, .. }))
-                    if from == attempt.version =>
-                {
-                    Ok(self.guesses_left(attempt.account))
-                }
-                (known, _) => Err(known),
-            }
-        })
-    }
-
-    /// The same as `review`, for any try or reset that was made against this version.
-    pub(crate) fn review_at(
-        &self,
-        Milestone { account, version }: Milestone,
-        id: TryId,
-    ) -> Result<u8, Known> {
-        match self.comparable(account, id) {
-            Ok(record) if record.version == version => Ok(self.guesses_left(account)),
+    /// How many guesses are left, if the record that a try or reset was made against is still in force. Otherwise,
+    /// its answer.
+    pub(super) fn review(&self, version: Version, id: TryId) -> Result<u8, Known> {
+        match self.comparable(id) {
+            Ok(in_force) if in_force == version => Ok(self.guesses_left()),
             // A later version is settled, and this try is neither tallied nor done. So it never will be.
             Ok(_) | Err(Known::NoRecord(NoRecord::NoAccount)) => Err(Known::Superseded),
             Err(other) => Err(other),
         }
     }
 
-    fn store(&mut self, fact: Fact, record: &Record, keys: &Keys, puts: &mut Vec<Put>) {
-        if !self.accounts.writes_in(self.tip.through.term) {
-            self.learn(Fact::WritingIn(self.tip.through.term));
-        }
-        if let Some(SlotChange::Filled(at)) = self.learn(fact) {
-            puts.push((at.slot, at.seal(keys, record)));
+    /// The same, but a record stays in force until the change that replaces it is settled. A lane compares with it
+    /// only before its fence, and so before anybody can have heard of that change.
+    pub(super) fn review_until_settled(&self, attempt: &Attempt) -> Result<u8, Known> {
+        match (self.review(attempt.version, attempt.try_id), self.maker()) {
+            (Err(Known::NoRecord(NoRecord::Unsettled(_))), Some(Maker::Change { from, .. }))
+                if from == attempt.version =>
+            {
+                Ok(self.guesses_left())
+            }
+            (reviewed, _) => reviewed,
         }
     }
 }

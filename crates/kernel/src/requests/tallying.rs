@@ -13,7 +13,8 @@ use crate::consensus::Reach;
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::command::{Command, HoldCopy, Tally};
-use crate::ledger::rule::{NoPardon, Tallies, WrongTry};
+use crate::ledger::rule::NoPardon;
+use crate::ledger::tallies::{Tallies, WrongTry};
 use crate::replica::Logs;
 
 /// Proposes the tally of a try that the lane has held, and says whether it needed one.

@@ -7,18 +7,22 @@ use serde::{Deserializer, Serializer};
 use crate::base::encode;
 use crate::consensus::commit::Majority;
 use crate::keys::{Keys, TryId};
+use crate::ledger::budgets::Budgets;
 use crate::ledger::command::{Attempt, Command, Matched, Refund};
-use crate::ledger::rule::{Here, Pardon, Tallies};
+use crate::ledger::head::LaneHead;
+use crate::ledger::rule::{Here, Pardon};
+use crate::ledger::tallies::Tallies;
 use crate::ledger::{Committed, Ledger};
 
 fn honest_use_compiles(
-    home: &mut Ledger,
+    home: &Ledger,
+    (lane, budgets): (&mut LaneHead, Budgets),
     mut attempt: Attempt,
     committed: Committed<Attempt>,
     keys: &Keys,
 ) {
     attempt.pardon = home.tallies(attempt.account).pardon(0, |_| None).unwrap();
-    home.judge(committed, keys);
+    lane.judge(budgets, committed, keys);
 }
 
 fn calling_an_attempt_committed(attempt: Attempt) {
@@ -30,9 +34,19 @@ fn witnessing_a_commit(command: Command) {
     Majority(()); // E0423 cannot initialize a tuple struct which contains private fields
 }
 
-fn comparing_before_the_commit(attempt: Attempt, lane: &mut Ledger, keys: &Keys) {
+fn comparing_before_the_commit(
+    attempt: Attempt,
+    lane: &mut LaneHead,
+    budgets: Budgets,
+    keys: &Keys,
+) {
     attempt.compare(keys); // E0599 no method named `compare`
-    lane.judge(attempt, keys); // E0308 expected `Committed<Attempt>`, found `Attempt`
+    lane.judge(budgets, attempt, keys); // E0308 expected `Committed<Attempt>`, found `Attempt`
+}
+
+/// A head that is never stored would forget a wrong try.
+fn judging_by_a_head_of_ones_own(lane: &Ledger, attempt: Attempt) {
+    lane.head_of(attempt.account); // E0624 method `head_of` is private
 }
 
 fn comparing_outside_the_rule(attempt: Committed<Attempt>, keys: &Keys) {

@@ -15,7 +15,7 @@ use crate::frames::{Batch, Usage};
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::command::{Attempt, Command, Enrollment, Tally};
 use crate::ledger::record::{NO_VERSION, Record};
-use crate::ledger::rule::WrongTry;
+use crate::ledger::tallies::WrongTry;
 use crate::policy::Effect;
 use crate::policy::admission::Recent;
 

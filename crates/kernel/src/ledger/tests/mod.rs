@@ -13,8 +13,9 @@ use std::sync::Arc;
 
 use hushvault_protocol::exchange::Proof;
 
-use super::rule::{NoPardon, Pardon, WrongTry};
+use super::rule::{NoPardon, Pardon};
 use super::rulings::{NoRecord, Ruling};
+use super::tallies::WrongTry;
 use super::{Fact, Ledger};
 use crate::base::LOGS;
 use crate::base::hardware::{Position, first_term};

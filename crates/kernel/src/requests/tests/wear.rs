@@ -3,7 +3,8 @@
 use super::*;
 use crate::base::tuning::ORPHAN_TICKS;
 use crate::charter::budget::Budget;
-use crate::ledger::rule::{NoPardon, WrongTry};
+use crate::ledger::rule::NoPardon;
+use crate::ledger::tallies::WrongTry;
 use crate::requests::Orphans;
 use crate::requests::lanes::pardon;
 
