@@ -53,6 +53,10 @@ impl Command {
         }
     }
 
+    pub fn earns_a_pardon(&self) -> bool {
+        matches!(self, Self::Tally(_) | Self::HoldCopy(_))
+    }
+
     pub fn attempt(&self) -> Option<&Attempt> {
         match self {
             Self::Attempt(attempt) => Some(attempt),

@@ -1,5 +1,7 @@
 //! Committed entries, on their way to the ledger.
 
+use std::collections::BTreeSet;
+
 use super::{Replica, Rulings};
 use crate::base::Seat;
 use crate::charter::amendment::{CharterCommand, Provision};
@@ -34,12 +36,13 @@ impl Replica {
             || self.pending.iter().any(|it| it.tip().forks_from(tip))
     }
 
-    /// Applies what is newly committed, and returns the boxes that it came from.
+    /// Applies what is newly committed, and returns the boxes that should hear of that at once.
     pub(super) fn apply(&mut self, cx: &mut Context, ruled: &mut Rulings) -> Vec<Seat> {
         let mut origins = Vec::new();
         if !self.is_usable() {
             return origins;
         }
+        let mut sites = BTreeSet::new();
         while let Some(CommittedEntry {
             at,
             weight,
@@ -71,6 +74,10 @@ impl Replica {
                 ledger.begin_batch(seen);
                 cx.seen_elsewhere =
                     std::array::from_fn(|log| cx.seen_elsewhere[log].max(seen[log]));
+                // The phone's next try may come to any box of that site, which must know that its lane is free.
+                if commands.iter().any(|command| command.earns_a_pardon()) {
+                    sites.insert(cx.charter.site_of(origin.seat()));
+                }
                 let rulings = commands
                     .into_iter()
                     .map(|command| ledger.rule_on(command, &cx.keys, puts));
@@ -93,6 +100,10 @@ impl Replica {
             self.proposer.close_now(cx);
         }
         cx.seen[self.log] = self.ledger.tip().through;
+        for site in sites {
+            let seats = 0..cx.charter.seats.len() as Seat;
+            origins.extend(seats.filter(|seat| cx.charter.site_of(*seat) == site));
+        }
         origins
     }
 }
