@@ -62,7 +62,7 @@ impl Tallies {
         self.position(id).is_some()
     }
 
-    pub fn iter(&self) -> std::slice::Iter<'_, Tallied> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Tallied> {
         self.0.iter()
     }
 }

@@ -19,8 +19,7 @@ use crate::replica::Logs;
 
 /// Proposes the tally of a try that the lane has held, and says whether it needed one.
 ///
-/// All else that its answer waits for leaves at the same time: every lane hears of the hold, and the one that home
-/// will name gets its copy. If home names another after all, that copy is pardoned like any retry.
+/// Every lane hears of the hold meanwhile, so that the answer need not wait for them to hear of the tally.
 pub(super) fn tally(
     cx: &Context,
     logs: &mut Logs,
@@ -47,13 +46,6 @@ pub(super) fn tally(
         order,
     };
     (logs[account.home()].proposer).commit(cx, None, Command::Tally(tally));
-    if let Some(named) = tallies.next_to_shut(order).map(usize::from) {
-        let over = logs[named].ledger.held(account);
-        if over.is_none_or(|over| tallies.has(over)) {
-            let copy = Command::HoldCopy(HoldCopy { account, id, over });
-            logs[named].proposer.commit(cx, None, copy);
-        }
-    }
     for other in (0..LOGS).filter(|other| *other != lane) {
         logs[other].proposer.barrier(None);
         if logs[other].consensus.reach(cx) == Reach::LedElsewhere {
@@ -61,6 +53,22 @@ pub(super) fn tally(
         }
     }
     true
+}
+
+/// Sends a copy to the lane that this box's tally will name, so that it is shut by the time of the answer. If home
+/// names another after all, the copy is pardoned like any retry.
+///
+/// Only the box whose attempt was held does this. Another might choose differently, and its copy be in the next one's way.
+pub(super) fn copy_ahead(cx: &Context, logs: &mut Logs, account: AccountHash, id: TryId) {
+    let tallies = logs[account.home()].ledger.tallies(account);
+    let order = least_needed_first(cx, logs, &tallies, account, id);
+    if let Some(named) = tallies.next_to_shut(order).map(usize::from) {
+        let over = logs[named].ledger.held(account);
+        if !tallies.has(id) && over.is_none_or(|over| tallies.has(over)) {
+            let copy = Command::HoldCopy(HoldCopy { account, id, over });
+            logs[named].proposer.commit(cx, None, copy);
+        }
+    }
 }
 
 /// The order in which the account can best spare its lanes. Those that its tries come from are last, and the farthest first.

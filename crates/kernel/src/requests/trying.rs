@@ -3,6 +3,7 @@
 use hushvault_protocol::wire::Answer;
 
 use super::lanes::{can_move, is_judged, is_out_of_allowance, place, refund};
+use super::tallying::copy_ahead;
 use super::{Decision, Next, Scene};
 use crate::keys::TryId;
 use crate::ledger::command::{Attempt, Change, Command, Matched, Successor, Write};
@@ -45,6 +46,9 @@ impl Trying {
     pub(super) fn ruled(&self, scene: &mut Scene, log: usize, ruling: Ruling) -> Next {
         if let Ruling::Right(matched) = &ruling {
             refund(scene.cx, scene.logs, &self.attempt, matched, &self.earlier);
+        }
+        if let Ruling::Held = ruling {
+            copy_ahead(scene.cx, scene.logs, scene.account, self.attempt.try_id);
         }
         match (ruling, &self.successor) {
             (Ruling::Right(matched), None) => Next::CatchUp { lane: log, matched },

@@ -130,8 +130,8 @@ fn a_hedge_that_is_tallied_in_another_site_spares_the_owners_lane() {
                 bench.hold(HOME, number);
             }
             bench.serve(trying(number));
+            bench.tidy_up();
         }
-        bench.tidy_up();
         assert_eq!(bench.open_lanes(), [4]);
     }
 }
