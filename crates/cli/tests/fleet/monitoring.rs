@@ -99,10 +99,10 @@ async fn metrics_show_the_distances_and_the_tries_that_leave_their_site() {
     .await;
     rig.people().enroll(0..1);
 
-    // Its own lane can take only some of the ten guesses.
-    for _ in 0..10 {
+    // The guesses at box 1 shut every lane but that box's, so the last must leave its site.
+    for number in [0, 1, 1, 1, 1, 1, 1, 1, 1, 0] {
         assert_eq!(
-            rig.people().ask_one(with(guess(0), "box", 0))["result"],
+            rig.people().ask_one(with(guess(0), "box", number))["result"],
             "wrong"
         );
     }
@@ -110,7 +110,7 @@ async fn metrics_show_the_distances_and_the_tries_that_leave_their_site() {
         sum("log_attempts_total").await,
         sum(r#"log_attempts_total{log="0"}"#).await,
     );
-    assert!(all >= 10.0 && 0.0 < own && own < all, "{own} of {all}");
+    assert!(all >= 2.0 && 0.0 < own && own < all, "{own} of {all}");
     assert_eq!(sum("log_distant_attempts_total").await, all - own);
     let mean = sum("log_commit_seconds_total").await / sum("log_commits_total").await;
     assert!((0.11..3.0).contains(&mean), "{mean}");

@@ -58,6 +58,12 @@ impl Tallies {
         self.iter().position(|tally| tally.id == id)
     }
 
+    pub fn reported_by(&self, lane: usize) -> usize {
+        self.iter()
+            .filter(|it| usize::from(it.lane) == lane)
+            .count()
+    }
+
     pub fn has(&self, id: TryId) -> bool {
         self.position(id).is_some()
     }

@@ -33,9 +33,9 @@ pub(super) fn tally(
     }
     let order = least_needed_first(cx, logs, &tallies, account, id);
     // This lane may have only a copy. The charge must stay with one that compared the try.
-    let mut best_first = order.into_iter().rev().map(usize::from);
-    let charged = best_first.find(|lane| logs[*lane].ledger.is_charged(account, id));
-    let lane = charged.unwrap_or(lane);
+    let charged = (0..LOGS).filter(|lane| logs[*lane].ledger.is_charged(account, id));
+    let most_used = charged.min_by_key(|lane| Reverse(tallies.reported_by(*lane)));
+    let lane = most_used.unwrap_or(lane);
     let tally = Tally {
         account,
         wrong: WrongTry {
@@ -85,10 +85,10 @@ fn least_needed_first(
         let lane = (account.home() + after_home) % LOGS;
         let has_compared = logs[lane].ledger.is_charged(account, id);
         let lacks_a_copy = logs[lane].ledger.held(account) != Some(id);
-        let reports = tallies.iter().filter(|it| usize::from(it.lane) == lane);
+        let reports = tallies.reported_by(lane);
         let reach = logs[lane].consensus.reach(cx);
         let nearness = Reverse((distance(cx, reach, &logs[lane]), after_home));
-        (has_compared, lacks_a_copy, reports.count(), nearness, lane)
+        (has_compared, lacks_a_copy, reports, nearness, lane)
     });
     needs.sort_unstable();
     needs.map(|(.., lane)| lane as u8)
