@@ -120,9 +120,8 @@ impl Driver {
             requests.drain(..).for_each(|it| self.take_request(it));
             self.admission.exchange(&mut self.engine);
             let effects = self.engine.poll();
-            // A box takes no entry before it enters an era. So the old release can have the disk back until the reopening.
-            if self.engine.vault.era() > 0 {
-                marker.raise(self.engine.vault.format())?;
+            if let Some(format) = self.engine.vault.format() {
+                marker.raise(format)?;
             }
             let polled = Instant::now();
             effects

@@ -77,6 +77,8 @@ pub struct Vault<H> {
     cx: Context<H>,
     clock: Box<dyn Fn() -> Duration>,
     era: u32,
+    /// It has taken an order or heard from Raft since it started. Until then it has no new entry to write.
+    has_joined: bool,
     logs: Logs,
     requests: Requests,
     last_request: RequestId,
@@ -119,6 +121,7 @@ impl<H: Host> Vault<H> {
             cx,
             clock: start.clock,
             era,
+            has_joined: false,
             requests: Requests::default(),
             last_request: 0,
             orphans: Orphans::default(),
@@ -487,6 +490,7 @@ impl<H: Host> Vault<H> {
 
     /// An incarnation enters an era at most once, so it never forgets a vote that it gave there.
     fn enter(&mut self, era: u32) {
+        self.has_joined = true;
         if era > self.era {
             self.era = era;
             self.journal.enter(self.cx.now);

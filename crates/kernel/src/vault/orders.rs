@@ -95,10 +95,10 @@ impl<H: Host> Vault<H> {
         self.logs[0].ledger.in_force()
     }
 
-    /// The highest in any of its logs, and so in anything that it writes.
-    pub fn format(&self) -> u16 {
+    /// The highest in any of its logs, and so in anything that it writes. None while it only waits in a closed vault.
+    pub fn format(&self) -> Option<u16> {
         let formats = self.logs.iter().map(|log| log.ledger.in_force().format);
-        formats.fold(0, u16::max)
+        formats.max().filter(|_| self.has_joined)
     }
 
     /// Those that log 0 has carried out after this serial, the oldest first.
