@@ -24,6 +24,7 @@
 //! | `charter` | who is in the fleet, and the custodians' orders |
 //! | `keys` | the fleet's secrets |
 //! | `segments` | immutable files of rows, which no box uses yet |
+//! | `store` | a log's rows: the latest in memory, and the rest in segments |
 //! | `ledger` | commands, records and the rule |
 //! | `frames` | what boxes say to each other |
 //! | `operator` | what a box tells its operator |
@@ -62,6 +63,7 @@ mod operator;
 mod replica;
 mod requests;
 mod storage;
+mod store;
 mod vault;
 
 pub use base::tuning::{MAX_FRAME, Tuning};
