@@ -112,8 +112,7 @@ pub struct Keys {
     proofs: Aes256Enc,
     pub(crate) envelopes: Unsealer,
     pub(crate) records: Sealer,
-    pub(crate) blocks: Sealer,
-    pub(crate) tables: Sealer,
+    first_epoch: EpochKey,
 }
 
 impl Keys {
@@ -136,9 +135,7 @@ impl Keys {
             tries: derive("hushvault 1 try id", &seed),
             proofs: Aes256Enc::new((&*derive("hushvault 1 expected proof", &seed)).into()),
             records: Sealer::new(&derive("hushvault 1 records", &seed)),
-            blocks: Sealer::new(&derive("hushvault 1 ledger blocks", &seed)),
-            // The number must rise with any change to how a ledger lies in memory. Older tables then fail to open.
-            tables: Sealer::new(&derive("hushvault 9 saved tables", &seed)),
+            first_epoch: EpochKey::new(*derive("hushvault 1 first epoch", &seed)),
             seed,
         }
     }
@@ -150,6 +147,11 @@ impl Keys {
     /// What is in force before any amendment.
     pub fn founding(&self) -> &InForce {
         &self.founding
+    }
+
+    /// `None` if this box does not have it.
+    pub(crate) fn epoch(&self, number: u32) -> Option<&EpochKey> {
+        (number == 0).then_some(&self.first_epoch)
     }
 
     /// What phones seal their calls to.

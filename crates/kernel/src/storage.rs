@@ -1,71 +1,96 @@
-//! What the ledger has learnt and the store has yet to hold: records, which are written soon, and blocks, which
-//! wait for the next *flush*. One write and one flush are under way at a time, so a slow disk builds no queue.
+//! When a ledger counts as durable, and what the host may do with its files.
 //!
-//! The rule: **a block on the disk vouches for its records.** That is what lets a box acknowledge from a flushed
-//! ledger, and a rebuild resume. The host fetches what is missing, through [`Files`], and chooses when to write.
-//! A record that neither the leader nor a majority can supply must not stop the log. The box is then not *whole*.
+//! A *flush* writes the chain up to the ledger's last entry. One flush and one merge are under way at a time, so a slow
+//! disk builds no queue. The rule: **a box that has flushed an entry keeps its changes,** in the chain until they are
+//! merged, and then in segments until sound ones cover those.
+//!
+//! So a box may acknowledge from a flushed chain while it lacks older segments: it holds all that it acknowledges. It
+//! is then not *whole*, and takes no seat until the host has fetched them, through [`Files`].
+
+use std::sync::Arc;
 
 use crate::base::Seat;
 use crate::base::hardware::Position;
-use crate::disk::salvage::Salvage;
-use crate::disk::store::{StoreJob, Task};
+use crate::base::tuning::{SPARE_CHAIN_CUTS, SPARE_CHAIN_LAPS, Tuning};
+use crate::disk::store::{Content, StoreJob, Survey, Task};
 use crate::frames::Checkpoint;
-use crate::keys::Keys;
-use crate::ledger::blocks::{Piece, Tip, Written, verify};
-use crate::ledger::chain::Head;
-use crate::ledger::record::Locator;
-use crate::ledger::saved::SavedTables;
-use crate::ledger::{Ledger, Put};
-
-/// The entries that a log has in memory, committed or not.
-pub(crate) trait Logged {
-    fn salvage_after(&self, index: u64, salvage: &mut Salvage);
-}
+use crate::ledger::Ledger;
+use crate::ledger::history::Tip;
+use crate::segments::{Name, Partition, Segment};
+use crate::store::{Cut, Gap};
 
 #[derive(Default)]
 pub(crate) struct Storage {
-    pub records: Vec<Put>,
-    /// The store may hold others that no write has been queued for.
-    are_some_held: bool,
-    pub is_writing: bool,
-    pub blocks: Vec<Piece>,
     /// Bytes of log applied since the last flush.
     pub unflushed: usize,
     /// However few they are, they have waited long enough.
     pub is_overdue: bool,
-    /// Facts have come from a peer, and their records have not.
-    pub lacks_records: bool,
-    pub salvage: Salvage,
-    flushing: Option<Checkpoint>,
-    /// The ledger and its records are durable through this index. What was loaded may never have been synced.
+    /// With what the ledger then needed of its chain.
+    flushing: Option<(Checkpoint, u64)>,
     flushed_through: u64,
-    flushed_offset: u64,
+    /// A restart needs the chain after this index, besides what is not merged.
+    needs_chain_after: u64,
+    pub is_merging: bool,
+    pub is_loading: bool,
+    /// So much waits in memory for the disk that the ledger must take no more.
+    pub is_behind: bool,
 }
 
 impl Storage {
-    pub fn new(ledger: &Ledger) -> Self {
-        Self {
-            flushed_offset: ledger.head().offset,
-            ..Self::default()
-        }
+    /// For a ledger that has just been read from synced files.
+    pub fn stand_on(&mut self, ledger: &Ledger) {
+        self.flushed_through = ledger.through();
+        self.needs_chain_after = ledger.needs_chain_after();
     }
 
-    /// Whether the ledger up to this tip is durable, with its records.
+    /// Whether the ledger up to this tip is durable.
     pub fn holds(&self, tip: &Tip) -> bool {
         self.flushed_through >= tip.through.index
     }
 
-    pub fn can_flush(&self) -> bool {
-        self.flushing.is_none() && !self.lacks_records
+    /// It is due for any whole block, for the goal, when overdue, or after a 16th of a journal's segment.
+    pub fn flush_if_due(
+        &mut self,
+        ledger: &mut Ledger,
+        goal: Option<&Tip>,
+        applied: Position,
+        tuning: &Tuning,
+    ) -> Option<StoreJob> {
+        let is_awaited = |to: &Tip| ledger.through() >= to.through.index && !self.holds(to);
+        let is_due = goal.is_some_and(is_awaited)
+            || !ledger.chain.unwritten.is_empty()
+            || self.is_overdue
+            || self.unflushed > tuning.segment_bytes / 16;
+        if !is_due || self.flushing.is_some() || self.is_loading {
+            return None;
+        }
+        let (blocks, at, tip) = (ledger.take_unwritten(), applied, ledger.tip().clone());
+        self.flushing = Some((Checkpoint { at, tip }, ledger.needs_chain_after()));
+        (self.unflushed, self.is_overdue) = (0, false);
+        Some(StoreJob(ledger.log(), Task::Flush(blocks)))
     }
 
     /// Returns the checkpoint that is now durable.
     pub fn flushed(&mut self) -> Option<Checkpoint> {
-        let flushed = self.flushing.take()?;
-        self.flushed_through = flushed.tip.through.index;
-        self.flushed_offset = flushed.tip.head.offset;
-        // A host can flush a ledger that has just come back, and is still behind its log.
+        let (flushed, needs) = self.flushing.take()?;
+        (self.flushed_through, self.needs_chain_after) = (flushed.tip.through.index, needs);
+        // A ledger that waits for its merges is behind its log.
         Some(flushed).filter(|it| it.tip.through.index >= it.at.index)
+    }
+
+    /// Forgets what it may, and begins the next merge.
+    pub fn tend(&mut self, ledger: &mut Ledger, tuning: &Tuning) -> Option<StoreJob> {
+        ledger.store.shed(ledger.through());
+        let is_free = !self.is_merging && !self.is_loading;
+        let (bytes, merge) = ledger.store.backlog(is_free.then_some(self.flushed_through));
+        self.is_behind = bytes > tuning.backlog_bytes;
+        self.is_merging |= merge.is_some();
+        merge.map(|it| StoreJob(ledger.log(), Task::Merge(it.into())))
+    }
+
+    /// The blocks after this index may have the only copy of some change on this disk.
+    pub fn keeps_chain_after(&self, ledger: &Ledger) -> u64 {
+        self.needs_chain_after.min(ledger.store.merged_through())
     }
 }
 
@@ -73,31 +98,28 @@ impl Storage {
 pub struct Files<'a> {
     pub(crate) storage: &'a mut Storage,
     pub(crate) ledger: &'a mut Ledger,
-    pub(crate) keys: &'a Keys,
-    pub(crate) logged: &'a dyn Logged,
-    /// Its last facts are not sealed, so a host that could set it could write the ledger.
     pub(crate) goal: Option<&'a Tip>,
     pub(crate) leader: Option<Seat>,
-    /// Where a checkpoint would stand.
-    pub(crate) applied: Position,
     pub(crate) awaits_a_commit: bool,
 }
 
+/// Questions.
 impl Files<'_> {
     pub fn log(&self) -> usize {
-        self.ledger.log.into()
+        self.ledger.log()
     }
 
-    pub fn ledger(&self) -> &Ledger {
-        self.ledger
+    /// The ledger's last entry.
+    pub fn through(&self) -> Position {
+        self.ledger.tip().through
     }
 
-    /// What the ledger must reach before Raft can take a snapshot or a copy.
-    pub fn goal(&self) -> Option<&Tip> {
-        self.goal
+    /// The index that the ledger must reach before Raft can take a snapshot or a copy.
+    pub fn goal(&self) -> Option<u64> {
+        self.goal.map(|it| it.through.index)
     }
 
-    /// The other box that this one follows, which should have every record that it names.
+    /// The other box that this one follows.
     pub fn leader(&self) -> Option<Seat> {
         self.leader
     }
@@ -107,141 +129,147 @@ impl Files<'_> {
         self.awaits_a_commit
     }
 
-    /// How much of the ledger file has been written.
-    pub fn flushed_offset(&self) -> u64 {
-        self.storage.flushed_offset
+    /// How many accounts have ever been enrolled in this log, and in how many partitions.
+    pub fn size(&self) -> (u64, u64) {
+        (self.ledger.totals().enrollments, 1 << self.ledger.store.bits())
     }
 
-    /// It must come before any read of the record file, which would take a waiting record for a missing one.
-    pub fn hand_over_records(&mut self) -> Option<StoreJob> {
-        let records = std::mem::take(&mut self.storage.records);
-        self.storage.are_some_held |= !records.is_empty();
-        (!records.is_empty()).then(|| StoreJob(self.log(), Task::Hold(records)))
+    /// The chain, but for blocks that no job has been queued for.
+    pub fn blocks(&self) -> impl Iterator<Item = Name> {
+        let unwritten = self.ledger.chain.unwritten.first().map(|it| it.name);
+        (self.ledger.chain.names()).take_while(move |it| Some(*it) != unwritten)
     }
 
-    pub fn write_records(&mut self) -> Option<StoreJob> {
-        let (log, storage) = (self.log(), &mut *self.storage);
-        if storage.is_writing || (storage.records.is_empty() && !storage.are_some_held) {
-            return None;
-        }
-        (storage.is_writing, storage.are_some_held) = (true, false);
-        let records = std::mem::take(&mut storage.records);
-        Some(StoreJob(log, Task::Put(records)))
+    /// With this box's segments, the blocks after this index make a whole ledger.
+    pub fn keeps_chain_after(&self) -> u64 {
+        self.storage.keeps_chain_after(self.ledger)
     }
 
-    /// It is due for any block, for the goal, when overdue, or after `most_unflushed` bytes of log.
-    pub fn flush_if_due(&mut self, most_unflushed: usize) -> Vec<StoreJob> {
-        let storage = &self.storage;
-        let is_awaited = |to: &Tip| self.ledger.through() >= to.through.index && !storage.holds(to);
-        let is_due = self.goal.is_some_and(is_awaited)
-            || !storage.blocks.is_empty()
-            || storage.is_overdue
-            || storage.unflushed > most_unflushed;
-        if is_due && storage.can_flush() && !self.ledger.is_lent() {
-            self.flush()
-        } else {
-            Vec::new()
-        }
+    /// Those that this box stands on for any of these accounts.
+    pub fn segments(&self, partition: Partition) -> Vec<Arc<Segment>> {
+        self.ledger.store.segments(partition)
     }
 
-    fn flush(&mut self) -> Vec<StoreJob> {
-        let (at, tip) = (self.applied, self.ledger.tip().clone());
-        self.storage.flushing = Some(Checkpoint { at, tip });
-        (self.storage.unflushed, self.storage.is_overdue) = (0, false);
-        let blocks = std::mem::take(&mut self.storage.blocks);
-        let flush = StoreJob(self.log(), Task::Flush(blocks));
-        Vec::from_iter(self.hand_over_records().into_iter().chain([flush]))
+    pub fn gaps(&self) -> Vec<Gap> {
+        self.ledger.store.gaps()
     }
 
-    /// The flush comes first, since saved tables vouch for their records as blocks do.
-    pub(crate) fn save(&mut self, tables: SavedTables) -> Vec<StoreJob> {
-        let mut jobs = self.flush();
-        jobs.push(StoreJob(self.log(), Task::Save(self.ledger.lend(), tables)));
-        jobs
+    /// Whether this segment would fill some of the gap.
+    pub fn would_fill(&self, gap: Gap, name: &Name) -> bool {
+        name.partition.is_some_and(|it| it.contains(gap.partition))
+            && self.ledger.may_stand_on(name)
+            && !self.ledger.store.covers(name, gap.through)
     }
 
-    /// Only once the last blocks have gone to the store, which bounds the memory that they take.
+    /// Whether the ledger could learn from this block, by its name.
+    pub fn would_go_on(&self, name: &Name) -> bool {
+        let (own, is_block) = (self.through(), name.partition.is_none());
+        let is_fork = |goal: &Tip| goal.includes(name.cut) == Some(false);
+        is_block && name.cut > own && !self.goal.is_some_and(is_fork)
+    }
+
+    /// Whether the ledger may learn from more blocks now.
     pub fn can_absorb(&self) -> bool {
-        self.storage.blocks.is_empty() && !self.storage.lacks_records && !self.ledger.is_lent()
+        !self.storage.is_behind && !self.storage.is_loading
     }
 
-    /// Lends the ledger to the store, to learn from those of a peer's blocks that open at its head.
-    pub fn absorb(&mut self, bytes: Vec<u8>) -> Option<StoreJob> {
-        let (log, offset) = (self.log(), self.ledger.head().offset);
-        let task = self
-            .can_absorb()
-            .then(|| Task::Absorb(self.ledger.lend(), Piece { offset, bytes }));
-        Some(StoreJob(log, task?))
+    /// Those of these files whose every change is in others that this box stands on, or keeps.
+    pub fn needless(&self, names: impl Iterator<Item = Name>) -> Vec<Name> {
+        let (store, chain) = (&self.ledger.store, &self.ledger.chain);
+        let kept = self.keeps_chain_after();
+        let is_needless = |name: &Name| match name.partition {
+            Some(partition) => {
+                partition.bits() <= store.bits()
+                    && store.segments(partition).iter().all(|it| it.name() != *name)
+                    && store.covers(name, u64::MAX)
+            }
+            None => {
+                !chain.has(name)
+                    && name.cut.index < self.storage.flushed_through
+                    && (name.cut.index <= kept || name.after.index >= chain.from())
+            }
+        };
+        Vec::from_iter(names.filter(|it| !self.storage.is_loading && is_needless(it)))
+    }
+}
+
+/// Work.
+impl Files<'_> {
+    /// For a peer that asks for blocks through this index.
+    pub fn flush_through(&mut self, index: u64) {
+        let end = self.ledger.chain.end().index;
+        self.storage.is_overdue |= end < index.min(self.ledger.through());
     }
 
-    /// Learns the goal's last facts, once the ledger has all its blocks. Returns their records.
-    pub fn absorb_goal(&mut self) -> Vec<Locator> {
-        let goal = self.goal.filter(|_| !self.ledger.is_lent());
-        let before = self.ledger.through();
-        let records = goal.map_or_else(Vec::new, |goal| self.ledger.absorb_tip(goal));
-        self.absorbed(before, &records)
+    /// For a peer whose gap reaches past this box's segments, into its memory.
+    pub fn cut_through(&mut self, Gap { partition, through }: Gap) {
+        let uncut = self.ledger.store.uncut_since(through);
+        if through <= self.ledger.through() {
+            for partition in uncut.into_iter().filter(|it| partition.contains(*it)) {
+                let folds = false;
+                self.ledger.cut(Cut { partition, folds });
+                self.storage.is_overdue = true;
+            }
+        }
     }
 
-    /// The ledger, which reached the index `before`, has learnt of these records from a peer. Returns them all, for the
-    /// host to seek on the disk first.
-    pub(crate) fn absorbed(&mut self, before: u64, new: &[Written]) -> Vec<Locator> {
+    /// The ledger stands on a segment that adds anything, learns from a block that goes on from it, and notes damage.
+    /// The file must have been synced.
+    pub fn take(&mut self, survey: Survey) {
+        let (name, is_sound) = (survey.name, survey.damaged_pages().is_empty());
+        if let Some(partition) = name.partition.filter(|_| !is_sound) {
+            let same = self.segments(partition).into_iter();
+            let same = same.filter(|it| it.name() == name);
+            same.for_each(|it| _ = it.note_damage());
+        }
+        match survey.content {
+            Some(Content::Segment(segment)) => self.ledger.adopt(*segment),
+            Some(Content::Block(block)) if self.can_absorb() && self.would_go_on(&name) => {
+                self.storage.is_overdue |= self.ledger.absorb(block)
+            }
+            None if self.ledger.chain.has(&name) => {
+                self.ledger.lose_block(name);
+                self.storage.is_overdue = true;
+            }
+            Some(Content::Block(_)) | None => {}
+        }
+    }
+
+    /// Makes a new ledger from the files on the disk, which replaces this one if it is further. It is for a box whose
+    /// peers no longer have the blocks that go on from its own. `None` until all that it has is flushed.
+    pub fn load(&mut self) -> Option<StoreJob> {
         let storage = &mut *self.storage;
-        if !new.is_empty() {
-            // The entries that it has skipped will never be applied, however late this box acknowledged them.
-            self.logged.salvage_after(before, &mut storage.salvage);
-            storage.lacks_records = true;
-        }
-        // One that is superseded must not overwrite its successor, which the slot may already hold.
-        let put = |it| (storage.salvage.put(self.keys, it)).filter(|_| self.ledger.holds(&it.at));
-        storage.records.extend(new.iter().filter_map(put));
-        new.iter().map(|it| it.at).collect()
+        let is_flushed = storage.holds(self.ledger.tip()) && storage.flushing.is_none();
+        storage.is_overdue |= !storage.holds(self.ledger.tip());
+        (is_flushed && !std::mem::replace(&mut storage.is_loading, true))
+            .then(|| StoreJob(self.ledger.log(), Task::Load))
     }
 
-    /// The host has written the records of all that was absorbed, or goes on seeking the rest and reports them.
-    /// One that lies here loses this box's copy of them, which it could as well do to the disk.
-    pub fn vouch_for_records(&mut self) {
-        self.storage.lacks_records = false;
-    }
-
-    /// Writes again those of a peer's blocks that follow `head`, and returns where they end. Blocks that were never
-    /// flushed are not yet this box's to write.
-    pub fn mend(&mut self, head: Head, bytes: &[u8]) -> Head {
-        let (offset, log) = (head.offset, self.log());
-        let flushed = self.flushed_offset().saturating_sub(offset) as usize;
-        let end = verify(head, self.keys, log, &bytes[..bytes.len().min(flushed)]);
-        if end != head {
-            let bytes = bytes[..(end.offset - offset) as usize].to_vec();
-            self.storage.blocks.push(Piece { offset, bytes });
-        }
-        end
+    /// Lets go of old blocks. Some are spare, so that a peer which was away can catch up by them. None outlasts a sweep
+    /// for that, since it may have a record that has been erased.
+    pub fn expire_blocks(&mut self) {
+        let (kept, ledger) = (self.keeps_chain_after(), &mut *self.ledger);
+        let spare = SPARE_CHAIN_CUTS.max(SPARE_CHAIN_LAPS << ledger.store.bits());
+        let needless = ledger.chain.names().rev().skip_while(|it| it.cut.index > kept);
+        let too_old = needless.into_iter().nth(spare).map_or(0, |it| it.cut.index);
+        let swept = ledger.progress.schedule.sweeps_began[1];
+        ledger.chain.expire(kept.min(too_old.max(swept)));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::consensus::Consensus;
     use crate::fixtures::context;
 
     /// The journal would drop the entries in between, and a log that opened from it could never fill the gap.
     #[test]
     fn a_ledger_that_is_behind_its_log_makes_no_checkpoint() {
-        let cx = context(1);
-        let (keys, logged) = (cx.keys.clone(), Consensus::new(&cx, 0, 0));
-        let [mut ledger, ..] = Ledger::for_each_log(&keys);
-        let mut storage = Storage::new(&ledger);
+        let (cx, mut storage) = (context(1), Storage::default());
+        let mut ledger = Ledger::new(&cx.keys, 0);
         let checkpoints = [1, 2].map(|index| {
-            let mut files = Files {
-                storage: &mut storage,
-                ledger: &mut ledger,
-                keys: &keys,
-                logged: &logged,
-                goal: None,
-                leader: None,
-                applied: Position { term: 1, index },
-                awaits_a_commit: false,
-            };
-            files.flush();
+            storage.is_overdue = true;
+            storage.flush_if_due(&mut ledger, None, Position { term: 1, index }, &cx.tuning);
             storage.flushed().is_some()
         });
         assert_eq!(checkpoints, [true, false]);

@@ -1,72 +1,78 @@
-//! The store: the record files and the ledger files. Nothing read from it is believed until it opens.
+//! What a log's store does on the disk. Nothing read from it is believed until it opens.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use super::double_write;
-use crate::base::LOGS;
 use crate::base::hardware::Disk;
 use crate::keys::Keys;
-use crate::ledger::blocks::{self, LEDGER_FILES, Piece, Written};
-use crate::ledger::chain::Head;
-use crate::ledger::record::{Locator, RECORD_FILES, Sealed, Slot, slot_offset};
-use crate::ledger::saved::SavedTables;
-use crate::ledger::{Ledger, Put};
+use crate::ledger::Ledger;
+use crate::ledger::chain::Block;
+use crate::ledger::head::HeadRules;
+use crate::segments::{Name, Segment, Unreadable};
+use crate::store::{Merging, Step, Stored};
 
 pub struct StoreJob(pub(crate) usize, pub(crate) Task);
 
 impl StoreJob {
-    /// Only the jobs of one log need to run in order, so each log may have a store of its own.
+    /// Only the jobs of one log need to run in order, so each log may have a worker of its own.
     pub fn log(&self) -> usize {
         self.0
     }
 }
 
 pub(crate) enum Task {
-    /// They stay in memory until the next `Put` or `Flush`, which writes all that are held with one pair of syncs.
-    Hold(Vec<Put>),
-    Put(Vec<Put>),
-    /// Syncs the records and only then writes the blocks, so that a block on the disk vouches for its records.
-    Flush(Vec<Piece>),
-    /// Learning facts is mostly waiting for memory, so a rebuild does it here, for all five logs at once.
-    Absorb(Box<Ledger>, Piece),
-    Save(Box<Ledger>, SavedTables),
-    /// With the saving, if it is whole.
-    EndSaving(Option<SavedTables>),
+    Flush(Vec<Arc<Block>>),
+    Merge(Box<Merging>),
+    Load,
+    LookUp(Step),
 }
 
 pub struct StoreDone(pub(crate) usize, pub(crate) io::Result<Done>);
 
 pub(crate) enum Done {
-    Nothing,
-    Put,
     Flushed,
-    /// With the blocks that opened, and the records that they name.
-    Absorbed(Box<Ledger>, Piece, Vec<Written>),
-    /// A saving that fails harms nothing else.
-    Saved(Box<Ledger>, io::Result<()>),
+    Merged(Option<Box<Segment>>),
+    Loaded(Box<Ledger>),
+    LookedUp(Result<Stored, Unreadable>),
 }
 
-/// Reads and writes the record files and ledger files. It blocks, so a box gives it a thread.
+/// What one file of this disk has proved to be. Give it to `Files::take`.
+pub struct Survey {
+    pub(crate) name: Name,
+    pub(crate) content: Option<Content>,
+    damaged_pages: Vec<u64>,
+}
+
+pub(crate) enum Content {
+    Block(Block),
+    Segment(Box<Segment>),
+}
+
+impl Survey {
+    pub fn name(&self) -> Name {
+        self.name
+    }
+
+    /// In order. Of a segment with no first page, no other is known. A block is damaged as a whole.
+    pub fn damaged_pages(&self) -> &[u64] {
+        &self.damaged_pages
+    }
+}
+
+/// It blocks, so a box gives it a thread.
 ///
 /// The host fetches and scrubs through it too. It can ask whether bytes open, and never learns what they hold.
-pub struct Store<D> {
+pub struct StoreWorker<D> {
     pub disk: D,
     keys: Arc<Keys>,
-    held: [BTreeMap<Slot, Sealed>; LOGS],
-    /// After a failed write, a flush would vouch for records that are not there.
+    /// After a failed write, a flush would vouch for blocks that are not there.
     failed: bool,
 }
 
-impl<D: Disk> Store<D> {
+impl<D: Disk> StoreWorker<D> {
     pub fn new(disk: D, keys: Arc<Keys>) -> Self {
-        Self {
-            disk,
-            keys,
-            held: Default::default(),
-            failed: false,
-        }
+        let failed = false;
+        Self { disk, keys, failed }
     }
 
     pub fn run(&mut self, StoreJob(log, task): StoreJob) -> StoreDone {
@@ -84,69 +90,42 @@ impl<D: Disk> Store<D> {
     }
 
     fn perform(&mut self, log: usize, task: Task) -> io::Result<Done> {
-        match task {
-            Task::Hold(puts) => {
-                self.held[log].extend(puts);
-                Ok(Done::Nothing)
+        let (disk, keys) = (&mut self.disk, &*self.keys);
+        Ok(match task {
+            Task::Flush(blocks) => {
+                blocks.iter().try_for_each(|it| it.write(disk, keys))?;
+                Done::Flushed
             }
-            Task::Put(puts) => {
-                self.held[log].extend(puts);
-                self.put_held(log).map(|()| Done::Put)
-            }
-            Task::Flush(pieces) => self.flush(log, &pieces).map(|()| Done::Flushed),
-            Task::Absorb(mut lent, mut valid) => {
-                let mut records = Vec::new();
-                let len = lent.absorb_blocks(&self.keys, &valid.bytes, |at| records.push(at));
-                valid.bytes.truncate(len);
-                Ok(Done::Absorbed(lent, valid, records))
-            }
-            Task::Save(lent, tables) => {
-                let result = tables.save(&lent, &mut self.disk, &self.keys);
-                Ok(Done::Saved(lent, result))
-            }
-            Task::EndSaving(whole) => {
-                SavedTables::end(whole, log as u8, &mut self.disk).map(|()| Done::Nothing)
-            }
-        }
+            Task::Merge(it) => Done::Merged(it.run(disk, keys, &HeadRules)?.map(Box::new)),
+            Task::Load => Done::Loaded(Ledger::load(log, disk, keys).into()),
+            Task::LookUp(step) => Done::LookedUp(step.finish(disk)),
+        })
     }
 
-    /// What this slot is about to get. A read of the record file must ask here too.
-    pub fn held(&self, log: usize, slot: Slot) -> Option<Sealed> {
-        self.held[log].get(&slot).copied()
-    }
-
-    fn put_held(&mut self, log: usize) -> io::Result<()> {
-        let puts = Vec::from_iter(std::mem::take(&mut self.held[log]));
-        self.put(log, &puts)
-    }
-
-    pub fn put(&mut self, log: usize, puts: &[Put]) -> io::Result<()> {
-        for (slot, _) in puts {
-            self.held[log].remove(slot);
-        }
-        let piece = |run: &[Put]| Piece {
-            offset: slot_offset(run[0].0),
-            bytes: run.iter().flat_map(|(_, sealed)| sealed.0).collect(),
+    /// Of a segment it reads the first page, the last, and one in every `stride` from `first` on.
+    pub fn survey(&self, name: Name, first: u64, stride: u64) -> Survey {
+        let (disk, keys) = (&self.disk, &*self.keys);
+        let (content, damaged_pages) = if name.partition.is_none() {
+            let block = Block::open(disk, keys, name);
+            let pages = name.size.div_ceil(crate::segments::PAGE as u64);
+            let damaged = Vec::from_iter((0..pages).filter(|_| block.is_none()));
+            (block.map(Content::Block), damaged)
+        } else if let Some(segment) = Segment::open(disk, keys, name) {
+            let pages = segment.summary().pages();
+            let damaged = match stride > 1 && !segment.is_damaged() {
+                true => ((first..pages).step_by(stride as usize))
+                    .flat_map(|page| segment.damaged_pages(disk, page..page + 1))
+                    .collect(),
+                false => segment.damaged_pages(disk, 0..pages),
+            };
+            (Some(Content::Segment(segment.into())), damaged)
+        } else {
+            (None, vec![0])
         };
-        let runs = puts.chunk_by(|(a, _), (b, _)| a + 1 == *b);
-        let pieces: Vec<_> = runs.map(piece).collect();
-        double_write::write(&mut self.disk, RECORD_FILES[log], &pieces)
-    }
-
-    fn flush(&mut self, log: usize, pieces: &[Piece]) -> io::Result<()> {
-        self.put_held(log)?;
-        self.disk.sync(RECORD_FILES[log])?;
-        double_write::write(&mut self.disk, LEDGER_FILES[log], pieces)?;
-        // What was loaded may never have been synced.
-        self.disk.sync(LEDGER_FILES[log])
-    }
-
-    pub fn opens(&self, at: &Locator, sealed: &Sealed) -> bool {
-        at.open(&self.keys, sealed).is_some()
-    }
-
-    /// The head after all the valid blocks that `bytes` begins with.
-    pub fn verify(&self, log: usize, head: Head, bytes: &[u8]) -> Head {
-        blocks::verify(head, &self.keys, log, bytes)
+        Survey {
+            name,
+            content,
+            damaged_pages,
+        }
     }
 }

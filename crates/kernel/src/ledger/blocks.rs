@@ -1,212 +1,306 @@
-//! The ledger on the disk and on the wire: its facts, in a chain of sealed blocks.
+//! How a ledger becomes blocks of the [chain](super::chain), and learns from them.
 //!
-//! Blocks hold only committed facts, and every box cuts and seals them alike. So an old or damaged disk holds a prefix
-//! of the fleet's ledger file. A snapshot is just a [`Tip`], and catching up is fetching the bytes that follow one's own.
-//!
-//! A rollback forks the chain, and the abandoned fork's blocks still open. So each block names the term of its last
-//! entry, and a box uses its ledger only while its log has committed that very entry (`Replica::agrees`).
+//! A block holds absolute values, so it can be learnt over any ledger that has come as far as its beginning.
+
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::chain::{Head, frames};
-use super::record::{Digest, Locator};
-use super::{Fact, Ledger, SlotChange};
-use crate::base::hardware::{Disk, Position};
-use crate::base::{LOGS, encode};
-use crate::keys::Keys;
+use super::chain::{Block, Restates};
+use super::charter_commands::Enacted;
+use super::history::Tip;
+use super::lanes::LaneChange;
+use super::{Ledger, Standing};
+use crate::base::encode;
+use crate::base::hardware::Position;
+use crate::segments::{Name, Partition, Plain, Row, Segment};
+use crate::store::{Cut, Schedule};
 
-pub const LEDGER_FILES: [&str; LOGS] = ["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"];
-
-/// How much of a ledger file is read or sent at once. It is more than any block.
-pub const CHUNK: usize = 2 << 20;
-
-/// Names a whole ledger: its blocks, and the facts that are not yet in one.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Tip {
-    pub head: Head,
-    pub(super) tail: Vec<Fact>,
-    /// The last entry that it reflects.
-    pub through: Position,
-    pub(super) horizon: [Position; LOGS],
-    /// The first entry of each era that has any.
-    pub(super) eras: Vec<Position>,
-    /// The last entry of each era that has ended. A rollback to a deposed leader's copy forks within an era.
-    pub(super) ends: Vec<Position>,
-    /// How many its facts have written. It tells a box that rebuilds how much is to come.
-    pub records: u64,
-}
-
-impl Tip {
-    pub fn genesis() -> Self {
-        Self {
-            head: Head::default(),
-            tail: Vec::new(),
-            through: Position::GENESIS,
-            horizon: Default::default(),
-            eras: vec![Position::GENESIS],
-            ends: Vec::new(),
-            records: 0,
-        }
-    }
-
-    /// Whether their eras show that neither ledger is a prefix of the other. Only `Replica::agrees` finds every fork.
-    pub fn forks_from(&self, other: &Self) -> bool {
-        let shared = self.through.index.min(other.through.index);
-        let is_shared = |first: &&Position| first.index <= shared;
-        let outruns = |at: Position, ends: &[Position]| {
-            ends.iter().any(|end| end.era() == at.era() && *end < at)
-        };
-        self.eras.iter().rfind(is_shared) != other.eras.iter().rfind(is_shared)
-            || outruns(self.through, &other.ends)
-            || outruns(other.through, &self.ends)
-    }
-}
-
-/// Whole blocks or records, and where in the file they belong.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Piece {
-    pub offset: u64,
-    pub bytes: Vec<u8>,
-}
-
-/// A record that some absorbed facts name. A test fleet's first records have no digest.
-pub(crate) struct Written {
-    pub at: Locator,
-    pub digest: Option<Digest>,
-}
-
+/// All that a block has but rows.
 #[derive(Serialize, Deserialize)]
-struct Block {
-    through: Position,
-    horizon: [Position; LOGS],
-    facts: Vec<Fact>,
+pub(super) struct Notes {
+    pub tip: Tip,
+    standing: Standing,
+    pub progress: Progress,
+    lanes: Vec<LaneChange>,
+    /// All of them, if the block restates them.
+    charter_commands: Vec<Enacted>,
+    /// They close the block. Without any, a longer one will replace it.
+    cuts: Vec<Cut>,
+    /// What its writer needed of its own chain. It is only a hint.
+    pub needs_chain_after: u64,
 }
 
-/// The head after all the valid blocks that `bytes` begins with.
-pub(crate) fn verify(mut head: Head, keys: &Keys, log: usize, bytes: &[u8]) -> Head {
-    for sealed in frames(bytes) {
-        let block: Option<Block> = head.open(&keys.blocks, log as u8, &mut sealed.to_vec());
-        if block.is_none() {
-            break;
+/// It is the same on every box.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub schedule: Schedule,
+    blocks: u64,
+    /// Of all this era's changes, so that operators can compare boxes.
+    digest: u64,
+}
+
+/// The block that is being filled. The store has its rows.
+pub(super) struct Open {
+    after: Position,
+    restates: Restates,
+    lanes: Vec<LaneChange>,
+    cuts: Vec<Cut>,
+    /// How many bytes of rows it had before this entry.
+    row_bytes: usize,
+}
+
+impl Open {
+    pub fn after(after: Position) -> Self {
+        Self {
+            after,
+            restates: Restates::default(),
+            lanes: Vec::new(),
+            cuts: Vec::new(),
+            row_bytes: 0,
         }
     }
-    head
 }
 
+/// Writing.
 impl Ledger {
-    /// Reads what is valid of this log's ledger file. Damage is no error: the rest comes from peers.
-    pub fn load(mut self, disk: &impl Disk, keys: &Keys) -> Self {
-        loop {
-            let chunk = disk.read(
-                LEDGER_FILES[usize::from(self.log)],
-                self.tip.head.offset,
-                CHUNK,
-            );
-            if self.absorb_blocks(keys, chunk.as_deref().unwrap_or_default(), drop) == 0 {
-                self.found_damage = !chunk.is_ok_and(|rest| rest.is_empty());
-                return self;
-            }
-        }
-    }
-
-    /// Whether it holds no block.
-    pub fn is_empty(&self) -> bool {
-        self.tip.head.offset == 0
-    }
-
     pub(crate) fn begin_entry(&mut self, at: Position) {
-        assert!(!self.is_lent, "a lent ledger would forget what it rules");
         assert_eq!(
             at.index,
             self.through() + 1,
             "entries are applied in order, and each once"
         );
         if at.era() != self.tip.through.era() {
-            let after = self.tip.through;
-            self.learn(Fact::Opened { first: at, after });
+            // Boxes that were converted from an earlier release at different entries are alike from here on.
+            self.progress.schedule.begin_anew(&self.sizes);
+            (self.progress.blocks, self.progress.digest) = (0, 0);
         }
-        self.tip.through = at;
+        self.tip.advance(at);
     }
 
-    /// Closes a block if enough facts have gathered. A charter command closes it at once, so that a restart finds it.
-    pub(crate) fn end_entry(&mut self, keys: &Keys, block_facts: u32) -> Option<Piece> {
-        let enacted = self
-            .charter_commands
-            .last()
-            .is_some_and(|(index, _)| *index == self.through());
-        if self.tip.tail.len() < block_facts as usize && !enacted {
-            return None;
+    /// The command has a number, so that it counts once however many boxes propose it.
+    pub(super) fn sweep(&mut self, step: u64) {
+        let (index, schedule) = (self.through(), &mut self.progress.schedule);
+        if step == schedule.steps {
+            self.open.cuts.extend(schedule.sweep(&self.sizes, index));
+            let oldest = schedule.sweeps_began[0].min(self.lanes_need_chain_after());
+            self.tip.forget_before(oldest);
         }
-        let block = Block {
-            through: self.tip.through,
-            horizon: self.tip.horizon,
-            facts: std::mem::take(&mut self.tip.tail),
+    }
+
+    pub(crate) fn end_entry(&mut self) {
+        let (lanes, open) = (self.lanes.take_changes(), &mut self.open);
+        let rows = &self.store.changes.text()[open.row_bytes..];
+        let (progress, mut bytes) = (&mut self.progress, rows.len());
+        if !rows.is_empty() || !lanes.is_empty() {
+            let (lanes, mut hasher) = (encode(&(progress.digest, &lanes)), blake3::Hasher::new());
+            progress.digest = short(hasher.update(&lanes).update(rows).finalize());
+            bytes += lanes.len().saturating_sub(size_of::<u64>());
+        }
+        open.row_bytes += rows.len();
+        open.lanes.extend(lanes);
+        let accounts = self.standing.totals.enrollments;
+        open.cuts.extend(progress.schedule.count(&self.sizes, bytes));
+        open.cuts.extend(progress.schedule.split(&self.sizes, accounts));
+        self.open.restates.charter |= self.has_just_enacted();
+        if !self.open.cuts.is_empty() {
+            // Once a lap, so that the blocks before can go.
+            let lap = 1 << self.progress.schedule.bits;
+            self.open.restates.charter |= self.progress.blocks.is_multiple_of(lap);
+            self.progress.blocks += 1;
+            self.write_open_block();
+            self.close_block();
+        }
+    }
+
+    pub(crate) fn has_just_enacted(&self) -> bool {
+        let last = self.charter_commands.last();
+        last.is_some_and(|(index, _)| *index == self.through())
+    }
+
+    fn close_block(&mut self) {
+        let closed = std::mem::replace(&mut self.open, Open::after(self.tip.through));
+        closed.cuts.into_iter().for_each(|cut| self.cut(cut));
+        if self.store.bits() < self.progress.schedule.bits {
+            self.cut(Cut::EVERYTHING);
+            self.store.split_to(self.progress.schedule.bits);
+        }
+        self.store.changes = Plain::default();
+    }
+
+    /// A box may also cut out of turn. Its segments then differ from its peers' for a while.
+    pub(crate) fn cut(&mut self, cut: Cut) {
+        self.store.cut(cut, self.tip.through, self.epoch());
+    }
+
+    fn epoch(&self) -> u32 {
+        0
+    }
+
+    fn write_open_block(&mut self) {
+        let (open, charter) = (&self.open, self.charter_commands.iter());
+        let notes = Notes {
+            tip: self.tip.clone(),
+            standing: self.standing.clone(),
+            progress: self.progress,
+            lanes: open.lanes.clone(),
+            charter_commands: charter.filter(|_| open.restates.charter).cloned().collect(),
+            cuts: open.cuts.clone(),
+            needs_chain_after: self.needs_chain_after(),
         };
-        Some(Piece {
-            offset: self.tip.head.offset,
-            bytes: self.tip.head.seal(&keys.blocks, self.log, &block),
-        })
+        let name = Name {
+            log: self.log,
+            partition: None,
+            cut: self.tip.through,
+            after: open.after,
+            epoch: self.epoch(),
+            size: 0,
+        };
+        let rows = self.store.changes.text();
+        let block = Arc::new(Block::new(name, open.restates, &notes, rows));
+        self.chain.unwritten.push(block.clone());
+        self.chain.add(block, self.sizes.window);
     }
 
-    /// Learns from the blocks in `bytes` that follow this ledger's head, and returns their length.
-    pub(crate) fn absorb_blocks(
-        &mut self,
-        keys: &Keys,
-        bytes: &[u8],
-        mut filled: impl FnMut(Written),
-    ) -> usize {
-        let mut head = self.tip.head;
-        let start = head.offset;
-        for sealed in frames(bytes) {
-            match head.open(&keys.blocks, self.log, &mut sealed.to_vec()) {
-                Some(block) if self.absorb(&block, &mut filled) => self.tip.head = head,
-                _ => break,
-            }
-            self.tip.tail.clear();
+    /// Once these are written, a restart finds the ledger as it is now.
+    pub(crate) fn take_unwritten(&mut self) -> Vec<Arc<Block>> {
+        if !self.is_complete() {
+            self.restate();
+        } else if self.chain.end() < self.tip.through {
+            self.write_open_block();
         }
-        self.flush();
-        (self.tip.head.offset - start) as usize
+        std::mem::take(&mut self.chain.unwritten)
     }
 
-    /// Learns the last facts of a snapshot, once this ledger has exactly its blocks. Returns their records.
-    pub(crate) fn absorb_tip(&mut self, tip: &Tip) -> Vec<Written> {
-        let mut records = Vec::new();
-        if tip.head == self.tip.head && tip.through.index > self.through() {
-            let unsealed = Block {
-                through: tip.through,
-                horizon: tip.horizon,
-                facts: tip.tail.clone(),
-            };
-            self.absorb(&unsealed, |written| records.push(written));
-            self.flush();
+    fn restate(&mut self) {
+        self.open.lanes.extend(self.lanes.restate());
+        (self.open.restates.lanes, self.open.restates.charter) = (Some(0), true);
+        self.write_open_block();
+    }
+
+    /// Memory has all that a damaged block had, so the box writes that again, and needs no peer.
+    pub(crate) fn lose_block(&mut self, name: Name) {
+        self.chain.lose(name);
+        for partition in self.store.uncut_since(self.chain.from()) {
+            let folds = false;
+            self.cut(Cut { partition, folds });
         }
-        records
     }
 
-    /// The block's facts start where the last block's ended, so this ledger's own tail must be a prefix of them.
-    /// Otherwise one of the two is of an abandoned fork, and the mixture would pass for the block's own history.
-    fn absorb(&mut self, block: &Block, mut filled: impl FnMut(Written)) -> bool {
-        let Some(new) = block.facts.strip_prefix(&self.tip.tail[..]) else {
+    /// Begins the chain at this entry, for a ledger whose rows are all in segments and whose other state has been set.
+    #[cfg(any(test, feature = "twin"))]
+    pub(crate) fn begin_chain(&mut self, at: Position, schedule: Schedule) -> Arc<Block> {
+        (self.tip, self.open) = (Tip::at(at), Open::after(at));
+        (self.progress.schedule, self.open.restates.window) = (schedule, true);
+        self.restate();
+        self.open = Open::after(at);
+        self.chain.unwritten.pop().expect("it was just made")
+    }
+}
+
+/// Reading.
+impl Ledger {
+    /// Learns from a block that is on this disk, if it goes on from this ledger's last entry.
+    pub(crate) fn absorb(&mut self, block: Block) -> bool {
+        let Some((notes, rows)) = block.notes_and_rows::<Notes>() else {
             return false;
         };
-        self.tip.through = block.through;
-        self.tip.horizon = block.horizon;
-        self.last_tallies.forget_through(block.through);
-        for (number, fact) in new.iter().enumerate() {
-            // A freed slot is left to the scrub. Erasing it now could destroy a later record that is already there.
-            if let Some(SlotChange::Filled(at)) = self.learn_unflushed(fact.clone()) {
-                let digest = match new.get(number + 1) {
-                    Some(Fact::Wrote(digest)) => Some(*digest),
-                    _ => None,
-                };
-                filled(Written { at, digest });
-            }
+        let (name, own) = (block.name, self.tip.through);
+        let goes_on = name.after <= own && (name.cut > own || name.after == own);
+        if name.log != self.log || !goes_on || notes.tip.includes(own) != Some(true) {
+            return false;
         }
+        if name.after > self.chain.end() {
+            self.write_open_block();
+        }
+        self.open.after = name.after;
+        self.learn_block(block.restates, notes, rows);
+        self.chain.add(block.into(), self.sizes.window);
         true
     }
 
-    pub(crate) fn digest(&self) -> u64 {
-        let hash = blake3::hash(&encode(&self.tip));
-        u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
+    /// For a block beyond a gap. The ledger is not complete until enough blocks have followed it.
+    pub(super) fn skip_to(&mut self, block: Block) {
+        if let Some((notes, rows)) = block.notes_and_rows() {
+            self.cut(Cut::EVERYTHING);
+            self.store.skip_to(block.name.after);
+            (self.lanes, self.open) = (Default::default(), Open::after(block.name.after));
+            self.learn_block(block.restates, notes, rows);
+            self.chain.add(block.into(), self.sizes.window);
+        }
     }
+
+    fn learn_block(&mut self, restates: Restates, notes: Notes, mut rows: &[u8]) {
+        (self.tip, self.standing, self.progress) = (notes.tip, notes.standing, notes.progress);
+        for enacted in notes.charter_commands.into_iter().skip(self.charter_commands.len()) {
+            self.in_force.apply(&enacted.1);
+            self.charter_commands.push(enacted);
+        }
+        notes.lanes.iter().for_each(|it| self.lanes.learn(it));
+        self.store.changes = Plain::with_room_for(rows.len());
+        while let Some(row) = Row::take(&mut rows) {
+            self.store.put(row);
+            self.absorbed_row(row);
+        }
+        self.last_tallies.forget_through(self.tip.through);
+        self.open = Open {
+            after: self.open.after,
+            restates,
+            lanes: notes.lanes,
+            cuts: notes.cuts,
+            row_bytes: self.store.changes.text().len(),
+        };
+        if !self.open.cuts.is_empty() || restates.window {
+            self.close_block();
+        }
+    }
+
+    /// The chain must have the changes after this index, for all but rows that have left the window. It is worked out
+    /// from the blocks that are there, since a peer may have restated what this box has not.
+    pub(crate) fn needs_chain_after(&self) -> u64 {
+        let window = self.through().saturating_sub(self.sizes.window);
+        let window = window.max(self.chain.restated_after(|it| it.window));
+        let lanes = self.chain.restated_after(|it| it.lanes.is_some());
+        let charter = self.chain.restated_after(|it| it.charter);
+        window.min(lanes.max(self.lanes_need_chain_after())).min(charter)
+    }
+
+    /// Whether a replay of its chain would rule as this ledger does.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.chain.from() <= self.needs_chain_after()
+    }
+
+    /// Whether a restart would replay more than a lap for the lanes' sake.
+    pub(crate) fn lane_chain_is_long(&self) -> bool {
+        let lap_ago = self.chain.names().nth_back(1 << self.sizes.most_bits);
+        lap_ago.is_some_and(|it| self.lanes_need_chain_after() < it.after.index)
+    }
+
+    /// Whether the segment is of this ledger's history. For one that is older than the tip can tell, a segment that
+    /// begins at its very cut vouches.
+    pub(crate) fn may_stand_on(&self, name: &Name) -> bool {
+        may_stand_on(&self.tip, &self.store, name)
+    }
+
+    pub(crate) fn adopt(&mut self, segment: Segment) {
+        if self.may_stand_on(&segment.name()) {
+            self.store.adopt(segment);
+        }
+    }
+
+    pub(crate) fn digest(&self) -> u64 {
+        let all = (self.tip.through, self.progress.digest, &self.standing);
+        short(blake3::hash(&encode(&all)))
+    }
+}
+
+pub(super) fn may_stand_on(tip: &Tip, store: &crate::store::Store, name: &Name) -> bool {
+    tip.includes(name.cut).unwrap_or_else(|| {
+        let above = store.segments(name.partition.unwrap_or(Partition::ALL));
+        above.iter().any(|it| it.name().after == name.cut)
+    })
+}
+
+fn short(hash: blake3::Hash) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
 }

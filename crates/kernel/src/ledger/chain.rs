@@ -1,96 +1,146 @@
-//! A chain of sealed frames, which is the format of the ledger files, the saved tables and the journal.
+//! The chain: files of all that a ledger has changed lately. It is what a restart replays, and what a box that has
+//! fallen behind fetches.
 //!
-//! A frame is its length in four bytes, and then a sealed value. It opens only at its own offset, in its own log's
-//! file, and after the frame that it was written after. So all that an operator can do to a chain is cut it short.
+//! A *block* runs from one cut to the next, and is sealed by itself, under its name. A flush writes the open block as far
+//! as it has come, and a later one writes it again under a new name. So nothing is ever overwritten.
 
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::base::encode;
-use crate::base::hardware::Disk;
+use crate::base::hardware::{Disk, Position};
 use crate::base::tuning::MAX_STORED_FRAME_BYTES;
-use crate::keys::{Sealer, TAG};
+use crate::keys::{Keys, TAG};
+use crate::segments::{Name, Plain};
 
-/// The end of a chain.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Head {
-    pub offset: u64,
-    /// The last frame's tag. An empty chain may have a salt here.
-    pub tag: [u8; TAG],
+/// What a block has the whole of, so that no earlier block is needed for it.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Restates {
+    pub charter: bool,
+    /// It is an `Option` so that the block gets another size, and so another name.
+    pub lanes: Option<u8>,
+    /// The chain begins here. No later command carries a head from before it.
+    pub window: bool,
 }
 
-impl Head {
-    /// Returns the next frame.
-    pub(crate) fn seal(&mut self, key: &Sealer, log: u8, value: &impl Serialize) -> Vec<u8> {
-        self.seal_padded(key, log, value, 1)
+pub(crate) struct Block {
+    pub name: Name,
+    pub(super) restates: Restates,
+    /// What it restates, the ledger's notes, and then rows.
+    text: Plain,
+}
+
+impl Block {
+    pub(super) fn new(name: Name, restates: Restates, notes: &impl Serialize, rows: &[u8]) -> Self {
+        let mut text = Plain::default();
+        text.extend(&encode(&(restates, notes)));
+        text.extend(rows);
+        let size = (text.text().len() + TAG) as u64;
+        Self {
+            name: Name { size, ..name },
+            restates,
+            text,
+        }
     }
 
-    /// The frame ends at a multiple of `block`. Decoding ignores the zeros after the value.
-    pub(crate) fn seal_padded(
-        &mut self,
-        key: &Sealer,
-        log: u8,
-        value: &impl Serialize,
-        block: usize,
-    ) -> Vec<u8> {
-        // Sealing overwrites the plain text in place.
-        let mut sealed = encode(value);
-        let start = self.offset + 4;
-        let end = (start + (sealed.len() + TAG) as u64).next_multiple_of(block as u64);
-        sealed.resize((end - start) as usize, 0);
-        key.seal(self.nonce(log), &self.tag, &mut sealed);
-        *self = self.after(&sealed).expect("it has a tag");
-        [&(sealed.len() as u32).to_le_bytes(), &*sealed].concat()
-    }
-
-    /// Moves on only if `sealed` is the next frame, less its length.
-    pub(crate) fn open<'a, T: Deserialize<'a>>(
-        &mut self,
-        key: &Sealer,
-        log: u8,
-        sealed: &'a mut [u8],
-    ) -> Option<T> {
-        let next = self.after(sealed)?;
-        let value = postcard::from_bytes(key.open(self.nonce(log), &self.tag, sealed)?).ok()?;
-        *self = next;
-        Some(value)
-    }
-
-    /// What this file has for the next frame. Its length comes from the disk, so it must not decide what is allocated.
-    pub(crate) fn read(&self, disk: &impl Disk, file: &str) -> Option<Vec<u8>> {
-        let len = u32::from_le_bytes(*disk.read(file, self.offset, 4).ok()?.first_chunk()?);
-        let len = MAX_STORED_FRAME_BYTES.min(len as usize);
-        disk.read(file, self.offset + 4, len).ok()
-    }
-
-    /// Whether the frame that ends here is in this file.
-    pub(crate) fn is_on(&self, disk: &impl Disk, file: &str) -> bool {
-        let Some(tag_at) = self.offset.checked_sub(TAG as u64) else {
-            return true;
-        };
-        disk.read(file, tag_at, TAG)
-            .is_ok_and(|tag| tag == self.tag)
-    }
-
-    fn after(&self, sealed: &[u8]) -> Option<Self> {
+    pub fn open(disk: &impl Disk, keys: &Keys, name: Name) -> Option<Self> {
+        let len = MAX_STORED_FRAME_BYTES.min(name.size as usize);
+        let sealed = disk.read(&name.to_string(), 0, len).ok()?;
+        let text = Plain::unseal(&name.sealer(keys)?, [0; 12], &sealed)?;
         Some(Self {
-            offset: self.offset + 4 + sealed.len() as u64,
-            tag: *sealed.last_chunk()?,
+            name,
+            restates: postcard::from_bytes(text.text()).ok()?,
+            text,
         })
     }
 
-    fn nonce(&self, log: u8) -> [u8; 12] {
-        let mut nonce = [log; 12];
-        nonce[..8].copy_from_slice(&self.offset.to_le_bytes());
-        nonce
+    pub fn write(&self, disk: &mut impl Disk, keys: &Keys) -> io::Result<()> {
+        let (file, sealer) = (self.name.to_string(), self.name.sealer(keys));
+        let sealer = sealer.ok_or_else(|| io::Error::other("the epoch's key is gone"))?;
+        let mut sealed = [self.text.text(), &[0; TAG]].concat();
+        sealer.seal([0; 12], &[], &mut sealed);
+        disk.remove(&file)?;
+        disk.write(&file, 0, &sealed)?;
+        disk.sync(&file)
+    }
+
+    pub(super) fn notes_and_rows<T: DeserializeOwned>(&self) -> Option<(T, &[u8])> {
+        let ((_, notes), rows): ((Restates, T), _) =
+            postcard::take_from_bytes(self.text.text()).ok()?;
+        Some((notes, rows))
     }
 }
 
-/// The whole frames that `bytes` seem to begin with, less their lengths.
-pub fn frames(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || {
-        let (len, rest) = bytes.split_first_chunk()?;
-        let (sealed, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
-        bytes = rest;
-        Some(sealed).filter(|sealed| sealed.len() >= TAG)
-    })
+/// The blocks that this box has, or is about to write. Each begins where the one before it ends.
+#[derive(Default)]
+pub(crate) struct Chain {
+    links: VecDeque<(Name, Restates)>,
+    /// Those of the last window, which can be written again from here.
+    recent: VecDeque<Arc<Block>>,
+    pub unwritten: Vec<Arc<Block>>,
+}
+
+impl Chain {
+    /// It replaces a shorter block with the same beginning. After a gap, the chain begins anew.
+    pub(super) fn add(&mut self, block: Arc<Block>, window: u64) {
+        let Name { after, cut, .. } = block.name;
+        let replaces = |last: &Name| last.after == after && (last.cut > after || cut == after);
+        (self.links).pop_back_if(|(last, _)| replaces(last));
+        (self.recent).pop_back_if(|last| replaces(&last.name));
+        if self.end() < after {
+            self.links.clear();
+        }
+        self.links.push_back((block.name, block.restates));
+        self.recent.push_back(block);
+        let is_old = |it: &mut Arc<Block>| it.name.cut.index + window <= cut.index;
+        while self.recent.pop_front_if(is_old).is_some() {}
+    }
+
+    pub fn names(&self) -> impl DoubleEndedIterator<Item = Name> {
+        self.links.iter().map(|(name, _)| *name)
+    }
+
+    pub fn end(&self) -> Position {
+        let last = self.names().next_back();
+        last.map_or(Position::GENESIS, |it| it.cut)
+    }
+
+    pub fn has(&self, name: &Name) -> bool {
+        let first = self.links.partition_point(|(it, _)| it.cut < name.cut);
+        self.links.range(first..).take(2).any(|(it, _)| it == name)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.names().map(|it| it.size).sum()
+    }
+
+    /// It has every change after this index.
+    pub fn from(&self) -> u64 {
+        let first = self.names().next();
+        first.map_or(Position::GENESIS, |it| it.after).index
+    }
+
+    /// Where the last block begins that restates this.
+    pub(super) fn restated_after(&self, what: impl Fn(&Restates) -> bool) -> u64 {
+        let last = self.links.iter().rfind(|(_, restates)| what(restates));
+        last.map_or(Position::GENESIS, |(it, _)| it.after).index
+    }
+
+    /// Forgets the blocks that end by this index.
+    pub fn expire(&mut self, index: u64) {
+        while self.links.len() > 1 && self.links.pop_front_if(|it| it.0.cut.index <= index).is_some() {}
+    }
+
+    /// Its file does not open. It is written again if memory has it, and otherwise the chain now begins after it.
+    pub(super) fn lose(&mut self, name: Name) {
+        match self.recent.iter().find(|it| it.name == name) {
+            Some(block) => self.unwritten.push(block.clone()),
+            None if self.has(&name) => self.expire(name.cut.index),
+            None => {}
+        }
+    }
 }

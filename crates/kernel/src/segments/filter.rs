@@ -1,7 +1,6 @@
 //! A Bloom filter of a segment's keys. It passes one absent key in 120.
 
-use super::Unreadable;
-use super::page::{Page, TEXT_BYTES};
+use super::page::{Plain, TEXT_BYTES};
 use super::row::Key;
 
 const BITS_PER_KEY: usize = 10;
@@ -25,15 +24,12 @@ impl Filter {
         Self(bytes)
     }
 
-    pub fn read(
-        len: usize,
-        page: impl Fn(u64) -> Result<Page, Unreadable>,
-    ) -> Result<Self, Unreadable> {
-        let mut bytes = vec![0; len];
+    pub fn read(len: u64, mut page: impl FnMut(u64) -> Option<Plain>) -> Option<Self> {
+        let mut bytes = vec![0; len as usize];
         for (part, number) in bytes.chunks_mut(TEXT_BYTES).zip(0..) {
             part.copy_from_slice(&page(number)?.text()[..part.len()]);
         }
-        Ok(Self(bytes))
+        Some(Self(bytes))
     }
 
     pub fn bytes(&self) -> &[u8] {

@@ -1,12 +1,8 @@
 //! Segments: immutable files of sorted rows, in sealed pages, with no index.
 //!
-//! **No box reads or writes these yet.** They will let a box keep its accounts on the disk, in 4 GB of memory at any
-//! size. They stay unused until commands carry what was read, and the migration from disk 4 passes its tests. See
-//! `journal/segments.md`.
-//!
-//! A segment's rows follow from its [`Name`], which the log gives, and its key is derived from that name. So a file
-//! that is old, or another's, does not open. Each page states the range of keys that it speaks for, so any one page
-//! that opens proves presence or absence, however it was found. A read that fails is never an absence.
+//! A segment's rows follow from its [`Name`], and its key is derived from that name. So a file that is old, or
+//! another's, does not open. Each page states the range of keys that it speaks for, so any one page that opens proves
+//! presence or absence, however it was found. A read that fails is never an absence.
 //!
 //! | pages | hold |
 //! |---|---|
@@ -25,68 +21,96 @@ mod scan;
 mod tests;
 mod write;
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use serde::{Deserialize, Serialize};
 
 use self::filter::Filter;
-pub use self::lookup::{Lookup, Search};
-pub use self::merge::{Heads, Merged, merge};
-pub use self::name::{Level, Name, Partition};
-use self::page::{PAGE, Page, Part};
+pub(crate) use self::lookup::{Lookup, Search};
+pub(crate) use self::merge::{Heads, Unmerged, merge};
+pub use self::name::{Name, Partition};
+pub use self::page::PAGE;
+pub(crate) use self::page::Plain;
+use self::page::Part;
 pub use self::row::{Key, Record, Row, RowBuf};
-pub use self::scan::Scan;
+pub(crate) use self::scan::Scan;
 pub use self::write::Writer;
-use crate::base::hardware::{Disk, Position};
-use crate::keys::{EpochKey, Sealer};
+use crate::base::hardware::Disk;
+use crate::keys::{Keys, Sealer};
 
-/// Why a segment cannot say whether it has a row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+/// Why this box cannot say what an account's row is. Another may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unreadable {
-    #[error("the segment is missing, short or damaged; fetch it from a peer")]
+    /// A page does not open.
     Damaged,
-    /// Only a segment that is at least as new as this cut can fill it.
-    #[error("the segment was merged from one that was damaged here; fetch it from a peer")]
-    Hole(Position),
+    /// It has yet to fetch a segment.
+    Missing,
+    /// A merge has found two rows that contradict each other. Only a bug can cause that.
+    Disputed,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
-    /// The keys are spread over so many pages. Any further ones hold what has spilled.
-    buckets: u64,
     row_pages: u64,
     filter_bytes: u64,
     pub rows: u64,
     pub row_bytes: u64,
-    /// How many pages are of a hole.
-    pub holes: u64,
+    /// How many of its accounts are disputed.
+    pub disputed: u64,
+}
+
+impl Summary {
+    /// Of the whole file.
+    pub fn pages(&self) -> u64 {
+        1 + self.row_pages + self.filter_bytes.div_ceil(page::TEXT_BYTES as u64)
+    }
+
+    fn part_at(&self, page: u64) -> Part {
+        match page {
+            0 => Part::Summary,
+            _ if page <= self.row_pages => Part::Rows(page - 1),
+            _ => Part::Filter(page - 1 - self.row_pages, self.filter_bytes),
+        }
+    }
 }
 
 /// All that a box keeps of a segment in memory.
 pub struct Segment {
     name: Name,
+    file: String,
+    partition: Partition,
     sealer: Sealer,
     summary: Summary,
     filter: Filter,
+    is_damaged: AtomicBool,
 }
 
 impl Segment {
-    /// Reads its summary, its last page of rows and its filter. A file that is missing, short or another's fails here.
-    pub fn open(disk: &impl Disk, epoch: &EpochKey, name: Name) -> Result<Self, Unreadable> {
-        let (file, sealer) = (name.file(), name.sealer(epoch));
-        let read = |part, position: u64| {
-            let sealed = disk.read(&file, position * PAGE as u64, PAGE);
-            Page::open(&sealer, part, &sealed.unwrap_or_default())
-        };
-        let summary: Summary =
-            postcard::from_bytes(read(Part::Summary, 0)?.text()).or(Err(Unreadable::Damaged))?;
-        read(Part::Rows(summary.row_pages - 1), summary.row_pages)?;
-        let filter = Filter::read(summary.filter_bytes as usize, |number| {
-            read(Part::Filter(number), 1 + summary.row_pages + number)
-        })?;
-        Ok(Self {
+    /// Reads its summary, without which it is of no use, and its last page of rows and its filter, which show a short file.
+    pub fn open(disk: &impl Disk, keys: &Keys, name: Name) -> Option<Self> {
+        let mut segment = Self::empty(keys, name)?;
+        let summary = Plain::open(&segment.sealer, Part::Summary, &segment.read(disk, 0, 1))?;
+        segment.summary = postcard::from_bytes(summary.text()).ok()?;
+        let (row_pages, bytes) = (segment.summary.row_pages, segment.summary.filter_bytes);
+        let rest = segment.read(disk, row_pages, segment.summary.pages() - row_pages);
+        let mut pages = rest.chunks(PAGE);
+        let mut open = |part| Plain::open(&segment.sealer, part, pages.next()?);
+        let is_short = open(Part::Rows(row_pages - 1)).is_none();
+        let filter = Filter::read(bytes, |number| open(Part::Filter(number, bytes)));
+        segment.is_damaged = (is_short || filter.is_none()).into();
+        segment.filter = filter.unwrap_or_default();
+        Some(segment)
+    }
+
+    fn empty(keys: &Keys, name: Name) -> Option<Self> {
+        Some(Self {
             name,
-            sealer,
-            summary,
-            filter,
+            file: name.to_string(),
+            partition: name.partition?,
+            sealer: name.sealer(keys)?,
+            summary: Summary::default(),
+            filter: Filter::default(),
+            is_damaged: false.into(),
         })
     }
 
@@ -94,7 +118,27 @@ impl Segment {
         self.name
     }
 
+    pub fn file(&self) -> &str {
+        &self.file
+    }
+
     pub fn summary(&self) -> Summary {
         self.summary
+    }
+
+    /// Some read has failed. Its other pages are as good as ever.
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn note_damage(&self) -> Unreadable {
+        self.is_damaged.store(true, Ordering::Relaxed);
+        Unreadable::Damaged
+    }
+
+    /// A read that fails gives no bytes.
+    fn read(&self, disk: &impl Disk, first: u64, pages: u64) -> Vec<u8> {
+        let bytes = disk.read(&self.file, first * PAGE as u64, pages as usize * PAGE);
+        bytes.unwrap_or_default()
     }
 }

@@ -1,30 +1,55 @@
-//! What a segment is called, and which keys it holds.
+//! What a file of the store is called. The name says all that is in it, and its key is derived from the name.
 
+use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use super::row::{HASH_BITS, Key};
-use crate::base::encode;
+use crate::base::LOGS;
 use crate::base::hardware::Position;
-use crate::keys::{AccountHash, EpochKey, Sealer};
+use crate::keys::{Keys, Sealer};
 
 /// The accounts whose hashes begin with the same bits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Partition {
     bits: u8,
     number: u16,
 }
 
 impl Partition {
-    /// The account's, in a log that has `2^bits` of them.
-    pub fn of(account: AccountHash, bits: u8) -> Self {
-        assert!(bits <= 16, "a log has at most 65,536 partitions");
-        let number = (Key::of(account).hash >> (HASH_BITS - bits)) as u16;
-        Self { bits, number }
+    pub const ALL: Self = Self { bits: 0, number: 0 };
+
+    pub fn new(bits: u8, number: usize) -> Option<Self> {
+        let number = u16::try_from(number).ok()?;
+        (bits < 16 && number >> bits == 0).then_some(Self { bits, number })
     }
 
-    pub(super) fn keys(self) -> Range<Key> {
+    /// The key's, in a log that has `2^bits` of them.
+    pub fn of(key: Key, bits: u8) -> Self {
+        let number = (key.hash >> (HASH_BITS - bits)) as usize;
+        Self::new(bits, number).expect("a log has at most 1,024 partitions")
+    }
+
+    pub fn bits(self) -> u8 {
+        self.bits
+    }
+
+    pub fn number(self) -> usize {
+        self.number.into()
+    }
+
+    /// The numbers of those that it is split into, in a log that has `2^bits` of them.
+    pub fn parts(self, bits: u8) -> Range<usize> {
+        let split = |by| self.number() << by..(self.number() + 1) << by;
+        bits.checked_sub(self.bits).map_or(0..0, split)
+    }
+
+    pub fn contains(self, other: Self) -> bool {
+        self.parts(other.bits).contains(&other.number())
+    }
+
+    pub(crate) fn keys(self) -> Range<Key> {
         self.bucket_start(0, 1)..self.bucket_start(1, 1)
     }
 
@@ -46,34 +71,69 @@ impl Partition {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
-#[strum(serialize_all = "lowercase")]
-pub enum Level {
-    /// The rows that have changed since the partition's old segment.
-    Young,
-    /// All rows.
-    Old,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+/// The file has the rows that changed `after` one entry, as they stood at another, its `cut`. A term has one leader, so
+/// no abandoned fork has used the same name for other rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name {
     pub log: u8,
-    pub partition: Partition,
-    pub level: Level,
-    /// The last entry that it reflects. A term has one leader, so no abandoned fork has used the same name.
+    /// A segment has one. A block of the chain has none.
+    pub partition: Option<Partition>,
     pub cut: Position,
-    /// The log's epoch at that entry.
+    pub after: Position,
+    /// The log's epoch at the cut.
     pub epoch: u32,
+    /// A block's bytes, or the pages that a segment's keys are spread over. So files of one name can mend each other.
+    pub size: u64,
 }
 
 impl Name {
-    pub fn file(&self) -> String {
-        let (log, partition, level) = (self.log, self.partition.number, self.level);
-        let Position { term, index } = self.cut;
-        format!("segment-{log}-{partition}-{level}-{term:x}-{index}")
+    /// The inverse of `to_string`.
+    pub fn parse(file: &str) -> Option<Self> {
+        let mut fields = file.split('-');
+        let kind = fields.next()?;
+        let mut next = || fields.next()?.parse::<u64>().ok();
+        let log = next().filter(|log| *log < LOGS as u64)? as u8;
+        let partition = match kind {
+            "segment" => Some(Partition::new(next()? as u8, next()? as usize)?),
+            _ => None,
+        };
+        let mut position = || {
+            let (term, index) = (next()?, next()?);
+            Some(Position { term, index })
+        };
+        let (after, cut) = (position()?, position()?);
+        let (epoch, size) = (next()? as u32, next()?);
+        let name = Self {
+            log,
+            partition,
+            cut,
+            after,
+            epoch,
+            size,
+        };
+        (name.to_string() == file).then_some(name)
     }
 
-    pub(super) fn sealer(&self, epoch: &EpochKey) -> Sealer {
-        epoch.sealer(&encode(&("segment", self)))
+    /// An *old* segment has all its partition's rows. Any other is *young*.
+    pub fn is_old(&self) -> bool {
+        self.after == Position::GENESIS
+    }
+
+    /// `None` if this box lacks the epoch's key.
+    pub(crate) fn sealer(&self, keys: &Keys) -> Option<Sealer> {
+        Some(keys.epoch(self.epoch)?.sealer(self.to_string().as_bytes()))
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.partition {
+            Some(Partition { bits, number }) => write!(f, "segment-{}-{bits}-{number}", self.log)?,
+            None => write!(f, "block-{}", self.log)?,
+        }
+        for Position { term, index } in [self.after, self.cut] {
+            write!(f, "-{term}-{index}")?;
+        }
+        write!(f, "-{}-{}", self.epoch, self.size)
     }
 }

@@ -2,12 +2,11 @@
 
 use std::ops::Range;
 
-use super::Unreadable;
 use super::row::{Key, Row};
-use crate::base::hardware::{DISK_BLOCK, Position};
+use crate::base::hardware::DISK_BLOCK;
 use crate::keys::{Sealer, TAG};
 
-pub(super) const PAGE: usize = DISK_BLOCK;
+pub const PAGE: usize = DISK_BLOCK;
 pub(super) const TEXT_BYTES: usize = PAGE - TAG;
 
 /// Pages are written and scanned so many at a time.
@@ -18,16 +17,17 @@ pub(super) const PAGES_AT_ONCE: usize = 64;
 pub(super) enum Part {
     Summary,
     Rows(u64),
-    Filter(u64),
+    /// Its number, and the length of the whole filter, on which its bits depend.
+    Filter(u64, u64),
 }
 
 impl Part {
-    /// Boxes may lay the same rows out differently, and so repeat a nonce. That is why the cipher is GCM-SIV.
+    /// Boxes may put more or fewer unchanged rows under one name, and so repeat a nonce. That is why the cipher is GCM-SIV.
     fn nonce(self) -> [u8; 12] {
         let (kind, number) = match self {
             Self::Summary => (0, 0),
             Self::Rows(number) => (1, number),
-            Self::Filter(number) => (2, number),
+            Self::Filter(number, bytes) => (2, number | bytes << 24),
         };
         let mut nonce = [kind; 12];
         nonce[4..].copy_from_slice(&number.to_le_bytes());
@@ -35,16 +35,11 @@ impl Part {
     }
 }
 
-/// Where these pages of rows lie in the file.
-pub(super) fn extent(pages: Range<u64>) -> (u64, usize) {
-    let offset = (1 + pages.start) * PAGE as u64;
-    (offset, (pages.end - pages.start) as usize * PAGE)
-}
+/// Plain text, which is wiped when it is dropped or outgrows its room.
+#[derive(Default)]
+pub(crate) struct Plain(Vec<u8>);
 
-/// Plain text, which is wiped when it is dropped. Only rows in memory make one longer than a page.
-pub(super) struct Page(Vec<u8>);
-
-impl Drop for Page {
+impl Drop for Plain {
     fn drop(&mut self) {
         // `Zeroizing` writes one byte at a time, which takes about as long as decrypting them.
         self.0.fill(0);
@@ -52,21 +47,25 @@ impl Drop for Page {
     }
 }
 
-impl Page {
+impl Plain {
     pub fn with_room_for(bytes: usize) -> Self {
         Self(Vec::with_capacity(bytes))
     }
 
     /// It decrypts a copy, since the host may own the sealed bytes.
-    pub fn open(sealer: &Sealer, part: Part, sealed: &[u8]) -> Result<Self, Unreadable> {
-        let mut page = Self(sealed.get(..PAGE).ok_or(Unreadable::Damaged)?.to_vec());
-        (sealer.open(part.nonce(), &[], &mut page.0)).ok_or(Unreadable::Damaged)?;
-        page.0.truncate(TEXT_BYTES);
-        Ok(page)
+    pub fn unseal(sealer: &Sealer, nonce: [u8; 12], sealed: &[u8]) -> Option<Self> {
+        let mut plain = Self(sealed.to_vec());
+        let len = sealer.open(nonce, &[], &mut plain.0)?.len();
+        plain.0.truncate(len);
+        Some(plain)
+    }
+
+    pub(super) fn open(sealer: &Sealer, part: Part, sealed: &[u8]) -> Option<Self> {
+        Self::unseal(sealer, part.nonce(), sealed.get(..PAGE)?)
     }
 
     /// Appends one sealed page, which holds these texts and then zeros.
-    pub fn seal(sealer: &Sealer, part: Part, texts: &[&[u8]], out: &mut Vec<u8>) {
+    pub(super) fn seal(sealer: &Sealer, part: Part, texts: &[&[u8]], out: &mut Vec<u8>) {
         let start = out.len();
         // A buffer that grew in mid-page would leave plain text behind.
         out.reserve(PAGE);
@@ -81,33 +80,39 @@ impl Page {
     }
 
     pub fn push(&mut self, row: &Row) {
-        row.encode(|part| self.0.extend_from_slice(part));
+        row.encode(|part| self.extend(part));
+    }
+
+    pub fn extend(&mut self, bytes: &[u8]) {
+        let len = self.0.len() + bytes.len();
+        if len > self.0.capacity() {
+            let mut larger = Self::with_room_for(len + len / 2);
+            larger.0.extend_from_slice(&self.0);
+            *self = larger;
+        }
+        self.0.extend_from_slice(bytes);
     }
 }
 
 /// What a page of rows says of itself.
 #[derive(Clone)]
 pub(super) struct Header {
-    /// It has the segment's every row in this range, unless it is of a hole.
+    /// It has the segment's every row in this range.
     pub keys: Range<Key>,
-    /// It is of a hole: it has only the rows that changed after this cut.
-    pub lacks: Option<Position>,
     pub row_bytes: usize,
 }
 
 impl Header {
-    pub const BYTES: usize = 66;
+    pub const BYTES: usize = 50;
 
     pub fn encode(&self) -> Vec<u8> {
-        let (Range { start, end }, lacks) = (&self.keys, self.lacks.unwrap_or_default());
+        let Range { start, end } = &self.keys;
         let fields: [&[u8]; _] = [
             &start.hash.to_le_bytes(),
             &start.item.to_le_bytes(),
             &end.hash.to_le_bytes(),
             &end.item.to_le_bytes(),
-            &lacks.term.to_le_bytes(),
-            &lacks.index.to_le_bytes(),
-            &(self.row_bytes as u16 | u16::from(self.lacks.is_some()) << 15).to_le_bytes(),
+            &(self.row_bytes as u16).to_le_bytes(),
         ];
         fields.concat()
     }
@@ -122,52 +127,37 @@ impl Header {
             Some(Key { hash, item })
         };
         let keys = key()?..key()?;
-        let term = u64::from_le_bytes(next(&mut bytes)?);
-        let index = u64::from_le_bytes(next(&mut bytes)?);
-        let last = u16::from_le_bytes(next(&mut bytes)?);
-        Some(Self {
-            keys,
-            lacks: (last >> 15 == 1).then_some(Position { term, index }),
-            row_bytes: usize::from(last % (1 << 15)),
-        })
+        let row_bytes = u16::from_le_bytes(next(&mut bytes)?).into();
+        Some(Self { keys, row_bytes })
     }
 }
 
 /// The rows of one range of keys, to be read in order.
 pub(super) struct Span {
     pub keys: Range<Key>,
-    pub lacks: Option<Position>,
-    page: Page,
+    page: Plain,
     unread: Range<usize>,
 }
 
 impl Span {
-    pub fn open(sealer: &Sealer, number: u64, sealed: &[u8]) -> Result<Self, Unreadable> {
-        let page = Page::open(sealer, Part::Rows(number), sealed)?;
-        let header = Header::parse(page.text()).ok_or(Unreadable::Damaged)?;
-        Ok(Self {
+    pub fn open(sealer: &Sealer, number: u64, sealed: &[u8]) -> Option<Self> {
+        let page = Plain::open(sealer, Part::Rows(number), sealed)?;
+        let header = Header::parse(page.text())?;
+        Some(Self {
             keys: header.keys,
-            lacks: header.lacks,
             unread: Header::BYTES..Header::BYTES + header.row_bytes,
             page,
         })
     }
 
     pub fn of_rows(keys: Range<Key>, rows: &[Row]) -> Self {
-        let mut page = Page::with_room_for(rows.iter().map(Row::bytes).sum());
+        let mut page = Plain::with_room_for(rows.iter().map(Row::bytes).sum());
         rows.iter().for_each(|row| page.push(row));
         Self {
             keys,
-            lacks: None,
             unread: 0..page.text().len(),
             page,
         }
-    }
-
-    pub fn hole(keys: Range<Key>, lacks: Position) -> Self {
-        let mut hole = Self::of_rows(keys, &[]);
-        hole.lacks = Some(lacks);
-        hole
     }
 
     pub fn rows(&self) -> Rows<'_> {

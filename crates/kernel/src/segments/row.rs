@@ -55,7 +55,17 @@ impl Key {
         }
     }
 
-    pub(super) fn is_an_accounts_own(self) -> bool {
+    pub fn account(self) -> AccountHash {
+        let bytes = self.hash.to_be_bytes();
+        AccountHash(std::array::from_fn(|at| bytes[16 - HASH_BYTES + at]))
+    }
+
+    /// For hash tables. Hosts see which page a name reads, and so can aim a hash's first bytes, but not its last.
+    pub(crate) fn spread(self) -> u64 {
+        (self.hash as u64 ^ self.item).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+
+    pub fn is_an_accounts_own(self) -> bool {
         self.item == 0
     }
 }
@@ -119,7 +129,7 @@ impl<'a> Row<'a> {
 
     /// Takes the first row off bytes that [`Self::encode`] made.
     #[inline]
-    pub(super) fn take(bytes: &mut &'a [u8]) -> Option<Self> {
+    pub(crate) fn take(bytes: &mut &'a [u8]) -> Option<Self> {
         // To end quietly at a row that does not parse would make the rest seem absent.
         (!bytes.is_empty()).then(|| Self::parse(bytes).expect("only whole rows are ever sealed"))
     }

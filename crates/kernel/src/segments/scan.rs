@@ -1,122 +1,120 @@
-//! Reading a whole partition in order, as spans that join without a gap. What cannot be read becomes a hole.
+//! Reading a segment in order: for a merge, as spans that join without a gap, and for the scrub.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
-use super::name::{Name, Partition};
-use super::page::{PAGE, PAGES_AT_ONCE, Span, extent};
+use super::page::{PAGE, PAGES_AT_ONCE, Part, Plain, Span};
 use super::row::{Key, Row};
 use super::{Segment, Unreadable};
 use crate::base::hardware::Disk;
 
 /// One input of a merge.
-pub struct Scan<'a> {
-    pub(super) partition: Partition,
+pub(crate) struct Scan<'a> {
     spans: VecDeque<Span>,
-    file: Option<Cursor<'a>>,
-}
-
-struct Cursor<'a> {
-    segment: &'a Segment,
-    next_page: u64,
+    /// With the next page of rows to read.
+    file: Option<(&'a Segment, u64)>,
     /// Where the last span ended.
     covered: Key,
 }
 
 impl<'a> Scan<'a> {
-    pub fn of(segment: &'a Segment) -> Self {
-        let partition = segment.name.partition;
+    /// Its first span may begin before this key.
+    pub fn of(segment: &'a Segment, from: Key) -> Self {
+        let page = segment.partition.bucket(from, segment.name.size);
         Self {
-            partition,
             spans: VecDeque::new(),
-            file: Some(Cursor {
-                segment,
-                next_page: 0,
-                covered: partition.keys().start,
-            }),
+            file: Some((segment, page)),
+            covered: from,
         }
     }
 
     /// Rows from memory, in the order of their keys.
-    pub fn of_rows(partition: Partition, rows: &[Row]) -> Self {
-        let keys = partition.keys();
+    pub fn of_rows(keys: Range<Key>, rows: &[Row]) -> Self {
         assert!(
             rows.is_sorted_by(|a, b| a.key < b.key) && rows.iter().all(|it| keys.contains(&it.key)),
             "a row out of its place would be lost"
         );
-        Self::of_span(partition, Span::of_rows(keys, rows))
-    }
-
-    /// For a segment that does not open.
-    pub fn missing(name: Name) -> Self {
-        Self::of_span(name.partition, Span::hole(name.partition.keys(), name.cut))
-    }
-
-    fn of_span(partition: Partition, span: Span) -> Self {
         Self {
-            partition,
-            spans: [span].into(),
+            covered: keys.start,
+            spans: [Span::of_rows(keys, rows)].into(),
             file: None,
         }
     }
 
-    /// `None` only after the span that ends the partition.
-    pub(super) fn next(&mut self, disk: &impl Disk) -> Option<Span> {
-        while self.spans.is_empty() {
-            let end = self.partition.keys().end;
-            let file = self.file.as_mut().filter(|file| file.covered < end)?;
-            if file.next_page < file.segment.summary.row_pages {
-                file.read(disk, &mut self.spans);
-            } else {
-                file.skip_to(end, &mut self.spans);
-            }
-        }
-        self.spans.pop_front()
-    }
-}
-
-impl Cursor<'_> {
-    fn read(&mut self, disk: &impl Disk, spans: &mut VecDeque<Span>) {
-        let (segment, file) = (self.segment, self.segment.name.file());
-        let read = |pages| {
-            let (offset, len) = extent(pages);
-            disk.read(&file, offset, len).unwrap_or_default()
-        };
-        let first = self.next_page;
-        self.next_page = (first + PAGES_AT_ONCE as u64).min(segment.summary.row_pages);
-        let bytes = read(first..self.next_page);
-        let mut pages = bytes.chunks(PAGE);
-        for number in first..self.next_page {
-            let span = match pages.next() {
-                Some(page) => Span::open(&segment.sealer, number, page),
-                // One bad sector fails the whole of a long read.
-                None => Span::open(&segment.sealer, number, &read(number..number + 1)),
+    /// The rows that follow those of the last span. There must be keys left in the partition.
+    pub(super) fn next(&mut self, disk: &impl Disk) -> Result<Span, Unreadable> {
+        loop {
+            let Some(mut span) = self.spans.pop_front() else {
+                self.read(disk)?;
+                continue;
             };
             // Every page that opens is true. But those of two layouts may overlap, or leave out the rows between them.
-            if let Some(span) = span.ok().filter(|span| span.keys.start >= self.covered) {
-                self.skip_to(span.keys.start, spans);
+            if span.keys.start > self.covered {
+                return Err(self.file.expect("memory has no gap").0.note_damage());
+            } else if span.keys.end > self.covered {
+                let mut rows = span.rows();
+                while rows.first.is_some_and(|row| row.key < self.covered) {
+                    rows.next();
+                }
+                span.keep_last(rows.unread);
                 self.covered = span.keys.end;
-                spans.push_back(span);
+                return Ok(span);
             }
         }
     }
 
-    fn skip_to(&mut self, key: Key, spans: &mut VecDeque<Span>) {
-        if self.covered < key {
-            spans.push_back(Span::hole(self.covered..key, self.segment.name.cut));
-            self.covered = key;
+    fn read(&mut self, disk: &impl Disk) -> Result<(), Unreadable> {
+        let (segment, next) = self.file.as_mut().expect("memory's one span is the last");
+        let pages = (segment.summary.row_pages.saturating_sub(*next)).min(PAGES_AT_ONCE as u64);
+        let bytes = segment.read(disk, 1 + *next, pages);
+        let spans = (bytes.chunks(PAGE).zip(*next..*next + pages))
+            .map_while(|(page, number)| Span::open(&segment.sealer, number, page));
+        self.spans.extend(spans);
+        *next += self.spans.len() as u64;
+        match self.spans.is_empty() {
+            true => Err(segment.note_damage()),
+            false => Ok(()),
         }
     }
 }
 
 impl Segment {
-    /// Reads every page of rows.
-    pub fn scrub(&self, disk: &impl Disk) -> Result<(), Unreadable> {
-        let mut scan = Scan::of(self);
-        let lacks = std::iter::from_fn(|| scan.next(disk)).filter_map(|span| span.lacks);
-        match lacks.max() {
-            None => Ok(()),
-            Some(cut) if cut == self.name.cut => Err(Unreadable::Damaged),
-            Some(cut) => Err(Unreadable::Hole(cut)),
+    /// Those of these pages of the file that do not open, or do not join the page before.
+    pub fn damaged_pages(&self, disk: &impl Disk, pages: Range<u64>) -> Vec<u64> {
+        let (mut damaged, mut covered) = (Vec::new(), None);
+        let end = pages.end.min(self.summary.pages());
+        for first in (pages.start..end).step_by(PAGES_AT_ONCE) {
+            let last = end.min(first + PAGES_AT_ONCE as u64);
+            let bytes = self.read(disk, first, last - first);
+            let mut pages = bytes.chunks(PAGE);
+            for page in first..last {
+                let alone;
+                let sealed = match pages.next() {
+                    Some(sealed) => sealed,
+                    // One bad sector fails the whole of a long read.
+                    None => {
+                        alone = self.read(disk, page, 1);
+                        &alone[..]
+                    }
+                };
+                let opens = match self.summary.part_at(page) {
+                    Part::Rows(number) => {
+                        let keys = Span::open(&self.sealer, number, sealed).map(|it| it.keys);
+                        let before = std::mem::replace(&mut covered, keys.clone().map(|it| it.end));
+                        if before.zip(keys.clone()).is_some_and(|(a, b)| a != b.start) {
+                            damaged.extend([page - 1, page]);
+                        }
+                        keys.is_some()
+                    }
+                    part => Plain::open(&self.sealer, part, sealed).is_some(),
+                };
+                damaged.extend((!opens).then_some(page));
+            }
         }
+        if !damaged.is_empty() {
+            self.note_damage();
+        }
+        damaged.dedup();
+        damaged
     }
 }

@@ -1,15 +1,15 @@
-//! Laying rows out in pages. The same name, plan and rows give the same bytes on every box.
+//! Laying rows out in pages. The same name and rows give the same bytes on every box.
 
 use std::io;
 
+use super::Segment;
 use super::filter::{Filter, fingerprint};
-use super::name::{Level, Name};
-use super::page::{Header, PAGE, PAGES_AT_ONCE, Page, Part, TEXT_BYTES};
+use super::name::Name;
+use super::page::{Header, PAGE, PAGES_AT_ONCE, Part, Plain, TEXT_BYTES};
 use super::row::{Key, Row};
-use super::{Segment, Summary};
 use crate::base::encode;
-use crate::base::hardware::{Disk, Position};
-use crate::keys::{EpochKey, Sealer};
+use crate::base::hardware::Disk;
+use crate::keys::Keys;
 
 const ROOM: usize = TEXT_BYTES - Header::BYTES;
 
@@ -17,16 +17,11 @@ const ROOM: usize = TEXT_BYTES - Header::BYTES;
 const AIM: u64 = 3600;
 
 pub struct Writer {
-    name: Name,
-    file: String,
-    sealer: Sealer,
-    summary: Summary,
-    /// The page that is being filled: where its range begins, whether it is of a hole, and its rows.
+    segment: Segment,
+    /// The page that is being filled: where its range begins, where it ends unless it fills first, and its rows.
     start: Key,
-    lacks: Option<Position>,
-    rows: Page,
-    /// Where its range ends, unless it fills first.
     end: Key,
+    rows: Plain,
     last: Option<Key>,
     /// Sealed pages, and where they belong in the file.
     unwritten: Vec<u8>,
@@ -35,111 +30,78 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Replaces any file of that name. `planned_bytes` is about the sum of [`Row::bytes`], and must follow from the
-    /// log, so that boxes can lend each other pages. Too many waste room, and too few cost reads.
+    /// Replaces any file of that name. Its size is set from `planned_bytes`, which is about the sum of [`Row::bytes`].
+    /// Too many waste room, and too few cost reads.
     pub fn create(
         disk: &mut impl Disk,
-        epoch: &EpochKey,
+        keys: &Keys,
         name: Name,
         planned_bytes: u64,
     ) -> io::Result<Self> {
-        let (file, buckets) = (name.file(), planned_bytes / AIM + 1);
-        disk.remove(&file)?;
+        let size = planned_bytes / AIM + 1;
+        let segment = Segment::empty(keys, Name { size, ..name });
+        let segment = segment.ok_or_else(|| io::Error::other("the epoch's key is gone"))?;
+        disk.remove(&segment.file)?;
         Ok(Self {
-            name,
-            file,
-            sealer: name.sealer(epoch),
-            summary: Summary {
-                buckets,
-                ..Summary::default()
-            },
-            start: name.partition.keys().start,
-            lacks: None,
-            rows: Page::with_room_for(ROOM),
-            end: name.partition.bucket_start(1, buckets),
+            start: segment.partition.keys().start,
+            end: segment.partition.bucket_start(1, size),
+            segment,
+            rows: Plain::with_room_for(ROOM),
             last: None,
-            unwritten: Vec::with_capacity(PAGES_AT_ONCE * PAGE),
+            unwritten: Vec::new(),
             offset: PAGE as u64,
             fingerprints: Vec::new(),
         })
     }
 
-    pub fn name(&self) -> Name {
-        self.name
-    }
-
     pub fn push(&mut self, disk: &mut impl Disk, row: &Row) -> io::Result<()> {
-        self.reach(disk, row.key)?;
+        assert!(
+            self.start <= row.key && self.last < Some(row.key),
+            "rows come in the order of their keys"
+        );
+        while row.key >= self.end {
+            self.close_page(disk, self.end)?;
+        }
         let bytes = row.bytes();
         if self.rows.text().len() + bytes > ROOM {
             self.close_page(disk, row.key)?;
         }
         self.rows.push(row);
         self.last = Some(row.key);
-        self.summary.rows += 1;
-        self.summary.row_bytes += bytes as u64;
-        if self.name.level == Level::Young {
+        let summary = &mut self.segment.summary;
+        summary.rows += 1;
+        summary.row_bytes += bytes as u64;
+        summary.disputed += u64::from(row.is_disputed && row.key.is_an_accounts_own());
+        if !self.segment.name.is_old() {
             self.fingerprints.push(fingerprint(row.key));
-        }
-        Ok(())
-    }
-
-    /// A hole begins or ends at this key. It gets pages of its own, or it would grow with every merge.
-    pub(super) fn lack_from(
-        &mut self,
-        disk: &mut impl Disk,
-        key: Key,
-        lacks: Option<Position>,
-    ) -> io::Result<()> {
-        if lacks != self.lacks {
-            self.reach(disk, key)?;
-            if self.start < key {
-                self.close_page(disk, key)?;
-            }
-            self.lacks = lacks;
-        }
-        Ok(())
-    }
-
-    /// Closes the pages whose ranges end before this key.
-    fn reach(&mut self, disk: &mut impl Disk, key: Key) -> io::Result<()> {
-        assert!(
-            self.start <= key && self.last < Some(key),
-            "rows come in the order of their keys"
-        );
-        while key >= self.end {
-            self.close_page(disk, self.end)?;
         }
         Ok(())
     }
 
     fn close_page(&mut self, disk: &mut impl Disk, end: Key) -> io::Result<()> {
         assert!(self.start < end, "rows lie within their partition");
-        let rows = std::mem::replace(&mut self.rows, Page::with_room_for(ROOM));
+        let rows = std::mem::replace(&mut self.rows, Plain::with_room_for(ROOM));
         let header = Header {
             keys: self.start..end,
-            lacks: self.lacks,
             row_bytes: rows.text().len(),
         };
-        let part = Part::Rows(self.summary.row_pages);
-        self.summary.row_pages += 1;
-        self.summary.holes += u64::from(self.lacks.is_some());
-        let buckets = self.summary.buckets;
-        let next_bucket = buckets.min(self.summary.row_pages + 1);
-        (self.start, self.end) = (end, self.name.partition.bucket_start(next_bucket, buckets));
-        self.add(disk, part, &[&header.encode(), rows.text()])
+        let (number, buckets) = (self.segment.summary.row_pages, self.segment.name.size);
+        self.segment.summary.row_pages += 1;
+        self.start = end;
+        self.end = (self.segment.partition).bucket_start(buckets.min(number + 2), buckets);
+        self.add(disk, Part::Rows(number), &[&header.encode(), rows.text()])
     }
 
     fn add(&mut self, disk: &mut impl Disk, part: Part, texts: &[&[u8]]) -> io::Result<()> {
         if self.unwritten.len() == PAGES_AT_ONCE * PAGE {
             self.write(disk)?;
         }
-        Page::seal(&self.sealer, part, texts, &mut self.unwritten);
+        Plain::seal(&self.segment.sealer, part, texts, &mut self.unwritten);
         Ok(())
     }
 
     fn write(&mut self, disk: &mut impl Disk) -> io::Result<()> {
-        disk.write(&self.file, self.offset, &self.unwritten)?;
+        disk.write(&self.segment.file, self.offset, &self.unwritten)?;
         self.offset += self.unwritten.len() as u64;
         self.unwritten.clear();
         Ok(())
@@ -147,30 +109,26 @@ impl Writer {
 
     /// The segment is durable when this returns. After a power cut before then, it is whole or does not open.
     pub fn finish(mut self, disk: &mut impl Disk) -> io::Result<Segment> {
-        while self.start < self.name.partition.keys().end {
+        while self.start < self.segment.partition.keys().end {
             self.close_page(disk, self.end)?;
         }
-        // A filter would call the keys in a hole absent. This way all filters of one name are alike, so none can be spliced.
-        let filter = match (self.name.level, self.summary.holes) {
-            (Level::Young, 0) => Filter::of(&self.fingerprints),
-            _ => Filter::default(),
+        let filter = match self.segment.name.is_old() {
+            true => Filter::default(),
+            false => Filter::of(&self.fingerprints),
         };
+        let bytes = filter.bytes().len() as u64;
         for (text, number) in filter.bytes().chunks(TEXT_BYTES).zip(0..) {
-            self.add(disk, Part::Filter(number), &[text])?;
+            self.add(disk, Part::Filter(number, bytes), &[text])?;
         }
-        self.summary.filter_bytes = filter.bytes().len() as u64;
+        self.segment.summary.filter_bytes = bytes;
+        self.segment.filter = filter;
         self.write(disk)?;
-        disk.sync(&self.file)?;
+        disk.sync(&self.segment.file)?;
 
         self.offset = 0;
-        self.add(disk, Part::Summary, &[&encode(&self.summary)])?;
+        self.add(disk, Part::Summary, &[&encode(&self.segment.summary)])?;
         self.write(disk)?;
-        disk.sync(&self.file)?;
-        Ok(Segment {
-            name: self.name,
-            sealer: self.sealer,
-            summary: self.summary,
-            filter,
-        })
+        disk.sync(&self.segment.file)?;
+        Ok(self.segment)
     }
 }

@@ -1,48 +1,303 @@
-//! One log's rows: the latest changes in memory, and the rest in segments.
+//! One log's rows: the latest changes in memory, and the rest in segments. It is a log-structured merge tree, whose
+//! write-ahead log is the ledger's chain.
+//!
+//! The accounts are split into *partitions*, by hash. Each has a table in memory. A *cut* freezes that table, and a merge
+//! writes it to the partition's [`stack`] of segments.
+//!
+//! **A row leaves memory only when sound segments have it, and the log is a window past its last change.** The first
+//! keeps every row on this box. The second lets every box rule alike, with no read.
 
+mod merging;
+mod schedule;
 mod shelf;
 mod sizes;
+mod stack;
+mod table;
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+pub(crate) use self::merging::Merging;
+pub(crate) use self::schedule::{Cut, Schedule};
+use self::shelf::Stacks;
 pub use self::shelf::{Reading, Shelf, Step, Stored};
 pub use self::sizes::Sizes;
+use self::stack::Stack;
+use self::table::Table;
+use crate::base::hardware::Position;
 use crate::keys::AccountHash;
-use crate::segments::{Key, Row, RowBuf};
+use crate::segments::{Key, Name, Partition, Plain, Record, Row, Segment};
+
+const FIRST: u64 = Position::GENESIS.index;
 
 pub(crate) struct Store {
-    memory: BTreeMap<Key, RowBuf>,
+    log: usize,
+    window: u64,
+    parts: Vec<Part>,
+    /// Memory has seen every entry after this one. Tables from before it only wait for their merges.
+    from: Position,
     shelf: Arc<Shelf>,
+    /// The rows of the chain's open block, in the order of their changes.
+    pub changes: Plain,
 }
 
+/// What memory has of one partition.
+struct Part {
+    table: Table,
+    /// The table has the changes after this entry.
+    after: Position,
+    /// The oldest comes first.
+    frozen: VecDeque<Frozen>,
+}
+
+#[derive(Clone)]
+struct Frozen {
+    table: Arc<Table>,
+    /// This partition's share of it.
+    bytes: usize,
+    after: Position,
+    cut: Position,
+    epoch: u32,
+    folds: bool,
+}
+
+/// A partition whose sound segments do not reach from the log's beginning through this index.
+#[derive(Clone, Copy, Debug)]
+pub struct Gap {
+    pub partition: Partition,
+    pub through: u64,
+}
+
+impl Part {
+    /// Segments must have the changes up to here.
+    fn memory_after(&self, from: Position) -> Position {
+        self.frozen.front().map_or(self.after, |it| it.after).max(from)
+    }
+}
+
+impl Frozen {
+    fn is_in(&self, stack: &Stack) -> bool {
+        stack.covers(self.after.index, self.cut.index)
+    }
+}
+
+/// Rows.
 impl Store {
-    pub fn new(shelf: Arc<Shelf>) -> Self {
-        let memory = BTreeMap::new();
-        Self { memory, shelf }
+    /// It is empty, and has a shelf of its own.
+    pub fn new(log: usize, sizes: &Sizes) -> Self {
+        let (shelf, from) = (Arc::<Shelf>::default(), Position::GENESIS);
+        *shelf.write(log) = Stacks {
+            by_partition: vec![Stack::default()],
+            memory_from: from,
+        };
+        Self {
+            log,
+            window: sizes.window,
+            parts: vec![Part {
+                table: Table::default(),
+                after: from,
+                frozen: VecDeque::new(),
+            }],
+            from,
+            shelf,
+            changes: Plain::default(),
+        }
     }
 
-    /// For other threads' reads. It is shared by the five logs.
+    /// For other threads' reads.
     pub fn shelf(&self) -> &Arc<Shelf> {
         &self.shelf
+    }
+
+    /// To the one that the five logs share.
+    pub fn move_to(&mut self, shelf: Arc<Shelf>) {
+        let stacks = std::mem::take(&mut *self.shelf.write(self.log));
+        *shelf.write(self.log) = stacks;
+        self.shelf = shelf;
     }
 
     /// The row, if it has changed lately. On every box that includes the last `Sizes::window` entries.
     /// Its record may be `AsBefore`.
     pub fn get(&self, key: Key) -> Option<Row<'_>> {
-        self.memory.get(&key).map(RowBuf::row)
+        let part = &self.parts[Partition::of(key, self.bits()).number()];
+        let frozen = part.frozen.iter().rev().take_while(|it| it.cut > self.from);
+        let tables = std::iter::once(&part.table).chain(frozen.map(|it| &*it.table));
+        let mut rows = tables.filter_map(|table| table.get(key));
+        let mut row = rows.next()?;
+        while row.record == Record::AsBefore
+            && let Some(older) = rows.next()
+        {
+            row = row.over(older);
+        }
+        Some(row)
     }
 
     /// Only while an entry is applied.
     pub fn put(&mut self, row: Row) {
-        let merged = self.get(row.key).map_or(row, |older| row.over(older)).into();
-        self.memory.insert(row.key, merged);
+        self.changes.push(&row);
+        let number = Partition::of(row.key, self.bits()).number();
+        self.parts[number].table.put(row);
     }
 
     /// Whether [`Self::get`] knows of every change to this account's rows after that index. If so, what was true then
     /// is true now, once memory is laid over it. Boxes differ in this, so no ruling may rest on it.
-    pub fn has_every_change_after(&self, _account: AccountHash, _index: u64) -> bool {
-        true
+    pub fn has_every_change_after(&self, account: AccountHash, index: u64) -> bool {
+        let part = &self.parts[Partition::of(Key::of(account), self.bits()).number()];
+        part.memory_after(self.from).index <= index
+    }
+
+    pub fn bits(&self) -> u8 {
+        self.parts.len().ilog2() as u8
+    }
+
+    fn partition(&self, number: usize) -> Partition {
+        Partition::new(self.bits(), number).expect("it is one of the parts")
     }
 }
 
+/// From memory to the disk.
+impl Store {
+    /// `at` is the last entry that has been applied.
+    pub fn cut(&mut self, Cut { partition, folds }: Cut, at: Position, epoch: u32) {
+        let parts = partition.parts(self.bits());
+        for part in self.parts[parts].iter_mut().filter(|it| it.after < at) {
+            part.frozen.push_back(Frozen {
+                bytes: part.table.bytes(),
+                table: std::mem::take(&mut part.table).into(),
+                after: std::mem::replace(&mut part.after, at),
+                cut: at,
+                epoch,
+                folds,
+            });
+        }
+    }
+
+    /// Everything must have just been cut. The halves share what was frozen, and the segments, until they are merged.
+    pub fn split_to(&mut self, bits: u8) {
+        while self.bits() < bits {
+            let half = |whole: &Part| {
+                assert_eq!(whole.table.bytes(), 0, "its rows would be lost");
+                let mut frozen = whole.frozen.clone();
+                frozen.iter_mut().for_each(|it| it.bytes /= 2);
+                Part {
+                    table: Table::default(),
+                    after: whole.after,
+                    frozen,
+                }
+            };
+            self.parts = self.parts.iter().flat_map(|it| [it, it]).map(half).collect();
+            let stacks = &mut self.shelf.write(self.log).by_partition;
+            *stacks = stacks.iter().flat_map(|it| [it, it]).cloned().collect();
+        }
+    }
+
+    /// The entries up to this one will never be seen. Everything must have just been cut.
+    pub fn skip_to(&mut self, from: Position) {
+        self.parts.iter_mut().for_each(|part| part.after = from);
+        (self.from, self.shelf.write(self.log).memory_from) = (from, from);
+    }
+
+    /// Forgets what it may, now that the log is applied through this index.
+    pub fn shed(&mut self, through: u64) {
+        let stacks = self.shelf.read(self.log);
+        for (part, stack) in self.parts.iter_mut().zip(&stacks.by_partition) {
+            let can_go = |it: &mut Frozen| it.cut.index + self.window <= through && it.is_in(stack);
+            while part.frozen.pop_front_if(can_go).is_some() {}
+        }
+    }
+
+    /// Calls `each` for the frozen tables that no sound segments have.
+    fn unmerged<'a>(&'a self, mut each: impl FnMut(usize, &'a Frozen)) {
+        let stacks = self.shelf.read(self.log);
+        for (number, (part, stack)) in self.parts.iter().zip(&stacks.by_partition).enumerate() {
+            let frozen = part.frozen.iter().filter(|it| !it.is_in(stack));
+            frozen.for_each(|it| each(number, it));
+        }
+    }
+
+    /// The bytes that wait for a merge, and the oldest merge, if the chain is durable through its cut. A restart would
+    /// ignore a segment that is ahead of the chain.
+    pub fn backlog(&self, durable: Option<u64>) -> (usize, Option<Merging>) {
+        let (mut bytes, mut oldest) = (0, None::<(usize, &Frozen)>);
+        self.unmerged(|number, it| {
+            bytes += it.bytes;
+            oldest = oldest.filter(|(_, old)| old.cut <= it.cut).or(Some((number, it)));
+        });
+        let next = oldest.filter(|(_, it)| Some(it.cut.index) <= durable);
+        let plan = |(number, frozen)| {
+            let stack = &self.shelf.read(self.log).by_partition[number];
+            Merging::plan(self.log as u8, self.partition(number), frozen, stack)
+        };
+        (bytes, next.map(plan))
+    }
+
+    /// The changes after this index are not all in segments yet.
+    pub fn merged_through(&self) -> u64 {
+        let mut least = (self.parts.iter()).fold(u64::MAX, |it, part| it.min(part.after.index));
+        self.unmerged(|_, it| least = least.min(it.after.index));
+        least
+    }
+
+    /// Those whose tables have changes from this index or before.
+    pub fn uncut_since(&self, index: u64) -> Vec<Partition> {
+        let numbers = (0..self.parts.len()).filter(|it| self.parts[*it].after.index < index);
+        numbers.map(|it| self.partition(it)).collect()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let frozen = self.parts.iter().flat_map(|part| &part.frozen);
+        let tables = self.parts.iter().map(|part| part.table.bytes());
+        tables.chain(frozen.map(|it| it.bytes)).sum()
+    }
+}
+
+/// Segments.
+impl Store {
+    /// Stands on it, where it adds anything. The caller has found its cut to be in this log's history.
+    pub fn adopt(&mut self, segment: Segment) {
+        let (numbers, segment) = (self.numbers(&segment.name()), Arc::new(segment));
+        for stack in &mut self.shelf.write(self.log).by_partition[numbers] {
+            *stack = stack.with(&segment).unwrap_or_else(|| stack.clone());
+        }
+    }
+
+    fn numbers(&self, name: &Name) -> std::ops::Range<usize> {
+        let partition = name.partition.filter(|_| usize::from(name.log) == self.log);
+        partition.map_or(0..0, |it| it.parts(self.bits()))
+    }
+
+    /// Those that it stands on for any of these accounts. One from before a split comes once for each part.
+    pub fn segments(&self, partition: Partition) -> Vec<Arc<Segment>> {
+        let stacks = &self.shelf.read(self.log).by_partition[partition.parts(self.bits())];
+        stacks.iter().flat_map(Stack::segments).cloned().collect()
+    }
+
+    /// Whether sound segments have all that this one has, as far as that index.
+    pub fn covers(&self, name: &Name, through: u64) -> bool {
+        let stacks = &self.shelf.read(self.log).by_partition[self.numbers(name)];
+        (stacks.iter()).all(|it| it.covers(name.after.index, name.cut.index.min(through)))
+    }
+
+    /// Every partition's segments reach from the log's beginning through this index.
+    pub fn stored_through(&self) -> u64 {
+        let reach = |stack: &Stack| {
+            let mut cuts = stack.segments().iter().map(|it| it.name().cut.index);
+            cuts.find(|cut| stack.covers(FIRST, *cut)).unwrap_or(FIRST)
+        };
+        let stacks = self.shelf.read(self.log);
+        stacks.by_partition.iter().map(reach).min().unwrap_or(FIRST)
+    }
+
+    pub fn gaps(&self) -> Vec<Gap> {
+        let stacks = self.shelf.read(self.log);
+        let gap = |(number, (part, stack)): (usize, (&Part, &Stack))| {
+            let damaged = stack.segments().iter().filter(|it| it.is_damaged());
+            let cuts = damaged.map(|it| it.name().cut);
+            let through = cuts.fold(part.memory_after(self.from), Position::max).index;
+            let partition = self.partition(number);
+            (!stack.covers(FIRST, through)).then_some(Gap { partition, through })
+        };
+        let parts = self.parts.iter().zip(&stacks.by_partition);
+        parts.enumerate().filter_map(gap).collect()
+    }
+}

@@ -1,0 +1,59 @@
+//! Which entries a ledger is made of.
+//!
+//! A rollback forks a log, and the abandoned fork's files still open. But a term has one leader, and so one history.
+//! So a file is this ledger's if the ledger has the same term at the index of its cut. And a box uses its ledger only
+//! while its log has committed the ledger's last entry (`Replica::agrees`).
+
+use serde::{Deserialize, Serialize};
+
+use crate::base::hardware::Position;
+
+/// Names a whole ledger.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tip {
+    /// The last entry that it reflects.
+    pub through: Position,
+    /// The first entry of each term, but for those that had ended before the last sweep.
+    terms: Vec<Position>,
+}
+
+impl Tip {
+    pub fn genesis() -> Self {
+        Self::at(Position::GENESIS)
+    }
+
+    /// It knows of no earlier entry.
+    pub(crate) fn at(through: Position) -> Self {
+        let terms = vec![through];
+        Self { through, terms }
+    }
+
+    pub(super) fn advance(&mut self, to: Position) {
+        if to.term != self.through.term {
+            self.terms.push(to);
+        }
+        self.through = to;
+    }
+
+    pub(super) fn forget_before(&mut self, index: u64) {
+        let begun = self.terms.partition_point(|first| first.index <= index);
+        self.terms.drain(..begun.saturating_sub(1));
+    }
+
+    /// `None` if that entry is yet to come, or is too old to tell.
+    pub fn includes(&self, at: Position) -> Option<bool> {
+        Some(self.term_at(at.index)? == at.term)
+    }
+
+    fn term_at(&self, index: u64) -> Option<u64> {
+        let first = self.terms.iter().rfind(|first| first.index <= index)?;
+        (index <= self.through.index).then_some(first.term)
+    }
+
+    /// Whether they show that neither is a prefix of the other. Only `Replica::agrees` finds every fork.
+    pub fn forks_from(&self, other: &Self) -> bool {
+        let shared = self.through.index.min(other.through.index);
+        let terms = self.term_at(shared).zip(other.term_at(shared));
+        terms.is_some_and(|(own, other)| own != other)
+    }
+}

@@ -1,0 +1,90 @@
+//! Making a ledger from whatever files a disk has. A start does that, and so does a box that is too far behind to catch
+//! up, once it has fetched a peer's chain. Damage is no error: the rest comes from peers.
+
+use std::cmp::Reverse;
+
+use super::Ledger;
+use super::blocks::{Notes, may_stand_on};
+use super::chain::Block;
+use crate::base::hardware::{Disk, Position};
+use crate::base::tuning::MAX_REPLAYED_BYTES;
+use crate::keys::Keys;
+use crate::segments::{Name, Segment};
+
+impl Ledger {
+    /// The latest one that is complete.
+    pub fn load(log: usize, disk: &impl Disk, keys: &Keys) -> Self {
+        let files = disk.list().unwrap_or_default();
+        let names = files.iter().filter_map(|file| Name::parse(file));
+        let own = names.filter(|name| usize::from(name.log) == log);
+        let (mut segments, mut blocks): (Vec<_>, Vec<_>) = own.partition(|it| it.partition.is_some());
+        segments.sort_by_key(|it| (Reverse(it.cut), it.after));
+        // Of two blocks that end alike, the longer restates more.
+        blocks.sort_by_key(|it| (it.cut, it.after, it.size));
+        let (mut found_damage, mut is_hasty) = (false, true);
+        while let Some(last) = blocks.last() {
+            let last = Block::open(disk, keys, *last);
+            let Some((notes, _)) = last.as_ref().and_then(Block::notes_and_rows::<Notes>) else {
+                found_damage |= blocks.pop().is_some();
+                continue;
+            };
+            let mut ledger = Self::new(keys, log);
+            ledger.store.split_to(notes.progress.schedule.bits);
+            for name in &segments {
+                if may_stand_on(&notes.tip, &ledger.store, name)
+                    && !ledger.store.covers(name, u64::MAX)
+                    && let Some(segment) = Segment::open(disk, keys, *name)
+                {
+                    ledger.store.adopt(segment);
+                }
+            }
+            let needed = notes.needs_chain_after.min(ledger.store.stored_through());
+            let own = blocks.iter().filter(|it| notes.tip.includes(it.cut) == Some(true));
+            let own = own.filter(|it| it.cut.index >= needed || !is_hasty);
+            let complete = ledger.replay(disk, keys, &own.copied().collect::<Vec<_>>());
+            found_damage |= ledger.found_damage;
+            if complete == Some(notes.tip.through) {
+                return Self { found_damage, ..ledger };
+            }
+            if !std::mem::take(&mut is_hasty) {
+                blocks.retain(|it| Some(it.cut) <= complete);
+                found_damage = true;
+            }
+        }
+        Self {
+            found_damage,
+            ..Self::new(keys, log)
+        }
+    }
+
+    /// Returns the last entry at which it was complete. What comes before a gap is kept for its merges, since this
+    /// box may have acknowledged it.
+    fn replay(
+        &mut self,
+        disk: &impl Disk,
+        keys: &Keys,
+        blocks: &[Name],
+    ) -> Option<Position> {
+        let (mut complete, mut bytes) = (None, 0);
+        let versions = blocks.chunk_by(|a, b| a.after == b.after && a.cut > a.after);
+        let within_reach = versions.rev().take_while(|versions| {
+            bytes += versions[versions.len() - 1].size;
+            bytes <= MAX_REPLAYED_BYTES
+        });
+        for versions in Vec::from_iter(within_reach).into_iter().rev() {
+            let mut longest_first = versions.iter().rev();
+            let Some(block) = longest_first.find_map(|name| Block::open(disk, keys, *name)) else {
+                self.found_damage = true;
+                continue;
+            };
+            if block.name.after > self.tip.through {
+                self.skip_to(block);
+            } else {
+                self.absorb(block);
+            }
+            self.store.shed(self.through());
+            complete = self.is_complete().then_some(self.tip.through).or(complete);
+        }
+        complete
+    }
+}

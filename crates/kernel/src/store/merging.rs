@@ -1,0 +1,95 @@
+//! One merge, as a store's thread does it: a frozen table over the segments beneath it.
+
+use std::io;
+use std::sync::Arc;
+
+use super::stack::Stack;
+use super::table::Table;
+use super::Frozen;
+use crate::base::hardware::Disk;
+use crate::keys::Keys;
+use crate::segments::{Heads, Name, Partition, Scan, Segment, Unmerged, Writer, merge};
+
+pub(crate) struct Merging {
+    /// All but its size.
+    name: Name,
+    partition: Partition,
+    table: Arc<Table>,
+    beneath: Vec<Arc<Segment>>,
+}
+
+/// About how many of its bytes are this partition's. It may be from before a split.
+fn share(segment: &Segment, partition: Partition) -> u64 {
+    let bits = segment.name().partition.map_or(0, Partition::bits);
+    segment.summary().row_bytes >> (partition.bits() - bits)
+}
+
+impl Merging {
+    pub(super) fn plan(log: u8, partition: Partition, frozen: &Frozen, stack: &Stack) -> Self {
+        let (mut after, mut bytes, mut beneath) = (frozen.after, frozen.bytes as u64, Vec::new());
+        for segment in (stack.segments().iter()).filter(|it| it.name().cut <= frozen.cut) {
+            let (name, share) = (segment.name(), share(segment, partition));
+            // A small old segment costs no more to rewrite than the young one.
+            let can_wait = name.is_old() && !frozen.folds && share > bytes;
+            if name.cut < after || segment.is_damaged() || can_wait {
+                break;
+            }
+            (after, bytes) = (after.min(name.after), bytes + share);
+            beneath.push(segment.clone());
+        }
+        Self {
+            name: Name {
+                log,
+                partition: Some(partition),
+                cut: frozen.cut,
+                after,
+                epoch: frozen.epoch,
+                size: 0,
+            },
+            partition,
+            table: frozen.table.clone(),
+            beneath,
+        }
+    }
+
+    /// `None` if it has met damage. The next plan leaves that segment out.
+    pub fn run(
+        self,
+        disk: &mut impl Disk,
+        keys: &Keys,
+        heads: &impl Heads,
+    ) -> io::Result<Option<Segment>> {
+        match self.write(disk, keys, heads) {
+            Ok(segment) => Ok(Some(segment)),
+            Err(Unmerged::Damaged) => Ok(None),
+            Err(Unmerged::Unwritten(error)) => Err(error),
+        }
+    }
+
+    fn write(
+        &self,
+        disk: &mut impl Disk,
+        keys: &Keys,
+        heads: &impl Heads,
+    ) -> Result<Segment, Unmerged> {
+        let (partition, rows) = (self.partition, self.table.sorted(self.partition));
+        let inputs = || {
+            let beneath = (self.beneath.iter()).map(|it| Scan::of(it, partition.keys().start));
+            Vec::from_iter([Scan::of_rows(partition.keys(), &rows)].into_iter().chain(beneath))
+        };
+        let mut bytes = 0;
+        if self.name.is_old() {
+            // Nearly all of a disk is old segments, so they are worth a pass that only measures.
+            merge(disk, partition, inputs(), heads, |_, row| {
+                bytes += row.bytes() as u64;
+                Ok(())
+            })?;
+        } else {
+            bytes += rows.iter().map(|row| row.bytes() as u64).sum::<u64>();
+            bytes += (self.beneath.iter().map(|it| share(it, partition))).sum::<u64>();
+        }
+        let mut out = Writer::create(disk, keys, self.name, bytes)?;
+        merge(disk, partition, inputs(), heads, |disk, row| out.push(disk, row))?;
+        Ok(out.finish(disk)?)
+    }
+}
