@@ -27,6 +27,8 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Which typed texts are one password](password-spelling.md), and how a record shows its rule
 - [The baseline](baseline.md): the first version that worked, in two round trips
 - [One round trip](one-round-trip.md): ten guesses from five lanes
+- [Shutting the far lanes first](shutting-far-lanes.md), so that a worn account keeps its nearest one
+- [`wrong` in three round trips](wrong-in-three-round-trips.md), and timers that follow the map
 - [Changing and erasing a record](changing-a-record.md)
 - [A forgotten password, and deletion](reset-and-deletion.md)
 - [Typos must not spend the allowance](refunds.md)
