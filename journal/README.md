@@ -78,6 +78,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Shorter pauses](short-pauses.md) when a leader or a site goes
 - [Wide links that lose packets](lossy-links.md)
 - [Bounding connections](connection-limits.md)
+- [Gateways prove a key](gateway-keys.md), in place of reputations
 - [Admission](admission.md), and [the same without connections](admission-without-connections.md)
 - [One queue in place of six gates](one-queue.md), and what else was taken out
 - [Two replayed calls starved everyone](replayed-calls.md)

@@ -189,6 +189,14 @@ tests:
       - {expr: *firing, eval_time: 26m, exp_samples: [{labels: '{alertname="GatewayFailingCalls"}', value: 1}]}
       - {expr: *firing, eval_time: 40m, exp_samples: [{labels: '{alertname="GatewayCannotReload"}', value: 1}]}
 
+  - name: a gateway that some boxes do not know raises an alert, but not while its key is being listed
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_gateway_boxes_refusing{instance="a"}', values: 45x3 0x10 1x20}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 12m, exp_samples: []}
+      - {expr: *firing, eval_time: 30m, exp_samples: [{labels: '{alertname="GatewayUnknown"}', value: 1}]}
+
   - name: a certificate raises its alert three weeks before it ends
     interval: 1m
     input_series:

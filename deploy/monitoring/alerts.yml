@@ -175,7 +175,15 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: A gateway's certificate, pass secrets or fleet file on disk are unusable. It runs on the old ones, and would not start again.
+          summary: A gateway's certificate, key, pass secrets or fleet file on disk are unusable. It runs on the old ones, and would not start again.
+          runbook: docs/runbook.md#gateways
+
+      - alert: GatewayUnknown
+        expr: hushvault_gateway_boxes_refusing > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Some boxes do not list a gateway's key, and take no calls from it.
           runbook: docs/runbook.md#gateways
 
       - alert: CertificateEnding

@@ -1,4 +1,4 @@
-# A false gateway with valid tokens can lie about its passes (open)
+# A false gateway with valid tokens can lie about its passes
 
 **How it shows.** It began as a lead in an earlier review, and a developer showed it on the queue alone. It was not run on real boxes.
 Whoever reaches a box's port for gateways proves a link with 32 good calls, and [is then believed](fixed-tokens-starve-owners.md) about its passes. If it calls each pass the newest and unused, its calls are opened first in two orders of three.
@@ -7,9 +7,8 @@ The third goes to each address in turn. So one false address leaves true gateway
 The link stays proven only while half of the calls that the box opens are good, and a token makes about six good calls until the fleet forgets it. So this takes a large set of tokens, but no fresh ones.
 Through a true gateway the same set would wait behind everyone who has signed in since.
 
-**Why it is not mended.** Until it has opened a call, a box has only the link's word. Afterwards it could hold the token's date against that word. But anyone can send an old token with a new pass through a true gateway, which would then lose its standing.
-As with [strangers at that port](strangers-turn-out-a-new-gateway.md), only a key that gateways and boxes share, or a list of addresses, tells a false gateway from a true one. The key was not built.
+**Cause.** Until it has opened a call, a box has only the link's word, and anyone could make a link.
 
-**What helps.** The firewall that [the threat model](../../docs/threat-model.md#what-is-not-protected) asks for. A refusal costs no guess.
+**Fix.** [Gateways have keys](../gateway-keys.md), and take turns. A lie orders calls only within the liar's own share.
 
-**Test.** `false_gateways_that_lie_about_old_passes_do_not_starve_a_true_one` in `crates/host/src/policy/admission/queue.rs` is expected to fail.
+**Test.** `false_gateways_that_lie_about_old_passes_do_not_starve_a_true_one`, in which the hundred addresses now have a stolen key.

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use hushvault_edge::token::Issuer;
 use hushvault_kernel::charter::PublicKey;
+use hushvault_link::handshake::LinkKey;
 use hushvault_ops::ceremony::{self, Custodian, KeyFile, KeyKind, OrderFile};
 use hushvault_ops::factory::Factory;
 use hushvault_ops::files;
@@ -29,6 +30,13 @@ pub enum Thing {
     /// A custodian's key. Prints its public half, for the charter.
     Custodian {
         /// Make nothing: the file is a key already, such as one from `ssh-keygen -t ed25519`, or its .pub file.
+        #[arg(long)]
+        existing: bool,
+        file: PathBuf,
+    },
+    /// A gateway's key. Prints its id, for `gateways` in every box's config.
+    Gateway {
+        /// Make nothing: the file is a key already.
         #[arg(long)]
         existing: bool,
         file: PathBuf,
@@ -124,6 +132,7 @@ pub fn run(thing: Thing) -> Result<ExitCode> {
             println!("{}", KeyKind::Chip.print(&chip.0));
         }
         Thing::Custodian { existing, file } => custodian(&file, existing)?,
+        Thing::Gateway { existing, file } => gateway(&file, existing)?,
         Thing::Issuer { file } => issuer(&file)?,
         Thing::Pem(IssuerCopy { issuer, file }) => {
             files::create_private(&file, pem(&files::read(&issuer)?)?.as_bytes())?
@@ -146,6 +155,14 @@ fn custodian(file: &Path, existing: bool) -> Result<()> {
     }
     let key = KeyFile::read(file)?.public_key();
     println!("{}", KeyKind::Custodian.print(&key.0));
+    Ok(())
+}
+
+fn gateway(file: &Path, existing: bool) -> Result<()> {
+    if !existing {
+        files::create_secret(file, &LinkKey::new(rand::random()))?;
+    }
+    println!("{}", files::read::<LinkKey>(file)?.id());
     Ok(())
 }
 

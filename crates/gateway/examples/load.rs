@@ -14,6 +14,7 @@ use anyhow::{Context, Result};
 use hushvault_edge::packet::{CallId, Packer, ReplyExt};
 use hushvault_edge::pass::{Pass, PassSecret};
 use hushvault_gateway::{Config, Listen};
+use hushvault_link::handshake::{Challenge, LinkKey, Proof, PublicKey};
 use hushvault_link::{self as link, GREETING, Room, State, ToBox, ToGateway};
 use hushvault_protocol::envelope::SealedAnswer;
 use hushvault_protocol::wire::Reply;
@@ -42,6 +43,8 @@ fn main() -> Result<()> {
         &pass_secrets,
         serde_json::to_vec(&[PassSecret::new(SECRET)])?,
     )?;
+    let link_key = folder.path().join("link.key");
+    std::fs::write(&link_key, serde_json::to_vec(&LinkKey::new([1; 32]))?)?;
     let boxes = (0..9).map(start_box).collect::<Result<_>>()?;
     let listen = Listen {
         https: None,
@@ -52,6 +55,7 @@ fn main() -> Result<()> {
     let config = Config {
         site: 0,
         boxes,
+        link_key,
         pass_secrets,
         fleet_file: None,
         site_delay_ms: 0,
@@ -229,7 +233,13 @@ fn start_box(seat: u8) -> Result<String> {
 fn answer(mut stream: TcpStream, state: State) -> Result<()> {
     let (mut buffer, mut unread, mut unsent) = (vec![0; 1 << 16], Vec::new(), Vec::new());
     stream.set_nodelay(true)?;
-    stream.read_exact(&mut buffer[..GREETING.len()])?;
+    // It takes any key, and any proof.
+    let (seat, nonce) = (state.seat, [0; 32]);
+    link::write(&ToGateway::Speaks(link::VERSIONS), &mut unsent);
+    link::write(&Some(Challenge { seat, nonce }), &mut unsent);
+    stream.write_all(&std::mem::take(&mut unsent))?;
+    let handshake = GREETING.len() + 2 + size_of::<PublicKey>() + 2 + size_of::<Proof>();
+    stream.read_exact(&mut buffer[..handshake])?;
     link::write(&ToGateway::State { ping: None, state }, &mut unsent);
     loop {
         stream.write_all(&std::mem::take(&mut unsent))?;

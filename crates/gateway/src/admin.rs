@@ -19,6 +19,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use crate::hub::Hub;
+use crate::links::Dialer;
 use crate::reload::Reloaded;
 use crate::web::tls::Identity;
 use crate::web::{Connections, FleetFile, Response, accept, text};
@@ -37,6 +38,7 @@ const ROOMS: [(&str, Option<Room>); 5] = [
 
 pub struct Admin {
     pub hub: Arc<Hub>,
+    pub dialer: Arc<Dialer>,
     pub site: u8,
     pub commit: &'static str,
     pub connections: Arc<Connections>,
@@ -106,7 +108,13 @@ impl Admin {
         }
         let (mut policy, now) = self.hub.policy();
         let last = policy.last_possible_site();
-        match policy.outlook(None, now) {
+        let outlook = policy.outlook(None, now);
+        drop(policy);
+        match outlook {
+            Hint::NoBox if self.dialer.refusals() > 0 => Some(format!(
+                "no box that answers knows this gateway; add \"{}\" to `gateways` in every box's config",
+                self.dialer.key.get().id()
+            )),
             Hint::NoBox => Some("no box answers".into()),
             _ if usize::from(self.site) > last => Some(format!(
                 "the config says `site = {}`, but no box is in a site above {last}",
@@ -121,6 +129,7 @@ impl Admin {
         let snapshot = self.hub.policy().0.snapshot();
         let (open, accepted, evicted) = self.connections.counts();
         let stale = self.hub.passes.is_stale()
+            || self.dialer.key.is_stale()
             || self.fleet_file.is_stale()
             || self.tls.as_ref().is_some_and(|tls| tls.is_stale());
         let mut all = Registry::default();
@@ -192,8 +201,13 @@ impl Admin {
             ),
             (
                 "reload_failed",
-                "Whether the certificate, the pass secrets or the fleet file on disk are unusable",
+                "Whether the certificate, the link key, the pass secrets or the fleet file on disk are unusable",
                 stale.into(),
+            ),
+            (
+                "boxes_refusing",
+                "Boxes that do not know this gateway's key",
+                self.dialer.refusals(),
             ),
             ("connections", "Open connections from phones", open),
             (

@@ -14,6 +14,8 @@ pub struct Config {
     pub site: u8,
     /// Every box's `listen.gateways` as `host:port`, by seat.
     pub boxes: Vec<String>,
+    /// The key that boxes know this gateway by, from `hushvault make gateway`. It is read again when it changes.
+    pub link_key: PathBuf,
     /// A JSON list of the secrets that passes may be made with. It is read again when it changes.
     pub pass_secrets: PathBuf,
     /// The signed fleet file to serve to phones. It need not exist yet, and is read again when it changes.
@@ -78,7 +80,7 @@ impl Config {
             .iter_mut()
             .flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         for named in of_tls
-            .chain([&mut config.pass_secrets])
+            .chain([&mut config.link_key, &mut config.pass_secrets])
             .chain(&mut config.fleet_file)
         {
             *named = path.with_file_name(&named);

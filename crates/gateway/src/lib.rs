@@ -31,6 +31,7 @@ use self::admin::Admin;
 pub use self::config::{Config, Listen, Tls};
 use self::datagrams::Ports;
 use self::hub::Hub;
+use self::links::Dialer;
 use self::passes::Passes;
 use self::policy::Policy;
 use self::pump::Pump;
@@ -72,7 +73,9 @@ async fn serve(config: &Config, notice: Duration, commit: &'static str) -> anyho
         .map(|tls| Reloaded::watch([tls.certificate, tls.key], web::tls::Identity::parse));
     let tls = tls.transpose()?;
     let fleet_file = FleetFile::watch(config.fleet_file.clone())?;
-    let hub = start_pump(config)?;
+    let dialer = Dialer::new(config)?;
+    let id = dialer.key.get().id();
+    let hub = start_pump(config, &dialer)?;
 
     let (leaving, stopping) = (watch::Sender::new(false), watch::Sender::new(false));
     let listen = |address| web::listen(address).with_context(|| cannot_listen(address));
@@ -94,6 +97,7 @@ async fn serve(config: &Config, notice: Duration, commit: &'static str) -> anyho
     }
     let admin = Arc::new(Admin {
         hub: hub.clone(),
+        dialer,
         site: config.site,
         commit,
         connections,
@@ -104,7 +108,7 @@ async fn serve(config: &Config, notice: Duration, commit: &'static str) -> anyho
     tokio::spawn(admin.clone().serve(listen(config.listen.admin)?));
     tokio::spawn(admin.log_readiness());
     tokio::spawn(heap::keep_trimmed());
-    tracing::info!(site = config.site, listen = ?config.listen, "listening");
+    tracing::info!(site = config.site, %id, listen = ?config.listen, "listening");
 
     tokio::select! {
         _ = terminate.recv() => {}
@@ -127,7 +131,7 @@ async fn serve(config: &Config, notice: Duration, commit: &'static str) -> anyho
     Ok(())
 }
 
-fn start_pump(config: &Config) -> anyhow::Result<Arc<Hub>> {
+fn start_pump(config: &Config, dialer: &Arc<Dialer>) -> anyhow::Result<Arc<Hub>> {
     let passes = Reloaded::watch([config.pass_secrets.clone()], |[json]| {
         Passes::from_json(json)
     })?;
@@ -155,12 +159,11 @@ fn start_pump(config: &Config) -> anyhow::Result<Arc<Hub>> {
     ));
     let pump = Pump::start(config, hub.clone(), poll)?;
     for (address, seat) in config.boxes.iter().zip(0..) {
-        tokio::spawn(links::dial(
-            seat,
-            address.clone(),
-            hub.clone(),
-            pump.clone(),
-        ));
+        tokio::spawn(
+            dialer
+                .clone()
+                .dial(seat, address.clone(), hub.clone(), pump.clone()),
+        );
     }
     Ok(hub)
 }

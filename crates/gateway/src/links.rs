@@ -2,21 +2,27 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use hushvault_link::dial::Name;
-use hushvault_link::greeting::{Mismatch, agree};
+use hushvault_link::handshake::{Failure, LinkKey};
 use hushvault_link::{self as link, ToGateway};
 use hushvault_protocol::envelope::MAX_CALL;
 use mio::net::TcpStream;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use crate::Config;
 use crate::hub::Hub;
 use crate::policy::Seat;
+use crate::reload::Reloaded;
 
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
+/// A handshake is one round trip, so this allows for a lost packet or two.
+const HANDSHAKE_WITHIN: Duration = Duration::from_secs(3);
 /// The most reads of one link in one round, so that no box can keep the pump to itself.
 const MAX_READS: usize = 16;
 /// More than all the calls that a link may have under way. Only a box that replies without reading gets here.
@@ -24,41 +30,74 @@ const MAX_UNWRITTEN: usize = 2 * link::MAX_UNDER_WAY * MAX_CALL;
 /// The room that an empty buffer keeps. A crowd leaves megabytes on every link.
 const KEPT_BYTES: usize = 64 << 10;
 
-/// Keeps one box connected: hands each new link to the pump, and waits until the pump drops it.
-pub async fn dial(seat: Seat, address: String, hub: Arc<Hub>, pump: mpsc::Sender<(Seat, Link)>) {
-    let (mut has_warned, mut last_mismatch) = (false, None);
-    let mut name = Name::new(address.clone());
-    loop {
-        match connect(&mut name).await {
-            Ok(stream) => {
-                has_warned = false;
-                let (alive, dropped) = oneshot::channel();
-                if pump.send((seat, Link::new(stream, alive))).is_err() {
-                    return;
-                }
-                hub.wake_pump();
-                let mismatch = dropped.await.ok();
-                if let Some(error) = mismatch.filter(|_| mismatch != last_mismatch) {
-                    tracing::warn!(seat, address, %error, "no link to a box; still trying");
-                }
-                last_mismatch = mismatch;
-            }
-            Err(_) if has_warned => {}
-            Err(error) => {
-                tracing::warn!(seat, address, %error, "cannot reach a box; still trying");
-                has_warned = true;
-            }
-        }
-        sleep(REDIAL_AFTER).await;
-    }
+/// Makes the links, under this gateway's key.
+pub struct Dialer {
+    pub key: Arc<Reloaded<LinkKey>>,
+    /// By seat: the box said at the last dial that it does not know the key.
+    unknown_to: Vec<AtomicBool>,
 }
 
-async fn connect(name: &mut Name) -> io::Result<TcpStream> {
-    let stream = name.connect().await?;
-    stream.set_nodelay(true)?;
-    // BBR's pacing lengthens the slowest waits. Not every kernel lets us choose.
-    let _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"cubic");
-    Ok(TcpStream::from_std(stream.into_std()?))
+impl Dialer {
+    pub fn new(config: &Config) -> anyhow::Result<Arc<Self>> {
+        let key = Reloaded::watch([config.link_key.clone()], |[json]| {
+            // The parser's own message might quote the secret.
+            let key = serde_json::from_slice::<LinkKey>(json).ok();
+            key.context("it must be a key from `hushvault make gateway`")
+        })?;
+        let unknown_to = config.boxes.iter().map(|_| false.into()).collect();
+        Ok(Arc::new(Self { key, unknown_to }))
+    }
+
+    /// How many boxes answer, but do not know this gateway.
+    pub fn refusals(&self) -> usize {
+        self.unknown_to.iter().filter(|it| it.load(Relaxed)).count()
+    }
+
+    /// Keeps one box connected: hands each new link to the pump, and waits until the pump drops it.
+    pub async fn dial(
+        self: Arc<Self>,
+        seat: Seat,
+        address: String,
+        hub: Arc<Hub>,
+        pump: mpsc::Sender<(Seat, Link)>,
+    ) {
+        let (mut name, mut last_failure) = (Name::new(address.clone()), None);
+        loop {
+            let linked = self.connect(&mut name, seat).await;
+            let is_unknown = matches!(linked, Err(Failure::Unknown(_)));
+            self.unknown_to[usize::from(seat)].store(is_unknown, Relaxed);
+            let failure = linked.as_ref().err().map(std::mem::discriminant);
+            match linked {
+                Ok(stream) => {
+                    let (alive, dropped) = oneshot::channel();
+                    if pump.send((seat, Link::new(stream, alive))).is_err() {
+                        return;
+                    }
+                    hub.wake_pump();
+                    dropped.await.ok();
+                }
+                Err(_) if failure == last_failure => {}
+                Err(Failure::Broken(error)) => {
+                    tracing::warn!(seat, address, %error, "cannot reach a box; still trying");
+                }
+                Err(error) => {
+                    tracing::warn!(seat, address, %error, "no link to a box; still trying");
+                }
+            }
+            last_failure = failure;
+            sleep(REDIAL_AFTER).await;
+        }
+    }
+
+    async fn connect(&self, name: &mut Name, seat: Seat) -> Result<TcpStream, Failure> {
+        let (mut stream, key) = (name.connect().await?, self.key.get());
+        stream.set_nodelay(true)?;
+        // BBR's pacing lengthens the slowest waits. Not every kernel lets us choose.
+        let _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"cubic");
+        let in_time = timeout(HANDSHAKE_WITHIN, key.introduce(&mut stream, seat)).await;
+        in_time.map_err(io::Error::from)??;
+        Ok(TcpStream::from_std(stream.into_std()?))
+    }
 }
 
 pub struct Link {
@@ -72,12 +111,12 @@ pub struct Link {
     arriving: VecDeque<(Instant, ToGateway)>,
     leaving: VecDeque<(Instant, Vec<u8>)>,
     unwritten: Vec<u8>,
-    /// Tells the dialer that the link has ended, and of a mismatch.
-    alive: Option<oneshot::Sender<Mismatch>>,
+    /// Dropping it tells the dialer that the link has ended.
+    _alive: oneshot::Sender<()>,
 }
 
 impl Link {
-    fn new(stream: TcpStream, alive: oneshot::Sender<Mismatch>) -> Self {
+    fn new(stream: TcpStream, alive: oneshot::Sender<()>) -> Self {
         Self {
             stream,
             readable: false,
@@ -87,7 +126,7 @@ impl Link {
             arriving: VecDeque::new(),
             leaving: VecDeque::new(),
             unwritten: Vec::new(),
-            alive: Some(alive),
+            _alive: alive,
         }
     }
 
@@ -109,10 +148,6 @@ impl Link {
             while let Some(frame) = link::read(&mut rest).map_err(io::Error::other)? {
                 match frame {
                     ToGateway::State { state, .. } => self.site = Some(state.site),
-                    ToGateway::Speaks(theirs) if let Err(mismatch) = agree(theirs) => {
-                        self.alive.take().map(|dialer| dialer.send(mismatch));
-                        return Err(io::Error::other(mismatch));
-                    }
                     ToGateway::Speaks(_) | ToGateway::Reply { .. } => {}
                 }
                 self.arriving.push_back((now + self.delay, frame));

@@ -14,7 +14,7 @@ const COMMIT: &str = hushvault_stamp::commit!();
 #[derive(Parser)]
 #[command(name = "hushvault-gateway", version = version())]
 struct Arguments {
-    /// The gateway's TOML config; see docs/configuration.md
+    /// The gateway's TOML config, which names its boxes and its link_key; see docs/configuration.md
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// When told to stop, fail /ready but serve on for this long, so that a load balancer notices first

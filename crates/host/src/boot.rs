@@ -15,7 +15,7 @@ use tokio::sync::{SetOnce, oneshot};
 use tokio::time::timeout;
 
 use crate::admin::server::Admin;
-use crate::calls::Calls;
+use crate::calls::{Calls, Gateways};
 use crate::config::{Config, ConfigError};
 use crate::disk::FileDisk;
 use crate::disk_format::Marker;
@@ -171,6 +171,7 @@ impl Booting {
             admin.vault.clone(),
             metrics.clone(),
         );
+        let addresses = follow_config(config_file, &config, calls.gateways())?;
         let calls = calls.start(gateway_port, config.workers(), max_links)?;
 
         let view = || PatientDisk::new(disk.view(), watch.clone());
@@ -179,7 +180,6 @@ impl Booting {
         tracing::info!(seat = member.seat(), fleet = %member.founding().fleet, commit = admin.commit, "started");
         admin.vault.set(vault.clone()).ok();
         let site_delay = Duration::from_millis(config.site_delay_ms.unwrap_or(0));
-        let addresses = Addresses::follow(config_file, config.peers)?;
         Peers {
             member: member.clone(),
             addresses,
@@ -203,6 +203,20 @@ impl Booting {
             }
         })
     }
+}
+
+/// Keeps the gateways and the peers' addresses as the file has them, so that neither needs a restart.
+fn follow_config(file: PathBuf, first: &Config, gateways: Arc<Gateways>) -> io::Result<Addresses> {
+    if first.gateways.is_empty() {
+        tracing::warn!("`gateways` in the config is empty, so no call can reach this box");
+    }
+    gateways.set(&first.gateways);
+    let (peers, names) = tokio::sync::watch::channel(first.peers.clone());
+    Config::follow(file, first.peers.len(), move |config| {
+        gateways.set(&config.gateways);
+        peers.send_replace(config.peers);
+    })?;
+    Ok(Addresses::new(names))
 }
 
 /// Returns once the chip belongs to a fleet: it did already, or this box founds one, or a peer lets it in.

@@ -5,12 +5,14 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use hushvault_link::handshake::GatewayId;
 use hushvault_platform::{Offer, TpmConfig};
 use hushvault_protocol::FleetId;
 use serde::{Deserialize, Serialize};
 
 use crate::kernel::Tuning;
 use crate::kernel::charter::PublicKey;
+use crate::tuning::{CONFIG_GLANCE, MAX_GATEWAYS};
 
 /// `docs/configuration.md` describes each field. A release for real hosts refuses those that only the lab needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +28,8 @@ pub struct Config {
     pub disk: PathBuf,
     /// Every box's peer address as `host:port`, by seat, this box's included.
     pub peers: Vec<String>,
+    /// The gateways that may link. It has no default, so a file that is cut short cannot read as an empty list.
+    pub gateways: Vec<GatewayId>,
     /// A blank chip joins only this fleet, and founds none.
     // No stranger can then spoil a chip that is installed later, a gain that was not measured. It is off because a
     // fleet has no id until it is founded. Set it then. See journal/bugs/stranger-spoils-a-blank-chip.md.
@@ -101,6 +105,37 @@ impl Config {
         }
         config.validate().map_err(wrong)?;
         Ok(config)
+    }
+
+    /// Rereads the file for ever, on a thread of its own, since a slow disk must not hold up the vault's.
+    /// `apply` gets only a config that is sound, and has so many `seats`.
+    pub(crate) fn follow(
+        path: PathBuf,
+        seats: usize,
+        apply: impl Fn(Self) + Send + 'static,
+    ) -> io::Result<()> {
+        let mut was_sound = true;
+        let reread = move || loop {
+            std::thread::sleep(CONFIG_GLANCE);
+            let read = Self::load(&path).and_then(|config| match config.peers.len() == seats {
+                true => Ok(config),
+                false => Err(ConfigError::Wrong(
+                    path.clone(),
+                    format!("`peers` needs {seats} addresses"),
+                )),
+            });
+            let is_news = std::mem::replace(&mut was_sound, read.is_ok());
+            match read {
+                Ok(config) => apply(config),
+                Err(error) if is_news => tracing::warn!(
+                    %error,
+                    "the config has become wrong or unreadable; keeping the peers' last addresses and the last gateways"
+                ),
+                Err(_) => {}
+            }
+        };
+        let thread = std::thread::Builder::new().name("config".into());
+        thread.spawn(reread).map(drop)
     }
 
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
@@ -182,6 +217,9 @@ impl Config {
             if port.parse::<u16>().is_err() {
                 return Err(format!("the peer `{peer}` is not of the form host:port"));
             }
+        }
+        if self.gateways.len() > MAX_GATEWAYS {
+            return Err(format!("`gateways` may list at most {MAX_GATEWAYS}"));
         }
         if self.chip.starts_with(&self.disk) {
             return Err("`chip` must lie outside `disk`, which may be wiped".into());

@@ -5,12 +5,13 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use hushvault_link::handshake::GatewayId;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::{unconstrained, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,10 +19,7 @@ use crate::lock;
 use crate::tuning::ACCEPT_PAUSE;
 
 pub struct ConnectionLimit {
-    size: usize,
     places: Arc<Semaphore>,
-    /// Half of the places. Were it all of them, whoever earned them first would own the port.
-    reservations: Semaphore,
     patience: Duration,
     waits: Mutex<Waits>,
 }
@@ -31,50 +29,41 @@ struct Waits {
     started: u64,
     /// Oldest first.
     by_age: BTreeMap<u64, Wait>,
-    crowds: BTreeMap<Option<Origin>, BTreeSet<u64>>,
-    /// Each crowd's excess over what is tolerated, whether it is strange, and its oldest. To count them anew would let
+    crowds: BTreeMap<Origin, BTreeSet<u64>>,
+    /// Each crowd's size, whether it is strange, and its oldest. To count them anew would let
     /// each caller cost ten times as much.
-    by_excess: BTreeSet<(usize, bool, Reverse<u64>)>,
+    by_size: BTreeSet<(usize, bool, Reverse<u64>)>,
 }
 
 /// It ends when it is dropped.
 struct Wait {
-    /// Only one that has a start can last too long.
-    since: Option<Instant>,
-    from: Option<Origin>,
+    since: Instant,
+    from: Origin,
     _end: oneshot::Sender<()>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Origin {
-    pub address: IpAddr,
+pub enum Origin {
+    /// The port does not tell these callers apart.
+    Anyone,
     /// No call is expected from there.
-    pub is_strange: bool,
-    /// So many waits from there are no crowd.
-    pub tolerated: usize,
+    Stranger(IpAddr),
+    Peer(IpAddr),
+    /// It has named a listed gateway's key, and has yet to prove it.
+    Gateway(GatewayId),
 }
 
 impl Origin {
-    /// For a port that expects nobody in particular. One subscriber can have all of an IPv6 /48.
-    fn network_of(address: IpAddr, places: usize) -> Self {
-        let address = match address.to_canonical() {
-            IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() & !0 << 80).into(),
-            v4 => v4,
-        };
-        Self {
-            address,
-            is_strange: true,
-            // All gateways may share an address, and must not be the crowd that keeps turning out its own.
-            tolerated: places / 16,
-        }
+    pub fn is_strange(self) -> bool {
+        matches!(self, Self::Anyone | Self::Stranger(_))
     }
 }
 
 impl Waits {
-    /// The oldest goes. If waits have addresses, it is the oldest of the address that has the most beyond what is
-    /// tolerated. Among equals a stranger goes first, so no number of addresses turns out one who is expected.
+    /// The oldest wait goes, of the origin that has the most. Among equals a stranger goes first, so no number of
+    /// addresses turns out one who is expected.
     fn turn_one_out(&mut self) {
-        if let Some(&(.., Reverse(oldest))) = self.by_excess.last() {
+        if let Some(&(.., Reverse(oldest))) = self.by_size.last() {
             self.remove(oldest);
         }
     }
@@ -93,21 +82,17 @@ impl Waits {
         }
     }
 
-    fn change_crowd(&mut self, from: Option<Origin>, change: impl Fn(&mut BTreeSet<u64>) -> bool) {
-        let is_strange = from.is_some_and(|it| it.is_strange);
+    fn change_crowd(&mut self, from: Origin, change: impl Fn(&mut BTreeSet<u64>) -> bool) {
         let key = |crowd: &BTreeSet<u64>| {
-            let excess = crowd
-                .len()
-                .saturating_sub(from.map_or(0, |it| it.tolerated));
-            Some((excess, is_strange, Reverse(*crowd.first()?)))
+            Some((crowd.len(), from.is_strange(), Reverse(*crowd.first()?)))
         };
         let crowd = self.crowds.entry(from).or_default();
         if let Some(before) = key(crowd) {
-            self.by_excess.remove(&before);
+            self.by_size.remove(&before);
         }
         change(crowd);
         match key(crowd) {
-            Some(after) => _ = self.by_excess.insert(after),
+            Some(after) => _ = self.by_size.insert(after),
             None => _ = self.crowds.remove(&from),
         }
     }
@@ -130,9 +115,7 @@ impl ConnectionLimit {
         F: Future<Output: Send> + Send + 'static,
     {
         let limit = Arc::new(Self {
-            size: places,
             places: Arc::new(Semaphore::new(places)),
-            reservations: Semaphore::new(places / 2),
             patience,
             waits: Mutex::default(),
         });
@@ -171,8 +154,7 @@ impl ConnectionLimit {
         loop {
             sleep(self.patience / 4).await;
             let now = Instant::now();
-            let is_overdue =
-                |wait: &Wait| wait.since.is_some_and(|since| now - since >= self.patience);
+            let is_overdue = |wait: &Wait| now - wait.since >= self.patience;
             let mut waits = lock(&self.waits);
             let overdue = waits.by_age.iter().filter(|(_, wait)| is_overdue(wait));
             for number in Vec::from_iter(overdue.map(|(number, _)| *number)) {
@@ -183,42 +165,18 @@ impl ConnectionLimit {
 }
 
 impl Place {
-    pub fn network_of(&self, address: IpAddr) -> Origin {
-        Origin::network_of(address, self.limit.size)
-    }
-
     /// Waits for the other end to do its part. `None` means that it took too long and must now go.
     pub async fn wait<T>(&self, their_part: impl Future<Output = T>) -> Option<T> {
-        self.wait_since(Some(Instant::now()), None, their_part)
-            .await
+        self.wait_for(Origin::Anyone, their_part).await
     }
 
-    /// The same, on a port where an honest address has few waits at a time. A crowd from one address then turns out its own.
+    /// The same, where an honest origin has few waits at a time. A crowd from one origin then turns out its own.
     pub async fn wait_for<T>(
         &self,
         from: Origin,
         their_part: impl Future<Output = T>,
     ) -> Option<T> {
-        self.wait_since(Some(Instant::now()), Some(from), their_part)
-            .await
-    }
-
-    /// The same, for as long as nobody else needs the place.
-    pub async fn linger<T>(&self, from: Origin, their_part: impl Future<Output = T>) -> Option<T> {
-        self.wait_since(None, Some(from), their_part).await
-    }
-
-    /// The right to stay without waiting in the port's sight, and so without being turned out.
-    pub fn reserve(&self) -> Option<SemaphorePermit<'_>> {
-        self.limit.reservations.try_acquire().ok()
-    }
-
-    async fn wait_since<T>(
-        &self,
-        since: Option<Instant>,
-        from: Option<Origin>,
-        their_part: impl Future<Output = T>,
-    ) -> Option<T> {
+        let since = Instant::now();
         let (_end, turned_out) = oneshot::channel();
         let number = lock(&self.limit.waits).add(Wait { since, from, _end });
         let _listed = Listed(&self.limit, number);
@@ -283,10 +241,9 @@ mod tests {
         let address = listener.local_addr().unwrap();
         let echo = async |mut stream: TcpStream, place: Place| {
             let byte = stream.read_u8().await.unwrap();
-            let from = Origin {
-                tolerated: 0,
-                address: [byte; 4].into(),
-                is_strange: byte != 0,
+            let from = match byte {
+                0 => Origin::Peer([byte; 4].into()),
+                _ => Origin::Stranger([byte; 4].into()),
             };
             while let Some(Ok(byte)) = place.wait_for(from, stream.read_u8()).await {
                 stream.write_u8(byte).await.unwrap();
@@ -320,32 +277,6 @@ mod tests {
         let mut callers = callers_from(&[0, 1, 2, 3, 4, 5, 6, 7, 8]).await;
         assert!(is_served(&mut callers[0]).await);
         assert!(!is_served(&mut callers[1]).await);
-    }
-
-    #[test]
-    fn gateways_that_share_an_address_turn_out_strangers_and_not_each_other() {
-        let mut waits = Waits::default();
-        let from = |host: u32| Some(Origin::network_of(IpAddr::V4(host.into()), 2048));
-        let link = |host| Wait {
-            since: None,
-            from: from(host),
-            _end: oneshot::channel().0,
-        };
-        (0..2048).for_each(|number| _ = waits.add(link(1 + number / 4)));
-        for _ in 0..45 {
-            waits.turn_one_out();
-            waits.add(link(0));
-        }
-        assert_eq!(waits.crowds[&from(0)].len(), 45);
-    }
-
-    #[test]
-    fn one_subscribers_addresses_are_one_crowd() {
-        let network = |address: &str| Origin::network_of(address.parse().unwrap(), 0).address;
-        assert_eq!(network("2001:db8:1:2::3"), network("2001:db8:1:ffff::4"));
-        assert_ne!(network("2001:db8:1::"), network("2001:db8:2::"));
-        assert_eq!(network("::ffff:192.0.2.1"), network("192.0.2.1"));
-        assert_ne!(network("::ffff:192.0.2.1"), network("::ffff:192.0.2.2"));
     }
 
     #[tokio::test]

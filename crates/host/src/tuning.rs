@@ -77,6 +77,10 @@ pub const KEEPERLESS: Duration = Duration::from_secs(5);
 pub const MAX_LINKS: usize = 2048;
 /// A box whose limit on open files leaves fewer does not start.
 pub const MIN_LINKS: usize = 64;
+/// In the config's list.
+pub const MAX_GATEWAYS: usize = 256;
+/// With one key. A gateway needs one, and may have left dead ones behind.
+pub const LINKS_OF_A_GATEWAY: usize = 4;
 /// Calls that one thread takes together: about a millisecond's work. A longer batch is spread over
 /// threads.
 pub const CALLS_IN_A_BATCH: usize = 8;
@@ -87,10 +91,10 @@ pub const READ_BYTES: usize = 32 << 10;
 /// While this much waits to be written, nothing is read, so a sender that never reads piles
 /// nothing up.
 pub const MAX_UNSENT_BYTES: usize = 64 << 10;
-/// How long a link that is not proven is left unread after each read. Even refusals cost time, and
-/// to close the link would only bring its sender back with another.
-pub const STRANGERS_PAUSE: Duration = Duration::from_millis(5);
-/// What a ping, or a frame that holds no envelope, costs its link in time unread. Neither enters the
+/// What a call that is refused for lack of time costs its gateway in time unread. Even refusals are work, so
+/// no gateway gets more than 20,000 a second.
+pub const REFUSED_CALL: Duration = Duration::from_micros(50);
+/// What a ping, or a frame that holds no envelope, costs its gateway in time unread. Neither enters the
 /// queue, and thousands fit in one read. A gateway sends no such scraps, and a ping at most every
 /// few milliseconds.
 pub const IDLE_FRAME: Duration = Duration::from_millis(2);
@@ -114,7 +118,7 @@ pub const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(3);
 pub const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 /// It stays short, so that a box that is back is linked at once.
 pub const LONGEST_BACKOFF: Duration = Duration::from_millis(400);
-/// How often the config is read again for the peers' addresses.
+/// How often the config is read again for the peers' addresses and the gateways.
 pub const CONFIG_GLANCE: Duration = Duration::from_secs(1);
 /// How often a box looks up the peers that call it, which matters only when its port is full.
 pub const LOCATING_PAUSE: Duration = Duration::from_secs(10);
@@ -157,9 +161,11 @@ const _: () = {
 
     // One read of pings is forgiven, and no pause is taken for the link's own silence.
     let idle_read = ms(IDLE_FRAME) * IDLE_AT_ONCE as u128;
-    assert!(
-        idle_read <= ms(IDLE_CREDIT) && idle_read + ms(STRANGERS_PAUSE) < SILENCE_S as u128 * 1000
-    );
+    let longest_pause = idle_read * LINKS_OF_A_GATEWAY as u128
+        + ms(REFUSED_CALL.saturating_mul(MAX_WAITING as u32));
+    assert!(idle_read <= ms(IDLE_CREDIT) && longest_pause < SILENCE_S as u128 * 1000);
+    // Gateways' links leave half of the port to handshakes.
+    assert!(1 < LINKS_OF_A_GATEWAY && 2 * MAX_GATEWAYS * LINKS_OF_A_GATEWAY <= MAX_LINKS);
     // Junk that waits cannot take the places of calls that would come before it.
     assert!(2 * MAX_WAITING <= MAX_UNDER_WAY_IN_ALL);
     assert!(MIN_LINKS <= MAX_LINKS && MAX_OPEN_FILES < OWN_FILES);

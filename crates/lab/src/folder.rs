@@ -7,6 +7,7 @@
 //! | `factory.key`, `custodians/`, `issuer.key`, `passes.json`, `pepper.key` | keys that in earnest belong to different people |
 //! | `boxes/N/` | all that box N needs: copy it to its machine and run `hushvault-box --config config.toml` |
 //! | `gateways/N/` | the same for gateway N and `hushvault-gateway` |
+//! | `spare-gateway.key` | a key that the boxes know and no gateway uses, which attacks and tests play the thief with |
 //! | `gateway-roots.pem` | the root of the gateways' certificates |
 
 mod gateways;
@@ -106,10 +107,11 @@ impl Folder {
         self.write_layout(layout)
     }
 
-    /// The layout's, with the folder's founders.
+    /// The layout's, with the folder's founders and gateways.
     pub fn box_config(&self, layout: &Layout, number: usize) -> Result<hushvault_box::Config> {
         Ok(hushvault_box::Config {
             founders: Some(self.charter()?.custodians),
+            gateways: self.gateway_ids(layout)?,
             ..layout.config(number)
         })
     }

@@ -1,10 +1,11 @@
 //! Between gateway and box: frames on a standing TCP connection, as many to a write as are ready.
 //!
-//! The link is neither secret nor authenticated. All that matters on it is sealed, and a box judges a link
-//! by what it has carried. The two programs also share their way of writing a [`log`].
+//! A gateway proves its key in a [`handshake`]. The frames after that are neither secret nor signed: all that matters
+//! in them is sealed. The two programs also share their way of writing a [`log`].
 
 pub mod dial;
 pub mod greeting;
+pub mod handshake;
 pub mod log;
 
 use hushvault_protocol::bytes::encoded_size;
@@ -70,7 +71,7 @@ pub enum ToGateway {
         reply: Reply,
         blame: Blame,
     },
-    /// Sent as the second frame, in answer to a ping, and whenever it changes.
+    /// Sent after the handshake, in answer to a ping, and whenever it changes.
     State { ping: Option<u64>, state: State },
 }
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use hushvault_edge::envelope::{Recipient, SealedCall};
-use hushvault_link::{self as link, GREETING, ToBox, ToGateway};
+use hushvault_link::{self as link, ToBox, ToGateway};
 use hushvault_protocol::fleet::{FleetFile, Gateway};
 use hushvault_protocol::wire::{Answer, Open, Purpose, Reply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -20,11 +20,13 @@ pub struct Link {
 }
 
 impl Link {
+    /// With a stolen key.
     pub async fn to(rig: &Rig, number: usize) -> Self {
         let mut stream = TcpStream::connect(rig.layout().boxes[number].calls())
             .await
             .unwrap();
-        stream.write_all(GREETING).await.unwrap();
+        let key = rig.folder().spare_gateway_key().unwrap();
+        key.introduce(&mut stream, number as u8).await.unwrap();
         Self {
             stream,
             unread: Vec::new(),
@@ -51,10 +53,7 @@ impl Link {
             let mut rest = &self.unread[..];
             if let Some(frame) = link::read(&mut rest).unwrap() {
                 self.unread = rest.into();
-                match frame {
-                    ToGateway::Speaks(_) => continue,
-                    frame => return Some(frame),
-                }
+                return Some(frame);
             }
             let read = timeout(PATIENCE, self.stream.read_buf(&mut self.unread))
                 .await

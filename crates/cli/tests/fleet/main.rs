@@ -12,6 +12,7 @@ mod disks;
 mod filled;
 mod fleet_file;
 mod forty_five;
+mod gateway_keys;
 mod hostile;
 mod life;
 mod monitoring;

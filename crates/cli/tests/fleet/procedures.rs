@@ -90,6 +90,7 @@ impl<'a> Desk<'a> {
             "provision",
             "install",
             "install-gateway",
+            "gateway-keys",
             "lines",
             "tunnels",
         ] {
@@ -336,6 +337,44 @@ fn install_a_gateway(desk: &Desk) -> (PathBuf, String) {
     let (secret, upgrade) = (step("Gateways", "rand"), step("Gateways", "while read"));
     stdout_of(desk.run(&format!("echo g > gateways\n{secret}{upgrade}")));
     (etc, upgrade)
+}
+
+#[test]
+fn a_gateways_key_is_listed_at_every_box_and_only_a_revocation_takes_it_off() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let shipped = fs::read_to_string(repository("deploy/five-sites/config.toml")).unwrap();
+    let configs = [dir.path().into(), desk.machine("a/etc/hushvault")]
+        .map(|it: PathBuf| it.join("config.toml"));
+    fs::write(&configs[0], &shipped).unwrap();
+    // As release 0.1.0 had it, from Windows.
+    let old = shipped.replace("gateways = []\n", "").replace('\n', "\r\n");
+    fs::write(&configs[1], old).unwrap();
+    let lists = || {
+        configs
+            .each_ref()
+            .map(|it| hushvault_box::Config::load(it).unwrap().gateways)
+    };
+    let (etc, install) = install_a_gateway(&desk);
+    let install = |before: &str| {
+        stdout_of(desk.run(&format!("HOSTS=a\n{before}\n{install}")));
+        let key: hushvault_link::handshake::LinkKey =
+            hushvault_lab::files::read(&etc.join("link.key")).unwrap();
+        key.id()
+    };
+    let first = install("");
+    assert_eq!((install(""), lists()), (first, [vec![first], vec![first]]));
+    assert!(!desk.machine("g").join("link.key").exists());
+    let second = install("rm g.link-key");
+    assert_eq!(lists(), [[second, first]; 2]);
+
+    let revoke = format!(
+        "HOSTS='down a' ID={second}\n{}",
+        step("A stolen gateway key", "revoke")
+    );
+    assert_fails(&desk.run(&revoke), "again for them: down");
+    assert_eq!(lists(), [[first]; 2]);
+    assert_ne!(install(""), second);
 }
 
 #[test]

@@ -32,7 +32,7 @@ async fn a_disk_is_marked_for_release_0_1_0_until_the_reopening_and_no_longer() 
     let copy = copy_of(&first_release());
     let options = Options {
         rtt_ms: Some(0),
-        ..Options::new(PROGRAM, &copy.path().join("test-fleet"))
+        ..Options::new(PROGRAM, copy.path().join("test-fleet"))
     };
     let fleet = LocalFleet::start(&options).await.unwrap();
     let all_say = |words| {

@@ -32,7 +32,7 @@ pub struct Health {
 impl Health {
     pub fn new(now: Instant) -> Self {
         Self {
-            unsent: link::GREETING.to_vec(),
+            unsent: Vec::new(),
             state: None,
             under_way: 0,
             owes_since: None,

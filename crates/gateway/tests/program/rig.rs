@@ -12,6 +12,7 @@ use http_body_util::{BodyExt, Full};
 use hushvault_edge::packet::{CallId, PATH, Packer, ReplyExt};
 use hushvault_edge::pass::{Pass, PassSecret};
 use hushvault_gateway::{Config, Listen, Tls};
+use hushvault_link::handshake::{Challenge, LinkKey, receive, send};
 use hushvault_link::{self as link, GREETING, Room, State, ToBox, ToGateway};
 use hushvault_protocol::envelope::SealedAnswer;
 use hushvault_protocol::wire::Reply;
@@ -107,6 +108,7 @@ impl Rig {
         let config = Config {
             site: 0,
             boxes: addresses,
+            link_key: "link.key".into(),
             pass_secrets: "passes.json".into(),
             fleet_file: None,
             site_delay_ms: 0,
@@ -120,6 +122,8 @@ impl Rig {
         let path = folder.path().join("gateway.toml");
         std::fs::write(&path, config.to_toml().unwrap()).unwrap();
         write_secret(folder.path(), 7);
+        let key = serde_json::to_vec(&LinkKey::new([1; 32])).unwrap();
+        std::fs::write(folder.path().join("link.key"), key).unwrap();
         let certificate = write_certificate(folder.path());
         let mut command = Command::new(env!("CARGO_BIN_EXE_hushvault-gateway"));
         let process = Process(command.arg("--config").arg(path).spawn().unwrap());
@@ -234,6 +238,13 @@ async fn fake_link(
     let (mut unread, mut unsent, mut replies) = (vec![0; GREETING.len()], Vec::new(), Vec::new());
     stream.read_exact(&mut unread).await.ok()?;
     assert_eq!(std::mem::take(&mut unread), GREETING);
+    let (key, nonce) = (receive(&mut stream).await.ok()?, rand::random());
+    let challenge = Challenge { seat, nonce };
+    send(&mut stream, &ToGateway::Speaks(link::VERSIONS))
+        .await
+        .ok()?;
+    send(&mut stream, &Some(challenge)).await.ok()?;
+    assert!(challenge.is_met(&key, &receive(&mut stream).await.ok()?));
     link::write(&ToGateway::State { ping: None, state }, &mut unsent);
     loop {
         if !*held.borrow_and_update() {

@@ -5,9 +5,10 @@ use std::sync::{Arc, Mutex};
 
 use hushvault_link::Room;
 use hushvault_protocol::wire::Hint;
-use tokio::sync::{Notify, SetOnce, watch};
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, sleep};
 
+use super::gateways::Gateways;
 use super::link::Delivery;
 use crate::handle::VaultHandle;
 use crate::kernel::calls::Call;
@@ -18,7 +19,7 @@ use crate::{lock, process};
 
 pub struct Waiting {
     pub delivery: Delivery,
-    /// A call that has opened comes back to the queue if its caller ranks below its link.
+    /// A call that has opened comes back to the queue if its caller ranks below its envelope.
     pub opened: Option<Box<Call>>,
 }
 
@@ -26,7 +27,7 @@ pub struct Admission {
     queue: Mutex<Queue<Waiting>>,
     epoch: Instant,
     has_work: Notify,
-    pub room: watch::Sender<Room>,
+    pub gateways: Arc<Gateways>,
     pub load_percent: AtomicU8,
     pub leaving: AtomicBool,
     metrics: Arc<Metrics>,
@@ -38,7 +39,7 @@ impl Admission {
             queue: Mutex::default(),
             epoch: Instant::now(),
             has_work: Notify::new(),
-            room: watch::Sender::new(Room::NoMajority),
+            gateways: Arc::default(),
             load_percent: 0.into(),
             leaving: false.into(),
             metrics,
@@ -109,12 +110,12 @@ impl Admission {
     }
 
     fn tell_room(&self, queue: &Queue<Waiting>) {
-        let mut room = queue.room(self.epoch.elapsed());
-        if self.leaving.load(Relaxed) {
-            room = room.max(Room::Leaving);
-        }
-        self.room
-            .send_if_modified(|told| std::mem::replace(told, room) != room);
+        let at_best = match self.leaving.load(Relaxed) {
+            true => Room::Leaving,
+            false => Room::Everyone,
+        };
+        let now = self.epoch.elapsed();
+        self.gateways.tell(|it| queue.room(now, it).max(at_best));
     }
 
     fn refuse(&self, (rank, waiting): (Rank, Waiting)) {

@@ -1,10 +1,13 @@
 //! Serves the sealed calls that gateways deliver. The kernel's `calls` decides; this gives it threads and a disk.
 
 mod admission;
+mod gateways;
+mod handshake;
 mod link;
+#[cfg(test)]
+mod port_tests;
 mod records;
 
-use std::hash::RandomState;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -20,6 +23,7 @@ use tokio::task::{JoinHandle, yield_now};
 use tokio::time::sleep;
 
 use self::admission::{Admission, Waiting};
+pub use self::gateways::Gateways;
 use self::link::Delivery;
 use self::records::Records;
 use crate::connection_limit::ConnectionLimit;
@@ -39,8 +43,6 @@ pub struct Calls {
     seat: u8,
     site: u8,
     boxes: usize,
-    /// Names the links' addresses, so that nobody can choose a gateway's name.
-    namer: RandomState,
     records: Arc<Records>,
     admission: Admission,
     /// On all links together.
@@ -63,13 +65,16 @@ impl Calls {
             seat,
             site,
             boxes,
-            namer: RandomState::new(),
             records: Records::new(disk, watch),
             admission: Admission::new(metrics.clone()),
             under_way: AtomicUsize::new(0),
             vault,
             metrics,
         }
+    }
+
+    pub fn gateways(&self) -> Arc<Gateways> {
+        self.admission.gateways.clone()
     }
 
     pub fn start(self, port: Port, workers: usize, links: usize) -> io::Result<Serving> {
@@ -152,16 +157,14 @@ impl Calls {
                 let call = match vault.member.unseal(time_of_day, &bytes) {
                     Ok(call) => call,
                     Err(ending) => {
-                        delivery.judge(false, Blame::Sender);
+                        delivery.blame = Blame::Sender;
                         delivery.end(ending);
                         continue;
                     }
                 };
                 let caller = Caller::new(call.caller);
                 let callers_rank = delivery.count(caller, &vault.admission, &mut news);
-                // A stranger's turn pays only for the opening, unless the call proves to be of the best.
-                let is_strangers = matches!(rank, Rank::StrangersFinish | Rank::Stranger);
-                if callers_rank > if is_strangers { Rank::Opening } else { rank } {
+                if callers_rank > rank {
                     self.admission
                         .enter(callers_rank, delivery, Some(call.into()));
                     continue;

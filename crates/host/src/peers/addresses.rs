@@ -3,19 +3,16 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Mutex;
 
 use hushvault_link::dial::look_up;
 use tokio::sync::watch;
 
-use crate::config::Config;
 use crate::connection_limit::Origin;
 use crate::kernel::Seat;
 use crate::lock;
-use crate::tuning::{CONFIG_GLANCE, LOCATING_PAUSE};
+use crate::tuning::LOCATING_PAUSE;
 
 pub struct Addresses {
     names: watch::Receiver<Vec<String>>,
@@ -24,29 +21,9 @@ pub struct Addresses {
 }
 
 impl Addresses {
-    /// Rereads the file on a thread of its own, since a slow disk must not hold up the vault's.
-    pub fn follow(config: PathBuf, first: Vec<String>) -> io::Result<Self> {
-        let seats = first.len();
-        let (sender, receiver) = watch::channel(first);
-        std::thread::Builder::new().name("config".into()).spawn(move || {
-            let mut was_sound = true;
-            loop {
-                std::thread::sleep(CONFIG_GLANCE);
-                let sound = Config::load(&config).ok().filter(|config| config.peers.len() == seats);
-                if std::mem::replace(&mut was_sound, sound.is_some()) && sound.is_none() {
-                    tracing::warn!(
-                        "the config has become wrong or unreadable; keeping the peers' last addresses"
-                    );
-                }
-                if let Some(config) = sound {
-                    sender.send_replace(config.peers);
-                }
-            }
-        })?;
-        Ok(Self {
-            names: receiver,
-            found: Mutex::default(),
-        })
+    pub fn new(names: watch::Receiver<Vec<String>>) -> Self {
+        let found = Mutex::default();
+        Self { names, found }
     }
 
     pub fn of(&self, seat: Seat) -> String {
@@ -68,10 +45,9 @@ impl Addresses {
     pub fn origin(&self, caller: SocketAddr) -> Origin {
         let address = caller.ip().to_canonical();
         let is_there = |peer: &SocketAddr| peer.ip().to_canonical() == address;
-        Origin {
-            tolerated: 0,
-            address,
-            is_strange: !lock(&self.found).values().flatten().any(is_there),
+        match lock(&self.found).values().flatten().any(is_there) {
+            true => Origin::Peer(address),
+            false => Origin::Stranger(address),
         }
     }
 }
@@ -91,7 +67,7 @@ mod tests {
             locating.await.ok();
             let callers = ["10.0.0.1:9", "[::ffff:10.0.0.2]:9"];
             let origins = callers.map(|it| addresses.origin(it.parse().unwrap()));
-            assert_eq!(origins.map(|it| it.is_strange), strange);
+            assert_eq!(origins.map(|it| it.is_strange()), strange);
         }
     }
 }

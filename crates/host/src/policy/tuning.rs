@@ -137,11 +137,6 @@ pub const HOSTILE_CALLS: u32 = 13;
 pub const HOSTILE_COPIES: u32 = 3;
 /// An account with this many tokens is being flooded. A person signs in on a device or two.
 pub const FLOODED_TOKENS: u32 = 4;
-/// So many more good calls than bad ones show a link to be worth the cost of opening its calls.
-pub const PROVEN_CALLS: i32 = 32;
-/// The most good calls that a link can save up. A gateway may deliver much junk before it learns
-/// who sends it.
-pub const MOST_CREDIT_CALLS: i32 = 1024;
 /// What a box admits is work for all 45. Its own spare time therefore says too little, and a quiet
 /// site would flood a busy one through the logs. So no box serves more hostile requests in a
 /// second than this.
@@ -150,8 +145,6 @@ pub const HOSTILE_PER_SECOND: u32 = 300;
 pub const HOSTILE_SHARES: u32 = 8;
 /// Most honest calls are common, so they get this many for each of a much used token's. So do flooded accounts'.
 pub const COMMON_IN_A_TURN: usize = 8;
-/// Opening a `finish` costs far less than serving any call, so strangers get this many opened.
-pub const FINISHES_IN_A_TURN: usize = 16;
 /// Opens get one turn in so many, however many finishes wait. People make about one `finish` for each.
 pub const OPENS_TURN: usize = 4;
 /// Owners of flooded accounts get one turn in so many, whatever outranks them, and so do much used tokens. Few people
@@ -161,7 +154,7 @@ pub const OWNERS_TURN: usize = 32;
 pub const FULL_WAIT: Duration = Duration::from_millis(20);
 /// A call that has waited this long is refused. By then its phone is about to send it elsewhere.
 pub const LONGEST_WAIT: Duration = Duration::from_millis(200);
-/// Past this many calls in the queue, a hostile one is refused at once, or one of the longest rank. It bounds their memory.
+/// Past this many calls in the queue, the gateway that has the most there loses one at once. It bounds their memory.
 pub const MAX_WAITING: usize = 4096;
 /// Fewer than this are not worth a batch of their own.
 pub const USAGES_FOR_A_BATCH: usize = 256;
@@ -202,6 +195,5 @@ const _: () = {
     // Nobody is hostile for using all ten guesses, and asking for the status before.
     assert!(REPEATED_CALLS < HOSTILE_CALLS && 1 + (GUESSES as u32) < HOSTILE_CALLS);
     assert!(OWNERS_TURN.is_multiple_of(OPENS_TURN) && OPENS_TURN > 3);
-    assert!(PROVEN_CALLS < MOST_CREDIT_CALLS);
     assert!(FULL_WAIT.as_micros() < LONGEST_WAIT.as_micros());
 };

@@ -29,6 +29,8 @@ pub struct Driver {
     /// By the round trip that is added to the phone's link, in ms. There is always one for 0.
     pub clients: BTreeMap<u64, Client>,
     pub tokens: AccountService,
+    /// For `direct` attacks. A generator that makes none may lack the file.
+    pub stolen_key: anyhow::Result<hushvault_link::handshake::LinkKey>,
     pub history: Recorder,
     pub sockets: Sockets,
     /// How many of them the generator may hold.

@@ -305,6 +305,7 @@ impl Bench {
             layout,
             clients,
             tokens: folder.account_service()?,
+            stolen_key: folder.spare_gateway_key(),
             history: Recorder::append_to(&histories)?,
         }))
     }

@@ -133,8 +133,10 @@ pub enum AttackWay {
     Mixed,
     Datagrams,
     Https,
-    /// Around the gateways, on links of the attacker's own to the boxes.
+    /// Around the gateways, on links of the attacker's own to the boxes, with a stolen gateway key.
     Direct,
+    /// The same with a key that no box knows, so each request is a connection that is turned away.
+    Keyless,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

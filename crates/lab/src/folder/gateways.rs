@@ -1,10 +1,12 @@
-//! What a rehearsal's gateways need: a secret for passes, and a certificate in place of one from a public CA.
+//! What a rehearsal's gateways need: keys that the boxes know, a secret for passes, and a certificate in place of one from a public CA.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, Result};
 use hushvault_edge::pass::PassSecret;
+use hushvault_link::handshake::{GatewayId, LinkKey};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
@@ -16,6 +18,8 @@ use crate::files;
 pub const PASS_SECRETS: &str = "passes.json";
 pub const CERTIFICATE: &str = "certificate.pem";
 pub const KEY: &str = "key.pem";
+pub const LINK_KEY: &str = "link.key";
+const SPARE_KEY: &str = "spare-gateway.key";
 
 impl Folder {
     pub(super) fn lay_out_gateways(&self, layout: &Layout) -> Result<()> {
@@ -39,6 +43,37 @@ impl Folder {
         Ok(())
     }
 
+    /// What the boxes' configs list. It makes the keys that are missing, as all are in a folder from release 0.1.0.
+    pub fn gateway_ids(&self, layout: &Layout) -> Result<Vec<GatewayId>> {
+        let key = |number| self.home_of(Member::Gateway(number)).join(LINK_KEY);
+        let keys = (0..layout.gateways.len()).map(key);
+        keys.chain([self.0.join(SPARE_KEY)])
+            .map(|path| id_of(&path))
+            .collect()
+    }
+
+    /// A key that the boxes know, and no gateway uses.
+    pub fn spare_gateway_key(&self) -> Result<LinkKey> {
+        files::read(&self.0.join(SPARE_KEY))
+    }
+
+    /// The programs of release 0.1.0 have no keys, and refuse a config that names any.
+    pub(crate) fn fit_configs_to(&self, gateway_program: &Path, layout: &Layout) -> Result<()> {
+        let help = Command::new(gateway_program).arg("--help").output();
+        let help = help.with_context(|| format!("cannot run {}", gateway_program.display()))?;
+        if !help.status.success() || String::from_utf8_lossy(&help.stdout).contains("link_key") {
+            return Ok(());
+        }
+        for member in layout.members() {
+            let config = fs::read_to_string(self.config_of(member))?;
+            let is_new =
+                |line: &str| line.starts_with("gateways = [") || line.starts_with("link_key = ");
+            let known = config.split_inclusive('\n').filter(|line| !is_new(line));
+            self.write_config(member, known.collect())?;
+        }
+        Ok(())
+    }
+
     /// The root of the gateways' certificates. Its key was thrown away.
     pub fn gateway_roots_path(&self) -> PathBuf {
         self.0.join("gateway-roots.pem")
@@ -51,6 +86,13 @@ impl Folder {
             .next_back()
             .with_context(|| format!("{PASS_SECRETS} lists no secret"))
     }
+}
+
+fn id_of(path: &Path) -> Result<GatewayId> {
+    if !path.exists() {
+        files::create_secret(path, &LinkKey::new(rand::random()))?;
+    }
+    Ok(files::read::<LinkKey>(path)?.id())
 }
 
 /// Keys are ECDSA on P-256, which every browser accepts.

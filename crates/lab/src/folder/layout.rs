@@ -9,7 +9,7 @@ use hushvault_map::{LONGEST_RTT_MS, Map};
 use hushvault_protocol::fleet::Gateway;
 use serde::{Deserialize, Serialize};
 
-use super::gateways::{CERTIFICATE, KEY, PASS_SECRETS};
+use super::gateways::{CERTIFICATE, KEY, LINK_KEY, PASS_SECRETS};
 use crate::admin::Admin;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -227,6 +227,7 @@ impl Layout {
             fleet: None,
             founders: None,
             peers: self.boxes.iter().map(Place::peers).collect(),
+            gateways: Vec::new(),
             tick_ms: None,
             batch_ms: None,
             relays: None,
@@ -251,6 +252,7 @@ impl Layout {
         hushvault_gateway::Config {
             site: u8::try_from(place.site).unwrap_or(u8::MAX),
             boxes: self.boxes.iter().map(Place::calls).collect(),
+            link_key: LINK_KEY.into(),
             pass_secrets: PASS_SECRETS.into(),
             fleet_file: Some("signed-fleet.json".into()),
             site_delay_ms: self.rtt_ms.div_ceil(2),

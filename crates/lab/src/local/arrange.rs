@@ -138,6 +138,9 @@ impl Arrangement {
             .then(|| Relay::start(machine::cores().div_ceil(8)))
             .transpose()?;
         write_configs(folder, &layout, relay.as_ref(), options.cuttable)?;
+        if options.programs.is_some() {
+            folder.fit_configs_to(&options.program_named("hushvault-gateway")?, &layout)?;
+        }
         Ok(Self {
             layout,
             relay,

@@ -167,7 +167,7 @@ impl World {
             let queue = &mut process.door.queue;
             queue.pressure = process.engine.pressure();
             queue.pressure.backlog *= SCALE as f32;
-            rooms.push((queue.room(now), address));
+            rooms.push((queue.room(now, 0), address));
         }
         let best = rooms
             .iter()

@@ -1,4 +1,4 @@
-//! A stranger at a box's ports, who has no token and sends no call that admission could refuse.
+//! A stranger at a box's ports, or the thief of a gateway's key, who has no token and sends no call that admission could refuse.
 
 use std::time::{Duration, Instant};
 

@@ -51,7 +51,11 @@ async fn only_a_chip_that_is_certified_and_seated_is_given_the_secrets() {
     folder.write_charter(charter).unwrap();
     swap_chip(4, Factory::load(&dir.path().join("factory.key")).unwrap());
 
-    let start = |number| start_box(&layout.config(number), &folder.home(number));
+    let config = |number| Config {
+        gateways: folder.gateway_ids(&layout).unwrap(),
+        ..layout.config(number)
+    };
+    let start = |number| start_box(&config(number), &folder.home(number));
     let (mut running, admins) = (Vec::from_iter((0..3).map(start)), layout.admins());
     let _gateway = start_gateway(&folder, &layout, 0);
     succeed(hushvault(["found", "--dir"]).arg(dir.path()), "");
@@ -229,6 +233,7 @@ async fn a_second_fleet_on_copied_disks_and_chips_stays_closed_to_its_own_custod
             emulator.wire().unwrap()
         });
         config.tpm = wires.as_ref().map(|wires| emulator.config(wires.port));
+        config.gateways = copy.gateway_ids(&layout).unwrap();
         config.chip_key = Some(rig.folder().chip_key());
         Copied::chip(rig.folder(), number).put(&copy, number);
         (start_box(&config, &copy.home(number)), wires)

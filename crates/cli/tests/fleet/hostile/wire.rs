@@ -9,6 +9,7 @@ use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD};
 use hushvault_box::Config;
 use hushvault_client::{BackupKey, Password};
 use hushvault_kernel::keys::Keys;
+use hushvault_link::handshake::{Proof, PublicKey};
 use hushvault_link::{self as link, GREETING, ToBox};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -139,6 +140,8 @@ pub fn calls_in(recordings: &[Recording], port: String) -> Vec<&[u8]> {
         .filter(|one| one.to.as_ref() == Some(&port))
     {
         let mut unread = one.bytes.strip_prefix(GREETING).unwrap_or_default();
+        link::read::<PublicKey>(&mut unread).unwrap();
+        link::read::<Proof>(&mut unread).unwrap();
         while let Some(frame) = link::read(&mut unread).unwrap() {
             if let ToBox::Call { call, .. } = frame {
                 calls.push(call);
@@ -180,7 +183,7 @@ async fn recorded_traffic_played_back_gets_past_no_boxs_handshake_and_changes_no
         eventually("each replay has failed its handshake", all_failed).await;
     }
 
-    // Calls need no handshake, so every box takes each of them again, the wrong tries too.
+    // From whoever has a gateway's key, every box takes each call again, the wrong tries too.
     let calls: Vec<_> = rig
         .layout()
         .boxes

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use hushvault_edge::packet::Packer;
 use hushvault_edge::pass::{Pass, PassSecret};
-use hushvault_link::{self as link, GREETING, State, ToGateway};
+use hushvault_link::{self as link, State, ToGateway};
 
 use super::*;
 use crate::passes::Passes;
@@ -217,7 +217,7 @@ impl World {
             return;
         };
         let bytes = std::mem::take(unsent);
-        let mut unread = bytes.strip_prefix(GREETING).unwrap_or(&bytes);
+        let mut unread = &bytes[..];
         let due = now + Duration::from_millis(fake.queue_ms + if seat < 9 { 0 } else { 80 });
         while let Some(frame) = link::read(&mut unread).unwrap() {
             fake.saying.push(match frame {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hushvault_link::{Blame, Freshness};
 
 use super::recent::{MOST_COPIES, Name};
-use super::{Rank, Recent, Sender};
+use super::{GatewayNumber, Rank, Recent, Sender};
 use crate::kernel::Usage;
 use crate::kernel::calls::{self, Kind};
 use crate::policy::tuning::{FLOODED_TOKENS, HOSTILE_CALLS, HOSTILE_COPIES, REPEATED_CALLS};
@@ -35,10 +35,17 @@ impl Caller {
     }
 
     /// For [`super::Queue::push`], once the call has arrived.
-    pub fn sender(&self, now: Duration, recent: &Recent, is_good: bool) -> Sender {
+    pub fn sender(
+        &self,
+        gateway: GatewayNumber,
+        now: Duration,
+        recent: &Recent,
+        is_good: bool,
+    ) -> Sender {
         let kinds = self.names().map(|name| recent.users.count(now, name));
         let calls = kinds.as_flattened().iter().sum::<u32>() as u8 + u8::from(!is_good);
         Sender {
+            gateway,
             name: self.token[0],
             freshness: Freshness {
                 date: self.date,
@@ -49,8 +56,7 @@ impl Caller {
 
     /// Notes the call, and adds what the other boxes should hear of it to `news`.
     ///
-    /// Also says whether the call is to its link's credit. No copy is, or whoever has overheard many calls could
-    /// have each served once by its designated boxes, ahead of all honest opens.
+    /// Also says whether the call is good: it is no copy, and has nothing against it.
     pub fn arrive(
         &self,
         now: Duration,
@@ -128,7 +134,6 @@ impl Caller {
 mod tests {
     use super::Rank::{Common, Finishing, Flooded, Hostile, Opening, Repeated};
     use super::*;
-    use crate::policy::admission::Standing;
 
     fn caller(token: u8, call: u8, finishing: bool) -> Caller {
         Caller {
@@ -345,21 +350,13 @@ mod tests {
     }
 
     #[test]
-    fn a_link_that_brings_each_overheard_call_once_loses_its_standing_and_one_with_hedges_does_not()
-    {
-        let stays_proven = [1, 3].map(|one_copy_in| {
-            let (recent, link) = (Recent::default(), Standing::default());
-            (0..2000).for_each(|_| link.carried(true));
-            for number in 0..1000 {
-                let call = stranger();
-                if number % one_copy_in == 0 {
-                    arrive(&recent, call);
-                }
-                link.carried(call.arrive(Duration::from_secs(1), &recent, &mut vec![]).2);
-            }
-            link.is_proven()
+    fn the_first_copy_of_an_overheard_call_counts_as_more_used_than_a_new_call() {
+        let (recent, call, now) = (Recent::default(), stranger(), Duration::from_secs(1));
+        let uses = [(); 2].map(|()| {
+            let (.., is_good) = call.arrive(now, &recent, &mut vec![]);
+            call.sender(0, now, &recent, is_good).freshness.calls
         });
-        assert_eq!(stays_proven, [false, true]);
+        assert_eq!(uses, [1, 2]);
     }
 
     #[test]
@@ -375,14 +372,12 @@ mod tests {
         }
     }
 
-    /// The ranks of one call at each of 45 boxes, on a proven link, before any box has heard of another's.
+    /// The ranks of one call at each of 45 boxes, before any box has heard of another's.
     fn at_every_box(call: impl Fn(u8) -> (Caller, u8)) -> [Rank; 45] {
-        let link = Standing::default();
-        (0..2000).for_each(|_| link.carried(true));
         std::array::from_fn(|seat| {
             let (caller, mark) = call(seat as u8);
             let is_designated = hushvault_link::is_designated(mark, seat as u8, 45);
-            link.rank_of_opened(arrive(&Recent::default(), caller), true, is_designated)
+            arrive(&Recent::default(), caller).at_box(is_designated)
         })
     }
 
@@ -397,7 +392,7 @@ mod tests {
     /// Each rank has turns of its own, and a flood of copies fills `Common` at every box.
     #[test]
     fn the_owner_of_a_flooded_account_does_not_wait_among_copies_at_a_designated_box() {
-        let (recent, link) = (Recent::default(), Standing::default());
+        let recent = Recent::default();
         let ranks = [1, 2, 3, 4, 5].map(|token| {
             let account = [9; 5];
             arrive(
@@ -408,7 +403,7 @@ mod tests {
                 },
             )
         });
-        let [here, elsewhere] = [true, false].map(|it| link.rank_of_opened(ranks[4], true, it));
+        let [here, elsewhere] = [true, false].map(|it| ranks[4].at_box(it));
         assert!(Opening < here && here < Common && elsewhere == Common);
     }
 
@@ -431,7 +426,7 @@ mod tests {
         }
     }
 
-    /// Each of these refusals costs the link its standing, so an honest gateway must be told to stop.
+    /// Each of these refusals costs the gateway a turn, so an honest one must be told to stop.
     #[test]
     fn a_box_that_is_too_busy_for_repeated_calls_still_blames_their_copies() {
         let recent = Recent::default();

@@ -4,7 +4,7 @@
 //!
 //! 1. The latest sign-in. A fixed set of credentials grows old, however large it is.
 //! 2. The fewest calls. A flood that is not far larger than its set has to use each many times.
-//! 3. Each sender in turn. A false gateway can lie about the other two.
+//! 3. Each sender in turn. Calls that have yet to be opened all have their gateway as their sender.
 //!
 //! Among equals the oldest call is first.
 
@@ -13,9 +13,13 @@ use std::time::Duration;
 
 use hushvault_link::Freshness;
 
-/// Stands for a call's token, or for its link and its pass.
+/// Tells gateways apart, within one box.
+pub type GatewayNumber = u64;
+
+/// Stands for a call's token, or for its gateway and its pass.
 #[derive(Clone, Copy, Default)]
 pub struct Sender {
+    pub gateway: GatewayNumber,
     pub name: u8,
     pub freshness: Freshness,
 }

@@ -1,9 +1,11 @@
 //! Admission: whom a box serves first when it is short of time.
 //!
-//! A call gets a [`Rank`] twice. Before any cryptography it has that of its link ([`Standing`]). Once it has
-//! opened it has that of its [`Caller`], from what the whole fleet has seen lately ([`Recent`]). Only a few boxes give
-//! it the best ranks ([`hushvault_link::is_designated`]). The [`Queue`] serves the best rank first, and refuses whoever has waited too long.
-//! Within a rank it goes by the [`Sender`].
+//! The [`Queue`] gives each gateway a turn, and refuses whoever has waited too long. In its turn a gateway's best
+//! [`Rank`] is served, and within a rank it goes by the [`Sender`].
+//!
+//! A call gets a rank twice. Before any cryptography it has that of its envelope. Once it has opened it has that of
+//! its [`Caller`], from what the whole fleet has seen lately ([`Recent`]). Only a few boxes give it the best ranks
+//! ([`hushvault_link::is_designated`]).
 //!
 //! Nothing here sees a share, a proof or which way a verdict went, and nothing here matters for safety.
 
@@ -11,10 +13,10 @@ mod caller;
 mod line;
 mod queue;
 mod recent;
-mod standing;
+mod share;
 
 pub use caller::Caller;
-pub use line::Sender;
-pub use queue::{Pressure, Queue, Rank};
+pub use line::{GatewayNumber, Sender};
+pub use queue::{Pressure, Queue};
 pub use recent::Recent;
-pub use standing::Standing;
+pub use share::Rank;

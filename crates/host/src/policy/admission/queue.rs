@@ -1,50 +1,19 @@
-//! The one queue in which calls wait for a thread: best rank first, and a [`Line`] for each rank.
+//! The one queue in which calls wait for a thread. Each gateway has a [`Share`] of it, and they take turns.
 //!
-//! The ranks in the middle take turns. A flood can fill any of them, and each has honest people too.
+//! So whatever one gateway sends, and whatever it claims, each other gets as many calls served. A gateway with nothing
+//! waiting has no turn, which leaves more for the rest.
 
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::time::Duration;
 
 use hushvault_link::Room;
-use strum::{EnumCount, IntoStaticStr, VariantArray};
 
-use super::line::{Line, Sender};
+use super::line::{GatewayNumber, Sender};
+use super::share::{Rank, Share};
 use crate::policy::tuning::{
-    COMMON_IN_A_TURN, FINISHES_IN_A_TURN, FULL_WAIT, HOSTILE_PER_SECOND, HOSTILE_SHARES,
-    LONGEST_WAIT, MAX_WAITING, OPENS_TURN, OWNERS_TURN,
+    FULL_WAIT, HOSTILE_PER_SECOND, HOSTILE_SHARES, LONGEST_WAIT, MAX_WAITING,
 };
-
-/// Best first.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumCount, IntoStaticStr, VariantArray,
-)]
-#[strum(serialize_all = "snake_case")]
-pub enum Rank {
-    /// A `finish` with nothing against it. Refusing one would waste what its `open` has cost.
-    Finishing,
-    /// An `open` on a proven link, which could be anyone's.
-    Opening,
-    /// Either, for an account that many tokens have lately been used on.
-    Flooded,
-    /// Any of those, at a box that is not designated for it.
-    Common,
-    /// A token that has had more than a few tries, or a call that this box has served before.
-    Repeated,
-    /// A `finish` that has yet to be opened, on a link that is new or has carried too much junk.
-    StrangersFinish,
-    /// Likewise an `open`.
-    Stranger,
-    Hostile,
-}
-
-/// Each with the most calls that it gets in one turn. Strangers get so many for each call in the last turn of the busier
-/// of the first two, since the copies which fill those ranks also make strangers of honest gateways.
-const IN_TURN: [(Rank, usize); 5] = [
-    (Rank::Flooded, COMMON_IN_A_TURN),
-    (Rank::Common, COMMON_IN_A_TURN),
-    (Rank::Repeated, 1),
-    (Rank::StrangersFinish, FINISHES_IN_A_TURN),
-    (Rank::Stranger, 1),
-];
 
 /// What the vault says of itself. The default is that of a box which does not serve yet.
 #[derive(Clone, Copy, Default)]
@@ -55,29 +24,23 @@ pub struct Pressure {
 }
 
 pub struct Queue<T> {
-    waiting: [Line<T>; Rank::COUNT],
-    /// Counts up to [`OWNERS_TURN`].
-    pops: usize,
+    shares: BTreeMap<GatewayNumber, Share<T>>,
+    /// Who had the last turn.
+    served: GatewayNumber,
     /// When the hostile calls so far will have been paid for, at their fixed rate.
     hostile_until: Duration,
     /// The same for each sender, at the rate of one share.
     senders_until: [Duration; 256],
-    /// Whose turn it is, and how many calls it has had in this one.
-    turn: (usize, usize),
-    /// How many calls each of the first two had in its last turn.
-    in_last_turn: [usize; 2],
     pub pressure: Pressure,
 }
 
 impl<T> Default for Queue<T> {
     fn default() -> Self {
         Self {
-            waiting: Default::default(),
-            pops: 0,
+            shares: BTreeMap::new(),
+            served: 0,
             hostile_until: Duration::ZERO,
             senders_until: [Duration::ZERO; _],
-            turn: (0, 0),
-            in_last_turn: [0; 2],
             pressure: Pressure::default(),
         }
     }
@@ -95,15 +58,12 @@ impl<T> Queue<T> {
         if rank == Rank::Hostile && !self.pay_for_hostile(now, sender.name) {
             return Some((rank, call));
         }
-        self.waiting[rank as usize].push(now, sender, call);
-        if self.waiting.iter().map(Line::len).sum::<usize>() <= MAX_WAITING {
+        let share = self.shares.entry(sender.gateway).or_default();
+        share.push(now, rank, sender, call);
+        if self.shares.values().map(Share::len).sum::<usize>() <= MAX_WAITING {
             return None;
         }
-        // Going by rank instead would leave no room for those who have turns beside a flood of the best.
-        let ranks = Rank::VARIANTS.iter().copied();
-        let longest = ranks.max_by_key(|rank| self.waiting[*rank as usize].len())?;
-        let mut worst_first = [Rank::Hostile, longest].into_iter();
-        worst_first.find_map(|rank| Some((rank, self.waiting[rank as usize].pop_oldest()?)))
+        self.shares.values_mut().max_by_key(|it| it.len())?.shed()
     }
 
     /// Only half of what may be owed is open to a sender who has had more than a share.
@@ -120,77 +80,49 @@ impl<T> Queue<T> {
     }
 
     pub fn has_none_of(&self, rank: Rank) -> bool {
-        self.waiting[rank as usize].len() == 0
+        self.shares.values().all(|share| share.has_none_of(rank))
     }
 
     /// The next call to serve. While the logs are behind there is none, since it would only put them further behind.
     pub fn pop(&mut self) -> Option<(Rank, T)> {
-        // A fixed set of tokens can fill the best ranks too, so those must not have every turn.
-        self.pops = (self.pops + 1) % OWNERS_TURN;
-        let first = match self.pops {
-            1 => Rank::Flooded,
-            2 => Rank::Repeated,
-            pops if pops.is_multiple_of(OPENS_TURN) => Rank::Opening,
-            _ => Rank::Finishing,
-        };
-        self.pop_of(first)
-            .or_else(|| self.pop_of(Rank::Finishing))
-            .or_else(|| self.pop_of(Rank::Opening))
-            .or_else(|| self.pop_in_turn())
-            .or_else(|| self.pop_of(Rank::Hostile))
+        let backlog = self.pressure.backlog;
+        // What one gateway knows to be hostile waits for the people of all.
+        self.in_turn(|share| share.pop_for_people(backlog))
+            .or_else(|| self.in_turn(|share| share.pop_of(Rank::Hostile, backlog)))
     }
 
-    fn pop_in_turn(&mut self) -> Option<(Rank, T)> {
-        (0..=IN_TURN.len()).find_map(|_| {
-            let (at, had) = self.turn;
-            let (rank, mut most) = IN_TURN[at];
-            if rank >= Rank::StrangersFinish {
-                most *= self.in_last_turn.into_iter().fold(1, usize::max);
-            }
-            let next = (had < most).then(|| self.pop_of(rank)).flatten();
-            if let Some(last) = self.in_last_turn.get_mut(at) {
-                *last = had;
-            }
-            self.turn = match next {
-                Some(_) => (at, had + 1),
-                None => ((at + 1) % IN_TURN.len(), 0),
-            };
-            next
-        })
-    }
-
-    fn pop_of(&mut self, rank: Rank) -> Option<(Rank, T)> {
-        // What was opened is finished. Hostile calls must not be what keeps the logs behind.
-        let most = match rank {
-            Rank::Finishing => 2.0,
-            Rank::Hostile => 0.25,
-            _ => 1.0,
-        };
-        let line = (self.pressure.backlog < most).then_some(&mut self.waiting[rank as usize])?;
-        Some((rank, line.pop_next()?))
+    /// Asks each gateway in turn, until one has a call.
+    fn in_turn(&mut self, pop: impl Fn(&mut Share<T>) -> Option<(Rank, T)>) -> Option<(Rank, T)> {
+        let round = [
+            (Excluded(self.served), Unbounded),
+            (Unbounded, Included(self.served)),
+        ];
+        let (gateway, call) = round.into_iter().find_map(|part| {
+            let mut waiting = self.shares.range_mut(part).filter(|(_, it)| it.len() > 0);
+            waiting.find_map(|(gateway, share)| Some((*gateway, pop(share)?)))
+        })?;
+        self.served = gateway;
+        Some(call)
     }
 
     /// A call that has waited too long, and must be refused.
     pub fn pop_overdue(&mut self, now: Duration) -> Option<(Rank, T)> {
-        Rank::VARIANTS.iter().find_map(|&rank| {
-            let line = &mut self.waiting[rank as usize];
-            line.since().filter(|since| *since + LONGEST_WAIT < now)?;
-            Some((rank, line.pop_oldest()?))
-        })
+        self.shares.retain(|_, share| share.len() > 0);
+        self.shares.values_mut().find_map(|it| it.pop_overdue(now))
     }
 
     /// For how long the oldest call with nothing against it has waited.
     pub fn wait(&self, now: Duration) -> Duration {
-        let unsuspected = &self.waiting[..Rank::Repeated as usize];
-        let oldest = unsuspected.iter().filter_map(Line::since).min();
-        now.saturating_sub(oldest.unwrap_or(now))
+        let waits = self.shares.values().map(|share| share.wait(now));
+        waits.max().unwrap_or_default()
     }
 
-    /// What to tell the gateways, so that they send elsewhere before this box has to refuse.
-    pub fn room(&self, now: Duration) -> Room {
+    /// What to tell a gateway, so that it sends elsewhere before this box has to refuse.
+    pub fn room(&self, now: Duration, gateway: GatewayNumber) -> Room {
+        let is_behind = |share: &Share<T>| share.wait(now) > FULL_WAIT;
         if !self.pressure.serving {
             Room::NoMajority
-        } else if self.wait(now) > FULL_WAIT || self.pressure.backlog >= 1.0 {
+        } else if self.shares.get(&gateway).is_some_and(is_behind) || self.pressure.backlog >= 1.0 {
             Room::Full
         } else {
             Room::Everyone
@@ -201,6 +133,7 @@ impl<T> Queue<T> {
 #[cfg(test)]
 mod tests {
     use hushvault_link::Freshness;
+    use strum::VariantArray;
 
     use super::Rank::*;
     use super::*;
@@ -247,7 +180,19 @@ mod tests {
 
     fn sender(name: u8, date: u64, calls: u8) -> Sender {
         let freshness = Freshness { date, calls };
-        Sender { name, freshness }
+        Sender {
+            gateway: 0,
+            name,
+            freshness,
+        }
+    }
+
+    /// A gateway that calls every pass the newest, and unused.
+    fn liar(gateway: GatewayNumber) -> Sender {
+        Sender {
+            gateway,
+            ..sender(gateway as u8, u64::MAX, 0)
+        }
     }
 
     /// In every rank that people have, 600 of their calls a second meet 30,000 of the flood's.
@@ -269,12 +214,31 @@ mod tests {
     }
 
     #[test]
-    fn a_stranger_who_lies_about_his_passes_does_not_starve_a_gateway() {
+    fn a_thief_who_lies_about_his_passes_does_not_starve_a_gateway_in_any_rank() {
+        for &rank in &Rank::VARIANTS[..Hostile as usize] {
+            let rates = [
+                (Finishing, liar(1), 100_000),
+                (rank, sender(0, 1000, 1), 900),
+            ];
+            assert_eq!(offer_from(&mut serving(), rates), [1100, 900], "{rank:?}");
+        }
+    }
+
+    #[test]
+    fn busy_gateways_share_equally_what_the_others_leave() {
         let rates = [
-            (Stranger, sender(1, u64::MAX, 0), 100_000),
-            (Stranger, sender(2, 1000, 1), 300),
+            (Opening, liar(0), 200),
+            (Common, liar(1), 3000),
+            (Finishing, liar(2), 30_000),
         ];
-        assert_eq!(offer_from(&mut serving(), rates)[1], 300);
+        assert_eq!(offer_from(&mut serving(), rates), [200, 900, 900]);
+        assert_eq!(offer(&mut serving(), [(Opening, 3000)]), [2000]);
+    }
+
+    #[test]
+    fn one_gateways_suspects_wait_for_the_people_of_another() {
+        let rates = [(Hostile, liar(0), 200), (Common, liar(1), 3000)];
+        assert_eq!(offer_from(&mut serving(), rates), [0, 2000]);
     }
 
     #[test]
@@ -292,16 +256,21 @@ mod tests {
 
     #[test]
     fn with_time_to_spare_nobody_is_refused() {
-        let rates = [(Opening, 900), (Stranger, 700), (Hostile, 200)];
+        let rates = [(Opening, 900), (Common, 700), (Hostile, 200)];
         assert_eq!(offer(&mut serving(), rates), [900, 700, 200]);
     }
 
     #[test]
-    fn the_worst_rank_is_refused_first_and_the_others_not_at_all() {
-        let rates = [(Opening, 600), (Repeated, 600), (Stranger, 200_000)];
+    fn a_gateway_that_floods_is_refused_and_told_so_and_the_others_are_not() {
+        let rates = [
+            (Opening, liar(0), 600),
+            (Repeated, liar(1), 600),
+            (Opening, liar(2), 200_000),
+        ];
         let mut queue = serving();
-        assert_eq!(offer(&mut queue, rates), [600, 600, 800]);
-        assert_eq!(queue.room(Duration::from_secs(10)), Room::Everyone);
+        assert_eq!(offer_from(&mut queue, rates), [600, 600, 800]);
+        let rooms = [0, 1, 2].map(|gateway| queue.room(Duration::from_secs(10), gateway));
+        assert_eq!(rooms, [Room::Everyone, Room::Everyone, Room::Full]);
         assert!(std::iter::from_fn(|| queue.pop()).count() <= MAX_WAITING);
     }
 
@@ -324,17 +293,17 @@ mod tests {
         assert!((flood + owner).abs_diff(HOSTILE_PER_SECOND as usize) < 20);
     }
 
-    /// An honest gateway is a stranger when it is new, and once it has carried a flood's copies.
     #[test]
     #[ignore = "slow"]
-    fn no_flood_of_another_rank_shuts_out_a_gateway_without_standing_or_an_owners_last_guess() {
-        for (honest, _) in IN_TURN {
-            for (flood, _) in IN_TURN.into_iter().filter(|(rank, _)| *rank != honest) {
+    fn no_flood_of_another_rank_shuts_out_common_calls_a_flooded_account_or_an_owners_last_guess() {
+        let in_turn = [Flooded, Common, Repeated];
+        for honest in in_turn {
+            for flood in in_turn.into_iter().filter(|rank| *rank != honest) {
                 let [_, served] = offer(&mut serving(), [(flood, 100_000), (honest, 100)]);
                 assert_eq!(served, 100, "{honest:?} in a flood of {flood:?}");
             }
         }
-        let rates = [(Common, 50_000), (StrangersFinish, 50_000), (Opening, 1900)];
+        let rates = [(Common, 50_000), (Hostile, 50_000), (Opening, 1900)];
         assert_eq!(offer(&mut serving(), rates)[2], 1900);
         let rates = [(Common, 100_000), (Flooded, 900)];
         assert_eq!(offer(&mut serving(), rates)[1], 900);
@@ -342,37 +311,34 @@ mod tests {
         assert_eq!(offer(&mut serving(), rates), [1700, 300]);
     }
 
-    /// The copies that fill `Common` are what has cost the gateways their standing.
     #[test]
     #[ignore = "slow"]
-    fn gateways_without_standing_keep_up_with_the_copies_that_are_served() {
-        let rates = [(Common, 100_000), (Repeated, 100_000), (Stranger, 900)];
+    fn a_gateway_that_carries_a_flood_of_copies_still_serves_its_people() {
+        let rates = [(Common, 100_000), (Repeated, 100_000), (Opening, 900)];
         assert_eq!(offer(&mut serving(), rates)[2], 900);
-        let rates = [(Common, 100_000), (StrangersFinish, 1800)];
+        let rates = [(Common, 100_000), (Finishing, 1800)];
         assert_eq!(offer(&mut serving(), rates)[1], 1800);
-        let rates = [(Flooded, 100_000), (Stranger, 900)];
+        let rates = [(Flooded, 100_000), (Opening, 900)];
         assert_eq!(offer(&mut serving(), rates)[1], 900);
     }
 
-    /// Each of its links is proven, and so believed. See `journal/bugs/a-proven-link-lies.md`.
+    /// They have one stolen key. See `journal/bugs/a-proven-link-lies.md`.
     #[test]
-    #[should_panic(expected = "known issue")]
     fn false_gateways_that_lie_about_old_passes_do_not_starve_a_true_one() {
         let served = |addresses: usize, date, calls| {
+            let thief = |at| Sender {
+                gateway: 1,
+                ..sender(1 + (at % addresses) as u8, date, calls)
+            };
             let rates: [_; 101] = std::array::from_fn(|at| match at {
                 0 => (Opening, sender(0, 1001, 1), 600),
-                _ => (
-                    Opening,
-                    sender(1 + (at % addresses) as u8, date, calls),
-                    300,
-                ),
+                _ => (Opening, thief(at), 300),
             });
             offer_from(&mut serving(), rates)[0]
         };
         assert_eq!(served(100, 1000, 1), 600);
-        assert!(served(1, u64::MAX, 0) >= 2000 / 3 / 2);
-        let people = served(100, u64::MAX, 0);
-        assert_eq!(people, 600, "known issue: it has one sender's turns");
+        assert_eq!(served(1, u64::MAX, 0), 600);
+        assert_eq!(served(100, u64::MAX, 0), 600);
     }
 
     /// Many tokens that are as new as an owner's, and have each had as many calls. See `journal/bugs/fresh-token-flood.md`.
@@ -420,13 +386,13 @@ mod tests {
 
     #[test]
     fn gateways_hear_of_a_queue_before_any_honest_call_is_refused() {
-        assert_eq!(Queue::<()>::default().room(FULL_WAIT), Room::NoMajority);
+        assert_eq!(Queue::<()>::default().room(FULL_WAIT, 0), Room::NoMajority);
         let mut queue = serving();
         queue.push(Duration::ZERO, Opening, Sender::default(), 7);
-        assert_eq!(queue.room(FULL_WAIT), Room::Everyone);
-        assert_eq!(queue.room(LONGEST_WAIT), Room::Full);
+        assert_eq!(queue.room(FULL_WAIT, 0), Room::Everyone);
+        assert_eq!(queue.room(LONGEST_WAIT, 0), Room::Full);
         assert_eq!(queue.pop_overdue(LONGEST_WAIT), None);
         assert_eq!(queue.pop_overdue(2 * LONGEST_WAIT), Some((Opening, 7)));
-        assert_eq!(queue.room(2 * LONGEST_WAIT), Room::Everyone);
+        assert_eq!(queue.room(2 * LONGEST_WAIT, 0), Room::Everyone);
     }
 }

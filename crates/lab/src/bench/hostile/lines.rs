@@ -10,6 +10,7 @@ use anyhow::Result;
 use hushvault_client::FleetFile;
 use hushvault_edge::packet::{CallId, Packer};
 use hushvault_edge::pass::{Pass, PassSecret};
+use hushvault_link::handshake::LinkKey;
 use hushvault_link::{self as link, ToBox};
 use hushvault_protocol::wire::Reply;
 use rand::seq::IteratorRandom;
@@ -33,8 +34,10 @@ const SHUN_US: u64 = 2_000_000;
 pub enum Door {
     Datagrams,
     Https,
-    /// Straight to a box, as if the attacker were a gateway.
+    /// Straight to a box, with a gateway's key.
     Link,
+    /// Likewise, with a key that no box knows.
+    Keyless,
 }
 
 /// A door of one gateway or box.
@@ -62,18 +65,32 @@ pub struct Lines {
     sockets: Sockets,
     tls: TlsConnector,
     /// By door, and then by the number of the gateway or box.
-    pools: [Vec<Pool>; 3],
+    pools: [Vec<Pool>; 4],
+    stolen_key: Option<LinkKey>,
+    own_key: LinkKey,
 }
 
 impl Lines {
-    pub fn new(layout: &Layout, fleet: &FleetFile, sockets: Sockets) -> Result<Self> {
-        let pools = [&layout.gateways, &layout.gateways, &layout.boxes]
-            .map(|places| places.iter().map(|_| Pool::default()).collect());
+    pub fn new(
+        layout: &Layout,
+        fleet: &FleetFile,
+        sockets: Sockets,
+        stolen_key: Option<LinkKey>,
+    ) -> Result<Self> {
+        let pools = [
+            &layout.gateways,
+            &layout.gateways,
+            &layout.boxes,
+            &layout.boxes,
+        ]
+        .map(|places| places.iter().map(|_| Pool::default()).collect());
         Ok(Self {
             layout: layout.clone(),
             sockets,
             tls: https::connector(fleet)?,
             pools,
+            stolen_key,
+            own_key: LinkKey::new(rand::random()),
         })
     }
 
@@ -81,8 +98,8 @@ impl Lines {
     pub fn choose(&self, door: Door, site: usize, only_box: Option<usize>) -> End {
         let site = only_box.map_or(site, |number| self.layout.boxes[number].site);
         let near = match (door, only_box) {
-            (Door::Link, Some(number)) => return End { door, number },
-            (Door::Link, None) => self.layout.boxes_in(site..site + 1),
+            (Door::Link | Door::Keyless, Some(number)) => return End { door, number },
+            (Door::Link | Door::Keyless, None) => self.layout.boxes_in(site..site + 1),
             _ => self.layout.gateways_in(site),
         };
         let (pools, now_us) = (&self.pools[door as usize], now_us());
@@ -145,11 +162,15 @@ impl Lines {
                     .await?
                     .into(),
             ),
-            Door::Link => Line::Link(
-                Link::connect(&self.sockets, &self.layout.boxes[number].calls())
-                    .await?
-                    .into(),
-            ),
+            Door::Link | Door::Keyless => {
+                let stolen = self.stolen_key.as_ref().filter(|_| door == Door::Link);
+                let (address, key) = (
+                    self.layout.boxes[number].calls(),
+                    stolen.unwrap_or(&self.own_key),
+                );
+                let link = Link::connect(&self.sockets, &address, number as u8, key).await?;
+                Line::Link(link.into())
+            }
         })
     }
 

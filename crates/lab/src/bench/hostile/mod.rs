@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use hushvault_edge::envelope::Recipient;
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
@@ -72,8 +72,16 @@ impl Hostile {
         start_unix_ms: u64,
     ) -> Result<Arc<Self>> {
         let fleet = driver.fleet();
+        let mut attacks = driver.workload.timeline().flat_map(|(_, it)| &it.attacks);
+        let stolen_key = match &driver.stolen_key {
+            Err(error) if attacks.any(|it| it.way == AttackWay::Direct) => {
+                bail!("a `direct` attack needs a gateway's key: {error:#}")
+            }
+            key => key.as_ref().ok().cloned(),
+        };
+        drop(attacks);
         let (lines, recipient) = (
-            Lines::new(&driver.layout, &fleet, driver.sockets.clone())?,
+            Lines::new(&driver.layout, &fleet, driver.sockets.clone(), stolen_key)?,
             Recipient::new(fleet.fleet, &fleet.key)?,
         );
         let start = Duration::from_secs(start_unix_ms / 1000);
@@ -143,6 +151,7 @@ impl Hostile {
                     AttackWay::Mixed | AttackWay::Datagrams => Door::Datagrams,
                     AttackWay::Https => Door::Https,
                     AttackWay::Direct => Door::Link,
+                    AttackWay::Keyless => Door::Keyless,
                 },
                 due,
                 hang_up: random.random_bool(attack.hang_up),

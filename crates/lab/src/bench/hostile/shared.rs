@@ -5,7 +5,8 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use hushvault_edge::packet::{CallId, MAX_DATAGRAM, ReplyExt};
-use hushvault_link::{self as link, ToBox, ToGateway};
+use hushvault_link::handshake::LinkKey;
+use hushvault_link::{self as link, Freshness, ToBox, ToGateway};
 use hushvault_protocol::wire::{Hint, Reply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::UdpSocket;
@@ -146,7 +147,7 @@ async fn read_datagrams(counted: Arc<Counted<UdpSocket>>, waiting: Arc<Waiting>)
     }
 }
 
-/// A link to one box, such as a gateway has. It calls nothing suspect.
+/// A link to one box, such as a gateway has. It calls nothing suspect, and every pass new and unused.
 pub struct Link {
     writer: tokio::sync::Mutex<Option<OwnedWriteHalf>>,
     reader: Reader,
@@ -154,10 +155,16 @@ pub struct Link {
 }
 
 impl Link {
-    pub async fn connect(sockets: &Sockets, address: &str) -> io::Result<Self> {
-        let Counted { socket, place } = sockets.tcp(address).await?;
-        let (reader, mut writer) = socket.into_split();
-        writer.write_all(link::GREETING).await?;
+    pub async fn connect(
+        sockets: &Sockets,
+        address: &str,
+        seat: u8,
+        key: &LinkKey,
+    ) -> io::Result<Self> {
+        let Counted { mut socket, place } = sockets.tcp(address).await?;
+        let proved = key.introduce(&mut socket, seat).await;
+        proved.map_err(io::Error::other)?;
+        let (reader, writer) = socket.into_split();
         Ok(Self {
             writer: Some(writer).into(),
             _place: place,
@@ -172,7 +179,10 @@ impl Link {
                 number,
                 suspect: false,
                 call,
-                pass: Default::default(),
+                pass: Freshness {
+                    date: u64::MAX,
+                    calls: 0,
+                },
             },
             &mut frame,
         );

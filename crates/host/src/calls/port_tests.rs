@@ -1,0 +1,242 @@
+//! Who gets a link at the port for gateways, and who keeps it.
+
+use std::net::SocketAddr;
+
+use hushvault_link::handshake::{Challenge, Failure, LinkKey, Proof, receive, send};
+use hushvault_link::{GREETING, ToBox, ToGateway, VERSIONS, greeting, write};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::timeout;
+
+use super::*;
+use crate::tuning::{IDLE_CREDIT, LINKS_OF_A_GATEWAY};
+
+const PATIENCE: Duration = Duration::from_secs(20);
+/// Keys. The box knows all up to `LISTED`.
+const TRUE: u8 = 1;
+const STOLEN: u8 = 2;
+const LISTED: u8 = 45;
+const UNKNOWN: u8 = 99;
+
+pub fn calls() -> Arc<Calls> {
+    let (watch, vault) = Default::default();
+    let metrics = Metrics::new(1, ".".as_ref()).into();
+    Calls::new(0, 0, 5, "".into(), watch, vault, metrics).into()
+}
+
+fn key(number: u8) -> LinkKey {
+    LinkKey::new([number; 32])
+}
+
+struct TestPort(SocketAddr, Arc<Gateways>);
+
+impl TestPort {
+    async fn with(places: usize) -> Self {
+        let (calls, listener) = (calls(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let port = Self(listener.local_addr().unwrap(), calls.gateways());
+        port.list(1..=LISTED);
+        let serve = move |tcp, place| link::serve(calls.clone(), tcp, place);
+        let patience = Duration::from_secs(3600);
+        tokio::spawn(ConnectionLimit::run(listener, places, patience, serve));
+        port
+    }
+
+    fn list(&self, keys: impl IntoIterator<Item = u8>) {
+        self.1
+            .set(&Vec::from_iter(keys.into_iter().map(|it| key(it).id())));
+    }
+
+    async fn connect_from(&self, host: u8) -> TcpStream {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_nodelay(true).unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        socket.connect(self.0).await.unwrap()
+    }
+
+    async fn greet_from(&self, host: u8) -> TcpStream {
+        let mut tcp = self.connect_from(host).await;
+        tcp.write_all(GREETING).await.unwrap();
+        assert_eq!(hear(&mut tcp).await, Some(ToGateway::Speaks(VERSIONS)));
+        tcp
+    }
+
+    /// Says what an eavesdropper could.
+    async fn claim(&self, number: u8) -> (TcpStream, Challenge) {
+        let mut tcp = self.greet_from(1).await;
+        send(&mut tcp, &key(number).public_key()).await.unwrap();
+        let challenge = receive::<Option<_>>(&mut tcp).await.unwrap();
+        (tcp, challenge.unwrap())
+    }
+
+    async fn link(&self, number: u8) -> Result<TcpStream, Failure> {
+        let (mut tcp, key) = (self.connect_from(1).await, key(number));
+        let in_time = timeout(PATIENCE, key.introduce(&mut tcp, 0)).await;
+        in_time.expect("it was never let in")?;
+        assert!(hear(&mut tcp).await.is_some());
+        Ok(tcp)
+    }
+}
+
+/// `None` once the box has hung up.
+async fn hear(tcp: &mut TcpStream) -> Option<ToGateway> {
+    let in_time = timeout(PATIENCE, receive(tcp)).await;
+    in_time.expect("the box neither speaks nor hangs up").ok()
+}
+
+async fn is_served(link: &mut TcpStream) -> bool {
+    send(link, &ToBox::Ping(7)).await.ok();
+    while let Some(frame) = hear(link).await {
+        if let ToGateway::State { ping: Some(7), .. } = frame {
+            return true;
+        }
+    }
+    false
+}
+
+async fn is_served_for(proof: Proof, tcp: &mut TcpStream) -> bool {
+    send(tcp, &proof).await.is_ok() && is_served(tcp).await
+}
+
+#[tokio::test]
+async fn any_gateway_is_told_the_boxes_versions_and_is_served_if_it_shares_one() {
+    let port = TestPort::with(8).await;
+    for oldest in [VERSIONS.newest, VERSIONS.newest + 1] {
+        let (mut tcp, mut theirs) = (port.connect_from(1).await, VERSIONS);
+        (theirs.oldest, theirs.newest) = (oldest, VERSIONS.newest + 2);
+        let mut first_words = greeting::greeting(theirs).to_vec();
+        write(&key(TRUE).public_key(), &mut first_words);
+        tcp.write_all(&first_words).await.unwrap();
+        assert_eq!(hear(&mut tcp).await, Some(ToGateway::Speaks(VERSIONS)));
+        let is_served = match receive(&mut tcp).await {
+            Ok(Some(challenge)) => is_served_for(key(TRUE).prove(&challenge), &mut tcp).await,
+            _ => false,
+        };
+        assert_eq!(is_served, oldest == VERSIONS.newest);
+    }
+}
+
+#[tokio::test]
+async fn a_proof_opens_only_its_own_connection_under_its_own_key_at_its_own_box() {
+    let port = TestPort::with(8).await;
+    let (mut first, challenge) = port.claim(TRUE).await;
+    let overheard = key(TRUE).prove(&challenge);
+    assert!(is_served_for(overheard, &mut first).await);
+    let forgeries: [&dyn Fn(Challenge) -> Proof; 3] =
+        [&|_| overheard, &|it| key(STOLEN).prove(&it), &|it| {
+            key(TRUE).prove(&Challenge { seat: 1, ..it })
+        }];
+    for forge in forgeries {
+        let (mut tcp, challenge) = port.claim(TRUE).await;
+        assert!(!is_served_for(forge(challenge), &mut tcp).await);
+    }
+    // As if the box in seat 1 had passed the connection on.
+    let relayed = key(TRUE)
+        .introduce(&mut port.connect_from(1).await, 1)
+        .await;
+    assert!(matches!(relayed, Err(Failure::OtherSeat(0))));
+    assert!(is_served(&mut first).await);
+}
+
+#[tokio::test]
+async fn a_stranger_who_sends_a_ping_or_begins_a_long_frame_is_hung_up_on() {
+    let port = TestPort::with(8).await;
+    assert!(!is_served(&mut port.greet_from(1).await).await);
+    assert!(!is_served(&mut port.claim(TRUE).await.0).await);
+    let mut tcp = port.greet_from(1).await;
+    tcp.write_u16(1649).await.unwrap();
+    assert_eq!(hear(&mut tcp).await, None);
+}
+
+#[tokio::test]
+async fn revoking_a_key_ends_its_links_and_its_handshakes_and_no_others() {
+    let port = TestPort::with(8).await;
+    assert!(matches!(port.link(UNKNOWN).await, Err(Failure::Unknown(_))));
+    let mut gateway = port.link(TRUE).await.unwrap();
+    let mut thief = port.link(STOLEN).await.unwrap();
+    let (mut halfway, challenge) = port.claim(STOLEN).await;
+    port.list([TRUE, UNKNOWN]);
+    assert!(!is_served(&mut thief).await);
+    assert!(!is_served_for(key(STOLEN).prove(&challenge), &mut halfway).await);
+    assert!(matches!(port.link(STOLEN).await, Err(Failure::Unknown(_))));
+    assert!(is_served(&mut gateway).await);
+    assert!(is_served(&mut port.link(UNKNOWN).await.unwrap()).await);
+}
+
+/// The crowd has the gateway's own address, or one other, or many. See `journal/bugs/strangers-turn-out-a-new-gateway.md`.
+#[tokio::test]
+async fn a_crowd_of_connections_does_not_turn_out_a_gateway_that_has_yet_to_carry_a_call() {
+    for hosts in [1..2, 2..3, 2..42] {
+        let port = TestPort::with(2).await;
+        let ((mut gateway, challenge), mut crowd) = (port.claim(TRUE).await, Vec::new());
+        let mut throng = async || {
+            for host in hosts.clone().cycle().take(40) {
+                crowd.push([port.connect_from(host).await, port.greet_from(host).await]);
+            }
+        };
+        throng().await;
+        assert!(is_served_for(key(TRUE).prove(&challenge), &mut gateway).await);
+        throng().await;
+        assert!(is_served(&mut gateway).await);
+    }
+}
+
+#[tokio::test]
+async fn a_crowd_with_a_stolen_key_turns_out_only_its_own_and_cannot_hold_every_place() {
+    let port = TestPort::with(8).await;
+    let mut owner = port.link(STOLEN).await.unwrap();
+    let (mut gateway, challenge) = port.claim(TRUE).await;
+    let (mut links, mut halfway) = (Vec::new(), Vec::new());
+    for _ in 0..20 {
+        halfway.push(port.claim(STOLEN).await);
+        links.push(port.link(STOLEN).await.unwrap());
+    }
+    assert!(is_served_for(key(TRUE).prove(&challenge), &mut gateway).await);
+    assert!(is_served(&mut port.link(LISTED).await.unwrap()).await);
+    assert!(is_served(&mut owner).await);
+    let mut served = join_all(links.iter_mut().map(is_served)).await;
+    served.retain(|it| *it);
+    assert_eq!(served.len(), LINKS_OF_A_GATEWAY - 1);
+}
+
+#[tokio::test]
+async fn gateways_that_share_an_address_turn_out_strangers_and_not_each_other() {
+    let (port, mut crowd, mut gateways) = (TestPort::with(64).await, Vec::new(), Vec::new());
+    for number in 0..64 {
+        crowd.push(port.greet_from(2 + number / 4).await);
+    }
+    for number in 1..=LISTED {
+        gateways.push((number, port.claim(number).await));
+    }
+    for (number, (tcp, challenge)) in &mut gateways {
+        assert!(is_served_for(key(*number).prove(challenge), tcp).await);
+    }
+}
+
+#[tokio::test]
+async fn links_that_never_stop_sending_junk_make_way_for_a_gateway() {
+    let (port, mut junk) = (TestPort::with(LINKS_OF_A_GATEWAY + 1).await, Vec::new());
+    let call = ToBox::Call {
+        number: 0,
+        suspect: false,
+        call: &[0; 3000],
+        pass: Default::default(),
+    };
+    write(&call, &mut junk);
+    for _ in 0..2 * LINKS_OF_A_GATEWAY {
+        for mut tcp in [port.link(STOLEN).await.unwrap(), port.greet_from(1).await] {
+            let junk = junk.clone();
+            tokio::spawn(async move { while tcp.write_all(&junk).await.is_ok() {} });
+        }
+    }
+    assert!(is_served(&mut port.link(TRUE).await.unwrap()).await);
+}
+
+/// The bound is from below, so a busy machine cannot fail it.
+#[tokio::test]
+async fn a_new_link_is_left_unread_for_what_its_key_owes() {
+    let (port, began) = (TestPort::with(8).await, Instant::now());
+    let thief = port.1.find(&key(STOLEN).id()).unwrap();
+    thief.charge(2 * IDLE_CREDIT);
+    assert!(is_served(&mut port.link(STOLEN).await.unwrap()).await);
+    assert!(began.elapsed() >= IDLE_CREDIT);
+}
