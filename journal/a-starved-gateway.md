@@ -5,7 +5,7 @@ of cores, and the network's tunnels took 1.7 of their 4 in proportion to the pac
 
 ## What we found
 
-[`starved.toml`](../bench/admission/starved.toml) gives one gateway its share of that flood, on one machine. With cores to spare it took 1.0 to 1.2 of them. No one part stood out:
+[`starved.toml`](../workloads/starved-gateway.toml) gives one gateway its share of that flood, on one machine. With cores to spare it took 1.0 to 1.2 of them. No one part stood out:
 sending datagrams was 20%, reading them 8%, checking MACs 8%, and the HTTP threads about 40%.
 
 - **Refusals were cheap already.** At most 1,000 a second are sent, under 1% of the packets. The 45,000 hostile datagrams that come in cannot be helped.

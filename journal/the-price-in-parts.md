@@ -2,7 +2,7 @@
 
 **Problem.** A gateway's [price for a box](gateway-routing.md) had grown a part for each trouble, and nobody had shown which were needed.
 
-`8a1c9e4` has a switch for each. [`spread.toml`](../bench/admission/spread.toml) ran on nine boxes of one core, three times for each, on a machine that ran two such fleets and nothing else.
+`8a1c9e4` has a switch for each. [`spread.toml`](../workloads/admission-spread.toml) ran on nine boxes of one core, three times for each, on a machine that ran two such fleets and nothing else.
 Its overload came first and spilled into the slow box's phase, so that column is from runs at a third of the rate on a shared machine. The overload now comes last.
 Figures are p99 in ms. No run had a violation. The last column is what fails among the tests in virtual time, which have 45 boxes.
 

@@ -256,3 +256,5 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A port that was just leased is in use](leased-ports-in-use.md)
 - [A test took "not ready" for the ruling on an amendment](not-ready-is-no-ruling.md)
 - [A benchmark's record could miss a short outage](outage-counted-after-the-kills.md)
+- [The benchmark's changes and resets were all refused](bench-makes-no-changes.md)
+- [`merge` failed on a history with a byte order mark](merge-and-byte-order-marks.md)

@@ -1,4 +1,4 @@
-//! Load and faults: `bench`, `soak`, `merge` and `fill`.
+//! Load and faults: `bench`, `limit`, `soak`, `merge` and `fill`.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -9,6 +9,7 @@ use hushvault_lab::bench::{
     self, Bench, Filling, Histories, Part, Plan, Remote, Report, Step, Workload,
 };
 use hushvault_lab::folder::Folder;
+use hushvault_lab::local::{self, Pins};
 
 use crate::up::Shape;
 
@@ -35,17 +36,67 @@ pub struct Args {
     /// Write the accounts and their past straight onto the disks of a new test fleet, which is far quicker.
     #[arg(long, conflicts_with_all = ["remote", "first_account", "chip"])]
     fill: bool,
+    /// Give 99 in 100 people lean phones, which cost this machine far less and the fleet the same.
+    #[arg(long)]
+    lean: bool,
     #[command(flatten)]
     shape: Shape,
     #[command(flatten)]
+    cores: Cores,
+    #[command(flatten)]
     elsewhere: Elsewhere,
+}
+
+#[derive(clap::Args, Default)]
+struct Cores {
+    /// Pin each box to so many cores, or with 0.5 two boxes to one. The load gets the cores that are left.
+    #[arg(long, value_name = "N")]
+    box_cores: Option<f64>,
+    /// The same for each gateway [default: 1, if boxes are pinned].
+    #[arg(long, value_name = "N")]
+    gateway_cores: Option<f64>,
+}
+
+#[derive(clap::Args)]
+#[command(mut_arg("rtt_ms", |arg| arg.help("The round trip to add between sites [default: 80]")))]
+#[command(mut_arg("programs", |arg| arg.help("Measure the build in this folder, whose own `hushvault up` then runs the fleet")))]
+#[command(mut_arg("boxes_per_site", |arg| arg.default_value("1")))]
+#[command(mut_arg("box_cores", |arg| arg.default_value("1")))]
+pub struct Limit {
+    /// Its accounts, the mix of its first phase, and that phase's rate to start from.
+    workload: PathBuf,
+    /// The folder for limit.json, history.jsonl, report.json and report.html.
+    #[arg(long)]
+    out: PathBuf,
+    /// The bound on the p99 of recoveries, or of enrollments if the mix has no recoveries.
+    #[arg(long, default_value_t = 240.0)]
+    p99_ms: f64,
+    /// How long each rate is measured.
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..=3600))]
+    seconds: u16,
+    /// Then offer these multiples of the limit, such as 1.4,3.
+    #[arg(long, value_delimiter = ',')]
+    times: Vec<f64>,
+    /// Multiplies the rate to start from.
+    #[arg(long, default_value_t = 1.0)]
+    rate_scale: f64,
+    /// Multiplies every number of accounts.
+    #[arg(long, default_value_t = 1.0)]
+    account_scale: f64,
+    /// Write the accounts and their past straight onto the disks, which is far quicker.
+    #[arg(long, conflicts_with_all = ["programs", "chip"])]
+    fill: bool,
+    #[command(flatten)]
+    shape: Shape,
+    #[command(flatten)]
+    cores: Cores,
 }
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "A fleet that runs elsewhere")]
 struct Elsewhere {
     /// Drive the running fleet of this folder. Its faults are yours to apply.
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["dir", "sites", "boxes_per_site", "gateways_per_site", "rtt_ms", "map", "programs"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["dir", "sites", "boxes_per_site", "gateways_per_site", "rtt_ms", "map", "programs", "box_cores", "gateway_cores"])]
     remote: Option<PathBuf>,
     /// The site that this machine is in. Without it, it plays the clients of every site.
     #[arg(long, requires = "remote")]
@@ -166,6 +217,7 @@ fn run_workload(args: &Args) -> Result<ExitCode> {
         workload,
         out: args.out.clone(),
         first_account: args.first_account,
+        lean: args.lean,
     };
     std::fs::create_dir_all(&args.out)
         .with_context(|| format!("cannot create {}", args.out.display()))?;
@@ -181,6 +233,7 @@ fn run_workload(args: &Args) -> Result<ExitCode> {
         None => Some(run_local(
             &bench,
             &args.shape,
+            &args.cores,
             args.dir.as_deref(),
             args.fill,
         )?),
@@ -222,21 +275,64 @@ pub fn soak(args: &Soak) -> Result<ExitCode> {
             workload,
             out: out.clone(),
             first_account: 0,
+            lean: false,
         },
         shape,
+        &Cores::default(),
         None,
         false,
     )?))
 }
 
-fn run_local(bench: &Bench, shape: &Shape, dir: Option<&Path>, fill: bool) -> Result<Report> {
+fn run_local(
+    bench: &Bench,
+    shape: &Shape,
+    cores: &Cores,
+    dir: Option<&Path>,
+    fill: bool,
+) -> Result<Report> {
     let scratch = tempfile::TempDir::with_prefix_in("fleet-", &bench.out)?;
-    let mut options = shape.options(dir.unwrap_or(scratch.path()))?;
-    options.rtt_ms.get_or_insert(Map::EVEN_MS);
+    let options = options(shape, cores, dir.unwrap_or(scratch.path()))?;
     if fill {
         bench.fill(&options)?;
     }
     bench.run_local(options)
+}
+
+fn options(shape: &Shape, cores: &Cores, dir: &Path) -> Result<local::Options> {
+    let mut options = shape.options(dir)?;
+    options.rtt_ms.get_or_insert(Map::EVEN_MS);
+    if cores.box_cores.or(cores.gateway_cores).is_some() {
+        let [boxes, gateways] = [cores.box_cores, cores.gateway_cores].map(|it| it.unwrap_or(1.0));
+        options.pins = Some(Pins::new(&options.layout()?, boxes, gateways)?);
+    }
+    Ok(options)
+}
+
+pub fn limit(args: &Limit) -> Result<ExitCode> {
+    let out = &args.out;
+    let find = || {
+        let limit = bench::Limit {
+            workload: Workload::read(&args.workload)?
+                .scaled(args.rate_scale, args.account_scale)?,
+            out: out.clone(),
+            p99_ms: args.p99_ms,
+            seconds: args.seconds.into(),
+            multiples: args.times.clone(),
+            fill: args.fill,
+        };
+        std::fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
+        let scratch = tempfile::TempDir::with_prefix_in("fleet-", out)?;
+        limit.run(&options(&args.shape, &args.cores, scratch.path())?)
+    };
+    let finding = find().map_err(|error| Workload::locate(error, &args.workload))?;
+    println!("{finding}");
+    Ok(
+        match finding.limit.is_some() && finding.violations.is_empty() {
+            true => ExitCode::SUCCESS,
+            false => ExitCode::FAILURE,
+        },
+    )
 }
 
 pub fn merge(args: &Merge) -> Result<ExitCode> {

@@ -26,6 +26,8 @@ pub enum Command {
     Tethered(up::Tethered),
     /// Run a workload with its attacks and faults, check every answer, and report the waits.
     Bench(bench::Args),
+    /// Find the most tries a second that boxes on a few cores serve within a bound on p99.
+    Limit(bench::Limit),
     /// Run a thousand random faults, and check the answers, the service, memory and open files.
     Soak(bench::Soak),
     /// Merge the records of several load machines, check them, and report.
@@ -47,6 +49,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::LayOut(args) => lay_out(&args),
         Command::Tethered(args) => up::tethered(&args),
         Command::Bench(args) => bench::run(&args),
+        Command::Limit(args) => bench::limit(&args),
         Command::Soak(args) => bench::soak(&args),
         Command::Merge(args) => bench::merge(&args),
         Command::Fill(args) => bench::fill(args),

@@ -1,6 +1,9 @@
 //! The phone's side of the envelopes. Their layout, their keys and the box's side are in `hushvault-protocol`.
 
-use hpke::aead::AesGcm256;
+#[cfg(feature = "load-tests")]
+use std::sync::Arc;
+
+use hpke::aead::{AeadCtxS, AesGcm256};
 use hpke::kdf::HkdfSha256;
 use hpke::kem::XWing;
 use hpke::{Deserializable, Kem, OpModeS, Serializable};
@@ -11,6 +14,15 @@ use hushvault_protocol::envelope::{
 use hushvault_protocol::symmetric::TAG;
 use hushvault_protocol::wire::{Finish, Open};
 use rand_core::CryptoRng;
+
+#[cfg(feature = "load-tests")]
+use crate::shortcuts::Capsules;
+
+/// An encapsulated key, and the context that seals one call under it.
+pub(crate) type Capsule = (
+    <XWing as Kem>::EncappedKey,
+    AeadCtxS<AesGcm256, HkdfSha256, XWing>,
+);
 
 /// A call as the phone has sealed it. Send the same bytes in every retry.
 #[derive(Clone)]
@@ -24,6 +36,8 @@ pub struct SealedCall {
 pub struct Recipient {
     fleet: FleetId,
     key: <XWing as Kem>::PublicKey,
+    #[cfg(feature = "load-tests")]
+    capsules: Option<Arc<Capsules>>,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,18 +49,28 @@ impl Recipient {
         Ok(Self {
             fleet,
             key: Deserializable::from_bytes(&key.0).map_err(|_| BadFleetKey)?,
+            #[cfg(feature = "load-tests")]
+            capsules: None,
         })
     }
 
+    /// They must have been made for this fleet.
+    #[cfg(feature = "load-tests")]
+    pub fn draw_on(&mut self, capsules: Arc<Capsules>) {
+        self.capsules = Some(capsules);
+    }
+
+    pub(crate) fn encapsulate(&self, random: &mut impl CryptoRng) -> Capsule {
+        #[cfg(feature = "load-tests")]
+        if let Some(capsule) = self.capsules.as_ref().and_then(|it| it.take()) {
+            return capsule;
+        }
+        hpke::setup_sender_with_rng(&OpModeS::Base, &self.key, &open_info(&self.fleet), random)
+            .expect("X-Wing encapsulates to any key that decodes")
+    }
+
     pub fn seal(&self, open: &Open, random: &mut impl CryptoRng) -> SealedCall {
-        let (encapsulated, mut context) =
-            hpke::setup_sender_with_rng::<AesGcm256, HkdfSha256, XWing>(
-                &OpModeS::Base,
-                &self.key,
-                &open_info(&self.fleet),
-                random,
-            )
-            .expect("X-Wing encapsulates to any key that decodes");
+        let (encapsulated, mut context) = self.encapsulate(random);
         let sealed = context
             .seal(&padded(open), &[])
             .expect("this is the context's first message");

@@ -24,6 +24,11 @@ pub struct Prover {
 
 impl Prover {
     pub fn new(password: Stretched, entropy: &[u8; 64]) -> Self {
+        #[cfg(feature = "load-tests")]
+        if let Some((x, share)) = password.shortcut.as_ref().map(|it| it.share()) {
+            let x = x.into();
+            return Self { password, x, share };
+        }
         let x = Zeroizing::new(Scalar::from_bytes_mod_order_wide(entropy));
         Self {
             share: M.share(&x, &password.w0),
@@ -49,18 +54,26 @@ impl Prover {
         binding: &Binding,
         box_share: &Share,
     ) -> Result<(ClientExchange, Proof), BadPoint> {
-        let unmasked = Zeroizing::new(N.remove(box_share, &self.password.w0)?);
         let transcript = Transcript {
             binding,
             client_share: &self.share,
             box_share,
-            z_and_v: &encode_doubles(Zeroizing::new(
-                [&*self.x, &self.password.w1].map(|it| *unmasked * it.div_by_2()),
-            )),
+            z_and_v: &*self.z_and_v(box_share)?,
             w0: &self.password.w0,
         };
         let (proof, agreed) = transcript.conclude();
         Ok((ClientExchange(agreed), proof))
+    }
+
+    fn z_and_v(&self, box_share: &Share) -> Result<Zeroizing<[[u8; 32]; 2]>, BadPoint> {
+        #[cfg(feature = "load-tests")]
+        if let Some(shortcut) = &self.password.shortcut {
+            return shortcut.z_and_v(box_share, &self.x, &self.password.w1);
+        }
+        let unmasked = Zeroizing::new(N.remove(box_share, &self.password.w0)?);
+        Ok(encode_doubles(Zeroizing::new(
+            [&*self.x, &self.password.w1].map(|it| *unmasked * it.div_by_2()),
+        )))
     }
 }
 

@@ -11,5 +11,7 @@ pub mod exchange;
 pub mod packet;
 pub mod pass;
 pub mod password;
+#[cfg(feature = "load-tests")]
+pub mod shortcuts;
 pub mod signed_file;
 pub mod token;

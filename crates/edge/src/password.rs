@@ -3,6 +3,8 @@
 //! Every step is frozen by `docs/vectors.json`: a change would make right passwords wrong.
 
 use std::fmt;
+#[cfg(feature = "load-tests")]
+use std::sync::Arc;
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use hushvault_protocol::exchange::{Binding, Verifier, WrappedKey};
@@ -13,6 +15,9 @@ use hushvault_protocol::secret_bytes;
 use hushvault_protocol::symmetric::{Key, Root};
 use hushvault_protocol::wire::NewRecord;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+#[cfg(feature = "load-tests")]
+use crate::shortcuts::Shortcut;
 
 secret_bytes! {
     /// One account's secret from the account service, for life. The client library mixes it into the password.
@@ -56,6 +61,9 @@ pub struct Stretched {
     /// Set if another spelling would have given its text other bytes.
     #[zeroize(skip)]
     pub only_for: Option<Spelling>,
+    #[cfg(feature = "load-tests")]
+    #[zeroize(skip)]
+    pub(crate) shortcut: Option<Arc<Shortcut>>,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -72,10 +80,30 @@ impl Stretched {
             w1: scalar(b"hushvault v1 w1"),
             wrap_key: root.key(b"hushvault v1 wrap"),
             only_for: None,
+            #[cfg(feature = "load-tests")]
+            shortcut: None,
         }
     }
 
+    /// Makes its tries cheap, and gives up its secrecy.
+    #[cfg(feature = "load-tests")]
+    pub fn with_shortcut(mut self) -> Self {
+        self.shortcut = Some(Shortcut::new(&self.w0).into());
+        self
+    }
+
     pub fn verifier(&self) -> Verifier {
+        #[cfg(feature = "load-tests")]
+        if let Some(shortcut) = &self.shortcut {
+            return shortcut
+                .verifier
+                .get_or_init(|| self.compute_verifier())
+                .clone();
+        }
+        self.compute_verifier()
+    }
+
+    fn compute_verifier(&self) -> Verifier {
         let mut bytes = Zeroizing::new([0; 64]);
         bytes[..32].copy_from_slice(self.w0.as_bytes());
         bytes[32..].copy_from_slice(RistrettoPoint::mul_base(&self.w1).compress().as_bytes());

@@ -3,6 +3,8 @@
 mod arrange;
 mod host;
 mod image;
+mod other_build;
+mod pins;
 mod ports;
 mod process;
 mod relay;
@@ -22,6 +24,8 @@ use self::arrange::Arrangement;
 pub use self::arrange::Options;
 pub use self::host::{Host, Hosts, Slowness};
 pub use self::image::Image;
+pub use self::other_build::OtherBuild;
+pub use self::pins::Pins;
 pub use self::ports::Lease;
 pub use self::process::run_tethered;
 pub use self::relay::{Cut, Harm};
@@ -160,6 +164,15 @@ impl LocalFleet {
 
     pub fn layout(&self) -> &Layout {
         &self.arrangement.layout
+    }
+
+    /// About how many sockets of this process the relay holds: three for each link to a box.
+    pub fn relayed_sockets(&self) -> usize {
+        let (boxes, gateways) = (self.boxes.len(), self.gateways.len());
+        self.arrangement
+            .relay
+            .as_ref()
+            .map_or(0, |_| 3 * boxes * (boxes / 2 + 4 * gateways))
     }
 
     /// Leaves a vault that serves alone. The error says why it stays closed. The caller must have restored no chip.

@@ -8,7 +8,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::rig::{PATIENCE, PROGRAM, Rig, assert_fails, hushvault, run, succeed, turn};
+use crate::rig::{PATIENCE, PROGRAM, Rig, assert_fails, hushvault, run, stdout_of, succeed, turn};
 
 const TRAFFIC: &str = r#"
 seed = 1
@@ -256,6 +256,22 @@ async fn two_machines_drive_one_fleet_and_their_merged_record_is_checked() {
     assert!(merge(&["a", "b", "--timing-only"]).status.success());
     assert_eq!(merged()["violations"], Value::Null);
     assert_fails(&merge(&["a"]), "part 1/2 is missing");
+
+    // As an editor on Windows may save them.
+    assert!(merge(&["a", "b", "--clock-slack-ms", "1"]).status.success());
+    let checked = merged()["checked"].clone();
+    for part in ["a", "b"] {
+        for name in ["history.jsonl", "timing.json", "audit.json"] {
+            let path = dir.path().join(part).join(name);
+            let text = fs::read_to_string(&path)
+                .unwrap()
+                .trim_end()
+                .replace('\n', "\r\n");
+            fs::write(path, format!("\u{feff}{text}")).unwrap();
+        }
+    }
+    stdout_of(merge(&["a", "b", "--clock-slack-ms", "1"]));
+    assert_eq!(merged()["checked"], checked);
 
     // As if the vault had turned right passwords down.
     let history = dir.path().join("a/history.jsonl");

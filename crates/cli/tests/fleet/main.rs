@@ -14,6 +14,7 @@ mod fleet_file;
 mod forty_five;
 mod gateway_keys;
 mod hostile;
+mod lean;
 mod life;
 mod monitoring;
 mod operator;

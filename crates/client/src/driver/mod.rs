@@ -81,6 +81,18 @@ impl Client {
         Self::of(Fleet::allowing_test_fleets(fleet)?, Box::new(transport))
     }
 
+    /// As [`Client::allowing_test_fleets`], but its accounts seal with these while they last.
+    #[cfg(feature = "load-tests")]
+    pub fn with_capsules(
+        fleet: FleetFile,
+        transport: impl Transport + 'static,
+        capsules: Arc<hushvault_edge::shortcuts::Capsules>,
+    ) -> Result<Self, BadFleet> {
+        let mut fleet = Fleet::allowing_test_fleets(fleet)?;
+        fleet.recipient.draw_on(capsules);
+        Self::of(fleet, Box::new(transport))
+    }
+
     fn of(fleet: Fleet, transport: Box<dyn Transport>) -> Result<Self, BadFleet> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let stretches = Arc::new(Semaphore::new(cores.min(MAX_STRETCHES)));

@@ -11,7 +11,7 @@ use crate::{FleetFile, Gateway};
 
 pub struct Fleet {
     file: Arc<FleetFile>,
-    pub(super) recipient: Recipient,
+    pub(crate) recipient: Recipient,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -1,12 +1,13 @@
 //! What every step of a run needs: the fleet to call, the people who call it, and the history.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::Result;
-use hushvault_client::{Account, Client, FleetFile, Options};
+use hushvault_client::{Account, BadFleet, Client, Credentials, FleetFile, Options, Stretched};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
@@ -16,9 +17,75 @@ use super::people::{People, Person, Typed};
 use super::recorder::{Answer, Recorder, now_us};
 use super::sockets::Sockets;
 use super::workload::{Workload, Write};
+use crate::distance::Distance;
 use crate::folder::{AccountService, Layout};
 use crate::history::{Call, Line};
 
+/// By the round trip that is added to the phone's link, in ms. There is always one for 0.
+pub type Clients = BTreeMap<u64, Client>;
+
+pub fn clients<T: Clone>(
+    workload: &Workload,
+    layout: &Layout,
+    transport: T,
+    client: impl Fn(Distance<T>) -> Result<Client, BadFleet>,
+) -> Result<Clients> {
+    let links = workload.phases.iter().map(|phase| phase.link_rtt_ms);
+    let client = |link_rtt_ms| {
+        let distance = Distance {
+            map: layout.map(),
+            link: Duration::from_millis(link_rtt_ms),
+            inner: transport.clone(),
+        };
+        Ok((link_rtt_ms, client(distance)?))
+    };
+    links.chain([0]).map(client).collect()
+}
+
+pub struct Phone {
+    account: Account,
+    is_lean: bool,
+}
+
+impl Phone {
+    /// It has no socket, and has learned nothing about the fleet.
+    pub fn new(
+        client: &Client,
+        person: &Person,
+        credentials: Credentials,
+        options: Options,
+        is_lean: bool,
+    ) -> Self {
+        let account = client.account(person.account.as_str(), credentials, options);
+        Self {
+            account: account.expect("the token is this account's, and the options were validated"),
+            is_lean,
+        }
+    }
+
+    pub fn password(&self, person: &Person, typed: Typed) -> Stretched {
+        match self.is_lean {
+            true => person.password_with_shortcut(typed),
+            false => person.password(typed),
+        }
+    }
+}
+
+impl Deref for Phone {
+    type Target = Account;
+
+    fn deref(&self) -> &Account {
+        &self.account
+    }
+}
+
+impl DerefMut for Phone {
+    fn deref_mut(&mut self) -> &mut Account {
+        &mut self.account
+    }
+}
+
+#[derive(Clone)]
 pub struct Driver {
     pub workload: Workload,
     pub part: Part,
@@ -26,12 +93,13 @@ pub struct Driver {
     /// The workload's accounts were on the disks before the fleet first opened.
     pub filled: bool,
     pub layout: Layout,
-    /// By the round trip that is added to the phone's link, in ms. There is always one for 0.
-    pub clients: BTreeMap<u64, Client>,
+    pub clients: Clients,
+    /// During the load, most honest people have lean phones.
+    pub lean: bool,
     pub tokens: AccountService,
     /// For `direct` attacks. A generator that makes none may lack the file.
-    pub stolen_key: anyhow::Result<hushvault_link::handshake::LinkKey>,
-    pub history: Recorder,
+    pub stolen_key: Arc<Result<hushvault_link::handshake::LinkKey>>,
+    pub history: Arc<Recorder>,
     pub sockets: Sockets,
     /// How many of them the generator may hold.
     pub most_sockets: usize,
@@ -46,34 +114,34 @@ impl Driver {
         self.layout.sites()
     }
 
-    /// A new phone: fresh credentials, no socket, and nothing learned about the fleet.
-    pub fn phone(&self, person: &Person, link_rtt_ms: u64, options: Options) -> Account {
+    /// A new real phone, with fresh credentials.
+    pub fn phone(&self, person: &Person, link_rtt_ms: u64, options: Options) -> Phone {
         let credentials = self.tokens.credentials(&person.account);
-        let phone =
-            self.clients[&link_rtt_ms].account(person.account.as_str(), credentials, options);
-        phone.expect("the token is this account's, and the options were validated")
+        Phone::new(
+            &self.clients[&link_rtt_ms],
+            person,
+            credentials,
+            options,
+            false,
+        )
     }
 
     /// One try, with the client library's retries.
-    pub async fn try_password(&self, phone: &mut Account, person: &Person, typed: Typed) -> Answer {
-        let start_us = now_us();
-        let answer = phone.recover(person.password(typed)).await.into();
+    pub async fn try_password(&self, phone: &mut Phone, person: &Person, typed: Typed) -> Answer {
+        let (password, start_us) = (phone.password(person, typed), now_us());
+        let answer = phone.recover(password).await.into();
         self.history.recover(person, typed, start_us, &answer);
         answer
     }
 
-    pub async fn enroll(&self, phone: &mut Account, person: &Person) -> Answer {
-        let start_us = now_us();
-        let answer = Answer::from(
-            phone
-                .enroll(person.password(Typed::Right), &person.key())
-                .await,
-        );
+    pub async fn enroll(&self, phone: &mut Phone, person: &Person) -> Answer {
+        let (password, start_us) = (phone.password(person, Typed::Right), now_us());
+        let answer = Answer::from(phone.enroll(password, &person.key()).await);
         self.history.enroll(person, start_us, answer.clone());
         answer
     }
 
-    pub async fn status(&self, phone: &mut Account, person: &Person) -> Answer {
+    pub async fn status(&self, phone: &mut Phone, person: &Person) -> Answer {
         let start_us = now_us();
         let answer = Answer::from(phone.status().await);
         self.history.write(Line::Status(Call {
@@ -89,8 +157,10 @@ impl Driver {
         Some(self.people.enrolled(number))
     }
 
-    pub async fn write(&self, phone: &mut Account, person: &Person, write: Write) -> Answer {
-        let [old, new] = [Typed::Right, Typed::New].map(|typed| person.password(typed));
+    pub async fn write(&self, phone: &mut Phone, person: &Person, write: Write) -> Answer {
+        let [old, new] = [Typed::Right, Typed::New].map(|typed| phone.password(person, typed));
+        // No app restarts here, but one with no place for receipts may not write.
+        phone.on_receipt(|_| ());
         let (key, start_us) = (person.key(), now_us());
         let answer = Answer::from(match write {
             Write::Change => phone.change_password(old, new).await,

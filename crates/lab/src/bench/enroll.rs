@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use hushvault_client::{Account, Options, Outcome};
+use hushvault_client::{Options, Outcome};
 use hushvault_protocol::GUESSES;
 
-use super::driver::{Driver, Queue};
+use super::driver::{Driver, Phone, Queue};
 use super::people::{Person, Typed};
 use super::recorder::{Answer, now_us};
 use crate::history::Got;
@@ -84,7 +84,7 @@ async fn enroll(driver: &Driver, person: &Person, site: usize) -> Result<()> {
 }
 
 /// Mistypes as often as the account's past says. The right password follows, which has the typos refunded.
-async fn age(driver: &Driver, person: &Person, phone: &mut Account) -> Result<()> {
+async fn age(driver: &Driver, person: &Person, phone: &mut Phone) -> Result<()> {
     let typos = person.wrong_guesses(&driver.workload.past);
     let right = (1..GUESSES).contains(&typos).then_some(Typed::Right);
     for typed in (0..typos).map(|_| Typed::wrong()).chain(right) {

@@ -9,8 +9,9 @@ use tokio::sync::Semaphore;
 use super::driver::{Driver, progress_bar, runtime};
 use super::faults::{Aftermath, Conductor, Script};
 use super::floor;
-use super::honest::Honest;
+use super::honest::{self, Honest};
 use super::hostile::Hostile;
+use super::lean::Lean;
 use super::recorder::now_us;
 use super::schedule::{Clock, PREPARE_S, WARM_UP_S};
 use super::sockets::MOST_PORTS;
@@ -23,6 +24,9 @@ use crate::machine;
 
 /// Attackers yield the CPU to honest people and to local boxes, so a short generator shows as a weaker attack.
 const HOSTILE_NICENESS: i32 = 10;
+
+/// On loopback they need no sockets of their own, so only memory bounds them.
+const MOST_LEAN_PHONES: usize = 500_000;
 
 pub struct Load<'a> {
     pub driver: &'a Arc<Driver>,
@@ -42,6 +46,10 @@ impl Load<'_> {
             .fleet
             .map(|fleet| Script::prepare(workload, fleet))
             .transpose()?;
+        let lean = driver
+            .lean
+            .then(|| Lean::prepare(driver, honest::expected(driver)));
+        let (lean, _lean_runtimes) = lean.transpose()?.unzip();
         let conditions = self.conditions()?;
         let clock = Arc::new(Clock::new(conditions.start_unix_ms, workload.seconds()));
         let meter = Meter::new(&clock);
@@ -50,6 +58,7 @@ impl Load<'_> {
             [honest_room, hostile_room].map(|places| Arc::new(Semaphore::new(places as usize)));
         let honest = Honest::new(
             driver.clone(),
+            lean,
             clock.clone(),
             conditions.name(driver.part),
             rooms[0].clone(),
@@ -148,10 +157,10 @@ impl Load<'_> {
         // A phone that found no port would turn to HTTPS, and the run would not show it. Loopback has ports to spare.
         let on_loopback = layout.gateways.iter().all(Place::is_local);
         [
-            if on_loopback {
-                honest
-            } else {
-                honest.min(MOST_PORTS)
+            match on_loopback {
+                true if self.driver.lean => MOST_LEAN_PHONES,
+                true => honest,
+                false => honest.min(MOST_PORTS),
             },
             hostile,
         ]

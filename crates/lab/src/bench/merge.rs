@@ -1,10 +1,11 @@
 //! From the folders of a run's parts to one history, checked, and one report.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use hushvault_protocol::text;
 
 use super::audit::Audit;
 use super::faults::Aftermath;
@@ -62,17 +63,17 @@ pub fn merge(
     }
     let audits: Vec<Audit> = read_each(folders, AUDIT)?;
     if let Histories::Check { slack_us } = histories {
-        let mut whole = File::create(out.join(HISTORY))?;
+        let mut whole = BufWriter::new(File::create(out.join(HISTORY))?);
         write_line(&mut whole, &Line::Clock { slack_us })?;
         for path in folders.iter().map(|folder| folder.join(HISTORY)) {
-            let copied = File::open(&path).and_then(|mut part| io::copy(&mut part, &mut whole));
-            copied.with_context(|| {
+            append(&path, &mut whole).with_context(|| {
                 format!(
                     "cannot copy {}; without histories, use --timing-only",
                     path.display()
                 )
             })?;
         }
+        whole.flush()?;
     }
     let checked = match histories {
         Histories::Check { .. } => Some(check(out)?),
@@ -80,6 +81,12 @@ pub fn merge(
         Histories::Skip => None,
     };
     conclude(out, timing, audits.into_iter().reduce(Audit::plus), checked)
+}
+
+/// By lines, since a part may have a byte order mark, or lack its last newline.
+fn append(part: &Path, whole: &mut impl Write) -> io::Result<()> {
+    let mut lines = BufReader::new(File::open(part)?).split(b'\n');
+    lines.try_for_each(|line| writeln!(whole, "{}", text::decode(&line?)?))
 }
 
 /// Checks the history in `out`.

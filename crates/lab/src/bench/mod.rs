@@ -11,6 +11,8 @@ mod fill;
 mod floor;
 mod honest;
 mod hostile;
+mod lean;
+mod limit;
 mod load;
 mod merge;
 mod page;
@@ -33,16 +35,16 @@ mod workload;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hushvault_client::Client;
 use tokio::runtime::Runtime;
 
 use self::audit::Audit;
-use self::driver::{Driver, runtime};
+use self::driver::{Driver, clients, runtime};
 use self::fill::Filled;
 pub use self::fill::Filling;
+pub use self::limit::{Finding, Limit};
 use self::load::Load;
 pub use self::merge::{Histories, merge};
 pub use self::part::Part;
@@ -53,7 +55,6 @@ pub use self::soak::Plan;
 use self::sockets::Sockets;
 use self::timing::Timing;
 pub use self::workload::Workload;
-use crate::distance::Distance;
 use crate::folder::Folder;
 use crate::local::{self, LocalFleet};
 use crate::{files, machine};
@@ -75,6 +76,10 @@ pub struct Bench {
     pub out: PathBuf,
     /// Added to every account's number, so that a later run on the same fleet gets fresh accounts.
     pub first_account: u64,
+    /// Most honest people have lean phones.
+    // A try then costs the generator a fraction of the CPU. It is off because the calls are prepared in memory, and a lean
+    // phone is not told when nothing listens on a port. Turn it on to load boxes fully. See journal/a-lean-generator.md.
+    pub lean: bool,
 }
 
 /// One load machine's task, against a fleet that is already running.
@@ -121,8 +126,12 @@ impl Bench {
         let cuttable = self.workload.faults().any(|fault| fault.needs_relay());
         let hosts = self.workload.faults().map(|fault| fault.hosts());
         let hosts = hosts.max().unwrap_or(local::Hosts::Sound);
-        // Half the cores at most, so that the generator cannot starve the boxes.
-        let runtime = runtime("honest", machine::cores().div_ceil(2), 0)?;
+        let threads = match &options.pins {
+            Some(pins) => machine::confine_to(&pins.rest).map(|()| pins.rest.len())?,
+            // So that the generator cannot starve the boxes.
+            None => machine::cores().div_ceil(2),
+        };
+        let runtime = runtime("honest", threads, 0)?;
         let fleet = runtime.block_on(LocalFleet::start(&local::Options {
             cuttable,
             hosts,
@@ -132,14 +141,7 @@ impl Bench {
             .with_context(|| format!("cannot create {}", self.out.display()))?;
         fs::write(self.out.join(HISTORY), "")?;
 
-        // The relay has three sockets for each link to a box.
-        let (boxes, gateways) = (fleet.boxes().len(), fleet.gateways().len());
-        let relayed = if cuttable || fleet.layout().uneven.is_some() {
-            3 * boxes * (boxes / 2 + 4 * gateways)
-        } else {
-            0
-        };
-        let driver = self.driver(fleet.folder(), Part::WHOLE, None, relayed)?;
+        let driver = self.driver(fleet.folder(), Part::WHOLE, None, Some(&fleet))?;
         let ran = self.local_steps(&driver, &fleet, &runtime);
         driver.history.finish()?;
         for one in fleet.servers() {
@@ -180,7 +182,7 @@ impl Bench {
             timed,
             "the machines of one run need a common --start-at for the load step"
         );
-        let driver = self.driver(&remote.folder, remote.part, remote.shards, 0)?;
+        let driver = self.driver(&remote.folder, remote.part, remote.shards, None)?;
         let ran = self.remote_steps(&driver, remote);
         driver.history.finish()?;
         ran?;
@@ -256,32 +258,19 @@ impl Bench {
         folder: &Folder,
         part: Part,
         shards: Option<u16>,
-        other_files: usize,
+        fleet: Option<&LocalFleet>,
     ) -> Result<Arc<Driver>> {
         let layout = folder.layout()?;
         let files = machine::most_open_files().min(MOST_SOCKETS) as usize;
+        let relayed = fleet.map_or(0, LocalFleet::relayed_sockets);
         let own_files =
-            other_files + usize::from(shards.unwrap_or(1)) + 100 + 4 * layout.members().count();
+            relayed + usize::from(shards.unwrap_or(1)) + 100 + 4 * layout.members().count();
         let most_sockets = files.saturating_sub(own_files).max(FEWEST_SOCKETS);
         let sockets = Sockets::new(most_sockets);
-        let client = |link_rtt_ms| {
-            let distance = Distance {
-                map: layout.map(),
-                link: Duration::from_millis(link_rtt_ms),
-                inner: sockets.clone(),
-            };
-            Ok((
-                link_rtt_ms,
-                Client::allowing_test_fleets(folder.fleet_file()?, distance)?,
-            ))
-        };
-        let links = self
-            .workload
-            .phases
-            .iter()
-            .map(|phase| phase.link_rtt_ms)
-            .chain([0]);
-        let clients = links.map(client).collect::<Result<_>>()?;
+        let file = folder.fleet_file()?;
+        let clients = clients(&self.workload, &layout, sockets.clone(), |transport| {
+            Client::allowing_test_fleets(file.clone(), transport)
+        })?;
         let histories = match shards {
             None => vec![self.out.join(HISTORY)],
             Some(count) => (0..count.max(1))
@@ -305,8 +294,9 @@ impl Bench {
             layout,
             clients,
             tokens: folder.account_service()?,
-            stolen_key: folder.spare_gateway_key(),
-            history: Recorder::append_to(&histories)?,
+            stolen_key: folder.spare_gateway_key().into(),
+            history: Recorder::append_to(&histories)?.into(),
+            lean: self.lean,
         }))
     }
 }

@@ -17,8 +17,15 @@ use super::workload::{AttackKind, Workload};
 /// Accounts share this many stretched passwords, so that filling a fleet takes no curve arithmetic for each.
 const PASSWORDS: usize = 4096;
 
+static WITH_SHORTCUTS: LazyLock<Vec<Stretched>> = LazyLock::new(|| {
+    (0..PASSWORDS)
+        .map(|number| stretched(number, Typed::Right).with_shortcut())
+        .collect()
+});
+
 /// The lowest numbers are attacked and the highest belong to the attackers. Below theirs are the accounts for writes.
 /// Which accounts those are depends on the seed, through their names, and so does their popularity with honest people.
+#[derive(Clone)]
 pub struct People {
     seed: u64,
     first: u64,
@@ -165,6 +172,18 @@ impl Person {
     /// A hash stands in for Argon2id and the pepper, which the wait excludes. No box can tell.
     pub fn password(&self, typed: Typed) -> Stretched {
         stretched(self.password_number(), typed)
+    }
+
+    /// The same password, for a lean phone.
+    pub fn password_with_shortcut(&self, typed: Typed) -> Stretched {
+        match typed {
+            Typed::Right => WITH_SHORTCUTS[self.password_number()].clone(),
+            _ => self.password(typed).with_shortcut(),
+        }
+    }
+
+    pub fn prepare_shortcuts() {
+        LazyLock::force(&WITH_SHORTCUTS);
     }
 
     /// The record of the right password.

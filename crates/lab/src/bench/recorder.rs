@@ -3,10 +3,10 @@
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::mpsc::{SyncSender, TryRecvError, sync_channel};
 use std::sync::{Mutex, OnceLock};
 use std::thread::JoinHandle;
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use hushvault_client::{BackupKey, Outcome};
@@ -18,6 +18,8 @@ use crate::history::{Call, Got, Line};
 
 /// A disk that falls further behind than this holds up the generator, which shows as lag. No line is lost.
 const BACKLOG: usize = 1 << 17;
+/// Waking the writer for each line would cost more than writing it.
+const NAP: Duration = Duration::from_millis(5);
 
 /// Microseconds since the Unix epoch, by a clock that cannot be set back.
 pub fn now_us() -> u64 {
@@ -55,10 +57,13 @@ impl Recorder {
         let mut files = paths.iter().map(open).collect::<Result<Vec<_>>>()?;
         let (lines, queue) = sync_channel(BACKLOG);
         let writer = std::thread::spawn(move || {
-            queue
-                .iter()
-                .map_while(|line| line)
-                .try_for_each(|line| deal(&mut files, &line))?;
+            loop {
+                match queue.try_recv() {
+                    Ok(Some(line)) => deal(&mut files, &line)?,
+                    Err(TryRecvError::Empty) => std::thread::sleep(NAP),
+                    Ok(None) | Err(TryRecvError::Disconnected) => break,
+                }
+            }
             files.iter_mut().try_for_each(Write::flush)
         });
         Ok(Self {

@@ -63,6 +63,7 @@ pub struct PhaseReport {
     pub enrollments: Figures,
     pub sites: Vec<Figures>,
     pub attacked_owners: Figures,
+    pub real_phones: Figures,
     pub told_no_majority: Figures,
     pub told_overload: Figures,
     pub hostile: Hostile,
@@ -99,6 +100,7 @@ pub struct Generator {
     pub dropped_hostile: u64,
     pub waited_for_sockets: u64,
     pub cores: f64,
+    pub cpu_us_per_try: f64,
 }
 
 /// One second of the run.
@@ -235,6 +237,7 @@ impl PhaseReport {
                 .map(|site| figures(&|second| second.recoveries_from(site)))
                 .collect(),
             attacked_owners: figures(&|second| second.attacked.clone()),
+            real_phones: figures(&|second| second.real_phones.clone()),
             told_no_majority: figures(&|second| second.told_no_majority.clone()),
             told_overload: figures(&|second| second.told_overload.clone()),
             generator: Generator {
@@ -246,6 +249,8 @@ impl PhaseReport {
                 dropped_hostile: all.hostile.values().map(|counts| counts.get(DROPPED)).sum(),
                 waited_for_sockets: all.waited_for_sockets,
                 cores: rate(all.generator_cpu_us) / 1e6,
+                cpu_us_per_try: (all.generator_cpu_us as f64 / all.honest.total().max(1) as f64)
+                    .round(),
             },
             hostile: Hostile {
                 offered_per_s: rate(all.hostile.values().map(Counts::total).sum()),
@@ -331,6 +336,7 @@ impl PhaseReport {
             dropped_hostile,
             waited_for_sockets,
             cores,
+            cpu_us_per_try,
             ..
         } = generator;
         let [lag, most] = [generator.lag_p99_ms, generator.lag_max_ms].map(|ms| ms.unwrap_or(0.0));
@@ -362,11 +368,23 @@ impl PhaseReport {
             (
                 "generator".into(),
                 format!(
-                    "{cores:.1} cores, lag p99 {lag} ms and at most {most} ms, \
+                    "{cpu_us_per_try} µs of CPU a try, {cores:.1} cores, lag p99 {lag} ms and at most {most} ms, \
                      dropped {dropped_honest} honest and {dropped_hostile} hostile, waited for {waited_for_sockets} sockets"
                 ),
             ),
         ];
+        if let Figures {
+            count: count @ 1..,
+            failed,
+            ..
+        } = self.real_phones
+        {
+            let [p50, p99, ..] = self.real_phones.waits();
+            remarks.push((
+                "real phones".into(),
+                format!("p50 {p50}, p99 {p99}; {failed} of {count} failed. The others were lean"),
+            ));
+        }
         if self.returns > 0 {
             remarks.push((
                 "returns".into(),

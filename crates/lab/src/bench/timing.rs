@@ -67,6 +67,9 @@ pub struct Second {
     pub recoveries: BTreeMap<usize, Waits>,
     /// Those of them whose account was under attack.
     pub attacked: Waits,
+    /// Those of them that had real phones in a lean run.
+    #[serde(default)]
+    pub real_phones: Waits,
     pub enrollments: Waits,
     /// Every honest call, by its kind and then by the client's site.
     pub calls: BTreeMap<Kind, BTreeMap<usize, Waits>>,
@@ -234,6 +237,7 @@ impl AddAssign<&Second> for Second {
             }
         }
         self.returns += other.returns;
+        self.real_phones += &other.real_phones;
         self.attacked += &other.attacked;
         self.enrollments += &other.enrollments;
         self.told_no_majority += &other.told_no_majority;

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use hushvault_protocol::GUESSES;
 use serde::{Deserialize, Serialize};
 
 use super::past::Past;
@@ -414,6 +415,20 @@ impl Phase {
             .map(|attack| attack.accounts(enrolled))
             .max()
             .unwrap_or(0)
+    }
+
+    /// How many honest people come in a second.
+    pub fn visits(&self) -> f64 {
+        let writes: f64 = self.writes().iter().map(|(_, rate)| rate).sum();
+        self.recoveries + self.enrollments + self.statuses + writes
+    }
+
+    /// About how many calls they make, with those that follow a typo.
+    pub fn tries(&self) -> f64 {
+        let repeats: f64 = (1..i32::from(GUESSES))
+            .map(|typos| self.typo.powi(typos))
+            .sum();
+        self.visits() + self.recoveries * repeats
     }
 
     /// Each with its rate.

@@ -11,6 +11,7 @@ use hushvault_map::Map;
 use hushvault_protocol::fleet::Stretching;
 
 use super::host::Hosts;
+use super::pins::Pins;
 use super::ports::Lease;
 use super::relay::Relay;
 use crate::folder::{Folder, Layout, Member, Place};
@@ -45,6 +46,8 @@ pub struct Options {
     pub hosts: Hosts,
     /// A new fleet gets software TPMs in place of stand-in files.
     pub tpms: bool,
+    /// A pinned server sizes its thread pools by itself, as on a machine of its own.
+    pub pins: Option<Pins>,
 }
 
 impl Options {
@@ -63,6 +66,7 @@ impl Options {
             cuttable: false,
             hosts: Hosts::Sound,
             tpms: false,
+            pins: None,
         }
     }
 
@@ -137,7 +141,7 @@ impl Arrangement {
         let relay = (options.cuttable || layout.uneven.is_some())
             .then(|| Relay::start(machine::cores().div_ceil(8)))
             .transpose()?;
-        write_configs(folder, &layout, relay.as_ref(), options.cuttable)?;
+        write_configs(folder, &layout, relay.as_ref(), options)?;
         if options.programs.is_some() {
             folder.fit_configs_to(&options.program_named("hushvault-gateway")?, &layout)?;
         }
@@ -154,8 +158,9 @@ fn write_configs(
     folder: &Folder,
     layout: &Layout,
     relay: Option<&Relay>,
-    cuttable: bool,
+    options: &Options,
 ) -> Result<()> {
+    let (cuttable, is_pinned) = (options.cuttable, options.pins.is_some());
     let site = |member| layout.place(member).site;
     let reroute = |from: Member, addresses: &mut [String], first: usize| -> Result<()> {
         let Some(relay) = relay else { return Ok(()) };
@@ -179,7 +184,10 @@ fn write_configs(
     }
     for number in 0..layout.boxes.len() {
         let config = folder.box_config(layout, number)?;
-        let config = share_cores(config, layout.boxes.len(), machine::cores());
+        let config = match is_pinned {
+            true => config,
+            false => share_cores(config, layout.boxes.len(), machine::cores()),
+        };
         let mut config = outlast(layout.map().longest_ms(), config);
         // Of two boxes, the one in the lower seat dials.
         reroute(Member::Box(number), &mut config.peers, number + 1)?;
@@ -193,7 +201,8 @@ fn write_configs(
     }
     for number in 0..layout.gateways.len() {
         let mut config = layout.gateway_config(number);
-        config.workers = Some((machine::cores() / 2 / layout.gateways.len()).clamp(1, 4));
+        config.workers =
+            (!is_pinned).then(|| (machine::cores() / 2 / layout.gateways.len()).clamp(1, 4));
         reroute(Member::Gateway(number), &mut config.boxes, 0)?;
         folder.write_config(Member::Gateway(number), config.to_toml()?)?;
     }

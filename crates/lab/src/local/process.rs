@@ -8,6 +8,8 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, getppid, kill_process, waitid};
 
+use crate::machine;
+
 /// Dropping it kills the process, paused or not, and waits until it is gone.
 pub struct Process {
     pid: Pid,
@@ -22,14 +24,19 @@ struct Life {
 }
 
 impl Process {
-    pub fn spawn(mut command: Command) -> io::Result<Self> {
+    pub fn spawn(mut command: Command, cores: Option<&[usize]>) -> io::Result<Self> {
+        let cores = cores.map(Vec::from);
+        let mut spawn = move || {
+            cores.as_deref().map(machine::confine_to).transpose()?;
+            command.spawn()
+        };
         let life = Arc::new(Life::default());
         let watched = life.clone();
         let (started, start) = mpsc::channel();
         // A tethered process dies with the thread that spawned it, so that thread must be the one that waits.
         std::thread::Builder::new()
             .name("box-keeper".into())
-            .spawn(move || match command.spawn() {
+            .spawn(move || match spawn() {
                 Err(error) => drop(started.send(Err(error))),
                 Ok(mut child) => {
                     let pid = Pid::from_child(&child);

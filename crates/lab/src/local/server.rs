@@ -62,7 +62,17 @@ pub struct Server {
     tether: PathBuf,
     command: Vec<PathBuf>,
     host: Option<Host>,
+    cores: Option<Vec<usize>>,
     process: Mutex<Process>,
+}
+
+impl Member {
+    pub(super) fn program(self) -> &'static str {
+        match self {
+            Self::Box(_) => "hushvault-box",
+            Self::Gateway(_) => "hushvault-gateway",
+        }
+    }
 }
 
 impl Server {
@@ -74,11 +84,8 @@ impl Server {
         host: Option<Host>,
     ) -> Result<Self> {
         let tether = &options.program;
-        let program = options.program_named(if member.is_box() {
-            "hushvault-box"
-        } else {
-            "hushvault-gateway"
-        })?;
+        let program = options.program_named(member.program())?;
+        let cores = options.pins.as_ref().map(|pins| pins.of(member).to_vec());
         let boots = member.is_box() && tpm::is_on_tpms(folder);
         let mut command = if boots {
             tpm::boot_command(tether, folder, member.number())
@@ -90,6 +97,7 @@ impl Server {
             tether,
             &command,
             host.as_ref(),
+            cores.as_deref(),
             &log_path(folder, member),
         )?);
         Ok(Self {
@@ -102,6 +110,7 @@ impl Server {
             tether: tether.into(),
             command,
             host,
+            cores,
             process,
         })
     }
@@ -165,6 +174,7 @@ impl Server {
             &self.tether,
             &self.command,
             self.host.as_ref(),
+            self.cores.as_deref(),
             &log_path(&self.folder, self.member),
         )?;
         Ok(())
@@ -268,7 +278,13 @@ fn glibc_tunables() -> &'static str {
         .expect("a test finds the line")
 }
 
-fn spawn(tether: &Path, command: &[PathBuf], host: Option<&Host>, log: &Path) -> Result<Process> {
+fn spawn(
+    tether: &Path,
+    command: &[PathBuf],
+    host: Option<&Host>,
+    cores: Option<&[usize]>,
+    log: &Path,
+) -> Result<Process> {
     let log = File::options()
         .create(true)
         .append(true)
@@ -284,7 +300,7 @@ fn spawn(tether: &Path, command: &[PathBuf], host: Option<&Host>, log: &Path) ->
         .stdin(Stdio::null())
         .stdout(log.try_clone()?)
         .stderr(log);
-    Process::spawn(tethered).with_context(|| format!("cannot run {}", command[0].display()))
+    Process::spawn(tethered, cores).with_context(|| format!("cannot run {}", command[0].display()))
 }
 
 #[cfg(test)]

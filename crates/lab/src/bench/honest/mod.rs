@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use hushvault_client::{Account, Options};
+use hushvault_client::Options;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -17,7 +17,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::sleep;
 
 use self::recovery::Recovery;
-use super::driver::Driver;
+use super::driver::{Driver, Phone};
+use super::lean::{Cast, FORESIGHT_S, Lean, ROUND};
 use super::lock;
 use super::people::{People, Person, Typed, stream};
 use super::recorder::Answer;
@@ -26,8 +27,13 @@ use super::timing::{DROPPED, Kind};
 use super::workload::{Phase, Way, Write};
 use crate::history::Got;
 
+/// The names of two streams of arrivals.
+const RECOVERIES: &str = "recoveries";
+const STATUSES: &str = "statuses";
+
 pub struct Honest {
     driver: Arc<Driver>,
+    lean: Option<Lean>,
     clock: Arc<Clock>,
     run: String,
     /// Bounds the people who are being served at once.
@@ -48,6 +54,7 @@ struct Caller {
     site: usize,
     /// When their next call should start.
     due: f64,
+    cast: Cast,
     random: SmallRng,
 }
 
@@ -84,9 +91,68 @@ fn happens(random: &mut SmallRng, chance: f64) -> bool {
     chance > 0.0 && random.random_bool(chance)
 }
 
+impl Caller {
+    fn arrivals(
+        driver: &Driver,
+        name: &str,
+        phase: usize,
+        span: &Range<usize>,
+        rate: f64,
+    ) -> impl Iterator<Item = Self> + use<> {
+        let Driver { workload, part, .. } = driver;
+        let shares = part.shares(&workload.phases[phase].shares(driver.sites()));
+        let sites = WeightedIndex::new(&shares).ok();
+        let stream = |what| {
+            stream(
+                workload.seed,
+                &format!("honest {name} {what} {part} {}", span.start),
+            )
+        };
+        let mut choices = stream("choices");
+        arrivals(stream("times"), span, rate * shares.iter().sum::<f64>()).map_while(move |due| {
+            Some(Self {
+                phase,
+                site: choices.sample(sites.as_ref()?),
+                due,
+                cast: Cast::default(),
+                random: SmallRng::from_rng(&mut choices),
+            })
+        })
+    }
+
+    /// The number of an account that was enrolled beforehand, and whether it is one of the busy ones.
+    fn pick_account(&mut self, driver: &Driver) -> (u64, bool) {
+        let (phase, people) = (&driver.workload.phases[self.phase], &driver.people);
+        match happens(&mut self.random, phase.busy) {
+            true => (
+                people.pick_busy(&mut self.random, phase.busy_accounts),
+                true,
+            ),
+            false => (
+                people.pick_honest(&mut self.random, phase.zipf, self.site),
+                false,
+            ),
+        }
+    }
+}
+
+/// The owners who will come to recover, or for a status. The seed decides that, so it is known beforehand.
+pub fn expected(driver: &Driver) -> impl Iterator<Item = Person> {
+    let phases = driver.workload.timeline().enumerate();
+    let callers = phases.flat_map(move |(number, (span, phase))| {
+        let errands = [(RECOVERIES, phase.recoveries), (STATUSES, phase.statuses)].into_iter();
+        errands.flat_map(move |(name, rate)| {
+            Caller::arrivals(driver, name, number, &span, rate)
+                .take_while(|caller| caller.due < FORESIGHT_S)
+        })
+    });
+    callers.map(|mut caller| driver.people.enrolled(caller.pick_account(driver).0))
+}
+
 impl Honest {
     pub fn new(
         driver: Arc<Driver>,
+        lean: Option<Lean>,
         clock: Arc<Clock>,
         run: String,
         room: Arc<Semaphore>,
@@ -94,6 +160,7 @@ impl Honest {
         Arc::new(Self {
             writes: (0..driver.sites()).map(|_| 0.into()).collect(),
             driver,
+            lean,
             clock,
             run,
             room,
@@ -109,9 +176,9 @@ impl Honest {
         std::thread::scope(|scope| {
             for (number, (span, phase)) in self.driver.workload.timeline().enumerate() {
                 let errands = [
-                    ("recoveries", phase.recoveries, Errand::Recover(())),
+                    (RECOVERIES, phase.recoveries, Errand::Recover(())),
                     ("enrollments", phase.enrollments, Errand::Enroll),
-                    ("statuses", phase.statuses, Errand::Status),
+                    (STATUSES, phase.statuses, Errand::Status),
                 ];
                 let writes = phase
                     .writes()
@@ -119,7 +186,7 @@ impl Honest {
                 for (name, rate, errand) in
                     errands.into_iter().chain(writes).filter(|it| it.1 > 0.0)
                 {
-                    let callers = self.arrivals(name, number, &span, rate);
+                    let callers = Caller::arrivals(&self.driver, name, number, &span, rate);
                     scope.spawn(move || {
                         callers.for_each(|caller| self.start(caller, errand, runtime))
                     });
@@ -140,35 +207,14 @@ impl Honest {
             .collect()
     }
 
-    fn arrivals(
-        &self,
-        name: &str,
-        phase: usize,
-        span: &Range<usize>,
-        rate: f64,
-    ) -> impl Iterator<Item = Caller> + use<> {
-        let Driver { workload, part, .. } = &*self.driver;
-        let shares = part.shares(&workload.phases[phase].shares(self.driver.sites()));
-        let sites = WeightedIndex::new(&shares).ok();
-        let stream = |what| {
-            stream(
-                workload.seed,
-                &format!("honest {name} {what} {part} {}", span.start),
-            )
-        };
-        let mut choices = stream("choices");
-        arrivals(stream("times"), span, rate * shares.iter().sum::<f64>()).map_while(move |due| {
-            Some(Caller {
-                phase,
-                site: choices.sample(sites.as_ref()?),
-                due,
-                random: SmallRng::from_rng(&mut choices),
-            })
-        })
-    }
-
     fn start(self: &Arc<Self>, mut caller: Caller, errand: Errand<()>, runtime: &Handle) {
-        self.clock.sleep_until(self.app_starts(&caller, &errand));
+        let early = self.clock.until(self.app_starts(&caller, &errand));
+        std::thread::sleep(match self.lean {
+            Some(_) if !early.is_zero() => early.max(ROUND),
+            _ => early,
+        });
+        caller.cast = self.lean.as_ref().map(Lean::cast).unwrap_or_default();
+        let runtime = (self.lean.as_ref()).map_or(runtime, |it| it.runtime(caller.cast.thread));
         let errand = match errand {
             Errand::Recover(()) => Errand::Recover(self.recovery(&mut caller)),
             Errand::Enroll => Errand::Enroll,
@@ -177,7 +223,10 @@ impl Honest {
         };
         if let Some(place) = self.admit(&caller, &errand) {
             let (this, present) = (self.clone(), self.present.subscribe());
-            runtime.spawn(async move { (this.attend(caller, errand, place).await, present) });
+            // The future is large. Boxed there, it is never copied, and is freed by the thread that made it.
+            runtime.spawn(
+                async move { (Box::pin(this.attend(caller, errand, place)).await, present) },
+            );
         }
     }
 
@@ -234,21 +283,6 @@ impl Honest {
         &self.driver.workload.phases[caller.phase]
     }
 
-    /// The number of an account that was enrolled beforehand, and whether it is one of the busy ones.
-    fn pick_account(&self, caller: &mut Caller) -> (u64, bool) {
-        let (phase, people) = (self.phase(caller), &self.driver.people);
-        match happens(&mut caller.random, phase.busy) {
-            true => (
-                people.pick_busy(&mut caller.random, phase.busy_accounts),
-                true,
-            ),
-            false => (
-                people.pick_honest(&mut caller.random, phase.zipf, caller.site),
-                false,
-            ),
-        }
-    }
-
     fn fresh(&self) -> MutexGuard<'_, VecDeque<(f64, u64)>> {
         let mut fresh = lock(&self.fresh);
         let too_old = self.clock.now() - 1.0;
@@ -262,7 +296,7 @@ impl Honest {
         Some(People::newcomer(&self.run, *number))
     }
 
-    fn phone(&self, person: &Person, caller: &Caller) -> Account {
+    fn phone(&self, person: &Person, caller: &Caller) -> Phone {
         let (phase, usual) = (self.phase(caller), Options::default());
         let options = Options {
             site: Some(caller.site),
@@ -270,7 +304,19 @@ impl Honest {
             copies: phase.copies.unwrap_or(usual.copies),
             ..usual
         };
-        self.driver.phone(person, phase.link_rtt_ms, options)
+        let Some(lean) = self.lean.as_ref().filter(|_| caller.cast.is_lean) else {
+            return self.driver.phone(person, phase.link_rtt_ms, options);
+        };
+        let credentials = lean
+            .take_credentials(person)
+            .unwrap_or_else(|| self.driver.tokens.credentials(&person.account));
+        Phone::new(
+            &lean.clients(caller.cast.thread)[&phase.link_rtt_ms],
+            person,
+            credentials,
+            options,
+            true,
+        )
     }
 
     async fn enroll(&self, caller: &Caller) -> Ending {
@@ -290,7 +336,10 @@ impl Honest {
 
     async fn status(&self, caller: &mut Caller) -> Ending {
         self.note_lag(caller.due);
-        let person = self.driver.people.enrolled(self.pick_account(caller).0);
+        let person = self
+            .driver
+            .people
+            .enrolled(caller.pick_account(&self.driver).0);
         let answer = self
             .driver
             .status(&mut self.phone(&person, caller), &person)

@@ -8,6 +8,7 @@ use rand::RngExt;
 use tokio::time::{sleep, timeout};
 
 use super::{Caller, Ending, Honest, happens};
+use crate::bench::driver::Phone;
 use crate::bench::people::{Person, Typed};
 use crate::bench::recorder::now_us;
 use crate::bench::timing::{Kind, Second};
@@ -20,6 +21,8 @@ const VANISH_WITHIN_S: [f64; 2] = [0.003, 0.2];
 pub struct Recovery {
     person: Person,
     attacked: bool,
+    /// The person has a real phone, among lean ones.
+    is_control: bool,
     /// The account's wrong guesses, as far as the person has been told or the workload says.
     wear: u8,
     typo: f64,
@@ -29,7 +32,7 @@ pub struct Recovery {
 impl Honest {
     pub(super) fn recovery(&self, caller: &mut Caller) -> Recovery {
         let (phase, people) = (self.phase(caller), &self.driver.people);
-        let (number, busy) = self.pick_account(caller);
+        let (number, busy) = caller.pick_account(&self.driver);
         let fresh = caller.random.random_bool(phase.fresh) && !busy;
         let (person, attacked, wear) = match fresh.then(|| self.pick_fresh()).flatten() {
             Some(newcomer) => (newcomer, false, 0),
@@ -47,6 +50,7 @@ impl Honest {
         Recovery {
             person,
             attacked,
+            is_control: self.lean.is_some() && !caller.cast.is_lean,
             wear,
             typo,
             forgotten,
@@ -124,12 +128,13 @@ impl Honest {
     }
 
     /// The app dies at a random moment of a try.
-    async fn vanish(&self, mut phone: Account, caller: &mut Caller, person: &Person, typed: Typed) {
+    async fn vanish(&self, mut phone: Phone, caller: &mut Caller, person: &Person, typed: Typed) {
         let link_s = self.phase(caller).link_rtt_ms as f64 / 1000.0;
         let within_s = VANISH_WITHIN_S[caller.random.random_range(0..2)] + 2.0 * link_s;
         let stay = Duration::from_secs_f64(caller.random.random_range(0.0..within_s));
         let (watch, start_us) = (phone.watch(), now_us());
-        let answer = match timeout(stay, phone.recover(person.password(typed))).await {
+        let password = phone.password(person, typed);
+        let answer = match timeout(stay, phone.recover(password)).await {
             Ok(outcome) => outcome.into(),
             Err(_) if watch.may_be_committed() => Got::Unknown.into(),
             // The checker holds the vault to this having had no effect.
@@ -176,6 +181,9 @@ impl Recovery {
         };
         second.add(kind, site, wait);
         second.recoveries.entry(site).or_default().add(wait);
+        if self.is_control {
+            second.real_phones.add(wait);
+        }
         if self.attacked {
             second.attacked.add(wait);
         }

@@ -73,7 +73,7 @@ impl Hostile {
     ) -> Result<Arc<Self>> {
         let fleet = driver.fleet();
         let mut attacks = driver.workload.timeline().flat_map(|(_, it)| &it.attacks);
-        let stolen_key = match &driver.stolen_key {
+        let stolen_key = match &*driver.stolen_key {
             Err(error) if attacks.any(|it| it.way == AttackWay::Direct) => {
                 bail!("a `direct` attack needs a gateway's key: {error:#}")
             }

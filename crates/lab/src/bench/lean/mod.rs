@@ -1,0 +1,222 @@
+//! Lean phones, of which one machine can play enough to overload a fleet.
+//!
+//! They run the whole client library, so they retry, hedge and check answers as any phone does. They save CPU in three ways:
+//!
+//! - Their encapsulations and credentials are made before the clock starts. Each is used once.
+//! - Their passwords have the shortcut of [`hushvault_edge::shortcuts`].
+//! - Each stays on one thread, which works in rounds, and whose phones share one socket: see [`switchboard`].
+
+mod switchboard;
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use hushvault_client::{AccountId, Client, Credentials, FleetFile};
+use hushvault_edge::envelope::Recipient;
+use hushvault_edge::shortcuts::Capsules;
+use rayon::prelude::*;
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use self::switchboard::Switchboard;
+use super::driver::{Clients, Driver, clients};
+use super::lock;
+use super::people::Person;
+use super::schedule::WARM_UP_S;
+use super::workload::Phase;
+use crate::folder::AccountService;
+use crate::machine;
+
+/// One person in this many has a real phone all the same. It is prime, so that each thread gets its share.
+const REAL_ONE_IN: usize = 101;
+/// Calls a second for each thread. A busier thread wakes less often for each, but needs room for retries.
+const CALLS_PER_THREAD: f64 = 4000.0;
+/// Waking for each arrival, reply and timer would cost more than the work. This adds about 2 ms to a wait.
+pub const ROUND: Duration = Duration::from_micros(700);
+/// The most calls that are prepared, which is about 6 GB. Later ones do their own work.
+const MOST_PREPARED: usize = 2_000_000;
+/// Credentials are made only for calls that are due by then, or they might expire first.
+pub const FORESIGHT_S: f64 = AccountService::LIFETIME.as_secs_f64() / 2.0;
+
+/// Which thread plays a person, and with what phones.
+#[derive(Clone, Copy, Default)]
+pub struct Cast {
+    pub thread: usize,
+    pub is_lean: bool,
+}
+
+pub struct Lean {
+    threads: Vec<(Handle, Clients)>,
+    arrivals: AtomicUsize,
+    credentials: HashMap<AccountId, Mutex<Vec<Credentials>>>,
+}
+
+impl Lean {
+    /// `expected` are those who will come, as far as that is known. The phones run on the runtimes that this gives.
+    pub fn prepare(
+        driver: &Driver,
+        expected: impl Iterator<Item = Person>,
+    ) -> Result<(Self, Vec<Runtime>)> {
+        let (file, workload, began) = (driver.fleet(), &driver.workload, Instant::now());
+        let in_phase = |phase: &Phase| phase.visits() * phase.seconds as f64;
+        let visits = workload.phases.iter().map(in_phase).sum::<f64>()
+            + workload.phases[0].visits() * WARM_UP_S;
+        let capsules = capsules(&file, ((visits * 1.01) as usize).min(MOST_PREPARED))?;
+        let (credentials, bytes) =
+            credentials(&driver.tokens, expected.take(MOST_PREPARED).collect());
+        Person::prepare_shortcuts();
+        eprintln!(
+            "prepared {} calls in {:.1?}, with {} MiB",
+            capsules.left(),
+            began.elapsed(),
+            (capsules.left() * Capsules::BYTES_EACH + bytes) >> 20
+        );
+
+        let most = workload.phases.iter().map(Phase::tries).fold(0.0, f64::max);
+        let count = ((most / CALLS_PER_THREAD).ceil() as usize).clamp(1, machine::cores());
+        let runtimes = (0..count)
+            .map(|_| in_rounds())
+            .collect::<Result<Vec<_>>>()?;
+        let thread = |runtime: &Runtime| {
+            let switchboard = Switchboard::start(runtime.handle(), driver.sockets.clone())
+                .context("cannot open a socket for lean phones")?;
+            let clients = clients(workload, &driver.layout, switchboard, |transport| {
+                Client::with_capsules(FleetFile::clone(&file), transport, capsules.clone())
+            });
+            Ok((runtime.handle().clone(), clients?))
+        };
+        let lean = Self {
+            threads: runtimes.iter().map(thread).collect::<Result<_>>()?,
+            arrivals: 1.into(),
+            credentials,
+        };
+        Ok((lean, runtimes))
+    }
+
+    /// For the next person who arrives.
+    pub fn cast(&self) -> Cast {
+        let nth = self.arrivals.fetch_add(1, Ordering::Relaxed);
+        Cast {
+            thread: nth % self.threads.len(),
+            is_lean: !nth.is_multiple_of(REAL_ONE_IN),
+        }
+    }
+
+    pub fn runtime(&self, thread: usize) -> &Handle {
+        &self.threads[thread].0
+    }
+
+    pub fn clients(&self, thread: usize) -> &Clients {
+        &self.threads[thread].1
+    }
+
+    pub fn take_credentials(&self, person: &Person) -> Option<Credentials> {
+        lock(self.credentials.get(&person.account)?).pop()
+    }
+}
+
+/// One thread, which sleeps for a [`ROUND`] whenever it has run out of work.
+fn in_rounds() -> Result<Runtime> {
+    Ok(Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("lean")
+        .on_thread_park(|| std::thread::sleep(ROUND))
+        .enable_all()
+        .build()?)
+}
+
+fn capsules(file: &FleetFile, count: usize) -> Result<Arc<Capsules>> {
+    let (recipient, capsules) = (Recipient::new(file.fleet, &file.key)?, Capsules::default());
+    (0..count)
+        .into_par_iter()
+        .for_each(|_| capsules.add_one(&recipient));
+    Ok(capsules.into())
+}
+
+/// With about the memory that they take.
+fn credentials(
+    service: &AccountService,
+    people: Vec<Person>,
+) -> (HashMap<AccountId, Mutex<Vec<Credentials>>>, usize) {
+    let made: Vec<_> = people
+        .par_iter()
+        .map(|person| service.credentials(&person.account))
+        .collect();
+    let (mut all, mut bytes) = (HashMap::with_capacity(made.len()), 0);
+    for (person, credentials) in people.into_iter().zip(made) {
+        bytes += 2 * size_of::<Credentials>() + credentials.token.capacity();
+        let theirs = all
+            .entry(person.account)
+            .or_insert_with(|| Mutex::new(Vec::with_capacity(1)));
+        lock(theirs).push(credentials);
+    }
+    (all, bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use hushvault_edge::exchange::Prover;
+    use hushvault_protocol::FleetId;
+    use hushvault_protocol::envelope::Unsealer;
+    use hushvault_protocol::exchange::{Binding, BoxExchange, Proof};
+    use hushvault_protocol::wire::{Open, Purpose};
+
+    use super::*;
+    use crate::bench::people::{People, Typed};
+
+    #[test]
+    fn a_shortcut_proves_only_the_right_password_with_a_new_share_each_time_and_checks_the_box() {
+        let (person, mut shares) = (People::filler(0), HashSet::new());
+        let binding = Binding {
+            fleet: FleetId([1; 32]),
+            account: person.account.clone(),
+        };
+        let right = person.password(Typed::Right);
+        for (nth, typed) in [Typed::Right, Typed::Right, Typed::Wrong(1)]
+            .into_iter()
+            .cycle()
+            .take(150)
+            .enumerate()
+        {
+            let exchange = BoxExchange::open(right.verifier(), &[nth as u8; 64]);
+            let prover = Prover::new(person.password_with_shortcut(typed), &[0; 64]);
+            let (phone, proof) = prover.prove(&binding, &exchange.share()).unwrap();
+            let (expected, reply) = exchange.finish(&binding, &prover.share()).unwrap();
+            assert_eq!(proof.expose() == expected.expose(), typed == Typed::Right);
+            assert!(shares.insert(prover.share().0));
+
+            let (true_proof, parcel) = reply.release(&right.wrap(&person.key()));
+            let box_proof = if nth % 3 == 1 {
+                Proof::new([0; 32])
+            } else {
+                true_proof
+            };
+            assert_eq!(phone.open(&box_proof, &parcel).is_ok(), nth % 3 == 0);
+        }
+    }
+
+    #[test]
+    fn no_encapsulation_is_sent_twice_even_when_they_run_out() {
+        let fleet = FleetId([1; 32]);
+        let key = Unsealer::new(fleet, &[2; 32], [3; 32].into()).public_key();
+        let (mut recipient, capsules) = (
+            Recipient::new(fleet, &key).unwrap(),
+            Arc::<Capsules>::default(),
+        );
+        (0..3).for_each(|_| capsules.add_one(&recipient));
+        recipient.draw_on(capsules.clone());
+        let open = Open {
+            account: People::filler(0).account,
+            token: String::new(),
+            purpose: Purpose::Status,
+        };
+        let calls: HashSet<_> = (0..5)
+            .map(|_| recipient.seal(&open, &mut rand::rng()).bytes)
+            .collect();
+        assert_eq!((calls.len(), capsules.left()), (5, 0));
+    }
+}
