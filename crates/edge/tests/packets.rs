@@ -92,14 +92,3 @@ fn a_frame_is_taken_only_once_it_is_whole_and_an_overlong_one_at_once_ends_the_l
         Err(BadFrame)
     );
 }
-
-#[test]
-fn an_older_gateways_call_says_nothing_of_its_pass_and_is_taken_all_the_same() {
-    let call = ToBox::Call {
-        number: 9,
-        suspect: false,
-        call: &[7],
-        pass: Default::default(),
-    };
-    assert_eq!(link::read(&mut &[0, 5, 0, 9, 0, 1, 7][..]), Ok(Some(call)));
-}

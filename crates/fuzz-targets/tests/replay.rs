@@ -9,11 +9,16 @@ fn every_target_takes_its_seeds_and_turns_down_noise() {
         let mut target = make();
         let seeds = target.seeds();
         let taken = seeds.iter().filter(|seed| target.run(seed)).count();
-        // A journal's first frames hold only what every box has, and some frames make no sense out of turn.
-        let needed = if ["journal", "frame"].contains(&name) {
-            seeds.len() / 2 + 1
-        } else {
-            seeds.len()
+        let needed = match name {
+            // Every frame that has an entry and no base. The others hold what every box has, or only note a commit.
+            "journal" => seeds
+                .iter()
+                .filter(|seed| matches!(seed[..], [1, _, _, 0, 1..=u8::MAX, ..]))
+                .count()
+                .max(25),
+            // Some frames make no sense out of turn.
+            "frame" => seeds.len() / 2 + 1,
+            _ => seeds.len(),
         };
         assert!(
             taken >= needed,

@@ -14,9 +14,11 @@ fn built_alone_it_has_no_other_crate_of_ours_and_no_feature_for_tests() {
     for line in tree.lines().filter(|line| line.starts_with("hushvault")) {
         let name = line.split(' ').next().unwrap();
         assert!(
-            ["box", "chip", "kernel", "link", "platform", "protocol"]
-                .map(|it| format!("hushvault-{it}"))
-                .contains(&name.into()),
+            [
+                "box", "chip", "curves", "kernel", "link", "platform", "protocol"
+            ]
+            .map(|it| format!("hushvault-{it}"))
+            .contains(&name.into()),
             "{line}"
         );
         assert!(line.contains(" []"), "{line}");
