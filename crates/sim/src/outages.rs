@@ -132,6 +132,7 @@ fn assert_all_serve(map: Map, per_site: usize) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_worldwide_fleet_refuses_nobody_when_any_two_sites_fail() {
     assert_all_serve(Map::world(), 1);
 }

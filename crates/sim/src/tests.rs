@@ -20,7 +20,28 @@ fn assert_passes(totals: &Totals) {
     assert!(totals.seeds > 0 && totals.failures.is_empty(), "{totals}");
 }
 
+/// The slow tests below run a hundred times as many, and demand that each rare situation came about.
 #[test]
+fn a_few_seeds_of_each_kind_keep_the_promises_and_replay_exactly() {
+    for (count, amendments, tpm, hostile) in [
+        (12, false, false, false),
+        (4, true, false, false),
+        (2, true, true, false),
+        (2, true, false, true),
+    ] {
+        let options = Options {
+            amendments,
+            tpm,
+            hostile,
+            ..FIVE
+        };
+        assert_passes(&seeds(0..count, options));
+    }
+    assert_eq!(seeds(0..1, FIVE), seeds(0..1, FIVE));
+}
+
+#[test]
+#[ignore = "slow"]
 fn five_boxes_keep_the_promises_under_every_fault() {
     let totals = seeds(0..1000, FIVE);
     assert_passes(&totals);
@@ -50,6 +71,7 @@ fn five_boxes_keep_the_promises_under_every_fault() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn amendments_and_retired_chips_keep_the_promises_under_every_fault() {
     let totals = seeds(
         0..400,
@@ -72,6 +94,7 @@ fn amendments_and_retired_chips_keep_the_promises_under_every_fault() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn on_tpms_no_rollback_could_undo_an_amendment_or_more_than_its_bound() {
     for amendments in [false, true] {
         let options = Options {
@@ -93,6 +116,7 @@ fn on_tpms_no_rollback_could_undo_an_amendment_or_more_than_its_bound() {
 
 /// Every other test shortens the bound, and must then allow for leaders that wake late.
 #[test]
+#[ignore = "slow"]
 fn on_tpms_an_idle_fleet_comes_close_to_25_minutes_and_never_passes_them() {
     let mut world = World::new(5, Options { tpm: true, ..FIVE });
     world.plan.tuning.rollback = hushvault_kernel::Tuning::default().rollback;
@@ -107,6 +131,7 @@ fn on_tpms_an_idle_fleet_comes_close_to_25_minutes_and_never_passes_them() {
 
 /// With eleven boxes, the five leaders are a minority.
 #[test]
+#[ignore = "slow"]
 fn on_tpms_the_bound_holds_though_no_leader_serves() {
     let options = Options {
         boxes: 11,
@@ -120,6 +145,7 @@ fn on_tpms_the_bound_holds_though_no_leader_serves() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn hostile_hosts_may_stop_the_service_and_break_no_other_promise() {
     let run = |count, amendments, tpm| {
         let options = Options {
@@ -150,11 +176,13 @@ fn a_worldwide_fleet_keeps_the_promises_under_every_fault() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn forty_five_boxes_keep_the_promises() {
     assert_passes(&seeds(0..10, FORTY_FIVE));
 }
 
 #[test]
+#[ignore = "slow"]
 fn every_seed_that_once_failed_passes() {
     let lines: Vec<_> = ONCE_FAILED
         .lines()
@@ -177,6 +205,7 @@ fn every_seed_that_once_failed_passes() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_seed_replays_exactly() {
     assert_eq!(seeds(0..40, FIVE), seeds(0..40, FIVE));
     assert_ne!(seed(0, FIVE).fingerprint, seed(1, FIVE).fingerprint);

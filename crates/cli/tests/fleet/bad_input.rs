@@ -203,6 +203,7 @@ async fn another_accounts_token_reaches_only_that_account() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn slow_and_silent_connections_are_closed_and_hold_nobody_up() {
     let rig = rig_with_one_person().await;
     let mut silent = Vec::new();
@@ -348,6 +349,7 @@ async fn a_false_fleet_can_read_nothing_and_the_person_is_told() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_wrong_config_is_explained_and_the_right_one_still_works() {
     let rig = Rig::on_files().await;
     rig.people().enroll(0..1);

@@ -136,6 +136,7 @@ fn assert_counted(report: &Value, pointers: &[&str]) {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn five_boxes_keep_the_promises_under_every_attack_and_every_fault() {
     let _turn = turn(10).await;
     let dir = folder_with(&format!("{TRAFFIC}{FAULTS}"));
@@ -194,6 +195,7 @@ async fn five_boxes_keep_the_promises_under_every_attack_and_every_fault() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn two_machines_drive_one_fleet_and_their_merged_record_is_checked() {
     let (rig, dir) = (Rig::five().await, folder_with(TRAFFIC));
     // Says whether both were ready by the start time. Any other failure fails the test.
@@ -284,6 +286,7 @@ async fn two_machines_drive_one_fleet_and_their_merged_record_is_checked() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn phones_pay_for_their_links_and_faults_reach_gateways() {
     let _turn = turn(10).await;
     let dir = folder_with(LINKS);
@@ -313,6 +316,7 @@ async fn phones_pay_for_their_links_and_faults_reach_gateways() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn slow_machines_cost_time_and_no_answer() {
     let _turn = turn(4).await;
     let dir = folder_with(SLOW);

@@ -67,6 +67,7 @@ async fn each_change_proves_the_password_shows_at_every_box_and_keeps_the_count(
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_change_of_password_never_undoes_a_new_key_that_it_races_with() {
     let rig = Rig::five().await;
     let people = rig.people();

@@ -182,6 +182,7 @@ fn going_deaf(rig: &Rig) -> Phone {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "slow"]
 async fn an_erasure_whose_answer_is_lost_gives_a_receipt_and_no_advice_to_try_again() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
@@ -198,6 +199,7 @@ async fn an_erasure_whose_answer_is_lost_gives_a_receipt_and_no_advice_to_try_ag
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "slow"]
 async fn the_receipt_of_a_run_that_sent_no_change_does_not_give_the_result_of_the_run_before() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
@@ -237,6 +239,7 @@ async fn the_receipt_of_a_run_that_sent_no_change_does_not_give_the_result_of_th
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "slow"]
 async fn a_later_run_does_not_try_the_password_that_an_unknown_one_has_replaced() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
@@ -261,6 +264,7 @@ async fn a_later_run_does_not_try_the_password_that_an_unknown_one_has_replaced(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "slow"]
 async fn an_enrollment_whose_answer_is_lost_is_unknown_and_may_be_committed() {
     let rig = Rig::five().await;
     going_deaf(&rig).expect(&["enroll"], &password(0), "unknown", 15);

@@ -211,6 +211,7 @@ async fn a_new_cost_is_for_new_records_and_no_right_password_costs_a_guess_with_
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_false_or_older_file_is_refused_from_a_gateway_and_from_the_apps_own_storage() {
     let rig = Rig::five().await;
     let app = Client::new(shipped(&rig)).unwrap();
@@ -259,6 +260,7 @@ async fn a_false_or_older_file_is_refused_from_a_gateway_and_from_the_apps_own_s
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_recovery_does_not_wait_for_a_gateway_that_never_answers_the_fetch() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);

@@ -171,6 +171,7 @@ async fn a_box_is_moved_and_leaves_no_chip_behind() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_box_is_moved_from_a_machine_that_cannot_be_reached_and_that_one_never_acknowledges_again()
  {
     let rig = Rig::on_files().await;

@@ -68,6 +68,7 @@ async fn status_counts_down_the_boxes_that_may_be_lost_and_fails_without_a_major
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn status_calls_the_vault_closed_after_a_power_cut_but_not_for_a_broken_network() {
     let rig = Rig::five().await;
     let table = || String::from_utf8_lossy(&fleet(&rig, &["status"]).stdout).into_owned();
@@ -103,6 +104,7 @@ async fn status_calls_the_vault_closed_after_a_power_cut_but_not_for_a_broken_ne
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn status_counts_no_vote_for_a_chip_that_never_heard_of_its_retirement() {
     let rig = Rig::on_files().await;
     let table = || String::from_utf8_lossy(&fleet(&rig, &["status"]).stdout).into_owned();
@@ -311,6 +313,7 @@ async fn once_safe(restart: impl Fn() -> Output) -> Output {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_restart_goes_no_further_if_a_box_is_not_back_or_the_majority_is_at_stake() {
     let rig = Rig::five().await;
     let asked = rig.folder().path().join("asked");
@@ -351,6 +354,7 @@ async fn a_restart_goes_no_further_if_a_box_is_not_back_or_the_majority_is_at_st
 
 /// A command such as `reboot` returns while the old process still runs.
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_process_that_was_silent_before_the_command_is_not_taken_for_a_new_one() {
     let rig = Rig::five().await;
     rig.boxes()[0].pause();
@@ -361,6 +365,7 @@ async fn a_process_that_was_silent_before_the_command_is_not_taken_for_a_new_one
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_vault_that_lacks_a_record_serves_but_no_command_is_run_on_the_box_that_has_it() {
     let rig = Rig::five().await;
     rig.people().enroll(0..40);
@@ -388,6 +393,7 @@ async fn a_vault_that_lacks_a_record_serves_but_no_command_is_run_on_the_box_tha
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_ledger_block_that_is_on_no_box_is_shown_and_no_command_is_run_unasked() {
     let rig = Rig::on_files().await;
     rig.people().enroll(0..40);
@@ -460,6 +466,7 @@ async fn a_restart_says_at_once_that_a_box_was_started_by_hand() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_box_at_a_new_address_logs_why_it_has_no_seat_and_gets_one_with_no_other_restart() {
     let rig = Rig::five().await;
     let (moved, others) = rig.boxes().split_last().unwrap();

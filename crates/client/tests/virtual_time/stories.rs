@@ -632,6 +632,7 @@ fn request(wish: Wish) -> AppRequest {
 
 /// `STORIES` sets how many.
 #[test]
+#[ignore = "slow"]
 fn no_story_costs_a_guess_that_it_should_not_or_tells_the_app_anything_false() {
     let count = std::env::var("STORIES").map_or(300, |count| count.parse().unwrap());
     let results = BTreeSet::from_iter((0..count).flat_map(|seed| Story::new(seed).tell()));

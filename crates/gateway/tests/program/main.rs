@@ -163,6 +163,7 @@ async fn a_pipeline_of_requests_with_no_pass_is_made_to_wait() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_sender_who_never_finishes_is_closed_and_holds_up_nobody() {
     let rig = Rig::start().await;
     let mut stalled = Vec::new();

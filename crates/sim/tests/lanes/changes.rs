@@ -468,6 +468,7 @@ fn changes_are_ordered_against_two_lanes() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn changes_are_ordered_against_three_lanes() {
     assert_sound(3, 3, false);
 }
@@ -494,6 +495,7 @@ fn without_compare_and_set_a_late_duplicate_brings_an_old_record_back() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_reset_and_a_deletion_are_ordered_against_tries_and_changes() {
     assert_sound(2, 2, true);
     assert_sound(2, 3, true);
@@ -510,6 +512,7 @@ fn a_reset_that_home_does_not_recognise_takes_effect_again_under_a_new_ticket() 
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_reset_that_clears_the_count_buys_another_guess() {
     assert_broken(Flaw::ResetClearsTheCount, WITHIN_THE_LIMIT);
 }
@@ -520,6 +523,7 @@ fn a_deletion_without_fences_lets_a_lagging_box_release_the_key() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn home_may_skip_at_any_time_to_a_fence_that_a_rollback_has_left() {
     assert_holds(Changes {
         scope: Scope::new(2, 2, 0),

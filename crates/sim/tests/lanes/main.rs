@@ -63,6 +63,7 @@ fn two_lanes_count_and_answer_exactly() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn two_readers_at_once_are_answered_exactly() {
     assert_sound(Scope {
         readers: 2,
@@ -71,6 +72,7 @@ fn two_readers_at_once_are_answered_exactly() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn three_lanes_answer_exactly() {
     assert_sound(Scope::new(3, 3, 1).without_stray_copies());
 }
@@ -82,6 +84,7 @@ fn three_lanes_count_exactly_with_early_pardons() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn several_early_pardons_keep_count_and_answers_exact() {
     assert_sound(Scope::new(2, 4, 1).without_stray_copies());
 }

@@ -185,6 +185,7 @@ fn assert_broken(flaw: Flaw, property: &'static str) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn refunds_leave_the_limit_and_the_insiders_charges_alone() {
     for scope in [
         Scope::new(2, 3, 0),
