@@ -27,6 +27,8 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Which typed texts are one password](password-spelling.md), and how a record shows its rule
 - [The baseline](baseline.md): the first version that worked, in two round trips
 - [One round trip](one-round-trip.md): ten guesses from five lanes
+- [Shutting the far lanes first](shutting-far-lanes.md), so that a worn account keeps its nearest one
+- [`wrong` in three round trips](wrong-in-three-round-trips.md), and timers that follow the map
 - [Changing and erasing a record](changing-a-record.md)
 - [A forgotten password, and deletion](reset-and-deletion.md)
 - [Typos must not spend the allowance](refunds.md)
@@ -76,6 +78,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Shorter pauses](short-pauses.md) when a leader or a site goes
 - [Wide links that lose packets](lossy-links.md)
 - [Bounding connections](connection-limits.md)
+- [Gateways prove a key](gateway-keys.md), in place of reputations
 - [Admission](admission.md), and [the same without connections](admission-without-connections.md)
 - [One queue in place of six gates](one-queue.md), and what else was taken out
 - [Two replayed calls starved everyone](replayed-calls.md)
@@ -118,6 +121,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 
 - [A fleet on one machine](local-fleet.md)
 - [The load generator](load-generator.md), and [the same through gateways](load-through-gateways.md)
+- [A lean generator](a-lean-generator.md), and the command that finds the limit
 - [The soak](soak.md), and what it found
 - [Memory that stayed after a fault](memory-after-faults.md)
 - [The history checker](history-checker.md)

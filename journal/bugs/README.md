@@ -190,9 +190,9 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A call that was opened and then shed came back as a copy](a-shed-call-returns-as-a-copy.md)
 - [An alert could miss a rank's first refusals](first-refusals-were-not-counted.md)
 - [A burst of one token's opens ranks as people's](a-burst-of-opens.md) \*
-- [A false gateway with valid tokens can lie about its passes](a-proven-link-lies.md) \*
+- [A false gateway with valid tokens can lie about its passes](a-proven-link-lies.md)
 - [Replays of a typo could lower the next try's rank](replays-lower-the-next-try.md)
-- [Strangers at a box's port can turn out a new gateway](strangers-turn-out-a-new-gateway.md) \*
+- [Strangers at a box's port can turn out a new gateway](strangers-turn-out-a-new-gateway.md)
 - [Ten thousand passes take a gateway's connections](passes-take-all-connections.md)
 - [A flood with a fresh token for every call](fresh-token-flood.md) \*
 
@@ -256,3 +256,5 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A port that was just leased is in use](leased-ports-in-use.md)
 - [A test took "not ready" for the ruling on an amendment](not-ready-is-no-ruling.md)
 - [A benchmark's record could miss a short outage](outage-counted-after-the-kills.md)
+- [The benchmark's changes and resets were all refused](bench-makes-no-changes.md)
+- [`merge` failed on a history with a byte order mark](merge-and-byte-order-marks.md)

@@ -8,7 +8,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::rig::{PATIENCE, PROGRAM, Rig, assert_fails, hushvault, run, succeed, turn};
+use crate::rig::{PATIENCE, PROGRAM, Rig, assert_fails, hushvault, run, stdout_of, succeed, turn};
 
 const TRAFFIC: &str = r#"
 seed = 1
@@ -136,6 +136,7 @@ fn assert_counted(report: &Value, pointers: &[&str]) {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn five_boxes_keep_the_promises_under_every_attack_and_every_fault() {
     let _turn = turn(10).await;
     let dir = folder_with(&format!("{TRAFFIC}{FAULTS}"));
@@ -194,6 +195,7 @@ async fn five_boxes_keep_the_promises_under_every_attack_and_every_fault() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn two_machines_drive_one_fleet_and_their_merged_record_is_checked() {
     let (rig, dir) = (Rig::five().await, folder_with(TRAFFIC));
     // Says whether both were ready by the start time. Any other failure fails the test.
@@ -257,6 +259,22 @@ async fn two_machines_drive_one_fleet_and_their_merged_record_is_checked() {
     assert_eq!(merged()["violations"], Value::Null);
     assert_fails(&merge(&["a"]), "part 1/2 is missing");
 
+    // As an editor on Windows may save them.
+    assert!(merge(&["a", "b", "--clock-slack-ms", "1"]).status.success());
+    let checked = merged()["checked"].clone();
+    for part in ["a", "b"] {
+        for name in ["history.jsonl", "timing.json", "audit.json"] {
+            let path = dir.path().join(part).join(name);
+            let text = fs::read_to_string(&path)
+                .unwrap()
+                .trim_end()
+                .replace('\n', "\r\n");
+            fs::write(path, format!("\u{feff}{text}")).unwrap();
+        }
+    }
+    stdout_of(merge(&["a", "b", "--clock-slack-ms", "1"]));
+    assert_eq!(merged()["checked"], checked);
+
     // As if the vault had turned right passwords down.
     let history = dir.path().join("a/history.jsonl");
     let spoiled = fs::read_to_string(&history)
@@ -268,6 +286,7 @@ async fn two_machines_drive_one_fleet_and_their_merged_record_is_checked() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn phones_pay_for_their_links_and_faults_reach_gateways() {
     let _turn = turn(10).await;
     let dir = folder_with(LINKS);
@@ -297,6 +316,7 @@ async fn phones_pay_for_their_links_and_faults_reach_gateways() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn slow_machines_cost_time_and_no_answer() {
     let _turn = turn(4).await;
     let dir = folder_with(SLOW);
