@@ -263,6 +263,11 @@ impl AccountHash {
         ))
     }
 
+    /// For hash tables. A host sees which page a name reads, and so can aim the first bytes, but not these.
+    pub(crate) fn spread(self) -> u64 {
+        u64::from_le_bytes(std::array::from_fn(|at| self.0[4 + at]))
+    }
+
     /// The log that keeps the account's record and its count.
     pub fn home(self) -> usize {
         usize::from(u16::from_le_bytes([self.0[8], self.0[9]])) % LOGS

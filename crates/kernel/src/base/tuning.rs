@@ -31,6 +31,11 @@ pub struct Tuning {
     pub unsaved_bytes: u64,
     /// How long a locked account's tries are remembered. A retry that comes later hears `locked` in place of `wrong`.
     pub close_after: Duration,
+    /// How long a box waits between finding that a lane may forget and proposing that. Commands that have been on
+    /// their way for longer are then void.
+    pub forget_after: Duration,
+    /// A typo can be refunded for at least this long, unless a lane charges more than `CHARGES_PER_GENERATION` tries meanwhile.
+    pub refund_time: Duration,
 }
 
 impl Tuning {
@@ -46,6 +51,8 @@ impl Tuning {
         rollback: LONGEST_ROLLBACK,
         unsaved_bytes: 1_000_000_000,
         close_after: TICKET_LIFETIME,
+        forget_after: Duration::from_secs(3),
+        refund_time: TICKET_LIFETIME,
     };
 
     /// The longest that a leader on TPMs goes without an empty entry: 10 s. A rollback spans one more of these than
@@ -93,12 +100,11 @@ pub(crate) const PATIENCE_TICKS: u32 = 140;
 pub const OUTCOME_TICKS: u32 = 150;
 /// A box that is about to stop ends every request within this time as well, however long a tick is.
 pub const LONGEST_WAIT_WHEN_LEAVING: Duration = Duration::from_secs(3);
-/// A held try that is not tallied by now has probably lost its box.
-pub(crate) const ORPHAN_TICKS: usize = 75;
-/// A batch closes early at this many, so that it fits in an entry.
-pub(crate) const MAX_BATCH_COMMANDS: usize = 896;
-/// The most that a command on an account encodes to. `frames/batch.rs` tests it.
+/// A batch closes early at this many bytes, so that it fits in an entry.
+pub(crate) const MAX_BATCH_BYTES: usize = 224 << 10;
+/// The most that a command on an account encodes to, and the most that a head does. `frames/batch.rs` tests both.
 pub(crate) const COMMAND_BYTES: usize = 258;
+pub(crate) const HEAD_BYTES: usize = 230;
 /// Uncommitted enrollments of one box in one log. They are large, and cannot go to another log.
 pub(crate) const MAX_ENROLLMENTS: usize = 384;
 /// A batch that has not committed by now may be sent again. That is several wide-area round trips.
@@ -107,11 +113,26 @@ pub(crate) const RESEND_TICKS: u32 = 40;
 pub(crate) const LATE_TICKS: u32 = 12;
 /// A leader gives its charter commands this long to commit before it proposes more.
 pub(crate) const CHARTER_COMMAND_TICKS: u32 = 10;
-/// Held tries that wait to be checked for a tally. Only a ledger that is loading or catching up
-/// has so many.
-pub(crate) const MAX_NEWLY_HELD: usize = 1 << 15;
 /// Locked accounts that wait to be closed: ten minutes of 400 lockouts a second. Any more keep their bytes.
 pub(crate) const MAX_UNCLOSED: usize = 1 << 18;
+
+// What lanes forget.
+
+/// A held try that is not tallied by now has probably lost its box, and so has a change that is not settled.
+pub(crate) const ORPHAN_TICKS: u64 = 72;
+/// A lane is looked through this often, and a row that is still needed is looked at again after `RETRY_TICKS`.
+pub(crate) const LOOK_TICKS: u64 = 12;
+pub(crate) const RETRY_TICKS: u64 = 36;
+/// About so many rows in one look, which is twice what ten times peak brings.
+pub(crate) const MAX_LOOKED_AT: usize = 1 << 15;
+/// With more rows that are still needed, a lane forgets nothing until some have been dealt with.
+pub(crate) const MAX_KEPT_ROWS: usize = 1024;
+/// Reads of heads for those rows that one box has under way.
+pub(crate) const MAX_LOOKUPS: usize = 512;
+/// It fills a table of 2^21 slots, or 70 MB. A lane has some 60,000 rows at peak.
+pub(crate) const MAX_LANE_ROWS: usize = 7 << 18;
+/// It fills a table of 2^20 slots, or 9 MB. That is over a minute of one lane's wrong tries at peak.
+pub(crate) const CHARGES_PER_GENERATION: u32 = 7 << 17;
 
 // The lines in which rival writes wait.
 
@@ -239,8 +260,11 @@ const _: () = {
     );
 
     // A leader drops a batch that is larger than an entry, however often it is sent. A usage takes 6 bytes.
-    assert!(MAX_BATCH_COMMANDS * COMMAND_BYTES + MAX_USAGES * 6 + 1024 <= ENTRY_BYTES);
-    assert!(MAX_ENROLLMENTS <= MAX_BATCH_COMMANDS);
+    assert!(MAX_BATCH_BYTES + MAX_USAGES * 6 + 1024 <= ENTRY_BYTES);
+    assert!(MAX_ENROLLMENTS * (COMMAND_BYTES + HEAD_BYTES) <= MAX_BATCH_BYTES);
+    assert!(MAX_KEPT_ROWS * 40 <= MAX_BATCH_BYTES);
+    // No batch that is still awaited is voided by a lane's floor.
+    assert!(usual.tick.as_millis() * PATIENCE_TICKS as u128 <= usual.forget_after.as_millis());
     // Entries fit in a frame, and our own bounds act before Raft's and the journal's.
     assert!(ENTRY_BYTES + usual.append_bytes <= MAX_FRAME / 4 && ENTRY_BYTES <= MAX_INBOX_BYTES);
     assert!(MAX_UNCOMMITTED_BYTES + ENTRY_BYTES <= RAFT_UNCOMMITTED_BYTES);

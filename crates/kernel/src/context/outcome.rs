@@ -5,24 +5,26 @@ use std::sync::Arc;
 use hushvault_protocol::wire::{Answer, Hint};
 
 use crate::ledger::command::Matched;
-use crate::ledger::record::Locator;
+use crate::ledger::rows::Found;
 
 pub(crate) enum Decision {
     Answer(Answer),
     Hint(Hint),
-    /// Where the record in force is.
-    Located(Locator),
+    /// The account must be read again, and nothing has been proposed.
+    Unread,
+    /// The record in force.
+    Located(Box<Found>),
     /// The same, if it has taken effect since the request was made.
-    Settled(Locator),
+    Settled(Box<Found>),
     /// The same for a `finish` whose record has been replaced. Its phone gets a ticket for this one.
     Next {
-        at: Locator,
+        at: Box<Found>,
         has_turn: bool,
     },
     /// The same for a reset whose key did not fit a record that has been replaced. It is judged by this one.
-    Replaced(Locator),
+    Replaced(Box<Found>),
     /// An enrollment found a record there, which may be its own. With the guesses left.
-    Taken(Locator, u8),
+    Taken(Box<Found>, u8),
     Right {
         matched: Matched,
         guesses_left: u8,

@@ -8,6 +8,7 @@ use crate::base::hardware::Position;
 use crate::charter::amendment::CharterCommand;
 use crate::charter::order::Incarnation;
 use crate::ledger::command::Command;
+use crate::ledger::stamps::{CarriedHeads, Stamps};
 
 /// One box's commands, in the order of their arrival. A log entry is any number of batches, end to end.
 ///
@@ -19,7 +20,10 @@ pub(crate) struct Batch<C = Command> {
     pub number: u64,
     /// How far the box had applied each log.
     pub seen: [Position; LOGS],
+    /// The same when it made the first of the commands. Each rests on what was true then, or later.
+    pub stamps: Stamps,
     pub commands: Vec<C>,
+    pub heads: CarriedHeads,
     /// For every box's admission. No ledger sees these.
     pub usages: Vec<Usage>,
 }
@@ -43,7 +47,9 @@ impl Batch {
             origin,
             number: 0,
             seen,
+            stamps: Stamps::default(),
             commands: commands.into_iter().map(enact).collect(),
+            heads: CarriedHeads::default(),
             usages: Vec::new(),
         }
     }
@@ -91,7 +97,7 @@ mod tests {
             of,
             TryId([0; _]),
             (&secret.check(), &secret),
-            Sealed::ERASED.into(),
+            Sealed([0; _]).into(),
         );
         let (change, proof) = (change.unwrap(), Proof::new([0; _]));
         let id = (of.account, of.version, change.by);

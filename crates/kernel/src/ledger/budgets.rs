@@ -16,24 +16,74 @@
 use std::time::Duration;
 
 use hushvault_protocol::Version;
+use serde::{Deserialize, Serialize};
 
-use super::head::{Head, LaneHead};
-use super::rulings::Ruling;
+use super::Ledger;
+use super::head::{Fact, Head};
+use super::lanes::LaneHead;
 use super::tallies::Tallies;
 use super::versions::DELETED;
-use super::{Fact, Ledger, Totals};
 use crate::base::LOGS;
 use crate::base::tuning::{REFILL_STEPS, REFILL_TIME};
 use crate::charter::Charter;
-use crate::charter::budget::Budget;
+use crate::charter::budget::{Budget, PerBudget};
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::Committed;
-use crate::ledger::command::{Refund, Successor};
+use crate::ledger::command::{Fence, Refund, Successor};
 
 /// An account's writes up to this version draw on `Budget::Writes`, and later ones on `Budget::ExtraWrites`.
 const ORDINARY_VERSIONS: Version = 8;
 /// No account gets more than one in so many of its log's extra writes. In a large fleet `MAX_VERSION` comes first.
 const EXTRA_SHARES: u64 = 75;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    pub enrollments: u64,
+    pub wrong_guesses: u64,
+    pub lockouts: u64,
+    pub refunded: u64,
+    pub charged_by_erasures: u64,
+    pub spent: PerBudget,
+    pub refills: u64,
+    /// How many guesses those gave back.
+    pub refilled: u64,
+    /// Until the next refill. There is no limit before the first.
+    pub refunds_left: Option<u64>,
+    /// The extra writes of the other logs, as far as their fences in this lane show them.
+    pub extra_writes_elsewhere: u64,
+}
+
+impl Totals {
+    pub(super) fn spend(&mut self, budget: Budget, amount: i64) {
+        let spent = &mut self.spent[budget as usize];
+        *spent = spent.saturating_add_signed(amount);
+    }
+
+    /// The account had so many versions before it.
+    pub(super) fn count(&mut self, fact: Fact, versions: Version) {
+        match fact {
+            Fact::Enrolled => {
+                self.enrollments += 1;
+                self.spend(write_budget(versions), 1);
+            }
+            Fact::Changed { .. } => self.spend(write_budget(versions), 1),
+            Fact::Wrong(_) => self.wrong_guesses += 1,
+            Fact::Locked => self.lockouts += 1,
+            Fact::Charged(tries) => {
+                self.charged_by_erasures += u64::from(tries);
+                self.spend(Budget::Allowance, tries.into());
+            }
+            Fact::Deleted => self.spend(Budget::Deletions, 1),
+            _ => {}
+        }
+    }
+}
+
+/// So many guesses come back, and so many may be refunded until the next.
+pub(crate) struct Refill {
+    guesses: u64,
+    refunds: u64,
+}
 
 impl Tallies {
     /// Every lane may compare a try that is retried, but it is one guess, and stays charged once: in the lane that
@@ -104,33 +154,19 @@ impl Head {
         let tallied = self.tallies.iter().len() as u8;
         let charged = self.past.as_ref().map_or(0, |past| past.charged);
         if tallied > charged {
-            self.learn(Fact::Charged(self.account(), tallied - charged));
+            self.learn(Fact::Charged(tallied - charged));
         }
     }
 }
 
 impl LaneHead {
-    /// Call before the fence is raised. An enrollment shows only at the account's next fence.
-    pub(super) fn count_writes_elsewhere(&mut self, version: Version) {
-        let counted = self.fence.max(ORDINARY_VERSIONS);
-        if self.account.home() != usize::from(self.log) && counted < version && version < DELETED {
-            self.learn(Fact::WrittenElsewhere(version - counted));
-        }
-    }
-
-    /// A refill does not say whose charges it takes off. Without a limit on refunds from then on, an insider could
-    /// save up typos of his own for a year, and have them all refunded in one burst.
-    pub(super) fn is_refundable(&self, Budgets { totals, .. }: Budgets, try_id: TryId) -> bool {
-        totals.refunds_left != Some(0)
-            && totals.spent[Budget::Allowance as usize] > 0
-            && self.is_charged(try_id)
-    }
-
-    /// Only what this lane charged, and only once, or right tries on his own account would pay for an insider's guesses.
-    pub(super) fn refund(&mut self, budgets: Budgets, refund: Committed<Refund>) {
-        let (account, try_id) = refund.of();
-        if self.is_refundable(budgets, try_id) {
-            self.learn(Fact::Refunded(account, try_id));
+    /// How many extra writes of another log's account this fence shows. An enrollment shows only at the next fence.
+    pub(super) fn writes_elsewhere(&self, Fence { change, after }: &Fence) -> Version {
+        let counted = self.fence.max(*after).max(ORDINARY_VERSIONS);
+        let is_elsewhere = self.account.home() != usize::from(self.log);
+        match is_elsewhere && change.version < DELETED {
+            true => change.version.saturating_sub(counted),
+            false => 0,
         }
     }
 }
@@ -139,7 +175,7 @@ impl Ledger {
     pub(super) fn budgets(&self) -> Budgets<'_> {
         Budgets {
             charter: &self.in_force.charter,
-            totals: &self.totals,
+            totals: &self.standing.totals,
         }
     }
 
@@ -151,48 +187,37 @@ impl Ledger {
         self.budgets().is_spent(budget)
     }
 
-    pub(crate) fn can_afford(&self, account: AccountHash, successor: &Successor) -> bool {
-        self.head_of(account).can_afford(self.budgets(), successor)
-    }
-
-    pub(super) fn spend(&mut self, budget: Budget, amount: i64) {
-        let spent = &mut self.totals.spent[budget as usize];
-        *spent = spent.saturating_add_signed(amount);
-    }
-
-    pub(super) fn spend_a_write(&mut self, account: AccountHash) {
-        let versions = self.accounts.past(account).map_or(0, |past| past.version);
-        self.spend(write_budget(versions), 1);
+    pub(crate) fn can_afford(&self, head: &Head, successor: &Successor) -> bool {
+        head.can_afford(self.budgets(), successor)
     }
 
     /// If a refill would change anything: how long it must come after the last, and what it does.
-    pub(crate) fn next_refill(&self, keys: &Keys) -> Option<(Duration, Fact)> {
+    pub(crate) fn next_refill(&self, keys: &Keys) -> Option<(Duration, Refill)> {
+        let totals = &self.standing.totals;
         let full = keys.founding().charter.allowance / LOGS as u64;
         let step = full.div_ceil(REFILL_STEPS);
         // A top-up is for once, and does not come back.
         let topped_up = self.granted(Budget::Allowance).saturating_sub(full);
-        let fits = self.totals.spent[Budget::Allowance as usize].saturating_sub(topped_up) >= step;
-        let has_refunded = self.totals.refunds_left.is_some_and(|left| left < step);
+        let fits = totals.spent[Budget::Allowance as usize].saturating_sub(topped_up) >= step;
+        let has_refunded = totals.refunds_left.is_some_and(|left| left < step);
         (full > 0 && (fits || has_refunded)).then(|| {
             let guesses = if fits { step } else { 0 };
             let wait = REFILL_TIME.mul_f64(step as f64 / full as f64);
-            (
-                wait,
-                Fact::Refilled {
-                    guesses,
-                    refunds: step,
-                },
-            )
+            let refunds = step;
+            (wait, Refill { guesses, refunds })
         })
     }
 
     /// The number makes a copy, or one that a host has held back, worth nothing.
-    pub(crate) fn refill(&mut self, number: Committed<u64>, keys: &Keys) -> Ruling {
-        if *number == self.totals.refills
-            && let Some((_, refill)) = self.next_refill(keys)
+    pub(super) fn refill(&mut self, number: Committed<u64>, keys: &Keys) {
+        if *number == self.standing.totals.refills
+            && let Some((_, Refill { guesses, refunds })) = self.next_refill(keys)
         {
-            self.learn(refill);
+            let totals = &mut self.standing.totals;
+            totals.refills += 1;
+            totals.refilled += guesses;
+            totals.refunds_left = Some(refunds);
+            totals.spend(Budget::Allowance, -guesses.cast_signed());
         }
-        Ruling::Passed
     }
 }

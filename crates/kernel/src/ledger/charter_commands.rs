@@ -1,7 +1,6 @@
 //! What a ledger knows of the charter: the charter commands that its log has enacted.
 
-use super::rulings::Ruling;
-use super::{Fact, Ledger};
+use super::Ledger;
 use crate::base::PublicKey;
 use crate::base::hardware::Position;
 use crate::charter::amendment::{Amendment, CharterCommand, InForce, Provision, Tenure};
@@ -12,16 +11,14 @@ use crate::ledger::Committed;
 pub(crate) type Enacted = (u64, CharterCommand);
 
 impl Ledger {
-    pub(crate) fn enact(&mut self, command: Committed<Box<CharterCommand>>) -> Ruling {
+    pub(crate) fn enact(&mut self, command: Committed<Box<CharterCommand>>) {
         let is_second =
             matches!(**command, CharterCommand::Claimed(tenure, _) if self.claim(tenure).is_some());
         if self.in_force.allows(&command) && !is_second {
-            self.learn(Fact::Enacted(Box::new((
-                self.through(),
-                CharterCommand::clone(&command),
-            ))));
+            self.in_force.apply(&command);
+            let enacted = (self.through(), CharterCommand::clone(&command));
+            self.charter_commands.push(enacted);
         }
-        Ruling::Passed
     }
 
     pub(crate) fn in_force(&self) -> &InForce {

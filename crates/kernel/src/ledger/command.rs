@@ -9,21 +9,22 @@ use crate::base::hardware::Position;
 use crate::charter::amendment::CharterCommand;
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::dates::Dateline;
+use crate::ledger::lanes::LaneHead;
 use crate::ledger::record::{Record, Sealed};
 pub use crate::ledger::rule::{Attempt, Matched};
+use crate::ledger::stamps::Stamps;
 use crate::ledger::tallies::WrongTry;
+use crate::ledger::versions::Closure;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// This, `HoldCopy`, `Fence` and `Refund` go to any log, as a lane. The others go to the account's home.
+    /// This, `HoldCopy`, `Fence`, `Refund` and the last two go to any log, as a lane. The others go to the account's home.
     #[serde(serialize_with = "Attempt::encode")]
     #[serde(deserialize_with = "Attempt::decode")]
     Attempt(Attempt),
-    /// A tally as release 0.1.0 wrote it in its journals. No box proposes one now.
-    OldTally(AccountHash, WrongTry),
     Enroll(Enrollment),
     Change(Change),
-    Fence(Milestone),
+    Fence(Fence),
     Settle(Milestone),
     /// To every log in the end.
     Enact(Box<CharterCommand>),
@@ -39,6 +40,10 @@ pub(crate) enum Command {
     Rewrite(Box<Rewrite>),
     Tally(Tally),
     HoldCopy(HoldCopy),
+    Close(Closure),
+    Forget(Box<Forget>),
+    /// Drops the older of a lane's charges. It names the newer generation.
+    EndGeneration(u64),
 }
 
 impl Command {
@@ -49,7 +54,24 @@ impl Command {
             Self::Rewrite(_) => true,
             Self::Tally(_) | Self::Fence(_) | Self::Settle(_) | Self::Skip(_) => false,
             Self::Enact(_) | Self::Refund(_) | Self::Refill(_) | Self::Dateline(_) => false,
-            Self::Wait(_) | Self::OldTally(..) | Self::HoldCopy(_) => false,
+            Self::Wait(_) | Self::HoldCopy(_) | Self::Close(_) => false,
+            Self::Forget(_) | Self::EndGeneration(_) => false,
+        }
+    }
+
+    /// If it is ruled on a head: whose, and the write of which it must know whether that is done.
+    pub fn needs_head(&self) -> Option<(AccountHash, Option<TryId>)> {
+        match self {
+            Self::Enroll(it) => Some((it.account, Some(it.id))),
+            Self::Change(it) => Some((it.account, Some(it.by))),
+            Self::Rewrite(it) => Some((it.attempt.account, Some(it.attempt.try_id))),
+            Self::Wait((account, Wait::Place(it))) => Some((*account, Some(it.write.id))),
+            Self::Tally(Tally { account, .. })
+            | Self::Settle(Milestone { account, .. })
+            | Self::Skip(Milestone { account, .. })
+            | Self::Delete(Deletion(account))
+            | Self::Wait((account, _)) => Some((*account, None)),
+            _ => None,
         }
     }
 
@@ -79,24 +101,9 @@ impl Command {
         }
     }
 
-    pub fn into_record(self) -> Option<Box<Sealed>> {
-        self.record().map(|(_, sealed)| Box::new(*sealed))
-    }
-
     pub(super) fn proposed_record(&self, keys: &Keys) -> Option<Record> {
         let (account, sealed) = self.record()?;
         sealed.open_proposed(keys, account)
-    }
-
-    /// The account to prefetch, for the kinds of command that make up nearly all of a log.
-    pub fn usual_account(&self) -> Option<AccountHash> {
-        match self {
-            Self::Attempt(Attempt { account, .. })
-            | Self::Tally(Tally { account, .. })
-            | Self::Enroll(Enrollment { account, .. })
-            | Self::Refund(Refund(account, _)) => Some(*account),
-            _ => None,
-        }
     }
 }
 
@@ -111,18 +118,6 @@ pub(crate) struct Tally {
     pub order: [u8; LOGS],
 }
 
-impl Tally {
-    /// Release 0.1.0 always named the lane that reported the try, which was shut by holding it.
-    pub(super) fn from_old(account: AccountHash, wrong: WrongTry) -> Self {
-        Self {
-            account,
-            wrong,
-            held: Position::UNKNOWN,
-            order: [wrong.lane; LOGS],
-        }
-    }
-}
-
 /// Asks a lane to hold a try that another has found wrong, which shuts it if home names it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HoldCopy {
@@ -130,6 +125,23 @@ pub(crate) struct HoldCopy {
     pub id: TryId,
     /// What the lane held when the proposer looked. That try was tallied before this one.
     pub over: Option<TryId>,
+}
+
+/// Asks a lane to compare nothing more against older versions.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Fence {
+    pub change: Milestone,
+    /// The account's fence before this one, which the lane may have forgotten.
+    pub after: Version,
+}
+
+/// Asks a lane to drop every row that last changed in the entry `through` or before, but for those in `keep`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Forget {
+    pub through: u64,
+    /// By then the home logs had shown the proposer that none of the others is needed.
+    pub floors: Stamps,
+    pub keep: Vec<LaneHead>,
 }
 
 /// Asks a lane to take a wrong try off its allowance.
@@ -155,9 +167,10 @@ impl Refund {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Enrollment {
     pub account: AccountHash,
+    /// From the record's enrollment id.
+    pub id: TryId,
     /// The erasure that the client knows of, if any.
     pub version: Version,
-    /// Sealed under no version.
     pub record: Box<Sealed>,
 }
 
@@ -177,7 +190,7 @@ pub struct Change {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Successor {
-    /// Sealed under no version. It keeps the old record's enrollment id.
+    /// It keeps the old record's enrollment id.
     Record(Box<Sealed>),
     Nothing {
         enrollment: TryId,

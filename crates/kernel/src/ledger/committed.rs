@@ -1,10 +1,11 @@
 //! The proof that a command is committed. Without it the ledger rules on nothing, and compares no password.
 
 use super::command::{
-    Attempt, Change, Command, Deletion, Enrollment, HoldCopy, Matched, Milestone, Refund, Rewrite,
+    Attempt, Change, Command, Deletion, Enrollment, Fence, Forget, HoldCopy, Matched, Milestone, Refund, Rewrite,
     Tally, Wait,
 };
 use super::dates::Dateline;
+use super::versions::Closure;
 use crate::base::NeedsWitness;
 use crate::charter::amendment::CharterCommand;
 use crate::keys::AccountHash;
@@ -27,7 +28,7 @@ pub(crate) enum CommittedCommand {
     HoldCopy(Committed<HoldCopy>),
     Enroll(Committed<Enrollment>),
     Change(Committed<Change>),
-    Fence(Committed<Milestone>),
+    Fence(Committed<Fence>),
     Settle(Committed<Milestone>),
     Enact(Committed<Box<CharterCommand>>),
     Refund(Committed<Refund>),
@@ -37,6 +38,9 @@ pub(crate) enum CommittedCommand {
     Dateline(Committed<Dateline>),
     Wait(Committed<(AccountHash, Wait)>),
     Rewrite(Committed<Rewrite>),
+    Close(Committed<Closure>),
+    Forget(Committed<Forget>),
+    EndGeneration(Committed<u64>),
 }
 
 impl Committed<Rewrite> {
@@ -58,9 +62,6 @@ impl Committed<Command> {
         match self.0 {
             Command::Attempt(it) => CommittedCommand::Attempt(Committed(it)),
             Command::Tally(it) => CommittedCommand::Tally(Committed(it)),
-            Command::OldTally(account, wrong) => {
-                CommittedCommand::Tally(Committed(Tally::from_old(account, wrong)))
-            }
             Command::HoldCopy(it) => CommittedCommand::HoldCopy(Committed(it)),
             Command::Enroll(it) => CommittedCommand::Enroll(Committed(it)),
             Command::Change(it) => CommittedCommand::Change(Committed(it)),
@@ -74,6 +75,9 @@ impl Committed<Command> {
             Command::Dateline(it) => CommittedCommand::Dateline(Committed(it)),
             Command::Wait(it) => CommittedCommand::Wait(Committed(it)),
             Command::Rewrite(it) => CommittedCommand::Rewrite(Committed(*it)),
+            Command::Close(it) => CommittedCommand::Close(Committed(it)),
+            Command::Forget(it) => CommittedCommand::Forget(Committed(*it)),
+            Command::EndGeneration(it) => CommittedCommand::EndGeneration(Committed(it)),
         }
     }
 

@@ -8,8 +8,7 @@
 use hushvault_protocol::token::IssuerName;
 use serde::{Deserialize, Serialize};
 
-use super::rulings::Ruling;
-use super::{Committed, Fact, Ledger};
+use super::{Committed, Ledger};
 use crate::base::tuning::DATE_STEP_S;
 
 /// That issuer has signed that this time has come, in seconds since the Unix epoch.
@@ -31,19 +30,19 @@ pub(crate) struct Dateline {
 impl Ledger {
     pub(crate) fn date(&self) -> Option<Date> {
         let issuers = &self.in_force.charter.issuers;
-        let dates = self.dates.iter().filter(|it| issuers.includes(it.issuer));
+        let dates = self.standing.dates.iter().filter(|it| issuers.includes(it.issuer));
         dates.copied().max_by_key(|it| it.seconds)
     }
 
-    pub(super) fn take_dateline(&mut self, line: Committed<Dateline>) -> Ruling {
+    pub(super) fn take_dateline(&mut self, line: Committed<Dateline>) {
         let known = self.date().map_or(0, |it| it.seconds);
-        self.is_batch_outdated |= line.expiry <= known;
+        self.batch.is_outdated |= line.expiry <= known;
         if let Some(date) = line.date
             && date.seconds.saturating_sub(known) >= DATE_STEP_S
             && self.in_force.charter.issuers.includes(date.issuer)
         {
-            self.learn(Fact::Dated(date));
+            self.standing.dates.retain(|it| it.issuer != date.issuer);
+            self.standing.dates.push(date);
         }
-        Ruling::Passed
     }
 }

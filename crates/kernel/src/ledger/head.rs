@@ -1,95 +1,107 @@
-//! An account's *head*: all that one log knows of it, but for the record's bytes.
+//! An account's *head*: all that its home log knows of it, but for the record's bytes.
 //!
-//! Every command on an account is a pure function of its head and the log's [`Budgets`](super::budgets::Budgets). It
-//! gives a ruling, and changes the head only by learning facts. [`super::tables`] loads heads and stores them.
+//! Every command at home is a pure function of one head and the log's [`Budgets`](super::budgets::Budgets). It gives a
+//! ruling, and changes the head only by learning facts. [`super::rows`] loads heads and stores them.
 
-use hushvault_protocol::{GUESSES, Version};
+mod bytes;
+
+use hushvault_protocol::Version;
 use tinyvec::TinyVec;
 
-use super::Fact;
-use super::tallies::Tallies;
-use super::versions::{CLOSED, DELETED, Maker, Past};
+pub(crate) use self::bytes::HeadRules;
+use super::stamps::Stamp;
+use super::tallies::{Tallied, Tallies};
+use super::versions::{DELETED, Maker, Past};
 use crate::keys::{AccountHash, TryId};
 
-/// The part that every log has, as a lane.
-#[derive(Debug, PartialEq)]
-pub(crate) struct LaneHead {
-    pub(super) account: AccountHash,
-    pub(super) log: u8,
-    pub(super) held: Option<TryId>,
-    /// The oldest version that this lane still compares with.
-    pub(super) fence: Version,
-    /// The tries that it has charged to its allowance, and not refunded since. They are sorted.
-    pub(super) charged: TinyVec<[[u8; 8]; GUESSES as usize]>,
-    /// Since it was loaded, and at home the rest of the head's too.
-    pub(super) learnt: Vec<Fact>,
-}
-
-/// Outside the account's home log, all but the lane's part is empty.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Head {
-    pub(super) lane: LaneHead,
-    pub(super) tallies: Tallies,
+    pub account: AccountHash,
+    pub tallies: Tallies,
     /// The version of the stored record. It is in force unless a change is unsettled.
     pub(super) record: Option<Version>,
     pub(super) past: Option<Past>,
+    /// It has been locked for some minutes, and all else of it is forgotten.
+    pub(super) is_closed: bool,
+    // The rest is not stored.
+    /// Where the home log stands.
+    pub(super) now: Stamp,
+    /// The write that this head was loaded for, if that has a row of its own.
+    pub(super) older_write: Option<TryId>,
+    pub(super) learnt: TinyVec<[Fact; 4]>,
 }
 
-impl LaneHead {
-    pub(super) fn is_charged(&self, id: TryId) -> bool {
-        self.charged.contains(&id.0)
-    }
-
-    pub(super) fn learn(&mut self, fact: Fact) {
-        match fact {
-            Fact::Held(_, id) => {
-                self.held = Some(id);
-                if let Err(at) = self.charged.binary_search(&id.0) {
-                    self.charged.insert(at, id.0);
-                }
-            }
-            Fact::HeldCopy(_, id) => self.held = Some(id),
-            Fact::Refunded(_, id) => self.charged.retain(|charged| *charged != id.0),
-            Fact::Fenced(_, CLOSED) => {
-                (self.held, self.fence, self.charged) = (None, CLOSED, TinyVec::new());
-            }
-            Fact::Fenced(_, version) => self.fence = version,
-            _ => {}
-        }
-        self.learnt.push(fact);
-    }
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) enum Fact {
+    Enrolled,
+    Wrong(Tallied),
+    /// Follows the tenth `Wrong`.
+    Locked,
+    Changed {
+        by: TryId,
+    },
+    Erased {
+        by: TryId,
+        enrollment: TryId,
+    },
+    /// An erasure has charged so many more of the account's wrong tries to the allowance.
+    Charged(u8),
+    Deleted,
+    /// The account's record, if it has one, stays. Lanes know it by this version from now on.
+    Skipped(Version),
+    #[default]
+    Settled,
+    /// The head has no more room for this write's id, which gets a row of its own.
+    Displaced(TryId),
+    Closed,
 }
 
 impl Head {
-    pub(super) fn account(&self) -> AccountHash {
-        self.lane.account
+    /// Of a name that has never been used.
+    pub fn vacant(account: AccountHash, now: Stamp) -> Self {
+        Self {
+            account,
+            tallies: Tallies::default(),
+            record: None,
+            past: None,
+            is_closed: false,
+            now,
+            older_write: None,
+            learnt: TinyVec::new(),
+        }
     }
 
     pub(super) fn learn(&mut self, fact: Fact) {
+        self.learnt.push(fact);
         match fact {
-            Fact::Wrong(_, wrong) => self.tallies.push(wrong),
-            Fact::Named(_, lane) => self.tallies.rename_last(lane),
-            Fact::Locked(_) => self.record = None,
-            Fact::Enrolled(_) => {
-                self.record = Some(self.past.as_mut().map_or(1, Past::next_version))
-            }
-            Fact::Changed { by, .. } => self.supersede(by),
-            Fact::Erased { by, enrollment, .. } => {
+            Fact::Enrolled => self.record = Some(self.past.as_mut().map_or(1, Past::next_version)),
+            Fact::Wrong(tally) => self.tallies.0.push(tally),
+            // The ten try ids outlive the record, until the account is closed.
+            Fact::Locked => self.record = None,
+            Fact::Changed { by } => self.supersede(by),
+            Fact::Erased { by, enrollment } => {
                 self.supersede(by);
-                self.past().done.push(enrollment);
+                self.note_done(enrollment);
                 self.record = None;
             }
-            Fact::Deleted(_) => {
+            Fact::Charged(tries) => self.past().charged += tries,
+            Fact::Deleted => {
                 (self.past().version, self.record) = (DELETED, None);
                 self.past().unsettled = Some(Maker::Deletion);
             }
-            Fact::Charged(_, tries) => self.past().charge(tries),
-            Fact::Skipped(_, version) => self.past().version = version,
-            Fact::Settled(_) => self.past().settle(),
-            Fact::Fenced(_, CLOSED) => (self.tallies, self.past) = Default::default(),
-            _ => {}
+            Fact::Skipped(version) => self.past().version = version,
+            Fact::Settled => {
+                self.past().fenced = self.past().version;
+                if let Some(Maker::Change { by, .. }) = self.past().unsettled.take() {
+                    self.note_done(by);
+                }
+            }
+            Fact::Displaced(_) => self.past().has_older_writes = true,
+            Fact::Closed => {
+                (self.tallies, self.record, self.past) = Default::default();
+                self.is_closed = true;
+            }
         }
-        self.lane.learn(fact);
     }
 
     fn supersede(&mut self, by: TryId) {
@@ -97,6 +109,14 @@ impl Head {
             self.past().unsettled = Some(Maker::Change { by, from });
             self.past().next_version()
         });
+    }
+
+    fn note_done(&mut self, id: TryId) {
+        let [last, before] = self.past().done;
+        self.past().done = [Some(id), last];
+        if let Some(displaced) = before {
+            self.learn(Fact::Displaced(displaced));
+        }
     }
 
     fn past(&mut self) -> &mut Past {

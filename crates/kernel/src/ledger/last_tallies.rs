@@ -5,7 +5,6 @@
 
 use hashbrown::HashTable;
 
-use super::accounts::spread;
 use crate::base::hardware::Position;
 use crate::keys::AccountHash;
 
@@ -37,7 +36,7 @@ struct Generation {
 }
 
 fn hash((account, earlier): Key) -> u64 {
-    spread(account) ^ u64::from(earlier)
+    account.spread() ^ u64::from(earlier)
 }
 
 impl LastTallies {
@@ -53,7 +52,7 @@ impl LastTallies {
         entry.insert((key, at));
     }
 
-    /// For tallies that come in a block of facts, which does not say where each stood.
+    /// For tallies that come in a block, which does not say where each stood.
     pub fn forget_through(&mut self, at: Position) {
         self.forgotten_through = self.forgotten_through.max(at);
     }

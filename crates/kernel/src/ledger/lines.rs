@@ -14,9 +14,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hushvault_protocol::Version;
 
-use super::command::{Milestone, Place, Wait, Write};
-use super::rulings::{Known, NoRecord, Ruling};
-use super::{Committed, Ledger};
+use super::Committed;
+use super::command::{Place, Wait, Write};
+use super::head::Head;
+use super::rulings::{Known, NoRecord};
 use crate::base::tuning::{
     MAX_IN_LINE, MAX_LINES, MAX_VERSIONS_BEHIND, PLACE_TICKS, REST_TICKS, TURN_TICKS,
 };
@@ -70,93 +71,49 @@ impl Lines {
             self.of.retain(|_, line| line.kept_until > self.now);
         }
     }
-}
 
-impl Ledger {
-    pub(crate) fn wait(&mut self, wait: Committed<(AccountHash, Wait)>) -> Ruling {
-        let ((account, wait), now) = (*wait, self.lines.now);
-        if self.lines.of.len() < MAX_LINES {
-            self.lines.of.entry(account).or_default();
+    pub(super) fn wait(&mut self, head: &Head, wait: Committed<(AccountHash, Wait)>) {
+        if self.of.len() < MAX_LINES {
+            self.of.entry(head.account).or_default();
         }
-        self.edit_line(account, |ledger, line| match wait {
-            Wait::Place(place) => ledger.take_place(account, line, place),
+        self.edit(head, |line, now| match wait.1 {
+            Wait::Place(place) => line.take_place(head, place, now),
             Wait::Rest(version) if version > line.rests_through => {
                 (line.rests_through, line.rests_until) = (version, now + REST_TICKS);
             }
             Wait::Rest(_) => {}
             Wait::Open(version) => line.awaited = line.awaited.max(version),
         });
-        Ruling::Passed
-    }
-
-    fn take_place(&self, account: AccountHash, line: &mut Line, place: Place) {
-        let (write, latest) = (place.write, self.head_of(account).latest_version());
-        let next = match self.comparable(account, write.id) {
-            // Its phone has answered a ticket for the version that it made.
-            Err(Known::Changed) if self.head_of(account).has_made(write.id, write.version) => {
-                return line.outlive(write);
-            }
-            _ if latest.saturating_sub(write.version) > MAX_VERSIONS_BEHIND => return,
-            Ok(_)
-                if line
-                    .first
-                    .is_some_and(|it| it.id == write.id && it.key.is_none()) =>
-            {
-                return;
-            }
-            Ok(_) => latest + 1,
-            Err(Known::NoRecord(NoRecord::Unsettled(next))) => next,
-            Err(_) => return,
-        };
-        line.admit(place, next, self.lines.now);
-        if line.first.is_none() && self.locate(account).is_ok() {
-            self.next_turn(account, line);
-        }
     }
 
     /// This version has just been settled.
-    pub(super) fn move_line(&mut self, Milestone { account, version }: Milestone) {
-        self.edit_line(account, |ledger, line| {
+    pub(super) fn settled(&mut self, head: &Head, version: Version) {
+        self.edit(head, |line, now| {
             if version <= line.rests_through {
-                line.rests_until = ledger.lines.now + REST_TICKS;
+                line.rests_until = now + REST_TICKS;
             }
             // A repeat that has heard `no_account` sends an old `finish`, which must count as before no erased record.
-            if ledger.locate(account).is_err() {
+            if head.in_force().is_err() {
                 line.outlived = None;
             }
-            ledger.next_turn(account, line);
+            line.next_turn(head, now);
         });
     }
 
-    fn next_turn(&self, account: AccountHash, line: &mut Line) {
-        let now = self.lines.now;
-        (line.waiting).retain(|it| it.kept_until > now && self.comparable(account, it.id).is_ok());
-        let at = line.waiting.iter().position(|it| !line.has_overwritten(it));
-        line.first = at.map(|at| Waiter {
-            kept_until: now + TURN_TICKS,
-            ..line.waiting[at]
-        });
-        // A reset keeps its place, since it shares the turn, and may well lose.
-        if let Some(at) = at.filter(|at| line.waiting[*at].key.is_none()) {
-            line.waiting.remove(at);
-        }
-    }
-
-    fn edit_line(&mut self, account: AccountHash, edit: impl FnOnce(&Self, &mut Line)) {
-        if let Some(mut line) = self.lines.of.remove(&account) {
-            edit(self, &mut line);
-            line.kept_until = self.lines.now + PLACE_TICKS;
-            self.lines.of.insert(account, line);
+    fn edit(&mut self, head: &Head, edit: impl FnOnce(&mut Line, u64)) {
+        if let Some(line) = self.of.get_mut(&head.account) {
+            edit(line, self.now);
+            line.kept_until = self.now + PLACE_TICKS;
         }
     }
 
     /// A phone may be gone. If one has not used its turn in time, the version is anybody's.
-    pub(crate) fn turn(&self, account: AccountHash, write: Write) -> Turn {
+    pub fn turn(&self, head: &Head, write: Write) -> Turn {
         let Write { id, key, .. } = write;
-        let Some(line) = self.lines.of.get(&account) else {
+        let Some(line) = self.of.get(&head.account) else {
             return Turn::Nobodys;
         };
-        let is_wrong = |id| matches!(self.comparable(account, id), Err(Known::Wrong { .. }));
+        let is_wrong = |id| matches!(head.comparable(id), Err(Known::Wrong { .. }));
         // Its own place may not have committed, or may have lapsed and been taken anew by a replay.
         let is_overwritten =
             |it: &Waiter| it.id == id && line.has_overwritten(&it.renewed_by(write));
@@ -164,33 +121,33 @@ impl Ledger {
             _ if line.waiting.iter().any(is_overwritten) => Turn::Overwritten,
             Some(first) if key.is_some() && first.key == key => Turn::Nobodys,
             Some(first) if first.id == id => Turn::Own,
-            Some(first) if first.kept_until > self.lines.now && !is_wrong(first.id) => Turn::Others,
+            Some(first) if first.kept_until > self.now && !is_wrong(first.id) => Turn::Others,
             _ => Turn::Nobodys,
         }
     }
 
     /// Whether other calls may be waiting to hear that the phone of the reset which made this version is still there.
-    pub(crate) fn awaits_word(&self, made: Milestone, id: TryId, key: TryId) -> bool {
-        self.lines.of.get(&made.account).is_some_and(|line| {
+    pub fn awaits_word(&self, head: &Head, made: Version, id: TryId, key: TryId) -> bool {
+        self.of.get(&head.account).is_some_and(|line| {
             let waits = |it: &Waiter| it.key == Some(key) && !line.has_overwritten(it);
-            self.head_of(made.account).has_made(id, made.version)
-                && line.outlived != Some((key, made.version))
-                && (line.awaited == made.version || line.waiting.iter().any(waits))
+            head.has_made(id, made)
+                && line.outlived != Some((key, made))
+                && (line.awaited == made || line.waiting.iter().any(waits))
         })
     }
 
     /// Whether resets are in line, and no other write. They share a turn, so a rest lets no queue build up.
-    pub(crate) fn has_only_resets_in_line(&self, account: AccountHash) -> bool {
-        self.lines.of.get(&account).is_some_and(|line| {
+    pub fn has_only_resets_in_line(&self, account: AccountHash) -> bool {
+        self.of.get(&account).is_some_and(|line| {
             let all = line.waiting.iter().chain(&line.first);
-            let mut kept = all.filter(|it| it.kept_until > self.lines.now).peekable();
+            let mut kept = all.filter(|it| it.kept_until > self.now).peekable();
             kept.peek().is_some() && kept.all(|it| it.key.is_some())
         })
     }
 
     /// Whether writes are leaving the record alone for a moment, for a recovery that has lost to them.
-    pub(crate) fn is_resting(&self, account: AccountHash) -> bool {
-        (self.lines.of.get(&account)).is_some_and(|line| line.rests_until > self.lines.now)
+    pub fn is_resting(&self, account: AccountHash) -> bool {
+        (self.of.get(&account)).is_some_and(|line| line.rests_until > self.now)
     }
 }
 
@@ -207,6 +164,40 @@ impl Waiter {
 }
 
 impl Line {
+    fn take_place(&mut self, head: &Head, place: Place, now: u64) {
+        let (write, latest) = (place.write, head.latest_version());
+        let is_first = |it: Waiter| it.id == write.id && it.key.is_none();
+        let next = match head.comparable(write.id) {
+            // Its phone has answered a ticket for the version that it made.
+            Err(Known::Changed) if head.has_made(write.id, write.version) => {
+                return self.outlive(write);
+            }
+            _ if latest.saturating_sub(write.version) > MAX_VERSIONS_BEHIND => return,
+            Ok(_) if self.first.is_some_and(is_first) => return,
+            Ok(_) => latest + 1,
+            Err(Known::NoRecord(NoRecord::Unsettled(next))) => next,
+            Err(_) => return,
+        };
+        self.admit(place, next, now);
+        if self.first.is_none() && head.in_force().is_ok() {
+            self.next_turn(head, now);
+        }
+    }
+
+    /// It follows every settling, so the head still lists any waiter that is done.
+    fn next_turn(&mut self, head: &Head, now: u64) {
+        (self.waiting).retain(|it| it.kept_until > now && head.comparable(it.id).is_ok());
+        let at = self.waiting.iter().position(|it| !self.has_overwritten(it));
+        self.first = at.map(|at| Waiter {
+            kept_until: now + TURN_TICKS,
+            ..self.waiting[at]
+        });
+        // A reset keeps its place, since it shares the turn, and may well lose.
+        if let Some(at) = at.filter(|at| self.waiting[*at].key.is_none()) {
+            self.waiting.remove(at);
+        }
+    }
+
     /// Both calls were under way when that reset took effect, so this one can come just before it. If that reset's
     /// phone had left by then, it would have to be the very next write: see docs/history.md.
     fn has_overwritten(&self, waiter: &Waiter) -> bool {

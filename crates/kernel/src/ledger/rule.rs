@@ -6,6 +6,7 @@
 //! A lane that finds a try wrong *holds* it, and compares nothing more for that account until the try is
 //! *pardoned*, which takes its tally. Each tally after the fifth also names a lane to be *shut* for good, and no such
 //! try is pardoned until all the named lanes are. So the tallies and the open lanes always make ten. A right try clears nothing.
+//! A lane *forgets* a try that needs no more of it, and then takes no command from a box that has not seen that tally.
 //!
 //! No counter goes up and down. "Count" is the commit of the attempt, and a wrong one is held in the same step that
 //! compares it. The tally only makes that show in `guesses_left`, and earns the pardon.
@@ -20,12 +21,11 @@ use hushvault_protocol::GUESSES;
 #[cfg(forgeries)]
 pub use self::attempt::Here;
 pub use self::attempt::{Attempt, Matched};
-use super::Fact;
 use super::budgets::Budgets;
-use super::head::{Head, LaneHead};
+use super::head::{Fact, Head};
+use super::lanes::{LaneHead, LaneView};
 use super::rulings::Ruling;
-use super::tallies::Tallies;
-use super::versions::CLOSED;
+use super::tallies::{Tallied, WrongTry};
 use crate::base::LOGS;
 use crate::charter::budget::Budget;
 use crate::keys::{Keys, TryId};
@@ -37,7 +37,7 @@ pub(super) const PARDONS: usize = GUESSES as usize - LOGS;
 
 /// Evidence that the home log has pardoned this try, where this lane holds it. Nothing else frees a lane.
 ///
-/// Only [`Tallies::pardon`] makes one. It cannot be decoded but as part of a command.
+/// Only [`Head::pardon`] makes one. It cannot be decoded but as part of a command.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Pardon(TryId, u8);
 
@@ -71,89 +71,90 @@ impl LaneHead {
         if let Some(matched) = attempt.compare(keys) {
             return Ruling::Right(matched);
         }
-        self.learn(Fact::Held(attempt.account, attempt.try_id));
+        self.held = Some(attempt.try_id);
         Ruling::Held
     }
 
     /// Has this lane hold a try that another found wrong. Nothing is compared, and nothing charged.
     pub(super) fn hold_copy(&mut self, copy: Committed<HoldCopy>) {
-        if self.held == copy.over && self.fence != CLOSED {
-            self.learn(Fact::HeldCopy(copy.account, copy.id));
+        if self.held == copy.over {
+            self.held = Some(copy.id);
         }
     }
 }
 
-impl Tallies {
-    /// May `lane` compare, and what must the attempt show? `held` says what each lane holds.
+impl Head {
+    /// May `lane` compare, and what must the attempt show?
     ///
     /// No tally is undone and no shut lane opens again, so a box may go by stale ledgers.
     pub fn pardon(
         &self,
         lane: usize,
-        held: impl Fn(usize) -> Option<TryId>,
+        view: impl Fn(usize) -> LaneView,
     ) -> Result<Option<Pardon>, NoPardon> {
-        if self.names(lane as u8) {
+        if self.tallies.names(lane as u8) {
             return Err(NoPardon::Final);
         }
-        let Some(id) = held(lane) else {
+        let Some(id) = view(lane).held else {
             return Ok(None);
         };
-        match self.position(id) {
+        match self.tallies.position(id) {
             None => Err(NoPardon::Untallied),
-            Some(PARDONS..) if self.not_yet_shut(held).next().is_some() => {
+            Some(PARDONS..) if self.not_yet_shut(view).next().is_some() => {
                 Err(NoPardon::NotYetShut)
             }
             Some(_) => Ok(Some(Pardon(id, lane as u8))),
         }
     }
 
-    /// The named lanes that might still compare, each with the try that names it.
+    /// The named lanes that might still compare, or have compared a try that this head lacks. Each comes with the try
+    /// that names it.
     ///
-    /// A lane is shut once it holds that try or a later one: whoever has seen its tally has seen the lane named.
+    /// A lane is shut once it holds that try or a later one: whoever has seen its tally has seen the lane named. So
+    /// has whoever is past the lane's floor, once that has passed the tally.
     pub fn not_yet_shut(
         &self,
-        held: impl Fn(usize) -> Option<TryId>,
+        view: impl Fn(usize) -> LaneView,
     ) -> impl Iterator<Item = (usize, TryId)> {
-        self.iter()
-            .enumerate()
-            .filter_map(move |(named_at, tally)| {
-                let lane = usize::from(tally.shuts?);
-                let is_shut = held(lane).and_then(|id| self.position(id)) >= Some(named_at);
-                (!is_shut).then_some((lane, tally.id))
-            })
+        let numbered = self.tallies.iter().enumerate();
+        numbered.filter_map(move |(named_at, tally)| {
+            let (lane, stamp) = tally.shuts?;
+            let LaneView { held, floor, .. } = view(lane.into());
+            let is_shut = match held.map(|id| self.tallies.position(id)) {
+                Some(None) => false,
+                Some(Some(at)) if at >= named_at => true,
+                _ => stamp <= floor,
+            };
+            (!is_shut || self.now < floor).then_some((lane.into(), tally.id))
+        })
     }
 
     /// The lane that one more tally would name, given this order of preference.
     pub fn next_to_shut(&self, order: [u8; LOGS]) -> Option<u8> {
-        let open = order.into_iter().find(|lane| !self.names(*lane));
-        open.filter(|_| self.0.len() >= PARDONS)
+        let open = order.into_iter().find(|lane| !self.tallies.names(*lane));
+        open.filter(|_| self.tallies.iter().len() >= PARDONS)
     }
-}
 
-impl Head {
     /// Puts a held try on the count, once, and then says how many came before it. The tenth erases the record.
     ///
     /// It counts even if its record has since been changed or erased: the next may have the same password.
     pub(super) fn tally(&mut self, tally: &Committed<Tally>) -> Option<u8> {
-        let left = self.guesses_left();
-        if left == 0 || self.tallies.has(tally.wrong.id) {
+        let (left, WrongTry { id, lane }) = (self.guesses_left(), tally.wrong);
+        if left == 0 || self.tallies.has(id) {
             return None;
         }
-        let named = self.tallies.next_to_shut(tally.order);
-        self.learn(Fact::Wrong(tally.account, tally.wrong));
-        if let Some(other) = named.filter(|lane| *lane != tally.wrong.lane) {
-            self.learn(Fact::Named(tally.account, other));
-        }
+        let shuts = self.next_to_shut(tally.order).map(|lane| (lane, self.now));
+        self.learn(Fact::Wrong(Tallied { id, lane, shuts }));
         if left == 1 {
-            self.learn(Fact::Locked(tally.account));
+            self.learn(Fact::Locked);
         }
         Some(GUESSES - left)
     }
 
-    pub(super) fn guesses_left(&self) -> u8 {
-        match self.lane.fence {
-            CLOSED => 0,
-            _ => GUESSES.saturating_sub(self.tallies.iter().len() as u8),
+    pub fn guesses_left(&self) -> u8 {
+        match self.is_closed {
+            true => 0,
+            false => GUESSES - self.tallies.iter().len() as u8,
         }
     }
 }

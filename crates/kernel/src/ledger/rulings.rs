@@ -3,7 +3,6 @@
 use hushvault_protocol::Version;
 
 use crate::ledger::command::Matched;
-use crate::ledger::record::Locator;
 
 /// What became of a committed command.
 pub(crate) enum Ruling {
@@ -11,10 +10,10 @@ pub(crate) enum Ruling {
     /// The try is wrong, and its lane holds it.
     Held,
     /// Nothing was compared: the attempt has no pardon for the try that the lane holds, the record is outdated,
-    /// or the lane has spent its allowance.
+    /// or the lane is crowded or has spent its allowance.
     Declined,
     Enrollment(Enrolling),
-    /// It did nothing, since it may rest on a token that has expired, or whose issuer this log has retired.
+    /// It did nothing. It may rest on a token that has expired, or whose issuer this log has retired, or on too old a head.
     Void,
     /// Any other command, or a barrier.
     Passed,
@@ -25,8 +24,8 @@ pub(crate) enum Ruling {
 pub(crate) enum Enrolling {
     /// With the guesses left.
     Enrolled(u8),
-    /// An enrollment was there first, which may be this same one. With the guesses left.
-    Taken(Locator, u8),
+    /// An enrollment was there first, which may be this same one. With its version and the guesses left.
+    Taken(Version, u8),
     /// The account has no record, and is at another version than the enrollment named.
     Vacant(Version),
     /// The account is locked, or a change is under way.

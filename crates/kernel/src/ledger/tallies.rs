@@ -2,9 +2,9 @@
 
 use hushvault_protocol::GUESSES;
 use serde::{Deserialize, Serialize};
-use tinyvec::TinyVec;
+use tinyvec::ArrayVec;
 
-use super::rule::PARDONS;
+use super::stamps::Stamp;
 use crate::keys::TryId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,15 +19,15 @@ pub(crate) struct Tallied {
     pub id: TryId,
     /// The lane that it was first reported from.
     pub lane: u8,
-    /// The lane that it names. The first five name none.
-    pub shuts: Option<u8>,
+    /// The lane that it names, and where it stands in the home log. The first five name none.
+    pub shuts: Option<(u8, Stamp)>,
 }
 
 /// An account's tallies, in order. Only its home ledger makes these.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Tallies(pub(super) TinyVec<[Tallied; GUESSES as usize]>);
+pub(crate) struct Tallies(pub(super) ArrayVec<[Tallied; GUESSES as usize]>);
 
-/// It only fills the unused places of a `TinyVec`.
+/// It only fills the unused places of an `ArrayVec`.
 impl Default for Tallied {
     fn default() -> Self {
         Self {
@@ -39,23 +39,17 @@ impl Default for Tallied {
 }
 
 impl Tallies {
-    pub(super) fn push(&mut self, WrongTry { id, lane }: WrongTry) {
-        let shuts = (self.0.len() >= PARDONS).then_some(lane);
-        self.0.push(Tallied { id, lane, shuts });
-    }
-
-    pub(super) fn rename_last(&mut self, lane: u8) {
-        if let Some(last) = self.0.last_mut() {
-            last.shuts = Some(lane);
-        }
-    }
-
-    pub(super) fn names(&self, lane: u8) -> bool {
-        self.iter().any(|tally| tally.shuts == Some(lane))
+    pub fn names(&self, lane: u8) -> bool {
+        (self.iter()).any(|tally| tally.shuts.is_some_and(|(named, _)| named == lane))
     }
 
     pub(super) fn position(&self, id: TryId) -> Option<usize> {
         self.iter().position(|tally| tally.id == id)
+    }
+
+    /// Whether both are tallied, and in this order.
+    pub fn is_before(&self, earlier: TryId, later: TryId) -> bool {
+        (self.position(earlier)).is_some_and(|at| Some(at) < self.position(later))
     }
 
     pub fn reported_by(&self, lane: usize) -> usize {

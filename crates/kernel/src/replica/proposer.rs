@@ -13,14 +13,16 @@ use bytes::Bytes;
 
 use self::commit_times::CommitTimes;
 use crate::base::tuning::{
-    LATE_TICKS, MAX_BATCH_COMMANDS, MAX_ENROLLMENTS, PATIENCE_TICKS, RESEND_TICKS,
+    COMMAND_BYTES, HEAD_BYTES, LATE_TICKS, MAX_BATCH_BYTES, MAX_ENROLLMENTS, PATIENCE_TICKS, RESEND_TICKS,
 };
 use crate::base::{RequestId, encode};
 use crate::context::Context;
 use crate::frames::{Batch, Usage};
 use crate::ledger::command::Command;
 use crate::ledger::dates::Dateline;
+use crate::ledger::head::Head;
 use crate::ledger::rulings::Ruling;
+use crate::ledger::stamps::{CarriedHeads, Stamps};
 use crate::operator::Proposals;
 
 /// What became of the commands and barriers that requests wait for, in the log's order.
@@ -54,6 +56,10 @@ struct Sent {
 pub(crate) struct Proposer {
     /// The batch that is still gathering.
     commands: Vec<Command>,
+    heads: CarriedHeads,
+    stamps: Stamps,
+    /// No fewer than its commands take.
+    bytes: usize,
     waiters: Waiters,
     /// When the first of its tokens and tickets ends.
     expiry: Option<u64>,
@@ -71,10 +77,37 @@ pub(crate) struct Proposer {
 }
 
 impl Proposer {
+    /// The command must rest on what this box's ledgers show now.
     pub fn commit(&mut self, cx: &Context, request_id: Option<RequestId>, command: Command) {
-        if self.commands.len() >= MAX_BATCH_COMMANDS {
+        assert!(command.needs_head().is_none(), "it would take another's");
+        self.gather(cx, request_id, command);
+    }
+
+    /// The same for a command that is ruled on a head.
+    pub fn commit_with(
+        &mut self,
+        cx: &Context,
+        request_id: Option<RequestId>,
+        (command, head): (Command, &Head),
+    ) {
+        let account = command.needs_head().map(|(account, _)| account);
+        assert!(account == Some(head.account), "every box would believe it");
+        self.gather(cx, request_id, command);
+        self.heads.push(head);
+    }
+
+    fn gather(&mut self, cx: &Context, request_id: Option<RequestId>, command: Command) {
+        let bytes = match &command {
+            Command::Forget(forget) => encode(forget).len() + 1,
+            _ => COMMAND_BYTES,
+        };
+        if self.bytes + bytes + self.heads.bytes() + HEAD_BYTES > MAX_BATCH_BYTES {
             self.close_now(cx);
         }
+        if self.commands.is_empty() {
+            (self.stamps, self.bytes) = (cx.seen.map(Into::into), 0);
+        }
+        self.bytes += bytes;
         self.waiters.attempts += usize::from(command.attempt().is_some());
         self.waiters.enrollments += usize::from(matches!(command, Command::Enroll(_)));
         self.commands.push(command);
@@ -162,7 +195,9 @@ impl Proposer {
             origin: cx.me,
             number: self.number,
             seen: cx.seen,
+            stamps: std::mem::take(&mut self.stamps),
             commands,
+            heads: std::mem::take(&mut self.heads),
             usages,
         })
         .into();
@@ -349,13 +384,15 @@ mod tests {
         let (mut proposer, mut cx) = (Proposer::default(), context(3));
         let enrollment = Enrollment {
             account: AccountHash::unused(0),
+            id: TryId([0; _]),
             version: 0,
-            record: Sealed::ERASED.into(),
+            record: Sealed([0; _]).into(),
         };
+        let head = Head::vacant(enrollment.account, Default::default());
         for commits in [true, false, true] {
             for _ in 0..MAX_ENROLLMENTS {
                 assert!(!proposer.is_full_of_enrollments());
-                proposer.commit(&cx, None, Command::Enroll(enrollment.clone()));
+                proposer.commit_with(&cx, None, (Command::Enroll(enrollment.clone()), &head));
             }
             cx.situation.now += cx.tuning.tick;
             proposer.close_if_due(&mut cx);

@@ -13,7 +13,7 @@ pub(super) fn begin(scene: &mut Scene) -> Next {
 }
 
 pub(super) fn ruled(scene: &Scene) -> Next {
-    match scene.home().locate(scene.account) {
+    match scene.head.in_force() {
         // Its command has been applied, and only a spent budget leaves the name unlocked.
         Ok(_) | Err(NoRecord::NoAccount) => Answer::AllowanceSpent.into(),
         Err(why) => why.into(),

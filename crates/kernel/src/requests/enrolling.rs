@@ -24,7 +24,11 @@ pub(super) fn ruled(enrollment: &Enrollment, scene: &mut Scene, ruling: Ruling) 
     match enrolling {
         Enrolling::Enrolled(guesses_left) => Answer::Enrolled { guesses_left }.into(),
         // Only the record says whether that was this same enrollment.
-        Enrolling::Taken(first, guesses_left) => Next::Decide(Decision::Taken(first, guesses_left)),
+        Enrolling::Taken(version, guesses_left) if scene.head.in_force() == Ok(version) => {
+            Next::Decide(scene.with_record(|first| Decision::Taken(first, guesses_left)))
+        }
+        // That record has gone already.
+        Enrolling::Taken(..) => scene.propose_at_home(Command::Enroll(enrollment.clone())),
         Enrolling::Vacant(version) => Answer::Vacant { version }.into(),
         Enrolling::Barred(why) => why.into(),
         Enrolling::Full => Answer::AllowanceSpent.into(),

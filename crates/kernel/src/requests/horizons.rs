@@ -4,17 +4,20 @@
 //!
 //! 1. No answer shows a tally until every lane's horizon has passed that tally, or else its hold.
 //! 2. A right try reads the count only once this box has reached its lane's horizon, and sees no hold without a tally.
-//!    A commit at home does as well, so it asks for one if it has to wait.
+//!    A lane may have forgotten that hold, so it must also be past every lane's floor. A commit at home does as well, so it asks for one if it has to wait.
 
 use std::collections::BTreeSet;
 
+use hushvault_protocol::wire::Hint;
+
+use super::lanes::views;
 use super::tallying::unblock;
-use super::{Open, Operation, Requests, Scene, Stage};
+use super::{Next, Open, Operation, Request, Requests, Scene, Stage};
 use crate::base::hardware::Position;
 use crate::base::{LOGS, RequestId};
 use crate::context::{Context, Decision};
-use crate::keys::AccountHash;
 use crate::ledger::command::Matched;
+use crate::ledger::lanes::LaneView;
 use crate::replica::Logs;
 
 /// For each log, requests by a position in that log at which they look again.
@@ -59,7 +62,7 @@ impl Requests {
     pub(super) fn wait_for_the_lanes(&mut self, scene: &Scene, decision: Decision) -> Stage {
         let home = scene.account.home();
         let (mut tallied, mut held) = (Position::default(), [Position::default(); LOGS]);
-        for (lane, at) in scene.home().tally_positions(scene.account) {
+        for (lane, at) in scene.home().tally_positions(&scene.head) {
             if at.tallied <= heard_of(scene.logs, home) {
                 break;
             }
@@ -145,18 +148,17 @@ impl Requests {
         else {
             return;
         };
-        if let Some((log, at)) = it.awaited(logs, request.account) {
+        if let Some((log, at)) = it.awaited(logs, request) {
             self.catching_up[log].insert((at, request_id));
-        } else if let Some(Open {
-            request,
-            since,
-            stage,
-        }) = self.open.remove(&request_id)
-            && let (Stage::CatchingUp(it), Operation::Try(trying)) = (stage, &request.operation)
-        {
-            let scene = &mut Scene::new(cx, logs, request_id, &request);
-            let next = trying.caught_up(scene, it.matched);
-            self.go_on(scene, request, since, next);
+        } else if let Some(open) = self.open.remove_entry(&request_id) {
+            self.resume((cx, logs), open, |_, scene, request, stage| {
+                match (stage, &request.operation) {
+                    (Stage::CatchingUp(it), Operation::Try(trying)) => {
+                        trying.caught_up(scene, it.matched)
+                    }
+                    _ => Next::Reply(Decision::Hint(Hint::GaveUp)),
+                }
+            });
         }
     }
 
@@ -167,9 +169,10 @@ impl Requests {
             if let Some(Open { request, stage, .. }) = self.open.get_mut(request_id)
                 && let Stage::CatchingUp(it) = stage
                 && it.home == HomeCommit::Unasked
+                && let Some(head) = logs[request.account.home()].ledger.head_from(&request.stored)
             {
                 it.home = HomeCommit::Asked;
-                (0..LOGS).for_each(|lane| unblock(cx, logs, lane, request.account));
+                (0..LOGS).for_each(|lane| unblock(cx, logs, lane, &head));
                 (logs[request.account.home()].proposer).barrier(Some(*request_id));
             }
         }
@@ -188,8 +191,9 @@ impl Requests {
 
 impl CatchingUp {
     /// A log that this box must apply further before it reads the count, and how far.
-    fn awaited(&self, logs: &Logs, account: AccountHash) -> Option<(usize, Position)> {
-        let (home, through) = (account.home(), |log: usize| logs[log].ledger.tip().through);
+    fn awaited(&self, logs: &Logs, request: &Request) -> Option<(usize, Position)> {
+        let home = request.account.home();
+        let through = |log: usize| logs[log].ledger.tip().through;
         let lacks =
             |log: usize| (through(log) < self.horizon[log]).then_some((log, self.horizon[log]));
         if self.home == HomeCommit::Seen {
@@ -197,14 +201,17 @@ impl CatchingUp {
         }
         (0..LOGS).find_map(lacks).or_else(|| {
             // Somebody may have been told of such a try's tally, which this box has yet to see.
-            let tallies = logs[home].ledger.tallies(account);
-            let mut holds = logs.iter().filter_map(|lane| lane.ledger.held(account));
+            let head = logs[home].ledger.head_from(&request.stored)?;
+            let is_ahead = |lane: &LaneView| {
+                lane.held.is_some_and(|id| !head.tallies.has(id))
+                    || lane.floor > logs[home].ledger.stamp()
+            };
             let Position { term, index } = through(home);
             let next = Position {
                 term,
                 index: index + 1,
             };
-            holds.any(|id| !tallies.has(id)).then_some((home, next))
+            (views(logs, head.account).iter().any(is_ahead)).then_some((home, next))
         })
     }
 }

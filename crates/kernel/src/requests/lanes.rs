@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use hushvault_protocol::Version;
+
 use super::tallying::{tally, unblock};
 use crate::base::tuning::LATE_TICKS;
 use crate::base::{LOGS, RequestId};
@@ -14,6 +16,8 @@ use crate::consensus::Reach;
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::command::{Attempt, Command, Matched, Milestone, Refund, Rewrite, Successor};
+use crate::ledger::head::Head;
+use crate::ledger::lanes::LaneView;
 use crate::ledger::rule::{NoPardon, Pardon};
 use crate::replica::{Logs, Replica};
 
@@ -27,14 +31,14 @@ pub(crate) fn place(
     cx: &Context,
     logs: &mut Logs,
     request_id: RequestId,
-    attempt: &Attempt,
+    (head, attempt): (&Head, &Attempt),
     successor: Option<&Successor>,
 ) -> usize {
     let (account, home) = (attempt.account, attempt.account.home());
-    if is_judged(logs, attempt) {
-        let holds = |lane: &Replica| lane.ledger.held(account) == Some(attempt.try_id);
+    if is_judged(logs, head, attempt) {
+        let holds = |lane: &Replica| lane.ledger.lane_view(account).held == Some(attempt.try_id);
         if let Some(lane) = logs.iter().position(holds) {
-            tally(cx, logs, lane, account, attempt.try_id);
+            tally(cx, logs, lane, head, attempt.try_id);
         }
         logs[home].proposer.barrier(Some(request_id));
         return home;
@@ -43,28 +47,29 @@ pub(crate) fn place(
     let mut lanes = quickest_first(cx, logs, reach, home);
     lanes.sort_by_key(|lane| successor.is_some() && *lane != home);
     for lane in lanes {
-        if !logs[lane].ledger.is_spent(Budget::Allowance)
-            && let Ok(pardon) = pardon(logs, lane, account)
+        if has_room(&logs[lane])
+            && let Ok(pardon) = pardon(logs, lane, head)
         {
             let (from, mut attempt) = (attempt.version, attempt.clone());
-            attempt.version = logs[home].ledger.version_in_lanes(&attempt);
+            attempt.version = head.version_in_lanes(&attempt);
             attempt.pardon = pardon;
-            let command = match successor.filter(|_| lane == home).cloned() {
-                Some(successor) => Command::Rewrite(Box::new(Rewrite {
-                    attempt,
-                    from,
-                    successor,
-                })),
-                None => Command::Attempt(attempt),
-            };
             let is_distant = logs[lane].consensus.reach(cx) >= Reach::LedElsewhere;
             let proposer = &mut logs[lane].proposer;
             proposer.totals.attempts += 1;
             proposer.totals.distant_attempts += u64::from(is_distant);
-            proposer.commit(cx, Some(request_id), command);
+            if let Some(successor) = successor.filter(|_| lane == home).cloned() {
+                let rewrite = Command::Rewrite(Box::new(Rewrite {
+                    attempt,
+                    from,
+                    successor,
+                }));
+                proposer.commit_with(cx, Some(request_id), (rewrite, head));
+            } else {
+                proposer.commit(cx, Some(request_id), Command::Attempt(attempt));
+            }
             return lane;
         }
-        unblock(cx, logs, lane, account);
+        unblock(cx, logs, lane, head);
     }
     logs[home].proposer.barrier(Some(request_id));
     home
@@ -127,11 +132,11 @@ pub(super) fn distance(cx: &Context, reach: Reach, lane: &Replica) -> (Reach, u3
 }
 
 /// Whether `place` would find the attempt a lane that has a leader.
-pub(crate) fn can_move(cx: &Context, logs: &Logs, attempt: &Attempt) -> bool {
+pub(crate) fn can_move(cx: &Context, logs: &Logs, head: &Head, attempt: &Attempt) -> bool {
     let open = |lane: usize| {
-        logs[lane].consensus.reach(cx) != Reach::Lost && is_free(logs, lane, attempt.account)
+        logs[lane].consensus.reach(cx) != Reach::Lost && is_free(logs, lane, head)
     };
-    !is_judged(logs, attempt) && (0..LOGS).any(open)
+    !is_judged(logs, head, attempt) && (0..LOGS).any(open)
 }
 
 /// Has each lane that charged one of a right try's `earlier` tries refund it. Nobody waits for that: a refund that is
@@ -157,84 +162,81 @@ pub(crate) fn refund(
 /// Takes the next step of a change that is not yet settled, and returns the log to wait for.
 ///
 /// Once a lane is fenced, only the try that it still holds can lack a tally: it needed a pardon to get past each
-/// earlier one, and a pardon needs a tally.
+/// earlier one, and a pardon needs a tally. A lane forgets its fence only once the change is settled.
 pub(crate) fn settle(
     cx: &Context,
     logs: &mut Logs,
-    request_id: RequestId,
-    change: Milestone,
+    waiter: Option<RequestId>,
+    head: &Head,
+    version: Version,
 ) -> usize {
-    let (account, home) = (change.account, change.account.home());
+    let (account, home) = (head.account, head.account.home());
     let mut awaited = None;
     for lane in 0..LOGS {
-        if logs[lane].ledger.fence(account) < change.version {
-            logs[lane].proposer.commit(cx, None, Command::Fence(change));
+        let LaneView { held, fence, .. } = logs[lane].ledger.lane_view(account);
+        if fence < version {
+            (logs[lane].proposer).commit(cx, None, Command::Fence(head.fence(version)));
             awaited = awaited
                 .into_iter()
                 .chain([lane])
                 .max_by_key(|&log| logs[log].consensus.reach(cx));
-        } else if logs[lane]
-            .ledger
-            .held(account)
-            .is_some_and(|id| tally(cx, logs, lane, account, id))
-        {
+        } else if held.is_some_and(|id| tally(cx, logs, lane, head, id)) {
             awaited.get_or_insert(home);
         }
     }
+    let last_step = (Command::Settle(Milestone { account, version }), head);
     match awaited {
-        Some(log) => logs[log].proposer.barrier(Some(request_id)),
-        None => logs[home]
-            .proposer
-            .commit(cx, Some(request_id), Command::Settle(change)),
+        Some(log) => logs[log].proposer.barrier(waiter),
+        None => logs[home].proposer.commit_with(cx, waiter, last_step),
     }
     awaited.unwrap_or(home)
 }
 
 /// Whether step 2 is done.
 pub(crate) fn is_fenced(logs: &Logs, change: Milestone) -> bool {
-    (logs.iter()).all(|lane| lane.ledger.fence(change.account) >= change.version)
+    (views(logs, change.account).iter()).all(|lane| lane.fence >= change.version)
 }
 
 /// Tells home of a fence that is ahead of it. Nearly always this box only lags, and home does nothing.
 ///
 /// Nobody waits for that. Whatever the request goes on to propose at home comes after it.
-pub(crate) fn report_fence(cx: &Context, logs: &mut Logs, account: AccountHash) {
-    let fences = logs.iter().map(|lane| lane.ledger.fence(account));
-    let version = fences.max().unwrap_or_default();
-    let (fence, home) = (Milestone { account, version }, &mut logs[account.home()]);
-    if home.ledger.lacks_cause_of(fence) {
-        home.proposer.commit(cx, None, Command::Skip(fence));
+pub(crate) fn report_fence(cx: &Context, logs: &mut Logs, head: &Head) {
+    let account = head.account;
+    let fences = views(logs, account).map(|lane| lane.fence);
+    let version = fences.into_iter().max().unwrap_or_default();
+    if head.lacks_cause_of(version) {
+        let skip = Command::Skip(Milestone { account, version });
+        (logs[account.home()].proposer).commit_with(cx, None, (skip, head));
     }
 }
 
 /// Whether no lane needs to compare it: it is known to be wrong, or its record is outdated.
-pub(crate) fn is_judged(logs: &Logs, attempt: &Attempt) -> bool {
-    let (account, try_id) = (attempt.account, attempt.try_id);
-    let home = &logs[account.home()].ledger;
-    let version = home.version_in_lanes(attempt);
-    home.review_until_settled(attempt).is_err()
-        || logs.iter().any(|lane| {
-            lane.ledger.held(account) == Some(try_id) || lane.ledger.fence(account) > version
-        })
+pub(crate) fn is_judged(logs: &Logs, head: &Head, attempt: &Attempt) -> bool {
+    let version = head.version_in_lanes(attempt);
+    let has_judged = |lane: &LaneView| lane.held == Some(attempt.try_id) || lane.fence > version;
+    head.review_until_settled(attempt).is_err() || views(logs, head.account).iter().any(has_judged)
 }
 
-fn is_free(logs: &Logs, lane: usize, account: AccountHash) -> bool {
-    !logs[lane].ledger.is_spent(Budget::Allowance) && pardon(logs, lane, account).is_ok()
+pub(super) fn views(logs: &Logs, account: AccountHash) -> [LaneView; LOGS] {
+    logs.each_ref().map(|lane| lane.ledger.lane_view(account))
+}
+
+fn has_room(lane: &Replica) -> bool {
+    !lane.ledger.is_spent(Budget::Allowance) && !lane.ledger.is_crowded()
+}
+
+fn is_free(logs: &Logs, lane: usize, head: &Head) -> bool {
+    has_room(&logs[lane]) && pardon(logs, lane, head).is_ok()
 }
 
 /// What an attempt must show in this lane. A lane that holds nothing needs no pardon.
-pub(super) fn pardon(
-    logs: &Logs,
-    lane: usize,
-    account: AccountHash,
-) -> Result<Option<Pardon>, NoPardon> {
-    let tallies = logs[account.home()].ledger.tallies(account);
-    tallies.pardon(lane, |lane| logs[lane].ledger.held(account))
+pub(super) fn pardon(logs: &Logs, lane: usize, head: &Head) -> Result<Option<Pardon>, NoPardon> {
+    head.pardon(lane, |lane| logs[lane].ledger.lane_view(head.account))
 }
 
 /// Whether every lane in which the account has a guess left has spent its allowance.
-pub(crate) fn is_out_of_allowance(logs: &Logs, account: AccountHash) -> bool {
+pub(crate) fn is_out_of_allowance(logs: &Logs, head: &Head) -> bool {
     let spent = |lane: usize| logs[lane].ledger.is_spent(Budget::Allowance);
-    let blocked = |lane: usize| pardon(logs, lane, account) == Err(NoPardon::Final);
+    let blocked = |lane: usize| pardon(logs, lane, head) == Err(NoPardon::Final);
     (0..LOGS).any(spent) && (0..LOGS).all(|lane| spent(lane) || blocked(lane))
 }

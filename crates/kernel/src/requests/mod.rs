@@ -8,6 +8,8 @@
 //! A right try must still report every wrong one that anybody has been told of: see [`horizons`]. That waiting falls
 //! on wrong tries, which take three round trips.
 //!
+//! Nothing here reads a disk. A request brings what its call has read, and each step lays memory over that.
+//!
 //! A host can keep its box ignorant of a retired issuer, or hold a call or a batch back until then. So a request ends as
 //! soon as any ledger here has retired its issuer, and a log voids what was proposed before the box had seen it do so.
 //! Tokens and tickets that have expired end likewise, whatever the host's clock says: see [`dating`].
@@ -16,6 +18,7 @@ mod closing;
 mod dating;
 mod deleting;
 mod enrolling;
+mod forgetting;
 mod horizons;
 mod lanes;
 mod reading;
@@ -28,6 +31,7 @@ mod trying;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use hushvault_protocol::Version;
@@ -37,12 +41,12 @@ use hushvault_protocol::wire::{self, Hint};
 pub(crate) use self::closing::Closing;
 pub(crate) use self::dating::Grant;
 use self::dating::Witnesses;
+pub(crate) use self::forgetting::Forgetting;
 use self::horizons::{CatchingUp, Decided, Queues};
 use self::lanes::{is_fenced, report_fence, settle};
 pub use self::reading::Read;
 pub(crate) use self::refilling::Refilling;
 pub(crate) use self::resetting::Resetting;
-pub(crate) use self::tallying::Orphans;
 pub use self::trying::Trying;
 use crate::base::hardware::Position;
 use crate::base::tuning::PATIENCE_TICKS;
@@ -51,15 +55,20 @@ use crate::charter::amendment::InForce;
 use crate::consensus::Reach;
 use crate::context::host::Effect;
 use crate::context::{Context, Decision, Receipt};
-use crate::keys::AccountHash;
+use crate::keys::{AccountHash, TryId};
 use crate::ledger::Ledger;
-use crate::ledger::command::{Enrollment, Matched, Milestone};
+use crate::ledger::command::{Command, Enrollment, Matched, Milestone};
+use crate::ledger::head::Head;
+use crate::ledger::rows::Found;
 use crate::ledger::rulings::{Known, NoRecord, Ruling};
 use crate::replica::{Logs, Replica, Rulings};
+use crate::store::Stored;
 
 /// From a call to the vault.
 pub struct Request {
     pub(crate) account: AccountHash,
+    /// From the disk or a ticket.
+    stored: Arc<Stored>,
     pub(crate) operation: Operation,
     pub(crate) receipt: Receipt,
     /// The one in which its ticket was judged. A reopening may be a rollback, which reuses versions.
@@ -75,10 +84,13 @@ pub struct Request {
 
 impl Request {
     /// A host cannot call this, since the platform does not export `Operation`, and it cannot be decoded.
-    pub fn new(account: AccountHash, operation: Operation) -> (Self, Receipt) {
+    pub fn new(stored: Stored, operation: Operation) -> (Self, Receipt) {
+        let is_asked = stored.write.map(|(id, _)| id) == operation.write();
+        assert!(is_asked, "a write that is done would be charged as a guess");
         let receipt = Receipt::default();
         let request = Self {
-            account,
+            account: stored.account,
+            stored: Arc::new(stored),
             operation,
             receipt: receipt.clone(),
             era: None,
@@ -92,8 +104,10 @@ impl Request {
 
     /// One for each log: the status of an account that nobody has.
     pub fn barriers() -> [(Self, Receipt); LOGS] {
-        let barrier = |log| Self::new(AccountHash::unused(log), Operation::Read(Read::Status));
-        std::array::from_fn(barrier)
+        std::array::from_fn(|log| {
+            let stored = unused(log, Position::GENESIS);
+            Self::new(stored, Operation::Read(Read::Status))
+        })
     }
 
     fn is_retired(&self, in_force: &InForce) -> bool {
@@ -107,11 +121,32 @@ impl Request {
         }
     }
 
+    /// Before memory drops any change that it lacks.
+    fn renew_read(&mut self, logs: &Logs) {
+        let home = &logs[self.account.home()].ledger;
+        if home.is_ageing(&self.stored)
+            && let Some(renewed) = home.renewed(&self.stored)
+        {
+            self.stored = Arc::new(renewed);
+        }
+    }
+
     pub(crate) fn end(self, cx: &mut Context, request_id: RequestId, decision: Decision) {
         cx.tell(Effect::Outcome(request_id, self.receipt.decide(decision)));
     }
 }
 
+/// It needs no read, at any time.
+fn unused(log: usize, as_of: Position) -> Stored {
+    Stored {
+        account: AccountHash::unused(log),
+        as_of,
+        row: None,
+        write: None,
+    }
+}
+
+#[derive(Clone)]
 pub enum Operation {
     Read(Read),
     Enroll(Enrollment),
@@ -121,8 +156,19 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// The id that may be of a write which is done.
+    pub(crate) fn write(&self) -> Option<TryId> {
+        match self {
+            Self::Read(Read::Recall(id) | Read::Fate(id)) => Some(*id),
+            Self::Read(_) | Self::Delete => None,
+            Self::Enroll(enrollment) => Some(enrollment.id),
+            Self::Try(trying) => Some(trying.attempt.try_id),
+            Self::Reset(resetting) => Some(resetting.id),
+        }
+    }
+
     fn begin(&self, scene: &mut Scene) -> Next {
-        report_fence(scene.cx, scene.logs, scene.account);
+        report_fence(scene.cx, scene.logs, &scene.head);
         match self {
             Self::Read(read) => read.begin(scene),
             Self::Enroll(enrollment) => enrolling::begin(enrollment, scene),
@@ -182,22 +228,39 @@ struct Scene<'a> {
     logs: &'a mut Logs,
     request_id: RequestId,
     account: AccountHash,
+    /// No ledger moves while there is a scene.
+    head: Head,
+    stored: Arc<Stored>,
     goes_first: bool,
     has_waited: bool,
     has_asked: bool,
 }
 
 impl<'a> Scene<'a> {
-    fn new(cx: &'a mut Context, logs: &'a mut Logs, request_id: RequestId, of: &Request) -> Self {
-        Self {
+    /// `None` if the account must be read again.
+    fn new(
+        cx: &'a mut Context,
+        logs: &'a mut Logs,
+        request_id: RequestId,
+        of: &Request,
+    ) -> Option<Self> {
+        Some(Self {
+            head: logs[of.account.home()].ledger.head_from(&of.stored)?,
             cx,
             logs,
             request_id,
             account: of.account,
+            stored: of.stored.clone(),
             goes_first: of.goes_first,
             has_waited: of.has_waited,
             has_asked: of.has_asked,
-        }
+        })
+    }
+
+    /// A decision that brings the record in force.
+    fn with_record(&self, decide: impl FnOnce(Box<Found>) -> Decision) -> Decision {
+        let found = self.home().found(&self.head, &self.stored);
+        found.map_or(Decision::Hint(Hint::GaveUp), decide)
     }
 
     fn home(&self) -> &Ledger {
@@ -209,15 +272,10 @@ impl<'a> Scene<'a> {
     /// If the record was erased, this answers `no_account` in place of `again`. After `again` the phone would open
     /// a new exchange, and no answer to an open can tell it what became of the finish that it has already sent.
     fn afresh(&self, known: Known) -> Next {
-        match (known, self.home().locate(self.account)) {
+        match (known, self.head.in_force()) {
             (Known::Superseded, Err(gone @ NoRecord::NoAccount)) => gone.into(),
             (known, _) => known.into(),
         }
-    }
-
-    fn milestone(&self, version: Version) -> Milestone {
-        let account = self.account;
-        Milestone { account, version }
     }
 
     fn barrier_at_home(&mut self) -> Next {
@@ -227,10 +285,9 @@ impl<'a> Scene<'a> {
         Next::Await(self.account.home())
     }
 
-    fn propose_at_home(&mut self, command: crate::ledger::command::Command) -> Next {
-        self.logs[self.account.home()]
-            .proposer
-            .commit(self.cx, Some(self.request_id), command);
+    fn propose_at_home(&mut self, command: Command) -> Next {
+        let home = &mut self.logs[self.account.home()].proposer;
+        home.commit_with(self.cx, Some(self.request_id), (command, &self.head));
         Next::Await(self.account.home())
     }
 }
@@ -270,15 +327,34 @@ impl Requests {
         cx: &mut Context,
         logs: &mut Logs,
         request_id: RequestId,
-        request: Request,
+        mut request: Request,
     ) {
         self.end_the_retired(cx, logs);
         if request.is_retired(newest_in_force(logs)) {
             return request.end(cx, request_id, Decision::Hint(Hint::GaveUp));
         }
-        let since = cx.now;
-        let scene = &mut Scene::new(cx, logs, request_id, &request);
+        let (since, home) = (cx.now, request.account.home());
+        if request.account == AccountHash::unused(home) && request.grant.is_none() {
+            request.stored = Arc::new(unused(home, logs[home].ledger.tip().through));
+        }
+        let Some(scene) = &mut Scene::new(cx, logs, request_id, &request) else {
+            return request.end(cx, request_id, Decision::Unread);
+        };
         let next = self.begin(scene, &request);
+        self.go_on(scene, request, since, next);
+    }
+
+    /// Takes the next step of a request that has waited.
+    fn resume(
+        &mut self,
+        (cx, logs): (&mut Context, &mut Logs),
+        (request_id, Open { request, since, stage }): (RequestId, Open),
+        step: impl FnOnce(&mut Self, &mut Scene, &Request, Stage) -> Next,
+    ) {
+        let Some(scene) = &mut Scene::new(cx, logs, request_id, &request) else {
+            return request.end(cx, request_id, Decision::Hint(Hint::GaveUp));
+        };
+        let next = step(self, scene, &request, stage);
         self.go_on(scene, request, since, next);
     }
 
@@ -329,16 +405,18 @@ impl Requests {
             let Some(Open { request, .. }) = self.open.get(&request_id) else {
                 continue;
             };
-            let scene = &mut Scene::new(cx, logs, request_id, request);
+            let Some(scene) = &mut Scene::new(cx, logs, request_id, request) else {
+                continue;
+            };
             let next = match &request.operation {
                 Operation::Reset(it) if let Some(next) = it.turn(scene) => next,
-                _ if scene.home().locate(scene.account).is_err() => {
+                _ if scene.head.in_force().is_err() => {
                     self.settling[home].0.insert(request_id);
                     continue;
                 }
                 Operation::Read(read) => read.passed_barrier(scene),
                 Operation::Reset(resetting) => resetting.ruled(scene),
-                Operation::Try(it) if let Err(known) = scene.home().review(&it.attempt) => {
+                Operation::Try(it) if let Err(known) = it.review(scene) => {
                     it.turn(scene).unwrap_or_else(|| known.into())
                 }
                 _ => continue,
@@ -355,9 +433,8 @@ impl Requests {
         self.fencing.retain(|id, _| self.open.contains_key(id));
         let fenced = self.fencing.extract_if(.., |_, it| is_fenced(logs, *it));
         for (request_id, change) in fenced.collect::<Vec<_>>() {
-            if let Some(Open { request, since, .. }) = self.open.remove(&request_id) {
-                let scene = &mut Scene::new(cx, logs, request_id, &request);
-                self.go_on(scene, request, since, Next::Settle(change.version));
+            if let Some(open) = self.open.remove_entry(&request_id) {
+                self.resume((cx, logs), open, |_, _, _, _| Next::Settle(change.version));
             }
         }
     }
@@ -373,19 +450,20 @@ impl Requests {
         // An attempt may be in two lanes at once. Only a verdict matters from the one that it has left.
         let is_verdict = matches!(ruling, Ruling::Right(_) | Ruling::Held);
         let awaited = |open: &Open| matches!(open.stage, Stage::Awaiting(awaited) if awaited == log || is_verdict);
-        let Some(Open { request, since, .. }) = self.take_if(request_id, awaited) else {
+        let Some(open) = self.take_if(request_id, awaited) else {
             return self.note_commit(log, request_id);
         };
-        let scene = &mut Scene::new(cx, logs, request_id, &request);
-        let next = match &request.operation {
-            _ if matches!(ruling, Ruling::Void) => self.begin(scene, &request),
-            Operation::Read(read) => read.passed_barrier(scene),
-            Operation::Enroll(enrollment) => enrolling::ruled(enrollment, scene, ruling),
-            Operation::Try(trying) => trying.ruled(scene, log, ruling),
-            Operation::Reset(resetting) => resetting.ruled(scene),
-            Operation::Delete => deleting::ruled(scene),
+        let step = |this: &mut Self, scene: &mut Scene, request: &Request, _| {
+            match &request.operation {
+                _ if matches!(ruling, Ruling::Void) => this.begin(scene, request),
+                Operation::Read(read) => read.passed_barrier(scene),
+                Operation::Enroll(enrollment) => enrolling::ruled(enrollment, scene, ruling),
+                Operation::Try(trying) => trying.ruled(scene, log, ruling),
+                Operation::Reset(resetting) => resetting.ruled(scene),
+                Operation::Delete => deleting::ruled(scene),
+            }
         };
-        self.go_on(scene, request, since, next);
+        self.resume((cx, logs), (request_id, open), step);
     }
 
     fn go_on(&mut self, scene: &mut Scene, mut request: Request, since: Duration, next: Next) {
@@ -410,7 +488,8 @@ impl Requests {
                 if !is_fenced(scene.logs, change) {
                     self.fencing.insert(request_id, change);
                 }
-                Stage::Awaiting(settle(scene.cx, scene.logs, request_id, change))
+                let (head, waiter) = (&scene.head, Some(request_id));
+                Stage::Awaiting(settle(scene.cx, scene.logs, waiter, head, version))
             }
             Next::Queue => {
                 self.queued.insert(request_id, home);
@@ -420,6 +499,7 @@ impl Requests {
             Next::Decide(decision) => self.wait_for_the_lanes(scene, decision),
             Next::Reply(decision) => return request.end(scene.cx, request_id, decision),
         };
+        request.renew_read(scene.logs);
         let open = Open {
             request,
             since,
@@ -444,6 +524,7 @@ impl Requests {
         self.give_up(cx, Hint::GaveUp, |cx, open| {
             cx.is_out_of_patience(PATIENCE_TICKS, open.since)
         });
+        (self.open.values_mut()).for_each(|open| open.request.renew_read(logs));
         self.wake_the_fenced(cx, logs);
         logs.iter_mut().for_each(|log| log.ledger.lines.tick());
         for (request_id, home) in std::mem::take(&mut self.queued) {
@@ -457,7 +538,8 @@ impl Requests {
         {
             if let (Stage::Awaiting(lane), Operation::Try(trying)) = (stage, &request.operation)
                 && lost[*lane]
-                && let Some(other) = trying.move_on(&mut Scene::new(cx, logs, request_id, request))
+                && let Some(scene) = &mut Scene::new(cx, logs, request_id, request)
+                && let Some(other) = trying.move_on(scene)
             {
                 request.waits_in(&mut logs[other]);
                 *lane = other;

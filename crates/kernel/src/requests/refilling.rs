@@ -21,7 +21,7 @@ impl Refilling {
     /// Every box keeps the time, since any may be leader when it is up.
     pub fn tick(&mut self, cx: &Context, logs: &mut Logs, leads: [bool; LOGS]) {
         for ((log, seen), leads) in logs.iter_mut().zip(&mut self.seen).zip(leads) {
-            let refills = log.ledger.totals.refills;
+            let refills = log.ledger.standing.totals.refills;
             seen.take_if(|(count, _)| *count != refills);
             let (_, since) = *seen.get_or_insert((refills, cx.now));
             let is_due = |(wait, _)| cx.now.saturating_sub(since) >= wait;

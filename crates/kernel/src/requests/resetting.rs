@@ -8,6 +8,7 @@ use crate::keys::TryId;
 use crate::ledger::command::{Change, Command, Milestone, Write};
 use crate::ledger::rulings::Known;
 
+#[derive(Clone)]
 pub struct Resetting {
     /// The record that its ticket was for.
     pub of: Milestone,
@@ -36,15 +37,15 @@ impl Resetting {
     }
 
     pub(super) fn ruled(&self, scene: &mut Scene) -> Next {
-        match (scene.home().review_at(self.of, self.id), &self.change) {
+        match (scene.head.review(self.of.version, self.id), &self.change) {
             (Err(_), _) if let Some(next) = self.turn(scene) => next,
             // It has no place in line. If it had to open anew, it could find each record replaced in turn.
-            (Err(Known::Superseded), None) if let Ok(at) = scene.home().locate(scene.account) => {
-                Next::Reply(Decision::Replaced(at))
+            (Err(Known::Superseded), None) if scene.head.in_force().is_ok() => {
+                Next::Reply(scene.with_record(Decision::Replaced))
             }
             (Err(known), _) => scene.afresh(known),
             (Ok(_), None) => Answer::Invalid(Objection::OtherKey).into(),
-            (Ok(_), Some(change)) if !scene.home().can_afford(scene.account, &change.successor) => {
+            (Ok(_), Some(change)) if !scene.home().can_afford(&scene.head, &change.successor) => {
                 Answer::AllowanceSpent.into()
             }
             (Ok(_), Some(_)) => self.begin(scene),

@@ -9,6 +9,7 @@ use crate::keys::TryId;
 use crate::ledger::command::{Attempt, Change, Command, Matched, Successor, Write};
 use crate::ledger::rulings::{Known, Ruling};
 
+#[derive(Clone)]
 pub struct Trying {
     pub attempt: Attempt,
     /// What to put in the record's place. A recovery has none.
@@ -22,16 +23,15 @@ impl Trying {
     ///
     /// The ticket may come from a box that was ahead of this one. `place` then waits for a barrier.
     pub(super) fn begin(&self, scene: &mut Scene) -> Next {
-        let home = scene.home();
-        let is_too_dear = |successor| !home.can_afford(scene.account, successor);
+        let is_too_dear = |successor| !scene.home().can_afford(&scene.head, successor);
         let no_room = self.successor.as_ref().is_some_and(is_too_dear);
-        if (no_room || is_out_of_allowance(scene.logs, scene.account))
-            && !is_judged(scene.logs, &self.attempt)
+        if (no_room || is_out_of_allowance(scene.logs, &scene.head))
+            && !is_judged(scene.logs, &scene.head, &self.attempt)
         {
             return Next::Reply(Decision::Answer(Answer::AllowanceSpent));
         }
         // A write is compared before it waits, if it still can be, so that a typo need not wait for its turn.
-        let is_judged = is_judged(scene.logs, &self.attempt);
+        let is_judged = is_judged(scene.logs, &scene.head, &self.attempt);
         if is_judged && let Some(next) = self.turn(scene) {
             return next;
         }
@@ -48,14 +48,14 @@ impl Trying {
             refund(scene.cx, scene.logs, &self.attempt, matched, &self.earlier);
         }
         if let Ruling::Held = ruling {
-            copy_ahead(scene.cx, scene.logs, scene.account, self.attempt.try_id);
+            copy_ahead(scene.cx, scene.logs, &scene.head, self.attempt.try_id);
         }
         match (ruling, &self.successor) {
             (Ruling::Right(matched), None) => Next::CatchUp { lane: log, matched },
             (Ruling::Right(_), Some(_)) if let Some(next) = self.turn(scene) => next,
             // Step 1 may have been taken already, with the attempt or by a rival.
             (Ruling::Right(matched), Some(successor))
-                if scene.home().review(&self.attempt).is_ok() =>
+                if self.review(scene).is_ok() =>
             {
                 let change = Change::new(&self.attempt, matched, successor.clone());
                 scene.propose_at_home(Command::Change(change))
@@ -63,11 +63,11 @@ impl Trying {
             _ if let Some(next) = self.turn(scene) => next,
             // Nothing but the home ledger says `wrong` or `changed`. Until it does, the try goes round again.
             _ => {
-                match scene.home().review(&self.attempt) {
+                match self.review(scene) {
                     Ok(_) => self.begin(scene),
                     Err(known) if log == scene.account.home() => scene.afresh(known),
                     // Only a barrier at home lets this box say that the record is erased.
-                    Err(Known::Superseded) if scene.home().locate(scene.account).is_err() => {
+                    Err(Known::Superseded) if scene.head.in_force().is_err() => {
                         scene.barrier_at_home()
                     }
                     Err(known) => known.into(),
@@ -84,7 +84,7 @@ impl Trying {
                 guesses_left,
             })
         };
-        let reviewed = scene.home().review_until_settled(&self.attempt);
+        let reviewed = scene.head.review_until_settled(&self.attempt);
         reviewed.map_or_else(|known| self.turn(scene).unwrap_or(known.into()), right)
     }
 
@@ -94,11 +94,15 @@ impl Trying {
         match self.successor {
             None => scene.ahead_of_writes(attempt),
             // One that a lane holds goes on to its tally.
-            Some(_) if is_judged(scene.logs, attempt) && scene.home().review(attempt).is_ok() => {
+            Some(_) if is_judged(scene.logs, &scene.head, attempt) && self.review(scene).is_ok() => {
                 None
             }
             Some(_) => scene.in_line(self.write()),
         }
+    }
+
+    pub(super) fn review(&self, scene: &Scene) -> Result<u8, Known> {
+        (scene.head).review(self.attempt.version, self.attempt.try_id)
     }
 
     fn write(&self) -> Write {
@@ -111,12 +115,12 @@ impl Trying {
     }
 
     fn place(&self, scene: &mut Scene, successor: Option<&Successor>) -> usize {
-        let request_id = scene.request_id;
-        place(scene.cx, scene.logs, request_id, &self.attempt, successor)
+        let (request_id, of) = (scene.request_id, (&scene.head, &self.attempt));
+        place(scene.cx, scene.logs, request_id, of, successor)
     }
 
     /// Its lane has lost its leader, which holds up nobody who can be judged elsewhere.
     pub(super) fn move_on(&self, scene: &mut Scene) -> Option<usize> {
-        can_move(scene.cx, scene.logs, &self.attempt).then(|| self.place(scene, None))
+        can_move(scene.cx, scene.logs, &scene.head, &self.attempt).then(|| self.place(scene, None))
     }
 }

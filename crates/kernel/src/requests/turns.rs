@@ -21,10 +21,10 @@ fn is_just_behind(version: Version, latest: Version) -> bool {
 impl Scene<'_> {
     /// Whether the write's record is in force, and it need not wait.
     pub(super) fn may_go_ahead(&self, write: Write) -> bool {
-        let (home, account) = (self.home(), self.account);
-        (home.review_at(self.milestone(write.version), write.id)).is_ok()
-            && (self.goes_first || home.turn(account, write) != Turn::Others)
-            && !home.is_resting(account)
+        let (lines, head) = (&self.home().lines, &self.head);
+        head.review(write.version, write.id).is_ok()
+            && (self.goes_first || lines.turn(head, write) != Turn::Others)
+            && !lines.is_resting(head.account)
     }
 
     /// What a write against this version does next, if the line has a say in that.
@@ -32,14 +32,13 @@ impl Scene<'_> {
         let Write {
             id, version, key, ..
         } = write;
-        let (home, account) = (self.home(), self.account);
-        let turn = home.turn(account, write);
-        let next = home.locate(account).ok();
-        let next = next.filter(|at| is_just_behind(version, at.version));
-        let ticket = |at, has_turn| Some(Next::Reply(Decision::Next { at, has_turn }));
-        let review = home.review_at(self.milestone(version), id);
+        let (lines, head) = (&self.home().lines, &self.head);
+        let turn = lines.turn(head, write);
+        let next = head.in_force().ok();
+        let next = next.filter(|next| is_just_behind(version, *next));
+        let review = head.review(version, id);
         let has_lost = matches!(review, Err(Known::NoRecord(NoRecord::Unsettled(next))) if is_just_behind(version, next))
-            && !home.is_changing_by(account, id);
+            && !head.is_changing_by(id);
         match (review, next, turn) {
             _ if self.may_go_ahead(write) => {
                 self.has_asked = false;
@@ -53,18 +52,16 @@ impl Scene<'_> {
             (Err(_), _, Turn::Overwritten) if self.has_asked && has_lost => {
                 return Some(Answer::Changed.into());
             }
-            (Err(Known::Superseded), Some(at), Turn::Own) => return ticket(at, true),
-            (Err(Known::Superseded), Some(at), Turn::Nobodys) if self.has_asked => {
-                return ticket(at, false);
+            (Err(Known::Superseded), Some(_), Turn::Own) => return self.next_ticket(true),
+            (Err(Known::Superseded), Some(_), Turn::Nobodys) if self.has_asked => {
+                return self.next_ticket(false);
             }
             (Err(Known::Superseded), Some(_), _) => {}
-            (Err(Known::Changed), Some(at), _)
-                if at.version < MAX_VERSION - 1
-                    && key.is_some_and(|key| {
-                        home.awaits_word(self.milestone(at.version), id, key)
-                    }) =>
+            (Err(Known::Changed), Some(next), _)
+                if next < MAX_VERSION - 1
+                    && key.is_some_and(|key| lines.awaits_word(head, next, id, key)) =>
             {
-                return ticket(at, false);
+                return self.next_ticket(false);
             }
             _ if has_lost && !self.has_asked => {}
             _ => return None,
@@ -76,14 +73,19 @@ impl Scene<'_> {
         Some(self.propose_at_home(place))
     }
 
+    fn next_ticket(&self, has_turn: bool) -> Option<Next> {
+        let next = self.with_record(|at| Decision::Next { at, has_turn });
+        Some(Next::Reply(next))
+    }
+
     /// Nobody waits for this.
     pub(super) fn take_place(&mut self, write: Write) {
         let place = self.ask_for_place(write);
-        (self.logs[self.account.home()].proposer).commit(self.cx, None, place);
+        (self.logs[self.account.home()].proposer).commit_with(self.cx, None, (place, &self.head));
     }
 
     fn ask_for_place(&mut self, write: Write) -> Command {
-        let had_turn = self.goes_first || self.home().turn(self.account, write) == Turn::Own;
+        let had_turn = self.goes_first || self.home().lines.turn(&self.head, write) == Turn::Own;
         let place = Place {
             write,
             had_turn,
@@ -96,14 +98,15 @@ impl Scene<'_> {
     /// Writes rest for a recovery that loses twice, which gets the next ticket at once. Resets rest at its first loss too,
     /// since they would only overtake it again. It needs no place, since any number of recoveries can share a version.
     pub(super) fn ahead_of_writes(&mut self, attempt: &Attempt) -> Option<Next> {
-        let (home, account) = (self.home(), self.account);
-        let is_due = self.goes_first || home.has_only_resets_in_line(account);
-        if !is_due || !is_judged(self.logs, attempt) {
+        let (head, account) = (&self.head, self.account);
+        let is_due = self.goes_first || self.home().lines.has_only_resets_in_line(account);
+        if !is_due || !is_judged(self.logs, head, attempt) {
             return None;
         }
-        let (next, rests_through) = match (home.review(attempt), home.locate(account)) {
+        let review = head.review(attempt.version, attempt.try_id);
+        let (next, rests_through) = match (review, head.in_force()) {
             // The next write may be on its way already.
-            (Err(Known::Superseded), Ok(at)) => (Some(at), at.version + 1),
+            (Err(Known::Superseded), Ok(next)) => (Some(next), next + 1),
             (Err(Known::NoRecord(NoRecord::Unsettled(version))), _) => (None, version),
             _ => return None,
         };
@@ -111,10 +114,9 @@ impl Scene<'_> {
             && !std::mem::replace(&mut self.has_asked, true)
         {
             let rest = Command::Wait((account, Wait::Rest(rests_through)));
-            (self.logs[account.home()].proposer).commit(self.cx, None, rest);
+            (self.logs[account.home()].proposer).commit_with(self.cx, None, (rest, head));
         }
-        let next = next.filter(|at| self.goes_first && at.version > attempt.version);
-        let (at, has_turn) = (next?, false);
-        Some(Next::Reply(Decision::Next { at, has_turn }))
+        next.filter(|next| self.goes_first && *next > attempt.version)?;
+        self.next_ticket(false)
     }
 }

@@ -1,0 +1,135 @@
+//! The wrong tries that this lane has charged to its allowance, and could still refund.
+//!
+//! A typo is refunded by the right try that follows it, so only the last minutes matter. Charges are kept in two
+//! generations, and the older is dropped when the newer is full or old. One that is dropped just stays charged.
+
+use hashbrown::HashTable;
+use serde::{Deserialize, Serialize};
+
+use super::command::Refund;
+use super::lanes::LaneChange;
+use super::{Committed, Ledger};
+use crate::base::tuning::CHARGES_PER_GENERATION;
+use crate::charter::budget::Budget;
+use crate::keys::{AccountHash, TryId};
+
+/// The even generation and the odd one, each with its number.
+#[derive(Default)]
+pub(super) struct Charges([(u64, HashTable<u64>); 2]);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Generations {
+    /// The newer one's.
+    pub number: u64,
+    /// For the older and then the newer: how many tries it has taken, and the entry before the first of them.
+    taken: [(u32, u64); 2],
+}
+
+impl Generations {
+    fn begin_next(&mut self) {
+        self.number += 1;
+        self.taken = [self.taken[1], Default::default()];
+    }
+}
+
+/// Both parts are keyed hashes, so nobody can aim for another's key.
+fn key_of(account: AccountHash, id: TryId) -> u64 {
+    account.spread() ^ u64::from_le_bytes(id.0)
+}
+
+impl Charges {
+    pub fn restate(&self) -> impl Iterator<Item = LaneChange> {
+        self.0.iter().flat_map(|(generation, keys)| {
+            keys.iter().map(|key| LaneChange::Charge {
+                generation: *generation,
+                key: *key,
+                stands: true,
+            })
+        })
+    }
+
+    pub fn set(&mut self, generation: u64, key: u64, stands: bool) {
+        let (number, keys) = &mut self.0[generation as usize % 2];
+        if *number < generation {
+            *number = generation;
+            keys.clear();
+        }
+        match keys.find_entry(key, |it| *it == key) {
+            _ if *number != generation => {}
+            Ok(entry) if !stands => drop(entry.remove()),
+            Err(absent) if stands => drop(absent.into_table().insert_unique(key, key, |it| *it)),
+            _ => {}
+        }
+    }
+}
+
+impl Ledger {
+    fn generation_of(&self, key: u64) -> Option<u64> {
+        let has_it = |(number, keys): &&(u64, HashTable<u64>)| {
+            number + 1 >= self.standing.charges.number && keys.find(key, |it| *it == key).is_some()
+        };
+        self.lanes.charges.0.iter().find(has_it).map(|it| it.0)
+    }
+
+    /// Whether this lane has charged the try to its allowance of late, and not refunded it since.
+    pub(crate) fn is_charged(&self, account: AccountHash, id: TryId) -> bool {
+        self.generation_of(key_of(account, id)).is_some()
+    }
+
+    /// A refill does not say whose charges it takes off. Without a limit on refunds from then on, an insider could
+    /// save up typos of his own, and have them all refunded in one burst.
+    pub(crate) fn is_refundable(&self, account: AccountHash, id: TryId) -> bool {
+        let totals = &self.standing.totals;
+        totals.refunds_left != Some(0)
+            && totals.spent[Budget::Allowance as usize] > 0
+            && self.is_charged(account, id)
+    }
+
+    pub(super) fn charge(&mut self, account: AccountHash, id: TryId) {
+        let (before, generations) = (self.through() - 1, &mut self.standing.charges);
+        if generations.taken[1].0 == CHARGES_PER_GENERATION {
+            generations.begin_next();
+        }
+        generations.taken[1] = match generations.taken[1] {
+            (0, _) => (1, before),
+            (taken, after) => (taken + 1, after),
+        };
+        self.lanes.change(LaneChange::Charge {
+            generation: generations.number,
+            key: key_of(account, id),
+            stands: true,
+        });
+    }
+
+    /// Only what this lane charged, and only once, or right tries on his own account would pay for an insider's guesses.
+    pub(super) fn refund(&mut self, refund: Committed<Refund>) {
+        let (account, id) = refund.of();
+        let key = key_of(account, id);
+        if self.is_refundable(account, id)
+            && let Some(generation) = self.generation_of(key)
+        {
+            let totals = &mut self.standing.totals;
+            totals.refunded += 1;
+            totals.refunds_left = totals.refunds_left.map(|it| it.saturating_sub(1));
+            totals.spend(Budget::Allowance, -1);
+            self.lanes.change(LaneChange::Charge {
+                generation,
+                key,
+                stands: false,
+            });
+        }
+    }
+
+    /// The number makes a copy, or one that a host has held back, worth nothing.
+    pub(super) fn end_generation(&mut self, number: Committed<u64>) {
+        if *number == self.standing.charges.number {
+            self.standing.charges.begin_next();
+        }
+    }
+
+    /// The entry before the first charge that is still kept, if there is any.
+    pub(crate) fn charges_after(&self) -> Option<u64> {
+        let mut oldest_first = self.standing.charges.taken.iter();
+        oldest_first.find_map(|(taken, after)| (*taken > 0).then_some(*after))
+    }
+}

@@ -1,0 +1,105 @@
+//! A head as rows, commands and tickets hold it. With four wrong tries and no change it takes 35 bytes, and fits a ticket.
+//!
+//! | bytes | |
+//! |---|---|
+//! | 1 | how many tallies, and flags |
+//! | 8 for each tally | its try's id |
+//! | half a byte for each | the lane that reported it |
+//! | about 6 for each after the fifth | the lane that it names, and its stamp |
+//! | about 16, after any change | the [`Past`], and the record's version |
+
+use hushvault_protocol::GUESSES;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tinyvec::TinyVec;
+
+use super::{AccountHash, Head, Past, Stamp, Tallied, TryId};
+use crate::ledger::rule::PARDONS;
+use crate::segments::Heads;
+
+const TALLIES: u8 = 0x0f;
+const HAS_RECORD: u8 = 0x10;
+const HAS_PAST: u8 = 0x20;
+const IS_CLOSED: u8 = 0x40;
+
+type Bytes = TinyVec<[u8; 128]>;
+
+impl Head {
+    pub fn to_bytes(&self) -> Bytes {
+        let (tallies, mut bytes) = (&self.tallies.0, Bytes::new());
+        bytes.push(
+            tallies.len() as u8
+                + u8::from(self.record.is_some()) * HAS_RECORD
+                + u8::from(self.past.is_some()) * HAS_PAST
+                + u8::from(self.is_closed) * IS_CLOSED,
+        );
+        (tallies.iter()).for_each(|it| bytes.extend_from_slice(&it.id.0));
+        let nibbles = |pair: &[Tallied]| pair.iter().rfold(0, |byte, it| byte << 4 | it.lane);
+        bytes.extend(tallies.chunks(2).map(nibbles));
+        for late in tallies.iter().skip(PARDONS) {
+            bytes = put(bytes, &late.shuts);
+        }
+        match &self.past {
+            Some(past) => put(bytes, &(past, self.record.unwrap_or_default())),
+            None => bytes,
+        }
+    }
+
+    /// No bytes at all are a name that has never been used.
+    pub(in crate::ledger) fn from_bytes(
+        account: AccountHash,
+        now: Stamp,
+        mut bytes: &[u8],
+    ) -> Option<Self> {
+        let mut head = Self::vacant(account, now);
+        let flags = bytes.split_off_first().map_or(0, |flags| *flags);
+        let count = usize::from(Some(flags & TALLIES).filter(|count| *count <= GUESSES)?);
+        let ids = bytes.split_off(..8 * count)?.as_chunks().0;
+        let lanes = bytes.split_off(..count.div_ceil(2))?;
+        for (at, id) in ids.iter().enumerate() {
+            head.tallies.0.push(Tallied {
+                id: TryId(*id),
+                lane: lanes[at / 2] >> (at % 2 * 4) & 0x0f,
+                shuts: if at < PARDONS { None } else { take(&mut bytes)? },
+            });
+        }
+        let mut version = 1;
+        if flags & HAS_PAST != 0 {
+            head.past = Some(take::<Past>(&mut bytes)?);
+            version = take(&mut bytes)?;
+        }
+        head.record = (flags & HAS_RECORD != 0).then_some(version);
+        head.is_closed = flags & IS_CLOSED != 0;
+        bytes.is_empty().then_some(head)
+    }
+}
+
+fn put(bytes: Bytes, value: &impl Serialize) -> Bytes {
+    postcard::to_extend(value, bytes).expect("a vector has room")
+}
+
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+    Some(value)
+}
+
+/// Every box believes a carried head, so one box's mistake would reach them all. Each merge looks for such a mistake.
+pub(crate) struct HeadRules;
+
+impl Heads for HeadRules {
+    fn can_follow(&self, older: &[u8], newer: &[u8]) -> bool {
+        let parse = |bytes| Head::from_bytes(AccountHash::unused(0), Stamp::default(), bytes);
+        let (Some(older), Some(newer)) = (parse(older), parse(newer)) else {
+            return false;
+        };
+        newer.is_closed
+            || !older.is_closed
+                && newer.tallies.0.starts_with(&older.tallies.0)
+                && newer.latest_version() >= older.latest_version()
+    }
+
+    fn is_closed(&self, head: &[u8]) -> bool {
+        head == [IS_CLOSED]
+    }
+}

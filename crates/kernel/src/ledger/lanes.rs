@@ -1,0 +1,224 @@
+//! What a log keeps as a lane: for each account that has just had a wrong try or a change, its hold and its fence.
+//!
+//! Those matter only until the account's home log shows the tally, or the change settled. So after a few seconds a
+//! lane *forgets* them, which is a pardon in bulk. In exchange it has a *floor* in each home log, and voids the
+//! commands of a box that had not read so far. `requests/forgetting.rs` earns that pardon.
+
+use hashbrown::HashTable;
+use hushvault_protocol::Version;
+use serde::{Deserialize, Serialize};
+
+use super::budgets::Budgets;
+use super::charges::Charges;
+use super::command::{Attempt, Fence, Forget};
+use super::rulings::Ruling;
+use super::stamps::{Stamp, Stamps};
+use super::{Committed, Ledger};
+use crate::base::tuning::MAX_LANE_ROWS;
+use crate::charter::budget::Budget;
+use crate::keys::{AccountHash, Keys, TryId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LaneHead {
+    pub account: AccountHash,
+    pub(super) log: u8,
+    pub held: Option<TryId>,
+    /// The oldest version that this lane still compares with.
+    pub fence: Version,
+    /// The index of the entry that last changed it, or that kept it from being forgotten.
+    pub changed: u64,
+}
+
+/// What one lane tells a box about one account.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LaneView {
+    pub held: Option<TryId>,
+    pub fence: Version,
+    /// In the account's home log. Whatever this lane has forgotten, home had dealt with by then.
+    pub floor: Stamp,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Forgotten {
+    /// No row is left that last changed in this entry or before.
+    pub through: u64,
+    pub floors: Stamps,
+    /// The last entry that changed or kept a row.
+    last_row: u64,
+}
+
+/// Each gives a value outright, so they can be replayed from any point that [`Ledger::lanes_need_chain_after`] allows.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum LaneChange {
+    Row(LaneHead),
+    ForgotThrough(u64),
+    /// All that the lane still has comes next.
+    Restated,
+    Charge {
+        generation: u64,
+        key: u64,
+        stands: bool,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct Lanes {
+    rows: HashTable<LaneHead>,
+    pub(super) charges: Charges,
+    changes: Vec<LaneChange>,
+}
+
+impl Lanes {
+    pub fn get(&self, account: AccountHash) -> Option<&LaneHead> {
+        self.rows.find(account.spread(), |it| it.account == account)
+    }
+
+    /// In an order that differs from box to box.
+    pub fn rows(&self) -> impl Iterator<Item = &LaneHead> {
+        self.rows.iter()
+    }
+
+    /// Those that commands have made since the last call.
+    pub fn take_changes(&mut self) -> impl Iterator<Item = LaneChange> {
+        self.changes.drain(..)
+    }
+
+    /// Changes that make this very lane out of any other.
+    pub fn restate(&self) -> Vec<LaneChange> {
+        let rows = self.rows().copied().map(LaneChange::Row);
+        let all = rows.chain(self.charges.restate());
+        [LaneChange::Restated].into_iter().chain(all).collect()
+    }
+
+    pub fn learn(&mut self, change: &LaneChange) {
+        let hash = |it: &LaneHead| it.account.spread();
+        match *change {
+            LaneChange::Row(row) => {
+                let theirs = |it: &LaneHead| it.account == row.account;
+                self.rows.entry(hash(&row), theirs, hash).insert(row);
+            }
+            LaneChange::ForgotThrough(index) => {
+                self.rows.retain(|it| it.changed > index);
+                // After a flood, the table should fit the processor's cache again.
+                if self.rows.capacity() > 16 * self.rows.len() {
+                    self.rows.shrink_to(4 * self.rows.len(), hash);
+                }
+            }
+            LaneChange::Restated => (self.rows, self.charges) = Default::default(),
+            LaneChange::Charge {
+                generation,
+                key,
+                stands,
+            } => self.charges.set(generation, key, stands),
+        }
+    }
+
+    pub(super) fn change(&mut self, change: LaneChange) {
+        self.learn(&change);
+        self.changes.push(change);
+    }
+}
+
+impl Ledger {
+    pub(crate) fn lane_view(&self, account: AccountHash) -> LaneView {
+        let LaneHead { held, fence, .. } = self.lane_head(account);
+        let floor = self.standing.forgotten.floors[account.home()];
+        LaneView { held, fence, floor }
+    }
+
+    fn lane_head(&self, account: AccountHash) -> LaneHead {
+        self.lanes.get(account).copied().unwrap_or(LaneHead {
+            account,
+            log: self.log,
+            held: None,
+            fence: 0,
+            changed: 0,
+        })
+    }
+
+    /// It takes no attempts until it has forgotten some rows. The room that is left is for fences and copies, without
+    /// which some rows could never go.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.lanes.rows.len() >= MAX_LANE_ROWS / 2
+    }
+
+    /// `None` if the command is void. Its box may then have missed a tally or a change that this lane has forgotten.
+    pub(super) fn with_lane_head<T>(
+        &mut self,
+        account: AccountHash,
+        command: impl FnOnce(&mut LaneHead, Budgets) -> T,
+    ) -> Option<T> {
+        let (home, before) = (account.home(), self.lane_head(account));
+        let is_stale = self.batch.stamps[home] < self.standing.forgotten.floors[home];
+        let has_room = self.lanes.rows.len() < MAX_LANE_ROWS || before.changed != 0;
+        if is_stale || !has_room {
+            return None;
+        }
+        let mut head = before;
+        let ruling = command(&mut head, self.budgets());
+        if head != before {
+            self.put_lane_head(head);
+        }
+        Some(ruling)
+    }
+
+    fn put_lane_head(&mut self, head: LaneHead) {
+        let changed = self.through();
+        self.standing.forgotten.last_row = changed;
+        (self.lanes).change(LaneChange::Row(LaneHead { changed, ..head }));
+    }
+
+    pub(super) fn attempt(&mut self, attempt: Committed<Attempt>, keys: &Keys) -> Option<Ruling> {
+        if self.is_crowded() {
+            return Some(Ruling::Declined);
+        }
+        let (account, id) = (attempt.account, attempt.try_id);
+        let (ruling, is_newly_held) = self.with_lane_head(account, |lane, budgets| {
+            let before = lane.held;
+            (lane.judge(budgets, attempt, keys), lane.held != before)
+        })?;
+        if is_newly_held {
+            self.standing.totals.spend(Budget::Allowance, 1);
+            self.charge(account, id);
+        }
+        Some(ruling)
+    }
+
+    /// Step 2 of a change.
+    pub(super) fn raise_fence(&mut self, fence: Committed<Fence>) -> Option<()> {
+        let writes = self.with_lane_head(fence.change.account, |lane, _| {
+            let writes = lane.writes_elsewhere(&fence);
+            lane.fence = lane.fence.max(fence.change.version);
+            writes
+        })?;
+        self.standing.totals.extra_writes_elsewhere += u64::from(writes);
+        Some(())
+    }
+
+    /// Each speaks for all rows up to its index, so any may be lost, and one that comes late is not needed.
+    pub(super) fn forget(&mut self, forget: Committed<Forget>) {
+        let (now, forgotten) = (self.through(), &mut self.standing.forgotten);
+        if forget.through <= forgotten.through || forget.through >= now {
+            return;
+        }
+        forgotten.through = forget.through;
+        for (floor, new) in forgotten.floors.iter_mut().zip(forget.floors) {
+            *floor = new.max(*floor);
+        }
+        self.lanes.change(LaneChange::ForgotThrough(forget.through));
+        for kept in &forget.keep {
+            if self.lanes.get(kept.account).is_none() {
+                self.put_lane_head(*kept);
+            }
+        }
+    }
+
+    /// A box that replays the changes of all later entries has this very lane. It goes by [`super::Standing`] alone.
+    pub(crate) fn lanes_need_chain_after(&self) -> u64 {
+        let Forgotten {
+            through, last_row, ..
+        } = self.standing.forgotten;
+        let rows = (last_row > through).then_some(through);
+        (rows.into_iter().chain(self.charges_after())).fold(u64::MAX, u64::min)
+    }
+}

@@ -1,0 +1,185 @@
+//! Loads an account's head from its row, and stores what a command has made of it. Nothing here decides.
+
+use hushvault_protocol::Version;
+use zeroize::Zeroizing;
+
+use super::Ledger;
+use super::budgets::Budgets;
+use super::head::{Fact, Head};
+use super::record::Record;
+use super::rulings::NoRecord;
+use super::stamps::Stamp;
+use crate::base::encode;
+use crate::base::hardware::{Position, first_term};
+use crate::base::tuning::MAX_UNCLOSED;
+use crate::keys::{AccountHash, TryId};
+use crate::segments::{self, Key, Row};
+use crate::store::Stored;
+
+/// A record in force, on its way to a call.
+pub(crate) struct Found {
+    pub version: Version,
+    pub record: Record,
+    pub head: Option<TicketHead>,
+}
+
+/// What spares a `finish` its read: a head, and an index of the home log at which it was true.
+pub(crate) type TicketHead = (u64, Vec<u8>);
+
+fn row<'a>(key: Key, head: &'a [u8], record: segments::Record<'a>) -> Row<'a> {
+    Row {
+        key,
+        head,
+        record,
+        is_disputed: false,
+    }
+}
+
+/// What a ticket of this era says, as if it had been read. No ticket has a head whose writes have rows of their own.
+pub(crate) fn as_if_read(
+    (account, write): (AccountHash, Option<TryId>),
+    era: u32,
+    (index, head): &TicketHead,
+) -> Stored {
+    let (term, index) = (first_term(era), *index);
+    Stored {
+        account,
+        as_of: Position { term, index },
+        row: Some(row(Key::of(account), head, segments::Record::AsBefore).into()),
+        write: write.map(|id| (id, false)),
+    }
+}
+
+impl Ledger {
+    /// Lays memory over an older head, and over what was known then of one write. Memory must have every change since.
+    pub(super) fn overlay(
+        &self,
+        account: AccountHash,
+        older: &[u8],
+        write: Option<(TryId, bool)>,
+    ) -> Option<Head> {
+        let latest = self.store.get(Key::of(account)).map(|row| row.head);
+        let mut head = Head::from_bytes(account, self.stamp(), latest.unwrap_or(older))?;
+        if let Some((id, was_done)) = write.filter(|_| head.has_older_writes()) {
+            let is_done = was_done || self.store.get(Key::of_write(account, id)).is_some();
+            head.older_write = is_done.then_some(id);
+        }
+        Some(head)
+    }
+
+    /// The account's head as it is now, or `None` if it must be read again.
+    pub(crate) fn head_from(&self, stored: &Stored) -> Option<Head> {
+        let (account, index) = (stored.account, stored.as_of.index);
+        if index > self.through() || !self.store.has_every_change_after(account, index) {
+            return None;
+        }
+        let older = stored.row.as_ref().map_or(&[][..], |it| it.row().head);
+        self.overlay(account, older, stored.write)
+    }
+
+    /// The same with no read, if it has changed lately. It knows only of its latest writes.
+    pub(crate) fn recent_head(&self, account: AccountHash) -> Option<Head> {
+        let row = self.store.get(Key::of(account))?;
+        Head::from_bytes(account, self.stamp(), row.head)
+    }
+
+    /// Whether memory could soon lack some change since that read.
+    pub(crate) fn is_ageing(&self, stored: &Stored) -> bool {
+        stored.as_of.index + self.window() * 3 / 4 < self.through()
+    }
+
+    /// A recent entry since which the account has not changed. It is not the very latest if it need not be, since the
+    /// box that takes a ticket may be a little behind this one.
+    fn true_since(&self, stored: &Stored) -> u64 {
+        match self.store.get(Key::of(stored.account)) {
+            Some(_) => self.through(),
+            None => (self.through().saturating_sub(self.window() / 2)).max(stored.as_of.index),
+        }
+    }
+
+    /// The same read, as if it had been made just now.
+    pub(crate) fn renewed(&self, stored: &Stored) -> Option<Stored> {
+        let head = self.head_from(stored)?;
+        Some(Stored {
+            account: stored.account,
+            as_of: Position {
+                index: self.true_since(stored),
+                ..self.tip.through
+            },
+            row: self.row_from(stored).map(Into::into),
+            write: (stored.write).map(|(id, _)| (id, head.older_write.is_some())),
+        })
+    }
+
+    fn row_from<'a>(&'a self, stored: &'a Stored) -> Option<Row<'a>> {
+        let older = stored.row.as_ref().map(|it| it.row());
+        let latest = self.store.get(Key::of(stored.account));
+        older.into_iter().chain(latest).reduce(|old, new| new.over(old))
+    }
+
+    /// The record in force. `head` must have come from `stored` just now.
+    pub(crate) fn found(&self, head: &Head, stored: &Stored) -> Option<Box<Found>> {
+        let segments::Record::Some(record) = self.row_from(stored)?.record else {
+            return None;
+        };
+        let index = self.true_since(stored);
+        Some(Box::new(Found {
+            version: head.in_force().ok()?,
+            record: postcard::from_bytes(record).ok()?,
+            head: (!head.has_older_writes()).then(|| (index, head.to_bytes().to_vec())),
+        }))
+    }
+
+    /// `proposed` is the record that the command brings, if it has one and that opens.
+    pub(super) fn with_head<T>(
+        &mut self,
+        head: &mut Head,
+        proposed: Option<&Record>,
+        command: impl FnOnce(&mut Head, Budgets) -> T,
+    ) -> T {
+        let (account, versions) = (head.account, head.vacant_version());
+        let was_locked = head.in_force() == Err(NoRecord::Locked);
+        let ruling = command(head, self.budgets());
+        if head.learnt.is_empty() {
+            return ruling;
+        }
+        let mut written = None;
+        for fact in std::mem::take(&mut head.learnt) {
+            self.standing.totals.count(fact, versions);
+            match fact {
+                Fact::Enrolled | Fact::Changed { .. } => {
+                    written = proposed.map(|it| Zeroizing::new(encode(it)));
+                }
+                Fact::Displaced(id) => {
+                    self.store.put(row(Key::of_write(account, id), &[], segments::Record::None));
+                }
+                _ => {}
+            }
+        }
+        let record = match (head.record, &written) {
+            (None, _) => segments::Record::None,
+            (Some(_), Some(written)) => segments::Record::Some(written),
+            (Some(_), None) => segments::Record::AsBefore,
+        };
+        self.store.put(row(Key::of(account), &head.to_bytes(), record));
+        if !was_locked {
+            self.note_if_locked(head);
+        }
+        ruling
+    }
+
+    /// An account's own row, which has come in a block and from no command.
+    pub(crate) fn absorbed_row(&mut self, account: AccountHash, row: Row) {
+        if row.record == segments::Record::None
+            && let Some(head) = Head::from_bytes(account, Stamp::default(), row.head)
+        {
+            self.note_if_locked(&head);
+        }
+    }
+
+    fn note_if_locked(&mut self, head: &Head) {
+        if self.newly_locked.len() < MAX_UNCLOSED {
+            self.newly_locked.extend(head.closure());
+        }
+    }
+}
