@@ -232,9 +232,16 @@ impl Keys {
 
     /// A cloned machine repeats its entropy, and a broken one lets it be guessed. Even then, nobody without the
     /// fleet's secrets can tell what this gives, and it is the same only for the same call.
-    pub(crate) fn harden(&self, entropy: &[u8; 32], call: &[u8]) -> Zeroizing<[u8; 32]> {
+    /// A batch shares its entropy, so a call's place tells it from its copies.
+    pub(crate) fn harden(
+        &self,
+        entropy: &[u8; 32],
+        place: usize,
+        call: &[u8],
+    ) -> Zeroizing<[u8; 32]> {
         let mut hasher = blake3::Hasher::new_keyed(&self.entropy);
-        Zeroizing::new(hasher.update(entropy).update(call).finalize().into())
+        hasher.update(entropy).update(&place.to_le_bytes());
+        Zeroizing::new(hasher.update(call).finalize().into())
     }
 
     /// For `ledger/rule/attempt.rs` alone. It is one block of AES, since every box does it for every attempt.
@@ -263,6 +270,11 @@ impl AccountHash {
         Self(std::array::from_fn(
             |at| if at == 8 { home as u8 } else { 0 },
         ))
+    }
+
+    /// For hash tables. A host sees which page a name reads, and so can aim the first bytes, but not these.
+    pub(crate) fn spread(self) -> u64 {
+        u64::from_le_bytes(std::array::from_fn(|at| self.0[4 + at]))
     }
 
     /// The log that keeps the account's record and its count.
