@@ -23,7 +23,7 @@
 //! | `base` | ids, signatures, the hardware's traits, the tuning |
 //! | `charter` | who is in the fleet, and the custodians' orders |
 //! | `keys` | the fleet's secrets |
-//! | `segments` | immutable files of rows, which no box uses yet |
+//! | `segments` | immutable files of rows |
 //! | `store` | a log's rows: the latest in memory, and the rest in segments |
 //! | `ledger` | commands, records and the rule |
 //! | `frames` | what boxes say to each other |
@@ -71,19 +71,16 @@ pub use base::{LOGS, RequestId, Seat, encode, hardware, tuning};
 pub use charter::{amendment, budget, edition, formats, order, releases};
 pub use context::{Outcome, Receipt, Situation, host};
 pub use disk::distrust_the_cache;
-pub use disk::double_write::mend_torn_blocks;
 pub use disk::journal::{Found, Journal, JournalDone, JournalJob};
-pub use disk::store::{Store, StoreDone, StoreJob};
+pub use disk::store::{StoreDone, StoreJob, StoreWorker, Survey};
 #[cfg(test)]
 use fixtures::{kernel, policy};
 pub use frames::{Parcel, Usage, Wire};
-pub use ledger::blocks::{CHUNK, LEDGER_FILES, Tip};
-pub use ledger::chain::{Head, frames as chained_frames};
+pub use ledger::Ledger;
 pub use ledger::command::Attempt;
-pub use ledger::record::{Locator, NO_VERSION, RECORD_FILES, Sealed, Slot};
-pub use ledger::saved::{Restored, SavedTables};
-pub use ledger::{Ledger, Put};
+pub use ledger::history::Tip;
 pub use operator::{LogStatus, Notice, RefusedCopy, Stall, Status, are_connected};
 pub use requests::{Operation, Request, Trying};
 pub use storage::Files;
+pub use store::{Gap, Shelf};
 pub use vault::{Event, Start, Unwelcome, Vault};

@@ -30,6 +30,8 @@ pub(crate) struct Storage {
     flushed_through: u64,
     /// A restart needs the chain after this index, besides what is not merged.
     needs_chain_after: u64,
+    /// Of blocks that have been found damaged, until all that they had is on the disk again.
+    pub lost_bytes: u64,
     pub is_merging: bool,
     pub is_loading: bool,
     /// So much waits in memory for the disk that the ledger must take no more.
@@ -83,14 +85,19 @@ impl Storage {
         ledger.store.shed(ledger.through());
         let is_free = !self.is_merging && !self.is_loading;
         let (bytes, merge) = ledger.store.backlog(is_free.then_some(self.flushed_through));
-        self.is_behind = bytes > tuning.backlog_bytes;
+        let unwritten = ledger.chain.unwritten.iter().map(|it| it.name.size as usize);
+        self.is_behind = bytes.max(unwritten.sum()) > tuning.backlog_bytes;
+        let is_flushed = !self.is_overdue && self.flushing.is_none();
+        if self.lost_bytes > 0 && is_flushed && ledger.chain.from() <= self.keeps_chain_after(ledger) {
+            self.lost_bytes = 0;
+        }
         self.is_merging |= merge.is_some();
         merge.map(|it| StoreJob(ledger.log(), Task::Merge(it.into())))
     }
 
     /// The blocks after this index may have the only copy of some change on this disk.
     pub fn keeps_chain_after(&self, ledger: &Ledger) -> u64 {
-        self.needs_chain_after.min(ledger.store.merged_through())
+        self.needs_chain_after.min(ledger.store.merged_through(Partition::ALL))
     }
 }
 
@@ -131,7 +138,7 @@ impl Files<'_> {
 
     /// How many accounts have ever been enrolled in this log, and in how many partitions.
     pub fn size(&self) -> (u64, u64) {
-        (self.ledger.totals().enrollments, 1 << self.ledger.store.bits())
+        (self.ledger.standing.totals.enrollments, 1 << self.ledger.store.bits())
     }
 
     /// The chain, but for blocks that no job has been queued for.
@@ -201,8 +208,8 @@ impl Files<'_> {
         self.storage.is_overdue |= end < index.min(self.ledger.through());
     }
 
-    /// For a peer whose gap reaches past this box's segments, into its memory.
-    pub fn cut_through(&mut self, Gap { partition, through }: Gap) {
+    /// For a peer whose gap reaches past this box's segments, into its memory. Returns whether they reach it now.
+    pub fn cut_through(&mut self, Gap { partition, through }: Gap) -> bool {
         let uncut = self.ledger.store.uncut_since(through);
         if through <= self.ledger.through() {
             for partition in uncut.into_iter().filter(|it| partition.contains(*it)) {
@@ -211,6 +218,7 @@ impl Files<'_> {
                 self.storage.is_overdue = true;
             }
         }
+        through <= self.ledger.store.merged_through(partition)
     }
 
     /// The ledger stands on a segment that adds anything, learns from a block that goes on from it, and notes damage.
@@ -229,6 +237,7 @@ impl Files<'_> {
             }
             None if self.ledger.chain.has(&name) => {
                 self.ledger.lose_block(name);
+                self.storage.lost_bytes += name.size;
                 self.storage.is_overdue = true;
             }
             Some(Content::Block(_)) | None => {}

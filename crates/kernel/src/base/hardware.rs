@@ -102,10 +102,6 @@ pub trait Disk {
     fn uncache(&mut self, _file: &str) -> io::Result<()> {
         Ok(())
     }
-    /// What room is left must be kept for the journal, the ledger and the records.
-    fn is_nearly_full(&self) -> bool {
-        false
-    }
     /// Only the simulator has other blocks.
     fn block_bytes(&self) -> usize {
         DISK_BLOCK

@@ -21,14 +21,16 @@ pub struct Tuning {
     pub memory_log_bytes: usize,
     /// The most that one append carries to a follower that lags.
     pub append_bytes: usize,
-    /// How many records one request fetches or one step of the scrub checks.
-    pub chunk_records: usize,
-    /// How fast a box fetches a ledger and records that it lacks. What it lends is limited in proportion.
+    /// How many pages of a file one request fetches.
+    pub chunk_pages: u64,
+    /// How fast a box fetches files that it lacks. What it lends is limited in proportion.
     pub rebuild_bytes_per_s: u64,
     /// On TPMs, the most service that one reopening can undo. Nothing makes it longer than `LONGEST_ROLLBACK`.
     pub rollback: Duration,
-    /// A box saves its tables once a restart would replay more of the ledgers than this.
-    pub unsaved_bytes: u64,
+    /// With more of one log's changes waiting for the disk, a box stops applying that log, and takes no calls.
+    pub backlog_bytes: usize,
+    /// So much service rewrites every segment. An erased record leaves a box's files within two of these.
+    pub sweep: Duration,
     /// How long a locked account's tries are remembered. A retry that comes later hears `locked` in place of `wrong`.
     pub close_after: Duration,
     /// How long a box waits between finding that a lane may forget and proposing that. Commands that have been on
@@ -46,10 +48,11 @@ impl Tuning {
         segment_bytes: 32 << 20,
         memory_log_bytes: 16 << 20,
         append_bytes: 64 << 10,
-        chunk_records: 4096,
-        rebuild_bytes_per_s: 100_000_000,
+        chunk_pages: 128,
+        rebuild_bytes_per_s: 250_000_000,
         rollback: LONGEST_ROLLBACK,
-        unsaved_bytes: 1_000_000_000,
+        backlog_bytes: 256 << 20,
+        sweep: Duration::from_secs(20 * 3600),
         close_after: TICKET_LIFETIME,
         forget_after: Duration::from_secs(3),
         refund_time: TICKET_LIFETIME,
@@ -226,14 +229,13 @@ pub(crate) const DATE_WITNESSES: usize = 16;
 pub(crate) const DATE_STEP_S: u64 = 60;
 /// The most usages that wait for a batch. Dropping one at worst spares an attacker's token once.
 pub const MAX_USAGES: usize = 4096;
-/// The most places in a file that one double write covers. Each may bring two blocks with it.
-pub(crate) const MAX_DOUBLE_WRITES: usize = 4096;
 /// A box begins a new journal at least this often. A record stays in the journal for at most twice as long.
 pub(crate) const RENEWAL_TIME: Duration = Duration::from_secs(300);
-/// The most bytes of records that one log keeps from entries which it may never apply. A log cannot hold more in memory.
-pub(crate) const MAX_SALVAGED_BYTES: usize = MAX_LOG_BYTES;
-/// Boxes save their tables by turns. The usual `unsaved_bytes` make a turn 100 s and a little more.
-pub(crate) const TURN_BYTES_PER_S: u64 = 10_000_000;
+/// Beyond what it needs, a log keeps so many laps of its chain for peers that have been away, or else so many blocks.
+pub(crate) const SPARE_CHAIN_LAPS: usize = 3;
+pub(crate) const SPARE_CHAIN_CUTS: usize = 16;
+/// A start whose segments are old or gone replays at most so much of a log's chain, and fetches the rest as segments.
+pub(crate) const MAX_REPLAYED_BYTES: u64 = 768 << 20;
 
 const _: () = {
     let usual = Tuning::USUAL;

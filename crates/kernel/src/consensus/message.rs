@@ -7,7 +7,7 @@ use crate::base::encode;
 use crate::base::hardware::Position;
 use crate::charter::order::{Incarnation, OrderId};
 use crate::frames::{Checkpoint, Entry, Kind, Payload, RaftFrame, Snapshot};
-use crate::ledger::blocks::Tip;
+use crate::ledger::history::Tip;
 
 /// `tip` completes a snapshot. A message that is not to be sent gives `None`.
 pub(super) fn frame_of(

@@ -50,11 +50,9 @@ use crate::charter::order::Incarnation;
 use crate::charter::order::OrderId;
 use crate::context::Context;
 use crate::disk::journal::{Edit, LogCopy};
-use crate::disk::salvage::Salvage;
 use crate::frames::{Checkpoint, Entry, Frame, Kind, LogFrame, RaftFrame};
-use crate::ledger::blocks::Tip;
+use crate::ledger::history::Tip;
 use crate::operator::Notice;
-use crate::storage::Logged;
 
 /// How soon a log could commit something for this box, soonest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -175,14 +173,14 @@ impl Consensus {
             && !cx.host.is_fit_to_lead(cx, frame.from.seat())
     }
 
-    /// Takes a snapshot, whose ledger and records must be on the disk by now.
+    /// Takes a snapshot, whose ledger must be on the disk by now.
     pub fn restore(&mut self, snapshot: RaftFrame) {
         self.node.fed_by = None;
         self.node.step(snapshot);
     }
 
     /// A snapshot stands `at` a committed entry. What this log holds of the entries up to there is applied first, since
-    /// they carry records that the snapshot only names.
+    /// no peer may have their blocks.
     pub fn commit_what_precedes(&mut self, at: Position, order: OrderId) {
         // An era's first commit takes in the whole of the copy that it opened from.
         let is_committed = |(by, _): &(_, _)| *by == order && at.era() == self.node.era;
@@ -340,7 +338,7 @@ impl Consensus {
         self.node.synced(cx, edits, tip);
     }
 
-    /// The ledger and its records are durable up to here, so the journal and the memory need no earlier entries.
+    /// The ledger is durable up to here, so the journal and the memory need no earlier entries.
     pub fn checkpoint(&mut self, durable: Checkpoint) {
         let applied = self.node.memory().applied.index;
         if let Some(saved) = &mut self.node.saved
@@ -366,12 +364,6 @@ impl Consensus {
             skipped: None,
             entries,
         })
-    }
-}
-
-impl Logged for Consensus {
-    fn salvage_after(&self, index: u64, salvage: &mut Salvage) {
-        (self.entries_after(index)).for_each(|entry| salvage.keep(&entry));
     }
 }
 

@@ -23,7 +23,7 @@ use crate::context::Context;
 use crate::context::host::Effect;
 use crate::disk::journal::{Edit, LogCopy};
 use crate::frames::{Checkpoint, Entry, Kind, Parcel, Payload, RaftFrame};
-use crate::ledger::blocks::Tip;
+use crate::ledger::history::Tip;
 use crate::operator::Notice;
 
 /// What Raft wants to say once the journal has caught up with it.

@@ -13,7 +13,6 @@ use crate::charter::order::Incarnation;
 use crate::disk::journal::JournalJob;
 use crate::disk::store::StoreJob;
 use crate::frames::{Parcel, Usage, Wire};
-use crate::ledger::record::Locator;
 use crate::operator::Notice;
 use crate::storage::Files;
 
@@ -39,7 +38,7 @@ pub trait Host: 'static {
     /// The boxes that this box, or a linked one, could lead by its own links.
     fn reached_by(&self, at: &Situation, seat: Seat) -> BTreeSet<Seat>;
 
-    /// A chance to fetch what one log's files lack, and to flush them.
+    /// A chance to fetch what one log's files lack.
     fn poll_files(&mut self, at: &Situation, files: Files);
     /// The same at each tick. The ledger `is_current` if it has all that the present leader has committed.
     fn tick_files(&mut self, at: &Situation, files: Files, is_current: bool);
@@ -62,10 +61,8 @@ pub enum Effect {
     Outcome(RequestId, Outcome),
     /// Run it with `Journal::run`. Only one is under way at a time.
     Journal(JournalJob),
-    /// Run these with `Store::run`, in order.
+    /// Run these with `StoreWorker::run`, in order.
     Store(StoreJob),
-    /// This log's ledger is back from [`Files::absorb`]. With the records that the blocks name, if any block opened.
-    Absorbed(usize, Option<Vec<Locator>>),
     /// For the operator's log. It names no account.
     Notice(Notice),
     /// From a committed batch.
@@ -126,22 +123,20 @@ pub struct Candidacy {
     pub field: Vec<Seat>,
 }
 
-/// How one log's records stand, on the host's word.
+/// How one log's files stand, on the host's word.
 #[derive(Default)]
 pub struct Repairs {
-    /// Those that this disk is known to lack.
+    /// About how many accounts are in partitions with a segment that is missing or damaged.
     pub missing: u64,
-    /// Those of them that no peer gave when it was asked.
+    /// Those of them in partitions that no peer could complete when it was asked.
     pub unavailable: u64,
-    /// Slots that have not been read since the box started.
+    /// Rows in the segments that it must check before it is fit.
     pub unchecked: u64,
-    /// Where the ledger file is damaged.
-    pub broken_at: Option<u64>,
-    /// Every record has been found on this disk, or a majority of the other boxes lacks it too. It may take its seat.
+    /// Of the blocks that it has been offered, and has yet to fetch.
+    pub missing_chain_bytes: u64,
+    /// It has every segment, or a majority of the other boxes lacks the same. It may take its seat.
     pub is_fit: bool,
-    /// Every record has been found on this disk, or every other box lacks it too.
+    /// It has every segment, or every other box lacks the same.
     pub is_whole: bool,
-    /// It would need the ledger's tables if they were lent now.
-    pub needs_ledger: bool,
     pub seconds_left: Option<u64>,
 }

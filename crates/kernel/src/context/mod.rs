@@ -29,7 +29,7 @@ pub struct Situation {
     /// As at founding, for the seats' sites. Chips and custodians are in each ledger's `InForce`.
     pub charter: Charter,
     pub linked: BTreeSet<Seat>,
-    /// This box is about to stop or to save its tables, or waits for its disk.
+    /// This box is about to stop, or waits for its disk.
     pub leaving: bool,
 }
 

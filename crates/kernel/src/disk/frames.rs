@@ -1,7 +1,7 @@
-//! A chain of sealed frames, which is the format of the ledger files, the saved tables and the journal.
+//! A chain of sealed frames, which is the format of the journal.
 //!
-//! A frame is its length in four bytes, and then a sealed value. It opens only at its own offset, in its own log's
-//! file, and after the frame that it was written after. So all that an operator can do to a chain is cut it short.
+//! A frame is its length in four bytes, and then a sealed value. It opens only at its own offset,
+//! and after the frame that it was written after. So all that an operator can do to a chain is cut it short.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,23 +12,17 @@ use crate::keys::{Sealer, TAG};
 
 /// The end of a chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Head {
+pub(crate) struct Head {
     pub offset: u64,
-    /// The last frame's tag. An empty chain may have a salt here.
+    /// The last frame's tag.
     pub tag: [u8; TAG],
 }
 
 impl Head {
-    /// Returns the next frame.
-    pub(crate) fn seal(&mut self, key: &Sealer, log: u8, value: &impl Serialize) -> Vec<u8> {
-        self.seal_padded(key, log, value, 1)
-    }
-
-    /// The frame ends at a multiple of `block`. Decoding ignores the zeros after the value.
+    /// Returns the next frame, which ends at a multiple of `block`. Decoding ignores the zeros after the value.
     pub(crate) fn seal_padded(
         &mut self,
         key: &Sealer,
-        log: u8,
         value: &impl Serialize,
         block: usize,
     ) -> Vec<u8> {
@@ -37,7 +31,7 @@ impl Head {
         let start = self.offset + 4;
         let end = (start + (sealed.len() + TAG) as u64).next_multiple_of(block as u64);
         sealed.resize((end - start) as usize, 0);
-        key.seal(self.nonce(log), &self.tag, &mut sealed);
+        key.seal(self.nonce(), &self.tag, &mut sealed);
         *self = self.after(&sealed).expect("it has a tag");
         [&(sealed.len() as u32).to_le_bytes(), &*sealed].concat()
     }
@@ -46,11 +40,10 @@ impl Head {
     pub(crate) fn open<'a, T: Deserialize<'a>>(
         &mut self,
         key: &Sealer,
-        log: u8,
         sealed: &'a mut [u8],
     ) -> Option<T> {
         let next = self.after(sealed)?;
-        let value = postcard::from_bytes(key.open(self.nonce(log), &self.tag, sealed)?).ok()?;
+        let value = postcard::from_bytes(key.open(self.nonce(), &self.tag, sealed)?).ok()?;
         *self = next;
         Some(value)
     }
@@ -62,15 +55,6 @@ impl Head {
         disk.read(file, self.offset + 4, len).ok()
     }
 
-    /// Whether the frame that ends here is in this file.
-    pub(crate) fn is_on(&self, disk: &impl Disk, file: &str) -> bool {
-        let Some(tag_at) = self.offset.checked_sub(TAG as u64) else {
-            return true;
-        };
-        disk.read(file, tag_at, TAG)
-            .is_ok_and(|tag| tag == self.tag)
-    }
-
     fn after(&self, sealed: &[u8]) -> Option<Self> {
         Some(Self {
             offset: self.offset + 4 + sealed.len() as u64,
@@ -78,19 +62,9 @@ impl Head {
         })
     }
 
-    fn nonce(&self, log: u8) -> [u8; 12] {
-        let mut nonce = [log; 12];
+    fn nonce(&self) -> [u8; 12] {
+        let mut nonce = [0; 12];
         nonce[..8].copy_from_slice(&self.offset.to_le_bytes());
         nonce
     }
-}
-
-/// The whole frames that `bytes` seem to begin with, less their lengths.
-pub fn frames(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || {
-        let (len, rest) = bytes.split_first_chunk()?;
-        let (sealed, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
-        bytes = rest;
-        Some(sealed).filter(|sealed| sealed.len() >= TAG)
-    })
 }

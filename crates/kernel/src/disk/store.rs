@@ -4,11 +4,12 @@ use std::io;
 use std::sync::Arc;
 
 use crate::base::hardware::Disk;
+use crate::base::tuning::MAX_STORED_FRAME_BYTES;
 use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::ledger::chain::Block;
 use crate::ledger::head::HeadRules;
-use crate::segments::{Name, Segment, Unreadable};
+use crate::segments::{Name, PAGE, Segment, Unreadable};
 use crate::store::{Merging, Step, Stored};
 
 pub struct StoreJob(pub(crate) usize, pub(crate) Task);
@@ -107,7 +108,7 @@ impl<D: Disk> StoreWorker<D> {
         let (disk, keys) = (&self.disk, &*self.keys);
         let (content, damaged_pages) = if name.partition.is_none() {
             let block = Block::open(disk, keys, name);
-            let pages = name.size.div_ceil(crate::segments::PAGE as u64);
+            let pages = MAX_STORED_FRAME_BYTES.min(name.size as usize).div_ceil(PAGE).max(1) as u64;
             let damaged = Vec::from_iter((0..pages).filter(|_| block.is_none()));
             (block.map(Content::Block), damaged)
         } else if let Some(segment) = Segment::open(disk, keys, name) {

@@ -14,7 +14,7 @@ pub use self::wire::{Parcel, Wire};
 use crate::base::hardware::Position;
 use crate::base::{LOGS, Seat, Signature};
 use crate::charter::order::{Incarnation, OrderId};
-use crate::ledger::blocks::Tip;
+use crate::ledger::history::Tip;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Frame {

@@ -125,7 +125,7 @@ impl RaftFrame {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger::blocks::Tip;
+    use crate::ledger::history::Tip;
 
     /// For a node in term 2 whose log ends at index 8.
     fn is_possible(term: u64, at: (u64, u64), commit: u64, kind: Kind) -> bool {

@@ -89,7 +89,7 @@ impl Ledger {
     }
 
     pub(crate) fn end_entry(&mut self) {
-        let (lanes, open) = (self.lanes.take_changes(), &mut self.open);
+        let (lanes, open) = (Vec::from_iter(self.lanes.take_changes()), &mut self.open);
         let rows = &self.store.changes.text()[open.row_bytes..];
         let (progress, mut bytes) = (&mut self.progress, rows.len());
         if !rows.is_empty() || !lanes.is_empty() {
@@ -240,7 +240,9 @@ impl Ledger {
         self.store.changes = Plain::with_room_for(rows.len());
         while let Some(row) = Row::take(&mut rows) {
             self.store.put(row);
-            self.absorbed_row(row);
+            if row.key.is_an_accounts_own() {
+                self.absorbed_row(row.key.account(), row);
+            }
         }
         self.last_tallies.forget_through(self.tip.through);
         self.open = Open {

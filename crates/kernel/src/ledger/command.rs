@@ -44,6 +44,8 @@ pub(crate) enum Command {
     Forget(Box<Forget>),
     /// Drops the older of a lane's charges. It names the newer generation.
     EndGeneration(u64),
+    /// To any log. It names how many steps of sweeps came before it.
+    Sweep(u64),
 }
 
 impl Command {
@@ -55,7 +57,7 @@ impl Command {
             Self::Tally(_) | Self::Fence(_) | Self::Settle(_) | Self::Skip(_) => false,
             Self::Enact(_) | Self::Refund(_) | Self::Refill(_) | Self::Dateline(_) => false,
             Self::Wait(_) | Self::HoldCopy(_) | Self::Close(_) => false,
-            Self::Forget(_) | Self::EndGeneration(_) => false,
+            Self::Forget(_) | Self::EndGeneration(_) | Self::Sweep(_) => false,
         }
     }
 

@@ -41,7 +41,7 @@ impl Ledger {
             let needed = notes.needs_chain_after.min(ledger.store.stored_through());
             let own = blocks.iter().filter(|it| notes.tip.includes(it.cut) == Some(true));
             let own = own.filter(|it| it.cut.index >= needed || !is_hasty);
-            let complete = ledger.replay(disk, keys, &own.copied().collect::<Vec<_>>());
+            let complete = ledger.replay(disk, keys, &Vec::from_iter(own.copied()), notes.needs_chain_after);
             found_damage |= ledger.found_damage;
             if complete == Some(notes.tip.through) {
                 return Self { found_damage, ..ledger };
@@ -64,12 +64,14 @@ impl Ledger {
         disk: &impl Disk,
         keys: &Keys,
         blocks: &[Name],
+        needed: u64,
     ) -> Option<Position> {
         let (mut complete, mut bytes) = (None, 0);
         let versions = blocks.chunk_by(|a, b| a.after == b.after && a.cut > a.after);
         let within_reach = versions.rev().take_while(|versions| {
-            bytes += versions[versions.len() - 1].size;
-            bytes <= MAX_REPLAYED_BYTES
+            let longest = versions[versions.len() - 1];
+            bytes = longest.size.saturating_add(bytes);
+            bytes <= MAX_REPLAYED_BYTES || longest.cut.index >= needed
         });
         for versions in Vec::from_iter(within_reach).into_iter().rev() {
             let mut longest_first = versions.iter().rev();

@@ -4,7 +4,7 @@
 //! [`versions`]. Both see only one account: its row in this log's [`lanes`], or its [`head`] if this log is its home.
 //! Heads are on the disk, so commands carry them: see [`stamps`]. What entries change goes into [`blocks`].
 
-pub(crate) mod blocks;
+mod blocks;
 pub(crate) mod budgets;
 pub(crate) mod chain;
 mod charges;
@@ -16,9 +16,13 @@ pub(crate) mod dates;
 #[path = "../../../twin/src/facts.rs"]
 pub(crate) mod facts;
 pub(crate) mod head;
+pub(crate) mod history;
 pub(crate) mod lanes;
 mod last_tallies;
 pub(crate) mod lines;
+mod loading;
+#[cfg(any(test, feature = "twin"))]
+pub(crate) mod origin;
 pub(crate) mod record;
 pub(crate) mod rows;
 pub(crate) mod rule;
@@ -31,7 +35,9 @@ mod versions;
 
 use serde::{Deserialize, Serialize};
 
-use self::blocks::Tip;
+use self::blocks::{Open, Progress};
+use self::chain::Chain;
+use self::history::Tip;
 use self::budgets::Totals;
 use self::charges::Generations;
 use self::charter_commands::Enacted;
@@ -50,7 +56,7 @@ use crate::base::LOGS;
 use crate::base::hardware::Position;
 use crate::charter::amendment::InForce;
 use crate::keys::Keys;
-use crate::store::Store;
+use crate::store::{Sizes, Store};
 
 /// One log's accounts.
 pub struct Ledger {
@@ -59,6 +65,12 @@ pub struct Ledger {
     pub(crate) lanes: Lanes,
     pub(crate) standing: Standing,
     tip: Tip,
+    sizes: Sizes,
+    pub(crate) progress: Progress,
+    pub(crate) chain: Chain,
+    open: Open,
+    /// Loading met a block that does not open.
+    pub(crate) found_damage: bool,
     charter_commands: Vec<Enacted>,
     in_force: InForce,
     batch: Circumstances,
@@ -90,13 +102,19 @@ struct Circumstances {
 
 impl Ledger {
     /// With nothing in it yet.
-    pub(crate) fn new(keys: &Keys, log: usize, store: Store) -> Self {
+    pub(crate) fn new(keys: &Keys, log: usize) -> Self {
+        let sizes = Sizes::of(&keys.founding().charter);
         Self {
             log: log as u8,
-            store,
+            store: Store::new(log, &sizes),
             lanes: Lanes::default(),
             standing: Standing::default(),
             tip: Tip::genesis(),
+            sizes,
+            progress: Progress::default(),
+            chain: Chain::default(),
+            open: Open::after(Position::GENESIS),
+            found_damage: false,
             charter_commands: Vec::new(),
             in_force: keys.founding().clone(),
             batch: Circumstances::default(),
@@ -158,6 +176,7 @@ impl Ledger {
             }
             CommittedCommand::Enact(command) => self.enact(command),
             CommittedCommand::Refill(number) => self.refill(number, keys),
+            CommittedCommand::Sweep(step) => self.sweep(*step),
             CommittedCommand::Dateline(line) => self.take_dateline(line),
             _ => return None,
         }

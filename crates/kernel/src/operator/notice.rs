@@ -13,9 +13,13 @@ pub enum Notice {
     StaleDisk,
     RegainedMarks,
     DamagedLedger(usize),
-    SavingTables,
-    SavedTables,
-    TablesNotSaved(String),
+    /// The ledger has been made anew from a peer's chain.
+    Reloaded(usize),
+    /// A merge has found so many accounts whose rows contradict each other.
+    Disputed {
+        log: usize,
+        count: u64,
+    },
     BadFrame(Seat),
     BadEntry(usize),
     Leading {

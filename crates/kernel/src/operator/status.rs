@@ -18,7 +18,7 @@ pub struct Status {
     pub incarnation: Incarnation,
     /// Seated in every log, in touch with a majority, with exact marks, and not about to stop.
     pub ready: bool,
-    /// It has read its disk since it started, and holds every record in force but those that every other box lacks too.
+    /// It has checked its disk since it started, and holds every record in force but those that every other box lacks too.
     /// A box may serve before that, but no other should be taken away on the strength of it.
     pub whole: bool,
     /// Why the box has stopped, if it has.
@@ -71,6 +71,8 @@ pub enum Stall {
     Full,
     #[error("its disk or chip does not answer; it goes on by itself once that does")]
     Hung,
+    #[error("its disk is too slow for its merges; it goes on by itself once they have caught up")]
+    Slow,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -88,20 +90,29 @@ pub struct LogStatus {
     pub copy: Position,
     /// The last entry that this box knows to be committed, from its memory, its ledger or its journal.
     pub last_commit: Position,
-    /// Records that this box is still fetching.
+    /// About how many accounts are in partitions that this box is still fetching or mending.
     pub missing_records: u64,
-    /// Those of them that no peer has supplied. They have too few copies, or none.
+    /// Those of them in partitions that no peer could complete. Some have too few copies, or none.
     pub unavailable_records: u64,
-    /// Slots that it has yet to read for the first time since it started.
+    /// Rows in the segments that it has yet to check, after a start or after damage.
     pub unchecked_records: u64,
-    /// Bytes of the ledger file that this box has yet to fetch. Their records come with them.
+    /// Accounts that are refused since a merge found their rows to contradict each other.
+    #[serde(default)]
+    pub disputed_records: u64,
+    /// Bytes of the chain that this box has yet to fetch.
     pub missing_ledger_bytes: u64,
-    /// Bytes of its ledger file from the first damaged block on, until a peer has supplied that block.
+    /// Bytes of its chain that were damaged, until it has written all that they held again.
     pub damaged_ledger_bytes: u64,
-    /// The bytes that it has.
+    /// The bytes of chain that it has.
     pub ledger_bytes: u64,
-    /// Those of them that a restart would replay, since the saved tables do not cover them.
+    /// Those of them that a restart would replay.
     pub unsaved_ledger_bytes: u64,
+    /// Of the segments that it stands on.
+    #[serde(default)]
+    pub segment_bytes: u64,
+    /// Of the rows in memory.
+    #[serde(default)]
+    pub memory_bytes: u64,
     /// How long the missing bytes will take, at the rate of the last few seconds.
     pub rebuild_seconds_left: Option<u64>,
     pub enrollments: u64,

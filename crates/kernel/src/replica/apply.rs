@@ -21,7 +21,8 @@ impl Replica {
     }
 
     pub fn is_usable(&self) -> bool {
-        self.agrees() && !self.ledger.is_lent() && self.later_format().is_none()
+        let is_free = !self.storage.is_behind && !self.storage.is_loading;
+        self.agrees() && is_free && self.later_format().is_none()
     }
 
     /// This release would rule otherwise than the fleet does. A ledger from a disk or a peer may be past the switch.
@@ -53,25 +54,24 @@ impl Replica {
                 cx.notice(Notice::BadEntry(self.log));
                 break;
             };
-            let commands = batches.iter().flat_map(|batch| &batch.commands);
-            self.stopped_before = commands.clone().find_map(|it| later_format_in(it));
+            let mut commands = batches.iter().flat_map(|batch| &batch.commands);
+            self.stopped_before = commands.find_map(|it| later_format_in(it));
             if self.stopped_before.is_some() {
                 break;
             }
-            let mut accounts = Vec::with_capacity(commands.clone().count());
-            accounts.extend(commands.filter_map(|command| command.usual_account()));
-            self.ledger.prefetch(&accounts);
             self.ledger.begin_entry(at);
             for Batch {
                 origin,
                 number,
                 seen,
+                stamps,
+                heads,
                 commands,
                 usages,
             } in batches
             {
-                let (ledger, puts) = (&mut self.ledger, &mut self.storage.records);
-                ledger.begin_batch(seen);
+                let (ledger, mut heads) = (&mut self.ledger, heads.iter());
+                ledger.begin_batch(seen, stamps);
                 cx.seen_elsewhere =
                     std::array::from_fn(|log| cx.seen_elsewhere[log].max(seen[log]));
                 // The phone's next try may come to any box of that site, which must know that its lane is free.
@@ -80,7 +80,7 @@ impl Replica {
                 }
                 let rulings = commands
                     .into_iter()
-                    .map(|command| ledger.rule_on(command, &cx.keys, puts));
+                    .map(|command| ledger.rule_on(command, &mut heads, &cx.keys));
                 if origin == cx.me {
                     ruled.extend(self.proposer.committed(cx.now, number, rulings.collect()));
                 } else {
@@ -91,8 +91,9 @@ impl Replica {
                 }
                 origins.push(origin.seat());
             }
-            let block = self.ledger.end_entry(&cx.keys, cx.charter.block_facts);
-            self.storage.blocks.extend(block);
+            self.ledger.end_entry();
+            // A restart should find a charter command at once.
+            self.storage.is_overdue |= self.ledger.has_just_enacted();
             self.storage.unflushed += weight;
         }
         // What has gathered was asked for under the old issuers, and its batch must say so.

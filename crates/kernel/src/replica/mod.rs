@@ -4,6 +4,8 @@ mod apply;
 mod orders;
 mod proposer;
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use self::orders::Reopened;
@@ -16,18 +18,18 @@ use crate::charter::formats::LaterFormat;
 use crate::consensus::{Consensus, Joiners, Touch};
 use crate::context::Context;
 use crate::context::host::Effect;
-use crate::disk::salvage::Salvage;
 use crate::disk::store::Done;
 use crate::frames::{Batch, Frame, Kind, LogFrame, RaftFrame};
-use crate::keys::Keys;
 use crate::ledger::Ledger;
-use crate::ledger::blocks::Tip;
-use crate::ledger::saved::SavedTables;
+use crate::ledger::history::Tip;
+use crate::ledger::command::Command;
 use crate::operator::{LogStatus, Notice, RefusedCopy};
-use crate::storage::{Files, Logged, Storage};
+use crate::storage::{Files, Storage};
+use crate::segments::{PAGE, Partition};
+use crate::store::{Shelf, Sizes};
 
-/// A new start for the node. It waits until the store durably holds the ledger and records that it
-/// stands on, or the node would acknowledge enrollments that it does not have.
+/// A new start for the node. It waits until the store durably holds the ledger that it stands on,
+/// or the node would acknowledge enrollments that it does not have.
 enum PendingRestore {
     Snapshot(Box<RaftFrame>, Tip),
     Copy(Box<Reopened>),
@@ -59,10 +61,15 @@ pub(crate) struct Replica {
     proposer_term: u64,
     pub ledger: Ledger,
     storage: Storage,
+    /// How many steps the sweeps have taken, and when this box first saw that many.
+    swept: (u64, Duration),
 }
 
 impl Replica {
-    pub fn new(cx: &mut Context, era: u32, ledger: Ledger) -> Self {
+    pub fn new(cx: &mut Context, era: u32, mut ledger: Ledger, shelf: &Arc<Shelf>) -> Self {
+        let mut storage = Storage::default();
+        storage.stand_on(&ledger);
+        ledger.store.move_to(shelf.clone());
         let log = usize::from(ledger.log);
         if ledger.found_damage {
             cx.notice(Notice::DamagedLedger(log));
@@ -77,19 +84,14 @@ impl Replica {
             next_charter_commands: Default::default(),
             proposer: Proposer::default(),
             proposer_term: 0,
-            storage: Storage::new(&ledger),
+            storage,
+            swept: (ledger.progress.schedule.steps, cx.now),
             ledger,
         }
     }
 
-    pub fn with_salvage(mut self, salvage: Salvage) -> Self {
-        self.storage.salvage = salvage;
-        self
-    }
-
     /// The ledger stays from one era to the next: it holds only what was committed, and `agrees` finds a rollback.
     pub fn enter(&mut self, cx: &Context, era: u32) {
-        (self.consensus).salvage_after(self.ledger.through(), &mut self.storage.salvage);
         self.consensus.enter(cx, era);
         self.proposer.forget();
         (self.pending, self.older_copy) = (None, None);
@@ -100,7 +102,7 @@ impl Replica {
             .get_or_insert(PendingRestore::Copy(reopened.into()));
     }
 
-    pub fn files<'a>(&'a mut self, keys: &'a Keys) -> Files<'a> {
+    pub fn files(&mut self) -> Files<'_> {
         let view = self.consensus.view();
         let leader = match &self.pending {
             Some(PendingRestore::Snapshot(frame, _)) => view.leader.or(Some(frame.from.seat())),
@@ -111,11 +113,8 @@ impl Replica {
         Files {
             storage: &mut self.storage,
             ledger: &mut self.ledger,
-            keys,
-            logged: &self.consensus,
             goal: self.pending.as_ref().map(PendingRestore::tip),
             leader: leader.filter(|_| !self.consensus.leads()),
-            applied: view.applied,
             awaits_a_commit: view.committed < view.last_index,
         }
     }
@@ -143,11 +142,11 @@ impl Replica {
         };
         let tip = snapshot.checkpoint.tip.clone();
         // A copy, or a dead leader's snapshot, may stand on blocks that no peer can write until this node
-        // helps to commit them. A copy that lacks no block stays: it holds records that the snapshot only names.
-        let blocks_end = self.ledger.head().offset;
+        // helps to commit them. A copy that lacks no block stays: its entries may be in no block yet.
+        let through = self.ledger.through();
         self.pending.take_if(|pending| match pending {
             PendingRestore::Snapshot(held, _) => held.term < frame.term,
-            PendingRestore::Copy(own) => own.copy.base.tip.head.offset > blocks_end,
+            PendingRestore::Copy(own) => own.copy.base.tip.through.index > through,
         });
         // Keeping a leader's first makes sure that fetching ends, however fast the ledger grows.
         if self.pending.is_none() {
@@ -157,35 +156,59 @@ impl Replica {
 
     pub fn store_done(&mut self, cx: &mut Context, done: Done) {
         match done {
-            Done::Nothing | Done::Saved(..) => {}
-            Done::Put => self.storage.is_writing = false,
             Done::Flushed => {
                 if let Some(flushed) = self.storage.flushed().filter(|_| self.agrees()) {
                     self.consensus.checkpoint(flushed);
                 }
             }
-            Done::Absorbed(lent, valid, records) => {
-                let before = std::mem::replace(&mut self.ledger, *lent).through();
-                let records = self.files(&cx.keys).absorbed(before, &records);
-                let any_opened = !valid.bytes.is_empty();
-                self.storage.blocks.extend(any_opened.then_some(valid));
-                cx.tell(Effect::Absorbed(self.log, any_opened.then_some(records)));
+            Done::Merged(segment) => {
+                self.storage.is_merging = false;
+                if let Some(count @ 1..) = segment.as_ref().map(|it| it.summary().disputed) {
+                    let log = self.log;
+                    cx.notice(Notice::Disputed { log, count });
+                }
+                segment.into_iter().for_each(|it| self.ledger.adopt(*it));
             }
+            Done::Loaded(ledger) => {
+                self.storage.is_loading = false;
+                if ledger.through() > self.ledger.through() && !ledger.tip().forks_from(self.ledger.tip()) {
+                    let shelf = self.ledger.store.shelf().clone();
+                    self.ledger = *ledger;
+                    self.ledger.store.move_to(shelf);
+                    self.storage.stand_on(&self.ledger);
+                    cx.notice(Notice::Reloaded(self.log));
+                }
+            }
+            Done::LookedUp(_) => unreachable!("the vault takes those"),
+        }
+        self.tend_store(cx);
+    }
+
+    fn tend_store(&mut self, cx: &mut Context) {
+        if let Some(merge) = self.storage.tend(&mut self.ledger, &cx.tuning) {
+            cx.tell(Effect::Store(merge));
         }
     }
 
     pub fn flush_soon(&mut self) {
-        self.storage.is_overdue = self.storage.unflushed > 0;
+        self.storage.is_overdue |= self.storage.unflushed > 0;
     }
 
-    pub fn can_save(&self, cx: &Context) -> bool {
-        let is_free = self.pending.is_none() && !cx.host.repairs(self.log).needs_ledger;
-        self.is_usable() && is_free && self.storage.can_flush()
+    pub fn waits_for_its_disk(&self) -> bool {
+        self.storage.is_behind
     }
 
-    pub fn save(&mut self, cx: &mut Context, tables: SavedTables) {
-        let jobs = self.files(&cx.keys).save(tables);
-        jobs.into_iter().for_each(|job| cx.tell(Effect::Store(job)));
+    /// Every box keeps the time, since any may be leader when it is up.
+    pub fn sweep_if_due(&mut self, cx: &Context) {
+        let steps = self.ledger.progress.schedule.steps;
+        if self.swept.0 != steps {
+            self.swept = (steps, cx.now);
+        }
+        let pause = cx.tuning.sweep / Sizes::of(&cx.charter).sweep_steps() as u32;
+        if self.consensus.leads() && cx.now >= self.swept.1 + pause {
+            self.swept.1 = cx.now;
+            self.proposer.commit(cx, None, Command::Sweep(steps));
+        }
     }
 
     pub fn synced(&mut self, cx: &mut Context, edits: u64) {
@@ -195,17 +218,14 @@ impl Replica {
     pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners, ruled: &mut Rulings) {
         self.consensus.tick(cx, joiners);
         self.advance(cx, ruled);
-        // A host can keep the ledger lent while a chip is retired, and that chip must not get its seat back.
+        // A host can keep the ledger waiting for its disk while a chip is retired, and that chip must not get its seat back.
         let in_force = self.is_usable().then(|| self.ledger.in_force());
         self.consensus.tick_as_leader(cx, joiners, in_force);
         self.send_batches(cx);
         let view = self.consensus.view();
         let is_current = view.is_current && self.is_usable();
-        if is_current && self.pending.is_none() {
-            // The ledger has all that earlier starts and eras committed.
-            self.storage.salvage = Salvage::default();
-        }
-        let files = self.files(&cx.keys);
+        self.tend_store(cx);
+        let files = self.files();
         cx.host.tick_files(&cx.situation, files, is_current);
         self.consensus.end_tick(cx);
         self.objection.take_if(|_| view.has_this_era);
@@ -236,7 +256,11 @@ impl Replica {
         }
         self.consensus.cut_entries(cx, is_open);
         self.advance(cx, ruled);
-        cx.host.poll_files(&cx.situation, self.files(&cx.keys));
+        cx.host.poll_files(&cx.situation, self.files());
+        let (goal, applied) = (self.pending.as_ref().map(PendingRestore::tip), self.consensus.view().applied);
+        if let Some(flush) = (self.storage).flush_if_due(&mut self.ledger, goal, applied, &cx.tuning) {
+            cx.tell(Effect::Store(flush));
+        }
         self.consensus.end_poll();
     }
 
@@ -279,17 +303,21 @@ impl Replica {
 
     /// The loss of other boxes could take no record that this one should have had.
     pub fn is_whole(&self, cx: &Context) -> bool {
-        self.pending.is_none() && !self.storage.lacks_records && cx.host.repairs(self.log).is_whole
+        self.pending.is_none() && self.storage.lost_bytes == 0 && cx.host.repairs(self.log).is_whole
     }
 
     pub fn status(&self, cx: &Context, now: Duration, copy: Position) -> LogStatus {
-        let (view, totals) = (self.consensus.view(), self.ledger.totals);
+        let (view, totals) = (self.consensus.view(), self.ledger.standing.totals);
         let (repairs, tip) = (cx.host.repairs(self.log), self.ledger.tip());
         let goal = self.pending.as_ref().map_or(tip, PendingRestore::tip);
-        let missing_ledger_bytes = goal.head.offset.saturating_sub(tip.head.offset);
+        let lacks_blocks = goal.through.index > tip.through.index;
+        let (store, kept) = (&self.ledger.store, self.storage.keeps_chain_after(&self.ledger));
+        let replayed = self.ledger.chain.names().filter(|it| it.cut.index > kept);
+        let segments = store.segments(Partition::ALL);
+        let segments = BTreeMap::from_iter(segments.iter().map(|it| (it.name(), it.summary())));
         // If damage took the only blocks that this copy stands on, the next order must name another copy.
         let is_copy = matches!(self.pending, Some(PendingRestore::Copy(_)));
-        let baseless = is_copy && missing_ledger_bytes > 0;
+        let baseless = is_copy && lacks_blocks;
         LogStatus {
             seated: self.is_seated(cx),
             swapping: view.swapping,
@@ -301,14 +329,16 @@ impl Replica {
             applied: view.applied.index,
             copy: if baseless { Position::GENESIS } else { copy },
             last_commit: tip.through.max(view.applied),
-            missing_records: goal.records.saturating_sub(tip.records) + repairs.missing,
+            missing_records: repairs.missing,
             unavailable_records: repairs.unavailable,
             unchecked_records: repairs.unchecked,
-            missing_ledger_bytes,
-            damaged_ledger_bytes: (repairs.broken_at)
-                .map_or(0, |at| tip.head.offset.saturating_sub(at)),
-            ledger_bytes: self.ledger.head().offset,
-            unsaved_ledger_bytes: self.ledger.unsaved_bytes(),
+            disputed_records: segments.values().map(|it| it.disputed).sum(),
+            missing_ledger_bytes: repairs.missing_chain_bytes.max(lacks_blocks.into()),
+            damaged_ledger_bytes: self.storage.lost_bytes,
+            ledger_bytes: self.ledger.chain.bytes(),
+            unsaved_ledger_bytes: replayed.map(|it| it.size).sum(),
+            segment_bytes: segments.values().map(|it| it.pages() * PAGE as u64).sum(),
+            memory_bytes: store.memory_bytes() as u64,
             rebuild_seconds_left: repairs.seconds_left,
             enrollments: totals.enrollments,
             wrong_guesses: totals.wrong_guesses,

@@ -231,10 +231,16 @@ impl Store {
         (bytes, next.map(plan))
     }
 
-    /// The changes after this index are not all in segments yet.
-    pub fn merged_through(&self) -> u64 {
-        let mut least = (self.parts.iter()).fold(u64::MAX, |it, part| it.min(part.after.index));
-        self.unmerged(|_, it| least = least.min(it.after.index));
+    /// Of these accounts' changes, memory has none from this index or before that waits for a merge.
+    pub fn merged_through(&self, partition: Partition) -> u64 {
+        let numbers = partition.parts(self.bits());
+        let tables = self.parts[numbers.clone()].iter().map(|it| it.after.index);
+        let mut least = tables.min().unwrap_or(FIRST);
+        self.unmerged(|number, it| {
+            if numbers.contains(&number) {
+                least = least.min(it.after.index);
+            }
+        });
         least
     }
 

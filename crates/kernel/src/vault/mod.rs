@@ -4,7 +4,6 @@ mod canvass;
 mod following;
 mod journaling;
 mod orders;
-mod saving;
 #[cfg(test)]
 mod tests;
 mod welcoming;
@@ -19,7 +18,6 @@ use hushvault_protocol::wire::Hint;
 use self::canvass::Canvass;
 use self::following::Following;
 use self::journaling::Journaling;
-use self::saving::Saving;
 pub use self::welcoming::Unwelcome;
 use crate::base::hardware::Recall;
 use crate::base::tuning::{ANNOUNCE_TICKS, Tuning};
@@ -30,14 +28,15 @@ use crate::consensus::{Joiners, Reach, Touch};
 use crate::context::host::{Effect, Host};
 use crate::context::{Context, Decision, Situation};
 use crate::disk::journal::{Found, JournalDone};
-use crate::disk::store::{Done, StoreDone};
+use crate::disk::store::{Done, StoreDone, StoreJob, Task};
 use crate::frames::{Frame, Join, LogFrame, Parcel, Wire};
 use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::operator::{Notice, Stall, Status};
 use crate::replica::{Logs, Replica, Rulings};
-use crate::requests::{Closing, Orphans, Refilling, Request, Requests};
+use crate::requests::{Closing, Forgetting, Refilling, Request, Requests};
 use crate::storage::Files;
+use crate::store::Shelf;
 
 const FORKED: &str =
     "its ledger is of a history that a rollback abandoned; empty its disk and start it again";
@@ -52,8 +51,10 @@ pub struct Start {
     pub tuning: Tuning,
     /// From `Journal::open`.
     pub found: Found,
-    /// From `Ledger::for_each_log`, each after its `load`. They may be loaded in parallel.
+    /// From `Ledger::load`, which may run in parallel.
     pub ledgers: [Ledger; LOGS],
+    /// An empty one, which the vault fills and calls read.
+    pub shelf: Arc<Shelf>,
 }
 
 pub enum Event {
@@ -82,7 +83,7 @@ pub struct Vault<H> {
     logs: Logs,
     requests: Requests,
     last_request: RequestId,
-    orphans: Orphans,
+    forgetting: Forgetting,
     closing: Closing,
     refilling: Refilling,
     joiners: Joiners,
@@ -95,7 +96,6 @@ pub struct Vault<H> {
     halted_peers: BTreeSet<Seat>,
     stall: Option<Stall>,
     stopping: bool,
-    saving: Saving,
     journal: Journaling,
     canvass: Canvass,
     refused_order: Option<OrderError>,
@@ -106,7 +106,7 @@ pub struct Vault<H> {
 
 impl<H: Host> Vault<H> {
     pub fn new(start: Start, host: H) -> Self {
-        let (now, mut found) = ((start.clock)(), start.found);
+        let (now, found) = ((start.clock)(), start.found);
         let me = Incarnation::new(start.tenure, &start.entropy);
         let mut cx = Context::new(now, me, start.tuning, start.keys, host);
         if found.is_stale() {
@@ -114,17 +114,14 @@ impl<H: Host> Vault<H> {
         }
         let era = found.marks.era;
         Self {
-            logs: (start.ledgers).map(|ledger| {
-                let salvage = std::mem::take(&mut found.salvage[ledger.log()]);
-                Replica::new(&mut cx, era, ledger).with_salvage(salvage)
-            }),
+            logs: (start.ledgers).map(|ledger| Replica::new(&mut cx, era, ledger, &start.shelf)),
             cx,
             clock: start.clock,
             era,
             has_joined: false,
             requests: Requests::default(),
             last_request: 0,
-            orphans: Orphans::default(),
+            forgetting: Forgetting::default(),
             closing: Closing::default(),
             refilling: Refilling::default(),
             joiners: Joiners::default(),
@@ -135,7 +132,6 @@ impl<H: Host> Vault<H> {
             halted_peers: BTreeSet::new(),
             stall: None,
             stopping: false,
-            saving: Saving::Idle(now),
             journal: Journaling::new(found, now),
             canvass: Canvass::default(),
             refused_order: None,
@@ -186,7 +182,7 @@ impl<H: Host> Vault<H> {
             },
             Event::Journal(done) => self.end_journal_job(done),
             Event::Store(StoreDone(_, Err(error))) | Event::Failed(error) => self.halt(&error),
-            Event::Store(StoreDone(_, Ok(Done::Saved(lent, result)))) => self.saved(lent, result),
+            Event::Store(StoreDone(_, Ok(Done::LookedUp(read)))) => self.forgetting.looked_up(read),
             Event::Store(StoreDone(log, Ok(done))) => self.logs[log].store_done(&mut self.cx, done),
         }
     }
@@ -236,7 +232,7 @@ impl<H: Host> Vault<H> {
     /// For the host's work between two polls.
     pub fn with_files(&mut self, log: usize) -> (&mut H, &Situation, Files<'_>) {
         self.cx.now = self.now();
-        let files = self.logs[log].files(&self.cx.keys);
+        let files = self.logs[log].files();
         (&mut self.cx.host, &self.cx.situation, files)
     }
 
@@ -314,14 +310,14 @@ impl<H: Host> Vault<H> {
             release: env!("CARGO_PKG_VERSION").into(),
             incarnation: self.cx.me,
             ready: self.serves()
-                && self.stall.is_none()
+                && self.stall().is_none()
                 && !self.cx.leaving
                 && recall == Recall::Exact
                 && !self.journal.found.is_stale()
                 && self.logs.iter().all(in_touch),
             whole: self.logs.iter().all(|log| log.is_whole(&self.cx)),
             halted: self.halted.clone(),
-            stall: self.stall,
+            stall: self.stall(),
             reaches: self.cx.host.reached_by(&self.cx, self.cx.me.seat()),
             era: self.era,
             era_proof: self.cx.keys.era_proof(self.era),
@@ -352,7 +348,12 @@ impl<H: Host> Vault<H> {
     pub fn takes_requests(&self) -> bool {
         // After a rollback the logs may contradict each other, and only a box that has all that they kept can tell.
         let is_in_era = self.cx.seen.iter().all(|at| at.era() == self.era);
-        self.serves() && is_in_era && !self.saving.has_begun() && self.stall.is_none()
+        self.serves() && is_in_era && self.stall().is_none()
+    }
+
+    fn stall(&self) -> Option<Stall> {
+        let is_behind = self.logs.iter().any(Replica::waits_for_its_disk);
+        self.stall.or(is_behind.then_some(Stall::Slow))
     }
 
     fn logs_in_touch(&self, at_worst: Touch) -> usize {
@@ -379,10 +380,9 @@ impl<H: Host> Vault<H> {
                 .iter_mut()
                 .for_each(|log| log.carry_out(&self.cx, Some(&first.ledger)));
         }
-        self.save_if_due();
         self.renew_journal_if_due();
-        // A leader must answer for its records, and cannot while it waits for its disk.
-        self.cx.leaving = self.stopping || self.saving.has_begun() || self.stall.is_some();
+        // A leader must lend its blocks, and cannot while it waits for its disk.
+        self.cx.leaving = self.stopping || self.stall().is_some();
         self.attend_clients();
         // No leader hands its log to a box that has lately announced itself, so one that is leaving does.
         if !self.cx.leaving && self.logs_in_touch(Touch::Interrupted) == LOGS && self.is_seated() {
@@ -411,7 +411,10 @@ impl<H: Host> Vault<H> {
             log.proposer.tick(&self.cx, serves);
         }
         if serves {
-            self.orphans.tick(&self.cx, &mut self.logs);
+            for step in self.forgetting.tick(&self.cx, &mut self.logs) {
+                self.cx.tell(Effect::Store(StoreJob(0, Task::LookUp(step))));
+            }
+            self.logs.iter_mut().for_each(|log| log.sweep_if_due(&self.cx));
             self.closing.tick(&self.cx, &mut self.logs);
             self.refilling.tick(&self.cx, &mut self.logs, led);
             self.requests.tick(&mut self.cx, &mut self.logs);

@@ -16,7 +16,7 @@ use crate::disk::store::{Store, StoreDone};
 use crate::fixtures::{MemoryDisk, TestContext, context, incarnation, order, policy, renew_policy};
 use crate::frames::{Batch, Checkpoint, Entry, Kind, LogFrame, Payload, RaftFrame, Snapshot};
 use crate::keys::AccountHash;
-use crate::ledger::blocks::Tip;
+use crate::ledger::history::Tip;
 use crate::ledger::command::{Command, Enrollment};
 use crate::ledger::record::{Locator, NO_VERSION, Record};
 use crate::ledger::{Committed, Ledger, Put};

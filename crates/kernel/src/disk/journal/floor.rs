@@ -104,7 +104,7 @@ mod tests {
     use crate::charter::order::Signed;
     use crate::fixtures::context;
     use crate::frames::{Checkpoint, Payload};
-    use crate::ledger::blocks::Tip;
+    use crate::ledger::history::Tip;
 
     /// It keeps log 0, and its every advance takes as long as it may.
     #[derive(Default)]

@@ -1,7 +1,6 @@
 //! The journal: the five logs on the disk, and the marks in the chip.
 //!
-//! A box never trusts its journal with a vote. Only the custodians' reopening reads a log back from it. A start takes
-//! just its records, as [`Salvage`].
+//! A box never trusts its journal with a vote. Only the custodians' reopening reads a log back from it.
 //!
 //! It is a few *segments*. Each is a chain of sealed frames, written once, by one incarnation, under a key of its own.
 //! All that an operator can do to a segment is cut it short, which leaves an older copy.
@@ -20,14 +19,13 @@ use self::floor::Floor;
 use crate::base::hardware::{Chip, Disk, Marks, Position, Recall};
 use crate::base::{LOGS, Signature};
 use crate::charter::order::{OrderError, SignedOrder};
-use crate::disk::salvage::Salvage;
+use crate::disk::frames::Head;
 use crate::frames::{Checkpoint, Entry};
 use crate::keys::{Keys, Sealer};
-use crate::ledger::blocks::Tip;
-use crate::ledger::chain::Head;
+use crate::ledger::history::Tip;
 
 /// A segment's name is this and then its salt. The digit is the format's version.
-const PREFIX: &str = "journal-4-";
+const PREFIX: &str = "journal-5-";
 
 /// One frame. With a base it replaces the log's copy. Without, it continues or overwrites the copy's tail.
 #[derive(Serialize, Deserialize)]
@@ -110,8 +108,6 @@ pub struct Found {
     pub(crate) copies: [Position; LOGS],
     /// For each log, the last entry that the disk shows to be committed.
     pub(crate) committed: [Position; LOGS],
-    /// It is empty but at the start.
-    pub(crate) salvage: Box<[Salvage; LOGS]>,
 }
 
 impl Found {
@@ -166,19 +162,15 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         };
         let mut names = journal.disk.list()?;
         names.sort();
-        let mut salvage: Box<[Salvage; LOGS]> = Default::default();
         for name in names.into_iter().filter(|name| name.starts_with(PREFIX)) {
             // The last incarnation may have died before its sync, and we are about to count on these bytes.
             if journal.disk.sync(&name).is_ok() {
                 let mut segment = journal.segment(name);
-                segment.survey(&journal.disk, |log, entry| salvage[log].keep(entry));
+                segment.survey(&journal.disk);
                 journal.older.push(segment);
             }
         }
-        let found = Found {
-            salvage,
-            ..journal.found()
-        };
+        let found = journal.found();
         Ok((journal, found))
     }
 
@@ -334,7 +326,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             self.current
                 .iter_mut()
                 .chain(&mut self.older)
-                .for_each(|segment| segment.survey(&self.disk, |_, _| ()));
+                .for_each(|segment| segment.survey(&self.disk));
         }
         copy
     }
@@ -373,7 +365,6 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             recall,
             copies: furthest(|segment| &segment.copies),
             committed: furthest(|segment| &segment.committed),
-            salvage: Default::default(),
         }
     }
 }
@@ -384,7 +375,7 @@ impl Segment {
         let (offset, block) = (self.head.offset, disk.block_bytes());
         let seal = |(edit, number)| {
             let block = if number == edits.len() { block } else { 1 };
-            self.head.seal_padded(&self.sealer, 0, edit, block)
+            self.head.seal_padded(&self.sealer, edit, block)
         };
         let frames: Vec<_> = edits.iter().zip(1..).map(seal).collect();
         disk.write(&self.name, offset, &frames.concat())?;
@@ -400,16 +391,15 @@ impl Segment {
         let mut head = Head::default();
         std::iter::from_fn(move || {
             let mut frame = Zeroizing::new(head.read(disk, &self.name)?);
-            let edit: Edit = head.open(&self.sealer, 0, &mut frame)?;
+            let edit: Edit = head.open(&self.sealer, &mut frame)?;
             (usize::from(edit.log) < LOGS).then_some(edit)
         })
     }
 
-    fn survey(&mut self, disk: &impl Disk, mut each: impl FnMut(usize, &Entry)) {
+    fn survey(&mut self, disk: &impl Disk) {
         let (mut copies, mut committed) = Default::default();
         for edit in self.edits(disk) {
             note(&mut copies, &mut committed, &edit);
-            edit.entries.iter().for_each(|it| each(edit.log.into(), it));
         }
         (self.copies, self.committed) = (copies, committed);
     }

@@ -1,0 +1,63 @@
+//! A log's files, for a ledger that no commands have built: a test fleet's, or one from an earlier release.
+
+use std::io;
+
+use super::Ledger;
+use crate::base::hardware::{Disk, Position};
+use crate::keys::Keys;
+use crate::segments::{Name, Partition, Row, Writer};
+use crate::store::{Schedule, Sizes};
+
+/// Write every one of its partitions, on any threads and in any order, and then its block.
+pub struct Origin {
+    log: usize,
+    at: Position,
+    schedule: Schedule,
+}
+
+impl Origin {
+    /// The rows are those after the entry `at`. No later command may carry a head from before it, which a new era ensures.
+    pub fn new(keys: &Keys, log: usize, at: Position, enrollments: u64) -> Self {
+        assert!(at > Position::GENESIS, "at its beginning a log has no rows");
+        let schedule = Schedule::for_accounts(&Sizes::of(&keys.founding().charter), enrollments);
+        Self { log, at, schedule }
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = Partition> {
+        (0..).map_while(|number| Partition::new(self.schedule.bits, number))
+    }
+
+    /// The rows are in the order of their keys.
+    pub fn write_partition(
+        &self,
+        disk: &mut impl Disk,
+        keys: &Keys,
+        partition: Partition,
+        rows: &[Row],
+    ) -> io::Result<Name> {
+        let name = Name {
+            log: self.log as u8,
+            partition: Some(partition),
+            cut: self.at,
+            after: Position::GENESIS,
+            epoch: 0,
+            size: 0,
+        };
+        let bytes = rows.iter().map(|row| row.bytes() as u64).sum();
+        let mut out = Writer::create(disk, keys, name, bytes)?;
+        rows.iter().try_for_each(|row| out.push(disk, row))?;
+        Ok(out.finish(disk)?.name())
+    }
+
+    /// Give it a new ledger whose lanes, standing and charter commands have been set. Afterwards it has the tip for a
+    /// journal's checkpoint, and `Ledger::load` finds it on the disk.
+    pub(crate) fn write_block(
+        &self,
+        disk: &mut impl Disk,
+        keys: &Keys,
+        ledger: &mut Ledger,
+    ) -> io::Result<Name> {
+        let block = ledger.begin_chain(self.at, self.schedule);
+        block.write(disk, keys).map(|()| block.name)
+    }
+}
