@@ -6,7 +6,7 @@ use aes::Aes256Enc;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use aes_gcm_siv::{AeadInOut, Aes256GcmSiv};
 use ed25519_dalek::SigningKey;
-use hushvault_protocol::envelope::{FleetKey, Unsealer};
+use hushvault_protocol::envelope::{FleetKey, TicketKey, Unsealer};
 use hushvault_protocol::exchange::Share;
 use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::wire::NewRecord;
@@ -108,6 +108,7 @@ pub struct Keys {
     accounts: Zeroizing<[u8; 32]>,
     tries: Zeroizing<[u8; 32]>,
     calls: Zeroizing<[u8; 32]>,
+    ticket_keys: Zeroizing<[u8; 32]>,
     entropy: Zeroizing<[u8; 32]>,
     proofs: Aes256Enc,
     pub(crate) envelopes: Unsealer,
@@ -131,6 +132,7 @@ impl Keys {
                 Zeroizing::new(tickets.into()),
             ),
             calls: derive("hushvault 2 call name", &seed),
+            ticket_keys: derive("hushvault 1 ticket keys", &seed),
             entropy: derive("hushvault 1 entropy of a call", &seed),
             accounts: derive("hushvault 1 account hash", &seed),
             tries: derive("hushvault 1 try id", &seed),
@@ -240,6 +242,11 @@ impl Keys {
         let mut hasher = blake3::Hasher::new_keyed(&self.entropy);
         hasher.update(entropy).update(&place.to_le_bytes());
         Zeroizing::new(hasher.update(call).finalize().into())
+    }
+
+    /// A ticket has no room for its own key. Its contents include fresh randomness.
+    pub(crate) fn ticket_key(&self, contents: &[u8]) -> TicketKey {
+        TicketKey::new(blake3::keyed_hash(&self.ticket_keys, contents).into())
     }
 
     /// For `ledger/rule/attempt.rs` alone. It is one block of AES, since every box does it for every attempt.

@@ -33,6 +33,8 @@ pub const OPEN: u8 = 1;
 pub const FINISH: u8 = 2;
 const SALT: usize = 16;
 const TICKET: usize = 320;
+/// How much of that is the box's to fill.
+pub const TICKET_ROOM: usize = TICKET - SALT - TAG - 1;
 const ANSWER: usize = 432;
 /// Calls are padded to a multiple of this, which hides the operation and the length of most names.
 const PADDING: usize = 256;
@@ -233,7 +235,7 @@ impl Unsealer {
         })
     }
 
-    /// Seals what the box would otherwise have to remember. `key` must be fresh randomness.
+    /// Seals what the box would otherwise have to remember. `key` must be new, and follow from the contents.
     pub fn issue(
         &self,
         contents: &impl Serialize,
@@ -242,7 +244,7 @@ impl Unsealer {
         mark: u8,
     ) -> Ticket {
         let (salt, label) = (key.ticket_salt(check), ticket_label(mark));
-        let rest: [u8; TICKET - 1] = seal_padded(&*self.tickets, salt, &label, &(&key, contents));
+        let rest: [u8; TICKET - 1] = seal_padded(&*self.tickets, salt, &label, contents);
         let mut sealed = SealedTicket([mark; TICKET]);
         sealed.0[..rest.len()].copy_from_slice(&rest);
         Ticket { sealed, key }
@@ -252,11 +254,11 @@ impl Unsealer {
     pub fn finish<T: DeserializeOwned>(
         &self,
         envelope: FinishEnvelope,
+        key_of: impl FnOnce(&T) -> TicketKey,
     ) -> Option<(T, Unsealed<Finish>)> {
         let [rest @ .., mark] = envelope.ticket;
-        let (key, contents): (TicketKey, T) =
-            open_padded(&*self.tickets, rest, &ticket_label(*mark))?;
-        let (key, answers) = key.for_call(envelope.salt);
+        let contents: T = open_padded(&*self.tickets, rest, &ticket_label(*mark))?;
+        let (key, answers) = key_of(&contents).for_call(envelope.salt);
         let message = unpadded(&key.open_copy(envelope.ticket, envelope.sealed)?);
         Some((contents, Unsealed { message, answers }))
     }

@@ -16,9 +16,12 @@ use crate::charter::order::SignedOrder;
 use crate::consensus::opening::Opening;
 use crate::frames::{Batch, Entry, Frame, Kind, LogFrame, Payload, RaftFrame};
 use crate::keys::{AccountHash, Keys, TryId};
+use crate::ledger::Ledger;
 use crate::ledger::command::{Attempt, Command, Enrollment, Milestone, Successor};
+use crate::ledger::lanes::LaneHead;
+use crate::ledger::oracle::Oracle;
 use crate::ledger::rulings::{NoRecord, Ruling};
-use crate::ledger::{CLOSED, Ledger};
+use crate::ledger::stamps::{Carried, Stamp};
 
 pub struct Replay {
     keys: Arc<Keys>,
@@ -27,6 +30,8 @@ pub struct Replay {
     pub closed: Vec<AccountHash>,
     /// A log in which some box has taken a change of seats, and not known that the one before it is committed.
     pub stale_voters: Option<usize>,
+    /// What was wrong with a carried head, or with what a lane forgot.
+    pub false_head: Option<&'static str>,
 }
 
 struct Overheard {
@@ -38,6 +43,7 @@ struct Overheard {
     applied: Position,
     committed: BTreeSet<Position>,
     ledger: Ledger,
+    oracle: Oracle,
     charged: Charged,
 }
 
@@ -66,6 +72,10 @@ pub struct Applied {
     pub writes: Vec<Version>,
     pub spent: PerBudget,
     pub amendments: u32,
+    /// How many commands were void.
+    pub voided: usize,
+    /// How many rows the lane forgot.
+    pub forgotten: usize,
 }
 
 /// A commit does not follow from those before it.
@@ -80,6 +90,7 @@ impl Replay {
             applied: Position::GENESIS,
             committed: [Position::GENESIS].into(),
             ledger,
+            oracle: Oracle::default(),
             charged: Charged::new(),
         });
         Self {
@@ -87,6 +98,7 @@ impl Replay {
             logs,
             closed: Vec::new(),
             stale_voters: None,
+            false_head: None,
         }
     }
 
@@ -147,10 +159,8 @@ impl Replay {
             self.logs[log].entries.entry(at).or_insert_with(|| {
                 for command in batches(&entry).flat_map(|batch| batch.commands) {
                     attempts.extend(command.attempt().map(|it| (log, at, bytes_of(it))));
-                    if let Command::Fence(fence) = command
-                        && fence.version == CLOSED
-                    {
-                        self.closed.push(fence.account)
+                    if let Command::Close(closure) = command {
+                        self.closed.push(closure.account())
                     }
                 }
                 (before, entry)
@@ -167,6 +177,7 @@ impl Replay {
             applied,
             committed,
             ledger,
+            oracle,
             charged,
             ..
         } = &mut self.logs[log];
@@ -183,11 +194,20 @@ impl Replay {
             return Err(Fork);
         }
         committed.extend(newest_first.iter().map(|entry| entry.at));
-        Ok(newest_first
-            .into_iter()
-            .rev()
-            .map(|entry| apply(ledger, charged, &self.keys, entry))
-            .collect())
+        let mut audit = Audit {
+            oracle,
+            forgotten: Vec::new(),
+            fault: &mut self.false_head,
+        };
+        let apply = |entry| apply(ledger, charged, &mut audit, &self.keys, entry);
+        let applied = newest_first.into_iter().rev().map(apply).collect();
+        for (floor, row) in audit.forgotten {
+            (self.logs[row.account.home()].oracle).note_forgotten(floor, row);
+        }
+        for Overheard { oracle, ledger, .. } in &mut self.logs {
+            self.false_head = self.false_head.or(oracle.check_forgotten(ledger).err());
+        }
+        Ok(applied)
     }
 
     /// The index of the last commit that is in every copy at or above `floor`, on whatever fork.
@@ -214,13 +234,57 @@ fn bytes_of(attempt: &Attempt) -> AttemptBytes {
     encode(&Command::Attempt(attempt.clone()))
 }
 
-fn apply(ledger: &mut Ledger, charged: &mut Charged, keys: &Keys, entry: &Entry) -> Applied {
+struct Audit<'a> {
+    oracle: &'a mut Oracle,
+    forgotten: Vec<(Stamp, LaneHead)>,
+    fault: &'a mut Option<&'static str>,
+}
+
+impl Audit<'_> {
+    fn rule_on<'a>(
+        &mut self,
+        ledger: &mut Ledger,
+        command: Command,
+        heads: &mut impl Iterator<Item = Carried<'a>>,
+        keys: &Keys,
+    ) -> Ruling {
+        let carried = command
+            .needs_head()
+            .and_then(|of| Some((of, heads.next()?)));
+        let checked = carried.map(|(of, head)| self.oracle.check_carried(ledger, of, head));
+        let (mut account, mut rows) = (carried.map(|((account, _), _)| account), Vec::new());
+        match &command {
+            Command::Close(closure) => account = Some(closure.account()),
+            Command::Forget(_) => rows.extend(ledger.lanes.rows().copied()),
+            _ => {}
+        }
+        let heads = &mut carried.map(|(_, head)| head).into_iter();
+        let ruling = ledger.rule_on(witnessed(command), heads, keys);
+        if !matches!(ruling, Ruling::Void) {
+            *self.fault = self.fault.or(checked.and_then(Result::err));
+        }
+        account.inspect(|account| self.oracle.note(ledger, *account));
+        rows.retain(|row| ledger.lanes.get(row.account).is_none());
+        let with_floor = |row: LaneHead| (ledger.lane_view(row.account).floor, row);
+        self.forgotten.extend(rows.into_iter().map(with_floor));
+        ruling
+    }
+}
+
+fn apply(
+    ledger: &mut Ledger,
+    charged: &mut Charged,
+    audit: &mut Audit,
+    keys: &Keys,
+    entry: &Entry,
+) -> Applied {
     let (mut found_wrong, mut found_right, mut changes) = (Vec::new(), Vec::new(), Vec::new());
     let (mut erasures, mut writes) = (Vec::new(), Vec::new());
-    let mut refunds = Vec::new();
+    let (mut refunds, mut voided, forgotten_before) = (Vec::new(), 0, audit.forgotten.len());
     ledger.begin_entry(entry.at);
     for batch in batches(entry) {
-        ledger.begin_batch(batch.seen);
+        ledger.begin_batch(batch.seen, batch.stamps);
+        let heads = &mut batch.heads.iter();
         for command in batch.commands {
             let compared = match command.attempt() {
                 Some(attempt) if would_match(ledger, keys, attempt) => {
@@ -243,26 +307,30 @@ fn apply(ledger: &mut Ledger, charged: &mut Charged, keys: &Keys, entry: &Entry)
                 | Command::Settle(Milestone { account, .. }) => Some(*account),
                 _ => change.map(|(account, ..)| account),
             };
-            let at_stake = at_stake.map(|account| (account, ledger.locate(account)));
+            let at_stake = at_stake.map(|account| (account, ledger.head_of(account).in_force()));
             let erases = matches!(change, Some((.., Successor::Nothing { .. })));
             let named = match &command {
                 Command::Refund(refund) => charged.get(&refund.of()),
                 _ => None,
             };
-            let refunded = ledger.totals.refunded;
-            match ledger.rule_on(witnessed(command), keys, &mut Vec::new()) {
+            let refunded = ledger.standing.totals.refunded;
+            let ruling = audit.rule_on(ledger, command, heads, keys);
+            voided += usize::from(matches!(ruling, Ruling::Void));
+            match ruling {
+                // A rewrite's attempt may be sound, and its head too old.
+                Ruling::Void => {}
                 Ruling::Right(_) => found_right.extend(compared),
                 _ => found_wrong.extend(compared),
             }
-            refunds.extend((refunded..ledger.totals.refunded).map(|_| named.cloned()));
+            refunds.extend((refunded..ledger.standing.totals.refunded).map(|_| named.cloned()));
             if let Some((account, before)) = at_stake {
-                let erasure = (account, GUESSES - ledger.guesses_left(account));
-                match (before, ledger.locate(account)) {
+                let erasure = (account, GUESSES - ledger.head_of(account).guesses_left());
+                match (before, ledger.head_of(account).in_force()) {
                     (Ok(_), Err(_)) if erases => erasures.push(erasure),
                     (Err(NoRecord::Unsettled(_)), Err(NoRecord::NoAccount)) => {
                         erasures.push(erasure)
                     }
-                    (Err(NoRecord::NoAccount), Ok(record)) => writes.push(record.version),
+                    (Err(NoRecord::NoAccount), Ok(version)) => writes.push(version),
                     _ => {}
                 }
             }
@@ -282,11 +350,13 @@ fn apply(ledger: &mut Ledger, charged: &mut Charged, keys: &Keys, entry: &Entry)
         found_right,
         changes,
         refunds,
-        refilled: ledger.totals.refilled,
+        refilled: ledger.standing.totals.refilled,
         erasures,
         writes,
-        spent: ledger.totals.spent,
+        spent: ledger.standing.totals.spent,
         amendments: ledger.in_force().serial(),
+        voided,
+        forgotten: audit.forgotten.len() - forgotten_before,
     }
 }
 
@@ -305,6 +375,7 @@ fn would_match(
     let proof = Proof::new([0; _]);
     let mut right = Attempt::new(keys, (account, version, try_id), &proof, &proof);
     right.pardon = pardon;
-    let ruling = ledger.rule_on(witnessed(Command::Attempt(right)), keys, &mut Vec::new());
+    let right = witnessed(Command::Attempt(right));
+    let ruling = ledger.rule_on(right, &mut std::iter::empty(), keys);
     matches!(ruling, Ruling::Right(_))
 }

@@ -141,7 +141,7 @@ impl Vault {
         let Envelope::Finish(envelope) = Envelope::of(call)? else {
             return None;
         };
-        self.unsealer.finish::<Contents>(envelope)?.1.message
+        self.unsealer.finish(envelope, key_in)?.1.message
     }
 
     /// `None` unless it is a `Finish`.
@@ -181,18 +181,20 @@ impl Vault {
                 )
             }),
             Some(Envelope::Finish(envelope)) => {
-                self.unsealer.finish(envelope).map(|(contents, finish)| {
-                    let message = finish.message.unwrap();
-                    if let Finish::Try(tried) = &message {
-                        self.tries.push(tried.clone());
-                    }
-                    (
-                        self.say
-                            .take()
-                            .unwrap_or_else(|| self.finish(contents, message)),
-                        finish.answers,
-                    )
-                })
+                self.unsealer
+                    .finish(envelope, key_in)
+                    .map(|((_, contents), finish)| {
+                        let message = finish.message.unwrap();
+                        if let Finish::Try(tried) = &message {
+                            self.tries.push(tried.clone());
+                        }
+                        (
+                            self.say
+                                .take()
+                                .unwrap_or_else(|| self.finish(contents, message)),
+                            finish.answers,
+                        )
+                    })
             }
             None => None,
         };
@@ -218,7 +220,7 @@ impl Vault {
         let check = self.record.as_ref().and_then(|it| it.pepper_check);
         let issue = |exchange: Option<BoxExchange>| {
             Box::new(self.unsealer.issue(
-                &(self.era, self.version, exchange),
+                &(key, (self.era, self.version, exchange)),
                 TicketKey::new(key),
                 check,
                 0,
@@ -330,4 +332,8 @@ impl Vault {
         self.last_change = Some(tried.share);
         Answer::Changed
     }
+}
+
+fn key_in((key, _): &([u8; 32], Contents)) -> TicketKey {
+    TicketKey::new(*key)
 }

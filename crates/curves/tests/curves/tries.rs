@@ -94,7 +94,7 @@ impl Fleet {
             each(
                 zip(BoxExchange::open_all(arithmetic, &calls), &opened),
                 |(exchange, open)| {
-                    let ticket = unsealer.issue(&exchange, TicketKey::new(random()), None, 0);
+                    let ticket = unsealer.issue(&exchange, key_of(&exchange), None, 0);
                     let answer = Answer::Exchange {
                         ticket: ticket.clone().into(),
                         share: exchange.share(),
@@ -120,7 +120,7 @@ impl Fleet {
         });
         let answers = timed(&mut times[3], || {
             let opened = each(&finishes, |(_, call)| match Envelope::of(&call.bytes) {
-                Some(Envelope::Finish(envelope)) => unsealer.finish(envelope).unwrap(),
+                Some(Envelope::Finish(envelope)) => unsealer.finish(envelope, key_of).unwrap(),
                 _ => panic!("this is no finish"),
             });
             let inputs = each(&phones, |phone| (phone.share(), random()));
@@ -158,4 +158,9 @@ impl Fleet {
         }
         times
     }
+}
+
+/// A box's would be secret.
+fn key_of(exchange: &BoxExchange) -> TicketKey {
+    TicketKey::new(exchange.share().0)
 }

@@ -76,6 +76,7 @@ pub(super) fn start(
         _ => ticket.precedence == Precedence::HasTurn,
     };
     line.has_waited = ticket.precedence == Precedence::HasWaited;
+    let head = Some(std::mem::take(&mut ticket.head)).filter(|_| current);
     let (keys, account) = (&*line.keys, ticket.account);
     let recall = |id| Ok((Operation::Read(Read::Recall(id)), Waiting::Answer));
     let request = match (finish, ticket.record.take()) {
@@ -95,7 +96,12 @@ pub(super) fn start(
         (Finish::Delete, None) => Ok((Operation::Delete, Waiting::Answer)),
     };
     match request {
-        Ok((operation, waiting)) => line.request(account, operation, waiting),
+        Ok((operation, waiting)) => {
+            match head.and_then(|it| it.as_if_read(line.era, account, operation.write())) {
+                Some(stored) => line.request_with(stored, operation, waiting),
+                None => line.request(account, operation, waiting),
+            }
+        }
         Err(objection) => line.answer(Answer::Invalid(objection)),
     }
 }
@@ -227,6 +233,7 @@ fn enrollment(
     Ok((
         Operation::Enroll(Enrollment {
             account,
+            id: keys.enrollment(account, &id),
             version,
             record,
         }),

@@ -6,6 +6,7 @@
 //! This is where the curve operations are, so a box runs it away from the vault's thread. Each stage takes a
 //! batch, whose calls share the processor's vectors and nothing else. A lone call is a batch of one.
 
+mod answering;
 mod finish;
 mod open;
 mod reading;
@@ -17,26 +18,24 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use hushvault_curves::arithmetic;
-use hushvault_protocol::EnrollmentId;
 use hushvault_protocol::arithmetic::only;
 use hushvault_protocol::envelope::{AnswerKey, Envelope, FinishEnvelope, Unsealed};
 use hushvault_protocol::pace::Pace;
-use hushvault_protocol::reset::ResetCheck;
 use hushvault_protocol::token::{Bearer, Denial, Issuers};
 use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose, Reply};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
-use self::finish::{Finished, Unjudged};
-use self::reading::Reader;
+pub use self::answering::Requesting;
+use self::answering::Waiting;
+use self::finish::Finished;
 pub use self::reading::{Extent, Reading};
 pub(crate) use self::ticket::{Precedence, Ticket};
 use crate::base::encode;
-use crate::context::{Decision, Outcome, Receipt};
-use crate::keys::{AccountHash, Keys};
-use crate::ledger::record::Locator;
-use crate::requests::{Grant, Operation, Request};
+use crate::keys::Keys;
+use crate::requests::{Grant, Request};
+use crate::store::Shelf;
 
 /// What a call is checked against. None of it matters for the count, so it may be slightly out of date.
 #[derive(Clone, Copy)]
@@ -44,6 +43,7 @@ pub struct Circumstances<'a> {
     pub now: SystemTime,
     pub era: u32,
     pub issuers: &'a Issuers,
+    pub shelf: &'a Arc<Shelf>,
 }
 
 /// How a call ends.
@@ -67,8 +67,8 @@ pub enum Step {
     End(Ending),
     /// Give this to the vault, and its answer to [`Requesting::answered`].
     Request(Request, Requesting),
-    /// Read what [`Reading::wants`], and give it to [`Reading::read_all`]. Failing that, a peer has the record.
-    Read(Locator, Box<Reading>),
+    /// Read what [`Reading::wants`], and give it to [`Reading::read`].
+    Read(Box<Reading>),
 }
 
 /// A call that has opened, and has a valid token or a ticket. Admission decides whether it goes on.
@@ -114,6 +114,9 @@ enum Content {
 /// The way back to one caller.
 struct Line {
     keys: Arc<Keys>,
+    shelf: Arc<Shelf>,
+    /// How often it has read its account.
+    reads: u8,
     answers: AnswerKey,
     era: u32,
     /// If the call counts on its token or ticket.
@@ -148,6 +151,8 @@ impl Call {
             let digest: [u8; 32] = Sha256::digest(bytes).into();
             let line = Line {
                 keys: keys.clone(),
+                shelf: circumstances.shelf.clone(),
+                reads: 0,
                 answers,
                 era: circumstances.era,
                 grant: None,
@@ -238,7 +243,7 @@ fn unseal_opens(keys: &Keys, circumstances: Circumstances, calls: &[&[u8]]) -> V
 }
 
 fn unseal_finish(keys: &Keys, circumstances: Circumstances, envelope: FinishEnvelope) -> Opening {
-    let (ticket, Unsealed { message, answers }) = keys.envelopes.finish::<Ticket>(envelope)?;
+    let (ticket, Unsealed { message, answers }) = Ticket::open(keys, envelope)?;
     let message = message.map(|finish| {
         Ok(Content::Finish {
             current: ticket.is_current(circumstances),
@@ -306,97 +311,5 @@ impl Line {
 
     fn answer(self, answer: Answer) -> Step {
         Step::End(self.ending(answer))
-    }
-
-    fn request(self, account: AccountHash, operation: Operation, waiting: Waiting) -> Step {
-        let (mut request, receipt) = Request::new(account, operation);
-        request.era = Some(self.era);
-        request.grant = self.grant;
-        (request.goes_first, request.has_waited) = (self.goes_first, self.has_waited);
-        Step::Request(request, Requesting(receipt, Box::new((self, waiting))))
-    }
-}
-
-/// A call that waits for the vault.
-pub struct Requesting(Receipt, Box<(Line, Waiting)>);
-
-enum Waiting {
-    /// For an answer that it only has to pass on.
-    Answer,
-    /// A try or a reset. If another write overtakes it, it may get its ticket back for the next record, with no
-    /// more time to live.
-    Finish {
-        ticket: Ticket,
-        /// Only a recovery has one.
-        verdict: Option<Unjudged>,
-        /// Only a change that keeps the key has one.
-        kept_key: Option<ResetCheck>,
-    },
-    /// A reset with this key, which its ticket's record does not hold. It may need the record that has replaced that.
-    Mismatch(ResetCheck),
-    /// For an answer, or else for where the account's record is.
-    Locator(Ticket),
-    /// For an answer, or else for where the record is that was there first.
-    Enrollment(EnrollmentId),
-}
-
-impl Requesting {
-    pub fn answered_all(calls: Vec<(Self, Outcome)>) -> Vec<Step> {
-        let go_on = |(call, outcome): (Self, _)| call.answered(outcome);
-        calls.into_iter().map(go_on).collect()
-    }
-
-    pub fn answered(self, outcome: Outcome) -> Step {
-        let (line, waiting) = *self.1;
-        match (waiting, self.0.redeem(outcome)) {
-            (
-                Waiting::Finish {
-                    verdict: Some(unjudged),
-                    ..
-                },
-                Decision::Right {
-                    matched,
-                    guesses_left,
-                },
-            ) => line.answer(unjudged.release(matched, guesses_left)),
-            (Waiting::Enrollment(id), Decision::Taken(at, guesses_left)) => {
-                let reader = Reader::Enrollment { id, guesses_left };
-                line.read(at, reader)
-            }
-            (
-                Waiting::Locator(mut ticket),
-                found @ (Decision::Located(at) | Decision::Settled(at)),
-            ) => {
-                if let Decision::Settled(_) = found {
-                    ticket.precedence = Precedence::HasWaited;
-                }
-                let reader = Reader::Open(ticket, None);
-                line.read(at, reader)
-            }
-            (
-                Waiting::Finish {
-                    mut ticket,
-                    kept_key,
-                    ..
-                },
-                Decision::Next { at, has_turn },
-            ) => {
-                ticket.precedence = if has_turn {
-                    Precedence::HasTurn
-                } else {
-                    Precedence::HandedOn
-                };
-                let reader = Reader::Open(ticket, kept_key);
-                line.read(at, reader)
-            }
-            (Waiting::Mismatch(key), Decision::Replaced(at)) => {
-                let reader = Reader::Mismatch(key);
-                line.read(at, reader)
-            }
-            (_, Decision::Answer(answer)) => line.answer(answer),
-            (_, Decision::Hint(hint)) => Step::End(hint.into()),
-            // Each of the others is for a kind of call that did not ask.
-            _ => Step::End(Hint::GaveUp.into()),
-        }
     }
 }

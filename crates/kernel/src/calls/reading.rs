@@ -1,15 +1,17 @@
-//! A call that waits for the disk. The host reads what the call wants, and the kernel checks whatever comes back.
+//! A call reads its account before it asks the vault. The host reads what the call wants, and the kernel checks
+//! whatever comes back. What is read depends on the account and the try's id, and never on the password.
 
 use std::borrow::Cow;
 
-use hushvault_protocol::EnrollmentId;
-use hushvault_protocol::arithmetic::only;
-use hushvault_protocol::exchange::BoxExchange;
-use hushvault_protocol::reset::ResetCheck;
-use hushvault_protocol::wire::{Answer, Objection};
+use hushvault_protocol::wire::Hint;
 
-use super::{Line, Step, Ticket, open};
-use crate::ledger::record::{Locator, Record, Sealed};
+use super::{Line, Step, Waiting};
+use crate::keys::AccountHash;
+use crate::requests::Operation;
+use crate::store;
+
+/// A read goes stale only if the account's partition is merged before the vault sees it.
+const MAX_READS: u8 = 2;
 
 /// A part of a file in the box's folder.
 #[derive(Clone)]
@@ -19,74 +21,54 @@ pub struct Extent {
     pub len: usize,
 }
 
+/// A call that waits for the disk.
 pub struct Reading {
+    lookup: store::Reading,
     line: Line,
-    at: Locator,
-    reader: Reader,
-}
-
-/// Why a call needs a record.
-pub(super) enum Reader {
-    Open(Ticket, Option<ResetCheck>),
-    Mismatch(ResetCheck),
-    Enrollment { id: EnrollmentId, guesses_left: u8 },
+    operation: Operation,
+    waiting: Waiting,
 }
 
 impl Line {
-    pub(super) fn read(self, at: Locator, reader: Reader) -> Step {
-        let line = self;
-        Step::Read(at, Box::new(Reading { line, at, reader }))
+    pub(super) fn request(
+        mut self,
+        account: AccountHash,
+        operation: Operation,
+        waiting: Waiting,
+    ) -> Step {
+        if self.reads == MAX_READS {
+            return Step::End(Hint::GaveUp.into());
+        }
+        self.reads += 1;
+        let lookup = self.shelf.look_up(account, operation.write());
+        self.go_on(lookup, operation, waiting)
+    }
+
+    fn go_on(self, lookup: store::Step, operation: Operation, waiting: Waiting) -> Step {
+        match lookup {
+            store::Step::Done(Ok(stored)) => self.request_with(stored, operation, waiting),
+            // A read that fails is never an absence. The gateway asks another box.
+            store::Step::Done(Err(_)) => Step::End(Hint::GaveUp.into()),
+            store::Step::Read(lookup) => Step::Read(Box::new(Reading {
+                lookup,
+                line: self,
+                operation,
+                waiting,
+            })),
+        }
     }
 }
 
 impl Reading {
-    pub fn wants(&self) -> Vec<Extent> {
-        vec![Extent {
-            file: self.at.file().into(),
-            offset: self.at.offset(),
-            len: Locator::LEN,
-        }]
+    pub fn wants(&self) -> Extent {
+        let (file, offset, len) = self.lookup.extent();
+        let file = file.to_owned().into();
+        Extent { file, offset, len }
     }
 
-    /// Each call brings the bytes of its extents, joined. It comes back if they are not its record.
-    pub fn read_all(calls: Vec<(Box<Self>, Vec<u8>)>) -> Vec<Result<Step, Box<Self>>> {
-        let open = |(call, bytes): &(Box<Self>, Vec<u8>)| {
-            (call.at).open(&call.line.keys, &Sealed::from_slice(bytes))
-        };
-        let records = Vec::from_iter(calls.iter().map(open));
-        let opening = (calls.iter().zip(&records)).filter_map(|((call, _), record)| {
-            let record = record.as_ref()?;
-            matches!(call.reader, Reader::Open(..)).then_some((&call.line, call.at.version, record))
-        });
-        let mut exchanges = open::exchanges(opening).into_iter();
-        let go_on = |((call, _), record): ((Box<Self>, _), &Option<Record>)| match record {
-            Some(record) => Ok(call.found(record, &mut exchanges)),
-            None => Err(call),
-        };
-        calls.into_iter().zip(&records).map(go_on).collect()
-    }
-
-    pub fn read(self: Box<Self>, bytes: &[u8]) -> Result<Step, Box<Self>> {
-        only(Self::read_all(vec![(self, bytes.into())]).into_iter())
-    }
-
-    fn found(self, record: &Record, exchanges: &mut impl Iterator<Item = BoxExchange>) -> Step {
-        match self.reader {
-            Reader::Open(ticket, kept_key) => {
-                let exchange = exchanges.next().expect("each open has an exchange");
-                let version = self.at.version;
-                open::offer(self.line, ticket, version, record, exchange, kept_key)
-            }
-            Reader::Mismatch(key) if key.is(&record.body.reset_check) => {
-                self.line.answer(Answer::Again)
-            }
-            // This record was in force after the call came. The reset was not done then, and no copy of it can be now.
-            Reader::Mismatch(_) => self.line.answer(Answer::Invalid(Objection::OtherKey)),
-            // Comparing verifiers instead of ids would be a guess that nobody counts.
-            Reader::Enrollment { id, guesses_left } if id == record.enrollment_id => {
-                self.line.answer(Answer::Enrolled { guesses_left })
-            }
-            Reader::Enrollment { .. } => self.line.answer(Answer::Exists),
-        }
+    /// After a read that failed, pass no bytes.
+    pub fn read(self: Box<Self>, bytes: &[u8]) -> Step {
+        let lookup = self.lookup.resume(bytes);
+        self.line.go_on(lookup, self.operation, self.waiting)
     }
 }

@@ -2,16 +2,22 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use hushvault_protocol::envelope::{self, FinishEnvelope, TICKET_ROOM, TicketKey, Unsealed};
 use hushvault_protocol::exchange::{BoxExchange, WrappedKey};
+use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::reset::ResetCheck;
 use hushvault_protocol::token::{Bearer, Fingerprint, IssuerName};
+use hushvault_protocol::wire::Finish;
 use hushvault_protocol::{EnrollmentId, Version};
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
 
 use super::Circumstances;
+use crate::base::encode;
 use crate::base::tuning::TICKET_LIFETIME;
-use crate::keys::AccountHash;
+use crate::keys::{AccountHash, Keys};
 use crate::ledger::dates::Date;
+use crate::ledger::rows::TicketHead;
 use crate::requests::Grant;
 
 /// Sealed under a key of this fleet alone.
@@ -29,6 +35,10 @@ pub(crate) struct Ticket {
     pub token: Fingerprint,
     pub record: Option<Box<Opened>>,
     pub precedence: Precedence,
+    /// Makes its key a new one, if it has no exchange to do that.
+    pub nonce: Option<[u8; 32]>,
+    /// The account's, if that fits. Otherwise it is empty, and the box that finishes reads the disk.
+    pub head: TicketHead,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -49,7 +59,7 @@ impl Precedence {
     }
 }
 
-/// One version of the record, with the box's half of an exchange for it. The box that finishes reads no disk.
+/// One version of the record, with the box's half of an exchange for it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Opened {
     /// The attempt names this version, so a lane that has been fenced since does not compare it.
@@ -76,11 +86,30 @@ impl Ticket {
             token: bearer.fingerprint,
             record: None,
             precedence: Precedence::None,
+            nonce: None,
+            head: TicketHead::default(),
         }
     }
 
-    pub fn is_current(&self, Circumstances { now, era, issuers }: Circumstances) -> bool {
-        self.era == era && !self.has_expired(now) && issuers.includes(self.issuer)
+    pub fn issue(mut self, keys: &Keys, check: Option<PepperCheck>) -> Box<envelope::Ticket> {
+        let mut contents = Zeroizing::new(encode(&self));
+        if contents.len() > TICKET_ROOM {
+            self.head = TicketHead::default();
+            contents = Zeroizing::new(encode(&self));
+        }
+        // A token's finishes all have the same designated boxes, however many tickets it opens.
+        let (key, mark) = (keys.ticket_key(&contents), self.token.0[5]);
+        keys.envelopes.issue(&self, key, check, mark).into()
+    }
+
+    pub fn open(keys: &Keys, envelope: FinishEnvelope) -> Option<(Self, Unsealed<Finish>)> {
+        let key_of =
+            |ticket: &Self| -> TicketKey { keys.ticket_key(&Zeroizing::new(encode(ticket))) };
+        keys.envelopes.finish(envelope, key_of)
+    }
+
+    pub fn is_current(&self, at: Circumstances) -> bool {
+        self.era == at.era && !self.has_expired(at.now) && at.issuers.includes(self.issuer)
     }
 
     pub fn grant(&self) -> Grant {

@@ -60,6 +60,8 @@ fn mark(batch: Batch) -> Batch<Committed<Command>> {
         origin: batch.origin,
         number: batch.number,
         seen: batch.seen,
+        stamps: batch.stamps,
+        heads: batch.heads,
         commands: batch.commands.into_iter().map(witnessed).collect(),
         usages: batch.usages,
     }

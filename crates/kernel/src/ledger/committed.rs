@@ -1,8 +1,8 @@
 //! The proof that a command is committed. Without it the ledger rules on nothing, and compares no password.
 
 use super::command::{
-    Attempt, Change, Command, Deletion, Enrollment, Fence, Forget, HoldCopy, Matched, Milestone, Refund, Rewrite,
-    Tally, Wait,
+    Attempt, Change, Command, Deletion, Enrollment, Fence, Forget, HoldCopy, Matched, Milestone,
+    Refund, Rewrite, Tally, Wait,
 };
 use super::dates::Dateline;
 use super::versions::Closure;

@@ -30,7 +30,11 @@ pub(crate) struct Dateline {
 impl Ledger {
     pub(crate) fn date(&self) -> Option<Date> {
         let issuers = &self.in_force.charter.issuers;
-        let dates = self.standing.dates.iter().filter(|it| issuers.includes(it.issuer));
+        let dates = self
+            .standing
+            .dates
+            .iter()
+            .filter(|it| issuers.includes(it.issuer));
         dates.copied().max_by_key(|it| it.seconds)
     }
 

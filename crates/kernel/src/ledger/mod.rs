@@ -19,6 +19,9 @@ pub(crate) mod head;
 pub(crate) mod lanes;
 mod last_tallies;
 pub(crate) mod lines;
+#[cfg(feature = "twin")]
+#[path = "../../../twin/src/oracle.rs"]
+pub(crate) mod oracle;
 pub(crate) mod record;
 pub(crate) mod rows;
 pub(crate) mod rule;
@@ -182,7 +185,9 @@ impl Ledger {
             }
             CommittedCommand::Enroll(it) => {
                 return Some(Ruling::Enrollment(match opens {
-                    true => self.with_head(head, proposed, |head, budgets| head.enroll(budgets, it)),
+                    true => {
+                        self.with_head(head, proposed, |head, budgets| head.enroll(budgets, it))
+                    }
                     false => Enrolling::Unreadable,
                 }));
             }

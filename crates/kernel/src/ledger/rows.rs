@@ -1,6 +1,7 @@
 //! Loads an account's head from its row, and stores what a command has made of it. Nothing here decides.
 
 use hushvault_protocol::Version;
+use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::Ledger;
@@ -20,11 +21,16 @@ use crate::store::Stored;
 pub(crate) struct Found {
     pub version: Version,
     pub record: Record,
-    pub head: Option<TicketHead>,
+    pub head: TicketHead,
 }
 
-/// What spares a `finish` its read: a head, and an index of the home log at which it was true.
-pub(crate) type TicketHead = (u64, Vec<u8>);
+/// What spares a `finish` its read. It has no bytes if some of the account's writes have rows of their own.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct TicketHead {
+    /// An entry of the home log after which it was true.
+    index: u64,
+    bytes: Vec<u8>,
+}
 
 fn row<'a>(key: Key, head: &'a [u8], record: segments::Record<'a>) -> Row<'a> {
     Row {
@@ -35,18 +41,22 @@ fn row<'a>(key: Key, head: &'a [u8], record: segments::Record<'a>) -> Row<'a> {
     }
 }
 
-/// What a ticket of this era says, as if it had been read. No ticket has a head whose writes have rows of their own.
-pub(crate) fn as_if_read(
-    (account, write): (AccountHash, Option<TryId>),
-    era: u32,
-    (index, head): &TicketHead,
-) -> Stored {
-    let (term, index) = (first_term(era), *index);
-    Stored {
-        account,
-        as_of: Position { term, index },
-        row: Some(row(Key::of(account), head, segments::Record::AsBefore).into()),
-        write: write.map(|id| (id, false)),
+impl TicketHead {
+    /// Its ticket must be of this era.
+    pub fn as_if_read(
+        &self,
+        era: u32,
+        account: AccountHash,
+        write: Option<TryId>,
+    ) -> Option<Stored> {
+        let (term, index) = (first_term(era), self.index);
+        let row = row(Key::of(account), &self.bytes, segments::Record::AsBefore);
+        (!self.bytes.is_empty()).then(|| Stored {
+            account,
+            as_of: Position { term, index },
+            row: Some(row.into()),
+            write: write.map(|id| (id, false)),
+        })
     }
 }
 
@@ -114,7 +124,10 @@ impl Ledger {
     fn row_from<'a>(&'a self, stored: &'a Stored) -> Option<Row<'a>> {
         let older = stored.row.as_ref().map(|it| it.row());
         let latest = self.store.get(Key::of(stored.account));
-        older.into_iter().chain(latest).reduce(|old, new| new.over(old))
+        older
+            .into_iter()
+            .chain(latest)
+            .reduce(|old, new| new.over(old))
     }
 
     /// The record in force. `head` must have come from `stored` just now.
@@ -122,11 +135,14 @@ impl Ledger {
         let segments::Record::Some(record) = self.row_from(stored)?.record else {
             return None;
         };
-        let index = self.true_since(stored);
+        let carried = (!head.has_older_writes()).then(|| TicketHead {
+            index: self.true_since(stored),
+            bytes: head.to_bytes().to_vec(),
+        });
         Some(Box::new(Found {
             version: head.in_force().ok()?,
             record: postcard::from_bytes(record).ok()?,
-            head: (!head.has_older_writes()).then(|| (index, head.to_bytes().to_vec())),
+            head: carried.unwrap_or_default(),
         }))
     }
 
@@ -151,7 +167,8 @@ impl Ledger {
                     written = proposed.map(|it| Zeroizing::new(encode(it)));
                 }
                 Fact::Displaced(id) => {
-                    self.store.put(row(Key::of_write(account, id), &[], segments::Record::None));
+                    self.store
+                        .put(row(Key::of_write(account, id), &[], segments::Record::None));
                 }
                 _ => {}
             }
@@ -161,7 +178,8 @@ impl Ledger {
             (Some(_), Some(written)) => segments::Record::Some(written),
             (Some(_), None) => segments::Record::AsBefore,
         };
-        self.store.put(row(Key::of(account), &head.to_bytes(), record));
+        self.store
+            .put(row(Key::of(account), &head.to_bytes(), record));
         if !was_locked {
             self.note_if_locked(head);
         }

@@ -14,9 +14,7 @@ use crate::keys::{AccountHash, TryId};
 use crate::store::Sizes;
 
 /// How far a box had applied one log. Every entry of a new era comes after all of an older one, even those undone.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Stamp {
     pub era: u32,
     pub index: u64,
@@ -39,8 +37,8 @@ pub(crate) struct CarriedHeads(Vec<u8>);
 /// It is decoded only if memory has nothing newer.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Carried<'a> {
-    head: &'a [u8],
-    older_write: Option<TryId>,
+    pub(super) head: &'a [u8],
+    pub(super) older_write: Option<TryId>,
 }
 
 impl CarriedHeads {
@@ -87,9 +85,6 @@ impl Ledger {
             return None;
         }
         let was_done = carried.older_write.is_some() && carried.older_write == write;
-        let head = self.overlay(account, carried.head, write.map(|id| (id, was_done)))?;
-        #[cfg(feature = "twin")]
-        self.check_carried(&head, write);
-        Some(head)
+        self.overlay(account, carried.head, write.map(|id| (id, was_done)))
     }
 }

@@ -29,9 +29,7 @@ use super::rulings::{Enrolling, Known, NoRecord};
 use crate::charter::budget::Budget;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::Committed;
-use crate::ledger::command::{
-    Attempt, Change, Deletion, Enrollment, Fence, Milestone, Successor,
-};
+use crate::ledger::command::{Attempt, Change, Deletion, Enrollment, Fence, Milestone, Successor};
 use crate::ledger::record::NO_VERSION;
 
 /// Above every version that a record can have, so a lane that is fenced at it compares nothing ever again.

@@ -13,7 +13,8 @@ use bytes::Bytes;
 
 use self::commit_times::CommitTimes;
 use crate::base::tuning::{
-    COMMAND_BYTES, HEAD_BYTES, LATE_TICKS, MAX_BATCH_BYTES, MAX_ENROLLMENTS, PATIENCE_TICKS, RESEND_TICKS,
+    COMMAND_BYTES, HEAD_BYTES, LATE_TICKS, MAX_BATCH_BYTES, MAX_ENROLLMENTS, PATIENCE_TICKS,
+    RESEND_TICKS,
 };
 use crate::base::{RequestId, encode};
 use crate::context::Context;

@@ -72,14 +72,20 @@ impl Forgetting {
         unread.truncate(MAX_LOOKUPS - self.lookups);
         self.lookups += unread.len();
         let shelf = logs[0].ledger.store.shelf();
-        unread.into_iter().map(|it| shelf.look_up(it, None)).collect()
+        unread
+            .into_iter()
+            .map(|it| shelf.look_up(it, None))
+            .collect()
     }
 
     /// After a read that failed, the row stays needed. Another box will deal with it.
     pub fn looked_up(&mut self, read: Result<Stored, Unreadable>) {
         self.lookups = self.lookups.saturating_sub(1);
         for (lane, stored) in self.lanes.iter_mut().zip(std::iter::repeat(read.ok())) {
-            if let Some(needed) = stored.as_ref().and_then(|it| lane.needed.get_mut(&it.account)) {
+            if let Some(needed) = stored
+                .as_ref()
+                .and_then(|it| lane.needed.get_mut(&it.account))
+            {
                 (needed.next_look, needed.read) = (0, stored);
             }
         }
@@ -124,7 +130,11 @@ impl Lane {
         (self.needed).retain(|it, _| lanes.get(*it).is_some_and(|row| row.changed <= looked));
         let mut rows = Vec::new();
         if self.needed.len() <= MAX_KEPT_ROWS {
-            rows.extend(lanes.rows().filter(|it| looked < it.changed && it.changed <= due));
+            rows.extend(
+                lanes
+                    .rows()
+                    .filter(|it| looked < it.changed && it.changed <= due),
+            );
             rows.sort_unstable_by_key(|it: &LaneHead| (it.changed, it.account));
             let last = rows.get(MAX_LOOKED_AT).map_or(due, |it| it.changed);
             rows.retain(|it| it.changed <= last);
@@ -161,7 +171,10 @@ impl Lane {
 
     /// Every box keeps the time, since any may be leader when it is up.
     fn age_charges(&mut self, cx: &Context, log: &mut Replica, has_turn: bool) {
-        let (number, after) = (log.ledger.standing.charges.number, log.ledger.charges_after());
+        let (number, after) = (
+            log.ledger.standing.charges.number,
+            log.ledger.charges_after(),
+        );
         (self.generation).take_if(|(seen, _)| *seen != number || after.is_none());
         let (_, since) = *self.generation.get_or_insert((number, cx.now));
         let is_due = cx.now - since >= cx.tuning.refund_time || log.ledger.lane_chain_is_long();

@@ -169,7 +169,9 @@ impl Requests {
             if let Some(Open { request, stage, .. }) = self.open.get_mut(request_id)
                 && let Stage::CatchingUp(it) = stage
                 && it.home == HomeCommit::Unasked
-                && let Some(head) = logs[request.account.home()].ledger.head_from(&request.stored)
+                && let Some(head) = logs[request.account.home()]
+                    .ledger
+                    .head_from(&request.stored)
             {
                 it.home = HomeCommit::Asked;
                 (0..LOGS).for_each(|lane| unblock(cx, logs, lane, &head));

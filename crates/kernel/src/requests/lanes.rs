@@ -133,9 +133,8 @@ pub(super) fn distance(cx: &Context, reach: Reach, lane: &Replica) -> (Reach, u3
 
 /// Whether `place` would find the attempt a lane that has a leader.
 pub(crate) fn can_move(cx: &Context, logs: &Logs, head: &Head, attempt: &Attempt) -> bool {
-    let open = |lane: usize| {
-        logs[lane].consensus.reach(cx) != Reach::Lost && is_free(logs, lane, head)
-    };
+    let open =
+        |lane: usize| logs[lane].consensus.reach(cx) != Reach::Lost && is_free(logs, lane, head);
     !is_judged(logs, head, attempt) && (0..LOGS).any(open)
 }
 

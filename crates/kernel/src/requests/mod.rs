@@ -348,7 +348,14 @@ impl Requests {
     fn resume(
         &mut self,
         (cx, logs): (&mut Context, &mut Logs),
-        (request_id, Open { request, since, stage }): (RequestId, Open),
+        (
+            request_id,
+            Open {
+                request,
+                since,
+                stage,
+            },
+        ): (RequestId, Open),
         step: impl FnOnce(&mut Self, &mut Scene, &Request, Stage) -> Next,
     ) {
         let Some(scene) = &mut Scene::new(cx, logs, request_id, &request) else {
@@ -453,16 +460,15 @@ impl Requests {
         let Some(open) = self.take_if(request_id, awaited) else {
             return self.note_commit(log, request_id);
         };
-        let step = |this: &mut Self, scene: &mut Scene, request: &Request, _| {
-            match &request.operation {
+        let step =
+            |this: &mut Self, scene: &mut Scene, request: &Request, _| match &request.operation {
                 _ if matches!(ruling, Ruling::Void) => this.begin(scene, request),
                 Operation::Read(read) => read.passed_barrier(scene),
                 Operation::Enroll(enrollment) => enrolling::ruled(enrollment, scene, ruling),
                 Operation::Try(trying) => trying.ruled(scene, log, ruling),
                 Operation::Reset(resetting) => resetting.ruled(scene),
                 Operation::Delete => deleting::ruled(scene),
-            }
-        };
+            };
         self.resume((cx, logs), (request_id, open), step);
     }
 

@@ -54,9 +54,7 @@ impl Trying {
             (Ruling::Right(matched), None) => Next::CatchUp { lane: log, matched },
             (Ruling::Right(_), Some(_)) if let Some(next) = self.turn(scene) => next,
             // Step 1 may have been taken already, with the attempt or by a rival.
-            (Ruling::Right(matched), Some(successor))
-                if self.review(scene).is_ok() =>
-            {
+            (Ruling::Right(matched), Some(successor)) if self.review(scene).is_ok() => {
                 let change = Change::new(&self.attempt, matched, successor.clone());
                 scene.propose_at_home(Command::Change(change))
             }
@@ -94,7 +92,9 @@ impl Trying {
         match self.successor {
             None => scene.ahead_of_writes(attempt),
             // One that a lane holds goes on to its tally.
-            Some(_) if is_judged(scene.logs, &scene.head, attempt) && self.review(scene).is_ok() => {
+            Some(_)
+                if is_judged(scene.logs, &scene.head, attempt) && self.review(scene).is_ok() =>
+            {
                 None
             }
             Some(_) => scene.in_line(self.write()),

@@ -35,7 +35,10 @@ impl Store {
 
     /// Only while an entry is applied.
     pub fn put(&mut self, row: Row) {
-        let merged = self.get(row.key).map_or(row, |older| row.over(older)).into();
+        let merged = self
+            .get(row.key)
+            .map_or(row, |older| row.over(older))
+            .into();
         self.memory.insert(row.key, merged);
     }
 
@@ -45,4 +48,3 @@ impl Store {
         true
     }
 }
-

@@ -85,12 +85,9 @@ impl Bench {
             arithmetic(),
             &[(&verifier, &rand::random())],
         ));
-        let ticket = self.unsealer.issue(
-            &exchange,
-            TicketKey::new(rand::random()),
-            Some(PepperCheck([0; _])),
-            0,
-        );
+        let ticket =
+            self.unsealer
+                .issue(&exchange, key_of(&exchange), Some(PepperCheck([0; _])), 0);
         let (share, cost) = (exchange.share(), Stretching::CHEAP);
         let answer = Answer::Exchange {
             ticket: ticket.clone().into(),
@@ -125,7 +122,7 @@ impl Bench {
         let start = Instant::now();
         let (exchange, opened) = self
             .unsealer
-            .finish::<BoxExchange>(envelope)
+            .finish(envelope, key_of)
             .context("the ticket is bad")?;
         let call = Finishing {
             exchange: &exchange,
@@ -143,4 +140,9 @@ impl Bench {
         std::hint::black_box((expected, opened.answers.seal(&answer, rand::random())));
         Ok(start.elapsed())
     }
+}
+
+/// A box's would be secret.
+fn key_of(exchange: &BoxExchange) -> TicketKey {
+    TicketKey::new(exchange.share().0)
 }

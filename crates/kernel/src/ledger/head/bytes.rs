@@ -60,7 +60,11 @@ impl Head {
             head.tallies.0.push(Tallied {
                 id: TryId(*id),
                 lane: lanes[at / 2] >> (at % 2 * 4) & 0x0f,
-                shuts: if at < PARDONS { None } else { take(&mut bytes)? },
+                shuts: if at < PARDONS {
+                    None
+                } else {
+                    take(&mut bytes)?
+                },
             });
         }
         let mut version = 1;
