@@ -192,6 +192,7 @@ impl Ledger {
     pub(crate) fn begin_chain(&mut self, at: Position, schedule: Schedule) -> Arc<Block> {
         (self.tip, self.open) = (Tip::at(at), Open::after(at));
         (self.progress.schedule, self.open.restates.window) = (schedule, true);
+        self.chain = Default::default();
         self.restate();
         self.open = Open::after(at);
         self.chain.unwritten.pop().expect("it was just made")

@@ -23,6 +23,9 @@ pub(crate) mod lines;
 mod loading;
 #[cfg(any(test, feature = "twin"))]
 pub(crate) mod origin;
+#[cfg(feature = "twin")]
+#[path = "../../../twin/src/oracle.rs"]
+pub(crate) mod oracle;
 pub(crate) mod record;
 pub(crate) mod rows;
 pub(crate) mod rule;
@@ -201,7 +204,9 @@ impl Ledger {
             }
             CommittedCommand::Enroll(it) => {
                 return Some(Ruling::Enrollment(match opens {
-                    true => self.with_head(head, proposed, |head, budgets| head.enroll(budgets, it)),
+                    true => {
+                        self.with_head(head, proposed, |head, budgets| head.enroll(budgets, it))
+                    }
                     false => Enrolling::Unreadable,
                 }));
             }

@@ -45,8 +45,6 @@ pub struct Filling {
     /// The shares that have changed or reset their password, and that have been deleted.
     pub changed: f64,
     pub deleted: f64,
-    /// Whether the boxes start from saved tables.
-    pub tables: bool,
     /// Whose disks to fill. The same filling gives the same files on any machine.
     pub boxes: Vec<usize>,
 }
@@ -112,18 +110,14 @@ impl Filling {
         }
 
         let keys = Arc::new(inside::keys(&membership));
-        let views = || boxes.iter().map(|(disk, _)| disk.view()).collect();
-        let block_facts = membership.charter.block_facts;
-        let mut logs = Fill::for_each_log(&keys, block_facts, views);
-        if !self.tables && self.locked == 0.0 {
-            logs.iter_mut().for_each(Fill::skip_placeholders);
-        }
-        self.write(&keys, &people, folder.pepper_secret()?.as_ref(), &mut logs)
-            .context("cannot write the accounts")?;
-        for (mut disk, chip) in boxes {
-            if self.tables {
-                Fill::save_tables(&logs, &mut disk).context("cannot save the tables")?;
-            }
+        let mut logs = Fill::for_each_log(&keys);
+        self.gather(&keys, &people, folder.pepper_secret()?.as_ref(), &mut logs);
+        let views = || Vec::from_iter(boxes.iter().map(|(disk, _)| disk.view()));
+        (logs
+            .par_iter_mut()
+            .try_for_each(|log| log.write(&mut views())))
+        .context("cannot write the accounts")?;
+        for (disk, chip) in boxes {
             let (mut journal, _) = Journal::open(disk, chip, &keys, rand::random())?;
             logs.iter()
                 .try_for_each(|log| log.finish(&mut journal))
@@ -132,13 +126,13 @@ impl Filling {
         Ok(())
     }
 
-    fn write(
+    fn gather(
         &self,
         keys: &Keys,
         people: &People,
         secret: Option<&PepperSecret>,
-        logs: &mut [Fill<FileDisk>],
-    ) -> std::io::Result<()> {
+        logs: &mut [Fill],
+    ) {
         let shared = enrollment(keys, secret, &People::filler(0));
         let bar = progress_bar("filling", self.accounts);
         for start in (0..self.accounts).step_by(BATCH as usize) {
@@ -147,12 +141,10 @@ impl Filling {
                 .into_par_iter()
                 .map(|at| self.place(keys, secret, people, at))
                 .collect();
-            logs.par_iter_mut().try_for_each(|fill| {
-                fill.add(batch.iter().map(|one| self.account(one, &shared)))
-            })?;
+            logs.par_iter_mut()
+                .for_each(|fill| fill.add(batch.iter().map(|one| self.account(one, &shared))));
             bar.inc(batch.len() as u64);
         }
-        Ok(())
     }
 
     fn with_records(&self) -> u64 {
