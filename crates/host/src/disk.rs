@@ -10,7 +10,7 @@ use hushvault_platform::{open_plain, sync_folder};
 use rustix::fs::OFlags;
 
 use crate::kernel::hardware::Disk;
-use crate::tuning::{MAX_OPEN_FILES, RESERVED_DISK_BYTES};
+use crate::tuning::MAX_OPEN_FILES;
 
 /// One thread's view of the folder.
 pub struct FileDisk {
@@ -118,10 +118,6 @@ impl Disk for FileDisk {
             None,
             rustix::fs::Advice::DontNeed,
         )?)
-    }
-
-    fn is_nearly_full(&self) -> bool {
-        free_bytes(&self.folder).is_some_and(|free| free < RESERVED_DISK_BYTES)
     }
 }
 

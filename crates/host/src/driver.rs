@@ -14,7 +14,7 @@ use crate::alarm::Alarm;
 use crate::disk::FileDisk;
 use crate::disk_format::Marker;
 use crate::handle::{Fetched, Input, Outcomes, Requested, VaultHandle};
-use crate::kernel::{Event, JournalJob, RequestId, Seat, Stall, Store, Usage};
+use crate::kernel::{Event, JournalJob, RequestId, Seat, Stall, StoreWorker, Usage};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::policy::{self, Effect, Engine, Job, Notice, Policy};
@@ -27,7 +27,7 @@ pub struct Driver {
     inputs: mpsc::Receiver<Input>,
     requests: mpsc::Receiver<Requested>,
     journal: mpsc::UnboundedSender<JournalJob>,
-    /// By log, so that a rebuild opens records on five cores, and one log's sync holds up no other.
+    /// By log, so that merges and rebuilds use five cores, and one log's sync holds up no other.
     stores: Vec<mpsc::UnboundedSender<Job>>,
     watch: DiskWatch,
     /// What the vault was last told.
@@ -69,7 +69,7 @@ impl Driver {
             policy::Event::Vault(Event::Journal(done))
         })?;
         let start =
-            |mut store: Store<_>| handle.worker("store", move |job: Job| job.run(&mut store));
+            |mut store: StoreWorker<_>| handle.worker("store", move |job: Job| job.run(&mut store));
         let stores = started
             .stores
             .into_iter()

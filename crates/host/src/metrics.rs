@@ -204,30 +204,33 @@ const FOR_EACH_LOG: [(&str, &str, Reading); 18] = [
     }),
     (
         "log_missing_records",
-        "Records still to be fetched",
+        "Accounts in partitions that are being fetched or mended",
         |log| log.missing_records as i64,
     ),
     (
         "log_unavailable_records",
-        "Missing records that no peer has supplied",
+        "Accounts in partitions that no peer could complete",
         |log| log.unavailable_records as i64,
     ),
     (
         "log_unchecked_records",
-        "Records not yet read since the start",
+        "Rows to check after a start or damage",
         |log| log.unchecked_records as i64,
     ),
     (
         "log_damaged_ledger_bytes",
-        "The ledger file from its first damaged block on",
+        "Damaged blocks whose changes are not yet on the disk again",
         |log| log.damaged_ledger_bytes as i64,
     ),
     (
         "log_missing_ledger_bytes",
-        "Ledger still to be fetched",
+        "Blocks still to be fetched",
         |log| log.missing_ledger_bytes as i64,
     ),
-    ("log_ledger_bytes", "The length of the ledger file", |log| {
+    ("log_segment_bytes", "The segments that it stands on", |log| log.segment_bytes as i64),
+    ("log_memory_bytes", "Changed rows in memory", |log| log.memory_bytes as i64),
+    ("log_disputed_records", "Accounts whose rows contradict each other", |log| log.disputed_records as i64),
+    ("log_ledger_bytes", "The blocks that it keeps", |log| {
         log.ledger_bytes as i64
     }),
     ("log_enrollments", "Enrollments since founding", |log| {
@@ -302,7 +305,7 @@ fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
     );
     gauge(
         "unsaved_ledger_bytes",
-        "Ledger that a restart would replay",
+        "Blocks that a restart would replay",
         total(|log| log.unsaved_ledger_bytes),
     );
     gauge(

@@ -9,7 +9,6 @@
 
 use std::sync::Arc;
 
-use crate::base::Seat;
 use crate::base::hardware::Position;
 use crate::base::tuning::{SPARE_CHAIN_CUTS, SPARE_CHAIN_LAPS, Tuning};
 use crate::disk::store::{Content, StoreJob, Survey, Task};
@@ -106,7 +105,6 @@ pub struct Files<'a> {
     pub(crate) storage: &'a mut Storage,
     pub(crate) ledger: &'a mut Ledger,
     pub(crate) goal: Option<&'a Tip>,
-    pub(crate) leader: Option<Seat>,
     pub(crate) awaits_a_commit: bool,
 }
 
@@ -124,11 +122,6 @@ impl Files<'_> {
     /// The index that the ledger must reach before Raft can take a snapshot or a copy.
     pub fn goal(&self) -> Option<u64> {
         self.goal.map(|it| it.through.index)
-    }
-
-    /// The other box that this one follows.
-    pub fn leader(&self) -> Option<Seat> {
-        self.leader
     }
 
     /// Whether the log ends in an entry that is not known to be committed.
@@ -155,6 +148,13 @@ impl Files<'_> {
     /// Those that this box stands on for any of these accounts.
     pub fn segments(&self, partition: Partition) -> Vec<Arc<Segment>> {
         self.ledger.store.segments(partition)
+    }
+
+    pub fn stands_on(&self, name: &Name) -> bool {
+        match name.partition {
+            Some(partition) => self.segments(partition).iter().any(|it| it.name() == *name),
+            None => self.ledger.chain.has(name),
+        }
     }
 
     pub fn gaps(&self) -> Vec<Gap> {
@@ -185,18 +185,14 @@ impl Files<'_> {
         let (store, chain) = (&self.ledger.store, &self.ledger.chain);
         let kept = self.keeps_chain_after();
         let is_needless = |name: &Name| match name.partition {
-            Some(partition) => {
-                partition.bits() <= store.bits()
-                    && store.segments(partition).iter().all(|it| it.name() != *name)
-                    && store.covers(name, u64::MAX)
-            }
+            _ if self.storage.is_loading || self.stands_on(name) => false,
+            Some(partition) => partition.bits() <= store.bits() && store.covers(name, u64::MAX),
             None => {
-                !chain.has(name)
-                    && name.cut.index < self.storage.flushed_through
+                name.cut.index < self.storage.flushed_through
                     && (name.cut.index <= kept || name.after.index >= chain.from())
             }
         };
-        Vec::from_iter(names.filter(|it| !self.storage.is_loading && is_needless(it)))
+        Vec::from_iter(names.filter(is_needless))
     }
 }
 

@@ -40,7 +40,7 @@ use hushvault_kernel::keys::{Keys, Membership};
 use hushvault_kernel::order::Signed;
 use hushvault_kernel::releases::{DatedApprovals, Measurement};
 use hushvault_kernel::{
-    Journal, JournalDone, JournalJob, LOGS, Seat, Start, Store, Tuning, Unwelcome, Vault,
+    Journal, JournalDone, JournalJob, LOGS, Seat, Shelf, Start, StoreWorker, Tuning, Unwelcome, Vault,
 };
 use hushvault_protocol::FleetId;
 use hushvault_protocol::format::Versions;
@@ -203,6 +203,7 @@ impl Platform {
         let keys = Arc::new(Keys::new(&membership));
         let roll = Roll::new(chip.claims()).into();
         let member = Member {
+            shelf: Arc::default(),
             fleet: SignedFile::new(&Fleet::of(&keys), |digest| chip.sign(digest).0),
             chip: Mutex::new(Some(chip)),
             started: self.started,
@@ -223,6 +224,7 @@ impl Platform {
 
 /// A chip that belongs to a fleet. A process has one, so every `Vault` that a host can show it is its own.
 pub struct Member {
+    shelf: Arc<Shelf>,
     credentials: Credentials,
     fleet: SignedFile<Fleet>,
     /// Until the journal takes it.
@@ -238,7 +240,7 @@ pub struct Member {
 pub struct Started<D, H> {
     pub vault: Vault<H>,
     pub journal: Box<dyn FnMut(JournalJob) -> JournalDone + Send>,
-    pub stores: [Store<D>; LOGS],
+    pub stores: [StoreWorker<D>; LOGS],
 }
 
 pub type TpmWork = Box<dyn FnOnce() -> Result<u64, ChipError> + Send>;
@@ -272,8 +274,6 @@ impl Member {
         let keys = self.keys();
         hushvault_kernel::distrust_the_cache(&mut disk())
             .map_err(|error| ChipError::Io("the disk's folder".into(), error))?;
-        hushvault_kernel::mend_torn_blocks(&mut disk())
-            .map_err(|error| ChipError::Io("the disk's spare files".into(), error))?;
         let ledgers = ledgers::load(&disk(), keys);
         let (mut journal, found) = Journal::open(disk(), chip, keys, random())
             .map_err(|error| ChipError::Io("the journal's folder".into(), error))?;
@@ -286,13 +286,14 @@ impl Member {
             tuning: process::permitted(tuning),
             found,
             ledgers,
+            shelf: self.shelf.clone(),
         };
         let vault = Vault::new(start, host);
         self.follow(&vault);
         Ok(Started {
             vault,
             journal: Box::new(move |job| journal.run(job)),
-            stores: std::array::from_fn(|_| Store::new(disk(), keys.clone())),
+            stores: std::array::from_fn(|_| StoreWorker::new(disk(), keys.clone())),
         })
     }
 
@@ -377,7 +378,7 @@ impl Member {
     pub fn unseal_all(&self, now: SystemTime, calls: &[&[u8]]) -> Vec<Result<Call, Ending>> {
         let ((in_force, era), pace) = (self.known(), *lock(&self.pace));
         let issuers = &in_force.charter.issuers;
-        let circumstances = Circumstances { now, era, issuers };
+        let circumstances = Circumstances { now, era, issuers, shelf: &self.shelf };
         let calls = Call::unseal_all(self.keys(), circumstances, calls, random()).into_iter();
         calls.map(|call| Ok(call?.with_pace(pace))).collect()
     }

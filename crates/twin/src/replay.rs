@@ -176,7 +176,7 @@ impl Replay {
             entries,
             applied,
             committed,
-            ledger: Ledger::new(&keys, log),
+            ledger,
             oracle,
             charged,
             ..

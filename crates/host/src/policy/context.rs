@@ -2,23 +2,19 @@
 
 use std::ops::Deref;
 
-use hushvault_protocol::wire::Hint;
-
 use super::links::Links;
 use super::messages::{LogMessage, Message};
 use super::tuning::BUSY_STORE_JOBS;
 use super::upkeep::store::{Job, Task};
 use super::words::Notice;
 use crate::kernel::{
-    JournalJob, Outcome, RequestId, Sealed, Seat, Situation, StoreJob, Usage, Wire,
+    JournalJob, Outcome, RequestId, Seat, Situation, StoreJob, Usage, Wire,
 };
 
 /// What the engine leaves for the box to carry out.
 pub enum Effect {
     Send(Seat, Wire),
     Outcome(RequestId, Outcome),
-    /// Each fetch gets exactly one.
-    Fetched(RequestId, Result<Box<Sealed>, Hint>),
     /// Run it with `Journal::run`. Only one is under way at a time.
     Journal(JournalJob),
     /// Run those of each log in order. The policy bounds how many wait.

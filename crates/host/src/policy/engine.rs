@@ -3,21 +3,17 @@
 use std::borrow::BorrowMut;
 use std::time::Duration;
 
-use hushvault_protocol::wire::Hint;
-
 use super::admission::Pressure;
 use super::messages::Message;
 use super::tuning::{FLEET_BACKLOG_ATTEMPTS, MAX_USAGES, USAGES_FOR_A_BATCH};
 use super::upkeep::store::Done;
 use super::{Effect, Policy};
 use crate::kernel::host::Host;
-use crate::kernel::{self, Files, LOGS, Locator, RequestId, Seat, Situation, Usage, Vault};
+use crate::kernel::{self, Files, LOGS, Seat, Situation, Usage, Vault};
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are the vault's")]
 pub enum Event {
     Vault(kernel::Event),
-    /// A call needs this record, and the slot on this disk did not open.
-    Fetch(RequestId, Locator),
     Upkeep(usize, Done),
 }
 
@@ -38,13 +34,12 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
 
     pub fn handle(&mut self, event: Event) {
         match event {
-            Event::Fetch(id, locator) => self.fetch(id, locator),
             Event::Upkeep(..) if self.vault.has_halted() => {}
             Event::Upkeep(log, done) => {
                 let (policy, at, files) = self.parts(log);
                 policy.shared.store_backlog -= 1;
                 let cx = &mut policy.shared.at(at);
-                policy.logs[log].upkeep.done(cx, files.ledger(), done);
+                policy.logs[log].upkeep.done(cx, files, done);
             }
             Event::Vault(event) => self.pass_on(event),
         }
@@ -55,7 +50,7 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
             kernel::Event::Frame(from, frame) if let Some(message) = frame.for_host() => {
                 return self.receive(*from, message);
             }
-            kernel::Event::Request(..) => drop(self.takes_request()),
+            kernel::Event::Request(..) => self.note_request(),
             kernel::Event::Journal(_) => self.policy().shared.links.note_syncing(false),
             kernel::Event::Store(_) => self.policy().shared.store_backlog -= 1,
             _ => {}
@@ -77,25 +72,11 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
         }
     }
 
-    fn fetch(&mut self, id: RequestId, locator: Locator) {
-        let (is_taken, log) = (self.takes_request(), usize::from(locator.log));
-        let (policy, at, files) = self.parts(log);
-        let cx = &mut policy.shared.at(at);
-        if is_taken {
-            (policy.logs[log].upkeep).fetch_for(cx, files.ledger(), id, locator)
-        } else {
-            cx.push(Effect::Fetched(id, Err(Hint::NoMajority)))
+    /// One that is taken shows that gateways are using this box.
+    fn note_request(&mut self) {
+        if self.vault.takes_requests() {
+            self.policy().last_request = Some(self.vault.now());
         }
-    }
-
-    /// Notes the time of one that is taken, which shows that gateways are using this box.
-    fn takes_request(&mut self) -> bool {
-        let now = self.parts(0).1.now;
-        let is_taken = self.vault.takes_requests();
-        if is_taken {
-            self.policy().last_request = Some(now);
-        }
-        is_taken
     }
 
     /// Call after any number of events, and at `wake_at`.

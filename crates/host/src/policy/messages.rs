@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::costs::Cost;
 use crate::kernel::hardware::Position;
-use crate::kernel::{Locator, Seat};
+use crate::kernel::Seat;
 
 #[derive(Serialize, Deserialize)]
 pub enum Message {
@@ -42,33 +42,35 @@ pub struct Report {
 
 #[derive(Serialize, Deserialize)]
 pub enum LogMessage {
-    GetBlocks {
-        offset: u64,
+    Ask(Want),
+    Offer {
+        want: Want,
+        files: Vec<String>,
+        /// The sender is about to have more.
+        is_early: bool,
     },
+    Get(Pages),
     /// Straight from the sender's disk, so the receiver verifies them.
-    Blocks {
-        offset: u64,
-        bytes: Bytes,
-    },
-    GetRecords {
-        request: u64,
-        through: u64,
-        wanted: Vec<Locator>,
-    },
-    Records(Records),
+    Got(Pages, Bytes),
+    /// The sender has lent all that it may for now, and has not looked.
+    Busy(Pages),
     /// The sender misses its leader, and its log ends here.
     Leaderless(Position),
-    /// Answers `GetBlocks`. The sender has lent all that it may for now, and has not looked.
-    Busy,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Want {
+    /// For a ledger that has reached one index, and must reach another.
+    Blocks { after: u64, goal: u64 },
+    /// For one partition, from the log's beginning through this index.
+    Segments { bits: u8, number: usize, through: u64 },
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Records {
-    pub request: u64,
-    /// Each after its slot's number. They are straight from the sender's disk, so the receiver verifies them.
-    pub found: Bytes,
-    /// Erased or replaced by a committed command that the receiver has not reached yet. It is only a hint.
-    pub superseded: Vec<Locator>,
+pub struct Pages {
+    pub file: String,
+    pub first: u64,
+    pub count: u64,
 }
 
 impl Message {

@@ -43,7 +43,7 @@ use self::costs::Grade;
 pub use self::engine::{Engine, Event};
 use self::leaders::Leaders;
 pub use self::leaders::succession;
-pub use self::messages::{LogMessage, Message, Records, Report};
+pub use self::messages::{LogMessage, Message, Pages, Report, Want};
 use self::pacing::Pacing;
 use self::relay::Relay;
 use self::routes::{Relayed, Routes};
@@ -103,6 +103,8 @@ impl Policy {
             Some("its links to most boxes are too slow to serve anyone")
         } else if 2 * stuck.count() > self.logs.len() {
             Some("most logs commit nothing; boxes that they need may still be catching up")
+        } else if self.logs.iter().any(|log| log.upkeep.is_rebuilding()) {
+            Some("it has yet to fetch most of a log's segments")
         } else {
             None
         }
@@ -165,8 +167,12 @@ impl Policy {
                 self.logs[log].leaders = Leaders::new(at, log);
             }
             kernel::Notice::Entered(_) => {
-                (self.logs.iter_mut()).for_each(|log| log.routes = Routes::new(at))
+                for log in &mut self.logs {
+                    log.routes = Routes::new(at);
+                    log.upkeep.reopened();
+                }
             }
+            kernel::Notice::Reloaded(log) => self.logs[log].upkeep.reloaded(),
             _ => {}
         }
     }
@@ -178,9 +184,6 @@ impl Policy {
             true => Duty::Votes,
             false => Duty::Nothing,
         };
-        for log in &mut self.logs {
-            log.upkeep.give_up(&mut self.shared.at(at), serves);
-        }
     }
 }
 
@@ -198,7 +201,6 @@ impl Host for Policy {
                 cx.push(Effect::Journal(job));
             }
             host::Effect::Store(job) => cx.queue([job]),
-            host::Effect::Absorbed(log, records) => self.logs[log].upkeep.absorbed(cx, records),
             host::Effect::Notice(notice) => {
                 cx.notice(notice.clone());
                 self.overhear(at, &notice);
@@ -268,9 +270,9 @@ impl Host for Policy {
         self.logs[files.log()].upkeep.poll(cx, files);
     }
 
-    fn tick_files(&mut self, at: &Situation, files: Files, is_current: bool) {
+    fn tick_files(&mut self, at: &Situation, files: Files) {
         let cx = &mut self.shared.at(at);
-        self.logs[files.log()].upkeep.tick(cx, files, is_current);
+        self.logs[files.log()].upkeep.tick(cx, files);
     }
 
     fn repairs(&self, log: usize) -> Repairs {

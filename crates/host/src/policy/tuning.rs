@@ -8,6 +8,7 @@ use hushvault_protocol::GUESSES;
 
 pub use crate::kernel::tuning::{APPENDS_IN_FLIGHT, LONGEST_TRIP_TICKS, MAX_FRAME, MAX_USAGES};
 use crate::kernel::tuning::{OUTCOME_TICKS, Tuning};
+use crate::kernel::segments::PAGE;
 use crate::kernel::{LOGS, Locator};
 
 // Elections and replication.
@@ -81,11 +82,9 @@ pub const PHASE_AGING: Duration = Duration::from_micros(100);
 
 // Storage.
 
-/// New records wait this long for company, unless someone needs one. Each write wakes two threads.
-pub const WRITE_TICKS: u32 = 12;
 /// With more jobs than this at the store, work that can wait does so.
 pub const BUSY_STORE_JOBS: usize = 64;
-/// How long a peer has to answer a request for blocks or records.
+/// How long a peer has to answer a request for names or pages.
 pub const REPLY_TICKS: u32 = 40;
 /// A reply that may be queued on a slow link is awaited a tick for so many bytes. With all five logs' batches on one
 /// link, that is enough down to about 3 Mbit/s. A small reply costs little to ask for again.
@@ -97,10 +96,16 @@ pub const LATE_REPLY_TICKS: u32 = 2000;
 pub const IMPORT_TICKS: u32 = 200;
 /// It waits this much longer for each neighbour that comes before it, so that only one imports.
 pub const IMPORT_STAGGER_TICKS: u32 = 25;
-/// Batches of records on their way at once. Those of all five logs fit in one link's queue.
-pub const BATCHES_IN_FLIGHT: usize = 4;
-/// In one reply, whatever was asked for, so that it fits in a frame.
-pub const MAX_LENT_RECORDS: usize = 16_384;
+/// Files that one log fetches at once, each with one request on its way. Those of all five logs fit in one link's queue.
+pub const TRANSFERS: usize = 6;
+/// In one reply, so that it fits in a frame.
+pub const MAX_LENT_PAGES: u64 = 512;
+/// In one offer, for a box that goes on from its own chain.
+pub const OFFERED_BLOCKS: usize = 256;
+/// So many peers must lack the next block before a ledger is loaded anew, which costs it most of its segments.
+pub const PEERS_BEFORE_RELOADING: usize = 4;
+/// For the estimate of a rebuild's time.
+pub const ACCOUNT_BYTES: u64 = 250;
 /// This much of a rebuild's rate may be saved up. So a box that was only restarted is not held back at all, and a busy
 /// lender gives several chunks in a row: each change of lender costs a round trip, and begins on a cold link.
 pub const BURST_TICKS: u32 = 150;
@@ -108,22 +113,21 @@ pub const BURST_TICKS: u32 = 150;
 pub const STANDSTILL_TICKS: u32 = 50;
 /// A rebuild's rate is taken, and the operator told, this often.
 pub const REPORT_TICKS: u32 = 500;
-/// Round 0 of a repair asks this disk, the rounds before this one ask one peer each, and the rest
-/// everyone.
-pub const ASK_ALL_ROUND: u8 = 4;
-/// After so many, a record counts as unavailable, so that one lost record stops no log.
-pub const REPAIR_ROUNDS: u8 = ASK_ALL_ROUND + 3;
-/// The shortest wait for replies when everyone is asked. Later rounds double it.
-pub const ASK_ALL_TICKS: u32 = 15;
-/// The rest between two sweeps through the unavailable records.
+/// The rest once every peer has been asked to fill a gap. There is one more for so many pages that asking has read.
 pub const ASK_AGAIN_TICKS: u32 = 50;
-/// No request may wait for a repair in a log that lacks so many records. It bounds their memory.
-pub const MAX_REPAIR_REQUESTS: usize = 10_000;
-/// A request waits this long for a record. Another box will have it on its disk.
-pub const REPAIR_PATIENCE_TICKS: u32 = 70;
-/// Between two steps of the scrub. By default, a pass over 600 million accounts then takes about a
-/// day.
-pub const SCRUB_STEP_TICKS: u32 = 150;
+pub const PAGES_PER_REST: u64 = 10_000;
+/// A log is searched for gaps in every tick, or as seldom as it has more partitions than this.
+pub const PARTITIONS_PER_TICK: u64 = 32;
+/// Between two looks for needless files, and one more for so many files.
+pub const TIDY_TICKS: u32 = 250;
+pub const FILES_PER_TIDY_TICK: usize = 16;
+/// A start reads all of a log with no more pages than this, which is 256 MB.
+pub const UNSAMPLED_PAGES: u64 = 1 << 16;
+/// Of a larger one it reads so many, in so many segments. Five logs' samples find rot in a thousandth 99 times in 100.
+pub const SAMPLED_PAGES: u64 = 1024;
+pub const SAMPLED_SEGMENTS: usize = 256;
+/// A slow pass over a billion accounts then takes about a day.
+pub const SCRUB_PAGES_PER_TICK: u64 = 3;
 /// The rest between two passes, so that a small fleet does not scrub all the time.
 pub const SCRUB_PASS_TICKS: u32 = 500;
 
@@ -173,7 +177,7 @@ pub const FLEET_BACKLOG_ATTEMPTS: usize = 16_384;
 
 const _: () = {
     let usual = Tuning::USUAL;
-    assert!(REPAIR_PATIENCE_TICKS + 2 <= OUTCOME_TICKS && USAGES_FOR_A_BATCH <= MAX_USAGES);
+    assert!(USAGES_FOR_A_BATCH <= MAX_USAGES);
 
     // An echo is held for up to one report's time, and the next comes one later.
     assert!(3 * LINK_REPORT_TICKS < SOUND_LINK_TICKS && 2 * LINK_REPORT_TICKS < POOR_TICKS);
@@ -185,12 +189,9 @@ const _: () = {
     assert!(LAGGARDS_IN_TURN * APPENDS_IN_TURN < APPENDS_IN_FLIGHT);
 
     // A lender gives all that is asked for. It fits in a frame, and five logs' batches fit in a link's queue.
-    assert!(
-        usual.chunk_records <= MAX_LENT_RECORDS
-            && MAX_LENT_RECORDS * (Locator::LEN + 32) < MAX_FRAME
-    );
-    assert!(LOGS * BATCHES_IN_FLIGHT * usual.chunk_records * Locator::LEN < LINK_QUEUE_BYTES);
-    assert!(REPLY_TICKS < REPAIR_PATIENCE_TICKS && REPLY_TICKS < IMPORT_TICKS);
+    assert!(usual.chunk_pages <= MAX_LENT_PAGES && MAX_LENT_PAGES as usize * PAGE <= MAX_FRAME / 2);
+    assert!(LOGS * TRANSFERS * usual.chunk_pages as usize * PAGE < LINK_QUEUE_BYTES);
+    assert!(REPLY_TICKS < IMPORT_TICKS);
 
     // Nobody is hostile for using all ten guesses, and asking for the status before.
     assert!(REPEATED_CALLS < HOSTILE_CALLS && 1 + (GUESSES as u32) < HOSTILE_CALLS);

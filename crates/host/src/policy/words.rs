@@ -19,7 +19,8 @@ pub enum Notice {
     },
     RecordsUnavailable {
         log: usize,
-        count: usize,
+        /// Of the partition.
+        number: usize,
     },
     Rebuilding {
         log: usize,
@@ -54,7 +55,7 @@ impl Notice {
                 | Vault::LaterFormat(_)
                 | Vault::StaleDisk
                 | Vault::DamagedLedger(_)
-                | Vault::TablesNotSaved(_)
+                | Vault::Disputed { .. }
                 | Vault::BadFrame(_)
                 | Vault::BadEntry(_)
                 | Vault::Removed(_)
@@ -73,13 +74,13 @@ impl fmt::Display for Notice {
                 "giving up log {log}, since this box's disk or its links to a majority are slow, or they are cut; check both"
             ),
             Self::DamagedRecords { log, count } => format!(
-                "{count} records of log {log} are damaged or missing; fetching them from peers"
+                "{count} segments of log {log} are damaged; mending them from peers"
             ),
-            Self::RecordsUnavailable { log, count } => format!(
-                "no box has supplied {count} records of log {log}, so they have too few copies or none; empty no disk, and bring back every box that is away"
+            Self::RecordsUnavailable { log, number } => format!(
+                "no box has supplied all of partition {number} of log {log}, so some records have too few copies or none; empty no disk, and bring back every box that is away"
             ),
             Self::Rebuilding { log, megabytes, seconds } => format!(
-                "log {log} lacks {megabytes} MB of ledger and records, and needs about {seconds} s more"
+                "log {log} lacks {megabytes} MB of blocks and segments, and needs about {seconds} s more"
             ),
         })
     }
@@ -97,12 +98,13 @@ fn words(notice: &Vault) -> String {
                 .into()
         }
         Vault::DamagedLedger(log) => {
-            format!("the ledger file of log {log} is damaged; peers will supply what it lacks")
+            format!("a block of log {log} is damaged; memory or peers will supply what it held")
         }
-        Vault::SavingTables => "this box takes no calls while it saves its tables".into(),
-        Vault::SavedTables => "this box has saved its tables".into(),
-        Vault::TablesNotSaved(why) => format!(
-            "the tables were not saved ({why}), so restarts will grow slow; check the disk's room"
+        Vault::Reloaded(log) => format!(
+            "log {log} was too far behind to catch up by blocks, and now stands on a peer's; it fetches the segments next"
+        ),
+        Vault::Disputed { log, count } => format!(
+            "{count} accounts of log {log} have rows that contradict each other, and are refused; keep the disks, and report this bug"
         ),
         Vault::BadFrame(seat) => format!(
             "box {seat} sent a frame that this version cannot read; check that both run compatible versions"

@@ -40,8 +40,8 @@ pub trait Host: 'static {
 
     /// A chance to fetch what one log's files lack.
     fn poll_files(&mut self, at: &Situation, files: Files);
-    /// The same at each tick. The ledger `is_current` if it has all that the present leader has committed.
-    fn tick_files(&mut self, at: &Situation, files: Files, is_current: bool);
+    /// The same at each tick.
+    fn tick_files(&mut self, at: &Situation, files: Files);
     fn repairs(&self, log: usize) -> Repairs;
 }
 

@@ -104,17 +104,10 @@ impl Replica {
 
     pub fn files(&mut self) -> Files<'_> {
         let view = self.consensus.view();
-        let leader = match &self.pending {
-            Some(PendingRestore::Snapshot(frame, _)) => view.leader.or(Some(frame.from.seat())),
-            // There may be no leader until this copy opens.
-            Some(PendingRestore::Copy(_)) => None,
-            None => view.leader,
-        };
         Files {
             storage: &mut self.storage,
             ledger: &mut self.ledger,
             goal: self.pending.as_ref().map(PendingRestore::tip),
-            leader: leader.filter(|_| !self.consensus.leads()),
             awaits_a_commit: view.committed < view.last_index,
         }
     }
@@ -223,10 +216,9 @@ impl Replica {
         self.consensus.tick_as_leader(cx, joiners, in_force);
         self.send_batches(cx);
         let view = self.consensus.view();
-        let is_current = view.is_current && self.is_usable();
         self.tend_store(cx);
         let files = self.files();
-        cx.host.tick_files(&cx.situation, files, is_current);
+        cx.host.tick_files(&cx.situation, files);
         self.consensus.end_tick(cx);
         self.objection.take_if(|_| view.has_this_era);
     }

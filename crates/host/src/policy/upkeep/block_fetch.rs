@@ -1,82 +1,138 @@
-//! Asks peers for blocks of the ledger, one request at a time: the next ones while this box is behind, or one
-//! that the scrub found damaged.
+//! Brings a ledger that is behind up to its goal, with a peer's blocks.
+//!
+//! If they go on from its own, it learns from each in turn. If several peers no longer have those, it fetches all that
+//! one would need for a restart, and is loaded anew. It then has gaps in its segments.
 
-use std::ops::Range;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::{Awaited, Source};
-use crate::kernel::{Seat, Situation};
+use super::transfers::Ended;
+use super::{Asking, Source, Transfers};
+use crate::kernel::hardware::Position;
+use crate::kernel::segments::Name;
+use crate::kernel::{Files, Seat, Survey};
 use crate::policy::context::Context;
-use crate::policy::messages::LogMessage;
-use crate::policy::tuning::{IMPORT_STAGGER_TICKS, IMPORT_TICKS, REPLY_TICKS};
+use crate::policy::messages::Want;
+use crate::policy::tuning::{PEERS_BEFORE_RELOADING, TRANSFERS};
 
+#[derive(Default)]
 pub(super) struct BlockFetch {
-    log: usize,
-    next_request: Duration,
-    awaited: Awaited,
-    /// Since when this box has waited for blocks, and for nothing else.
+    asking: Asking,
+    /// Those that could not go on from this ledger.
+    have_moved_on: BTreeSet<Seat>,
+    offer: Option<Offer>,
+    /// Since when nothing has come.
     waiting_since: Duration,
 }
 
+struct Offer {
+    from: Seat,
+    goes_on: bool,
+    unasked: VecDeque<Name>,
+    /// In order, with those that have come.
+    begun: VecDeque<(Name, Option<Survey>)>,
+}
+
 impl BlockFetch {
-    pub fn new(cx: &Situation, log: usize) -> Self {
-        Self {
-            log,
-            next_request: cx.now,
-            awaited: Awaited::default(),
-            waiting_since: cx.now,
-        }
+    pub fn missing_bytes(&self) -> u64 {
+        let names = |it: &Offer| {
+            let begun = it.begun.iter().map(|(name, _)| name);
+            begun.chain(&it.unasked).fold(0, |sum, it| it.size.saturating_add(sum))
+        };
+        self.offer.as_ref().map_or(0, names)
     }
 
-    pub fn end_wait(&mut self, cx: &Situation) {
-        self.waiting_since = cx.now;
-    }
-
-    /// Asks for the first blocks of the `wanted` bytes, unless the last request may still be answered.
-    pub fn ask(
+    pub fn poll(
         &mut self,
         cx: &mut Context,
+        files: &mut Files,
         source: &mut Source,
-        wanted: Range<u64>,
-        missing_bytes: u64,
+        transfers: &mut Transfers,
     ) {
-        if cx.now >= self.next_request
-            && !self.awaited.may_be_on_its_way(cx)
-            && let Some(peer) = self.choose(cx, source, missing_bytes)
+        let after = files.through().index;
+        let Some(goal) = files.goal().filter(|goal| *goal > after) else {
+            return *self = Self {
+                waiting_since: cx.now,
+                ..Self::default()
+            };
+        };
+        if !files.can_absorb() {
+            return;
+        }
+        let Some(offer) = &mut self.offer else {
+            if !self.asking.poll(cx, source, Want::Blocks { after, goal }) {
+                self.asking.start_over(cx.now + cx.tuning.tick);
+            }
+            return;
+        };
+        while let Some((name, Some(survey))) = offer.begun.pop_front_if(|(_, it)| it.is_some()) {
+            self.waiting_since = cx.now;
+            if offer.goes_on {
+                files.take(survey);
+                if files.through() < name.cut {
+                    return self.offer = None;
+                }
+                self.asking.start_over(cx.now);
+            }
+        }
+        while offer.begun.len() < TRANSFERS
+            && let Some(name) = offer.unasked.pop_front()
         {
-            // A useful reply makes this peer the source again.
-            source.pass_over(peer);
-            self.next_request = cx.now + cx.ticks(REPLY_TICKS);
-            let offset = wanted.start;
-            self.awaited = Awaited::new(cx, [peer].into(), wanted.end.saturating_sub(offset));
-            cx.say(peer, self.log, LogMessage::GetBlocks { offset });
+            transfers.start(cx, name, Some(offer.from));
+            offer.begun.push_back((name, None));
+        }
+        if offer.begun.is_empty() && offer.goes_on {
+            self.offer = None;
+        } else if offer.begun.is_empty()
+            && let Some(load) = files.load()
+        {
+            cx.queue([load]);
+            self.offer = None;
         }
     }
 
-    /// A short gap is not worth waiting for a neighbour to import it.
-    fn choose(&self, cx: &Situation, source: &Source, missing_bytes: u64) -> Option<Seat> {
-        let is_long = missing_bytes > cx.tuning.segment_bytes as u64 / 32;
-        let ahead = source.importers_ahead(cx);
-        if is_long
-            && ahead > 0
-            && cx.within(
-                IMPORT_TICKS + ahead * IMPORT_STAGGER_TICKS,
-                self.waiting_since,
-            )
-        {
-            source.current_neighbour(cx)
-        } else {
-            source.current(cx)
+    pub fn offered(
+        &mut self,
+        cx: &Context,
+        files: &Files,
+        source: &Source,
+        from: Seat,
+        mut names: VecDeque<Name>,
+        is_early: bool,
+    ) {
+        if !self.asking.answered(cx, from, is_early) {
+            return;
+        }
+        let own = files.through();
+        names.retain(|it| files.would_go_on(it));
+        let goes_on = names.front().is_some_and(|it| it.after <= own);
+        if !goes_on {
+            self.have_moved_on.insert(from);
+            let peers = PEERS_BEFORE_RELOADING.min(cx.linked.len());
+            let may_reload = own == Position::GENESIS || self.have_moved_on.len() >= peers;
+            if !may_reload || names.back().map(|it| it.cut.index) < files.goal() {
+                return;
+            }
+        }
+        self.offer = Some(Offer {
+            from,
+            goes_on,
+            unasked: names,
+            begun: VecDeque::new(),
+        });
+        if source.leaves_to_a_neighbour(cx, from, self.missing_bytes(), self.waiting_since) {
+            self.offer = None;
+            self.asking.start_over(cx.now + cx.tuning.tick);
         }
     }
 
-    pub fn got_nothing(&mut self, cx: &Situation, from: Seat) {
-        self.awaited.came_from(from);
-        self.next_request = self.next_request.min(cx.now + cx.tuning.tick / 4);
-    }
-
-    pub fn got_blocks(&mut self, cx: &Situation) {
-        self.awaited = Awaited::default();
-        self.next_request = cx.now;
+    /// After a failure it asks the next peer. What has come stays on the disk.
+    pub fn ended(&mut self, Ended { name, survey, .. }: Ended) {
+        let mut begun = self.offer.iter_mut().flat_map(|it| &mut it.begun);
+        match (begun.find(|(it, _)| *it == name), survey) {
+            (Some((_, place)), Some(it)) if it.damaged_pages().is_empty() => *place = Some(it),
+            (Some(_), _) => self.offer = None,
+            (None, _) => {}
+        }
     }
 }

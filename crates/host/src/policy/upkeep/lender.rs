@@ -1,4 +1,4 @@
-//! Answers peers that ask for blocks and records, straight from the disk. The asker verifies what it gets.
+//! Answers peers that ask for files, straight from the disk. The asker verifies what it gets.
 
 use std::time::Duration;
 
@@ -6,10 +6,11 @@ use bytes::Bytes;
 
 use super::Task;
 use super::throttle::Throttle;
-use crate::kernel::{Files, Locator, Seat, Situation};
+use crate::kernel::{Files, Gap, Seat, Situation};
+use crate::kernel::segments::{Name, Partition};
 use crate::policy::context::Context;
-use crate::policy::messages::{LogMessage, Records};
-use crate::policy::tuning::{MAX_LENT_RECORDS, STANDSTILL_TICKS};
+use crate::policy::messages::{LogMessage, Pages, Want};
+use crate::policy::tuning::{MAX_LENT_PAGES, OFFERED_BLOCKS, STANDSTILL_TICKS};
 
 pub(super) struct Lender {
     log: usize,
@@ -29,7 +30,7 @@ impl Lender {
 
     /// A log that cannot commit has no clients to make room for, and may be waiting for the very boxes that borrow.
     pub fn tick(&mut self, cx: &Situation, files: &Files) {
-        let through = files.awaits_a_commit().then(|| files.ledger().through());
+        let through = files.awaits_a_commit().then(|| files.through().index);
         if self.waits_at.map(|(at, _)| at) != through {
             self.waits_at = through.map(|at| (at, cx.now));
         }
@@ -43,56 +44,52 @@ impl Lender {
         (self.waits_at).is_some_and(|(_, since)| !cx.within(ticks, since))
     }
 
-    pub fn receive(&self, cx: &mut Context, mut files: Files, asker: Seat, request: LogMessage) {
-        let ledger = files.ledger();
-        match request {
-            LogMessage::GetBlocks { offset } if !cx.store_is_busy() => {
-                self.lend_blocks(cx, asker, offset)
-            }
-            LogMessage::GetRecords {
-                request,
-                through,
-                wanted,
-            } => {
-                let knows_better = !ledger.is_lent() && ledger.through() >= through;
-                let superseded = |locator: &Locator| knows_better && !ledger.holds(locator);
-                let (superseded, wanted): (Vec<_>, Vec<_>) = wanted
-                    .into_iter()
-                    .take(MAX_LENT_RECORDS)
-                    .partition(superseded);
-                let reply = Records {
-                    request,
-                    found: Bytes::new(),
-                    superseded,
+    pub fn offer(&self, cx: &mut Context, mut files: Files, asker: Seat, want: Want) {
+        let (names, is_early) = match want {
+            Want::Blocks { after, goal } => blocks(&mut files, after, goal),
+            Want::Segments { bits, number, through } => {
+                let Some(partition) = Partition::new(bits, number) else {
+                    return;
                 };
-                if wanted.is_empty() {
-                    // A box that rebuilds waits for its leader to say this, and a slow store may be minutes behind.
-                    cx.say(asker, self.log, LogMessage::Records(reply));
-                } else if !cx.store_is_busy() {
-                    cx.queue(files.hand_over_records());
-                    cx.store(self.log, Task::ReadRecords(asker, wanted, reply));
-                }
+                let reaches = files.cut_through(Gap { partition, through });
+                (files.segments(partition).iter().map(|it| it.name()).collect(), !reaches)
             }
-            _ => {}
-        }
+        };
+        let files = names.iter().map(Name::to_string).collect();
+        cx.say(asker, self.log, LogMessage::Offer { want, files, is_early });
     }
 
-    /// If it is busy, the asker goes on to the next peer. Records are not refused: they end what was begun.
-    pub fn lend_blocks(&self, cx: &mut Context, asker: Seat, offset: u64) {
-        if self.throttle.is_open(cx) {
-            cx.store(self.log, Task::ReadBlocks(asker, offset))
-        } else {
-            cx.say(asker, self.log, LogMessage::Busy);
+    /// If it is busy, the asker goes on to the next peer.
+    pub fn lend(&self, cx: &mut Context, asker: Seat, pages: Pages) {
+        let is_sane = pages.count <= MAX_LENT_PAGES && pages.first <= u32::MAX.into();
+        if !is_sane || Name::parse(&pages.file).is_none() || cx.store_is_busy() {
+            return;
+        }
+        match self.throttle.is_open(cx) {
+            true => cx.store(self.log, Task::Read(asker, pages)),
+            false => cx.say(asker, self.log, LogMessage::Busy(pages)),
         }
     }
 
     /// Sends what the store has read.
-    pub fn reply(&mut self, cx: &mut Context, asker: Seat, reply: LogMessage) {
-        if let LogMessage::Blocks { bytes, .. }
-        | LogMessage::Records(Records { found: bytes, .. }) = &reply
-        {
-            self.throttle.lent(cx, bytes.len());
+    pub fn reply(&mut self, cx: &mut Context, asker: Seat, pages: Pages, bytes: Bytes) {
+        self.throttle.lent(cx, bytes.len());
+        cx.say(asker, self.log, LogMessage::Got(pages, bytes));
+    }
+}
+
+/// Those that go on from that index, or else all that a restart would need. It says too if a flush is about to add more.
+fn blocks(files: &mut Files, after: u64, goal: u64) -> (Vec<Name>, bool) {
+    files.flush_through(goal);
+    let end = files.blocks().last().map_or(0, |it| it.cut.index);
+    let is_early = end < goal.min(files.through().index);
+    let mut later = files.blocks().filter(|it| it.cut.index > after).peekable();
+    match later.peek() {
+        Some(next) if next.after.index <= after => (later.take(OFFERED_BLOCKS).collect(), false),
+        None => (Vec::new(), files.through().index > after),
+        Some(_) => {
+            let kept = files.keeps_chain_after();
+            (later.filter(|it| it.cut.index >= kept).collect(), is_early)
         }
-        cx.say(asker, self.log, reply);
     }
 }

@@ -1,4 +1,4 @@
-//! How fast one log's ledger and records are arriving, and so how long the rest will take.
+//! How fast one log's blocks and segments are arriving, and so how long the rest will take.
 
 use std::time::Duration;
 

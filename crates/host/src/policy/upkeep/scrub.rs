@@ -1,191 +1,132 @@
-//! The scrub reads the store over and over, so that damage is found before anyone needs what it hit.
+//! The scrub reads a log's files over and over, so that damage is found before anyone needs what it hit.
 //!
-//! A pass goes through the records from the newest down, and then through the ledger file. The newest come
-//! first because an old, truncated or missing file lacks those. While the scrub keeps finding damage it runs flat out.
+//! Its first pass runs flat out, and the box does not ask for its seat until that is over. A start has already found
+//! whatever is old, missing or short. So of a large log that pass reads only a sample, which finds rot.
 //!
-//! So does its first pass, and the box does not ask for its seat until that is over: nothing else shows that the disk
-//! it started from holds what its ledger names. Of the ledger file, that pass hurries through what the start skipped.
-//!
-//! Damage seldom comes alone, and may lie where a slow pass has already been. So when a box meets a damaged record
-//! later on, the scrub begins again with a first pass, and the box is not whole until that is over.
+//! Damage seldom comes alone, and may lie where a slow pass has already been. So after any damage, and after a
+//! reopening, it makes a whole pass flat out, and the box is not whole until that is over.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Task;
-use crate::kernel::{self, Files, Head, Ledger, Seat, Situation, Slot};
+use crate::kernel::segments::{Name, PAGE, Partition};
+use crate::kernel::{Files, Situation};
 use crate::policy::context::Context;
-use crate::policy::tuning::{SCRUB_PASS_TICKS, SCRUB_STEP_TICKS};
-use crate::policy::words::Notice;
+use crate::policy::tuning::{
+    SAMPLED_PAGES, SAMPLED_SEGMENTS, SCRUB_PAGES_PER_TICK, SCRUB_PASS_TICKS, UNSAMPLED_PAGES,
+};
 
-enum Place {
-    /// The slots below this one are still to check.
-    Records(Slot),
-    Blocks(Head),
-    /// It waits for the broken block.
-    Broken,
-    Resting,
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(super) enum Pass {
+    Slow,
+    Sample,
+    Whole,
 }
 
 pub(super) struct Scrub {
-    log: usize,
-    place: Place,
-    /// During the first pass, how much of the ledger file lies beneath the tables that the box started from.
-    first_pass: Option<u64>,
-    /// A first pass is to begin at the next step.
-    in_doubt: bool,
-    /// The last step found damage.
-    urgent: bool,
-    /// The block after this head must be fetched again. These peers have not supplied it.
-    broken: Option<(Head, BTreeSet<Seat>)>,
-    /// `None` while the store is checking.
+    pass: Pass,
+    /// It is to begin at the next step.
+    next_pass: Option<Pass>,
+    left: Vec<Step>,
+    /// `None` while the store is reading.
     next_step: Option<Duration>,
 }
 
+struct Step {
+    name: Name,
+    pages: u64,
+    rows: u64,
+    stride: u64,
+}
+
 impl Scrub {
-    pub fn new(log: usize, ledger: &Ledger) -> Self {
-        let (slots, unread) = (ledger.slots(), ledger.saved_bytes());
+    pub fn new() -> Self {
         Self {
-            log,
-            place: Place::Records(slots),
-            first_pass: (slots > 0 || unread > 0).then_some(unread),
-            in_doubt: false,
-            urgent: false,
-            broken: None,
+            pass: Pass::Slow,
+            next_pass: Some(Pass::Sample),
+            left: Vec::new(),
             next_step: Some(Duration::ZERO),
         }
     }
 
     pub fn is_urgent(&self) -> bool {
-        self.first_pass.is_some() || self.in_doubt || self.urgent
+        self.pass > Pass::Slow || self.next_pass.is_some()
     }
 
-    /// The disk has lost a record that this box thought it had.
+    /// A whole pass that is under way will come to the rest anyway.
     pub fn doubt(&mut self) {
-        self.in_doubt |= self.first_pass.is_none();
-    }
-
-    /// The slots that the first pass has yet to come to.
-    pub fn unchecked(&self) -> Slot {
-        match self.place {
-            Place::Records(end) if self.first_pass.is_some() => end,
-            _ => 0,
+        if self.pass < Pass::Whole {
+            self.next_pass = Some(Pass::Whole);
         }
     }
 
-    pub fn is_checking(&self) -> bool {
-        self.next_step.is_none()
+    pub fn unchecked(&self) -> u64 {
+        let left = self.left.iter().filter(|_| self.is_urgent());
+        left.map(|it| it.rows).sum()
     }
 
-    pub fn is_due(&self, cx: &Situation) -> bool {
-        (self.next_step).is_some_and(|at| at <= cx.now || self.in_doubt)
-    }
-
-    /// `flushed` is how much of the ledger file has been written.
-    pub fn step(&mut self, cx: &mut Context, ledger: &Ledger, flushed: u64) {
-        if std::mem::take(&mut self.in_doubt) {
-            (self.place, self.first_pass) = (Place::Records(ledger.slots()), Some(flushed));
+    pub fn poll(&mut self, cx: &mut Context, files: &Files) {
+        let is_due = |at: Duration| at <= cx.now || self.next_pass.is_some();
+        if !self.next_step.is_some_and(is_due) || cx.store_is_busy() {
+            return;
         }
-        match self.place {
-            Place::Records(0) => self.go_on_from(Head::default()),
-            Place::Records(end) => {
-                let start = end.saturating_sub(cx.tuning.chunk_records as Slot);
-                (self.place, self.next_step) = (Place::Records(start), None);
-                cx.store(
-                    self.log,
-                    Task::CheckRecords(
-                        (start..end)
-                            .filter_map(|slot| ledger.locator(slot))
-                            .collect(),
-                    ),
-                );
-            }
-            Place::Blocks(head) if head.offset < flushed => {
+        if self.next_pass.is_some() || self.left.is_empty() {
+            let pass = self.next_pass.take().unwrap_or(Pass::Slow);
+            self.begin(cx, files, pass);
+        }
+        while let Some(Step { name, stride, .. }) = self.left.last() {
+            // A file that has replaced it has just been written.
+            if files.stands_on(name) {
+                let (name, first, stride) = (*name, chance(cx, name) % stride, *stride);
                 self.next_step = None;
-                cx.store(self.log, Task::CheckBlocks(head));
+                return cx.store(files.log(), Task::Scrub { name, first, stride });
             }
-            Place::Blocks(_) => self.rest(cx),
-            Place::Broken => {}
-            Place::Resting => self.place = Place::Records(ledger.slots()),
+            self.left.pop();
         }
+        self.checked(cx);
     }
 
-    fn go_on_from(&mut self, head: Head) {
-        (self.place, self.urgent) = (Place::Blocks(head), false);
-        self.first_pass.take_if(|unread| *unread <= head.offset);
-        self.broken
-            .take_if(|(broken, _)| broken.offset < head.offset);
-    }
-
-    fn rest(&mut self, cx: &Situation) {
-        (self.place, self.first_pass) = (Place::Resting, None);
-        self.next_step = Some(cx.now + cx.ticks(SCRUB_PASS_TICKS));
-    }
-
-    fn pause(&mut self, cx: &Situation) {
-        let hurries = self.is_urgent();
-        self.next_step = Some(cx.now + cx.ticks(if hurries { 0 } else { SCRUB_STEP_TICKS }));
-    }
-
-    pub fn checked_records(&mut self, cx: &mut Context, damaged: usize) {
-        self.urgent = damaged > 0;
-        self.pause(cx);
-        if self.urgent {
-            self.doubt();
-            cx.notice(Notice::DamagedRecords {
-                log: self.log,
-                count: damaged,
-            });
-        }
-    }
-
-    pub fn checked_blocks(&mut self, cx: &mut Context, reached: Head) {
-        if matches!(self.place, Place::Blocks(from) if from == reached) {
-            self.place = Place::Broken;
-            // A later pass comes to the same block, and the peers that have denied it still count.
-            self.broken.take_if(|(broken, _)| *broken != reached);
-            self.broken.get_or_insert((reached, BTreeSet::new()));
-            cx.notice(kernel::Notice::DamagedLedger(self.log));
-        } else {
-            self.go_on_from(reached);
-        }
-        self.pause(cx);
-    }
-
-    pub fn broken_block(&self) -> Option<Head> {
-        self.broken.as_ref().map(|(head, _)| *head)
-    }
-
-    /// Whether so many peers lack the broken block too, if there is one.
-    pub fn is_denied_by(&self, peers: usize) -> bool {
-        self.broken.iter().all(|(_, by)| by.len() >= peers)
-    }
-
-    /// How many of a peer's bytes mend the broken block.
-    pub fn mend(
-        &mut self,
-        cx: &Situation,
-        mut files: Files,
-        from: Seat,
-        offset: u64,
-        bytes: &[u8],
-    ) -> usize {
-        let Some((head, denials)) = self.broken.as_mut().filter(|it| it.0.offset == offset) else {
-            return 0;
+    fn begin(&mut self, cx: &Situation, files: &Files, pass: Pass) {
+        let segments = files.segments(Partition::ALL);
+        let segments = BTreeMap::from_iter(segments.iter().map(|it| (it.name(), it.summary())));
+        let step = |(name, pages, rows)| Step {
+            name,
+            pages,
+            rows,
+            stride: 1,
         };
-        let head = *head;
-        denials.insert(from);
-        let mended = files.mend(head, bytes);
-        self.broken.take_if(|_| mended != head);
-        if let Place::Broken = self.place {
-            if mended != head {
-                self.next_step = Some(cx.now);
-                self.go_on_from(mended);
-            } else if self.is_denied_by(cx.charter.majority()) {
-                // It is still asked for. But a block that is lost everywhere must not keep every box from its seat.
-                self.rest(cx);
-            }
+        let segments = segments.into_iter().map(|(name, it)| (name, it.pages(), it.rows));
+        (self.pass, self.left) = (pass, segments.map(step).collect());
+        if pass != Pass::Sample {
+            // A start has just read the chain.
+            let blocks = files.blocks().map(|it| (it, it.size.div_ceil(PAGE as u64), 0));
+            self.left.extend(blocks.map(step));
+        } else if self.left.iter().map(|it| it.pages).sum::<u64>() > UNSAMPLED_PAGES {
+            self.left.sort_by_cached_key(|it| chance(cx, &it.name));
+            self.left.truncate(SAMPLED_SEGMENTS);
+            let stride = self.left.iter().map(|it| it.pages).sum::<u64>() / SAMPLED_PAGES;
+            self.left.iter_mut().for_each(|it| it.stride = stride.max(1));
         }
-        (mended.offset - offset) as usize
     }
+
+    pub fn checked(&mut self, cx: &Situation) {
+        let pages = self.left.pop().map_or(0, |it| it.pages);
+        let ticks = match self.pass {
+            _ if self.left.is_empty() => SCRUB_PASS_TICKS,
+            Pass::Slow => 1 + (pages / SCRUB_PAGES_PER_TICK) as u32,
+            Pass::Sample | Pass::Whole => 0,
+        };
+        if self.left.is_empty() {
+            self.pass = Pass::Slow;
+        }
+        self.next_step = Some(cx.now + cx.ticks(ticks));
+    }
+}
+
+/// It differs at each start.
+fn chance(cx: &Situation, name: &Name) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    let hash = hasher.update(&cx.me.0).update(name.to_string().as_bytes()).finalize();
+    u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
 }

@@ -1,4 +1,4 @@
-//! The peer that this box fetches from. It starts with a neighbour, and moves on from one that cannot help.
+//! The order in which this box asks its peers for files: neighbours first.
 //!
 //! When a whole site has lost its disks, one of its boxes *imports* each log from another site, and the rest copy
 //! from their neighbours. So the wide area carries the data once.
@@ -7,14 +7,12 @@ use std::time::Duration;
 
 use crate::kernel::charter::Charter;
 use crate::kernel::{Seat, Situation};
-use crate::policy::tuning::IMPORT_TICKS;
+use crate::policy::tuning::{IMPORT_STAGGER_TICKS, IMPORT_TICKS};
 
 pub(super) struct Source {
-    /// The neighbours come first, and the idlest first among them.
+    pub log: usize,
+    /// The neighbours come first, and the idlest first among them. Those that have fallen silent come last.
     peers: Vec<Seat>,
-    neighbours: usize,
-    turn: usize,
-    looked_nearer: Option<Duration>,
     /// The neighbours that import this log in preference to this box.
     importers: Vec<Seat>,
 }
@@ -31,73 +29,47 @@ impl Source {
                 shuffled(seat),
             )
         });
-        let neighbours = peers.partition_point(|&seat| cx.is_in_this_site(seat));
 
         let mut site = site_of(charter, me);
         let first = log % site.len().max(1);
         site.rotate_left(first);
         let importers = site.into_iter().take_while(|seat| *seat != me).collect();
         Self {
+            log,
             peers,
-            neighbours,
-            turn: 0,
-            looked_nearer: None,
             importers,
         }
     }
 
-    pub fn current(&self, cx: &Situation) -> Option<Seat> {
-        self.next_among(cx, &self.peers)
+    pub fn linked(&self, cx: &Situation) -> impl Iterator<Item = Seat> {
+        (self.peers.iter().copied()).filter(|seat| cx.linked.contains(seat))
     }
 
-    pub fn current_neighbour(&self, cx: &Situation) -> Option<Seat> {
-        self.next_among(cx, &self.peers[..self.neighbours])
+    pub fn put_last(&mut self, seat: Seat) {
+        self.peers.sort_by_key(|it| *it == seat);
     }
 
-    fn next_among(&self, cx: &Situation, peers: &[Seat]) -> Option<Seat> {
-        let (asked, rest) = peers.split_at(self.turn.min(peers.len()));
-        rest.iter()
-            .chain(asked)
-            .copied()
-            .find(|seat| cx.linked.contains(seat))
-    }
-
-    /// How many neighbours are up that would import this log before this box does.
-    pub fn importers_ahead(&self, cx: &Situation) -> u32 {
-        self.importers
-            .iter()
-            .filter(|seat| cx.linked.contains(seat))
-            .count() as u32
-    }
-
-    pub fn pass_over(&mut self, seat: Seat) {
-        self.turn = self
-            .peers
-            .iter()
-            .position(|peer| *peer == seat)
-            .map_or(0, |at| at + 1);
-    }
-
-    pub fn prefer(&mut self, seat: Seat) {
-        self.turn = self
-            .peers
-            .iter()
-            .position(|peer| *peer == seat)
-            .unwrap_or(self.turn);
-    }
-
-    /// Asks the neighbours again, as one may have come up or caught up. A distant source is next after them.
-    ///
-    /// That takes eight round trips in a site that is rebuilding as a whole, so it is not done for every request.
+    /// Neighbours that fell silent have another chance.
     pub fn look_nearer(&mut self, cx: &Situation) {
-        let is_due = self
-            .looked_nearer
-            .is_none_or(|at| !cx.within(IMPORT_TICKS, at));
-        if is_due && (self.neighbours..self.peers.len()).contains(&self.turn) {
-            self.looked_nearer = Some(cx.now);
-            self.peers.swap(self.neighbours, self.turn);
-            self.turn = 0;
-        }
+        self.peers.sort_by_key(|it| !cx.is_in_this_site(*it));
+    }
+
+    /// The next that is as near, which may be the same.
+    pub fn after_busy(&self, cx: &Situation, busy: Seat) -> Seat {
+        let is_as_near = |it: &Seat| cx.is_in_this_site(*it) == cx.is_in_this_site(busy);
+        let rivals = || self.linked(cx).filter(is_as_near);
+        let mut later = rivals().skip_while(|it| *it != busy).skip(1).chain(rivals());
+        later.next().unwrap_or(busy)
+    }
+
+    /// Whether to refuse so many bytes from this peer, and wait for a neighbour to import them. A few are not worth it.
+    pub fn leaves_to_a_neighbour(&self, cx: &Situation, from: Seat, bytes: u64, since: Duration) -> bool {
+        let ahead = self.importers.iter().filter(|it| cx.linked.contains(it));
+        let ahead = ahead.count() as u32;
+        !cx.is_in_this_site(from)
+            && bytes > cx.tuning.segment_bytes as u64 / 32
+            && ahead > 0
+            && cx.within(IMPORT_TICKS + ahead * IMPORT_STAGGER_TICKS, since)
     }
 }
 

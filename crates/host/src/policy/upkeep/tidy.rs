@@ -1,0 +1,44 @@
+//! Removes the files that a log no longer needs. One goes at the second look that finds it needless, since a call or a
+//! peer may still be reading it at the first.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::Task;
+use crate::kernel::Files;
+use crate::kernel::segments::Name;
+use crate::policy::context::Context;
+use crate::policy::tuning::{FILES_PER_TIDY_TICK, TIDY_TICKS};
+
+#[derive(Default)]
+pub(super) struct Tidy {
+    is_listing: bool,
+    next_look: Duration,
+    needless: BTreeSet<Name>,
+    /// The segments that the last look found, and that the ledger does not stand on. `None` before the first.
+    pub spare: Option<Vec<Name>>,
+}
+
+impl Tidy {
+    pub fn poll(&mut self, cx: &mut Context, log: usize) {
+        if cx.now >= self.next_look && !std::mem::replace(&mut self.is_listing, true) {
+            cx.store(log, Task::List);
+        }
+    }
+
+    /// Until the files in use have been checked, those that they replace are kept.
+    pub fn listed(&mut self, cx: &mut Context, files: &mut Files, names: Vec<Name>, trusts: bool) {
+        let ticks = TIDY_TICKS + (names.len() / FILES_PER_TIDY_TICK) as u32;
+        (self.is_listing, self.next_look) = (false, cx.now + cx.ticks(ticks));
+        files.expire_blocks();
+        let mut unused = Vec::from_iter(names.into_iter().filter(|it| !files.stands_on(it)));
+        let needless = BTreeSet::from_iter(files.needless(unused.iter().copied()));
+        let is_due = |it: &mut Name| trusts && needless.contains(it) && self.needless.contains(it);
+        let due = Vec::from_iter(unused.extract_if(.., is_due));
+        if !due.is_empty() {
+            cx.store(files.log(), Task::Remove(due));
+        }
+        unused.retain(|it| it.partition.is_some());
+        (self.needless, self.spare) = (needless, Some(unused));
+    }
+}
