@@ -199,9 +199,6 @@ pub struct Fill {
     /// The share of those that have been deleted.
     #[arg(long, default_value_t = 0.0)]
     deleted: f64,
-    /// Save the tables too, as a box that had been running would have. They take about as much disk as memory.
-    #[arg(long)]
-    tables: bool,
     /// Fill only these boxes' disks. With no number, only found the fleet, so that copies of the folder agree.
     #[arg(long, value_delimiter = ',', num_args = 0..=1)]
     boxes: Option<Vec<usize>>,
@@ -362,7 +359,6 @@ pub fn fill(args: Fill) -> Result<ExitCode> {
         locked: args.locked,
         changed: args.changed,
         deleted: args.deleted,
-        tables: args.tables,
         boxes: args
             .boxes
             .unwrap_or((0..folder.layout()?.boxes.len()).collect()),

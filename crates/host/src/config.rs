@@ -47,9 +47,9 @@ pub struct Config {
     pub relays: Option<bool>,
     /// How fast this box fetches what it lacks, in MB a second. What it lends is limited in proportion.
     pub rebuild_mb_s: Option<u64>,
-    /// Lets a small fleet's boxes save their tables.
+    /// How long a sweep takes, so that a small fleet's boxes write segments.
     #[cfg_attr(not(feature = "lab"), serde(skip))]
-    pub unsaved_bytes: Option<u64>,
+    pub sweep_s: Option<u64>,
     /// Threads for calls. The default is one for each core.
     pub workers: Option<usize>,
     /// A one-way delay on frames to other sites, for rehearsals on one machine.
@@ -172,7 +172,7 @@ impl Config {
                 .map_or(usual.rebuild_bytes_per_s, |mb| mb * 1_000_000),
             rollback: (self.tpm.as_ref().and_then(|tpm| tpm.rollback_ms))
                 .map_or(usual.rollback, Duration::from_millis),
-            unsaved_bytes: self.unsaved_bytes.unwrap_or(usual.unsaved_bytes),
+            sweep: self.sweep_s.map_or(usual.sweep, Duration::from_secs),
             ..usual
         }
     }

@@ -179,7 +179,7 @@ fn distances(status: Option<&Status>, trips: &[RoundTrip]) -> Registry {
 
 type Reading = fn(&LogStatus) -> i64;
 
-const FOR_EACH_LOG: [(&str, &str, Reading); 18] = [
+const FOR_EACH_LOG: [(&str, &str, Reading); 21] = [
     ("log_leader", "The leader's seat, or -1", |log| {
         log.leader.map_or(-1, i64::from)
     }),

@@ -156,10 +156,6 @@ impl<D: Disk> Disk for PatientDisk<D> {
     fn uncache(&mut self, file: &str) -> io::Result<()> {
         self.watch.during(|| self.disk.uncache(file))
     }
-
-    fn is_nearly_full(&self) -> bool {
-        self.disk.is_nearly_full()
-    }
 }
 
 #[cfg(test)]

@@ -28,8 +28,6 @@ pub const DRAIN_POLL: Duration = Duration::from_millis(10);
 pub const OWN_FILES: usize = 160;
 /// Past this many open files, those with nothing to sync are closed.
 pub const MAX_OPEN_FILES: usize = 32;
-/// Saved tables leave so much of the disk free.
-pub const RESERVED_DISK_BYTES: u64 = 1 << 30;
 /// Threads for reading records that are not in the page cache.
 pub const DISK_READERS: usize = 32;
 /// A call whose record takes longer than this to read is given up, and its gateway takes it to another box.

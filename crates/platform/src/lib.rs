@@ -61,12 +61,15 @@ pub use self::versions::{Known, Mismatch, Program};
 /// The kernel without its `keys`. All that is dangerous in the rest is private, or takes a `&Keys`.
 pub mod kernel {
     pub use hushvault_kernel::{
-        CHUNK, Event, Files, Head, JournalDone, JournalJob, LEDGER_FILES, LOGS, Ledger, Locator,
-        LogStatus, MAX_FRAME, NO_VERSION, Notice, Outcome, Parcel, Put, RECORD_FILES, Request,
-        RequestId, Sealed, Seat, Situation, Slot, Stall, Status, Store, StoreJob, Tip, Tuning,
-        Unwelcome, Usage, Vault, Wire, amendment, budget, chained_frames, charter, formats,
-        hardware, host, order, tuning,
+        Event, Files, Gap, JournalDone, JournalJob, LOGS, LogStatus, MAX_FRAME, Notice, Outcome,
+        Parcel, Request, RequestId, Seat, Situation, Stall, Status, StoreJob, StoreWorker, Survey,
+        Tuning, Unwelcome, Usage, Vault, Wire, amendment, budget, charter, formats, hardware, host,
+        order, tuning,
     };
+
+    pub mod segments {
+        pub use hushvault_kernel::segments::{Name, PAGE, Partition};
+    }
 
     pub mod calls {
         pub use hushvault_kernel::calls::{

@@ -233,7 +233,7 @@ impl Layout {
             relays: None,
             rebuild_mb_s: None,
             workers: None,
-            unsaved_bytes: None,
+            sweep_s: None,
             site_delay_ms: (self.rtt_ms > 0).then_some(self.rtt_ms.div_ceil(2)),
             listen: hushvault_box::Listen {
                 gateways: at(0),
