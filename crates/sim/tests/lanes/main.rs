@@ -5,6 +5,7 @@
 //! `--ignored` for the larger scopes.
 
 mod changes;
+mod forgetting;
 mod properties;
 mod refunds;
 mod rules;
