@@ -5,82 +5,85 @@
 use std::io;
 use std::sync::Arc;
 
-use crate::base::LOGS;
 use crate::base::hardware::{Chip, Disk, Position};
+use crate::base::{LOGS, encode};
 use crate::disk::journal::{Edit, Job, Journal, JournalJob};
-use crate::disk::store::{Store, StoreJob, Task};
 use crate::frames::Checkpoint;
 use crate::keys::Keys;
 use crate::ledger::Ledger;
 pub use crate::ledger::facts::Account;
-use crate::ledger::record::Slot;
-use crate::ledger::saved::SavedTables;
+use crate::ledger::origin::Origin;
+use crate::ledger::record::Record;
+use crate::segments::{self, Key, Partition, Row, RowBuf};
 
-/// Fills one log, on any number of boxes' disks alike.
-pub struct Fill<D> {
+/// The entry that all accounts seem to have come in.
+const FILLED_AT: Position = Position {
+    index: Position::GENESIS.index + 1,
+    ..Position::GENESIS
+};
+
+/// Fills one log, on any number of boxes' disks alike. It keeps the rows in memory.
+pub struct Fill {
     keys: Arc<Keys>,
-    block_facts: u32,
     ledger: Ledger,
-    unlisted: Option<Slot>,
-    stores: Vec<Store<D>>,
+    rows: Vec<RowBuf>,
 }
 
-impl<D: Disk> Fill<D> {
-    /// `disks` must be empty, and there must be at least one.
-    pub fn for_each_log(
-        keys: &Arc<Keys>,
-        block_facts: u32,
-        disks: impl Fn() -> Vec<D>,
-    ) -> [Self; LOGS] {
-        Ledger::for_each_log(keys).map(|ledger| {
-            let stores = disks()
-                .into_iter()
-                .map(|disk| Store::new(disk, keys.clone()))
-                .collect();
-            Self {
-                keys: keys.clone(),
-                block_facts,
-                ledger,
-                unlisted: None,
-                stores,
-            }
+impl Fill {
+    pub fn for_each_log(keys: &Arc<Keys>) -> [Self; LOGS] {
+        std::array::from_fn(|log| Self {
+            keys: keys.clone(),
+            ledger: Ledger::new(keys, log),
+            rows: Vec::new(),
         })
     }
 
-    /// Keeps placeholders out of memory, which is much quicker. They must then all come before the first record, none
-    /// may be locked, and the tables cannot be saved.
-    pub fn skip_placeholders(&mut self) {
-        self.unlisted = Some(0);
+    /// The accounts must be new. Every log is given them all, since it may be the lane of any.
+    pub fn add<'a>(&mut self, accounts: impl Iterator<Item = Account<'a>>) {
+        for account in accounts {
+            self.ledger.count_in(&account);
+            if account.hash.home() != self.ledger.log() {
+                continue;
+            }
+            let record = (account.record.filter(|_| !account.is_closed())).map(|it| {
+                encode(&Record {
+                    enrollment_id: it.id,
+                    body: it.record.clone(),
+                })
+            });
+            let row = Row {
+                key: Key::of(account.hash),
+                head: &account.head().to_bytes(),
+                record: (record.as_deref()).map_or(segments::Record::None, segments::Record::Some),
+                is_disputed: false,
+            };
+            self.rows.push(row.into());
+        }
     }
 
-    /// The accounts must be new. Every log is given them all, since it may be the lane of any.
-    pub fn add<'a>(&mut self, accounts: impl Iterator<Item = Account<'a>>) -> io::Result<()> {
-        let (log, mut puts, mut pieces) = (usize::from(self.ledger.log), Vec::new(), Vec::new());
-        for account in accounts {
-            puts.extend(self.ledger.fill_in(&self.keys, account, &mut self.unlisted));
-            pieces.extend(self.ledger.end_entry(&self.keys, self.block_facts));
-        }
-        for store in &mut self.stores {
-            for task in [Task::Put(puts.clone()), Task::Flush(pieces.clone())] {
-                store.run(StoreJob(log, task)).1?;
+    /// The disks must be empty.
+    pub fn write(&mut self, disks: &mut [impl Disk]) -> io::Result<()> {
+        let (keys, enrollments) = (&*self.keys, self.ledger.standing.totals.enrollments);
+        let origin = Origin::new(keys, self.ledger.log(), FILLED_AT, enrollments);
+        let mut rows = Vec::from_iter(self.rows.iter().map(RowBuf::row));
+        rows.sort_unstable_by_key(|row| row.key);
+        for disk in disks {
+            let mut rest = &rows[..];
+            for partition in origin.partitions() {
+                let is_in = |row: &Row| Partition::of(row.key, partition.bits()) == partition;
+                let own;
+                (own, rest) = rest.split_at(rest.partition_point(is_in));
+                origin.write_partition(disk, keys, partition, own)?;
             }
+            origin.write_block(disk, keys, &mut self.ledger)?;
         }
         Ok(())
     }
 
-    /// As a box that had served all these accounts would have.
-    pub fn save_tables(logs: &[Self; LOGS], disk: &mut D) -> io::Result<()> {
-        SavedTables::save_all(logs.each_ref().map(|it| &it.ledger), disk, &logs[0].keys)
-    }
-
     /// Gives a box the copy of this log that the fleet's first opening will name.
     pub fn finish(&self, journal: &mut Journal<impl Disk, impl Chip>) -> io::Result<()> {
-        let at = Position {
-            index: self.ledger.through(),
-            ..Position::GENESIS
-        };
         let base = Some(Checkpoint {
-            at,
+            at: FILLED_AT,
             tip: self.ledger.tip().clone(),
         });
         let edits = vec![Edit {
@@ -88,7 +91,7 @@ impl<D: Disk> Fill<D> {
             base,
             skipped: None,
             entries: Vec::new(),
-            committed: at,
+            committed: FILLED_AT,
         }];
         journal
             .run(JournalJob(Job::Write {

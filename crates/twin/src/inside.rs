@@ -5,8 +5,6 @@
 
 #[path = "fill.rs"]
 mod fill;
-#[path = "save_all.rs"]
-mod save_all;
 
 use std::io;
 
@@ -24,8 +22,7 @@ use crate::base::{Signature, encode};
 pub use crate::consensus::commit::replay::{Applied, Fork, Replay};
 use crate::frames::Frame;
 use crate::keys::Keys;
-use crate::ledger::Ledger;
-use crate::ledger::saved::SavedTables;
+pub use crate::ledger::origin::Origin;
 
 /// The same value, as the other crate's type.
 pub fn twin<T: DeserializeOwned>(value: &impl Serialize) -> T {
@@ -63,17 +60,6 @@ pub fn look_inside(keys: &Keys, call: &[u8]) -> Option<(AnswerKey, Asking)> {
     }
 }
 
-/// Saves the tables that a box would have after starting from this disk.
-pub fn save_tables(keys: &Keys, disk: &mut impl real::Disk) -> io::Result<()> {
-    let restored = SavedTables::find(disk).and_then(|saved| {
-        let empty = Ledger::for_each_log(keys);
-        SavedTables::all_or_none(empty.map(|empty| saved.restore(empty, disk, keys)))
-    });
-    let ledgers = restored.unwrap_or_else(|| Ledger::for_each_log(keys));
-    let ledgers = ledgers.map(|ledger| ledger.load(disk, keys));
-    SavedTables::save_all(ledgers.each_ref(), disk, keys)
-}
-
 impl<D: real::Disk> Disk for D {
     fn list(&self) -> io::Result<Vec<String>> {
         real::Disk::list(self)
@@ -93,10 +79,6 @@ impl<D: real::Disk> Disk for D {
 
     fn remove(&mut self, file: &str) -> io::Result<()> {
         real::Disk::remove(self, file)
-    }
-
-    fn is_nearly_full(&self) -> bool {
-        real::Disk::is_nearly_full(self)
     }
 
     fn block_bytes(&self) -> usize {

@@ -83,13 +83,13 @@ pub struct Fork;
 
 impl Replay {
     pub fn new(keys: Arc<Keys>) -> Self {
-        let logs = Ledger::for_each_log(&keys).map(|ledger| Overheard {
+        let logs = std::array::from_fn(|log| Overheard {
             entries: BTreeMap::new(),
             seat_changes: BTreeSet::new(),
             unspoken: BTreeMap::new(),
             applied: Position::GENESIS,
             committed: [Position::GENESIS].into(),
-            ledger,
+            ledger: Ledger::new(&keys, log),
             oracle: Oracle::default(),
             charged: Charged::new(),
         });
@@ -176,7 +176,7 @@ impl Replay {
             entries,
             applied,
             committed,
-            ledger,
+            ledger: Ledger::new(&keys, log),
             oracle,
             charged,
             ..
@@ -342,7 +342,8 @@ fn apply(
             }
         }
     }
-    ledger.end_entry(keys, keys.founding().charter.block_facts);
+    // Its entries never end, so it makes no cut and keeps every row.
+    ledger.lanes.take_changes().for_each(drop);
     let ledger_digest = (ledger.through(), ledger.digest());
     Applied {
         ledger_digest,

@@ -114,7 +114,6 @@ impl Bench {
             locked: 0.0,
             changed: 0.0,
             deleted: 0.0,
-            tables: false,
             boxes: (0..layout.boxes.len()).collect(),
         };
         filling.run(&folder)
