@@ -4,11 +4,10 @@ use std::io;
 use std::sync::Arc;
 
 use hushvault_platform::Member;
-use hushvault_protocol::wire::Hint;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::admission_state::AdmissionState;
-use crate::kernel::{Locator, Outcome, Request, Sealed, Seat};
+use crate::kernel::{Outcome, Request, Seat};
 use crate::outbox::Outbox;
 use crate::policy::{Event, Policy};
 
@@ -32,14 +31,8 @@ pub type Vault = crate::kernel::Vault<Policy>;
 /// Runs on the vault's thread.
 type Visit = Box<dyn FnOnce(&Member, &mut Vault) + Send>;
 
-pub type Fetched = Result<Box<Sealed>, Hint>;
-
-/// What calls ask of the vault's thread.
-pub enum Requested {
-    /// A round's requests. Each outcome comes back with its request's number.
-    Outcomes(Vec<(u64, Request)>, Outcomes),
-    Record(Locator, oneshot::Sender<Fetched>),
-}
+/// A round's requests. Each outcome comes back with its request's number.
+pub struct Requested(pub Vec<(u64, Request)>, pub Outcomes);
 
 pub type Outcomes = mpsc::UnboundedSender<(u64, Outcome)>;
 
@@ -85,16 +78,8 @@ impl VaultHandle {
     }
 
     pub async fn request(&self, requests: Vec<(u64, Request)>, reply: Outcomes) -> Option<()> {
-        let requested = Requested::Outcomes(requests, reply);
+        let requested = Requested(requests, reply);
         self.requests.send(requested).await.ok()
-    }
-
-    /// From a peer's disk.
-    pub async fn fetch(&self, record: Locator) -> Option<Fetched> {
-        let (reply, answer) = oneshot::channel();
-        let requested = Requested::Record(record, reply);
-        self.requests.send(requested).await.ok()?;
-        answer.await.ok()
     }
 
     pub async fn call<T>(&self, input: impl FnOnce(oneshot::Sender<T>) -> Input) -> Option<T> {

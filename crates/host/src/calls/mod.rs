@@ -4,9 +4,9 @@ mod admission;
 mod gateways;
 mod handshake;
 mod link;
+mod pages;
 #[cfg(test)]
 mod port_tests;
-mod records;
 mod round;
 
 use std::io;
@@ -18,13 +18,13 @@ use std::time::Duration;
 use hushvault_link::{Blame, Room, SILENCE_S, State};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
 
 use self::admission::Admission;
 pub use self::gateways::Gateways;
 use self::link::Delivery;
-use self::records::Records;
+use self::pages::Pages;
 use crate::connection_limit::ConnectionLimit;
 use crate::handle::VaultHandle;
 use crate::kernel::Usage;
@@ -34,13 +34,13 @@ use crate::policy::admission::{Caller, Rank};
 use crate::process;
 use crate::sockets::Port;
 use crate::stalls::DiskWatch;
-use crate::tuning::{DISK_READERS, DRAIN_POLL, LAST_ARRIVALS, REOPEN_FILES};
+use crate::tuning::{DISK_READERS, DRAIN_POLL, LAST_ARRIVALS, CLOSE_FILES};
 
 pub struct Calls {
     seat: u8,
     site: u8,
     boxes: usize,
-    records: Arc<Records>,
+    pages: Arc<Pages>,
     admission: Admission,
     /// On all links together.
     under_way: AtomicUsize,
@@ -62,7 +62,7 @@ impl Calls {
             seat,
             site,
             boxes,
-            records: Records::new(disk, watch),
+            pages: Pages::new(disk, watch),
             admission: Admission::new(metrics.clone()),
             under_way: AtomicUsize::new(0),
             vault,
@@ -90,8 +90,9 @@ impl Calls {
         let [upkeep, queue, load, serving] = [(); 4].map(|()| calls.clone());
         runtime.spawn(async move {
             loop {
-                sleep(REOPEN_FILES).await;
-                upkeep.records.close_files();
+                sleep(CLOSE_FILES).await;
+                let pages = upkeep.pages.clone();
+                spawn_blocking(move || pages.close_removed_files()).await.ok();
             }
         });
         runtime.spawn(async move { queue.admission.watch_queue(&queue.vault).await });

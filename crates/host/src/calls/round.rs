@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures_util::FutureExt;
-use hushvault_protocol::wire::Hint;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::yield_now;
 
@@ -16,14 +15,14 @@ use super::admission::Waiting;
 use super::link::Delivery;
 use crate::handle::{Outcomes, VaultHandle};
 use crate::kernel::calls::{Call, Reading, Requesting, Step};
-use crate::kernel::{Locator, Outcome};
+use crate::kernel::Outcome;
 use crate::policy::admission::Rank;
 use crate::tuning::OUTCOMES_IN_A_ROUND;
 
 type Steps = Vec<(Delivery, Step)>;
 
 /// A call that wants to read.
-type Reader = (Delivery, Locator, Box<Reading>);
+type Reader = (Delivery, Box<Reading>);
 
 struct Worker {
     calls: Arc<Calls>,
@@ -41,13 +40,12 @@ pub async fn work(calls: Arc<Calls>) {
         (unbounded_channel(), unbounded_channel());
     let mut worker = Worker {
         calls: calls.clone(),
-        vault: vault.clone(),
+        vault,
         requesting: HashMap::new(),
         last_number: 0,
         outcomes,
         disk: Disk {
             calls: calls.clone(),
-            vault,
             resume,
         },
     };
@@ -132,7 +130,7 @@ impl Worker {
             for (delivery, step) in steps {
                 match step {
                     Step::End(ending) => delivery.end(ending),
-                    Step::Read(at, reading) => readers.push((delivery, at, reading)),
+                    Step::Read(reading) => readers.push((delivery, reading)),
                     Step::Request(request, requesting) => {
                         self.last_number += 1;
                         requests.push((self.last_number, request));
@@ -148,55 +146,34 @@ impl Worker {
     }
 }
 
-/// Serves a worker's reads. A call that must wait, for the disk or for a peer's, rejoins a later round.
-#[derive(Clone)]
+/// Serves a worker's reads. A call that must wait for the disk rejoins a later round.
 struct Disk {
     calls: Arc<Calls>,
-    vault: VaultHandle,
     resume: UnboundedSender<Steps>,
 }
 
 impl Disk {
     fn read(&self, readers: Vec<Reader>) -> Steps {
-        let (mut cached, mut cold, mut wanted) = (Vec::new(), Vec::new(), Vec::new());
-        for reader in readers {
-            let extents = reader.2.wants();
-            if let Some(bytes) = self.calls.records.read_cached(&extents) {
-                cached.push((reader, bytes));
+        let (mut steps, mut cold, mut wanted) = (Vec::new(), Vec::new(), Vec::new());
+        for (delivery, reading) in readers {
+            let extent = reading.wants();
+            if let Some(bytes) = self.calls.pages.read_cached(&extent) {
+                steps.push((delivery, reading.read(&bytes)));
             } else {
-                cold.push(reader);
-                wanted.push(extents);
+                cold.push((delivery, reading));
+                wanted.push(extent);
             }
         }
         if !cold.is_empty() {
-            let disk = self.clone();
+            let (pages, resume) = (self.calls.pages.clone(), self.resume.clone());
+            let go_on = |((delivery, reading), bytes): (Reader, Vec<u8>)| (delivery, reading.read(&bytes));
             tokio::spawn(async move {
-                match disk.calls.records.read(wanted).await {
-                    Ok(bytes) => drop(disk.resume.send(disk.open(zip(cold, bytes).collect()))),
+                match pages.read(wanted).await {
+                    Ok(bytes) => drop(resume.send(zip(cold, bytes).map(go_on).collect())),
                     Err(hint) => cold.into_iter().for_each(|it| it.0.end(hint.into())),
                 }
             });
         }
-        self.open(cached)
-    }
-
-    fn open(&self, read: Vec<(Reader, Vec<u8>)>) -> Steps {
-        let apart = |((delivery, at, reading), bytes)| ((delivery, at), (reading, bytes));
-        let (calls, read): (Vec<_>, _) = read.into_iter().map(apart).unzip();
-        let mut steps = Vec::with_capacity(calls.len());
-        for ((delivery, at), opened) in zip(calls, Reading::read_all(read)) {
-            match opened {
-                Ok(step) => steps.push((delivery, step)),
-                Err(reading) => drop(tokio::spawn(self.clone().fetch((delivery, at, reading)))),
-            }
-        }
         steps
-    }
-
-    async fn fetch(self, (delivery, at, reading): Reader) {
-        let fetched = self.vault.fetch(at).await.unwrap_or(Err(Hint::GaveUp));
-        let step = fetched.and_then(|sealed| reading.read(&sealed.0).map_err(|_| Hint::GaveUp));
-        let step = step.unwrap_or_else(|hint| Step::End(hint.into()));
-        self.resume.send(vec![(delivery, step)]).ok();
     }
 }

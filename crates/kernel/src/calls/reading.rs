@@ -7,6 +7,7 @@ use hushvault_protocol::wire::Hint;
 
 use super::{Line, Step, Waiting};
 use crate::keys::AccountHash;
+use crate::ledger::rows::has_older_writes;
 use crate::requests::Operation;
 use crate::store;
 
@@ -40,13 +41,23 @@ impl Line {
             return Step::End(Hint::GaveUp.into());
         }
         self.reads += 1;
-        let lookup = self.shelf.look_up(account, operation.write());
+        let lookup = self.shelf.look_up(account, None);
         self.go_on(lookup, operation, waiting)
     }
 
     fn go_on(self, lookup: store::Step, operation: Operation, waiting: Waiting) -> Step {
         match lookup {
-            store::Step::Done(Ok(stored)) => self.request_with(stored, operation, waiting),
+            store::Step::Done(Ok(mut stored)) => {
+                // Few accounts have writes with rows of their own, so those are looked for second.
+                if let (Some(id), None) = (operation.write(), stored.write) {
+                    if has_older_writes(&stored) {
+                        let lookup = self.shelf.look_up(stored.account, Some(id));
+                        return self.go_on(lookup, operation, waiting);
+                    }
+                    stored.write = Some((id, false));
+                }
+                self.request_with(stored, operation, waiting)
+            }
             // A read that fails is never an absence. The gateway asks another box.
             store::Step::Done(Err(_)) => Step::End(Hint::GaveUp.into()),
             store::Step::Read(lookup) => Step::Read(Box::new(Reading {

@@ -43,8 +43,16 @@ pub(crate) struct Forgotten {
     /// No row is left that last changed in this entry or before.
     pub through: u64,
     pub floors: Stamps,
-    /// The last entry that changed or kept a row.
-    last_row: u64,
+    /// The entry before the one that last gave an empty lane a row, and the last entry that changed or kept one.
+    rows_between: (u64, u64),
+}
+
+impl Forgotten {
+    /// An entry before the last change of every row, if there is any row.
+    fn rows_after(&self) -> Option<u64> {
+        let (after, last) = self.rows_between;
+        (last > self.through).then_some(after.max(self.through))
+    }
 }
 
 /// Each gives a value outright, so they can be replayed from any point that [`Ledger::lanes_need_chain_after`] allows.
@@ -163,8 +171,8 @@ impl Ledger {
     }
 
     fn put_lane_head(&mut self, head: LaneHead) {
-        let changed = self.through();
-        self.standing.forgotten.last_row = changed;
+        let (changed, forgotten) = (self.through(), &mut self.standing.forgotten);
+        forgotten.rows_between = (forgotten.rows_after().unwrap_or(changed - 1), changed);
         (self.lanes).change(LaneChange::Row(LaneHead { changed, ..head }));
     }
 
@@ -215,10 +223,7 @@ impl Ledger {
 
     /// A box that replays the changes of all later entries has this very lane. It goes by [`super::Standing`] alone.
     pub(crate) fn lanes_need_chain_after(&self) -> u64 {
-        let Forgotten {
-            through, last_row, ..
-        } = self.standing.forgotten;
-        let rows = (last_row > through).then_some(through);
+        let rows = self.standing.forgotten.rows_after();
         (rows.into_iter().chain(self.charges_after())).fold(u64::MAX, u64::min)
     }
 }

@@ -41,6 +41,12 @@ fn row<'a>(key: Key, head: &'a [u8], record: segments::Record<'a>) -> Row<'a> {
     }
 }
 
+/// Whether some of the account's writes had rows of their own when it was read.
+pub(crate) fn has_older_writes(stored: &Stored) -> bool {
+    let bytes = stored.row.as_ref().map_or(&[][..], |it| it.row().head);
+    Head::from_bytes(stored.account, Stamp::default(), bytes).is_none_or(|it| it.has_older_writes())
+}
+
 impl TicketHead {
     /// Its ticket must be of this era.
     pub fn as_if_read(
