@@ -13,7 +13,7 @@ use crate::admission_state::AdmissionState;
 use crate::alarm::Alarm;
 use crate::disk::FileDisk;
 use crate::disk_format::Marker;
-use crate::handle::{Fetched, Input, Outcomes, Requested, VaultHandle};
+use crate::handle::{Input, Outcomes, Requested, VaultHandle};
 use crate::kernel::{Event, JournalJob, RequestId, Seat, Stall, StoreWorker, Usage};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
@@ -34,7 +34,6 @@ pub struct Driver {
     stall: Option<Stall>,
     links: HashMap<Seat, Outbox>,
     waiting: HashMap<RequestId, (u64, Outcomes)>,
-    fetching: HashMap<RequestId, oneshot::Sender<Fetched>>,
     last_request_id: RequestId,
     /// Noted after the other effects, and all together.
     seen: Vec<Usage>,
@@ -75,7 +74,7 @@ impl Driver {
             .into_iter()
             .map(start)
             .collect::<io::Result<_>>()?;
-        let (links, waiting, fetching) = Default::default();
+        let (links, waiting) = Default::default();
         Ok((
             Self {
                 engine: Engine::new(started.vault),
@@ -88,7 +87,6 @@ impl Driver {
                 stall: None,
                 links,
                 waiting,
-                fetching,
                 last_request_id: 0,
                 seen: Vec::new(),
                 leaving: None,
@@ -183,20 +181,11 @@ impl Driver {
         }
     }
 
-    fn take_request(&mut self, requested: Requested) {
-        match requested {
-            Requested::Outcomes(requests, reply) => {
-                for (number, request) in requests {
-                    let id = self.next_request_id();
-                    self.waiting.insert(id, (number, reply.clone()));
-                    (self.engine).handle(policy::Event::Vault(Event::Request(id, request)));
-                }
-            }
-            Requested::Record(locator, reply) => {
-                let id = self.next_request_id();
-                self.fetching.insert(id, reply);
-                self.engine.handle(policy::Event::Fetch(id, locator));
-            }
+    fn take_request(&mut self, Requested(requests, reply): Requested) {
+        for (number, request) in requests {
+            let id = self.next_request_id();
+            self.waiting.insert(id, (number, reply.clone()));
+            (self.engine).handle(policy::Event::Vault(Event::Request(id, request)));
         }
     }
 
@@ -221,7 +210,6 @@ impl Driver {
                     to.send((number, outcome)).ok();
                 }
             }
-            Effect::Fetched(id, it) => drop(self.fetching.remove(&id).map(|to| to.send(it))),
             Effect::Journal(job) => drop(self.journal.send(job)),
             Effect::Store(job) => drop(self.stores[job.log()].send(job)),
             Effect::Notice(notice) => self.report(&notice),

@@ -227,9 +227,19 @@ const FOR_EACH_LOG: [(&str, &str, Reading); 21] = [
         "Blocks still to be fetched",
         |log| log.missing_ledger_bytes as i64,
     ),
-    ("log_segment_bytes", "The segments that it stands on", |log| log.segment_bytes as i64),
-    ("log_memory_bytes", "Changed rows in memory", |log| log.memory_bytes as i64),
-    ("log_disputed_records", "Accounts whose rows contradict each other", |log| log.disputed_records as i64),
+    (
+        "log_segment_bytes",
+        "The segments that it stands on",
+        |log| log.segment_bytes as i64,
+    ),
+    ("log_memory_bytes", "Changed rows in memory", |log| {
+        log.memory_bytes as i64
+    }),
+    (
+        "log_disputed_records",
+        "Accounts whose rows contradict each other",
+        |log| log.disputed_records as i64,
+    ),
     ("log_ledger_bytes", "The blocks that it keeps", |log| {
         log.ledger_bytes as i64
     }),

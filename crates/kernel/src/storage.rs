@@ -119,6 +119,11 @@ impl Files<'_> {
         self.ledger.tip().through
     }
 
+    /// A restart would find the ledger at this index, or further.
+    pub fn flushed_through(&self) -> u64 {
+        self.storage.flushed_through
+    }
+
     /// The index that the ledger must reach before Raft can take a snapshot or a copy.
     pub fn goal(&self) -> Option<u64> {
         self.goal.map(|it| it.through.index)

@@ -40,7 +40,8 @@ use hushvault_kernel::keys::{Keys, Membership};
 use hushvault_kernel::order::Signed;
 use hushvault_kernel::releases::{DatedApprovals, Measurement};
 use hushvault_kernel::{
-    Journal, JournalDone, JournalJob, LOGS, Seat, Shelf, Start, StoreWorker, Tuning, Unwelcome, Vault,
+    Journal, JournalDone, JournalJob, LOGS, Seat, Shelf, Start, StoreWorker, Tuning, Unwelcome,
+    Vault,
 };
 use hushvault_protocol::FleetId;
 use hushvault_protocol::format::Versions;
@@ -381,7 +382,12 @@ impl Member {
     pub fn unseal_all(&self, now: SystemTime, calls: &[&[u8]]) -> Vec<Result<Call, Ending>> {
         let ((in_force, era), pace) = (self.known(), *lock(&self.pace));
         let issuers = &in_force.charter.issuers;
-        let circumstances = Circumstances { now, era, issuers, shelf: &self.shelf };
+        let circumstances = Circumstances {
+            now,
+            era,
+            issuers,
+            shelf: &self.shelf,
+        };
         let calls = Call::unseal_all(self.keys(), circumstances, calls, random()).into_iter();
         calls.map(|call| Ok(call?.with_pace(pace))).collect()
     }

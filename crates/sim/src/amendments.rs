@@ -222,7 +222,7 @@ impl World {
         self.kill(index);
         let machine = &mut self.machines[index];
         let mut image = machine.hardware.image();
-        image.remove("ledger-0");
+        image.retain(|name, _| !name.starts_with("block-0-"));
         machine.hardware.restore(image);
         machine.tampered = Some(Tampered::Damaged);
         self.operator.may_have_lost_records = true;

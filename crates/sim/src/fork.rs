@@ -83,7 +83,7 @@ impl World {
     fn start_on(&mut self, victim: usize, fork: Image) -> Checked {
         self.note("in the end, a box started on an abandoned fork");
         self.kill(victim);
-        let kind = self.dice.pick(&["", "", "ledger", "records"]);
+        let kind = self.dice.pick(&["", "", "block", "segment"]);
         let machine = &mut self.machines[victim];
         let mut image = machine.hardware.image();
         image.retain(|name, _| !name.starts_with(kind));

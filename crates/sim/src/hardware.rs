@@ -1,22 +1,28 @@
 //! A disk and a chip in memory, with all that a power cut and an operator can do to them.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 
 use ed25519_dalek::{Signer, SigningKey};
+use hushvault_kernel::LOGS;
 use hushvault_kernel::charter::{PublicKey, Signature};
 use hushvault_kernel::hardware::{
     Advance, Chip, DISK_BLOCK, Disk, Marks, Position, Recall, SealingKey,
 };
-use hushvault_kernel::{LEDGER_FILES, LOGS, RECORD_FILES};
+use hushvault_kernel::segments::Name;
 
 use super::dice::Dice;
 
 /// The contents of a disk, by file name.
 pub type Image = BTreeMap<String, Vec<u8>>;
+
+/// Whether it is one of that log's blocks or segments.
+pub fn is_of_log(file: &str, log: usize) -> bool {
+    Name::parse(file).is_some_and(|name| usize::from(name.log) == log)
+}
 
 /// One machine's disk and chip. Clones are handles to the same hardware.
 #[derive(Clone)]
@@ -32,8 +38,6 @@ struct State {
     unsynced: BTreeMap<String, Unsynced>,
     /// Files whose removal a power cut may still undo.
     removed: Image,
-    /// Blocks that held synced bytes until a power cut spoiled them: the file, the offset and what was left there.
-    spoiled: Vec<(String, usize, Vec<u8>)>,
     /// While they are collected: the machine as it was before each sync that had something to keep.
     mid_write: Option<Vec<Hardware>>,
     /// What is really on the disk, for files whose sync has failed. The cache shows more, until it is dropped.
@@ -88,7 +92,6 @@ impl Hardware {
             files,
             unsynced: BTreeMap::new(),
             removed: Image::new(),
-            spoiled: Vec::new(),
             mid_write: None,
             beneath_cache: Image::new(),
             loses_writes: false,
@@ -134,11 +137,11 @@ impl Hardware {
         self.0.borrow().files.clone()
     }
 
-    /// Past the cache. It is no operation of the box's, and cannot fail.
-    pub fn peek(&self, file: &str) -> Vec<u8> {
-        let state = self.0.borrow();
-        let bytes = state.beneath_cache.get(file).or(state.files.get(file));
-        bytes.cloned().unwrap_or_default()
+    /// A copy of what is really on the disk.
+    pub fn past_the_cache(&self) -> Self {
+        let copy = self.duplicate();
+        (copy.0.borrow_mut().files).extend(self.0.borrow().beneath_cache.clone());
+        copy
     }
 
     pub fn restore(&self, image: Image) {
@@ -147,7 +150,6 @@ impl Hardware {
         state.unsynced.clear();
         state.removed.clear();
         state.beneath_cache.clear();
-        state.spoiled.clear();
     }
 
     /// As an operator can with a stand-in chip, and within bounds with a TPM.
@@ -184,12 +186,9 @@ impl Hardware {
                 _ => {
                     let spoiled = unsynced.spoiled_blocks(block, dice);
                     let mut file = unsynced.torn(dice);
-                    for (offset, held_data) in spoiled {
+                    for offset in spoiled {
                         let noise: Vec<_> = (0..block).map(|_| dice.bytes::<1>()[0]).collect();
                         overwrite(&mut file, offset, &noise);
-                        if held_data {
-                            state.spoiled.push((name.clone(), offset, noise));
-                        }
                     }
                     Some(file)
                 }
@@ -211,22 +210,13 @@ impl Hardware {
         self.0.borrow_mut().mid_write = Some(Vec::new());
     }
 
+    /// The last is the machine as it is now.
     pub fn take_copies(&self) -> Vec<Self> {
-        self.0.borrow_mut().mid_write.take().unwrap_or_default()
-    }
-
-    /// A record file or a ledger file that a power cut has robbed of synced bytes, since this was last asked.
-    pub fn take_torn_file(&self) -> Option<String> {
-        let state = &mut *self.0.borrow_mut();
-        let is_still_torn = |(name, offset, noise): &(String, usize, Vec<u8>)| {
-            let rest = state.files.get(name).and_then(|file| file.get(*offset..));
-            [RECORD_FILES, LEDGER_FILES]
-                .as_flattened()
-                .contains(&&**name)
-                && rest.is_some_and(|rest| rest.starts_with(noise))
+        let Some(mut copies) = self.0.borrow_mut().mid_write.take() else {
+            return Vec::new();
         };
-        let torn = state.spoiled.drain(..).find(is_still_torn);
-        torn.map(|(name, ..)| name)
+        copies.push(Self(Rc::new(RefCell::new(self.0.borrow().clone()))));
+        copies
     }
 
     fn operate<T>(&self, operation: impl FnOnce(&mut State) -> T) -> io::Result<T> {
@@ -241,14 +231,12 @@ impl Hardware {
 }
 
 impl Unsynced {
-    /// The offsets of most of the blocks that are being written, and whether each holds synced bytes.
-    fn spoiled_blocks(&self, block: usize, dice: &mut Dice) -> BTreeMap<usize, bool> {
-        let durable = self.durable.as_deref().unwrap_or_default();
-        let holds_data = |start| durable.iter().skip(start).take(block).any(|it| *it != 0);
+    /// The offsets of most of the blocks that are being written.
+    fn spoiled_blocks(&self, block: usize, dice: &mut Dice) -> BTreeSet<usize> {
         (self.writes.iter())
             .flat_map(|(offset, bytes)| offset / block..(offset + bytes.len()).div_ceil(block))
             .filter(|_| dice.chance(0.7))
-            .map(|number| (number * block, holds_data(number * block)))
+            .map(|number| number * block)
             .collect()
     }
 
@@ -275,7 +263,7 @@ impl Disk for Hardware {
     }
 
     fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        // A box that dies in a read leaves the same disk as at its next write, and a double write reads every block.
+        // A box that dies in a read leaves the same disk as at its next write.
         if self.0.borrow().loses_writes {
             self.operate(|_| ())?;
         }
@@ -349,7 +337,7 @@ impl Disk for Hardware {
         })
     }
 
-    /// Mostly small, as segments and ledgers are here.
+    /// Mostly small, as journals are here.
     fn block_bytes(&self) -> usize {
         [32, 64, 512, DISK_BLOCK][usize::from(self.0.borrow().identity.sealing_key[0] % 4)]
     }
@@ -408,10 +396,10 @@ mod tests {
 
     #[test]
     fn a_power_cut_keeps_what_was_synced_in_other_blocks_and_loses_keeps_or_tears_the_rest() {
-        let (mut lengths, mut spoiled) = (std::collections::BTreeSet::new(), 0);
+        let (mut lengths, mut spoiled) = (BTreeSet::new(), 0);
         for seed in 0..200 {
             let mut dice = Dice::new(seed);
-            let (mut disk, file) = (Hardware::new(&mut dice), RECORD_FILES[0]);
+            let (mut disk, file) = (Hardware::new(&mut dice), "file");
             let block = disk.block_bytes();
             disk.write(file, 0, &vec![1; block + 4]).unwrap();
             disk.sync(file).unwrap();
@@ -420,11 +408,9 @@ mod tests {
             let left = disk.read(file, 0, usize::MAX).unwrap();
             let (other, written) = left.split_at(block);
             assert_eq!(other, vec![1; block]);
-            if disk.take_torn_file().is_some() {
-                assert!(!written.starts_with(&[1; 4]));
+            if !written.starts_with(&[1; 4]) {
                 spoiled += 1;
             } else {
-                assert!(written.starts_with(&[1; 4]));
                 lengths.insert(written.len());
             }
         }

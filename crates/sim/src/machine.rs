@@ -1,20 +1,18 @@
 //! A machine: hardware that lasts, and the incarnations that start and die on it.
 
 use std::fmt::Write;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hushvault_box::policy::Engine;
 use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::hardware::Chip;
-use hushvault_kernel::keys::Keys;
-use hushvault_kernel::{Journal, LOGS, Ledger, SavedTables, Seat, Start, Status, Store, Vault};
-use hushvault_twin::inside;
+use hushvault_kernel::{Journal, Ledger, Seat, Shelf, Start, Status, StoreWorker, Vault};
 
 use super::agenda::{Clock, millis, reader, seconds};
 use super::hardware::Hardware;
 use super::hostile::Liar;
 use super::process::{Input, Process};
-use super::tearing::check_nothing_synced_is_torn;
 use super::world::{Checked, Happening, World};
 
 pub struct Machine {
@@ -130,7 +128,6 @@ impl World {
         let hardware = machine.hardware.clone();
         hardware.mend();
         hushvault_kernel::distrust_the_cache(&mut hardware.clone()).expect("it was mended");
-        hushvault_kernel::mend_torn_blocks(&mut hardware.clone()).expect("it was mended");
         let (journal, found) = Journal::open(
             hardware.clone(),
             hardware.clone(),
@@ -138,9 +135,7 @@ impl World {
             self.dice.bytes(),
         )
         .expect("it was mended");
-        if self.plan.amendments && self.dice.chance(0.3) {
-            inside::save_tables(&self.twin_keys, &mut hardware.clone()).expect("it was mended");
-        }
+        let shelf = Arc::<Shelf>::default();
         let entropy = self.dice.bytes();
         let clock_offset = Clock::new(self.dice.up_to(seconds(1000)).into());
         let start = Start {
@@ -153,14 +148,16 @@ impl World {
             clock: reader(self.agenda.clock(), &clock_offset),
             tuning: self.plan.tuning,
             found,
-            ledgers: load_ledgers(&hardware, &self.keys),
+            ledgers: std::array::from_fn(|log| Ledger::load(log, &hardware, &self.keys)),
+            shelf: shelf.clone(),
         };
         let engine = Engine::new(Vault::new(start, Liar::new(index, &self.hosts)));
-        let store = Store::new(hardware, self.keys.clone());
+        let store = StoreWorker::new(hardware, self.keys.clone());
         machine.process = Some(Process::new(
             engine,
             journal,
             store,
+            shelf,
             clock_offset,
             self.plan.boxes,
         ));
@@ -175,11 +172,6 @@ impl World {
             .after(millis(0), Happening::Input(address, Input::Poll));
         self.relink_within(millis(50));
         self.check_incarnation_is_new(index)?;
-        let machine = &self.machines[index];
-        let whole = check_nothing_synced_is_torn(index, &machine.hardware);
-        if machine.tampered.is_none() {
-            whole?;
-        }
         self.check_disk_holds_marks(index)
     }
 
@@ -247,15 +239,4 @@ impl World {
         }
         text
     }
-}
-
-fn load_ledgers(disk: &Hardware, keys: &Keys) -> [Ledger; LOGS] {
-    let restored = SavedTables::find(disk).and_then(|saved| {
-        SavedTables::all_or_none(
-            Ledger::for_each_log(keys).map(|empty| saved.restore(empty, disk, keys)),
-        )
-    });
-    restored
-        .unwrap_or_else(|| Ledger::for_each_log(keys))
-        .map(|ledger| ledger.load(disk, keys))
 }

@@ -165,12 +165,11 @@ impl Plan {
             tuning: Tuning {
                 segment_bytes: dice.pick(&[300, 2_000, 20_000, 1 << 20]),
                 memory_log_bytes: dice.pick(&[100, 500, 3_000, 1 << 20]),
-                chunk_records: dice.pick(&[1, 2, 5, 256]),
-                unsaved_bytes: if amendments {
-                    dice.pick(&[100, 2_000, 1 << 30])
-                } else {
-                    1 << 30
-                },
+                chunk_pages: dice.pick(&[1, 2, 5, 256]),
+                forget_after: millis(dice.pick(&[0, 300, 3000])),
+                refund_time: seconds(dice.pick(&[600, 600, 5])),
+                sweep: seconds(dice.pick(&[4, 15, 60, 72_000])),
+                backlog_bytes: dice.pick(&[2_000, 1 << 28, 1 << 28]),
                 ..Tuning::default()
             },
             block_facts: dice.pick(&[1, 2, 3, 5, 16, 2048]),

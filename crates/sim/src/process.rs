@@ -1,7 +1,7 @@
 //! The body of one incarnation: it carries events to the real kernel and effects away, as a box does.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::mem::discriminant;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hushvault_box::policy::{self, Effect, Engine, Job};
@@ -9,7 +9,9 @@ use hushvault_kernel::amendment::Amendment;
 use hushvault_kernel::calls::{Call, Circumstances, Reading, Requesting, Step};
 use hushvault_kernel::hardware::{Chip, Disk};
 use hushvault_kernel::order::{Signed, SignedOrder};
-use hushvault_kernel::{Event, Journal, JournalJob, Locator, Notice, RequestId, Seat, Store, Wire};
+use hushvault_kernel::{
+    Event, Journal, JournalJob, Notice, Request, RequestId, Seat, Shelf, StoreWorker, Wire,
+};
 use hushvault_protocol::wire::Hint;
 
 use super::agenda::{Clock, millis};
@@ -32,11 +34,12 @@ const RUNNING: &str = "only a running box is given work";
 pub struct Process {
     pub engine: Engine<Liar>,
     journal: Journal<Hardware, Hardware>,
-    pub store: Store<Hardware>,
+    pub store: StoreWorker<Hardware>,
+    pub shelf: Arc<Shelf>,
     journal_job: Option<JournalJob>,
     pub store_jobs: VecDeque<Job>,
     /// The delivery behind each open request, and when it was asked.
-    requests: BTreeMap<RequestId, (usize, Waiting, Duration)>,
+    requests: BTreeMap<RequestId, (usize, Requesting, Duration)>,
     last_request_id: RequestId,
     wake_at: Option<Duration>,
     /// While it is paused: all that waits for it.
@@ -64,11 +67,6 @@ pub struct Process {
     pub door: Door,
 }
 
-enum Waiting {
-    Outcome(Requesting),
-    Record(Box<Reading>),
-}
-
 pub enum Input {
     Wake,
     Poll,
@@ -83,7 +81,7 @@ pub enum Input {
     RunStoreJob,
     /// This delivery from a gateway.
     Call(usize),
-    Read(usize, Locator, Box<Reading>),
+    Read(usize, Box<Reading>),
     Order(Box<SignedOrder>),
     Amendment(Box<Signed<Amendment>>),
     /// A hostile host has held these three back.
@@ -96,7 +94,8 @@ impl Process {
     pub fn new(
         engine: Engine<Liar>,
         journal: Journal<Hardware, Hardware>,
-        store: Store<Hardware>,
+        store: StoreWorker<Hardware>,
+        shelf: Arc<Shelf>,
         clock_offset: Clock,
         seats: usize,
     ) -> Self {
@@ -104,6 +103,7 @@ impl Process {
             engine,
             journal,
             store,
+            shelf,
             journal_job: None,
             store_jobs: VecDeque::new(),
             requests: BTreeMap::new(),
@@ -131,14 +131,12 @@ impl Process {
         self.last_request_id
     }
 
-    /// The call that waits for this request changes places with another that waits for the like.
+    /// The call that waits for this request changes places with another.
     pub fn swap_calls(&mut self, id: RequestId, dice: &mut Dice) {
         let Some(mut own) = self.requests.remove(&id) else {
             return;
         };
-        let kind = discriminant(&own.1);
-        let alike = (self.requests.values_mut()).filter(|other| discriminant(&other.1) == kind);
-        if let Some(other) = dice.sample(alike, 1).pop() {
+        if let Some(other) = dice.sample(self.requests.values_mut(), 1).pop() {
             std::mem::swap(&mut own, other);
         }
         self.requests.insert(id, own);
@@ -228,11 +226,11 @@ impl World {
             Input::RunJournalJob => {
                 self.with_power_cuts(index, 100, |it| it.run_journal_job(address))?
             }
-            Input::RunStoreJob => self.with_power_cuts(index, 2, |it| it.run_store_job(address))?,
-            Input::Call(delivery) => self.take_call(address, delivery)?,
-            Input::Read(delivery, locator, reading) => {
-                self.read(address, delivery, locator, reading)?
+            Input::RunStoreJob => {
+                self.with_power_cuts(index, 10, |it| it.run_store_job(address))?
             }
+            Input::Call(delivery) => self.take_call(address, delivery)?,
+            Input::Read(delivery, reading) => self.read(address, delivery, reading)?,
             Input::Effect(effect) => self.carry_out(address, *effect)?,
             Input::Done(done) => self.take_result(index, *done),
             Input::Step(delivery, step) => self.take_step(address, delivery, step)?,
@@ -298,18 +296,8 @@ impl World {
             Effect::Send(to, frame) => self.send(index, to, frame),
             Effect::Outcome(id, ref outcome) if self.answer_crowd(index, id, outcome) => {}
             Effect::Outcome(id, outcome) => {
-                let (delivery, Waiting::Outcome(requesting)) = self.answered(index, id)? else {
-                    return Err(format!("box {index} answered a fetch with an outcome"));
-                };
+                let (delivery, requesting) = self.answered(index, id)?;
                 return self.take_step(address, delivery, requesting.answered(outcome));
-            }
-            Effect::Fetched(id, found) => {
-                let (delivery, Waiting::Record(reading)) = self.answered(index, id)? else {
-                    return Err(format!("box {index} answered a request with a record"));
-                };
-                let step = found.and_then(|it| reading.read(&it.0).map_err(|_| Hint::GaveUp));
-                let step = step.unwrap_or_else(|hint| Step::End(hint.into()));
-                return self.take_step(address, delivery, step);
             }
             Effect::Journal(job) => {
                 if self.process(index).journal_job.replace(job).is_some() {
@@ -403,7 +391,7 @@ impl World {
             true => self.watch.seals.repeated_entropy(bytes),
             false => entropy,
         };
-        let Process { engine, .. } = self.machines[address.machine]
+        let Process { engine, shelf, .. } = self.machines[address.machine]
             .process
             .as_ref()
             .expect(RUNNING);
@@ -414,6 +402,7 @@ impl World {
                 now: self.time_of_day(address.machine),
                 era: engine.vault.era(),
                 issuers,
+                shelf,
             };
             Call::unseal(&self.keys, circumstances, bytes, entropy)
                 .map_or_else(Step::End, Call::start)
@@ -427,7 +416,7 @@ impl World {
     }
 
     /// The delivery whose request this was, and what it waited for.
-    fn answered(&mut self, index: usize, id: RequestId) -> Checked<(usize, Waiting)> {
+    fn answered(&mut self, index: usize, id: RequestId) -> Checked<(usize, Requesting)> {
         let open = self.process(index).requests.remove(&id);
         let (delivery, waiting, _) =
             open.ok_or_else(|| format!("box {index} answered a request twice"))?;
@@ -435,32 +424,15 @@ impl World {
         Ok((delivery, waiting))
     }
 
-    fn read(
-        &mut self,
-        address: Address,
-        delivery: usize,
-        at: Locator,
-        reading: Box<Reading>,
-    ) -> Checked {
-        let disk = &self.machines[address.machine].hardware;
-        let bytes = disk.read(at.file(), at.offset(), Locator::LEN);
+    fn read(&mut self, address: Address, delivery: usize, reading: Box<Reading>) -> Checked {
+        let (disk, at) = (&self.machines[address.machine].hardware, reading.wants());
+        let bytes = disk.read(&at.file, at.offset, at.len);
         let bytes = self.mishandle_record(address.machine, bytes.unwrap_or_default());
-        match reading.read(&bytes) {
-            Ok(step) => return self.take_step(address, delivery, step),
-            Err(reading) => self.ask(address, delivery, Waiting::Record(reading), |id| {
-                policy::Event::Fetch(id, at)
-            }),
-        }
-        Ok(())
+        self.note("a call read a segment");
+        self.take_step(address, delivery, reading.read(&bytes))
     }
 
-    fn ask(
-        &mut self,
-        address: Address,
-        delivery: usize,
-        waiting: Waiting,
-        event: impl FnOnce(RequestId) -> policy::Event,
-    ) {
+    fn ask(&mut self, address: Address, delivery: usize, request: Request, waiting: Requesting) {
         let now = self.now();
         let reuses = self.lies(address.machine, Lie::ReuseRequestId);
         let process = self.process(address.machine);
@@ -469,7 +441,7 @@ impl World {
             _ => process.next_request_id(),
         };
         process.requests.insert(id, (delivery, waiting, now));
-        self.drive(address.machine, |it| it.handle(event(id)));
+        self.hand(address.machine, Event::Request(id, request));
         self.agenda
             .after(Duration::ZERO, Happening::Input(address, Input::Poll));
     }
@@ -483,14 +455,8 @@ impl World {
                 self.watch_reply(address.machine, delivery, &ending)?;
                 self.reply(delivery, ending.reply)?;
             }
-            Step::Request(request, requesting) => {
-                self.ask(address, delivery, Waiting::Outcome(requesting), |id| {
-                    policy::Event::Vault(Event::Request(id, request))
-                })
-            }
-            Step::Read(locator, reading) => {
-                self.after_disk(address, Input::Read(delivery, locator, reading))
-            }
+            Step::Request(request, requesting) => self.ask(address, delivery, request, requesting),
+            Step::Read(reading) => self.after_disk(address, Input::Read(delivery, reading)),
         }
         Ok(())
     }

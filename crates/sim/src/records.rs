@@ -5,16 +5,16 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use hushvault_box::policy::{LogMessage, Message, Records};
+use hushvault_box::policy::{LogMessage, Message, Want};
 use hushvault_check::history::Got;
 use hushvault_kernel::hardware::Disk;
-use hushvault_kernel::{
-    Event, Head, LEDGER_FILES, LOGS, Locator, RECORD_FILES, Sealed, Seat, Status, Wire,
-};
+use hushvault_kernel::segments::{Name, PAGE, Partition};
+use hushvault_kernel::{Event, LOGS, Seat, Status, StoreWorker, Wire};
+use hushvault_twin::inside;
 
 use super::agenda::{millis, seconds};
-use super::clients::{Guess, Manner, Op};
-use super::hardware::Image;
+use super::clients::{Guess, Manner, Op, account_id};
+use super::hardware::{Image, is_of_log};
 use super::machine::Tampered;
 use super::watch::broken;
 use super::world::{Checked, World};
@@ -22,7 +22,7 @@ use super::world::{Checked, World};
 #[cfg(test)]
 mod tests;
 
-/// Longer than a record waits to be written.
+/// Longer than a file waits to be written.
 const BETWEEN_CHECKS: Duration = millis(500);
 /// No other client comes to these.
 const ACCOUNTS: Range<usize> = 80..88;
@@ -33,8 +33,14 @@ pub struct Holes {
     /// Its disk was changed behind its back, and the scrub takes its time.
     pub are_excused: bool,
     checked: Duration,
-    records: BTreeSet<Locator>,
-    in_ledger: BTreeSet<usize>,
+    lacking: BTreeSet<Lack>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Lack {
+    /// The box stands on it, and it does not open.
+    File(Name),
+    Gap(usize, Partition),
 }
 
 /// What keeps a box from opening its own copy.
@@ -68,57 +74,40 @@ impl World {
         };
         for (log, says) in status.logs.iter().enumerate() {
             if says.seated && status.whole && says.missing_records == 0 {
-                seen.records.extend(self.lacking(index, log));
-            }
-            if says.seated && status.whole && says.damaged_ledger_bytes == 0 {
-                seen.in_ledger
-                    .extend((!self.has_ledger_file(index, log)).then_some(log));
+                seen.lacking.extend(self.lacking(index, log));
             }
         }
         let holes = &mut self.process(index).holes;
         let before = std::mem::replace(holes, seen);
-        let what = if !holes.records.is_disjoint(&before.records) {
-            "a record in force"
-        } else if !holes.in_ledger.is_disjoint(&before.in_ledger) {
-            "a block of its ledger"
-        } else {
+        let Some(what) = holes.lacking.intersection(&before.lacking).next() else {
             return Ok(());
         };
-        let lie = format!("box {index} votes and says that it is whole, but lacks {what}");
+        let lie = format!("box {index} votes and says that it is whole, but lacks {what:?}");
         Err(broken(5, lie))
     }
 
-    fn in_force(&mut self, index: usize, log: usize) -> Vec<Locator> {
+    fn lacking(&mut self, index: usize, log: usize) -> Vec<Lack> {
+        let disk = self.machines[index].hardware.past_the_cache();
+        let store = StoreWorker::new(disk, self.keys.clone());
         let files = self.process(index).engine.vault.with_files(log).2;
-        let ledger = files.ledger();
-        let slots = (0..ledger.slots()).filter(|_| !ledger.is_lent());
-        Vec::from_iter(slots.filter_map(|slot| ledger.record_in(slot)))
-    }
-
-    fn lacking(&mut self, index: usize, log: usize) -> Vec<Locator> {
-        let mut records = self.in_force(index, log);
-        let store = &self.process(index).store;
-        records.retain(|at| {
-            let file = store.disk.peek(at.file());
-            let slot = file.get(at.offset() as usize..).unwrap_or_default();
-            let sealed = slot.first_chunk().map_or(Sealed::ERASED, |it| Sealed(*it));
-            !store.opens(at, &sealed)
-        });
-        records
-    }
-
-    fn has_ledger_file(&mut self, index: usize, log: usize) -> bool {
-        let process = self.process(index);
-        let flushed = process.engine.vault.with_files(log).2.flushed_offset();
-        let file = process.store.disk.peek(LEDGER_FILES[log]);
-        process.store.verify(log, Head::default(), &file).offset >= flushed
+        let segments = files.segments(Partition::ALL);
+        let flushed = files
+            .blocks()
+            .filter(|it| it.cut.index <= files.flushed_through());
+        let names = segments.iter().map(|it| it.name()).chain(flushed);
+        let damaged = names.filter(|it| !store.survey(*it, 0, 1).damaged_pages().is_empty());
+        let gaps = files
+            .gaps()
+            .into_iter()
+            .map(|it| Lack::Gap(log, it.partition));
+        damaged.map(Lack::File).chain(gaps).collect()
     }
 
     /// The fleet must be calm, with sound disks.
     pub fn endanger_records(&mut self) -> Checked {
         match self.dice.below(8) {
             0 => self.silence_the_holders(),
-            1 => self.call_everything_superseded(),
+            1 => self.deny_everything(),
             2 => self.damage_the_oldest_records(),
             3 => self.restart_after_a_failed_sync(),
             4 | 5 => {
@@ -146,7 +135,7 @@ impl World {
         self.start_and_order()?;
         let fetches = |world: &Self| {
             let status = world.status(lacking[1]);
-            status.is_some_and(|it| it.total(|log| log.missing_records) > 0)
+            status.is_some_and(|it| it.total(|log| log.missing_ledger_bytes) > 0)
         };
         let limit = self.now() + seconds(10);
         while !fetches(self) && self.now() < limit {
@@ -157,16 +146,7 @@ impl World {
         self.network.cut(&ways);
         self.run_for(seconds(8))?;
         for &index in &lacking[1..] {
-            let status = self.status(index).expect("it runs");
-            // They have the right to give up on a record that was superseded after the snapshot.
-            let is_new = |at: &Locator| at.version == 1;
-            for (log, says) in status.logs.iter().enumerate() {
-                let has_acknowledged = says.applied >= says.ledger_digest.0;
-                if has_acknowledged && self.lacking(index, log).iter().any(is_new) {
-                    let what = format!("box {index} acknowledged a snapshot without its records");
-                    return Err(broken(5, what));
-                }
-            }
+            (0..LOGS).try_for_each(|log| self.demand_all_it_acknowledges(index, log))?;
         }
         self.heal(&ways);
         self.demand_keys(&accounts)
@@ -179,7 +159,10 @@ impl World {
         // Each log goes home first.
         self.run_for(seconds(5))?;
         let mut all = self.all_boxes();
-        let Some(log) = (0..LOGS).find(|log| !self.in_force(all[0], *log).is_empty()) else {
+        let Some(log) = accounts
+            .first()
+            .map(|it| self.keys.hash(&account_id(*it)).home())
+        else {
             return Ok(());
         };
         let leader = self.status(all[0]).and_then(|it| it.logs[log].leader);
@@ -190,63 +173,83 @@ impl World {
         (holders.iter()).for_each(|it| self.process(*it).store_stalls = true);
         for &one in &lacking[1..] {
             self.process(one).holes.are_excused = true;
-            self.edit_disk(one, |image| drop(image.remove(RECORD_FILES[log])));
+            self.edit_disk(one, |image| image.retain(|name, _| !is_of_log(name, log)));
         }
         self.kill(newcomer);
         self.empty_disk(newcomer);
         self.start(newcomer)?;
         self.run_for(seconds(8))?;
-        let says = &self.status(newcomer).expect("it runs").logs[log];
-        if says.leader == leader && says.applied > 0 && !self.lacking(newcomer, log).is_empty() {
-            let what = format!("box {newcomer} acknowledged a snapshot without its records");
-            return Err(broken(5, what));
-        }
+        self.demand_all_it_acknowledges(newcomer, log)?;
         (holders.iter()).for_each(|it| self.process(*it).store_stalls = false);
         self.demand_keys(&accounts)
     }
 
-    /// While a box rebuilds, another's host tells it, unasked, that every record is superseded.
-    fn call_everything_superseded(&mut self) -> Checked {
+    /// Its disk has the chain through its snapshot. If it lacks older segments, it says so.
+    fn demand_all_it_acknowledges(&mut self, index: usize, log: usize) -> Checked {
+        let status = self.status(index).expect("it runs");
+        let (says, disk) = (
+            &status.logs[log],
+            self.machines[index].hardware.past_the_cache(),
+        );
+        let (through, gaps) = inside::restart(&self.twin_keys, &disk, log);
+        let flushed = self
+            .process(index)
+            .engine
+            .vault
+            .with_files(log)
+            .2
+            .flushed_through();
+        let hides_gaps = gaps > 0 && says.missing_records + says.missing_ledger_bytes == 0;
+        if through < flushed || says.ledger_digest.0 < says.applied || hides_gaps {
+            let what = format!("box {index} acknowledged a snapshot without its records");
+            return Err(broken(5, what));
+        }
+        Ok(())
+    }
+
+    /// While a box rebuilds, another's host tells it, unasked, that it has no file.
+    fn deny_everything(&mut self) -> Checked {
         let all = self.all_boxes();
         let (victim, liar) = (all[0], all[1]);
         let accounts = self.enroll_some()?;
-        self.note("in the end, a host called every record superseded");
+        self.note("in the end, a host denied every file");
         self.kill(victim);
         self.empty_disk(victim);
         self.start(victim)?;
         let (from, limit) = (self.machines[liar].seat, self.now() + seconds(3));
         while self.now() < limit {
-            let status = self.status(victim).expect("it runs");
-            for log in (0..LOGS).filter(|log| status.logs[*log].missing_records > 0) {
-                let superseded = self.in_force(liar, log);
-                self.reply_unasked(victim, from, log, 1..20, &superseded);
-            }
+            self.deny_unasked(victim, from);
             self.run_for(millis(2))?;
         }
         self.demand_keys(&accounts)
     }
 
-    fn reply_unasked(
-        &mut self,
-        to: usize,
-        from: Seat,
-        log: usize,
-        requests: Range<u64>,
-        superseded: &[Locator],
-    ) {
-        for request in requests {
-            let reply = LogMessage::Records(Records {
-                request,
-                found: Default::default(),
-                superseded: superseded.to_vec(),
+    fn deny_unasked(&mut self, to: usize, from: Seat) {
+        for log in 0..LOGS {
+            let files = self.process(to).engine.vault.with_files(log).2;
+            let blocks = files.goal().map(|goal| Want::Blocks { after: 0, goal });
+            let segments = files.gaps().into_iter().map(|it| Want::Segments {
+                bits: it.partition.bits(),
+                number: it.partition.number(),
+                through: it.through,
             });
-            let frame = Wire::of_host(&Message::Log(log as u8, reply));
-            self.hand(to, Event::Frame(from, frame));
+            for want in segments.chain(blocks) {
+                let (files, is_early) = (Vec::new(), false);
+                let offer = LogMessage::Offer {
+                    want,
+                    files,
+                    is_early,
+                };
+                self.hand(
+                    to,
+                    Event::Frame(from, Wire::of_host(&Message::Log(log as u8, offer))),
+                );
+            }
         }
     }
 
     /// After a power cut, new records are in the journals alone, but for one box that has taken a snapshot, and that
-    /// box's record files are ruined. It opens first, since the others are delayed.
+    /// box's files are ruined. It opens first, since the others are delayed.
     fn offer_a_snapshot_before_the_copy_opens(&mut self, delay: Delay) -> Checked {
         let all = self.all_boxes();
         let (first, others) = (all[0], &all[1..]);
@@ -287,7 +290,7 @@ impl World {
     /// That is how a repair leaves a disk when it is cut short.
     fn damage_the_oldest_records(&mut self) -> Checked {
         let victim = self.enroll_and_kill_one()?;
-        self.edit_disk(victim, spoil_first_slots);
+        self.edit_disk(victim, spoil_old_segments);
         self.demand_records_by_its_seat(victim)
     }
 
@@ -295,13 +298,14 @@ impl World {
     fn restart_after_a_failed_sync(&mut self) -> Checked {
         let victim = self.enroll_and_kill_one()?;
         let mut disk = self.machines[victim].hardware.clone();
-        let files = RECORD_FILES.map(|name| (name, disk.peek(name)));
+        let mut files = disk.image();
+        files.retain(|name, _| Name::parse(name).is_some());
         self.remove_records(victim);
         for (name, bytes) in files {
             disk.mend();
             disk.break_after(1);
-            let written = disk.write(name, 0, &bytes);
-            assert!(written.is_ok() && disk.sync(name).is_err());
+            let written = disk.write(&name, 0, &bytes);
+            assert!(written.is_ok() && disk.sync(&name).is_err());
         }
         self.demand_records_by_its_seat(victim)
     }
@@ -367,7 +371,7 @@ impl World {
     }
 
     fn remove_records(&mut self, index: usize) {
-        let is_other = |name: &String, _: &mut _| !RECORD_FILES.contains(&name.as_str());
+        let is_other = |name: &String, _: &mut _| Name::parse(name).is_none();
         self.edit_disk(index, |image| image.retain(is_other));
     }
 
@@ -396,9 +400,10 @@ impl World {
     }
 }
 
-fn spoil_first_slots(image: &mut Image) {
-    for name in RECORD_FILES {
-        let first = image.get_mut(name).and_then(|file| file.first_mut());
-        first.into_iter().for_each(|byte| *byte ^= 1);
+/// In the first page of rows.
+fn spoil_old_segments(image: &mut Image) {
+    let is_old = |name: Name| name.partition.is_some() && name.is_old();
+    for (_, file) in (image.iter_mut()).filter(|(name, _)| Name::parse(name).is_some_and(is_old)) {
+        file.get_mut(PAGE).into_iter().for_each(|byte| *byte ^= 1);
     }
 }

@@ -1,10 +1,10 @@
 //! Few power cuts strike in the middle of a write. So copies of a machine are taken there, and lose their power.
 
 use hushvault_kernel::hardware::Chip;
-use hushvault_kernel::{Journal, LOGS, mend_torn_blocks};
+use hushvault_kernel::{Journal, LOGS};
+use hushvault_twin::inside;
 
 use super::dice::Dice;
-use super::hardware::Hardware;
 use super::watch::broken;
 use super::world::{Checked, World};
 
@@ -21,15 +21,26 @@ impl World {
         let mut dice = Dice::new(self.now().as_micros() as u64);
         let is_honest = machine.tampered.is_none() && !self.plan.hostile;
         // Under load, the files are too large to copy.
+        let (mut durable, mut is_fetching) = (None, false);
         if is_honest && !self.plan.load && dice.below(one_in) == 0 {
             hardware.copy_before_each_sync();
+            let process = self.process(index);
+            let log = process.store_jobs.front().map_or(0, |job| job.log());
+            let files = process.engine.vault.with_files(log).2;
+            is_fetching = files.goal().is_some();
+            durable = Some((log, files.flushed_through(), files.gaps().is_empty()));
         }
         job(self);
-        for mut copy in hardware.take_copies() {
+        for copy in hardware.take_copies() {
             copy.cut_power(&mut dice);
             copy.mend();
-            mend_torn_blocks(&mut copy).expect("it was mended");
-            check_nothing_synced_is_torn(index, &copy)?;
+            if let Some((log, flushed, is_whole)) = durable {
+                let (through, gaps) = inside::restart(&self.twin_keys, &copy, log);
+                // A box that is fetching a peer's chain may restart on that.
+                if through < flushed || (is_whole && gaps > 0 && !is_fetching) {
+                    return Err(torn(index, "its store"));
+                }
+            }
             let (_, found) = Journal::open(copy.clone(), copy.clone(), &self.keys, dice.bytes())
                 .expect("it was mended");
             if (0..LOGS).any(|log| found.copies()[log] < copy.marks().logs[log]) {
@@ -38,12 +49,6 @@ impl World {
         }
         Ok(())
     }
-}
-
-/// The same cut could have torn that block on every box.
-pub fn check_nothing_synced_is_torn(index: usize, hardware: &Hardware) -> Checked {
-    let file = hardware.take_torn_file();
-    file.map_or(Ok(()), |file| Err(torn(index, &file)))
 }
 
 fn torn(index: usize, file: &str) -> String {

@@ -59,7 +59,7 @@ fn five_boxes_keep_the_promises_under_every_fault() {
         "a person typed the same again after `unknown`",
         "in the end, a box missed a wrong guess",
         "in the end, the holders of records fell silent in a reopening",
-        "in the end, a host called every record superseded",
+        "in the end, a host denied every file",
         "in the end, a snapshot came before a box's own copy",
         "in the end, every disk was rolled back",
         "in the end, a box started on an abandoned fork",

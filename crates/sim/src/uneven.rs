@@ -5,12 +5,11 @@
 
 use hushvault_check::history::Got;
 use hushvault_kernel::hardware::Position;
-use hushvault_kernel::{LEDGER_FILES, RECORD_FILES};
 
 use super::agenda::{millis, seconds};
 use super::changers::{Deed, PASSWORDS};
 use super::clients::{Guess, Manner, Op, RIGHT, account_id};
-use super::hardware::Image;
+use super::hardware::{Image, is_of_log};
 use super::machine::Tampered;
 use super::watch::broken;
 use super::world::{Checked, World};
@@ -89,12 +88,10 @@ impl World {
         old: &Image,
         copy: Position,
     ) -> Checked<bool> {
-        let is_of_the_log =
-            |name: &String| *name == LEDGER_FILES[log] || *name == RECORD_FILES[log];
         let running = self.running();
         running.iter().for_each(|it| self.kill(it.machine));
         for index in running.iter().map(|it| it.machine) {
-            let is_put_back = |name: &String| index == keeper || is_of_the_log(name);
+            let is_put_back = |name: &String| index == keeper || is_of_log(name, log);
             let machine = &mut self.machines[index];
             let mut image = machine.hardware.image();
             image.retain(|name, _| !is_put_back(name));

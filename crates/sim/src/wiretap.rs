@@ -265,6 +265,7 @@ impl World {
                 writes,
                 spent,
                 amendments,
+                ..
             } in applied
             {
                 self.wiretap.followed[log] = ledger_digest.0;

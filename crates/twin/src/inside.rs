@@ -22,6 +22,7 @@ use crate::base::{Signature, encode};
 pub use crate::consensus::commit::replay::{Applied, Fork, Replay};
 use crate::frames::Frame;
 use crate::keys::Keys;
+use crate::ledger::Ledger;
 pub use crate::ledger::origin::Origin;
 
 /// The same value, as the other crate's type.
@@ -58,6 +59,12 @@ pub fn look_inside(keys: &Keys, call: &[u8]) -> Option<(AnswerKey, Asking)> {
             Some((unsealed.answers, finish))
         }
     }
+}
+
+/// How far a start from this disk would find one log's ledger, and in how many partitions it would lack a segment.
+pub fn restart(keys: &Keys, disk: &impl real::Disk, log: usize) -> (u64, usize) {
+    let ledger = Ledger::load(log, disk, keys);
+    (ledger.through(), ledger.store.gaps().len())
 }
 
 impl<D: real::Disk> Disk for D {

@@ -343,7 +343,7 @@ fn apply(
         }
     }
     // Its entries never end, so it makes no cut and keeps every row.
-    ledger.lanes.take_changes().for_each(drop);
+    ledger.note_changes();
     let ledger_digest = (ledger.through(), ledger.digest());
     Applied {
         ledger_digest,

@@ -34,7 +34,7 @@ use crate::policy::admission::{Caller, Rank};
 use crate::process;
 use crate::sockets::Port;
 use crate::stalls::DiskWatch;
-use crate::tuning::{DISK_READERS, DRAIN_POLL, LAST_ARRIVALS, CLOSE_FILES};
+use crate::tuning::{CLOSE_FILES, DISK_READERS, DRAIN_POLL, LAST_ARRIVALS};
 
 pub struct Calls {
     seat: u8,
@@ -92,7 +92,9 @@ impl Calls {
             loop {
                 sleep(CLOSE_FILES).await;
                 let pages = upkeep.pages.clone();
-                spawn_blocking(move || pages.close_removed_files()).await.ok();
+                spawn_blocking(move || pages.close_removed_files())
+                    .await
+                    .ok();
             }
         });
         runtime.spawn(async move { queue.admission.watch_queue(&queue.vault).await });

@@ -63,7 +63,11 @@ impl Pages {
             let reader = self.readers.clone().acquire_owned().await.ok()?;
             let read = move || {
                 let _reader = reader;
-                let read = |it| pages.watch.during(|| pages.read_blocking(it).unwrap_or_default());
+                let read = |it| {
+                    pages
+                        .watch
+                        .during(|| pages.read_blocking(it).unwrap_or_default())
+                };
                 calls.iter().map(read).collect()
             };
             tokio::task::spawn_blocking(read).await.ok()

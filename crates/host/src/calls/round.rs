@@ -14,8 +14,8 @@ use super::Calls;
 use super::admission::Waiting;
 use super::link::Delivery;
 use crate::handle::{Outcomes, VaultHandle};
-use crate::kernel::calls::{Call, Reading, Requesting, Step};
 use crate::kernel::Outcome;
+use crate::kernel::calls::{Call, Reading, Requesting, Step};
 use crate::policy::admission::Rank;
 use crate::tuning::OUTCOMES_IN_A_ROUND;
 
@@ -166,7 +166,8 @@ impl Disk {
         }
         if !cold.is_empty() {
             let (pages, resume) = (self.calls.pages.clone(), self.resume.clone());
-            let go_on = |((delivery, reading), bytes): (Reader, Vec<u8>)| (delivery, reading.read(&bytes));
+            let go_on =
+                |((delivery, reading), bytes): (Reader, Vec<u8>)| (delivery, reading.read(&bytes));
             tokio::spawn(async move {
                 match pages.read(wanted).await {
                     Ok(bytes) => drop(resume.send(zip(cold, bytes).map(go_on).collect())),

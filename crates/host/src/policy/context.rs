@@ -7,9 +7,7 @@ use super::messages::{LogMessage, Message};
 use super::tuning::BUSY_STORE_JOBS;
 use super::upkeep::store::{Job, Task};
 use super::words::Notice;
-use crate::kernel::{
-    JournalJob, Outcome, RequestId, Seat, Situation, StoreJob, Usage, Wire,
-};
+use crate::kernel::{JournalJob, Outcome, RequestId, Seat, Situation, StoreJob, Usage, Wire};
 
 /// What the engine leaves for the box to carry out.
 pub enum Effect {

@@ -261,13 +261,6 @@ impl Links {
         }
     }
 
-    /// Whether this box could hear from no more than these, and is not cut off: one has sound links to a majority.
-    pub fn are_all_within_reach(&self, at: &Situation, seats: &BTreeSet<Seat>) -> bool {
-        let is_hub = |it: &Peer| makes_a_majority(at, it.reaches.len());
-        self.sound(at).all(|seat| seats.contains(&seat))
-            && (self.sound(at)).any(|seat| self.peers.get(&seat).is_some_and(is_hub))
-    }
-
     /// Whether so many links stay too slow to be sound that the rest are no majority. Such a box still hears its
     /// leaders, but other boxes would serve its calls sooner.
     pub fn lag(&self, at: &Situation) -> bool {

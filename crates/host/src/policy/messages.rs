@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::costs::Cost;
-use crate::kernel::hardware::Position;
 use crate::kernel::Seat;
+use crate::kernel::hardware::Position;
 
 #[derive(Serialize, Deserialize)]
 pub enum Message {
@@ -63,7 +63,11 @@ pub enum Want {
     /// For a ledger that has reached one index, and must reach another.
     Blocks { after: u64, goal: u64 },
     /// For one partition, from the log's beginning through this index.
-    Segments { bits: u8, number: usize, through: u64 },
+    Segments {
+        bits: u8,
+        number: usize,
+        through: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use hushvault_protocol::GUESSES;
 
+use crate::kernel::LOGS;
+use crate::kernel::segments::PAGE;
 pub use crate::kernel::tuning::{APPENDS_IN_FLIGHT, LONGEST_TRIP_TICKS, MAX_FRAME, MAX_USAGES};
 use crate::kernel::tuning::{OUTCOME_TICKS, Tuning};
-use crate::kernel::segments::PAGE;
-use crate::kernel::{LOGS, Locator};
 
 // Elections and replication.
 

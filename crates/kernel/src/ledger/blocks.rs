@@ -88,7 +88,8 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn end_entry(&mut self) {
+    /// Adds this entry's changes to the open block, and returns their bytes.
+    pub(crate) fn note_changes(&mut self) -> usize {
         let (lanes, open) = (Vec::from_iter(self.lanes.take_changes()), &mut self.open);
         let rows = &self.store.changes.text()[open.row_bytes..];
         let (progress, mut bytes) = (&mut self.progress, rows.len());
@@ -99,6 +100,11 @@ impl Ledger {
         }
         open.row_bytes += rows.len();
         open.lanes.extend(lanes);
+        bytes
+    }
+
+    pub(crate) fn end_entry(&mut self) {
+        let (bytes, open, progress) = (self.note_changes(), &mut self.open, &mut self.progress);
         let accounts = self.standing.totals.enrollments;
         open.cuts.extend(progress.schedule.count(&self.sizes, bytes));
         open.cuts.extend(progress.schedule.split(&self.sizes, accounts));

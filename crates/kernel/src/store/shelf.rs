@@ -52,7 +52,7 @@ struct Descent {
 
 impl Shelf {
     /// Finds the account's own row in its home log, and that of one of its writes.
-    pub(crate) fn look_up(&self, account: AccountHash, write: Option<TryId>) -> Step {
+    pub fn look_up(&self, account: AccountHash, write: Option<TryId>) -> Step {
         let (stacks, own) = (self.read(account.home()), Key::of(account));
         let Some(bits) = stacks.by_partition.len().checked_ilog2() else {
             return Step::Done(Err(Unreadable::Missing));

@@ -7,7 +7,6 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, select_ok};
-use hushvault_kernel::Locator;
 use hushvault_kernel::{LOGS, LogStatus, Seat, Status};
 use hushvault_platform::Program;
 use serde::Serialize;
@@ -325,13 +324,13 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>, serves: bool) -> S
     } else if let count @ 1.. = status.total(|log| log.unchecked_records) {
         format!("checking its disk: {count} records to go")
     } else if logs().all(|log| log.seated) && status.whole {
-        "stopping, or saving its tables".into()
+        "stopping".into()
     } else {
         let (bytes, records): (u64, u64) = (
             logs().map(|log| log.missing_ledger_bytes).sum(),
             logs().map(|log| log.missing_records).sum(),
         );
-        let gigabytes = (bytes + records * Locator::LEN as u64) as f64 / 1e9;
+        let gigabytes = (bytes + records * 250) as f64 / 1e9;
         match logs().filter_map(|log| log.rebuild_seconds_left).max() {
             Some(left) => {
                 format!(

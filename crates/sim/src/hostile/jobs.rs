@@ -1,7 +1,8 @@
 //! What a hostile host does with the journal's and the store's jobs, whose disk is its own.
 
 use hushvault_box::policy::Event;
-use hushvault_kernel::LOGS;
+use hushvault_kernel::segments::Name;
+use hushvault_kernel::{LOGS, StoreWorker};
 
 use super::Lie;
 use crate::hardware::Image;
@@ -71,7 +72,26 @@ impl World {
         }
     }
 
+    /// It may also show the kernel any box's files, of any fork or log, as this disk's own.
     pub(super) fn meddle_with_files(&mut self, index: usize) {
+        let mut surveys = Vec::new();
+        if self.lies(index, Lie::FalseDisk) {
+            let (disk, files) = (
+                self.machines[index].hardware.duplicate(),
+                self.hosts.borrow().files.clone(),
+            );
+            let names = self
+                .dice
+                .sample(files.keys().filter_map(|it| Name::parse(it)), 20);
+            disk.restore(files);
+            let store = StoreWorker::new(disk, self.keys.clone());
+            surveys.extend(names.into_iter().map(|name| store.survey(name, 0, 1)));
+        }
+        for survey in surveys {
+            let (own, any) = (survey.name().log.into(), self.dice.below(LOGS));
+            let log = self.dice.pick(&[own, own, own, any]);
+            self.drive(index, |it| it.vault.with_files(log).2.take(survey));
+        }
         self.drive(index, |engine| {
             for log in 0..LOGS {
                 let (liar, at, mut files) = engine.vault.with_files(log);

@@ -8,7 +8,8 @@ use std::time::Duration;
 use hushvault_box::policy::Policy;
 use hushvault_kernel::host::{Candidacy, Effect, Host, Lead, Pace, Repairs};
 use hushvault_kernel::order::Incarnation;
-use hushvault_kernel::{Files, Head, Parcel, Seat, Situation, Usage, Wire};
+use hushvault_kernel::segments::Partition;
+use hushvault_kernel::{Files, Gap, Parcel, Seat, Situation, Usage, Wire};
 
 use super::{Gang, Hosts, Lie, hoard};
 use crate::agenda::{millis, seconds};
@@ -82,56 +83,17 @@ impl Liar {
 
     /// Calls a few of the methods out of turn. It queues the jobs in order, so the disk must come to no harm.
     pub fn meddle_with(&mut self, at: &Situation, files: &mut Files) {
-        if self.lies(Lie::VouchFalsely) {
-            files.absorb_goal();
-            files.vouch_for_records();
-        }
-        let log = files.log();
         while self.lies(Lie::MeddleWithFiles) {
-            let choice = self.gang().dice.below(6);
-            let jobs = match choice {
-                0 if self.gang().dice.below(2) == 0 => Vec::from_iter(files.hand_over_records()),
-                0 => Vec::from_iter(files.write_records()),
-                1 | 2 => files.flush_if_due(0),
-                // The policy would go on to ask a ledger that is lent, which is one of the known panics.
-                3 if !self.policy.repairs(log).needs_ledger || self.lies(Lie::AbsurdNumber) => {
-                    Vec::from_iter(files.absorb(self.blocks(log, files.ledger().head())))
-                }
-                4 => {
-                    let head = files.mend(Head::default(), &self.blocks(log, Head::default()));
-                    files.mend(head, &self.blocks(log, head));
-                    Vec::new()
-                }
-                _ => {
-                    let records = Some(files.absorb_goal()).filter(|it| !it.is_empty());
-                    if records.is_some() {
-                        self.policy.carry_out(at, Effect::Absorbed(log, records));
-                    }
-                    Vec::new()
-                }
-            };
-            for job in jobs {
-                self.policy.carry_out(at, Effect::Store(job));
+            let (choice, through) = (self.gang().dice.below(8), files.through().index);
+            let partition = Partition::ALL;
+            match choice {
+                0 => (files.load().into_iter())
+                    .for_each(|job| self.policy.carry_out(at, Effect::Store(job))),
+                1 | 2 => _ = files.cut_through(Gap { partition, through }),
+                3 | 4 => files.expire_blocks(),
+                _ => files.flush_through(u64::MAX),
             }
         }
-    }
-
-    /// Some box's blocks from this head on. They may be cut short, damaged, or of another log.
-    fn blocks(&self, log: usize, head: Head) -> Vec<u8> {
-        let Gang { ledgers, dice, .. } = &mut *self.gang();
-        let file = &ledgers[(log + usize::from(dice.chance(0.1))) % ledgers.len()];
-        let mut bytes = file
-            .get(head.offset as usize..)
-            .unwrap_or_default()
-            .to_vec();
-        if dice.chance(0.3) {
-            bytes.truncate(dice.within(0..=bytes.len()));
-        }
-        if dice.chance(0.2) && !bytes.is_empty() {
-            let at = dice.below(bytes.len());
-            bytes[at] ^= 1;
-        }
-        bytes
     }
 }
 
@@ -250,12 +212,10 @@ impl Host for Liar {
         }
     }
 
-    fn tick_files(&mut self, at: &Situation, mut files: Files, is_current: bool) {
+    fn tick_files(&mut self, at: &Situation, mut files: Files) {
         self.meddle_with(at, &mut files);
-        // A scrub by an old ledger erases new records.
-        let is_current = (is_current || self.lies(Lie::VouchFalsely)) && !files.ledger().is_lent();
         if !self.lies(Lie::NeglectFiles) {
-            self.policy.tick_files(at, files, is_current);
+            self.policy.tick_files(at, files);
         }
     }
 
@@ -263,7 +223,6 @@ impl Host for Liar {
         let truth = self.policy.repairs(log);
         if self.lies(Lie::VouchFalsely) {
             Repairs {
-                needs_ledger: truth.needs_ledger && !self.lies(Lie::AbsurdNumber),
                 is_fit: true,
                 is_whole: true,
                 ..Repairs::default()
@@ -273,10 +232,9 @@ impl Host for Liar {
                 missing: 7,
                 unavailable: u64::MAX,
                 unchecked: u64::MAX,
-                broken_at: Some(u64::MAX),
+                missing_chain_bytes: u64::MAX,
                 is_fit: false,
                 is_whole: false,
-                needs_ledger: true,
                 seconds_left: Some(u64::MAX),
             }
         } else {

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use hushvault_box::policy::{Cost, LogMessage, Message, Records, Report};
+use hushvault_box::policy::{Cost, LogMessage, Message, Pages, Report, Want};
 use hushvault_kernel::hardware::Position;
-use hushvault_kernel::{Event, LEDGER_FILES, LOGS, Seat, Wire};
+use hushvault_kernel::{Event, LOGS, Seat, Wire};
 
 use super::{Lie, recall};
+use crate::hardware::is_of_log;
 use crate::machine::Address;
 use crate::process::Input;
 use crate::world::{Checked, World};
@@ -43,7 +44,7 @@ impl World {
             self.stop_falsely(index);
         }
         if self.dice.chance(0.1) {
-            self.copy_ledgers();
+            self.copy_files();
             self.meddle_with_files(index);
         }
         self.input(address, Input::Poll)
@@ -81,14 +82,37 @@ impl World {
 
     fn invent_message(&mut self) -> Message {
         let log = self.dice.below(LOGS);
-        let file = self.hosts.borrow().ledgers[log].clone();
+        let gang = self.hosts.borrow();
+        let own = gang.files.iter().filter(|(name, _)| is_of_log(name, log));
+        let mut files = Vec::from_iter(own.clone().map(|(name, _)| name.clone()));
+        files.retain(|_| self.dice.chance(0.8));
+        let (name, file) = self.dice.sample(own, 1).pop().unzip();
+        let (name, file) = (
+            name.cloned().unwrap_or_default(),
+            file.cloned().unwrap_or_default(),
+        );
+        drop(gang);
         let mut number = || {
             let small = self.dice.below(40) as u64;
             self.dice
                 .pick(&[0, small, small, file.len() as u64, u64::MAX])
         };
         let (a, b) = (number(), number());
-        let message = match self.dice.below(7) {
+        let (bits, number) = (self.dice.pick(&[0, 1, 2, 3, 255]), a as usize % 8);
+        let want = self.dice.pick(&[
+            Want::Blocks { after: a, goal: b },
+            Want::Segments {
+                bits,
+                number,
+                through: b,
+            },
+        ]);
+        let pages = Pages {
+            file: name,
+            first: a % 3,
+            count: b,
+        };
+        let message = match self.dice.below(8) {
             0 => return Message::AskPhase { asked_us: a },
             1 => {
                 return Message::Phase {
@@ -107,21 +131,15 @@ impl World {
                     cost: Cost::default(),
                 });
             }
-            2 => LogMessage::GetBlocks { offset: a },
-            3 => LogMessage::Blocks {
-                offset: a,
-                bytes: file.into(),
+            2 => LogMessage::Ask(want),
+            3 => LogMessage::Offer {
+                want,
+                files,
+                is_early: self.dice.chance(0.2),
             },
-            4 => LogMessage::GetRecords {
-                request: a,
-                through: b,
-                wanted: Vec::new(),
-            },
-            5 => LogMessage::Records(Records {
-                request: a,
-                found: file.into(),
-                superseded: Vec::new(),
-            }),
+            4 => LogMessage::Get(pages),
+            5 => LogMessage::Got(pages, file.into()),
+            6 => LogMessage::Busy(pages),
             _ => LogMessage::Leaderless(Position { term: a, index: b }),
         };
         Message::Log(log as u8, message)
@@ -137,10 +155,8 @@ impl World {
     }
 
     /// An operator can read every disk.
-    fn copy_ledgers(&mut self) {
+    fn copy_files(&mut self) {
         let machine = self.dice.below(self.machines.len());
-        let mut image = self.machines[machine].hardware.image();
-        let files = LEDGER_FILES.map(|name| image.remove(name).unwrap_or_default());
-        self.hosts.borrow_mut().ledgers = files;
+        self.hosts.borrow_mut().files = self.machines[machine].hardware.image();
     }
 }

@@ -25,6 +25,7 @@ pub use self::liar::Liar;
 use super::agenda::{millis, seconds};
 use super::dice::Dice;
 use super::faults::{Fault, FaultEvent};
+use super::hardware::Image;
 use super::machine::Tampered;
 use super::totals::count;
 use super::world::{Checked, Happening, World};
@@ -128,7 +129,7 @@ pub struct Gang {
     parcels: Vec<Parcel>,
     records: Vec<Vec<u8>>,
     /// Some box's ledger files, as they once were.
-    ledgers: [Vec<u8>; LOGS],
+    files: Image,
     /// Every incarnation that has started, the oldest first.
     names: Vec<Incarnation>,
     /// For each log, a box whose entries they keep from the others, and theirs from it. It soon has a tail to lose.
@@ -159,7 +160,7 @@ impl Gang {
             frames: Vec::new(),
             parcels: Vec::new(),
             records: Vec::new(),
-            ledgers: Default::default(),
+            files: Default::default(),
             names: Vec::new(),
             silenced: [None; LOGS],
             heir: None,

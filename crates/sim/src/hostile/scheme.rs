@@ -1,6 +1,6 @@
 //! A plot of several steps, which chance would not find. It is staged after the audit.
 //!
-//! One host borrows its box's ledgers and never returns them, so that box misses an amendment which retires a chip.
+//! One host has its box's ledgers loaded anew, and never runs the jobs, so that box misses an amendment which retires a chip.
 //! The other hosts then make it lead every log. If it seats the retired chip again, commits stop reaching a majority
 //! of the chips that count in a reopening.
 
@@ -30,8 +30,11 @@ impl World {
         let (frozen, serving) = (others[0], others[1]);
         all.iter().for_each(|it| self.corrupt(*it, Habits::new()));
         self.crown(serving)?;
-        for log in 0..LOGS {
-            self.drive(frozen, |it| it.vault.with_files(log).2.absorb(Vec::new()));
+        let mut unfrozen = Vec::from_iter(0..LOGS);
+        for _ in 0..200 {
+            let mut load = |log| self.drive(frozen, |it| it.vault.with_files(log).2.load());
+            unfrozen.retain(|log| load(*log).flatten().is_none());
+            self.run_for(millis(5 * unfrozen.len() as u64))?;
         }
 
         let (new, ways) = (self.machines.len(), self.part(&retired, &others));

@@ -1,6 +1,6 @@
 //! What a hostile host does to the frames, calls and outcomes that pass through it.
 
-use hushvault_box::policy::{Effect, LogMessage, Message, Records};
+use hushvault_box::policy::{Effect, LogMessage, Message};
 use hushvault_kernel::{Seat, Wire};
 use serde::ser::{Serialize, SerializeTuple, Serializer};
 
@@ -57,20 +57,17 @@ impl World {
             false => from,
         };
         if let Some(Ok(Message::Log(log, message))) = frame.for_host().map(postcard::from_bytes)
-            && let LogMessage::GetRecords {
-                request, wanted, ..
-            } = message
             && self.lies(index, Lie::DenyRecords)
         {
-            let denial = LogMessage::Records(Records {
-                request,
-                found: Default::default(),
-                superseded: if self.dice.chance(0.5) {
-                    wanted
-                } else {
-                    Vec::new()
+            let denial = match message {
+                LogMessage::Get(pages) => LogMessage::Got(pages, Default::default()),
+                LogMessage::Ask(want) => LogMessage::Offer {
+                    want,
+                    files: Vec::new(),
+                    is_early: self.dice.chance(0.5),
                 },
-            });
+                _ => return Some(Input::Frame(from, frame)),
+            };
             self.send(index, from, Wire::of_host(&Message::Log(log, denial)));
             return None;
         }
@@ -83,13 +80,13 @@ impl World {
         let delay = match &effect {
             _ if !self.hosts.borrow().is_hostile(index) => return Some(effect),
             Effect::Send(..) => Lie::DelayFrame,
-            Effect::Outcome(..) | Effect::Fetched(..) => Lie::DelayOutcome,
+            Effect::Outcome(..) => Lie::DelayOutcome,
             _ => return Some(effect),
         };
         match effect {
             _ if self.lies(index, delay) => self.hold(address, Input::Effect(effect.into())),
             Effect::Send(to, frame) => return self.mishandle_sending(address, to, frame),
-            Effect::Outcome(id, _) | Effect::Fetched(id, _) => {
+            Effect::Outcome(id, _) => {
                 if self.lies(index, Lie::SwapOutcomes) {
                     let process = self.machines[index].process.as_mut()?;
                     process.swap_calls(id, &mut self.dice);

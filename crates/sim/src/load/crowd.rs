@@ -188,17 +188,22 @@ impl World {
     pub fn take_try(&mut self, machine: usize, person: u64) {
         let accounts = &self.crowd.accounts;
         let (account, proof) = &accounts[person as usize % accounts.len()];
+        let account = *account;
         let trying = Trying {
             attempt: Attempt::new(
                 &self.keys,
-                (*account, 1, TryId(person.to_le_bytes())),
+                (account, 1, TryId(person.to_le_bytes())),
                 proof,
                 proof,
             ),
             successor: None,
             earlier: Vec::new(),
         };
-        let (request, _) = Request::new(*account, Operation::Try(trying));
+        let read = self.process(machine).shelf.look_up(account, None);
+        let Ok(stored) = read.finish(&self.machines[machine].hardware) else {
+            return;
+        };
+        let (request, _) = Request::new(stored, Operation::Try(trying));
         let now = self.now();
         let process = self.process(machine);
         let request_id = process.next_request_id();

@@ -11,12 +11,12 @@ use hushvault_box::policy::{self, Effect, Engine, Policy};
 use hushvault_edge::envelope::SealedCall;
 use hushvault_edge::token::Issuer;
 use hushvault_kernel::amendment::Tenure;
-use hushvault_kernel::calls::{Call, Circumstances, Requesting, Step};
+use hushvault_kernel::calls::{Call, Circumstances, Reading, Requesting, Step};
 use hushvault_kernel::charter::{Charter, SeatHolder};
 use hushvault_kernel::hardware::Disk;
 use hushvault_kernel::keys::{Keys, Membership, Seed};
 use hushvault_kernel::{
-    Event, Journal, Ledger, Locator, Outcome, Sealed, Seat, Start, Store, Tuning, Vault,
+    Event, Journal, Ledger, Outcome, Seat, Shelf, Start, StoreWorker, Tuning, Vault,
 };
 use hushvault_ops::ceremony::{self, Custodian};
 use hushvault_protocol::GUESSES;
@@ -62,7 +62,8 @@ struct Tape(Rc<RefCell<Vec<Seen>>>);
 struct Member {
     engine: Engine,
     journal: Journal<Tape, Hardware>,
-    store: Store<Hardware>,
+    store: StoreWorker<Hardware>,
+    shelf: Arc<Shelf>,
     hardware: Hardware,
     tape: Tape,
 }
@@ -80,7 +81,6 @@ pub struct Fleet {
     withheld: Option<Vec<(usize, policy::Event)>>,
     last_request_id: u64,
     outcome: Option<Outcome>,
-    fetched: Option<Box<Sealed>>,
     watch: Stopwatch,
 }
 
@@ -141,7 +141,6 @@ impl Fleet {
             withheld: None,
             last_request_id: 0,
             outcome: None,
-            fetched: None,
             watch: Stopwatch::default(),
         };
         fleet.open(&membership.charter, custodian);
@@ -170,6 +169,10 @@ impl Fleet {
 
     pub fn era(&self) -> u32 {
         self.members[CALLED].engine.vault.era()
+    }
+
+    pub fn shelf(&self) -> &Arc<Shelf> {
+        &self.members[CALLED].shelf
     }
 
     pub fn call(&mut self, call: &SealedCall) -> Answer {
@@ -219,6 +222,7 @@ impl Fleet {
             now: TIME_OF_DAY,
             era: self.era(),
             issuers,
+            shelf: &self.members[CALLED].shelf,
         };
         self.watch.time(Stage::Call, || {
             Call::unseal(&self.keys, circumstances, &call.bytes, entropy)
@@ -241,15 +245,7 @@ impl Fleet {
                     self.request(request);
                     requesting.answered(self.await_outcome())
                 }
-                Step::Read(at, reading) => {
-                    let disk = &self.members[CALLED].hardware;
-                    let bytes = disk.read(at.file(), at.offset(), Locator::LEN);
-                    let step = reading.read(&bytes.unwrap_or_default());
-                    step.unwrap_or_else(|reading| {
-                        let step = reading.read(&self.fetch(at).0);
-                        step.unwrap_or_else(|_| panic!("the fetched record does not open"))
-                    })
-                }
+                Step::Read(reading) => self.read(reading),
                 Step::End(ending) => {
                     let Reply::Answer(sealed) = ending.reply else {
                         panic!("the box said {}", ending.name)
@@ -263,19 +259,12 @@ impl Fleet {
         }
     }
 
-    /// A record that has only just been committed is not on the disk yet.
-    fn fetch(&mut self, at: Locator) -> Box<Sealed> {
-        self.last_request_id += 1;
-        let event = policy::Event::Fetch(self.last_request_id, at);
-        self.watch
-            .time(Stage::Request, || self.members[CALLED].engine.handle(event));
-        self.poll(CALLED);
-        loop {
-            match self.fetched.take() {
-                Some(sealed) => return sealed,
-                None => self.run_to(self.now.get() + millis(10)),
-            }
-        }
+    fn read(&self, reading: Box<Reading>) -> Step {
+        let at = reading.wants();
+        let bytes = self.members[CALLED]
+            .hardware
+            .read(&at.file, at.offset, at.len);
+        reading.read(&bytes.unwrap_or_default())
     }
 
     fn await_outcome(&mut self) -> Outcome {
@@ -330,7 +319,6 @@ impl Fleet {
                 }
                 Effect::Store(job) => self.events.push_back((at, job.run(&mut member.store))),
                 Effect::Outcome(_, outcome) => self.outcome = Some(outcome),
-                Effect::Fetched(_, sealed) => self.fetched = Some(sealed.expect("some box has it")),
                 Effect::Notice(_) | Effect::Usages(_) => {}
             }
             self.seen.extend(
@@ -354,6 +342,7 @@ impl Member {
         let tape = Tape::default();
         let (journal, found) = Journal::open(tape.clone(), hardware.clone(), keys, dice.bytes())
             .expect("the disk is sound");
+        let shelf = Arc::<Shelf>::default();
         let start = Start {
             keys: keys.clone(),
             tenure: Tenure {
@@ -364,13 +353,15 @@ impl Member {
             clock: reader(now, &Clock::default()),
             tuning: Tuning::default(),
             found,
-            ledgers: Ledger::for_each_log(keys).map(|ledger| ledger.load(&hardware, keys)),
+            ledgers: std::array::from_fn(|log| Ledger::load(log, &hardware, keys)),
+            shelf: shelf.clone(),
         };
-        let store = Store::new(hardware.clone(), keys.clone());
+        let store = StoreWorker::new(hardware.clone(), keys.clone());
         Self {
             engine: Engine::new(Vault::new(start, Policy::default())),
             journal,
             store,
+            shelf,
             hardware,
             tape,
         }

@@ -36,6 +36,7 @@ pub fn measure_sustained(seeds: Range<u64>, blinding: Blinding) -> (String, bool
             now: TIME_OF_DAY,
             era: fleet.era(),
             issuers,
+            shelf: fleet.shelf(),
         };
         let replay = |_| {
             let start = Instant::now();

@@ -37,7 +37,9 @@ impl BlockFetch {
     pub fn missing_bytes(&self) -> u64 {
         let names = |it: &Offer| {
             let begun = it.begun.iter().map(|(name, _)| name);
-            begun.chain(&it.unasked).fold(0, |sum, it| it.size.saturating_add(sum))
+            begun
+                .chain(&it.unasked)
+                .fold(0, |sum, it| it.size.saturating_add(sum))
         };
         self.offer.as_ref().map_or(0, names)
     }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 
 use super::Task;
 use super::throttle::Throttle;
-use crate::kernel::{Files, Gap, Seat, Situation};
 use crate::kernel::segments::{Name, Partition};
+use crate::kernel::{Files, Gap, Seat, Situation};
 use crate::policy::context::Context;
 use crate::policy::messages::{LogMessage, Pages, Want};
 use crate::policy::tuning::{MAX_LENT_PAGES, OFFERED_BLOCKS, STANDSTILL_TICKS};
@@ -47,16 +47,35 @@ impl Lender {
     pub fn offer(&self, cx: &mut Context, mut files: Files, asker: Seat, want: Want) {
         let (names, is_early) = match want {
             Want::Blocks { after, goal } => blocks(&mut files, after, goal),
-            Want::Segments { bits, number, through } => {
+            Want::Segments {
+                bits,
+                number,
+                through,
+            } => {
                 let Some(partition) = Partition::new(bits, number) else {
                     return;
                 };
                 let reaches = files.cut_through(Gap { partition, through });
-                (files.segments(partition).iter().map(|it| it.name()).collect(), !reaches)
+                (
+                    files
+                        .segments(partition)
+                        .iter()
+                        .map(|it| it.name())
+                        .collect(),
+                    !reaches,
+                )
             }
         };
         let files = names.iter().map(Name::to_string).collect();
-        cx.say(asker, self.log, LogMessage::Offer { want, files, is_early });
+        cx.say(
+            asker,
+            self.log,
+            LogMessage::Offer {
+                want,
+                files,
+                is_early,
+            },
+        );
     }
 
     /// If it is busy, the asker goes on to the next peer.

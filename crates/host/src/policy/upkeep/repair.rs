@@ -55,7 +55,9 @@ impl Repair {
             self.waiting_since = cx.now;
         }
         for gap in files.gaps() {
-            let mut errand = before.remove(&gap.partition).unwrap_or_else(|| Errand::new(gap));
+            let mut errand = before
+                .remove(&gap.partition)
+                .unwrap_or_else(|| Errand::new(gap));
             let segments = files.segments(gap.partition);
             let damaged = segments.iter().filter(|it| it.is_damaged());
             let damaged = Vec::from_iter(damaged.map(|it| it.name()));
@@ -109,7 +111,9 @@ impl Repair {
             let pages = errand.damaged.iter().map(|it| it.size).sum::<u64>();
             let rests = 1 + pages * cx.linked.len() as u64 / PAGES_PER_REST;
             errand.rests_until = now + cx.ticks(ASK_AGAIN_TICKS) * rests as u32;
-            if errand.denials.len() + 1 >= majority && !std::mem::replace(&mut errand.is_reported, true) {
+            if errand.denials.len() + 1 >= majority
+                && !std::mem::replace(&mut errand.is_reported, true)
+            {
                 let log = files.log();
                 cx.notice(Notice::RecordsUnavailable { log, number });
             }
@@ -132,7 +136,10 @@ impl Repair {
         // A segment that is ahead of this ledger may do once that has caught up.
         let is_ahead = names.iter().any(|it| it.cut > files.through());
         names.retain(|it| files.would_fill(errand.gap, it));
-        if !errand.asking.answered(cx, from, names.is_empty() && (is_early || is_ahead)) {
+        if !errand
+            .asking
+            .answered(cx, from, names.is_empty() && (is_early || is_ahead))
+        {
             return;
         }
         let bytes = names.iter().fold(0, |sum, it| it.size.saturating_add(sum));

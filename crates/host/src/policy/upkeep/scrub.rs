@@ -80,7 +80,14 @@ impl Scrub {
             if files.stands_on(name) {
                 let (name, first, stride) = (*name, chance(cx, name) % stride, *stride);
                 self.next_step = None;
-                return cx.store(files.log(), Task::Scrub { name, first, stride });
+                return cx.store(
+                    files.log(),
+                    Task::Scrub {
+                        name,
+                        first,
+                        stride,
+                    },
+                );
             }
             self.left.pop();
         }
@@ -96,17 +103,23 @@ impl Scrub {
             rows,
             stride: 1,
         };
-        let segments = segments.into_iter().map(|(name, it)| (name, it.pages(), it.rows));
+        let segments = segments
+            .into_iter()
+            .map(|(name, it)| (name, it.pages(), it.rows));
         (self.pass, self.left) = (pass, segments.map(step).collect());
         if pass != Pass::Sample {
             // A start has just read the chain.
-            let blocks = files.blocks().map(|it| (it, it.size.div_ceil(PAGE as u64), 0));
+            let blocks = files
+                .blocks()
+                .map(|it| (it, it.size.div_ceil(PAGE as u64), 0));
             self.left.extend(blocks.map(step));
         } else if self.left.iter().map(|it| it.pages).sum::<u64>() > UNSAMPLED_PAGES {
             self.left.sort_by_cached_key(|it| chance(cx, &it.name));
             self.left.truncate(SAMPLED_SEGMENTS);
             let stride = self.left.iter().map(|it| it.pages).sum::<u64>() / SAMPLED_PAGES;
-            self.left.iter_mut().for_each(|it| it.stride = stride.max(1));
+            self.left
+                .iter_mut()
+                .for_each(|it| it.stride = stride.max(1));
         }
     }
 
@@ -127,6 +140,9 @@ impl Scrub {
 /// It differs at each start.
 fn chance(cx: &Situation, name: &Name) -> u64 {
     let mut hasher = blake3::Hasher::new();
-    let hash = hasher.update(&cx.me.0).update(name.to_string().as_bytes()).finalize();
+    let hash = hasher
+        .update(&cx.me.0)
+        .update(name.to_string().as_bytes())
+        .finalize();
     u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
 }

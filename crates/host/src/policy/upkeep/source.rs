@@ -58,12 +58,21 @@ impl Source {
     pub fn after_busy(&self, cx: &Situation, busy: Seat) -> Seat {
         let is_as_near = |it: &Seat| cx.is_in_this_site(*it) == cx.is_in_this_site(busy);
         let rivals = || self.linked(cx).filter(is_as_near);
-        let mut later = rivals().skip_while(|it| *it != busy).skip(1).chain(rivals());
+        let mut later = rivals()
+            .skip_while(|it| *it != busy)
+            .skip(1)
+            .chain(rivals());
         later.next().unwrap_or(busy)
     }
 
     /// Whether to refuse so many bytes from this peer, and wait for a neighbour to import them. A few are not worth it.
-    pub fn leaves_to_a_neighbour(&self, cx: &Situation, from: Seat, bytes: u64, since: Duration) -> bool {
+    pub fn leaves_to_a_neighbour(
+        &self,
+        cx: &Situation,
+        from: Seat,
+        bytes: u64,
+        since: Duration,
+    ) -> bool {
         let ahead = self.importers.iter().filter(|it| cx.linked.contains(it));
         let ahead = ahead.count() as u32;
         !cx.is_in_this_site(from)

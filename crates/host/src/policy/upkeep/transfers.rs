@@ -71,7 +71,9 @@ impl Transfers {
         let was_known = |page: &u64| transfer.damaged.binary_search(page).is_ok();
         let is_stuck = damaged.iter().all(was_known);
         if is_stuck || transfer.peer.is_none() {
-            let denied_by = transfer.peer.filter(|_| transfer.has_one_peer && !damaged.is_empty());
+            let denied_by = transfer
+                .peer
+                .filter(|_| transfer.has_one_peer && !damaged.is_empty());
             self.all.remove(&name);
             let survey = Some(survey);
             return self.ended.push(Ended {
@@ -110,9 +112,13 @@ impl Transfers {
                 && !cx.store_is_busy()
             {
                 let (file, first, count) = (name.to_string(), start, end - start);
-                let awaited = Awaited::new(cx, [peer].into(), count * PAGE as u64);
+                let awaited = Awaited::new(cx, peer, count * PAGE as u64);
                 transfer.state = State::Asked(cx.now + cx.ticks(REPLY_TICKS), awaited);
-                cx.say(peer, source.log, LogMessage::Get(Pages { file, first, count }));
+                cx.say(
+                    peer,
+                    source.log,
+                    LogMessage::Get(Pages { file, first, count }),
+                );
             }
         }
     }
