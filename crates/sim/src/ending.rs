@@ -167,9 +167,9 @@ impl World {
         Ok(false)
     }
 
-    /// On TPMs a vault that still serves outdates every order with its empty entries, so the operator restarts the boxes.
+    /// A vault that still serves may outdate every order with entries of its own, so the operator restarts the boxes.
     fn still_the_logs(&mut self) -> Checked {
-        if self.charter.tpm.is_none() || !self.statuses().iter().any(|status| status.ready) {
+        if self.plan.has_quiet_logs(&self.charter) || !self.statuses().iter().any(|status| status.ready) {
             return Ok(());
         }
         (0..self.machines.len()).for_each(|index| self.kill(index));
@@ -373,7 +373,7 @@ impl World {
 
     /// On TPMs the logs never stand still, so every box must reach where they ended once all were ready.
     fn demand_all_caught_up(&mut self, otherwise: &str) -> Checked {
-        if self.charter.tpm.is_none() {
+        if self.plan.has_quiet_logs(&self.charter) {
             return self.demand(otherwise, Self::all_caught_up);
         }
         self.demand(otherwise, Self::all_ready)?;

@@ -206,6 +206,7 @@ impl World {
         let Status {
             incarnation,
             ready,
+            whole,
             era,
             marks,
             halted,
@@ -214,7 +215,7 @@ impl World {
         } = &status;
         let tampered = self.machines[index].tampered.is_some();
         let mut text = format!(
-            "box {index} is {incarnation}, ready {ready}, era {era}, chip era {}",
+            "box {index} is {incarnation}, ready {ready}, whole {whole}, era {era}, chip era {}",
             marks.era
         );
         let _ = write!(
@@ -224,7 +225,7 @@ impl World {
         for (log, mark) in status.logs.iter().zip(marks.logs) {
             let _ = write!(
                 text,
-                "\n    seated {}, leader {:?}, term {:x}, committed {}, applied {}, copy {:x}/{}, mark {:x}/{}, missing {}",
+                "\n    seated {}, leader {:?}, term {:x}, committed {}, applied {}, copy {:x}/{}, mark {:x}/{}, missing {}, ledger {}",
                 log.seated,
                 log.leader,
                 log.term,
@@ -234,7 +235,8 @@ impl World {
                 log.copy.index,
                 mark.term,
                 mark.index,
-                log.missing_records
+                log.missing_records,
+                log.ledger_digest.0
             );
         }
         text

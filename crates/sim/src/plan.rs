@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hushvault_kernel::Tuning;
+use hushvault_kernel::charter::Charter;
 use hushvault_map::Map;
 
 use super::Options;
@@ -144,6 +145,11 @@ impl Plan {
             .collect();
         let kinds = dice.within(2..=fitting.len());
         let storm = seconds(4) + dice.up_to(seconds(12));
+        let block_facts = dice.pick(&[1, 1, 2, 3, 5, 16, 2048]);
+        let sweep = match block_facts {
+            2048 => Tuning::default().sweep,
+            _ => seconds(dice.pick(&[4, 20, 72_000])) * block_facts,
+        };
         Self {
             boxes,
             plot,
@@ -168,11 +174,11 @@ impl Plan {
                 chunk_pages: dice.pick(&[1, 2, 5, 256]),
                 forget_after: millis(dice.pick(&[0, 300, 3000])),
                 refund_time: seconds(dice.pick(&[600, 600, 5])),
-                sweep: seconds(dice.pick(&[4, 15, 60, 72_000])),
+                sweep,
                 backlog_bytes: dice.pick(&[2_000, 1 << 28, 1 << 28]),
                 ..Tuning::default()
             },
-            block_facts: dice.pick(&[1, 2, 3, 5, 16, 2048]),
+            block_facts,
             latency: millis(dice.pick(&[1, 10, 40, 40])),
             map: None,
             disk_latency: millis(dice.pick(&[1, 4, 30])),
@@ -182,6 +188,11 @@ impl Plan {
             lists_typos: dice.chance(0.5),
             repeats_entropy: false,
         }
+    }
+
+    /// Whether an idle log stays as it is for many seconds. TPMs and quick sweeps add entries.
+    pub fn has_quiet_logs(&self, charter: &Charter) -> bool {
+        charter.tpm.is_none() && self.tuning.sweep >= Tuning::default().sweep
     }
 
     pub fn majority(&self) -> usize {

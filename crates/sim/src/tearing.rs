@@ -5,6 +5,7 @@ use hushvault_kernel::{Journal, LOGS};
 use hushvault_twin::inside;
 
 use super::dice::Dice;
+use super::hardware::is_of_log;
 use super::watch::broken;
 use super::world::{Checked, World};
 
@@ -38,7 +39,9 @@ impl World {
                 let (through, gaps) = inside::restart(&self.twin_keys, &copy, log);
                 // A box that is fetching a peer's chain may restart on that.
                 if through < flushed || (is_whole && gaps > 0 && !is_fetching) {
-                    return Err(torn(index, "its store"));
+                    let files = Vec::from_iter(copy.image().into_keys().filter(|it| is_of_log(it, log)));
+                    let what = format!("its store: {flushed}, and now {through} with {gaps} gaps in {files:?}");
+                    return Err(torn(index, &what));
                 }
             }
             let (_, found) = Journal::open(copy.clone(), copy.clone(), &self.keys, dice.bytes())

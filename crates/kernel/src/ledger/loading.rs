@@ -47,7 +47,9 @@ impl Ledger {
                 return Self { found_damage, ..ledger };
             }
             if !std::mem::take(&mut is_hasty) {
-                blocks.retain(|it| Some(it.cut) <= complete);
+                // Blocks that are too old for this tip to vouch for may still make a ledger of their own.
+                let last = complete.map_or(ledger.chain.from(), |it| it.index);
+                blocks.retain(|it| it.cut.index <= last && it.cut < notes.tip.through);
                 found_damage = true;
             }
         }
