@@ -169,7 +169,9 @@ impl World {
 
     /// A vault that still serves may outdate every order with entries of its own, so the operator restarts the boxes.
     fn still_the_logs(&mut self) -> Checked {
-        if self.plan.has_quiet_logs(&self.charter) || !self.statuses().iter().any(|status| status.ready) {
+        if self.plan.has_quiet_logs(&self.charter)
+            || !self.statuses().iter().any(|status| status.ready)
+        {
             return Ok(());
         }
         (0..self.machines.len()).for_each(|index| self.kill(index));

@@ -39,8 +39,11 @@ impl World {
                 let (through, gaps) = inside::restart(&self.twin_keys, &copy, log);
                 // A box that is fetching a peer's chain may restart on that.
                 if through < flushed || (is_whole && gaps > 0 && !is_fetching) {
-                    let files = Vec::from_iter(copy.image().into_keys().filter(|it| is_of_log(it, log)));
-                    let what = format!("its store: {flushed}, and now {through} with {gaps} gaps in {files:?}");
+                    let files =
+                        Vec::from_iter(copy.image().into_keys().filter(|it| is_of_log(it, log)));
+                    let what = format!(
+                        "its store: {flushed}, and now {through} with {gaps} gaps in {files:?}"
+                    );
                     return Err(torn(index, &what));
                 }
             }

@@ -7,13 +7,14 @@
 use serde::{Deserialize, Serialize};
 
 use crate::base::hardware::Position;
+use crate::base::tuning::KEPT_TERMS;
 
 /// Names a whole ledger.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tip {
     /// The last entry that it reflects.
     pub through: Position,
-    /// The first entry of each term, but for those that had ended before the last sweep.
+    /// The first entry of each term, back to the last sweep, and for `KEPT_TERMS` at least.
     terms: Vec<Position>,
 }
 
@@ -37,7 +38,8 @@ impl Tip {
 
     pub(super) fn forget_before(&mut self, index: u64) {
         let begun = self.terms.partition_point(|first| first.index <= index);
-        self.terms.drain(..begun.saturating_sub(1));
+        let spare = self.terms.len().saturating_sub(KEPT_TERMS);
+        self.terms.drain(..begun.saturating_sub(1).min(spare));
     }
 
     /// `None` if that entry is yet to come, or is too old to tell.

@@ -32,6 +32,8 @@ impl Merging {
             // A small old segment costs no more to rewrite than the young one.
             let can_wait = name.is_old() && !frozen.folds && share > bytes;
             if name.cut < after || segment.is_damaged() || can_wait {
+                // It claims no more than it must. Then it joins that segment exactly, and so vouches for it for ever.
+                after = after.max(name.cut.min(frozen.after));
                 break;
             }
             (after, bytes) = (after.min(name.after), bytes + share);
