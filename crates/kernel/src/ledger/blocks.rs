@@ -79,7 +79,7 @@ impl Ledger {
     }
 
     /// The command has a number, so that it counts once however many boxes propose it.
-    pub(super) fn sweep(&mut self, step: u64) {
+    pub(crate) fn sweep(&mut self, step: u64) {
         let (index, schedule) = (self.through(), &mut self.progress.schedule);
         if step == schedule.steps {
             self.open.cuts.extend(schedule.sweep(&self.sizes, index));

@@ -5,15 +5,21 @@ mod hostile;
 mod merges;
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
-use crate::fixtures::MemoryDisk;
+use crate::base::hardware::Position;
+use crate::fixtures::{MemoryDisk, context};
 use crate::keys::{AccountHash, TryId};
 
 type Model = BTreeMap<Key, RowBuf>;
+
+/// Where an old segment begins, and a young one.
+const OLD: u64 = 1;
+const YOUNG: u64 = 2;
 
 const CLOSED: u8 = 255;
 
@@ -34,8 +40,9 @@ fn dice(seed: u64) -> SmallRng {
     SmallRng::seed_from_u64(seed)
 }
 
-fn epoch() -> EpochKey {
-    EpochKey::new([7; 32])
+fn keys() -> &'static Keys {
+    static KEYS: LazyLock<Arc<Keys>> = LazyLock::new(|| context(1).keys);
+    &KEYS
 }
 
 /// In the last of 1,024 partitions, whose end is no hash.
@@ -45,13 +52,40 @@ fn account(dice: &mut SmallRng) -> AccountHash {
     AccountHash(hash)
 }
 
-fn name(level: Level, index: u64) -> Name {
+fn partition() -> Partition {
+    Partition::of(Key::of(AccountHash([0xff; 12])), 10)
+}
+
+fn name(after: u64, index: u64) -> Name {
+    let [after, cut] = [after, index].map(|index| Position { term: 1, index });
     Name {
         log: 0,
-        partition: Partition::of(AccountHash([0xff; 12]), 10),
-        level,
-        cut: Position { term: 1, index },
+        partition: Some(partition()),
+        cut,
+        after,
         epoch: 0,
+        size: 0,
+    }
+}
+
+impl Segment {
+    fn get(&self, disk: &impl Disk, key: Key) -> Result<Option<RowBuf>, Unreadable> {
+        let mut lookup = self.look_up(key);
+        loop {
+            match lookup {
+                Lookup::Found(row) => return Ok(Some(row)),
+                Lookup::Absent => return Ok(None),
+                Lookup::Read(search) => {
+                    let (offset, len) = search.extent();
+                    let bytes = disk.read(&self.file, offset, len);
+                    lookup = self.resume(search, &bytes.unwrap_or_default())?;
+                }
+            }
+        }
+    }
+
+    fn scrub(&self, disk: &impl Disk) -> Vec<u64> {
+        self.damaged_pages(disk, 0..u64::MAX)
     }
 }
 
@@ -85,25 +119,32 @@ fn write_planned(
     model: &Model,
     planned: u64,
 ) -> std::io::Result<Segment> {
-    let mut out = Writer::create(disk, &epoch(), name, planned)?;
+    let mut out = Writer::create(disk, keys(), name, planned)?;
     (model.values()).try_for_each(|it| out.push(disk, &it.row()))?;
     out.finish(disk)
 }
 
 /// As a restart finds it.
 fn write(disk: &mut MemoryDisk, name: Name, model: &Model) -> Segment {
-    write_planned(disk, name, model, bytes(model)).unwrap();
-    Segment::open(disk, &epoch(), name).unwrap()
+    let written = write_planned(disk, name, model, bytes(model)).unwrap();
+    Segment::open(disk, keys(), written.name).unwrap()
 }
 
 fn scan(model: &Model) -> Scan<'static> {
     let rows = Vec::from_iter(model.values().map(RowBuf::row));
-    Scan::of_rows(name(Level::Old, 0).partition, &rows)
+    Scan::of_rows(partition().keys(), &rows)
 }
 
-fn merged(disk: &mut impl Disk, name: Name, inputs: Vec<Scan>, planned: u64) -> Merged {
-    let out = Writer::create(disk, &epoch(), name, planned).unwrap();
-    merge(disk, inputs, &Counting, out).unwrap()
+fn all_of(segment: &Segment) -> Scan<'_> {
+    Scan::of(segment, partition().keys().start)
+}
+
+/// `None` if an input is damaged.
+fn merged<D: Disk>(disk: &mut D, name: Name, inputs: Vec<Scan>, planned: u64) -> Option<Segment> {
+    let mut out = Writer::create(disk, keys(), name, planned).unwrap();
+    let push = |disk: &mut D, row: &Row| out.push(disk, row);
+    merge(disk, name.partition?, inputs, &Counting, push).ok()?;
+    out.finish(disk).ok()
 }
 
 fn assert_holds(disk: &impl Disk, segment: &Segment, model: &Model) {
@@ -113,11 +154,11 @@ fn assert_holds(disk: &impl Disk, segment: &Segment, model: &Model) {
     let summary = segment.summary();
     assert_eq!(summary.rows, model.len() as u64);
     assert_eq!(summary.row_bytes, bytes(model));
-    assert_eq!(segment.scrub(disk), Ok(()));
+    assert_eq!(segment.scrub(disk), []);
 }
 
 fn reads(disk: &MemoryDisk, segment: &Segment, key: Key) -> usize {
-    let (mut lookup, mut reads) = (segment.look_up(key), 0);
+    let (mut lookup, mut reads) = (Ok(segment.look_up(key)), 0);
     while let Lookup::Read(search) = lookup.unwrap() {
         let (offset, len) = search.extent();
         let file = disk.0.values().next().unwrap();
@@ -141,10 +182,10 @@ fn a_segment_has_what_was_written_and_nothing_else_however_badly_its_size_was_pl
             ]);
         }
         for planned in [0, bytes(&model), 5 * bytes(&model)] {
-            for name in [Level::Young, Level::Old].map(|level| name(level, 9)) {
+            for name in [YOUNG, OLD].map(|after| name(after, 9)) {
                 let disk = &mut MemoryDisk::default();
-                write_planned(disk, name, &model, planned).unwrap();
-                let segment = Segment::open(disk, &epoch(), name).unwrap();
+                let name = write_planned(disk, name, &model, planned).unwrap().name;
+                let segment = Segment::open(disk, keys(), name).unwrap();
                 assert_holds(disk, &segment, &model);
                 assert!((0..200).all(|_| segment.get(disk, Key::of(account(dice))) == Ok(None)));
             }
@@ -157,8 +198,8 @@ fn an_aged_account_takes_under_245_bytes_and_one_read_and_a_young_segment_seldom
     let dice = &mut dice(2);
     let model = accounts(20_000, dice);
     let disk = &mut MemoryDisk::default();
-    let segment = write(disk, name(Level::Young, 9), &model);
-    assert!(disk.file(&segment.name().file()).len() < 245 * model.len());
+    let segment = write(disk, name(YOUNG, 9), &model);
+    assert!(disk.file(segment.file()).len() < 245 * model.len());
     let present: usize = model.keys().map(|key| reads(disk, &segment, *key)).sum();
     assert!(present <= model.len() * 103 / 100, "{present}");
     let absent = (0..20_000).map(|_| reads(disk, &segment, Key::of(account(dice))));
@@ -176,7 +217,7 @@ fn accounts_that_are_aimed_at_one_page_cost_the_logarithm_of_their_number() {
         model.extend([aged(Key::of(aimed), dice)]);
     }
     let disk = &mut MemoryDisk::default();
-    let segment = write(disk, name(Level::Old, 9), &model);
+    let segment = write(disk, name(OLD, 9), &model);
     for (key, row) in model.iter().step_by(20) {
         assert!(reads(disk, &segment, *key) <= 20);
         assert!(segment.get(disk, *key) == Ok(Some(row.clone())));
@@ -186,10 +227,10 @@ fn accounts_that_are_aimed_at_one_page_cost_the_logarithm_of_their_number() {
 #[test]
 fn every_account_is_in_one_partition_whatever_their_number() {
     let dice = &mut dice(4);
-    for bits in 0..=16 {
+    for bits in 0..16 {
         for hash in [[0; 12], [255; 12], dice.random()] {
             let (key, buckets) = (Key::of(AccountHash(hash)), dice.random_range(1..100_000));
-            let partition = Partition::of(AccountHash(hash), bits);
+            let partition = Partition::of(key, bits);
             let keys = partition.keys();
             assert_eq!(keys.end.hash - keys.start.hash, 1 << (96 - bits));
             let bucket = partition.bucket(key, buckets);

@@ -4,7 +4,7 @@ use super::*;
 use crate::kernel::LOGS;
 use crate::policy::context::{Duty, Effect, Shared};
 use crate::policy::fixtures::{in_seat, situation};
-use crate::policy::messages::{Message, Report};
+use crate::policy::messages::{Message, Pages, Report};
 
 /// One of 45 boxes in five sites, linked to all the others.
 pub fn one_of_45(seat: Seat) -> Situation {
@@ -18,32 +18,18 @@ pub fn one_of_45(seat: Seat) -> Situation {
     cx
 }
 
-/// Whom a box with an empty disk asks for a long ledger in so many seconds, if nobody has anything for it.
-fn asked(mut cx: Situation, log: usize, seconds: u64) -> Vec<Seat> {
-    let (mut blocks, mut source) = (BlockFetch::new(&cx, log), Source::new(&cx, log));
-    let mut shared = Shared::default();
-    while cx.now < Duration::from_secs(seconds) {
-        blocks.ask(&mut shared.at(&cx), &mut source, 0..1 << 30, 1 << 30);
-        cx.linked
-            .iter()
-            .for_each(|peer| blocks.got_nothing(&cx, *peer));
-        cx.now += cx.tuning.tick;
-    }
-    shared
-        .effects
-        .iter()
-        .filter_map(|effect| {
-            if let Effect::Send(to, _) = effect {
-                Some(*to)
-            } else {
-                None
-            }
-        })
-        .collect()
+const WANT: Want = Want::Blocks { after: 1, goal: 2 };
+
+fn sent_to(shared: &mut Shared) -> Vec<Seat> {
+    let sent = shared.effects.drain(..).filter_map(|effect| match effect {
+        Effect::Send(to, _) => Some(to),
+        _ => None,
+    });
+    sent.collect()
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Echoes {
+enum Echoes {
     Come,
     /// As when they are queued behind a large reply.
     Stop,
@@ -51,13 +37,13 @@ pub enum Echoes {
     NeverCame,
 }
 
-/// How many frames `each_tick` sends in so many seconds. The links were sound until then.
-pub fn requests(
+/// Calls `each_tick` for so many seconds. The links were sound until then.
+fn for_seconds(
     mut cx: Situation,
     echoes: Echoes,
     seconds: u64,
     mut each_tick: impl FnMut(&mut Context),
-) -> usize {
+) {
     let (mut shared, begins) = (Shared::default(), Duration::from_secs(60));
     if echoes == Echoes::NeverCame {
         cx.now = begins - Duration::from_secs(1);
@@ -76,31 +62,32 @@ pub fn requests(
         }
         cx.now += cx.tuning.tick;
     }
-    shared.effects.len()
 }
 
 #[test]
-fn blocks_that_may_be_queued_on_a_slow_link_are_not_asked_for_again() {
-    let asked = |echoes, seconds, bytes| {
-        let cx = one_of_45(18);
-        let (mut blocks, mut source) = (BlockFetch::new(&cx, 0), Source::new(&cx, 0));
-        requests(cx, echoes, seconds, |cx| {
-            blocks.ask(cx, &mut source, 0..bytes, bytes);
-            // A stale reply from a peer that was asked long ago.
-            blocks.got_nothing(cx, 0);
-        })
+fn a_reply_that_may_be_queued_on_a_slow_link_is_waited_for() {
+    let is_awaited = |echoes, seconds, bytes| {
+        let (mut awaited, mut is_awaited) = (None, true);
+        for_seconds(one_of_45(18), echoes, seconds, |cx| {
+            let awaited = awaited.get_or_insert_with(|| Awaited::new(cx, 0, bytes));
+            is_awaited = awaited.may_be_on_its_way(cx);
+        });
+        is_awaited
     };
-    assert_eq!(asked(Echoes::Stop, 30, 1 << 30), 1);
-    assert!(asked(Echoes::Come, 1, 1 << 30) > 1 && asked(Echoes::Stop, 1, 1000) > 1);
-    // A peer that has halted is waited for once, and not each time that its turn comes.
-    assert!(asked(Echoes::Stop, 42, 1 << 30) > 44);
-    assert!(asked(Echoes::NeverCame, 1, 1 << 30) > 1);
+    assert!(is_awaited(Echoes::Stop, 30, 1 << 30));
+    assert!(!is_awaited(Echoes::Come, 1, 1 << 30) && !is_awaited(Echoes::Stop, 1, 1000));
+    // A peer that has halted looks the same, and is not waited for for ever.
+    assert!(!is_awaited(Echoes::Stop, 42, 1 << 30));
+    assert!(!is_awaited(Echoes::NeverCame, 1, 1 << 30));
 }
 
 #[test]
 fn in_a_wiped_site_one_box_imports_each_log_and_the_next_takes_over_from_one_that_is_dead_or_stuck()
 {
-    let goes_afar = |cx, log, seconds| asked(cx, log, seconds).iter().any(|seat| seat / 9 != 2);
+    let goes_afar = |mut cx: Situation, log, seconds| {
+        cx.now = Duration::from_secs(seconds);
+        !Source::new(&cx, log).leaves_to_a_neighbour(&cx, 0, 1 << 30, Duration::ZERO)
+    };
     for log in 0..LOGS {
         let importers: Vec<_> = (18..27)
             .filter(|seat| goes_afar(one_of_45(*seat), log, 4))
@@ -118,7 +105,13 @@ fn in_a_wiped_site_one_box_imports_each_log_and_the_next_takes_over_from_one_tha
 
 #[test]
 fn the_middle_seats_are_asked_first_and_neighbours_before_all_others() {
-    let asked = asked(one_of_45(18), 0, 1);
+    let (cx, mut shared, mut asked) = (one_of_45(18), Shared::default(), Vec::new());
+    let (mut asking, mut source) = (Asking::default(), Source::new(&cx, 0));
+    while asking.poll(&mut shared.at(&cx), &mut source, WANT) {
+        asked.extend(sent_to(&mut shared));
+        assert!(asking.answered(&cx, asked[asked.len() - 1], false));
+    }
+    assert_eq!(asked.len(), 44);
     assert_eq!(asked[0], 23);
     assert!(
         asked[..8].iter().all(|seat| seat / 9 == 2)
@@ -127,24 +120,44 @@ fn the_middle_seats_are_asked_first_and_neighbours_before_all_others() {
 }
 
 #[test]
+fn a_peer_that_is_silent_or_never_done_has_one_turn_and_is_then_asked_last() {
+    for is_silent in [true, false] {
+        let (mut cx, mut shared) = (one_of_45(18), Shared::default());
+        let (mut asking, mut source) = (Asking::default(), Source::new(&cx, 0));
+        while sent_to(&mut shared).iter().all(|peer| *peer == 23) {
+            assert!(cx.now < Duration::from_secs(1));
+            asking.poll(&mut shared.at(&cx), &mut source, WANT);
+            assert!(is_silent || !asking.answered(&cx, 23, true));
+            cx.now += cx.tuning.tick;
+        }
+        assert_eq!(source.linked(&cx).last(), Some(23));
+    }
+}
+
+#[test]
 fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
     let megabytes_in_each_ten_seconds = |duty| {
         let (mut cx, mut lender, mut lent) = (one_of_45(0), Lender::new(0), [0; 3]);
+        cx.tuning.rebuild_bytes_per_s = 100_000_000;
         let bytes = bytes::Bytes::from(vec![0; 1_000_000]);
         for tick in 0..1500 {
             let mut shared = Shared {
                 duty,
                 ..Shared::default()
             };
-            lender.lend_blocks(&mut shared.at(&cx), 1, 0);
+            let pages = || Pages {
+                file: "block-0-1-1-1-2-0-99".into(),
+                first: 0,
+                count: 1,
+            };
+            lender.lend(&mut shared.at(&cx), 1, pages());
             match shared.effects.pop() {
                 Some(Effect::Send(_, frame)) => assert!(matches!(
                     postcard::from_bytes(frame.for_host().unwrap()),
-                    Ok(Message::Log(0, LogMessage::Busy))
+                    Ok(Message::Log(0, LogMessage::Busy(_)))
                 )),
                 _ => {
-                    let (offset, bytes) = (0, bytes.clone());
-                    lender.reply(&mut shared.at(&cx), 1, LogMessage::Blocks { offset, bytes });
+                    lender.reply(&mut shared.at(&cx), 1, pages(), bytes.clone());
                     lent[tick / 500] += 1;
                 }
             }

@@ -20,32 +20,32 @@ fn time(mut work: impl FnMut()) -> Duration {
 fn merges_and_lookups() {
     let (dice, disk) = (&mut dice(1), &mut MemoryDisk::default());
     let model = accounts(195_000, dice);
-    let old = write(disk, name(Level::Old, 1), &model);
-    let file_bytes = disk.file(&old.name().file()).len();
+    let old = write(disk, name(OLD, 1), &model);
+    let file_bytes = disk.file(old.file()).len();
     println!("{} bytes an account", file_bytes / model.len());
 
     let mut page = [0; PAGE];
     let sealing = time(|| (0..1000).for_each(|_| old.sealer.seal([0; 12], &[], &mut page)));
     println!("sealing a page: {:?}", sealing / 1000);
 
-    let keys = Vec::from_iter(model.keys().copied());
-    let keys = Vec::from_iter((0..10_000).map(|_| keys[dice.random_range(0..keys.len())]));
+    let all = Vec::from_iter(model.keys().copied());
+    let keys = Vec::from_iter((0..10_000).map(|_| all[dice.random_range(0..all.len())]));
     let mut count = 0;
     let lookups = time(|| count = keys.iter().map(|key| reads(disk, &old, *key)).sum());
     println!("a lookup: {:?}, {count} reads in 10,000", lookups / 10_000);
 
     let mistyped = |key: &Key| row(*key, &[1; 30], Record::AsBefore);
     let changes = Model::from_iter(model.keys().step_by(8).map(mistyped));
-    let young = write(disk, name(Level::Young, 2), &changes);
+    let young = write(disk, name(YOUNG, 2), &changes);
     let merging = time(|| {
-        let inputs = vec![Scan::of(&young), Scan::of(&old)];
+        let inputs = vec![all_of(&young), all_of(&old)];
         let new = merged(
             &mut ReadOnly(disk),
-            name(Level::Old, 3),
+            name(OLD, 3),
             inputs,
             bytes(&model),
         );
-        assert_eq!(new.segment.summary().rows, model.len() as u64);
+        assert_eq!(new.unwrap().summary().rows, model.len() as u64);
     });
     let rate = file_bytes as f64 / merging.as_secs_f64() / 1e6;
     println!("a merge: {merging:?}, {rate:.0} MB/s written");

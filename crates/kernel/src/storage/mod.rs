@@ -7,6 +7,9 @@
 //! So a box may acknowledge from a flushed chain while it lacks older segments: it holds all that it acknowledges. It
 //! is then not *whole*, and takes no seat until the host has fetched them, through [`Files`].
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 
 use crate::base::hardware::Position;
@@ -267,21 +270,3 @@ impl Files<'_> {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::fixtures::context;
-
-    /// The journal would drop the entries in between, and a log that opened from it could never fill the gap.
-    #[test]
-    fn a_ledger_that_is_behind_its_log_makes_no_checkpoint() {
-        let (cx, mut storage) = (context(1), Storage::default());
-        let mut ledger = Ledger::new(&cx.keys, 0);
-        let checkpoints = [1, 2].map(|index| {
-            storage.is_overdue = true;
-            storage.flush_if_due(&mut ledger, None, Position { term: 1, index }, &cx.tuning);
-            storage.flushed().is_some()
-        });
-        assert_eq!(checkpoints, [true, false]);
-    }
-}

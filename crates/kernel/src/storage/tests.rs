@@ -1,0 +1,356 @@
+//! A ledger and its files against a map in memory. Heads are counters here, so no rule is involved.
+
+use std::collections::BTreeMap;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::charter::amendment::Tenure;
+use crate::disk::store::StoreWorker;
+use crate::fixtures::{MemoryDisk, context};
+use crate::keys::{AccountHash, Keys, Membership, Seed};
+use crate::segments::{Heads, Key, PAGE, Record, Row, Unreadable};
+use crate::store::Sizes;
+
+/// For each account: how often it has changed, its record, and the entry of its last change.
+type Model = BTreeMap<AccountHash, (u32, Option<u8>, u64)>;
+
+struct Counters;
+
+impl Heads for Counters {
+    fn can_follow(&self, older: &[u8], newer: &[u8]) -> bool {
+        older <= newer
+    }
+
+    fn is_closed(&self, _: &[u8]) -> bool {
+        false
+    }
+}
+
+/// One box's copy of log 0.
+struct Copy {
+    keys: Arc<Keys>,
+    ledger: Ledger,
+    storage: Storage,
+    worker: StoreWorker<MemoryDisk>,
+    model: Model,
+    dice: SmallRng,
+    term: u64,
+}
+
+fn account(number: u16) -> AccountHash {
+    let hash = blake3::hash(&number.to_le_bytes());
+    AccountHash(std::array::from_fn(|at| hash.as_bytes()[at] * u8::from(at / 2 != 4)))
+}
+
+impl Copy {
+    /// Two with one seed make the same entries.
+    fn new(seed: u64) -> Self {
+        let mut charter = context(1).situation.charter;
+        charter.block_facts = 4;
+        let keys = Arc::new(Keys::new(&Membership {
+            seed: Seed::new([0; 32]),
+            charter,
+            tenure: Tenure::default(),
+            signatures: Vec::new(),
+        }));
+        Self {
+            ledger: Ledger::new(&keys, 0),
+            storage: Storage::default(),
+            worker: StoreWorker::new(MemoryDisk::default(), keys.clone()),
+            keys,
+            model: Model::new(),
+            dice: SmallRng::seed_from_u64(seed),
+            term: 2,
+        }
+    }
+
+    fn files(&mut self) -> Files<'_> {
+        Files {
+            storage: &mut self.storage,
+            ledger: &mut self.ledger,
+            goal: None,
+            awaits_a_commit: false,
+        }
+    }
+
+    /// An entry with so many changes, and perhaps a step of the sweep.
+    fn apply(&mut self, changes: usize, sweeps: bool) {
+        let (term, index) = (self.term, self.ledger.through() + 1);
+        self.ledger.begin_entry(Position { term, index });
+        for _ in 0..changes {
+            let account = account(self.dice.random_range(0..300));
+            let (count, kept, changed) = self.model.entry(account).or_default();
+            self.ledger.standing.totals.enrollments += u64::from(*count == 0);
+            let new = [self.dice.random(); 100];
+            let record = [Record::AsBefore, Record::None, Record::Some(&new)];
+            let record = record[self.dice.random_range(0..3)];
+            if record != Record::AsBefore {
+                *kept = (record != Record::None).then_some(new[0]);
+            }
+            (*count, *changed) = (*count + 1, index);
+            self.ledger.store.put(Row {
+                key: Key::of(account),
+                head: &count.to_be_bytes(),
+                record,
+                is_disputed: false,
+            });
+        }
+        if sweeps {
+            self.ledger.sweep(self.ledger.progress.schedule.steps);
+        }
+        self.ledger.end_entry();
+    }
+
+    fn serve(&mut self, entries: usize) {
+        for entry in 0..entries {
+            self.apply(3, entry % 4 == 0);
+            self.work();
+        }
+    }
+
+    /// Flushes, merges and removes all that is due.
+    fn work(&mut self) {
+        let (tuning, at) = (&Tuning::USUAL, self.ledger.tip().through);
+        self.storage.is_overdue = true;
+        let flush = self.storage.flush_if_due(&mut self.ledger, None, at, tuning);
+        self.worker.run(flush.unwrap()).1.unwrap();
+        self.storage.flushed();
+        while let Some(StoreJob(_, Task::Merge(it))) = self.storage.tend(&mut self.ledger, tuning) {
+            let merged = it.run(&mut self.worker.disk, &self.keys, &Counters).unwrap();
+            merged.into_iter().for_each(|it| self.ledger.adopt(it));
+            self.storage.is_merging = false;
+        }
+        self.files().expire_blocks();
+        let names = self.names();
+        for name in self.files().needless(names.into_iter()) {
+            self.worker.disk.0.remove(&name.to_string());
+        }
+    }
+
+    fn names(&self) -> Vec<Name> {
+        Vec::from_iter(self.worker.disk.0.keys().filter_map(|it| Name::parse(it)))
+    }
+
+    fn restart(&mut self) {
+        self.ledger = Ledger::load(0, &self.worker.disk, &self.keys);
+        self.storage = Storage::default();
+        self.storage.stand_on(&self.ledger);
+    }
+
+    fn scrub(&mut self, name: Name) {
+        let survey = self.worker.survey(name, 0, 1);
+        self.files().take(survey);
+    }
+
+    fn fetch(&mut self, peer: &Self, name: Name) {
+        let file = name.to_string();
+        *self.worker.disk.file(&file) = peer.worker.disk.0[&file].clone();
+        self.scrub(name);
+    }
+
+    /// Whatever it reads is true, and memory has the window. Returns the accounts that it cannot read.
+    fn check(&self) -> Vec<(AccountHash, Unreadable)> {
+        let (store, mut unread) = (&self.ledger.store, Vec::new());
+        let window = Sizes::of(&self.keys.founding().charter).window;
+        for account in (0..310).map(account) {
+            let (due, latest) = (self.model.get(&account), store.get(Key::of(account)));
+            let is_recent = due.is_some_and(|it| it.2 + window > self.ledger.through());
+            assert!(latest.is_some() || !is_recent);
+            let read = store.shelf().look_up(account, None);
+            let Ok(stored) = read.finish(&self.worker.disk).map_err(|why| unread.push((account, why))) else {
+                continue;
+            };
+            assert!(store.has_every_change_after(account, stored.as_of.index));
+            let rows = stored.row.iter().map(|it| it.row()).chain(latest);
+            let found = rows.reduce(|older, newer| newer.over(older)).map(|row| {
+                let count = u32::from_be_bytes(row.head.try_into().unwrap());
+                match row.record {
+                    Record::Some(record) => (count, Some(record[0])),
+                    _ => (count, None),
+                }
+            });
+            assert_eq!(found, due.map(|it| (it.0, it.1)));
+        }
+        unread
+    }
+}
+
+#[test]
+fn rows_survive_cuts_folds_splits_late_merges_and_restarts_and_files_do_not_pile_up() {
+    for seed in 0..3 {
+        let (mut copy, dice) = (Copy::new(seed), &mut SmallRng::seed_from_u64(seed));
+        for _ in 0..150 {
+            for _ in 0..dice.random_range(1..20) {
+                copy.term += u64::from(dice.random_bool(0.3));
+                copy.apply(dice.random_range(0..6), dice.random_bool(0.2));
+            }
+            assert_eq!(copy.check(), []);
+            copy.work();
+            if dice.random_bool(0.3) {
+                let digest = copy.ledger.digest();
+                copy.restart();
+                assert_eq!(copy.ledger.digest(), digest);
+            }
+        }
+        let (accounts, partitions) = copy.files().size();
+        assert!(accounts > 290 && partitions == 32);
+        assert!(copy.names().len() < 7 * 32 && copy.ledger.store.memory_bytes() < 32 * 1000);
+    }
+}
+
+#[test]
+fn boxes_write_the_same_files_however_late_they_merge_and_whenever_they_restart() {
+    let (mut prompt, mut late) = (Copy::new(1), Copy::new(1));
+    for round in 0..60 {
+        prompt.serve(20);
+        (0..20).for_each(|entry| late.apply(3, entry % 4 == 0));
+        late.work();
+        if round % 7 == 0 {
+            late.restart();
+        }
+    }
+    for segment in prompt.files().segments(Partition::ALL) {
+        assert!(prompt.worker.disk.0[segment.file()] == late.worker.disk.0[segment.file()]);
+    }
+}
+
+#[test]
+fn an_idle_log_has_no_file_left_from_before_its_last_two_sweeps() {
+    let mut copy = Copy::new(2);
+    copy.serve(500);
+    let erased_by = copy.ledger.through();
+    for _ in 0..2 * Sizes::of(&copy.keys.founding().charter).sweep_steps() {
+        copy.apply(0, true);
+        copy.work();
+    }
+    let is_new = |it: &Name| it.after.index > erased_by || it.is_old() && it.cut.index > erased_by;
+    assert!(copy.names().iter().all(is_new));
+    copy.restart();
+    assert_eq!(copy.check(), []);
+}
+
+#[test]
+fn a_box_that_loses_its_whole_chain_writes_all_that_it_held_again_from_memory() {
+    let mut copy = Copy::new(3);
+    copy.serve(500);
+    for name in Vec::from_iter(copy.files().blocks()) {
+        copy.worker.disk.0.remove(&name.to_string());
+        copy.scrub(name);
+    }
+    assert!(copy.storage.lost_bytes > 0);
+    copy.work();
+    assert_eq!(copy.storage.lost_bytes, 0);
+    let digest = copy.ledger.digest();
+    copy.restart();
+    assert_eq!((copy.ledger.digest(), copy.check()), (digest, vec![]));
+}
+
+/// It then has no window, or no segments that reach its memory, and must not seem to have either.
+#[test]
+fn whatever_files_are_gone_a_start_gives_an_earlier_ledger_or_gaps_and_never_a_wrong_row() {
+    let (mut copy, mut models) = (Copy::new(4), vec![Model::new(); 2]);
+    for _ in 0..400 {
+        copy.serve(1);
+        models.push(copy.model.clone());
+    }
+    let (whole, dice) = (copy.worker.disk.clone(), &mut SmallRng::seed_from_u64(4));
+    let (mut earlier, mut gaps) = (0, 0);
+    for _ in 0..100 {
+        let lost = dice.random_range(0.0..0.2);
+        copy.worker.disk = whole.clone();
+        copy.worker.disk.0.retain(|_, _| !dice.random_bool(lost));
+        copy.restart();
+        copy.model = models[copy.ledger.through() as usize].clone();
+        let has_gaps = !copy.files().gaps().is_empty();
+        assert!(copy.check().is_empty() || has_gaps);
+        earlier += usize::from(copy.ledger.through() < 401);
+        gaps += usize::from(has_gaps);
+    }
+    assert!(earlier > 10 && gaps > 10, "{earlier} {gaps}");
+}
+
+#[test]
+fn a_page_that_is_lost_stops_no_merge_and_costs_only_its_own_rows_until_any_copy_is_back() {
+    let mut copy = Copy::new(5);
+    copy.serve(600);
+    let segments = copy.files().segments(Partition::ALL);
+    let old = segments.iter().find(|it| it.name().is_old()).unwrap();
+    let sound = copy.worker.disk.file(old.file()).clone();
+    copy.worker.disk.file(old.file())[PAGE] ^= 1;
+    // So many terms and sweeps go by that only the segment above it can vouch for it.
+    for _ in 0..300 {
+        copy.term += 1;
+        copy.apply(0, true);
+        copy.work();
+    }
+    copy.restart();
+    assert_eq!(copy.ledger.tip().includes(old.name().cut), None);
+    let unread = copy.check();
+    assert!((1..20).contains(&unread.len()) && unread[0].1 == Unreadable::Damaged);
+    assert!(copy.files().gaps().len() == 1 && copy.ledger.store.memory_bytes() == 0);
+
+    *copy.worker.disk.file(old.file()) = sound;
+    copy.scrub(old.name());
+    assert!(copy.check().is_empty() && copy.files().gaps().is_empty());
+}
+
+#[test]
+fn a_box_that_is_loaded_anew_keeps_its_own_rows_sheds_new_ones_and_takes_any_segments_that_join() {
+    let (mut peer, mut copy) = (Copy::new(6), Copy::new(6));
+    peer.serve(1000);
+    copy.serve(300);
+    let own = copy.ledger.through();
+    for name in peer.files().blocks().collect::<Vec<_>>() {
+        copy.fetch(&peer, name);
+    }
+    assert_eq!(copy.ledger.through(), own, "they do not go on from its own");
+    copy.restart();
+    (copy.model, copy.dice) = (peer.model.clone(), peer.dice.clone());
+    copy.work();
+    assert_eq!(copy.ledger.store.stored_through(), own);
+
+    peer.serve(500);
+    copy.serve(500);
+    assert!(copy.check().iter().any(|it| it.1 == Unreadable::Missing));
+    assert_eq!(copy.ledger.store.memory_bytes(), peer.ledger.store.memory_bytes());
+    for gap in copy.files().gaps() {
+        for segment in peer.files().segments(gap.partition) {
+            if copy.files().would_fill(gap, &segment.name()) {
+                copy.fetch(&peer, segment.name());
+            }
+        }
+    }
+    assert!(copy.check().is_empty() && copy.files().gaps().is_empty());
+}
+
+#[test]
+fn no_file_of_an_abandoned_fork_is_used_whether_it_is_offered_or_found_at_a_start() {
+    let (mut fork, mut copy) = (Copy::new(7), Copy::new(7));
+    fork.serve(300);
+    copy.serve(300);
+    (fork.dice, copy.term) = (SmallRng::seed_from_u64(8), 3);
+    fork.serve(150);
+    copy.serve(100);
+    copy.worker.disk.0.retain(|name, _| name.starts_with("block"));
+    copy.restart();
+    let digest = copy.ledger.digest();
+    fork.names().into_iter().for_each(|it| copy.fetch(&fork, it));
+    copy.check();
+    copy.restart();
+    copy.check();
+    assert_eq!(copy.ledger.digest(), digest);
+}
+
+/// The journal would drop the entries in between, and a log that opened from it could never fill the gap.
+#[test]
+fn a_ledger_that_is_behind_its_log_makes_no_checkpoint() {
+    let Copy { mut ledger, mut storage, .. } = Copy::new(0);
+    let checkpoints = [1, 2].map(|index| {
+        storage.is_overdue = true;
+        storage.flush_if_due(&mut ledger, None, Position { term: 1, index }, &Tuning::USUAL);
+        storage.flushed().is_some()
+    });
+    assert_eq!(checkpoints, [true, false]);
+}
