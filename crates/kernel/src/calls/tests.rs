@@ -1,6 +1,7 @@
 //! One box against a gateway that replays, splices and lies. The tests play the vault's part by hand.
 
 mod batches;
+mod reads;
 mod rollback;
 
 use std::time::{Duration, UNIX_EPOCH};
@@ -19,12 +20,15 @@ use hushvault_protocol::wire::{Aim, Enroll, NewRecord, Reset, Try};
 use hushvault_protocol::{AccountId, EnrollmentId, MAX_VERSION, Version};
 
 use super::*;
+use crate::context::{Decision, Outcome};
 use crate::fixtures::context;
-use crate::keys::{Membership, Seed};
+use crate::keys::{AccountHash, Membership, Seed};
+use crate::ledger::Ledger;
+use crate::ledger::rows::Found;
 use crate::ledger::command::Command;
 use crate::ledger::record::Record;
 use crate::policy::admission::{self, Rank, Recent};
-use crate::requests::{Read, Trying};
+use crate::requests::{Operation, Read, Trying};
 
 const RIGHT: u8 = 1;
 const WRONG: u8 = 2;
@@ -37,6 +41,7 @@ const COST: Stretching = Stretching {
 
 struct Scene {
     keys: Arc<Keys>,
+    shelf: Arc<Shelf>,
     now: SystemTime,
     era: u32,
     /// If the machine's always comes out the same.
@@ -73,6 +78,18 @@ fn answer(call: &SealedCall, step: Step) -> Answer {
     }
 }
 
+fn found(version: Version, body: NewRecord) -> Box<Found> {
+    let enrollment_id = EnrollmentId([1; 16]);
+    Box::new(Found {
+        version,
+        record: Record {
+            enrollment_id,
+            body,
+        },
+        head: Default::default(),
+    })
+}
+
 fn is_unreadable(step: &Step) -> bool {
     matches!(
         step,
@@ -105,8 +122,11 @@ fn logged(step: Step) -> Vec<u8> {
 impl Scene {
     /// The numbers are large, so that tickets and answers are as long as they can be.
     fn new() -> Self {
+        let (keys, shelf) = (context(3).keys, Arc::<Shelf>::default());
+        (Ledger::for_each_log(&keys).iter_mut()).for_each(|it| it.store.move_to(shelf.clone()));
         Self {
-            keys: context(3).keys,
+            keys,
+            shelf,
             now: UNIX_EPOCH + Duration::from_secs(1 << 40),
             era: u32::MAX - 1,
             entropy: None,
@@ -159,6 +179,7 @@ impl Scene {
             now: self.now,
             era: self.era,
             issuers,
+            shelf: &self.shelf,
         };
         let entropy = self.entropy.unwrap_or_else(rand::random);
         Call::unseal(&self.keys, circumstances, bytes, entropy).map_or_else(Step::End, Call::start)
@@ -174,7 +195,7 @@ impl Scene {
         call: &SealedCall,
         number: u8,
         version: Version,
-        found: fn(Locator) -> Decision,
+        found: fn(Box<Found>) -> Decision,
     ) -> Opened {
         match self.located(call, self.record(number), version, found) {
             Answer::Exchange {
@@ -192,29 +213,13 @@ impl Scene {
         call: &SealedCall,
         body: NewRecord,
         version: Version,
-        found: fn(Locator) -> Decision,
+        found: fn(Box<Found>) -> Decision,
     ) -> Answer {
         let Step::Request(request, requesting) = self.deliver(&call.bytes) else {
             panic!("the box did not look")
         };
-        let at = Locator {
-            log: 0,
-            slot: 0,
-            account: request.account,
-            version,
-            term: 1,
-        };
-        let Step::Read(_, reading) = requesting.answered(request.receipt.decide(found(at))) else {
-            panic!()
-        };
-        let record = Record {
-            enrollment_id: EnrollmentId([1; 16]),
-            body,
-        };
-        answer(
-            call,
-            reading.read(&at.seal(&self.keys, &record).0).ok().unwrap(),
-        )
+        let decision = found(self::found(version, body));
+        answer(call, requesting.answered(request.receipt.decide(decision)))
     }
 
     fn opened(&self) -> Opened {
@@ -592,6 +597,7 @@ fn an_expired_ticket_comes_after_current_ones_and_after_those_that_a_reopening_e
             now: scene.now + Duration::from_secs(seconds),
             era: scene.era + reopenings,
             issuers: &scene.keys.founding().charter.issuers,
+            shelf: &scene.shelf,
         };
         let call = Call::unseal(&scene.keys, circumstances, &finish.bytes, rand::random());
         let caller = admission::Caller::new(call.ok().unwrap().caller);
@@ -614,7 +620,7 @@ fn tokens_that_were_picked_for_their_fingerprints_still_show_an_account_to_be_fl
         tokens.filter(|it| issuers.verify(it, &fleet, now).unwrap().fingerprint.0[0] % 32 == 0);
     let ranks = picked.take(10).map(|token| {
         let (open, era) = (scene.seal(ana(), token, Purpose::Exchange), scene.era);
-        let circumstances = Circumstances { now, era, issuers };
+        let circumstances = Circumstances { now, era, issuers, shelf: &scene.shelf };
         let call = Call::unseal(&scene.keys, circumstances, &open.bytes, [0; 32]);
         let caller = admission::Caller::new(call.ok().unwrap().caller);
         caller.arrive(Duration::ZERO, &recent, &mut Vec::new()).0
@@ -629,6 +635,7 @@ fn no_recall_uses_up_the_open_that_follows_it() {
         now: scene.now,
         era: scene.era,
         issuers: &scene.keys.founding().charter.issuers,
+            shelf: &scene.shelf,
     };
     for purpose in [
         Purpose::Recall(Share([1; 32])),

@@ -6,6 +6,7 @@ mod distances;
 mod horizons;
 mod orphans;
 mod races;
+mod reads;
 mod rewriting;
 mod rollback;
 mod turns;
@@ -18,14 +19,15 @@ use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Proof;
 use hushvault_protocol::wire::{Answer, Hint, Objection};
 
-use super::{Operation, Read, Request, Requests, Resetting, Trying};
+use super::{Forgetting, Operation, Read, Request, Requests, Resetting, Trying};
 use crate::base::tuning::{LONGEST_WAIT_WHEN_LEAVING, OUTCOME_TICKS, PATIENCE_TICKS};
 use crate::base::{LOGS, RequestId};
 use crate::context::{Decision, Receipt};
-use crate::fixtures::{TestContext, context};
+use crate::fixtures::{MemoryDisk, TestContext, context};
 use crate::frames::Batch;
 use crate::keys::{AccountHash, TryId};
-use crate::ledger::command::{Attempt, Command, Enrollment, Milestone};
+use crate::ledger::command::{Attempt, Command, Enrollment, Fence, Milestone};
+use crate::ledger::head::Head;
 use crate::ledger::record::Record;
 use crate::ledger::{Committed, Ledger};
 use crate::policy::Effect;
@@ -58,10 +60,18 @@ fn trying_at(version: Version, number: u8) -> Operation {
     })
 }
 
+fn fence(version: Version) -> Command {
+    let (account, after) = (account(), 0);
+    let change = Milestone { account, version };
+    Command::Fence(Fence { change, after })
+}
+
 struct Bench {
     cx: TestContext,
     logs: [Replica; LOGS],
+    disk: MemoryDisk,
     requests: Requests,
+    forgetting: Forgetting,
     last_id: RequestId,
     last_receipt: Receipt,
 }
@@ -74,7 +84,9 @@ impl Bench {
         Self {
             cx,
             logs,
+            disk: MemoryDisk::default(),
             requests: Requests::default(),
+            forgetting: Forgetting::default(),
             last_id: 0,
             last_receipt: Receipt::default(),
         }
@@ -92,16 +104,57 @@ impl Bench {
         let record = record.seal_proposed(&self.cx.keys, account()).into();
         Operation::Enroll(Enrollment {
             account: account(),
+            id: (self.cx.keys).enrollment(account(), &hushvault_protocol::EnrollmentId([0; _])),
             version: 0,
             record,
         })
+    }
+
+    /// As a call makes it, after its read.
+    fn new_request(&self, of: AccountHash, operation: Operation) -> (Request, Receipt) {
+        let home = &self.logs[of.home()].ledger;
+        Request::new(home.read(&self.disk, of, operation.write()), operation)
+    }
+
+    fn head(&self) -> Head {
+        let home = &self.logs[HOME].ledger;
+        home.head_from(&home.read(&self.disk, account(), None)).unwrap()
+    }
+
+    /// Long after the account's last change.
+    fn shed(&mut self) {
+        let home = &mut self.logs[HOME].ledger;
+        home.shed_everything(&mut self.disk, &self.cx.keys);
+        self.cx.seen[HOME] = home.tip().through;
+    }
+
+    /// So many ticks of looking through the lanes. Nothing commits meanwhile.
+    fn look_back(&mut self, ticks: u64) {
+        for _ in 0..ticks {
+            for read in self.forgetting.tick(&self.cx, &mut self.logs) {
+                self.forgetting.looked_up(read.finish(&self.disk));
+            }
+        }
+    }
+
+    fn are_lanes_empty(&self) -> bool {
+        (self.logs.iter()).all(|it| it.ledger.lanes.rows().next().is_none())
+    }
+
+    /// Until the lanes have had time to forget everything.
+    fn tidy_up(&mut self) {
+        for _ in 0..1000 {
+            self.look_back(1);
+            self.commit_everywhere_and_tick();
+        }
+        assert!(self.are_lanes_empty());
     }
 
     /// This and the next two return the outcome of the last request, if it has just come.
     fn request(&mut self, operation: Operation) -> Option<Decision> {
         self.last_id += 1;
         let request;
-        (request, self.last_receipt) = Request::new(account(), operation);
+        (request, self.last_receipt) = self.new_request(account(), operation);
         self.requests
             .request(&mut self.cx, &mut self.logs, self.last_id, request);
         self.outcome()
@@ -132,11 +185,13 @@ impl Bench {
         for bytes in proposer.unsent(cx, 1) {
             let batch: Batch = postcard::from_bytes(&bytes).unwrap();
             ledger.begin_next_entry();
-            ledger.begin_batch(batch.seen);
+            ledger.begin_batch(batch.seen, batch.stamps);
+            let heads = &mut batch.heads.iter();
             let commands = batch.commands.into_iter().map(Committed::assumed);
             let rulings =
-                commands.map(|command| ledger.rule_on(command, &cx.keys, &mut Vec::new()));
+                commands.map(|command| ledger.rule_on(command, heads, &cx.keys));
             ruled[log].extend(proposer.committed(cx.now, batch.number, rulings.collect()));
+            ledger.end_entry();
             cx.seen[log] = ledger.tip().through;
         }
         self.requests.poll(cx, &mut self.logs, ruled);
@@ -166,8 +221,16 @@ impl Bench {
 
     /// As another box would have.
     fn commit_alone(&mut self, log: usize, command: Command) {
-        self.logs[log].proposer.commit(&self.cx, None, command);
+        self.propose(log, command);
         self.commit(log);
+    }
+
+    fn propose(&mut self, log: usize, command: Command) {
+        let (head, proposer) = (self.head(), &mut self.logs[log].proposer);
+        match command.needs_head() {
+            Some(_) => proposer.commit_with(&self.cx, None, (command, &head)),
+            None => proposer.commit(&self.cx, None, command),
+        }
     }
 
     fn outcome(&mut self) -> Option<Decision> {
@@ -215,7 +278,7 @@ fn a_right_try_reads_the_count_only_once_this_box_has_reached_its_lanes_horizon(
     let home = &mut bench.logs[HOME].ledger;
     let mut horizon = home.tip().through;
     horizon.index += 2;
-    home.begin_batch([horizon; LOGS]);
+    home.begin_batch([horizon; LOGS], Default::default());
     bench.request(trying(RIGHT));
     assert!(bench.commit(HOME).is_none());
     bench.logs[HOME].proposer.barrier(None);

@@ -12,6 +12,7 @@ impl Scene {
             now: self.now,
             era: self.era,
             issuers: &self.keys.founding().charter.issuers,
+            shelf: &self.shelf,
         };
         let mut opened = Vec::new();
         let unsealed = Call::unseal_all(&self.keys, circumstances, calls, [0; 32]).into_iter();
@@ -87,37 +88,21 @@ fn each_call_of_a_mixed_batch_gets_what_it_gets_alone() {
 fn copies_of_an_open_in_one_batch_each_get_their_own_y_and_their_own_record() {
     let scene = Scene::new();
     let open = scene.opening(Purpose::Exchange);
-    let is_damaged = |place: usize| place % 4 == 1;
+    let is_refused = |place: usize| place % 4 == 1;
     let locate = |(place, step)| {
         let Step::Request(request, requesting) = step else {
             panic!("the box did not look")
         };
-        let at = Locator {
-            log: 0,
-            slot: 0,
-            account: request.account,
-            version: 1,
-            term: 1,
+        let decision = match is_refused(place) {
+            true => Decision::Hint(Hint::GaveUp),
+            false => Decision::Located(found(1, scene.record(place as u8 % 3))),
         };
-        let Step::Read(_, reading) =
-            requesting.answered(request.receipt.decide(Decision::Located(at)))
-        else {
-            panic!("the box did not read")
-        };
-        let record = Record {
-            enrollment_id: EnrollmentId([1; 16]),
-            body: scene.record(place as u8 % 3),
-        };
-        let mut bytes = at.seal(&scene.keys, &record).0.to_vec();
-        bytes[0] ^= u8::from(is_damaged(place));
-        (reading, bytes)
+        (requesting, request.receipt.decide(decision))
     };
     let steps = scene.deliver_all(&[&open.bytes[..]; 15]).into_iter();
-    let read = Reading::read_all(steps.enumerate().map(locate).collect());
+    let answered = Requesting::answered_all(steps.enumerate().map(locate).collect());
     let mut shares = Vec::new();
-    for (place, step) in read.into_iter().enumerate() {
-        assert_eq!(step.is_err(), is_damaged(place));
-        let Ok(step) = step else { continue };
+    for (place, step) in answered.into_iter().enumerate().filter(|it| !is_refused(it.0)) {
         let Answer::Exchange { ticket, share, .. } = answer(&open, step) else {
             panic!("no exchange was offered")
         };

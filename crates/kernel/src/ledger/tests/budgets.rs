@@ -1,7 +1,7 @@
 use hushvault_protocol::{MAX_VERSION, Version};
 
 use super::*;
-use crate::ledger::command::{Change, Deletion, Enrollment, Matched, Refund, Successor};
+use crate::ledger::command::{Change, Deletion, Matched, Refund, Successor};
 use crate::ledger::rulings::Enrolling;
 
 impl Ledgers {
@@ -15,7 +15,7 @@ impl Ledgers {
     }
 
     /// After a right try in lane 4.
-    fn refund(&mut self, lane: usize, number: u64) {
+    pub(super) fn refund(&mut self, lane: usize, number: u64) {
         let matched = self.matched();
         self.commit(
             lane,
@@ -23,10 +23,10 @@ impl Ledgers {
         );
     }
 
-    fn spent(&self) -> [u64; LOGS] {
+    pub(super) fn spent(&self) -> [u64; LOGS] {
         self.logs
             .each_ref()
-            .map(|log| log.totals.spent[Budget::Allowance as usize])
+            .map(|log| log.standing.totals.spent[Budget::Allowance as usize])
     }
 
     fn total_spent(&self) -> u64 {
@@ -35,15 +35,8 @@ impl Ledgers {
 
     /// With an id that no other version has.
     fn enroll(&mut self, version: u16) -> Enrolling {
-        let account = self.account;
-        let mut record = self.first_record();
-        record.enrollment_id.0[0] = 1 + version as u8;
-        let enrollment = Enrollment {
-            account,
-            version,
-            record: record.seal_proposed(&self.keys, account).into(),
-        };
-        match self.commit(account.home(), Command::Enroll(enrollment)) {
+        let enrollment = self.enrollment(version, 1 + version as u8);
+        match self.commit(self.account.home(), Command::Enroll(enrollment)) {
             Ruling::Enrollment(enrolling) => enrolling,
             _ => panic!("an enrollment got another ruling"),
         }
@@ -62,9 +55,8 @@ impl Ledgers {
     }
 
     fn fence_all(&mut self, version: Version) {
-        let account = self.account;
         for lane in 0..LOGS {
-            self.commit(lane, Command::Fence(Milestone { account, version }));
+            self.commit(lane, self.fence(version));
         }
     }
 
@@ -84,7 +76,7 @@ impl Ledgers {
         self.replace(from, Successor::Nothing { enrollment: id(0) })
     }
 
-    fn change(&mut self, from: u16) -> bool {
+    pub(super) fn change(&mut self, from: u16) -> bool {
         let record = self.first_record().seal_proposed(&self.keys, self.account);
         self.replace(from, Successor::Record(record.into()))
     }
@@ -185,7 +177,7 @@ fn writes_past_an_accounts_eighth_version_leave_the_others_budget_alone() {
     assert!(!ledgers.change(11));
     assert!(ledgers.erase(11));
     assert_eq!(ledgers.enroll(12), Enrolling::Full);
-    assert_eq!(ledgers.home().totals.spent, [0, 0, 7, 2]);
+    assert_eq!(ledgers.home().standing.totals.spent, [0, 0, 7, 2]);
 
     ledgers.account = (1..)
         .map(account)
@@ -231,7 +223,7 @@ fn accounts_that_each_keep_to_their_part_get_no_more_extra_writes_than_the_fleet
             let fits = |it: &AccountHash| earlier >= picked || it.home() == home;
             let account = accounts.find(fits).unwrap();
             // The ordinary writes are another budget.
-            ledgers.logs[account.home()].totals.spent[Budget::Writes as usize] = 0;
+            ledgers.logs[account.home()].standing.totals.spent[Budget::Writes as usize] = 0;
             let changes = ledgers.write_all(account);
             assert_eq!(changes, if earlier < 375 { 22 } else { 7 });
         }
@@ -248,8 +240,8 @@ fn accounts_that_were_picked_for_one_log_stop_nobody_elses_writes() {
     let all = ledgers.write_all(next_at(home));
     assert_eq!(all + 1, usize::from(MAX_VERSION));
     for log in &mut ledgers.logs {
-        log.totals.spent[Budget::ExtraWrites as usize] *= 1_000_000;
-        log.totals.extra_writes_elsewhere *= 1_000_000;
+        log.standing.totals.spent[Budget::ExtraWrites as usize] *= 1_000_000;
+        log.standing.totals.extra_writes_elsewhere *= 1_000_000;
     }
     (0..LOGS).for_each(|home| assert_eq!(ledgers.write_all(next_at(home)), all));
 }
@@ -262,7 +254,7 @@ fn a_lane_counts_each_extra_version_once_and_no_deletion() {
         ledgers.fence_all(version);
     }
     for (lane, log) in ledgers.logs.iter().enumerate() {
-        let counted = log.totals.extra_writes_elsewhere;
+        let counted = log.standing.totals.extra_writes_elsewhere;
         assert_eq!(counted, if lane == home { 0 } else { 12 });
     }
 }
@@ -281,7 +273,7 @@ fn a_million_accounts_of_one_log_stop_nobodys_enrollment_or_deletion() {
         ledgers.commit_at_home(Command::Delete(Deletion(account)));
     }
     let log = &ledgers.logs[home];
-    let spent = |budget| log.totals.spent[budget as usize];
+    let spent = |budget| log.standing.totals.spent[budget as usize];
     assert!(spent(Budget::Writes) <= 8 && spent(Budget::Deletions) == 1);
 
     let honest = 600_000_000 / LOGS as u64;

@@ -1,7 +1,7 @@
 use super::*;
-use crate::ledger::command::{Change, Milestone, Successor};
+use crate::ledger::command::{Change, Successor};
 use crate::ledger::rulings::{Known, NoRecord};
-use crate::ledger::versions::{CLOSED, DELETED};
+use crate::ledger::versions::DELETED;
 
 #[test]
 fn a_deletion_shows_only_once_it_is_settled_and_a_late_wrong_try_keeps_its_answer() {
@@ -15,13 +15,7 @@ fn a_deletion_shows_only_once_it_is_settled_and_a_late_wrong_try_keeps_its_answe
         "a lane that is not fenced knows nothing"
     );
     for lane in 0..LOGS {
-        ledgers.commit(
-            lane,
-            Command::Fence(Milestone {
-                account: ledgers.account,
-                version: DELETED,
-            }),
-        );
+        ledgers.commit(lane, ledgers.fence(DELETED));
         assert!(matches!(ledgers.judge(lane, RIGHT), Ruling::Declined));
     }
     ledgers.tally(3, 0);
@@ -34,8 +28,8 @@ fn a_deletion_shows_only_once_it_is_settled_and_a_late_wrong_try_keeps_its_answe
     );
     assert_eq!(
         (
-            ledgers.home().totals.spent[Budget::Deletions as usize],
-            ledgers.home().totals.lockouts
+            ledgers.home().standing.totals.spent[Budget::Deletions as usize],
+            ledgers.home().standing.totals.lockouts
         ),
         (1, 0)
     );
@@ -75,33 +69,29 @@ fn a_spent_budget_deletes_nothing_and_refuses_no_try() {
     assert!(matches!(ledgers.judge(0, RIGHT), Ruling::Right(_)));
 }
 
-/// The logs close an account one by one, in any order.
 #[test]
-fn a_locked_account_stays_locked_in_every_log_while_it_is_closed() {
-    for (first, by_deletion) in (0..LOGS).flat_map(|first| [(first, false), (first, true)]) {
+fn only_a_locked_account_can_be_closed_and_it_stays_locked() {
+    for by_deletion in [false, true] {
         let mut ledgers = Ledgers::new();
         let account = ledgers.account;
-        let fence = |version| Command::Fence(Milestone { account, version });
+        let closure = |ledgers: &Ledgers| ledgers.home().head_of(account).closure();
         ledgers.guess_five_times();
+        assert!(closure(&ledgers).is_none());
         if by_deletion {
             ledgers.delete();
-            (0..LOGS).for_each(|lane| _ = ledgers.commit(lane, fence(DELETED)));
+            assert!(closure(&ledgers).is_none());
+            (0..LOGS).for_each(|lane| _ = ledgers.commit(lane, ledgers.fence(DELETED)));
             ledgers.settle(DELETED);
         } else {
             (0..LOGS).for_each(|lane| ledgers.guess(lane, 5 + lane as u64));
         }
-        for log in (0..LOGS).map(|turn| (first + turn) % LOGS) {
-            ledgers.commit(log, fence(CLOSED));
-            ledgers.commit(log, fence(DELETED));
-            assert_eq!(ledgers.logs[log].held(account), None);
-            ledgers.tally(log, 77);
-            ledgers.delete();
-            assert_eq!(ledgers.standing(), Err(NoRecord::Locked));
-            for lane in 0..LOGS {
-                assert!(matches!(ledgers.judge(lane, RIGHT), Ruling::Declined));
-            }
-        }
-        assert!(ledgers.home().accounts.past(account).is_none());
-        assert_eq!(ledgers.home().guesses.tallied(account).count(), 0);
+        assert_eq!(ledgers.home().newly_locked.len(), 1);
+        ledgers.commit_at_home(Command::Close(closure(&ledgers).unwrap()));
+        ledgers.tally(0, 77);
+        ledgers.delete();
+        ledgers.commit_at_home(Command::Enroll(ledgers.enrollment(0, 1)));
+        assert_eq!(ledgers.standing(), Err(NoRecord::Locked));
+        assert!((0..LOGS).all(|lane| matches!(ledgers.judge(lane, RIGHT), Ruling::Declined)));
+        assert_eq!(ledgers.home().head_of(account).to_bytes().len(), 1);
     }
 }

@@ -1,5 +1,5 @@
 use super::*;
-use crate::ledger::command::{Change, Enrollment, Successor};
+use crate::ledger::command::{Change, Successor};
 use crate::ledger::record::Record;
 use crate::ledger::rulings::{Enrolling, NoRecord};
 use crate::ledger::versions::DELETED;
@@ -24,16 +24,7 @@ impl Ledgers {
     }
 
     fn repeat_first_enrollment(&mut self) -> Enrolling {
-        let account = self.account;
-        let enrollment = Enrollment {
-            account,
-            version: 0,
-            record: self
-                .first_record()
-                .seal_proposed(&self.keys, account)
-                .into(),
-        };
-        match self.commit(account.home(), Command::Enroll(enrollment)) {
+        match self.commit(self.account.home(), Command::Enroll(self.enrollment(0, 0))) {
             Ruling::Enrollment(enrolling) => enrolling,
             _ => panic!("an enrollment got another ruling"),
         }
@@ -76,7 +67,7 @@ fn an_erasure_that_the_tenth_guess_overtakes_leaves_no_sign_that_its_password_wa
             verdict,
             enrolling,
             ledgers.standing(),
-            ledgers.home().totals.spent[Budget::Deletions as usize],
+            ledgers.home().standing.totals.spent[Budget::Deletions as usize],
         )
     };
     assert_eq!(after_the_race(true), after_the_race(false));

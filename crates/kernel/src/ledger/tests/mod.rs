@@ -1,13 +1,12 @@
 //! One box's five ledgers, with commands committed by hand.
 
 mod budgets;
+mod by_hand;
 mod deletion;
 mod erasure;
-mod memory;
+mod forgetting;
+mod heads;
 mod rule;
-#[path = "../../../../twin/src/save_all.rs"]
-mod save_all;
-mod saved;
 
 use std::sync::Arc;
 
@@ -16,15 +15,12 @@ use hushvault_protocol::exchange::Proof;
 use super::rule::{NoPardon, Pardon};
 use super::rulings::{NoRecord, Ruling};
 use super::tallies::WrongTry;
-use super::{Fact, Ledger};
+use super::Ledger;
 use crate::base::LOGS;
-use crate::base::hardware::{Position, first_term};
 use crate::charter::budget::Budget;
 use crate::fixtures::context;
 use crate::keys::{AccountHash, Keys, TryId};
-use crate::ledger::Committed;
-use crate::ledger::command::{Attempt, Command, Deletion, Milestone, Tally};
-use crate::ledger::record::Locator;
+use crate::ledger::command::{Attempt, Command, Deletion, Enrollment, Fence, Milestone, Tally};
 
 /// The try with the right password. Every other number is a wrong one.
 const RIGHT: u64 = 1000;
@@ -53,7 +49,7 @@ impl Ledgers {
             keys,
             account: account(0),
         };
-        ledgers.logs[account(0).home()].learn(Fact::Enrolled(account(0)));
+        ledgers.commit_at_home(Command::Enroll(ledgers.enrollment(0, 0)));
         ledgers
     }
 
@@ -62,9 +58,34 @@ impl Ledgers {
     }
 
     fn commit(&mut self, log: usize, command: Command) -> Ruling {
-        let ledger = &mut self.logs[log];
-        ledger.begin_next_entry();
-        ledger.rule_on(Committed::assumed(command), &self.keys, &mut Vec::new())
+        self.logs[log].assume(command, &self.keys)
+    }
+
+    /// The number is in its id.
+    fn enrollment(&self, version: u16, number: u8) -> Enrollment {
+        let (account, mut record) = (self.account, self.first_record());
+        record.enrollment_id.0[0] = number;
+        Enrollment {
+            account,
+            id: self.keys.enrollment(account, &record.enrollment_id),
+            version,
+            record: record.seal_proposed(&self.keys, account).into(),
+        }
+    }
+
+    fn fence(&self, version: u16) -> Command {
+        let (account, after) = (self.account, 0);
+        let change = Milestone { account, version };
+        Command::Fence(Fence { change, after })
+    }
+
+    /// A box that has learnt this log from its blocks.
+    fn copy_log(&mut self, from: &mut Self, log: usize) {
+        let mut disk = crate::fixtures::MemoryDisk::default();
+        for block in from.logs[log].take_unwritten() {
+            block.write(&mut disk, &self.keys).unwrap();
+        }
+        self.logs[log] = Ledger::load(log, &disk, &self.keys);
     }
 
     /// With whatever pardon home gives for this lane.
@@ -72,16 +93,9 @@ impl Ledgers {
         let (account, proof) = (self.account, |number| {
             Proof::new([u8::from(number == RIGHT); _])
         });
-        let record = Locator {
-            log: 0,
-            slot: 0,
-            account,
-            version: 1,
-            term: 1,
-        };
         let mut attempt = Attempt::new(
             &self.keys,
-            (record.account, record.version, id(number)),
+            (account, 1, id(number)),
             &proof(RIGHT),
             &proof(number),
         );
@@ -90,8 +104,8 @@ impl Ledgers {
     }
 
     fn pardon(&self, lane: usize) -> Result<Option<Pardon>, NoPardon> {
-        let tallies = self.home().tallies(self.account);
-        tallies.pardon(lane, |lane| self.logs[lane].held(self.account))
+        let head = self.home().head_of(self.account);
+        head.pardon(lane, |lane| self.logs[lane].lane_view(self.account))
     }
 
     fn judge(&mut self, lane: usize, number: u64) -> Ruling {
@@ -153,22 +167,5 @@ impl Ledgers {
 
     fn standing(&self) -> Result<u8, NoRecord> {
         self.home().standing(self.account)
-    }
-}
-
-impl Ledger {
-    pub(crate) fn assume_amended(&mut self, amendment: &crate::charter::amendment::Amendment) {
-        self.in_force = self.in_force.preview(amendment).unwrap();
-    }
-
-    pub(crate) fn begin_next_entry(&mut self) {
-        self.tip.through.index += 1;
-    }
-
-    /// Likewise, as the first of a new era.
-    pub(crate) fn begin_next_era(&mut self) {
-        let Position { term, index } = self.tip.through;
-        let (term, index) = (term + first_term(1), index + 1);
-        self.begin_entry(Position { term, index });
     }
 }

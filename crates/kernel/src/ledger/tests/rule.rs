@@ -1,6 +1,6 @@
 use super::*;
 use crate::base::hardware::{Position, first_term};
-use crate::ledger::command::{Enrollment, HoldCopy};
+use crate::ledger::command::HoldCopy;
 use crate::ledger::rulings::{Known, NoRecord};
 
 #[test]
@@ -40,8 +40,8 @@ fn after_ten_wrong_tries_every_lane_is_blocked_for_ever_and_each_retry_keeps_its
     );
     assert_eq!(
         (
-            ledgers.home().totals.wrong_guesses,
-            ledgers.home().totals.lockouts
+            ledgers.home().standing.totals.wrong_guesses,
+            ledgers.home().standing.totals.lockouts
         ),
         (10, 1)
     );
@@ -113,36 +113,6 @@ fn a_late_try_is_pardoned_only_once_every_named_lane_is_shut() {
 }
 
 #[test]
-fn a_closed_lane_takes_no_copy() {
-    let mut ledgers = Ledgers::new();
-    let (account, version) = (ledgers.account, crate::ledger::CLOSED);
-    ledgers.commit(1, Command::Fence(Milestone { account, version }));
-    ledgers.copy(1, 5, None);
-    assert_eq!(ledgers.logs[1].held(account), None);
-}
-
-/// Even when one lane reports two late tries, as after a rollback. Any other fact would part this ledger from its peers'.
-#[test]
-fn a_tally_in_a_journal_of_the_first_release_gives_the_one_fact_that_it_gave_then() {
-    let mut ledgers = Ledgers::new();
-    let account = ledgers.account;
-    for number in 0..9 {
-        let bytes = [&[1], &account.0[..], &id(number).0, &[2]].concat();
-        let before = ledgers.home().tip.tail.len();
-        ledgers.commit_at_home(postcard::from_bytes(&bytes).unwrap());
-        let wrong = WrongTry {
-            id: id(number),
-            lane: 2,
-        };
-        assert_eq!(
-            ledgers.home().tip.tail[before..],
-            [Fact::Wrong(account, wrong)]
-        );
-    }
-    assert_eq!(ledgers.pardon(2), Err(NoPardon::Final));
-}
-
-#[test]
 fn named_lanes_and_their_copies_are_loaded_from_the_blocks() {
     let mut first = Ledgers::new();
     first.guess_five_times();
@@ -156,8 +126,7 @@ fn named_lanes_and_their_copies_are_loaded_from_the_blocks() {
         ..Ledgers::new()
     };
     for log in [3, 1, 4, 0, 2] {
-        let block = first.logs[log].end_entry(&first.keys, 1).unwrap();
-        loaded.logs[log].absorb_blocks(&first.keys, &block.bytes, drop);
+        loaded.copy_log(&mut first, log);
     }
     assert!((1..LOGS).all(|lane| loaded.pardon(lane) == Err(NoPardon::Final)));
     assert!(matches!(loaded.judge(0, RIGHT), Ruling::Right(_)));
@@ -173,9 +142,8 @@ fn ledgers_that_are_loaded_from_their_blocks_in_any_order_rule_as_the_first_ones
         ..Ledgers::new()
     };
     for log in [3, 1, 4, 0, 2] {
-        let block = first.logs[log].end_entry(&first.keys, 1).unwrap();
         assert_eq!(loaded.logs[log].held(loaded.account), None);
-        loaded.logs[log].absorb_blocks(&first.keys, &block.bytes, |_| ());
+        loaded.copy_log(&mut first, log);
         assert_eq!(
             loaded.logs[log].held(loaded.account),
             Some(id(5 + log as u64))
@@ -202,29 +170,6 @@ fn ledger_through(keys: &Keys, terms: &[(u32, u64)]) -> Ledger {
     ledger
 }
 
-/// A rollback may choose the copy of a deposed leader, which enrolled the account with another password.
-#[test]
-fn a_record_opens_on_no_other_fork_even_if_that_parted_within_its_era() {
-    let (keys, account) = (context(1).keys, account(0));
-    let record = Ledgers::new().first_record();
-    let enrolled_in = |term| {
-        let mut ledger = ledger_through(&keys, &[(1, 1), term]);
-        let enrollment = Command::Enroll(Enrollment {
-            account,
-            version: 0,
-            record: record.seal_proposed(&keys, account).into(),
-        });
-        ledger.rule_on(Committed::assumed(enrollment), &keys, &mut Vec::new());
-        let [mut loaded, ..] = Ledger::for_each_log(&keys);
-        loaded.absorb_blocks(&keys, &ledger.end_entry(&keys, 1).unwrap().bytes, drop);
-        assert_eq!(loaded.locate(account), ledger.locate(account));
-        ledger.locate(account).unwrap()
-    };
-    let abandoned = enrolled_in((1, 3)).seal(&keys, &record);
-    let opens = |term| enrolled_in(term).open(&keys, &abandoned).is_some();
-    assert_eq!([(1, 3), (1, 2), (2, 1)].map(opens), [true, false, false]);
-}
-
 /// Its box would otherwise wait for ever, in silence, for blocks that follow its own.
 #[test]
 fn a_ledger_that_outran_the_copy_of_a_deposed_leader_is_seen_to_be_a_fork() {
@@ -247,10 +192,9 @@ fn a_ledger_that_only_lags_is_no_fork_by_however_many_eras() {
     }
 }
 
-/// One lane keeps ten tries that the other logs have forgotten. When an entry had room for only fifteen, every box
-/// stopped at the sixteenth.
+/// One lane keeps ten tries that the other logs have forgotten.
 #[test]
-fn after_a_rollback_of_all_logs_but_one_an_account_may_have_more_tries_than_four_bits_can_number() {
+fn after_a_rollback_of_all_logs_but_one_an_account_has_ten_more_tries_and_that_lanes_hold_is_one() {
     let mut abandoned = Ledgers::new();
     let kept = (abandoned.account.home() + 1) % LOGS;
     let others = || (0..LOGS).filter(|lane| *lane != kept);
@@ -262,8 +206,7 @@ fn after_a_rollback_of_all_logs_but_one_an_account_may_have_more_tries_than_four
     abandoned.judge(kept, 9);
 
     let mut reopened = Ledgers::new();
-    let block = abandoned.logs[kept].end_entry(&abandoned.keys, 1).unwrap();
-    reopened.logs[kept].absorb_blocks(&abandoned.keys, &block.bytes, drop);
+    reopened.copy_log(&mut abandoned, kept);
     let (account, home) = (reopened.account, reopened.account.home());
     (10..16).for_each(|number| reopened.guess(home, number));
     for (lane, number) in others().filter(|lane| *lane != home).zip(16..) {
@@ -272,8 +215,9 @@ fn after_a_rollback_of_all_logs_but_one_an_account_may_have_more_tries_than_four
     assert_eq!(reopened.standing(), Ok(1));
     assert_eq!(reopened.logs[kept].held(account), Some(id(9)));
     reopened.tally(kept, 9);
-    let tallied = reopened.home().guesses.tallied(account).map(|it| it.id);
+    let tallies = reopened.home().head_of(account).tallies;
+    let tallied = tallies.iter().map(|it| it.id);
     assert!(tallied.eq((10..19).chain([9]).map(id)));
-    assert!((0..10).all(|it| reopened.logs[kept].guesses.is_charged(account, id(it))));
+    assert!((0..10).all(|it| reopened.logs[kept].is_charged(account, id(it))));
     assert!((0..LOGS).all(|lane| matches!(reopened.judge(lane, RIGHT), Ruling::Declined)));
 }

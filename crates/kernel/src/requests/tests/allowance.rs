@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use super::*;
-use crate::base::tuning::{ORPHAN_TICKS, REFILL_TIME};
+use crate::base::tuning::{LOOK_TICKS, ORPHAN_TICKS, REFILL_TIME};
 use crate::charter::Charter;
 use crate::charter::amendment::Tenure;
 use crate::charter::budget::Budget;
 use crate::keys::{Keys, Membership, Seed};
 use crate::ledger::command::Refund;
 use crate::ledger::rulings::Ruling;
-use crate::requests::{Orphans, Refilling};
+use crate::requests::Refilling;
 
 const SCALE: u64 = 10_000;
 const LANES_PART: u64 = Charter::ALLOWANCE / SCALE / LOGS as u64;
@@ -52,12 +52,7 @@ impl Siege {
     }
 
     fn rule_on(&mut self, lane: usize, command: Command) -> Ruling {
-        let ledger = &mut self.bench.logs[lane].ledger;
-        ledger.rule_on(
-            Committed::assumed(command),
-            &self.bench.cx.keys,
-            &mut Vec::new(),
-        )
+        (self.bench.logs[lane].ledger).assume(command, &self.bench.cx.keys)
     }
 
     fn attempt(&self, stranger: u64, number: u8) -> Attempt {
@@ -121,7 +116,7 @@ fn peaks_guesses_and_a_flood_of_a_million_accounts_spend_no_lane_however_long_th
             assert!((0..10 * 1_000_000 / SCALE).all(|_| siege.guess(3)));
             assert_eq!(siege.endure(lanes, PEAK, 24 * HOUR), 0);
             // It has made up for the flood as well, so this could go on for ever.
-            let spent = siege.bench.logs[3].ledger.totals.spent[Budget::Allowance as usize];
+            let spent = siege.bench.logs[3].ledger.standing.totals.spent[Budget::Allowance as usize];
             assert!(spent < LANES_PART / 100, "{spent}");
         }
         (1..10).for_each(|number| _ = siege.bench.serve(trying(number)));
@@ -153,7 +148,7 @@ fn an_insider_gets_one_burst_and_then_the_refills_whatever_hosts_repeat_or_set()
         other_box.tick(&bench.cx, &mut bench.logs, [true; LOGS]);
         Refilling::default().tick(&bench.cx, &mut bench.logs, [true; LOGS]);
         siege.pass_a_second();
-        if let Some(last) = siege.bench.logs[0].ledger.totals.refills.checked_sub(1) {
+        if let Some(last) = siege.bench.logs[0].ledger.standing.totals.refills.checked_sub(1) {
             siege.rule_on(0, Command::Refill(last));
         }
         judged += siege.drain(0);
@@ -201,7 +196,7 @@ fn a_spent_allowance_opens_the_exchange_that_a_reset_needs_and_judges_no_try() {
 
 #[test]
 fn a_wrong_try_that_reaches_every_lane_stays_charged_once_though_its_first_refunds_are_lost() {
-    let (mut bench, mut orphans) = (Bench::enrolled(), Orphans::default());
+    let mut bench = Bench::enrolled();
     for lane in 0..LOGS {
         let Operation::Try(Trying { attempt, .. }) = trying(1) else {
             unreachable!()
@@ -209,7 +204,7 @@ fn a_wrong_try_that_reaches_every_lane_stays_charged_once_though_its_first_refun
         bench.commit_alone(lane, Command::Attempt(attempt));
     }
     for round in 0..5 {
-        (0..=ORPHAN_TICKS).for_each(|_| orphans.tick(&bench.cx, &mut bench.logs));
+        bench.look_back(ORPHAN_TICKS + LOOK_TICKS);
         for log in 0..LOGS {
             match round {
                 1 => bench.logs[log].proposer.forget(),
@@ -217,9 +212,9 @@ fn a_wrong_try_that_reaches_every_lane_stays_charged_once_though_its_first_refun
             }
         }
     }
-    let spent = |log: &Replica| log.ledger.totals.spent[Budget::Allowance as usize];
+    let spent = |log: &Replica| log.ledger.standing.totals.spent[Budget::Allowance as usize];
     assert_eq!(bench.logs.iter().map(spent).sum::<u64>(), 1);
     assert_eq!(bench.logs[HOME].ledger.standing(account()), Ok(9));
-    orphans.hand_back(&mut bench.logs);
-    assert!(bench.logs.iter().all(|it| it.ledger.newly_held.is_empty()));
+    bench.tidy_up();
+    assert_eq!(bench.logs.iter().map(spent).sum::<u64>(), 1);
 }

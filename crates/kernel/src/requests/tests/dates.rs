@@ -4,8 +4,7 @@ use hushvault_edge::token::Issuer;
 use hushvault_protocol::token::{Denial, IssuerName};
 
 use super::*;
-use crate::base::tuning::{DATE_WITNESSES, MAX_BATCH_COMMANDS};
-use crate::ledger::command::Wait;
+use crate::base::tuning::{DATE_WITNESSES, {COMMAND_BYTES, MAX_BATCH_BYTES}};
 use crate::ledger::dates::{Date, Dateline};
 use crate::requests::Grant;
 
@@ -29,7 +28,7 @@ impl Bench {
     fn request_with(&mut self, grant: Grant, of: AccountHash, it: Operation) -> Option<Decision> {
         self.last_id += 1;
         let mut request;
-        (request, self.last_receipt) = Request::new(of, it);
+        (request, self.last_receipt) = self.new_request(of, it);
         request.grant = Some(grant);
         (self.requests).request(&mut self.cx, &mut self.logs, self.last_id, request);
         self.outcome()
@@ -37,8 +36,8 @@ impl Bench {
 
     fn hear_the_date_of(&mut self, Grant { date, expiry, .. }: Grant) {
         let date = Some(date);
-        let of_another_box = Committed::assumed(Command::Dateline(Dateline { date, expiry }));
-        (self.logs[HOME].ledger).rule_on(of_another_box, &self.cx.keys, &mut Vec::new());
+        let of_another_box = Command::Dateline(Dateline { date, expiry });
+        (self.logs[HOME].ledger).assume(of_another_box, &self.cx.keys);
     }
 
     fn denies(&mut self, grant: Grant, of: AccountHash) -> bool {
@@ -92,10 +91,11 @@ fn a_write_that_is_held_back_until_its_log_has_a_later_date_does_nothing() {
 /// A host can fill a batch so that it ends between a reset's two commands.
 #[test]
 fn a_reset_that_is_held_back_until_its_log_has_a_later_date_does_nothing_and_ends() {
-    for others in [MAX_BATCH_COMMANDS - 1, 0] {
+    let most = MAX_BATCH_BYTES / COMMAND_BYTES;
+    for others in (most - 4..most).chain([0]) {
         let mut bench = Bench::enrolled();
         for _ in 0..others {
-            let other = Command::Wait((account(), Wait::Open(0)));
+            let other = Command::Refill(u64::MAX);
             bench.logs[HOME].proposer.commit(&bench.cx, None, other);
         }
         bench.request_with(token_of(4), account(), bench.resetting(1));

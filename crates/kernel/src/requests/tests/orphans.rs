@@ -1,9 +1,9 @@
-//! A box dies between a lane's ruling and the tally. This one leads no log.
+//! A box dies between a lane's ruling and the tally, or in a change. This one leads no log.
 
 use super::*;
-use crate::base::tuning::ORPHAN_TICKS;
+use crate::base::tuning::{LOOK_TICKS, ORPHAN_TICKS};
 use crate::ledger::rulings::NoRecord;
-use crate::requests::Orphans;
+use crate::ledger::command::Deletion;
 
 /// A lane holds the tenth wrong try, and nobody has tallied it.
 fn abandoned() -> Bench {
@@ -17,43 +17,97 @@ fn abandoned() -> Bench {
     bench
 }
 
-impl Bench {
-    fn look_back(&mut self, orphans: &mut Orphans) {
-        (0..=ORPHAN_TICKS).for_each(|_| orphans.tick(&self.cx, &mut self.logs));
-    }
+const ONE_LOOK: u64 = ORPHAN_TICKS + 2 * LOOK_TICKS;
 
-    fn is_erased_by(&mut self, orphans: &mut Orphans) -> bool {
-        self.look_back(orphans);
+impl Bench {
+    fn is_erased_within(&mut self, ticks: u64) -> bool {
+        self.look_back(ticks);
         self.commit(HOME);
-        self.logs[HOME].ledger.standing(account()) == Err(NoRecord::Locked)
+        self.head().standing() == Err(NoRecord::Locked)
     }
 }
 
 #[test]
 fn a_tenth_guess_erases_the_record_though_its_first_tallies_are_lost() {
-    let (mut bench, orphans) = (abandoned(), &mut Orphans::default());
+    let mut bench = abandoned();
     for _ in 0..3 {
-        bench.look_back(orphans);
+        bench.look_back(ONE_LOOK);
         bench.logs[HOME].proposer.forget();
     }
-    assert!(bench.is_erased_by(orphans));
+    assert!(bench.is_erased_within(ORPHAN_TICKS));
 }
 
 #[test]
-fn a_box_that_starts_from_saved_tables_still_knows_of_it() {
-    let (mut bench, orphans) = (abandoned(), &mut Orphans::default());
-    orphans.tick(&bench.cx, &mut bench.logs);
-    orphans.hand_back(&mut bench.logs);
-    assert!(bench.is_erased_by(&mut Orphans::default()));
+fn a_box_that_has_just_started_finds_it_and_reads_its_head_from_the_disk() {
+    let mut bench = abandoned();
+    bench.look_back(ORPHAN_TICKS / 2);
+    bench.forgetting = Forgetting::default();
+    bench.shed();
+    assert!(bench.is_erased_within(ONE_LOOK + LOOK_TICKS));
+}
+
+#[test]
+fn a_try_whose_head_cannot_be_read_is_never_forgotten_and_holds_up_no_other() {
+    let mut bench = Bench::enrolled();
+    bench.hold(1, 1);
+    bench.shed();
+    let sound = std::mem::take(&mut bench.disk);
+    let mut other = AccountHash::unused(2);
+    other.0[0] = 1;
+    bench.logs[2].ledger.assume(Command::Delete(Deletion(other)), &bench.cx.keys);
+    let fence = bench.logs[2].ledger.head_of(other).fence(Version::MAX - 1);
+    bench.logs[1].ledger.assume(Command::Fence(fence), &bench.cx.keys);
+    bench.cx.seen = bench.logs.each_ref().map(|it| it.ledger.tip().through);
+    for _ in 0..1000 {
+        bench.look_back(1);
+        bench.commit_everywhere_and_tick();
+    }
+    assert!((bench.logs[1].ledger.lanes.rows().map(|it| it.account)).eq([account()]));
+    bench.disk = sound;
+    bench.tidy_up();
+    assert_eq!(bench.head().standing(), Ok(9));
 }
 
 #[test]
 fn tries_that_are_on_the_count_or_of_a_closed_account_are_let_go() {
-    let (mut bench, orphans) = (abandoned(), &mut Orphans::default());
-    let (account, version) = (account(), crate::ledger::CLOSED);
-    assert!(bench.is_erased_by(orphans));
-    bench.commit_alone(HOME, Command::Fence(Milestone { account, version }));
-    bench.look_back(orphans);
-    orphans.hand_back(&mut bench.logs);
-    assert!(bench.logs.iter().all(|it| it.ledger.newly_held.is_empty()));
+    let mut bench = abandoned();
+    assert!(bench.is_erased_within(ONE_LOOK));
+    bench.commit_alone(HOME, Command::Close(bench.head().closure().unwrap()));
+    bench.tidy_up();
+}
+
+#[test]
+fn a_change_that_was_left_undone_is_settled_before_its_fence_is_forgotten() {
+    let mut bench = Bench::enrolled();
+    bench.hold(2, 1);
+    bench.commit_alone(HOME, Command::Change(bench.reset(1, 7)));
+    bench.commit_alone(1, fence(2));
+    bench.tidy_up();
+    assert_eq!((bench.head().in_force(), bench.head().guesses_left()), (Ok(2), 9));
+}
+
+#[test]
+fn an_account_has_just_ten_guesses_if_the_lanes_forget_after_each() {
+    let mut bench = Bench::enrolled();
+    for left in (0..10).rev() {
+        let wrong = bench.serve(trying(left));
+        assert!(matches!(wrong, Decision::Answer(Answer::Wrong { guesses_left }) if guesses_left == left));
+        // The lanes that were shut long ago need no new copy.
+        bench.request(trying(RIGHT));
+        assert_eq!(matches!(bench.commit(HOME), Some(Decision::Right { .. })), left > 0);
+        bench.tidy_up();
+        bench.outcome();
+        bench.shed();
+    }
+    assert!(matches!(bench.serve(trying(RIGHT)), Decision::Answer(Answer::Locked)));
+}
+
+#[test]
+fn a_quiet_lane_drops_its_charges_in_the_end() {
+    let mut bench = Bench::enrolled();
+    bench.cx.tuning.refund_time = bench.cx.ticks(300);
+    bench.serve(trying(1));
+    assert!(bench.logs[HOME].ledger.is_charged(account(), TryId([1; _])));
+    bench.tidy_up();
+    assert_eq!(bench.logs[HOME].ledger.lanes_need_chain_after(), u64::MAX);
 }

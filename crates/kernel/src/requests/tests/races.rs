@@ -188,7 +188,7 @@ impl Story {
                 }
             }
         };
-        let (mut request, receipt) = Request::new(account(), operation);
+        let (mut request, receipt) = bench.new_request(account(), operation);
         (request.has_waited, request.goes_first) = (has_waited, goes_first);
         bench.last_id += 1;
         self.receipts.insert(bench.last_id, receipt);
@@ -243,7 +243,7 @@ fn rival_resets_and_new_keys_hear_nothing_false_and_spend_no_guess() {
     for seed in 0..1000 {
         let mut story = Story::new(seed);
         (0..TICKS).for_each(|_| story.step());
-        let guesses_left = Some(story.bench.logs[HOME].ledger.guesses_left(account()));
+        let guesses_left = Some(story.bench.head().guesses_left());
         story.history.push(Line::Status(history::Call {
             start_us: 4 * TICKS,
             end_us: 4 * TICKS,

@@ -7,8 +7,8 @@ impl Bench {
     /// In an entry that has nothing of this box's own.
     pub fn hear(&mut self, log: usize, command: Command) -> Option<Decision> {
         let ledger = &mut self.logs[log].ledger;
-        ledger.begin_next_entry();
-        ledger.rule_on(Committed::assumed(command), &self.cx.keys, &mut Vec::new());
+        ledger.assume(command, &self.cx.keys);
+        self.cx.seen[log] = ledger.tip().through;
         self.requests
             .poll(&mut self.cx, &mut self.logs, Default::default());
         self.outcome()
@@ -22,7 +22,7 @@ impl Bench {
     fn hear_settling(&mut self, version: Version) -> Option<Decision> {
         for lane in 0..LOGS {
             assert!(
-                self.hear(lane, Command::Fence(milestone(version)))
+                self.hear(lane, fence(version))
                     .is_none()
             );
         }
@@ -84,7 +84,7 @@ fn a_right_try_gets_no_key_once_its_record_has_been_replaced_though_a_later_chan
     let mut bench = Bench::enrolled();
     let mut horizon = bench.logs[HOME].ledger.tip().through;
     horizon.index += 5;
-    bench.logs[HOME].ledger.begin_batch([horizon; LOGS]);
+    bench.logs[HOME].ledger.begin_batch([horizon; LOGS], Default::default());
     bench.request(trying(RIGHT));
     assert!(bench.commit(HOME).is_none());
     bench.hear_reset(1, 1);

@@ -4,7 +4,6 @@ use hushvault_protocol::reset::ResetSecret;
 
 use super::*;
 use crate::base::hardware::Position;
-use crate::ledger::CLOSED;
 use crate::ledger::command::Change;
 
 const LANE: usize = HOME + 1;
@@ -24,7 +23,7 @@ pub fn guesses_left(decision: Decision) -> Option<u8> {
 impl Bench {
     /// Home has lost what caused these.
     fn keep_fences(&mut self, version: Version) {
-        (LANE..LOGS).for_each(|lane| self.commit_alone(lane, Command::Fence(milestone(version))));
+        (LANE..LOGS).for_each(|lane| self.commit_alone(lane, fence(version)));
     }
 
     /// The lanes have heard of a thousand entries that home has lost.
@@ -33,9 +32,10 @@ impl Bench {
         seen[HOME] = self.logs[HOME].ledger.tip().through;
         seen[HOME].index += 1000;
         for lane in &mut self.logs[LANE..] {
-            lane.ledger.begin_batch(seen);
+            lane.ledger.begin_batch(seen, Default::default());
         }
         self.logs[HOME].ledger.begin_next_era();
+        self.cx.seen[HOME] = self.logs[HOME].ledger.tip().through;
     }
 
     pub fn resetting(&self, version: Version) -> Operation {
@@ -99,19 +99,16 @@ fn a_fence_that_is_reported_late_changes_nothing() {
 
 /// Or it would take a key that no lane would ever give back.
 #[test]
-fn an_account_whose_lockout_or_deletion_was_undone_at_home_alone_is_locked_to_every_request() {
+fn an_account_whose_deletion_was_undone_at_home_alone_is_locked_to_every_request() {
     let requests: [fn(&Bench) -> Operation; _] = [
         |_| trying(RIGHT),
         |_| Operation::Read(Read::Status),
         |bench| bench.resetting(1),
         Bench::enrolling,
     ];
-    for (request, version) in requests
-        .iter()
-        .flat_map(|it| [(it, CLOSED - 1), (it, CLOSED)])
-    {
+    for request in requests {
         for mut bench in [Bench::enrolled(), Bench::empty()] {
-            bench.keep_fences(version);
+            bench.keep_fences(Version::MAX - 1);
             let outcome = bench.serve(request(&bench));
             assert!(matches!(outcome, Decision::Answer(Answer::Locked)));
         }
@@ -139,4 +136,14 @@ fn a_lane_that_has_heard_of_undone_entries_has_not_heard_of_a_new_tally() {
     bench.request(trying(1));
     assert!((0..2).all(|_| bench.commit(HOME).is_none()) && bench.tick().is_none());
     assert!((LANE..LOGS).filter_map(|lane| bench.commit(lane)).count() == 1);
+}
+
+#[test]
+fn a_fence_that_a_rollback_has_left_is_reported_with_no_request_and_then_forgotten() {
+    let mut bench = Bench::enrolled();
+    bench.keep_fences(3);
+    bench.tidy_up();
+    assert_eq!(guesses_left(bench.serve(trying(RIGHT))), Some(10));
+    bench.serve(bench.resetting(1));
+    assert_eq!(bench.head().in_force(), Ok(4));
 }

@@ -46,12 +46,13 @@ impl Phones {
         let Bench {
             cx,
             logs,
+            disk,
             requests,
             last_id,
             ..
         } = &mut self.bench;
         let has_waited = matches!(&operation, Operation::Reset(it) if self.waited.contains(&(phone, it.of.version)));
-        let (mut request, receipt) = Request::new(account(), operation);
+        let (mut request, receipt) = Request::new(logs[HOME].ledger.read(disk, account(), operation.write()), operation);
         request.has_waited = has_waited;
         (request.goes_first, *last_id) = (goes_first, *last_id + 1);
         self.calls.insert(*last_id, (phone, receipt));
@@ -113,6 +114,11 @@ impl Phones {
             }
         }
         std::mem::take(&mut self.heard).into_iter().collect()
+    }
+
+    fn records_written(&self) -> u64 {
+        let totals = self.bench.logs[HOME].ledger.standing.totals;
+        totals.spent[crate::charter::budget::Budget::Writes as usize]
     }
 
     fn is_done(&self, phone: u8) -> bool {
@@ -179,7 +185,7 @@ fn a_write_that_comes_after_the_fence_waits_and_a_wrong_one_ends_its_turn() {
     phones.change(0, 1, false);
     phones.change(2, 1, false);
     assert_eq!(phones.run(ROUND), [(0, Ticket(2, true)), (1, Changed)]);
-    assert_eq!(phones.bench.logs[HOME].ledger.guesses_left(account()), 10);
+    assert_eq!(phones.bench.head().guesses_left(), 10);
     phones.change(0, 2, true);
     assert_eq!(phones.run(ROUND), [(0, Wrong), (2, Ticket(2, false))]);
 }
@@ -279,7 +285,7 @@ fn resets_that_wait_count_as_just_before_one_whose_phone_is_still_there_afterwar
         phones.run(ROUND),
         [(2, Ticket(3, false)), (5, Ticket(3, false))]
     );
-    assert_eq!(phones.bench.logs[HOME].ledger.tip().records, 3);
+    assert_eq!(phones.records_written(), 3);
 }
 
 /// A recall has told the repeat that version 2 came without it, and phone 3's call may have ended since.
@@ -359,11 +365,11 @@ fn a_reset_that_is_repeated_after_an_erasure_does_not_count_as_before_one_that_w
     let Operation::Enroll(mut other) = phones.bench.enrolling() else {
         unreachable!()
     };
-    other.version = 3;
+    (other.version, other.id) = (3, TryId([77; _]));
     phones.bench.commit_alone(HOME, Command::Enroll(other));
-    let record = phones.bench.logs[HOME].ledger.locate(account()).unwrap();
+    let version = phones.bench.head().in_force().unwrap();
     phones.reset(2, 2, 7);
-    assert_eq!(phones.run(ROUND), [(2, Ticket(record.version, false))]);
+    assert_eq!(phones.run(ROUND), [(2, Ticket(version, false))]);
 }
 
 #[test]
@@ -425,7 +431,7 @@ fn a_reset_in_doubt_does_not_outlast_one_that_took_effect_after_its_phone_had_le
     );
     phones.reset(2, 2, 7);
     assert_eq!(phones.run(ROUND), [(2, Changed)]);
-    assert_eq!(phones.bench.logs[HOME].ledger.tip().records, 3);
+    assert_eq!(phones.records_written(), 3);
 }
 
 /// Each tick here is one commit at home.

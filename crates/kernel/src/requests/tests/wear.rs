@@ -1,11 +1,10 @@
 //! From the sixth wrong try on, each shuts a lane. That is not the one which the account's owner uses.
 
 use super::*;
-use crate::base::tuning::ORPHAN_TICKS;
 use crate::charter::budget::Budget;
+use crate::ledger::command::Tally;
 use crate::ledger::rule::NoPardon;
 use crate::ledger::tallies::WrongTry;
-use crate::requests::Orphans;
 use crate::requests::lanes::pardon;
 
 impl Bench {
@@ -14,7 +13,7 @@ impl Bench {
         let Operation::Try(Trying { mut attempt, .. }) = trying(number) else {
             unreachable!()
         };
-        attempt.pardon = pardon(&self.logs, lane, account()).unwrap();
+        attempt.pardon = pardon(&self.logs, lane, &self.head()).unwrap();
         self.commit_alone(lane, Command::Attempt(attempt));
     }
 
@@ -33,30 +32,24 @@ impl Bench {
 
     pub fn tally_as_of_old(&mut self, lane: usize, number: u8) {
         let (id, lane) = (TryId([number; _]), lane as u8);
-        self.logs[HOME].proposer.commit(
-            &self.cx,
-            None,
-            Command::OldTally(account(), WrongTry { id, lane }),
-        );
+        let tally = Tally {
+            account: account(),
+            wrong: WrongTry { id, lane },
+            held: crate::base::hardware::Position::UNKNOWN,
+            order: [lane; LOGS],
+        };
+        self.propose(HOME, Command::Tally(tally));
         self.apply(HOME);
     }
 
     fn open_lanes(&self) -> Vec<usize> {
         (0..LOGS)
-            .filter(|lane| pardon(&self.logs, *lane, account()).is_ok())
+            .filter(|lane| pardon(&self.logs, *lane, &self.head()).is_ok())
             .collect()
     }
 
     fn charged(&self) -> [u64; LOGS] {
-        (self.logs.each_ref()).map(|it| it.ledger.totals.spent[Budget::Allowance as usize])
-    }
-
-    fn tidy_up(&mut self) {
-        let mut orphans = Orphans::default();
-        for _ in 0..4 * ORPHAN_TICKS {
-            orphans.tick(&self.cx, &mut self.logs);
-            self.commit_everywhere_and_tick();
-        }
+        (self.logs.each_ref()).map(|it| it.ledger.standing.totals.spent[Budget::Allowance as usize])
     }
 
     /// The box dies, and its batches for these logs with it.
@@ -145,7 +138,7 @@ fn a_copy_that_is_lost_with_its_box_is_made_by_the_next_try_or_by_any_box() {
         bench.lose(1..LOGS);
         bench.commit(HOME);
         assert_eq!(
-            pardon(&bench.logs, HOME, account()),
+            pardon(&bench.logs, HOME, &bench.head()),
             Err(NoPardon::NotYetShut)
         );
         if by_a_try {

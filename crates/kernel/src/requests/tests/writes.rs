@@ -16,8 +16,7 @@ impl Bench {
     }
 
     fn version(&self) -> Result<Version, NoRecord> {
-        let record = self.logs[HOME].ledger.locate(account());
-        record.map(|it| it.version)
+        self.head().in_force()
     }
 }
 
@@ -65,18 +64,6 @@ fn a_write_after_a_skip_changes_the_record_that_its_ticket_was_for() {
     assert_eq!(bench.version(), Err(NoRecord::Unsettled(4)));
 }
 
-/// A box that restarts finds the records that it has acknowledged by this.
-#[test]
-fn the_record_of_a_write_can_be_salvaged_from_its_batch() {
-    let mut bench = Bench::enrolled();
-    bench.request(bench.writing(1, RIGHT));
-    let proposer = &mut bench.logs[HOME].proposer;
-    proposer.close_now(&bench.cx);
-    let batch: Batch = postcard::from_bytes(&proposer.unsent(&bench.cx, 1)[0]).unwrap();
-    let records = batch.commands.into_iter().filter_map(Command::into_record);
-    assert_eq!(records.count(), 1);
-}
-
 #[test]
 fn a_change_is_settled_after_its_last_fence_whichever_lane_commits_that() {
     for last in 0..LOGS {
@@ -86,7 +73,7 @@ fn a_change_is_settled_after_its_last_fence_whichever_lane_commits_that() {
         for lane in (0..LOGS).filter(|lane| *lane != last) {
             bench.commit(lane);
         }
-        bench.hear(last, Command::Fence(milestone(2)));
+        bench.hear(last, fence(2));
         bench.tick();
         assert!(is_changed(bench.commit(HOME)), "lane {last}");
     }

@@ -1,0 +1,169 @@
+//! What a lane does once it has forgotten. `requests/tests/orphans.rs` has what earns that.
+
+use super::*;
+use crate::base::tuning::{CHARGES_PER_GENERATION, MAX_LANE_ROWS};
+use crate::ledger::command::Forget;
+use crate::ledger::lanes::{LaneChange, Lanes};
+use crate::ledger::stamps::Stamps;
+
+/// It is not the account's home.
+const LANE: usize = 4;
+
+impl Ledgers {
+    fn stamps(&self) -> Stamps {
+        self.logs.each_ref().map(Ledger::stamp)
+    }
+
+    /// Of all that the lane has now, but for these accounts.
+    fn forgetting(&self, lane: usize, keep: &[AccountHash]) -> Command {
+        let ledger = &self.logs[lane];
+        Command::Forget(Box::new(Forget {
+            through: ledger.through(),
+            floors: self.stamps(),
+            keep: keep.iter().map(|it| *ledger.lanes.get(*it).unwrap()).collect(),
+        }))
+    }
+
+    fn forget(&mut self, lane: usize) {
+        self.commit(lane, self.forgetting(lane, &[]));
+    }
+}
+
+#[test]
+fn a_lane_that_has_forgotten_takes_nothing_from_a_box_that_has_not_seen_why() {
+    let mut ledgers = Ledgers::new();
+    let (before, attempt) = (ledgers.stamps(), ledgers.attempt(LANE, 0));
+    ledgers.guess(LANE, 0);
+    ledgers.forget(LANE);
+    assert_eq!(ledgers.logs[LANE].held(ledgers.account), None);
+    for command in [Command::Attempt(attempt), ledgers.fence(2)] {
+        let ruling = ledgers.logs[LANE].assume_stamped((command, None), before, &ledgers.keys);
+        assert!(matches!(ruling, Ruling::Void));
+    }
+    let (now, right) = (ledgers.stamps(), Command::Attempt(ledgers.attempt(LANE, RIGHT)));
+    let ruling = ledgers.logs[LANE].assume_stamped((right, None), now, &ledgers.keys);
+    assert!(matches!(ruling, Ruling::Right(_)));
+}
+
+#[test]
+fn a_row_stays_if_it_is_listed_or_has_changed_since_and_a_late_forget_does_nothing() {
+    let mut ledgers = Ledgers::new();
+    let [listed, changed, gone] = [1, 2, 3].map(account);
+    for account in [listed, changed, gone] {
+        ledgers.account = account;
+        ledgers.judge(LANE, 0);
+    }
+    let [first, late] = [&[listed][..], &[gone]].map(|keep| ledgers.forgetting(LANE, keep));
+    ledgers.account = changed;
+    ledgers.commit(LANE, ledgers.fence(2));
+    for forget in [first, late] {
+        ledgers.commit(LANE, forget);
+        let holds = [listed, changed, gone].map(|it| ledgers.logs[LANE].held(it));
+        assert_eq!(holds, [Some(id(0)), Some(id(0)), None]);
+    }
+}
+
+#[test]
+fn a_floor_past_its_tally_shuts_a_named_lane_unless_that_holds_a_try_which_is_not_tallied() {
+    for races in [false, true] {
+        let mut ledgers = Ledgers::new();
+        ledgers.guess_five_times();
+        ledgers.forget(LANE);
+        if races {
+            ledgers.judge(LANE, 6);
+        }
+        ledgers.judge(0, 5);
+        ledgers.tally_shutting(0, 5, [4, 3, 2, 1, 0]);
+        assert_eq!(ledgers.pardon(0), Err(NoPardon::NotYetShut));
+        let keep = Vec::from_iter(races.then_some(ledgers.account));
+        ledgers.commit(LANE, ledgers.forgetting(LANE, &keep));
+        assert_eq!(ledgers.pardon(0).is_ok(), !races);
+        assert_eq!(ledgers.pardon(LANE), Err(NoPardon::Final));
+    }
+}
+
+#[test]
+fn a_typo_is_refunded_after_its_hold_is_forgotten_but_not_two_generations_later() {
+    let mut ledgers = Ledgers::new();
+    (0..3).for_each(|number| ledgers.guess(0, number));
+    ledgers.forget(0);
+    for (number, spent) in [(0, 2), (1, 1), (2, 1)] {
+        ledgers.refund(0, number);
+        assert_eq!(ledgers.spent()[0], spent);
+        (0..2).for_each(|_| _ = ledgers.commit(0, Command::EndGeneration(number)));
+    }
+    assert_eq!(ledgers.logs[0].lanes_need_chain_after(), u64::MAX);
+}
+
+#[test]
+fn a_lane_that_has_forgotten_a_fence_counts_only_the_writes_since() {
+    let mut ledgers = Ledgers::new();
+    for from in 1..12 {
+        assert!(ledgers.change(from));
+        let mut head = ledgers.home().head_of(ledgers.account);
+        head.past.as_mut().unwrap().fenced = from;
+        ledgers.commit(LANE, Command::Fence(head.fence(from + 1)));
+        ledgers.forget(LANE);
+        assert_eq!(ledgers.home().head_of(ledgers.account).fence(0).after, from + 1);
+    }
+    assert_eq!(ledgers.logs[LANE].standing.totals.extra_writes_elsewhere, 4);
+}
+
+#[test]
+fn the_changes_since_the_entry_that_a_lane_names_or_a_restatement_give_that_lane() {
+    let (mut ledgers, mut changes) = (Ledgers::new(), Vec::new());
+    let sorted = |lanes: &Lanes| {
+        let mut all = Vec::from_iter(lanes.restate().iter().map(crate::base::encode));
+        all.sort();
+        all
+    };
+    for step in 0..400 {
+        let [who, what, ..] = account(step).0;
+        ledgers.account = account(u64::from(who % 16));
+        let held = Vec::from_iter(ledgers.logs[LANE].lanes.rows().map(|it| it.account).take(1));
+        let command = match what % 16 {
+            0 | 1 => ledgers.forgetting(LANE, &[]),
+            2 => ledgers.forgetting(LANE, &held),
+            3..6 => ledgers.fence(1),
+            _ => Command::Attempt(ledgers.attempt(LANE, step)),
+        };
+        let (lane, keys) = (&mut ledgers.logs[LANE], &ledgers.keys);
+        lane.begin_next_entry();
+        lane.batch.stamps = [crate::base::hardware::Position::UNKNOWN.into(); LOGS];
+        lane.rule_on(crate::ledger::Committed::assumed(command), &mut std::iter::empty(), keys);
+        let index = lane.through();
+        changes.extend(lane.lanes.take_changes().map(|it| (index, it)));
+
+        let (mut replayed, after) = (Lanes::default(), lane.lanes_need_chain_after());
+        (changes.iter().filter(|(at, _)| *at > after)).for_each(|(_, it)| replayed.learn(it));
+        assert_eq!(sorted(&replayed), sorted(&lane.lanes));
+        changes.iter().take(50).for_each(|(_, it)| replayed.learn(it));
+        lane.lanes.restate().iter().for_each(|it| replayed.learn(it));
+        assert_eq!(sorted(&replayed), sorted(&lane.lanes));
+    }
+}
+
+#[test]
+#[ignore = "slow"]
+fn a_lane_that_is_kept_from_forgetting_stops_growing_and_goes_on_once_it_forgets() {
+    let mut ledgers = Ledgers::new();
+    let mut accounts = (1..).map(account);
+    let mut is_held = |ledgers: &mut Ledgers| {
+        ledgers.account = accounts.next().unwrap();
+        matches!(ledgers.judge(LANE, 0), Ruling::Held)
+    };
+    let held = (0..).take_while(|_| is_held(&mut ledgers)).count();
+    assert_eq!(held, MAX_LANE_ROWS / 2);
+    for number in 0..MAX_LANE_ROWS as u64 {
+        ledgers.account = account(u64::MAX - number);
+        ledgers.commit(LANE, ledgers.fence(2));
+    }
+    assert_eq!(ledgers.logs[LANE].lanes.rows().count(), MAX_LANE_ROWS);
+    for _ in 0..2 {
+        ledgers.forget(LANE);
+        assert_eq!((0..).take_while(|_| is_held(&mut ledgers)).count(), held);
+    }
+    let lane = ledgers.logs[LANE].lanes.restate();
+    let charges = lane.iter().filter(|it| matches!(it, LaneChange::Charge { .. }));
+    assert_eq!(charges.count(), 2 * CHARGES_PER_GENERATION as usize);
+}

@@ -1,0 +1,180 @@
+//! Heads: their bytes, and what a log makes of one that a command carries.
+
+use hushvault_protocol::MAX_VERSION;
+
+use super::*;
+use crate::base::hardware::Position;
+use crate::base::tuning::HEAD_BYTES;
+use crate::fixtures::MemoryDisk;
+use crate::ledger::head::{Head, HeadRules};
+use crate::ledger::last_tallies::{GENERATION, LastTallies, TallyPositions};
+use crate::ledger::rulings::Known;
+use crate::ledger::stamps::{CarriedHeads, Stamp};
+use crate::segments::Heads;
+
+impl Ledgers {
+    fn head(&self) -> Head {
+        self.home().head_of(self.account)
+    }
+
+    fn shed(&mut self, disk: &mut MemoryDisk) {
+        self.logs[self.account.home()].shed_everything(disk, &self.keys);
+        assert!(self.home().recent_head(self.account).is_none());
+    }
+
+    /// It was made when the head was loaded.
+    fn tally_carrying(&mut self, number: u64, head: &Head) -> Ruling {
+        let tally = Command::Tally(Tally {
+            account: self.account,
+            wrong: WrongTry {
+                id: id(number),
+                lane: 0,
+            },
+            held: Position::GENESIS,
+            order: [0, 1, 2, 3, 4],
+        });
+        let home = &mut self.logs[self.account.home()];
+        home.assume_stamped((tally, Some(head)), [head.now; LOGS], &self.keys)
+    }
+
+    /// Each head of an account that is changed three times, and then locked and closed.
+    fn whole_life() -> Vec<Head> {
+        let (mut ledgers, mut heads) = (Self::new(), Vec::new());
+        for number in 0..10 {
+            heads.push(ledgers.head());
+            if (6..9).contains(&number) {
+                assert!(ledgers.change(number as u16 - 5));
+            }
+            ledgers.tally_shutting(number as usize % LOGS, number, [0, 1, 2, 3, 4]);
+        }
+        heads.push(ledgers.head());
+        ledgers.commit_at_home(Command::Close(ledgers.head().closure().unwrap()));
+        heads.extend([ledgers.head()]);
+        heads
+    }
+}
+
+#[test]
+fn a_head_comes_back_from_its_bytes_and_from_no_part_of_them() {
+    let heads = Ledgers::whole_life();
+    let lengths = Vec::from_iter(heads.iter().map(|head| head.to_bytes().len()));
+    assert_eq!(lengths[..6], [1, 10, 18, 27, 35, 44]);
+    for head in heads {
+        let (bytes, parse) = (head.to_bytes(), |it: &[u8]| Head::from_bytes(head.account, head.now, it));
+        assert_eq!(parse(&bytes).as_ref(), Some(&head));
+        assert!((1..bytes.len()).all(|len| parse(&bytes[..len]).is_none()));
+        assert!(parse(&[&bytes[..], &[0]].concat()).is_none());
+    }
+}
+
+#[test]
+fn the_largest_head_is_no_larger_than_the_tuning_assumes() {
+    let mut head = Ledgers::whole_life().swap_remove(10);
+    for tally in head.tallies.0.iter_mut().skip(5) {
+        tally.shuts = Some((4, Stamp::from(Position::UNKNOWN)));
+    }
+    let past = head.past.as_mut().unwrap();
+    let (by, from) = (id(0), u16::MAX);
+    (past.version, past.fenced, head.record) = (from, from, Some(from));
+    past.unsettled = Some(crate::ledger::versions::Maker::Change { by, from });
+    head.older_write = Some(by);
+    let mut heads = CarriedHeads::default();
+    heads.push(&head);
+    assert!(heads.bytes() <= HEAD_BYTES, "{}", heads.bytes());
+}
+
+#[test]
+fn a_merge_lets_a_head_follow_only_those_that_came_before_it() {
+    let heads = Vec::from_iter(Ledgers::whole_life().iter().map(Head::to_bytes));
+    for (at, older) in heads.iter().enumerate() {
+        for (later, newer) in heads.iter().enumerate() {
+            assert_eq!(HeadRules.can_follow(older, newer), at <= later);
+        }
+        assert_eq!(HeadRules.is_closed(older), at + 1 == heads.len());
+        assert!(!HeadRules.can_follow(older, &[0xff]));
+    }
+}
+
+#[test]
+fn a_command_is_ruled_on_its_own_head_unless_memory_has_a_later_one() {
+    let (mut ledgers, disk) = (Ledgers::new(), &mut MemoryDisk::default());
+    (0..3).for_each(|number| ledgers.guess(0, number));
+    ledgers.shed(disk);
+    let stored = ledgers.home().read(disk, ledgers.account, None);
+    let head = ledgers.home().head_from(&stored).unwrap();
+    for (number, left) in [(3, 6), (4, 5), (3, 5)] {
+        ledgers.tally_carrying(number, &head);
+        assert_eq!(ledgers.standing(), Ok(left));
+    }
+}
+
+#[test]
+fn a_head_from_before_the_window_or_the_era_is_void_whatever_memory_has() {
+    let window = Ledgers::new().home().window();
+    for (entries, is_void) in [(window - 1, false), (window, true)] {
+        let mut ledgers = Ledgers::new();
+        let (head, home) = (ledgers.head(), ledgers.account.home());
+        (0..entries).for_each(|_| ledgers.logs[home].begin_next_entry());
+        assert_eq!(matches!(ledgers.tally_carrying(0, &head), Ruling::Void), is_void);
+        assert_eq!(ledgers.standing(), Ok(9 + u8::from(is_void)));
+    }
+    let mut ledgers = Ledgers::new();
+    let head = ledgers.head();
+    ledgers.logs[head.account.home()].begin_next_era();
+    assert!(matches!(ledgers.tally_carrying(0, &head), Ruling::Void));
+}
+
+#[test]
+fn a_read_is_no_good_once_memory_has_dropped_a_later_change_unless_it_was_renewed() {
+    let (mut ledgers, disk) = (Ledgers::new(), &mut MemoryDisk::default());
+    let stored = ledgers.home().read(disk, ledgers.account, None);
+    ledgers.guess(0, 0);
+    let renewed = ledgers.home().renewed(&stored).unwrap();
+    ledgers.shed(disk);
+    assert!(ledgers.home().head_from(&stored).is_none());
+    let head = ledgers.home().head_from(&renewed).unwrap();
+    assert_eq!(head.standing(), Ok(9));
+    assert!(ledgers.home().found(&head, &renewed).is_some());
+
+    let behind = Ledgers::new();
+    assert!(behind.home().head_from(&renewed).is_none());
+}
+
+#[test]
+fn every_write_that_is_done_is_recognised_from_memory_and_from_the_disk() {
+    let (mut ledgers, disk) = (Ledgers::new(), &mut MemoryDisk::default());
+    assert!((1..MAX_VERSION).all(|from| ledgers.change(from)));
+    for _ in 0..2 {
+        for number in 0..=MAX_VERSION {
+            let write = id(RIGHT + u64::from(number));
+            let stored = ledgers.home().read(disk, ledgers.account, Some(write));
+            let known = ledgers.home().head_from(&stored).unwrap().comparable(write);
+            assert_eq!(known == Err(Known::Changed), (1..MAX_VERSION).contains(&number));
+        }
+        ledgers.shed(disk);
+    }
+}
+
+#[test]
+fn a_last_tally_is_never_placed_too_early_and_an_old_one_waits_for_no_recent_one() {
+    let (mut tallies, count) = (LastTallies::default(), 3 * GENERATION as u64 + 100);
+    let at = |index| Position { term: 1, index };
+    let both = |index| TallyPositions {
+        tallied: at(index),
+        held: at(index / 2),
+    };
+    (1..=count).for_each(|index| tallies.record((account(index), 0), both(index)));
+    for index in 1..=count {
+        let allowed = at(index)..=at(index.max(count - GENERATION as u64));
+        let TallyPositions { tallied, held } = tallies.at_or_after((account(index), 0));
+        assert!(
+            allowed.contains(&tallied) && held >= at(index / 2),
+            "{index}"
+        );
+    }
+    let again = account(count - GENERATION as u64);
+    tallies.record((again, 1), both(count + 1));
+    assert_eq!(tallies.at_or_after((again, 1)), both(count + 1));
+    tallies.forget_through(at(count + 9));
+    assert_eq!(tallies.at_or_after((again, 2)).tallied, at(count + 9));
+}
