@@ -24,9 +24,9 @@ use crate::context::{Decision, Outcome};
 use crate::fixtures::context;
 use crate::keys::{AccountHash, Membership, Seed};
 use crate::ledger::Ledger;
-use crate::ledger::rows::Found;
 use crate::ledger::command::Command;
 use crate::ledger::record::Record;
+use crate::ledger::rows::Found;
 use crate::policy::admission::{self, Rank, Recent};
 use crate::requests::{Operation, Read, Trying};
 
@@ -620,7 +620,12 @@ fn tokens_that_were_picked_for_their_fingerprints_still_show_an_account_to_be_fl
         tokens.filter(|it| issuers.verify(it, &fleet, now).unwrap().fingerprint.0[0] % 32 == 0);
     let ranks = picked.take(10).map(|token| {
         let (open, era) = (scene.seal(ana(), token, Purpose::Exchange), scene.era);
-        let circumstances = Circumstances { now, era, issuers, shelf: &scene.shelf };
+        let circumstances = Circumstances {
+            now,
+            era,
+            issuers,
+            shelf: &scene.shelf,
+        };
         let call = Call::unseal(&scene.keys, circumstances, &open.bytes, [0; 32]);
         let caller = admission::Caller::new(call.ok().unwrap().caller);
         caller.arrive(Duration::ZERO, &recent, &mut Vec::new()).0
@@ -635,7 +640,7 @@ fn no_recall_uses_up_the_open_that_follows_it() {
         now: scene.now,
         era: scene.era,
         issuers: &scene.keys.founding().charter.issuers,
-            shelf: &scene.shelf,
+        shelf: &scene.shelf,
     };
     for purpose in [
         Purpose::Recall(Share([1; 32])),

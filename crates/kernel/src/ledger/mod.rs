@@ -21,11 +21,11 @@ pub(crate) mod lanes;
 mod last_tallies;
 pub(crate) mod lines;
 mod loading;
-#[cfg(any(test, feature = "twin"))]
-pub(crate) mod origin;
 #[cfg(feature = "twin")]
 #[path = "../../../twin/src/oracle.rs"]
 pub(crate) mod oracle;
+#[cfg(any(test, feature = "twin"))]
+pub(crate) mod origin;
 pub(crate) mod record;
 pub(crate) mod rows;
 pub(crate) mod rule;
@@ -39,9 +39,8 @@ mod versions;
 use serde::{Deserialize, Serialize};
 
 use self::blocks::{Open, Progress};
-use self::chain::Chain;
-use self::history::Tip;
 use self::budgets::Totals;
+use self::chain::Chain;
 use self::charges::Generations;
 use self::charter_commands::Enacted;
 use self::command::Command;
@@ -49,6 +48,7 @@ pub(crate) use self::committed::Committed;
 use self::committed::CommittedCommand;
 use self::dates::Date;
 use self::head::{Fact, Head};
+use self::history::Tip;
 use self::lanes::{Forgotten, Lanes};
 use self::last_tallies::{LastTallies, TallyPositions};
 use self::lines::Lines;

@@ -118,7 +118,8 @@ impl Bench {
 
     fn head(&self) -> Head {
         let home = &self.logs[HOME].ledger;
-        home.head_from(&home.read(&self.disk, account(), None)).unwrap()
+        home.head_from(&home.read(&self.disk, account(), None))
+            .unwrap()
     }
 
     /// Long after the account's last change.
@@ -188,8 +189,7 @@ impl Bench {
             ledger.begin_batch(batch.seen, batch.stamps);
             let heads = &mut batch.heads.iter();
             let commands = batch.commands.into_iter().map(Committed::assumed);
-            let rulings =
-                commands.map(|command| ledger.rule_on(command, heads, &cx.keys));
+            let rulings = commands.map(|command| ledger.rule_on(command, heads, &cx.keys));
             ruled[log].extend(proposer.committed(cx.now, batch.number, rulings.collect()));
             ledger.end_entry();
             cx.seen[log] = ledger.tip().through;

@@ -102,7 +102,11 @@ fn copies_of_an_open_in_one_batch_each_get_their_own_y_and_their_own_record() {
     let steps = scene.deliver_all(&[&open.bytes[..]; 15]).into_iter();
     let answered = Requesting::answered_all(steps.enumerate().map(locate).collect());
     let mut shares = Vec::new();
-    for (place, step) in answered.into_iter().enumerate().filter(|it| !is_refused(it.0)) {
+    for (place, step) in answered
+        .into_iter()
+        .enumerate()
+        .filter(|it| !is_refused(it.0))
+    {
         let Answer::Exchange { ticket, share, .. } = answer(&open, step) else {
             panic!("no exchange was offered")
         };

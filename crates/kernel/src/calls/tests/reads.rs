@@ -57,7 +57,8 @@ impl Aged {
 
     fn open(&self) -> Opened {
         let open = self.scene.opening(Purpose::Exchange);
-        let (Step::Request(request, requesting), reads) = self.read(self.scene.deliver(&open.bytes))
+        let (Step::Request(request, requesting), reads) =
+            self.read(self.scene.deliver(&open.bytes))
         else {
             panic!("the call did not reach the vault")
         };
@@ -83,7 +84,10 @@ fn a_finish_reads_nothing_after_four_wrong_tries_and_otherwise_one_extent_whatev
             trying(step);
             reads
         });
-        assert_eq!((right.len(), &right), (usize::from(wrong_tries > 4), &wrong));
+        assert_eq!(
+            (right.len(), &right),
+            (usize::from(wrong_tries > 4), &wrong)
+        );
     }
 }
 
@@ -112,5 +116,8 @@ fn a_read_that_fails_asks_nothing_of_the_vault() {
 #[test]
 fn two_tickets_for_one_tokens_writes_have_different_keys() {
     let scene = Scene::new();
-    assert_ne!(scene.write_ticket().key.expose(), scene.write_ticket().key.expose());
+    assert_ne!(
+        scene.write_ticket().key.expose(),
+        scene.write_ticket().key.expose()
+    );
 }

@@ -20,7 +20,10 @@ impl Ledgers {
         Command::Forget(Box::new(Forget {
             through: ledger.through(),
             floors: self.stamps(),
-            keep: keep.iter().map(|it| *ledger.lanes.get(*it).unwrap()).collect(),
+            keep: keep
+                .iter()
+                .map(|it| *ledger.lanes.get(*it).unwrap())
+                .collect(),
         }))
     }
 
@@ -40,7 +43,10 @@ fn a_lane_that_has_forgotten_takes_nothing_from_a_box_that_has_not_seen_why() {
         let ruling = ledgers.logs[LANE].assume_stamped((command, None), before, &ledgers.keys);
         assert!(matches!(ruling, Ruling::Void));
     }
-    let (now, right) = (ledgers.stamps(), Command::Attempt(ledgers.attempt(LANE, RIGHT)));
+    let (now, right) = (
+        ledgers.stamps(),
+        Command::Attempt(ledgers.attempt(LANE, RIGHT)),
+    );
     let ruling = ledgers.logs[LANE].assume_stamped((right, None), now, &ledgers.keys);
     assert!(matches!(ruling, Ruling::Right(_)));
 }
@@ -104,7 +110,10 @@ fn a_lane_that_has_forgotten_a_fence_counts_only_the_writes_since() {
         head.past.as_mut().unwrap().fenced = from;
         ledgers.commit(LANE, Command::Fence(head.fence(from + 1)));
         ledgers.forget(LANE);
-        assert_eq!(ledgers.home().head_of(ledgers.account).fence(0).after, from + 1);
+        assert_eq!(
+            ledgers.home().head_of(ledgers.account).fence(0).after,
+            from + 1
+        );
     }
     assert_eq!(ledgers.logs[LANE].standing.totals.extra_writes_elsewhere, 4);
 }
@@ -130,15 +139,25 @@ fn the_changes_since_the_entry_that_a_lane_names_or_a_restatement_give_that_lane
         let (lane, keys) = (&mut ledgers.logs[LANE], &ledgers.keys);
         lane.begin_next_entry();
         lane.batch.stamps = [crate::base::hardware::Position::UNKNOWN.into(); LOGS];
-        lane.rule_on(crate::ledger::Committed::assumed(command), &mut std::iter::empty(), keys);
+        lane.rule_on(
+            crate::ledger::Committed::assumed(command),
+            &mut std::iter::empty(),
+            keys,
+        );
         let index = lane.through();
         changes.extend(lane.lanes.take_changes().map(|it| (index, it)));
 
         let (mut replayed, after) = (Lanes::default(), lane.lanes_need_chain_after());
         (changes.iter().filter(|(at, _)| *at > after)).for_each(|(_, it)| replayed.learn(it));
         assert_eq!(sorted(&replayed), sorted(&lane.lanes));
-        changes.iter().take(50).for_each(|(_, it)| replayed.learn(it));
-        lane.lanes.restate().iter().for_each(|it| replayed.learn(it));
+        changes
+            .iter()
+            .take(50)
+            .for_each(|(_, it)| replayed.learn(it));
+        lane.lanes
+            .restate()
+            .iter()
+            .for_each(|it| replayed.learn(it));
         assert_eq!(sorted(&replayed), sorted(&lane.lanes));
     }
 }
@@ -164,6 +183,8 @@ fn a_lane_that_is_kept_from_forgetting_stops_growing_and_goes_on_once_it_forgets
         assert_eq!((0..).take_while(|_| is_held(&mut ledgers)).count(), held);
     }
     let lane = ledgers.logs[LANE].lanes.restate();
-    let charges = lane.iter().filter(|it| matches!(it, LaneChange::Charge { .. }));
+    let charges = lane
+        .iter()
+        .filter(|it| matches!(it, LaneChange::Charge { .. }));
     assert_eq!(charges.count(), 2 * CHARGES_PER_GENERATION as usize);
 }

@@ -60,7 +60,9 @@ fn a_head_comes_back_from_its_bytes_and_from_no_part_of_them() {
     let lengths = Vec::from_iter(heads.iter().map(|head| head.to_bytes().len()));
     assert_eq!(lengths[..6], [1, 10, 18, 27, 35, 44]);
     for head in heads {
-        let (bytes, parse) = (head.to_bytes(), |it: &[u8]| Head::from_bytes(head.account, head.now, it));
+        let (bytes, parse) = (head.to_bytes(), |it: &[u8]| {
+            Head::from_bytes(head.account, head.now, it)
+        });
         assert_eq!(parse(&bytes).as_ref(), Some(&head));
         assert!((1..bytes.len()).all(|len| parse(&bytes[..len]).is_none()));
         assert!(parse(&[&bytes[..], &[0]].concat()).is_none());
@@ -115,7 +117,10 @@ fn a_head_from_before_the_window_or_the_era_is_void_whatever_memory_has() {
         let mut ledgers = Ledgers::new();
         let (head, home) = (ledgers.head(), ledgers.account.home());
         (0..entries).for_each(|_| ledgers.logs[home].begin_next_entry());
-        assert_eq!(matches!(ledgers.tally_carrying(0, &head), Ruling::Void), is_void);
+        assert_eq!(
+            matches!(ledgers.tally_carrying(0, &head), Ruling::Void),
+            is_void
+        );
         assert_eq!(ledgers.standing(), Ok(9 + u8::from(is_void)));
     }
     let mut ledgers = Ledgers::new();
@@ -149,7 +154,10 @@ fn every_write_that_is_done_is_recognised_from_memory_and_from_the_disk() {
             let write = id(RIGHT + u64::from(number));
             let stored = ledgers.home().read(disk, ledgers.account, Some(write));
             let known = ledgers.home().head_from(&stored).unwrap().comparable(write);
-            assert_eq!(known == Err(Known::Changed), (1..MAX_VERSION).contains(&number));
+            assert_eq!(
+                known == Err(Known::Changed),
+                (1..MAX_VERSION).contains(&number)
+            );
         }
         ledgers.shed(disk);
     }

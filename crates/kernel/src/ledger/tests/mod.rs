@@ -12,10 +12,10 @@ use std::sync::Arc;
 
 use hushvault_protocol::exchange::Proof;
 
+use super::Ledger;
 use super::rule::{NoPardon, Pardon};
 use super::rulings::{NoRecord, Ruling};
 use super::tallies::WrongTry;
-use super::Ledger;
 use crate::base::LOGS;
 use crate::charter::budget::Budget;
 use crate::fixtures::context;

@@ -116,7 +116,8 @@ fn peaks_guesses_and_a_flood_of_a_million_accounts_spend_no_lane_however_long_th
             assert!((0..10 * 1_000_000 / SCALE).all(|_| siege.guess(3)));
             assert_eq!(siege.endure(lanes, PEAK, 24 * HOUR), 0);
             // It has made up for the flood as well, so this could go on for ever.
-            let spent = siege.bench.logs[3].ledger.standing.totals.spent[Budget::Allowance as usize];
+            let spent =
+                siege.bench.logs[3].ledger.standing.totals.spent[Budget::Allowance as usize];
             assert!(spent < LANES_PART / 100, "{spent}");
         }
         (1..10).for_each(|number| _ = siege.bench.serve(trying(number)));
@@ -148,7 +149,13 @@ fn an_insider_gets_one_burst_and_then_the_refills_whatever_hosts_repeat_or_set()
         other_box.tick(&bench.cx, &mut bench.logs, [true; LOGS]);
         Refilling::default().tick(&bench.cx, &mut bench.logs, [true; LOGS]);
         siege.pass_a_second();
-        if let Some(last) = siege.bench.logs[0].ledger.standing.totals.refills.checked_sub(1) {
+        if let Some(last) = siege.bench.logs[0]
+            .ledger
+            .standing
+            .totals
+            .refills
+            .checked_sub(1)
+        {
             siege.rule_on(0, Command::Refill(last));
         }
         judged += siege.drain(0);

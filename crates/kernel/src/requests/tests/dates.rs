@@ -4,7 +4,9 @@ use hushvault_edge::token::Issuer;
 use hushvault_protocol::token::{Denial, IssuerName};
 
 use super::*;
-use crate::base::tuning::{DATE_WITNESSES, {COMMAND_BYTES, MAX_BATCH_BYTES}};
+use crate::base::tuning::{
+    DATE_WITNESSES, {COMMAND_BYTES, MAX_BATCH_BYTES},
+};
 use crate::ledger::dates::{Date, Dateline};
 use crate::requests::Grant;
 

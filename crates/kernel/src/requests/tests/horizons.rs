@@ -20,7 +20,9 @@ fn right_try_that_lags() -> Bench {
     let mut seen = [Position::default(); LOGS];
     seen[OTHER] = bench.logs[OTHER].ledger.tip().through;
     seen[OTHER].index += 1;
-    bench.logs[LANE].ledger.begin_batch(seen, Default::default());
+    bench.logs[LANE]
+        .ledger
+        .begin_batch(seen, Default::default());
     bench.request(trying(RIGHT));
     assert!(bench.commit(LANE).is_none());
     bench

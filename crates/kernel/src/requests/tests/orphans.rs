@@ -2,8 +2,8 @@
 
 use super::*;
 use crate::base::tuning::{LOOK_TICKS, ORPHAN_TICKS};
-use crate::ledger::rulings::NoRecord;
 use crate::ledger::command::Deletion;
+use crate::ledger::rulings::NoRecord;
 
 /// A lane holds the tenth wrong try, and nobody has tallied it.
 fn abandoned() -> Bench {
@@ -54,9 +54,13 @@ fn a_try_whose_head_cannot_be_read_is_never_forgotten_and_holds_up_no_other() {
     let sound = std::mem::take(&mut bench.disk);
     let mut other = AccountHash::unused(2);
     other.0[0] = 1;
-    bench.logs[2].ledger.assume(Command::Delete(Deletion(other)), &bench.cx.keys);
+    bench.logs[2]
+        .ledger
+        .assume(Command::Delete(Deletion(other)), &bench.cx.keys);
     let fence = bench.logs[2].ledger.head_of(other).fence(Version::MAX - 1);
-    bench.logs[1].ledger.assume(Command::Fence(fence), &bench.cx.keys);
+    bench.logs[1]
+        .ledger
+        .assume(Command::Fence(fence), &bench.cx.keys);
     bench.cx.seen = bench.logs.each_ref().map(|it| it.ledger.tip().through);
     for _ in 0..1000 {
         bench.look_back(1);
@@ -83,7 +87,10 @@ fn a_change_that_was_left_undone_is_settled_before_its_fence_is_forgotten() {
     bench.commit_alone(HOME, Command::Change(bench.reset(1, 7)));
     bench.commit_alone(1, fence(2));
     bench.tidy_up();
-    assert_eq!((bench.head().in_force(), bench.head().guesses_left()), (Ok(2), 9));
+    assert_eq!(
+        (bench.head().in_force(), bench.head().guesses_left()),
+        (Ok(2), 9)
+    );
 }
 
 #[test]
@@ -91,15 +98,23 @@ fn an_account_has_just_ten_guesses_if_the_lanes_forget_after_each() {
     let mut bench = Bench::enrolled();
     for left in (0..10).rev() {
         let wrong = bench.serve(trying(left));
-        assert!(matches!(wrong, Decision::Answer(Answer::Wrong { guesses_left }) if guesses_left == left));
+        assert!(
+            matches!(wrong, Decision::Answer(Answer::Wrong { guesses_left }) if guesses_left == left)
+        );
         // The lanes that were shut long ago need no new copy.
         bench.request(trying(RIGHT));
-        assert_eq!(matches!(bench.commit(HOME), Some(Decision::Right { .. })), left > 0);
+        assert_eq!(
+            matches!(bench.commit(HOME), Some(Decision::Right { .. })),
+            left > 0
+        );
         bench.tidy_up();
         bench.outcome();
         bench.shed();
     }
-    assert!(matches!(bench.serve(trying(RIGHT)), Decision::Answer(Answer::Locked)));
+    assert!(matches!(
+        bench.serve(trying(RIGHT)),
+        Decision::Answer(Answer::Locked)
+    ));
 }
 
 #[test]

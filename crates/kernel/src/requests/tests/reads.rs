@@ -54,7 +54,11 @@ fn a_right_try_waits_for_the_tally_of_a_hold_that_a_lane_has_forgotten() {
     let mut floors = bench.logs.each_ref().map(|it| it.ledger.stamp());
     floors[HOME].index += 1;
     let (through, keep) = (bench.logs[4].ledger.through(), Vec::new());
-    let forget = crate::ledger::command::Forget { through, floors, keep };
+    let forget = crate::ledger::command::Forget {
+        through,
+        floors,
+        keep,
+    };
     bench.commit_alone(4, Command::Forget(forget.into()));
     bench.request(trying(RIGHT));
     assert!(bench.commit(1).is_none());

@@ -21,10 +21,7 @@ impl Bench {
 
     fn hear_settling(&mut self, version: Version) -> Option<Decision> {
         for lane in 0..LOGS {
-            assert!(
-                self.hear(lane, fence(version))
-                    .is_none()
-            );
+            assert!(self.hear(lane, fence(version)).is_none());
         }
         self.hear(HOME, Command::Settle(milestone(version)))
     }
@@ -84,7 +81,9 @@ fn a_right_try_gets_no_key_once_its_record_has_been_replaced_though_a_later_chan
     let mut bench = Bench::enrolled();
     let mut horizon = bench.logs[HOME].ledger.tip().through;
     horizon.index += 5;
-    bench.logs[HOME].ledger.begin_batch([horizon; LOGS], Default::default());
+    bench.logs[HOME]
+        .ledger
+        .begin_batch([horizon; LOGS], Default::default());
     bench.request(trying(RIGHT));
     assert!(bench.commit(HOME).is_none());
     bench.hear_reset(1, 1);

@@ -52,7 +52,10 @@ impl Phones {
             ..
         } = &mut self.bench;
         let has_waited = matches!(&operation, Operation::Reset(it) if self.waited.contains(&(phone, it.of.version)));
-        let (mut request, receipt) = Request::new(logs[HOME].ledger.read(disk, account(), operation.write()), operation);
+        let (mut request, receipt) = Request::new(
+            logs[HOME].ledger.read(disk, account(), operation.write()),
+            operation,
+        );
         request.has_waited = has_waited;
         (request.goes_first, *last_id) = (goes_first, *last_id + 1);
         self.calls.insert(*last_id, (phone, receipt));
