@@ -9,7 +9,6 @@
 
 use std::sync::Arc;
 
-use crate::base::Seat;
 use crate::base::hardware::Position;
 use crate::base::tuning::{SPARE_CHAIN_CUTS, SPARE_CHAIN_LAPS, Tuning};
 use crate::disk::store::{Content, StoreJob, Survey, Task};
@@ -84,20 +83,11 @@ impl Storage {
     pub fn tend(&mut self, ledger: &mut Ledger, tuning: &Tuning) -> Option<StoreJob> {
         ledger.store.shed(ledger.through());
         let is_free = !self.is_merging && !self.is_loading;
-        let (bytes, merge) = ledger
-            .store
-            .backlog(is_free.then_some(self.flushed_through));
-        let unwritten = ledger
-            .chain
-            .unwritten
-            .iter()
-            .map(|it| it.name.size as usize);
+        let (bytes, merge) = ledger.store.backlog(is_free.then_some(self.flushed_through));
+        let unwritten = ledger.chain.unwritten.iter().map(|it| it.name.size as usize);
         self.is_behind = bytes.max(unwritten.sum()) > tuning.backlog_bytes;
         let is_flushed = !self.is_overdue && self.flushing.is_none();
-        if self.lost_bytes > 0
-            && is_flushed
-            && ledger.chain.from() <= self.keeps_chain_after(ledger)
-        {
+        if self.lost_bytes > 0 && is_flushed && ledger.chain.from() <= self.keeps_chain_after(ledger) {
             self.lost_bytes = 0;
         }
         self.is_merging |= merge.is_some();
@@ -106,8 +96,7 @@ impl Storage {
 
     /// The blocks after this index may have the only copy of some change on this disk.
     pub fn keeps_chain_after(&self, ledger: &Ledger) -> u64 {
-        self.needs_chain_after
-            .min(ledger.store.merged_through(Partition::ALL))
+        self.needs_chain_after.min(ledger.store.merged_through(Partition::ALL))
     }
 }
 
@@ -116,7 +105,6 @@ pub struct Files<'a> {
     pub(crate) storage: &'a mut Storage,
     pub(crate) ledger: &'a mut Ledger,
     pub(crate) goal: Option<&'a Tip>,
-    pub(crate) leader: Option<Seat>,
     pub(crate) awaits_a_commit: bool,
 }
 
@@ -131,14 +119,14 @@ impl Files<'_> {
         self.ledger.tip().through
     }
 
+    /// A restart would find the ledger at this index, or further.
+    pub fn flushed_through(&self) -> u64 {
+        self.storage.flushed_through
+    }
+
     /// The index that the ledger must reach before Raft can take a snapshot or a copy.
     pub fn goal(&self) -> Option<u64> {
         self.goal.map(|it| it.through.index)
-    }
-
-    /// The other box that this one follows.
-    pub fn leader(&self) -> Option<Seat> {
-        self.leader
     }
 
     /// Whether the log ends in an entry that is not known to be committed.
@@ -148,10 +136,7 @@ impl Files<'_> {
 
     /// How many accounts have ever been enrolled in this log, and in how many partitions.
     pub fn size(&self) -> (u64, u64) {
-        (
-            self.ledger.standing.totals.enrollments,
-            1 << self.ledger.store.bits(),
-        )
+        (self.ledger.standing.totals.enrollments, 1 << self.ledger.store.bits())
     }
 
     /// The chain, but for blocks that no job has been queued for.
@@ -168,6 +153,13 @@ impl Files<'_> {
     /// Those that this box stands on for any of these accounts.
     pub fn segments(&self, partition: Partition) -> Vec<Arc<Segment>> {
         self.ledger.store.segments(partition)
+    }
+
+    pub fn stands_on(&self, name: &Name) -> bool {
+        match name.partition {
+            Some(partition) => self.segments(partition).iter().any(|it| it.name() == *name),
+            None => self.ledger.chain.has(name),
+        }
     }
 
     pub fn gaps(&self) -> Vec<Gap> {
@@ -198,21 +190,14 @@ impl Files<'_> {
         let (store, chain) = (&self.ledger.store, &self.ledger.chain);
         let kept = self.keeps_chain_after();
         let is_needless = |name: &Name| match name.partition {
-            Some(partition) => {
-                partition.bits() <= store.bits()
-                    && store
-                        .segments(partition)
-                        .iter()
-                        .all(|it| it.name() != *name)
-                    && store.covers(name, u64::MAX)
-            }
+            _ if self.storage.is_loading || self.stands_on(name) => false,
+            Some(partition) => partition.bits() <= store.bits() && store.covers(name, u64::MAX),
             None => {
-                !chain.has(name)
-                    && name.cut.index < self.storage.flushed_through
+                name.cut.index < self.storage.flushed_through
                     && (name.cut.index <= kept || name.after.index >= chain.from())
             }
         };
-        Vec::from_iter(names.filter(|it| !self.storage.is_loading && is_needless(it)))
+        Vec::from_iter(names.filter(is_needless))
     }
 }
 
@@ -275,11 +260,7 @@ impl Files<'_> {
     pub fn expire_blocks(&mut self) {
         let (kept, ledger) = (self.keeps_chain_after(), &mut *self.ledger);
         let spare = SPARE_CHAIN_CUTS.max(SPARE_CHAIN_LAPS << ledger.store.bits());
-        let needless = ledger
-            .chain
-            .names()
-            .rev()
-            .skip_while(|it| it.cut.index > kept);
+        let needless = ledger.chain.names().rev().skip_while(|it| it.cut.index > kept);
         let too_old = needless.into_iter().nth(spare).map_or(0, |it| it.cut.index);
         let swept = ledger.progress.schedule.sweeps_began[1];
         ledger.chain.expire(kept.min(too_old.max(swept)));

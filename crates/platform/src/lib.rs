@@ -40,7 +40,8 @@ use hushvault_kernel::keys::{Keys, Membership};
 use hushvault_kernel::order::Signed;
 use hushvault_kernel::releases::{DatedApprovals, Measurement};
 use hushvault_kernel::{
-    Journal, JournalDone, JournalJob, LOGS, Seat, Start, Store, Tuning, Unwelcome, Vault,
+    Journal, JournalDone, JournalJob, LOGS, Seat, Shelf, Start, StoreWorker, Tuning, Unwelcome,
+    Vault,
 };
 use hushvault_protocol::FleetId;
 use hushvault_protocol::format::Versions;
@@ -61,12 +62,15 @@ pub use self::versions::{Known, Mismatch, Program};
 /// The kernel without its `keys`. All that is dangerous in the rest is private, or takes a `&Keys`.
 pub mod kernel {
     pub use hushvault_kernel::{
-        CHUNK, Event, Files, Head, JournalDone, JournalJob, LEDGER_FILES, LOGS, Ledger, Locator,
-        LogStatus, MAX_FRAME, NO_VERSION, Notice, Outcome, Parcel, Put, RECORD_FILES, Request,
-        RequestId, Sealed, Seat, Situation, Slot, Stall, Status, Store, StoreJob, Tip, Tuning,
-        Unwelcome, Usage, Vault, Wire, amendment, budget, chained_frames, charter, formats,
-        hardware, host, order, tuning,
+        Event, Files, Gap, JournalDone, JournalJob, LOGS, LogStatus, MAX_FRAME, Notice, Outcome,
+        Parcel, Request, RequestId, Seat, Situation, Stall, Status, StoreJob, StoreWorker, Survey,
+        Tuning, Unwelcome, Usage, Vault, Wire, amendment, budget, charter, formats, hardware, host,
+        order, tuning,
     };
+
+    pub mod segments {
+        pub use hushvault_kernel::segments::{Name, PAGE, Partition};
+    }
 
     pub mod calls {
         pub use hushvault_kernel::calls::{
@@ -203,6 +207,7 @@ impl Platform {
         let keys = Arc::new(Keys::new(&membership));
         let roll = Roll::new(chip.claims()).into();
         let member = Member {
+            shelf: Arc::default(),
             fleet: SignedFile::new(&Fleet::of(&keys), |digest| chip.sign(digest).0),
             chip: Mutex::new(Some(chip)),
             started: self.started,
@@ -223,6 +228,7 @@ impl Platform {
 
 /// A chip that belongs to a fleet. A process has one, so every `Vault` that a host can show it is its own.
 pub struct Member {
+    shelf: Arc<Shelf>,
     credentials: Credentials,
     fleet: SignedFile<Fleet>,
     /// Until the journal takes it.
@@ -238,7 +244,7 @@ pub struct Member {
 pub struct Started<D, H> {
     pub vault: Vault<H>,
     pub journal: Box<dyn FnMut(JournalJob) -> JournalDone + Send>,
-    pub stores: [Store<D>; LOGS],
+    pub stores: [StoreWorker<D>; LOGS],
 }
 
 pub type TpmWork = Box<dyn FnOnce() -> Result<u64, ChipError> + Send>;
@@ -272,8 +278,6 @@ impl Member {
         let keys = self.keys();
         hushvault_kernel::distrust_the_cache(&mut disk())
             .map_err(|error| ChipError::Io("the disk's folder".into(), error))?;
-        hushvault_kernel::mend_torn_blocks(&mut disk())
-            .map_err(|error| ChipError::Io("the disk's spare files".into(), error))?;
         let ledgers = ledgers::load(&disk(), keys);
         let (mut journal, found) = Journal::open(disk(), chip, keys, random())
             .map_err(|error| ChipError::Io("the journal's folder".into(), error))?;
@@ -286,13 +290,14 @@ impl Member {
             tuning: process::permitted(tuning),
             found,
             ledgers,
+            shelf: self.shelf.clone(),
         };
         let vault = Vault::new(start, host);
         self.follow(&vault);
         Ok(Started {
             vault,
             journal: Box::new(move |job| journal.run(job)),
-            stores: std::array::from_fn(|_| Store::new(disk(), keys.clone())),
+            stores: std::array::from_fn(|_| StoreWorker::new(disk(), keys.clone())),
         })
     }
 
@@ -377,7 +382,12 @@ impl Member {
     pub fn unseal_all(&self, now: SystemTime, calls: &[&[u8]]) -> Vec<Result<Call, Ending>> {
         let ((in_force, era), pace) = (self.known(), *lock(&self.pace));
         let issuers = &in_force.charter.issuers;
-        let circumstances = Circumstances { now, era, issuers };
+        let circumstances = Circumstances {
+            now,
+            era,
+            issuers,
+            shelf: &self.shelf,
+        };
         let calls = Call::unseal_all(self.keys(), circumstances, calls, random()).into_iter();
         calls.map(|call| Ok(call?.with_pace(pace))).collect()
     }
