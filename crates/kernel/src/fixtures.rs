@@ -49,8 +49,8 @@ pub fn context(boxes: u8) -> TestContext {
 pub fn renew_policy(cx: &mut TestContext) {
     cx.host = policy::Policy::default();
     for ledger in Ledger::for_each_log(&cx.keys) {
-        let mut log = Replica::new(cx, 0, ledger);
-        cx.host.take_on(&cx.situation, &log.files(&cx.keys));
+        let mut log = Replica::new(cx, 0, ledger, &Default::default());
+        cx.host.take_on(&cx.situation, &log.files());
     }
 }
 

@@ -52,6 +52,8 @@ fn five_boxes_keep_the_promises_under_every_fault() {
         "in the end, a reset counted as just before another",
         "an account was deleted",
         "a typo was refunded",
+        "a command was void",
+        "a lane forgot a row",
         "a copy was refunded",
         "a twin run changed one password",
         "a crowd loaded the fleet",

@@ -265,7 +265,8 @@ impl World {
                 writes,
                 spent,
                 amendments,
-                ..
+                voided,
+                forgotten,
             } in applied
             {
                 self.wiretap.followed[log] = ledger_digest.0;
@@ -317,11 +318,17 @@ impl World {
                 if !self.wiretap.closed.is_empty() {
                     self.note("a log went on after a locked account was closed");
                 }
+                if voided > 0 {
+                    self.note("a command was void");
+                }
+                if forgotten > 0 {
+                    self.note("a lane forgot a row");
+                }
                 self.wiretap.check_spending(log, spent)?;
                 self.watch.check_digest(log, ledger_digest)?;
             }
         }
-        Ok(())
+        (self.wiretap.replay.false_head).map_or(Ok(()), |what| Err(broken(1, what)))
     }
 
     fn follow_refills(&mut self, log: usize, refilled: u64) -> Checked {

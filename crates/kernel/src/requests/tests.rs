@@ -66,6 +66,13 @@ fn fence(version: Version) -> Command {
     Command::Fence(Fence { change, after })
 }
 
+impl Request {
+    pub(crate) fn move_to(&mut self, account: AccountHash) {
+        self.account = account;
+        std::sync::Arc::make_mut(&mut self.stored).account = account;
+    }
+}
+
 struct Bench {
     cx: TestContext,
     logs: [Replica; LOGS],
@@ -80,7 +87,7 @@ impl Bench {
     fn empty() -> Self {
         let mut cx = context(1);
         let ledgers = Ledger::for_each_log(&cx.keys);
-        let logs = ledgers.map(|ledger| Replica::new(&mut cx, 1, ledger));
+        let logs = ledgers.map(|ledger| Replica::new(&mut cx, 1, ledger, &Default::default()));
         Self {
             cx,
             logs,

@@ -23,7 +23,6 @@ fn box_with(own: Position, clock: Rc<Cell<Duration>>) -> (Vault<Policy>, SignedO
     let (cx, found) = (
         context(3),
         Found {
-            salvage: Default::default(),
             recall: Default::default(),
             marks: Marks::default(),
             copies: [own; LOGS],
@@ -39,6 +38,7 @@ fn box_with(own: Position, clock: Rc<Cell<Duration>>) -> (Vault<Policy>, SignedO
         tuning: Tuning::default(),
         found: found.clone(),
         ledgers,
+        shelf: Arc::default(),
     };
     let vault = Vault::new(start, context(3).host);
     (vault, order(&cx, [NAMED; LOGS]), found)
@@ -264,23 +264,6 @@ fn bases_in_each_sync(has_an_order: bool) -> Vec<usize> {
     bases
 }
 
-/// If each saved as soon as it served again, all would stop serving together.
-#[test]
-fn a_box_that_misses_its_turn_to_save_waits_for_its_turn_in_a_later_round() {
-    let (mut vault, ..) = box_with(NAMED, Rc::default());
-    let (first, round) = (Duration::from_secs(10), Duration::from_secs(3 * 106));
-    vault.saving = Saving::Due(first);
-    for (now, due) in [
-        (first + Duration::from_secs(1), first),
-        (first + Duration::from_secs(60), first + round),
-        (first + round * 7 / 2, first + round * 4),
-    ] {
-        vault.cx.now = now;
-        (0..10).for_each(|_| vault.save_if_due());
-        assert!(matches!(vault.saving, Saving::Due(at) if at == due));
-    }
-}
-
 /// A host can keep any frame, and send it on a detour in any seat's name.
 fn hear_by_detour(vault: &mut Vault<Policy>, frame: &Wire, from: Seat) {
     vault.handle(Event::Frame(2, frame.clone().detour(from, 0)));
@@ -343,7 +326,7 @@ fn a_frame_on_a_detour_is_passed_on_only_as_it_comes_from_its_first_box() {
 
 fn enact(vault: &mut Vault<Policy>, command: CharterCommand) {
     let command = Committed::assumed(Command::Enact(command.into()));
-    (vault.logs[0].ledger).rule_on(command, &vault.cx.keys, &mut Vec::new());
+    (vault.logs[0].ledger).rule_on(command, &mut std::iter::empty(), &vault.cx.keys);
 }
 
 const SEAT_1: Tenure = Tenure {

@@ -12,13 +12,13 @@ use std::rc::Rc;
 use ed25519_dalek::{Signer, SigningKey};
 
 use super::*;
-use crate::base::hardware::{Chip, Marks, Position, SealingKey};
+use crate::base::hardware::{Chip, Disk, Marks, Position, SealingKey};
 use crate::base::{LOGS, PublicKey, Signature};
 use crate::charter::order::{Order, Reopening, Signed};
 use crate::fixtures::MemoryDisk;
 use crate::keys::{Membership, Seed};
 use crate::policy::{self, Effect, Engine, Policy};
-use crate::{Event, Journal, Ledger, Start, Store, Tuning, Vault};
+use crate::{Event, Journal, Ledger, Start, StoreWorker, Tuning, Vault};
 
 /// The chip's, and the only custodian's.
 fn signer() -> SigningKey {
@@ -50,7 +50,7 @@ struct OneBox {
     scene: Scene,
     engine: Engine,
     journal: Journal<MemoryDisk, MemoryChip>,
-    store: Store<MemoryDisk>,
+    store: StoreWorker<MemoryDisk>,
     clock: Rc<Cell<Duration>>,
     requests: u64,
 }
@@ -74,7 +74,7 @@ impl OneBox {
         });
         let (journal, found) = Journal::open(MemoryDisk::default(), chip, &keys, [0; 32]).unwrap();
         let clock = Rc::<Cell<Duration>>::default();
-        let hands = clock.clone();
+        let (hands, shelf) = (clock.clone(), Arc::<Shelf>::default());
         let start = Start {
             keys: keys.clone(),
             tenure,
@@ -83,6 +83,7 @@ impl OneBox {
             tuning: Tuning::default(),
             found,
             ledgers: Ledger::for_each_log(&keys),
+            shelf: shelf.clone(),
         };
         let mut vault = Vault::new(start, Policy::default());
         let order = Reopening {
@@ -98,9 +99,10 @@ impl OneBox {
         let signatures = vec![(key, Signature(signer().sign(&order.digest()).to_bytes()))];
         vault.submit(Signed { order, signatures }).unwrap();
         let mut one = Self {
-            store: Store::new(MemoryDisk::default(), keys.clone()),
+            store: StoreWorker::new(MemoryDisk::default(), keys.clone()),
             scene: Scene {
                 keys,
+                shelf,
                 era,
                 ..Scene::new()
             },
@@ -144,9 +146,9 @@ impl OneBox {
                     (self.engine.vault).handle(Event::Request(self.requests, request));
                     requesting.answered(self.run().unwrap())
                 }
-                Step::Read(at, reading) => {
-                    let bytes = &self.store.disk.file(at.file())[at.offset() as usize..];
-                    reading.read(&bytes[..Locator::LEN]).ok().unwrap()
+                Step::Read(reading) => {
+                    let Extent { file, offset, len } = reading.wants();
+                    reading.read(&self.store.disk.read(&file, offset, len).unwrap())
                 }
                 Step::End(Ending {
                     reply: Reply::Hint(_),

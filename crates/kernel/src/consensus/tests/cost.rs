@@ -13,13 +13,15 @@ use crate::base::encode;
 use crate::context::Context;
 use crate::frames::{Batch, Usage};
 use crate::keys::{AccountHash, TryId};
-use crate::ledger::command::{Attempt, Command, Enrollment, Tally};
+use crate::ledger::command::{Attempt, Command, Enrollment, Forget, Tally};
+use crate::ledger::head::Head;
+use crate::ledger::stamps::{CarriedHeads, Stamp};
 use crate::ledger::record::{NO_VERSION, Record};
 use crate::ledger::tallies::WrongTry;
 use crate::policy::Effect;
 use crate::policy::admission::Recent;
 
-/// With two wrong tries in each 15, the last round meets a table of two million accounts.
+/// With two wrong tries in each 15, the last round meets two million rows, since nothing is merged.
 const ROUNDS: u64 = 15;
 const ENTRIES: u64 = 2000;
 const TRIES: u64 = 500;
@@ -44,8 +46,17 @@ fn random<const N: usize>(number: u64) -> [u8; N] {
     bytes
 }
 
-fn entry(cx: &Context, first: u64) -> Vec<u8> {
+/// It follows the entry `index`.
+fn entry(cx: &Context, first: u64, index: u64) -> Vec<u8> {
     let (mut commands, mut usages) = (Vec::new(), Vec::new());
+    let (mut heads, now) = (CarriedHeads::default(), Stamp { era: 0, index });
+    if index.is_multiple_of(20) {
+        commands.push(Command::Forget(Box::new(Forget {
+            through: index.saturating_sub(400),
+            floors: [now; _],
+            keep: Vec::new(),
+        })));
+    }
     for number in first..first + TRIES {
         let account = (0..)
             .map(|salt: u64| AccountHash(random(number | salt << 40)))
@@ -64,6 +75,9 @@ fn entry(cx: &Context, first: u64) -> Vec<u8> {
             held: cx.seen[0],
             order: [4, 3, 2, 1, 0],
         })));
+        if number % 15 <= 2 {
+            heads.push(&Head::vacant(account, now));
+        }
         if number % 15 == 2 {
             let mut new: NewRecord = postcard::from_bytes(&[1; 200]).unwrap();
             new.cost = Stretching::CHEAP;
@@ -74,6 +88,7 @@ fn entry(cx: &Context, first: u64) -> Vec<u8> {
             let record = record.seal_proposed(&cx.keys, account).into();
             commands.push(Command::Enroll(Enrollment {
                 account,
+                id,
                 version: NO_VERSION,
                 record,
             }));
@@ -87,6 +102,8 @@ fn entry(cx: &Context, first: u64) -> Vec<u8> {
         origin: cx.me,
         number: 0,
         seen: cx.seen,
+        stamps: [now; _],
+        heads,
         commands,
         usages,
     })
@@ -100,7 +117,7 @@ fn cost_of_applying_a_try() {
     for round in 0..ROUNDS {
         let (mut applying, mut noting) = (Duration::ZERO, Duration::ZERO);
         let entries: Vec<_> = (0..ENTRIES)
-            .map(|at| entry(cx, (round * ENTRIES + at) * TRIES))
+            .map(|at| entry(cx, (round * ENTRIES + at) * TRIES, log.ledger.through() + at))
             .collect();
         let bytes = entries[0].len() as u64 / TRIES;
         for entry in entries {
@@ -130,5 +147,5 @@ fn cost_of_applying_a_try() {
             each(noting)
         );
     }
-    assert_eq!(log.ledger.totals.enrollments, ROUNDS * ENTRIES * TRIES / 15);
+    assert_eq!(log.ledger.standing.totals.enrollments, ROUNDS * ENTRIES * TRIES / 15);
 }

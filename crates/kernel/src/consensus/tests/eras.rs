@@ -4,20 +4,21 @@ use super::fleet::{Fleet, Member, SECOND};
 use super::laggards::SMALL;
 use crate::base::hardware::first_term;
 use crate::keys::AccountHash;
-use crate::ledger::CLOSED;
-use crate::ledger::command::{Command, Milestone};
+use crate::ledger::command::{Command, Fence, Milestone};
 use crate::policy::Effect;
 
-/// It closes the account for good.
 fn propose_a_fence(Member { cx, log, .. }: &mut Member) {
-    let (account, version) = (AccountHash::unused(0), CLOSED);
-    let fence = Command::Fence(Milestone { account, version });
+    let (account, version) = (AccountHash::unused(0), 2);
+    let fence = Command::Fence(Fence {
+        change: Milestone { account, version },
+        after: 0,
+    });
     log.proposer.commit(cx, None, fence);
 }
 
 fn is_fenced(fleet: &mut Fleet) -> bool {
     fleet.run(SECOND);
-    fleet.log(0).ledger.fence(AccountHash::unused(0)) == CLOSED
+    fleet.log(0).ledger.fence(AccountHash::unused(0)) == 2
 }
 
 /// As after a reopening in which seat 0 was elected again.

@@ -105,6 +105,8 @@ impl Fleet {
             origin: cx.me,
             number: 0,
             seen: cx.seen,
+            stamps: Default::default(),
+            heads: Default::default(),
             commands: vec![],
             usages,
         });
@@ -298,7 +300,7 @@ impl Member {
         renew_policy(&mut cx);
         cx.linked = (0..shape.boxes).filter(|other| *other != seat).collect();
         let [ledger, ..] = Ledger::for_each_log(&cx.keys);
-        let mut log = Replica::new(&mut cx, 0, ledger);
+        let mut log = Replica::new(&mut cx, 0, ledger, &Default::default());
         let voters = (0..shape.boxes)
             .map(|seat| incarnation(seat, 0, 0).raft_id())
             .collect();
@@ -317,7 +319,7 @@ impl Member {
             Frame::Host => {
                 let message = postcard::from_bytes(&frame[1..]).unwrap();
                 cx.host
-                    .receive(&cx.situation, log.files(&cx.keys), from, message);
+                    .receive(&cx.situation, log.files(), from, message);
             }
             Frame::Log(_, LogFrame::Raft(frame)) if frame.to != cx.me => {}
             Frame::Log(_, frame) => log.receive(cx, from, frame),

@@ -2,24 +2,18 @@
 
 use std::time::Duration;
 
-use hushvault_protocol::EnrollmentId;
-
 use crate::base::hardware::{Position, first_term};
 use crate::base::tuning::MAX_LOG_BYTES;
-use crate::base::{LOGS, encode};
+use crate::base::LOGS;
 use crate::charter::order::OrderId;
 use crate::consensus::opening::Opening;
 use crate::context::Context;
 use crate::context::host::Effect;
 use crate::disk::journal::LogCopy;
-use crate::disk::store::{Store, StoreDone};
-use crate::fixtures::{MemoryDisk, TestContext, context, incarnation, order, policy, renew_policy};
-use crate::frames::{Batch, Checkpoint, Entry, Kind, LogFrame, Payload, RaftFrame, Snapshot};
-use crate::keys::AccountHash;
+use crate::fixtures::{TestContext, context, incarnation, order, policy, renew_policy};
+use crate::frames::{Checkpoint, Entry, Kind, LogFrame, Payload, RaftFrame, Snapshot};
 use crate::ledger::history::Tip;
-use crate::ledger::command::{Command, Enrollment};
-use crate::ledger::record::{Locator, NO_VERSION, Record};
-use crate::ledger::{Committed, Ledger, Put};
+use crate::ledger::Ledger;
 use crate::replica::{Reopened, Replica};
 
 const AT: Position = Position { term: 1, index: 9 };
@@ -27,23 +21,22 @@ const AT: Position = Position { term: 1, index: 9 };
 fn empty() -> (TestContext, Replica) {
     let mut cx = context(3);
     let [ledger, ..] = Ledger::for_each_log(&cx.keys);
-    let log = Replica::new(&mut cx, 0, ledger);
+    let log = Replica::new(&mut cx, 0, ledger, &Default::default());
     (cx, log)
 }
 
-/// It stands on this many bytes of blocks, which nobody will send.
-fn checkpoint(missing_bytes: u64) -> Checkpoint {
+/// It may stand on blocks which nobody will send.
+fn checkpoint(lacks_blocks: bool) -> Checkpoint {
     let mut tip = Tip::genesis();
-    tip.head.offset = missing_bytes;
-    tip.through.index = if missing_bytes == 0 { 0 } else { AT.index };
+    tip.through.index = if lacks_blocks { AT.index } else { 0 };
     Checkpoint { at: AT, tip }
 }
 
-fn snapshot(missing_bytes: u64) -> Kind {
+fn snapshot(lacks_blocks: bool) -> Kind {
     let voters = (0..3)
         .map(|seat| incarnation(seat, 0, 0).raft_id())
         .collect();
-    let checkpoint = checkpoint(missing_bytes);
+    let checkpoint = checkpoint(lacks_blocks);
     Kind::Snapshot(
         Snapshot {
             checkpoint,
@@ -82,10 +75,10 @@ fn hear(cx: &mut Context, log: &mut Replica, term: u64, kind: Kind) {
 #[test]
 fn only_a_later_leaders_snapshot_replaces_one_whose_blocks_have_not_come() {
     let (mut cx, mut log) = empty();
-    hear(&mut cx, &mut log, 2, snapshot(100));
-    hear(&mut cx, &mut log, 2, snapshot(0));
+    hear(&mut cx, &mut log, 2, snapshot(true));
+    hear(&mut cx, &mut log, 2, snapshot(false));
     assert_ne!(log.consensus.view().applied, AT);
-    hear(&mut cx, &mut log, 3, snapshot(0));
+    hear(&mut cx, &mut log, 3, snapshot(false));
     assert_eq!(log.consensus.view().applied, AT);
 }
 
@@ -94,7 +87,7 @@ fn only_a_later_leaders_snapshot_replaces_one_whose_blocks_have_not_come() {
 fn only_the_first_snapshot_of_a_start_or_an_era_stands_for_any_length_of_time() {
     let (mut cx, mut log) = empty();
     let mut skipped = |log: &mut Replica, era, index, empty_entries| {
-        let (mut offered, term) = (snapshot(0), first_term(era) + 2);
+        let (mut offered, term) = (snapshot(false), first_term(era) + 2);
         if let Kind::Snapshot(snapshot) = &mut offered {
             snapshot.checkpoint.at = Position { term, index };
             snapshot.empty_entries = empty_entries;
@@ -116,120 +109,10 @@ fn only_the_first_snapshot_of_a_start_or_an_era_stands_for_any_length_of_time() 
     assert_eq!(skipped(&mut log, 2, 8000, 30), None);
 }
 
-/// An entry that enrolls one account again and again, with records that differ.
-fn rivals(cx: &Context, term: u64, ids: &[u8]) -> Entry {
-    let account = AccountHash::unused(0);
-    let enroll = |id: &u8| {
-        let record = Record {
-            enrollment_id: EnrollmentId([*id; _]),
-            body: postcard::from_bytes(&[0; Locator::LEN]).unwrap(),
-        };
-        Command::Enroll(Enrollment {
-            account,
-            version: NO_VERSION,
-            record: record.seal_proposed(&cx.keys, account).into(),
-        })
-    };
-    let batch = Batch {
-        origin: incarnation(1, 0, 0),
-        number: 0,
-        seen: cx.seen,
-        commands: ids.iter().map(enroll).collect(),
-        usages: Vec::new(),
-    };
-    Entry {
-        at: Position {
-            term,
-            index: AT.index + 1,
-        },
-        payload: Payload::Batches(encode(&batch).into()),
-    }
-}
-
-fn append(cx: &mut Context, log: &mut Replica, entry: Entry) {
-    let mut append = frame(cx, entry.at.term, Kind::Append(vec![entry]));
-    if let LogFrame::Raft(append) = &mut append {
-        append.at = AT;
-    }
-    log.receive(cx, 1, append);
-    log.consensus.advance(cx, log.ledger.tip());
-}
-
-/// A leader's ledger that has applied the entry, and the record that it wrote.
-fn ledger_after(cx: &Context, entry: &Entry) -> (Ledger, Vec<Put>) {
-    let ([mut ledger, ..], mut written) = (Ledger::for_each_log(&cx.keys), Vec::new());
-    ledger.begin_next_entry();
-    for command in Batch::all_in(entry).unwrap().remove(0).commands {
-        ledger.rule_on(Committed::assumed(command), &cx.keys, &mut written);
-    }
-    assert_eq!(written.len(), 1);
-    (ledger, written)
-}
-
-/// Offers a snapshot that stands on this ledger.
-fn offer(cx: &mut Context, log: &mut Replica, term: u64, ledger: &Ledger) {
-    let mut offered = snapshot(0);
-    if let Kind::Snapshot(snapshot) = &mut offered {
-        snapshot.checkpoint.tip = ledger.tip().clone();
-    }
-    let offered = frame(cx, term, offered);
-    log.receive(cx, 1, offered);
-}
-
-/// Its log has rival enrollments, and it hears only from a snapshot that one was committed. No peer lends it anything.
-#[test]
-fn of_the_records_that_it_never_applied_a_box_stores_the_one_that_won_and_no_other() {
-    for (winner, is_held) in [(1, true), (2, true), (3, true), (4, false)] {
-        for era in [0, 1] {
-            let (mut cx, mut log) = empty();
-            hear(&mut cx, &mut log, 2, snapshot(0));
-            let held = rivals(&cx, 2, &[1, 2, 3]);
-            append(&mut cx, &mut log, held);
-            if era > 0 {
-                log.enter(&cx, era);
-            }
-
-            let (leaders, mut won) = ledger_after(&cx, &rivals(&cx, 3, &[winner]));
-            offer(&mut cx, &mut log, 3, &leaders);
-
-            let mut files = log.files(&cx.keys);
-            files.absorb_goal();
-            won.retain(|_| is_held);
-            assert_eq!(files.storage.records, won, "{winner} in era {era}");
-        }
-    }
-}
-
-/// Relays reorder appends, so one may come after a snapshot. A peer's blocks may then end beyond the snapshot, with an
-/// entry whose commit counted on this box.
-#[test]
-fn a_box_stores_the_record_of_an_entry_that_it_acknowledged_while_a_snapshot_waited() {
-    for is_in_a_block in [true, false] {
-        let (mut cx, mut log) = empty();
-        hear(&mut cx, &mut log, 2, snapshot(0));
-        let entry = rivals(&cx, 2, &[1]);
-        let (mut leaders, won) = ledger_after(&cx, &entry);
-        let block = leaders.end_entry(&cx.keys, if is_in_a_block { 1 } else { 100 });
-        offer(&mut cx, &mut log, 2, &leaders);
-
-        append(&mut cx, &mut log, entry);
-        assert_eq!(log.consensus.view().last_index, AT.index + 1);
-
-        if let Some(block) = block {
-            let job = log.files(&cx.keys).absorb(block.bytes).unwrap();
-            let StoreDone(_, done) = Store::new(MemoryDisk::default(), cx.keys.clone()).run(job);
-            log.store_done(&mut cx, done.unwrap());
-        }
-        let mut files = log.files(&cx.keys);
-        files.absorb_goal();
-        assert_eq!(files.storage.records, won, "{is_in_a_block}");
-    }
-}
-
 #[test]
 fn a_box_keeps_what_a_majority_has_yet_to_store_but_never_chokes_on_it() {
     let (mut cx, mut log) = empty();
-    hear(&mut cx, &mut log, 2, snapshot(0));
+    hear(&mut cx, &mut log, 2, snapshot(false));
     let (node, megabyte) = (
         &mut log.consensus.node,
         bytes::Bytes::from(vec![0; 1 << 20]),
@@ -252,7 +135,7 @@ fn a_box_keeps_what_a_majority_has_yet_to_store_but_never_chokes_on_it() {
 #[test]
 fn a_handover_is_ignored_until_the_heirs_snapshot_is_on_its_disk() {
     let (mut cx, mut log) = empty();
-    hear(&mut cx, &mut log, 2, snapshot(0));
+    hear(&mut cx, &mut log, 2, snapshot(false));
     hear(&mut cx, &mut log, 2, Kind::TimeoutNow);
     assert_eq!(log.consensus.view().term, 2);
     let edits = log.consensus.take_edits(&mut Vec::new());
@@ -263,10 +146,10 @@ fn a_handover_is_ignored_until_the_heirs_snapshot_is_on_its_disk() {
 
 #[test]
 fn a_copy_whose_blocks_are_gone_is_not_offered_for_the_next_order() {
-    let offered = |missing_bytes| {
+    let offered = |lacks_blocks| {
         let (cx, mut log) = empty();
         let copy = LogCopy {
-            base: checkpoint(missing_bytes),
+            base: checkpoint(lacks_blocks),
             entries: Vec::new(),
         };
         log.open(Reopened {
@@ -276,7 +159,7 @@ fn a_copy_whose_blocks_are_gone_is_not_offered_for_the_next_order() {
         });
         log.status(&cx, Duration::ZERO, AT).copy
     };
-    assert_eq!([0, 100].map(offered), [AT, Position::GENESIS]);
+    assert_eq!([false, true].map(offered), [AT, Position::GENESIS]);
 }
 
 /// The relay may have halted, which leaves its links up. The leader sends no append until it has one of these answers,
@@ -284,7 +167,7 @@ fn a_copy_whose_blocks_are_gone_is_not_offered_for_the_next_order() {
 #[test]
 fn what_came_straight_from_the_leader_is_not_answered_through_the_relay_of_the_last_append() {
     let (leader, relay) = (1, 2);
-    for (term, kind) in [(3, snapshot(0)), (2, Kind::Heartbeat)] {
+    for (term, kind) in [(3, snapshot(false)), (2, Kind::Heartbeat)] {
         let (mut cx, mut log) = empty();
         cx.charter.seats[usize::from(relay)].site = 0;
         renew_policy(&mut cx);

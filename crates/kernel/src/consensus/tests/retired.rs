@@ -93,7 +93,7 @@ fn opening(cx: &Context, incarnations: Vec<Incarnation>) -> Opening {
 fn voters_taken(accepted: Vec<Incarnation>, spoken: Vec<Incarnation>, start: u64) -> [usize; 2] {
     let mut cx = context(3);
     let [ledger, ..] = Ledger::for_each_log(&cx.keys);
-    let mut log = Replica::new(&mut cx, 1, ledger);
+    let mut log = Replica::new(&mut cx, 1, ledger, &Default::default());
     let copy = LogCopy {
         base: Checkpoint {
             at: Position {
@@ -142,7 +142,7 @@ fn an_older_copy_that_starts_past_the_named_one_is_of_an_abandoned_fork_and_does
 fn after_a_leaders_entries(term: u64) -> (u64, bool) {
     let mut cx = context(3);
     let [ledger, ..] = Ledger::for_each_log(&cx.keys);
-    let mut log = Replica::new(&mut cx, 1, ledger);
+    let mut log = Replica::new(&mut cx, 1, ledger, &Default::default());
     let opening = opening(&cx, founders());
     let leaders_term = opening.term() + 1;
     let entry = |index| raft::eraftpb::Entry {

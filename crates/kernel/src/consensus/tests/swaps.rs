@@ -83,6 +83,8 @@ impl Fleet {
             origin: cx.me,
             number: 0,
             seen: cx.seen,
+            stamps: Default::default(),
+            heads: Default::default(),
             commands: Vec::new(),
             usages: Vec::new(),
         });

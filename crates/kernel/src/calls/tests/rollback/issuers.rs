@@ -61,7 +61,7 @@ impl OneBox {
         let Step::Request(mut request, _) = self.scene.deliver(&self.deleting().bytes) else {
             panic!("the call did not reach the vault")
         };
-        request.account = AccountHash::unused(0);
+        request.move_to(AccountHash::unused(0));
         let receipt = request.receipt.clone();
         assert_eq!(self.engine.vault.in_force().serial(), 0);
         self.engine.vault.handle(Event::Request(1, request));
