@@ -136,6 +136,14 @@ impl OneBox {
         last
     }
 
+    fn read(&self, mut step: Step) -> Step {
+        while let Step::Read(reading) = step {
+            let Extent { file, offset, len } = reading.wants();
+            step = reading.read(&self.store.disk.read(&file, offset, len).unwrap());
+        }
+        step
+    }
+
     /// `None` is a hint.
     fn call(&mut self, call: &SealedCall) -> Option<Answer> {
         let mut step = self.scene.deliver(&call.bytes);
@@ -146,10 +154,7 @@ impl OneBox {
                     (self.engine.vault).handle(Event::Request(self.requests, request));
                     requesting.answered(self.run().unwrap())
                 }
-                Step::Read(reading) => {
-                    let Extent { file, offset, len } = reading.wants();
-                    reading.read(&self.store.disk.read(&file, offset, len).unwrap())
-                }
+                Step::Read(_) => self.read(step),
                 Step::End(Ending {
                     reply: Reply::Hint(_),
                     ..

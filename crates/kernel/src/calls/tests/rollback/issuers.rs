@@ -58,7 +58,8 @@ impl OneBox {
                 None => {}
             }
         };
-        let Step::Request(mut request, _) = self.scene.deliver(&self.deleting().bytes) else {
+        let step = self.scene.deliver(&self.deleting().bytes);
+        let Step::Request(mut request, _) = self.read(step) else {
             panic!("the call did not reach the vault")
         };
         request.move_to(AccountHash::unused(0));
