@@ -106,7 +106,7 @@ impl Request {
     pub fn barriers() -> [(Self, Receipt); LOGS] {
         std::array::from_fn(|log| {
             let stored = unused(log, Position::GENESIS);
-            Self::new(stored, Operation::Read(Read::Status))
+            Self::new(stored, Operation::Read(Read::Barrier))
         })
     }
 
@@ -334,7 +334,7 @@ impl Requests {
             return request.end(cx, request_id, Decision::Hint(Hint::GaveUp));
         }
         let (since, home) = (cx.now, request.account.home());
-        if request.account == AccountHash::unused(home) && request.grant.is_none() {
+        if let Operation::Read(Read::Barrier) = request.operation {
             request.stored = Arc::new(unused(home, logs[home].ledger.tip().through));
         }
         let Some(scene) = &mut Scene::new(cx, logs, request_id, &request) else {

@@ -69,7 +69,10 @@ impl Ledger {
 
     /// Merges every row into segments, and lets a window of entries pass, so that memory has none.
     pub(crate) fn shed_everything(&mut self, disk: &mut MemoryDisk, keys: &Keys) {
-        self.cut(Cut::EVERYTHING);
+        self.cut(Cut {
+            folds: true,
+            ..Cut::EVERYTHING
+        });
         while let (_, Some(merging)) = self.store.backlog(Some(u64::MAX)) {
             self.adopt(merging.run(disk, keys, &HeadRules).unwrap().unwrap());
         }
