@@ -108,7 +108,10 @@ impl<D: Disk> StoreWorker<D> {
         let (disk, keys) = (&self.disk, &*self.keys);
         let (content, damaged_pages) = if name.partition.is_none() {
             let block = Block::open(disk, keys, name);
-            let pages = MAX_STORED_FRAME_BYTES.min(name.size as usize).div_ceil(PAGE).max(1) as u64;
+            let pages = MAX_STORED_FRAME_BYTES
+                .min(name.size as usize)
+                .div_ceil(PAGE)
+                .max(1) as u64;
             let damaged = Vec::from_iter((0..pages).filter(|_| block.is_none()));
             (block.map(Content::Block), damaged)
         } else if let Some(segment) = Segment::open(disk, keys, name) {

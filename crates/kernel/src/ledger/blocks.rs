@@ -106,8 +106,10 @@ impl Ledger {
     pub(crate) fn end_entry(&mut self) {
         let (bytes, open, progress) = (self.note_changes(), &mut self.open, &mut self.progress);
         let accounts = self.standing.totals.enrollments;
-        open.cuts.extend(progress.schedule.count(&self.sizes, bytes));
-        open.cuts.extend(progress.schedule.split(&self.sizes, accounts));
+        open.cuts
+            .extend(progress.schedule.count(&self.sizes, bytes));
+        open.cuts
+            .extend(progress.schedule.split(&self.sizes, accounts));
         self.open.restates.charter |= self.has_just_enacted();
         if !self.open.cuts.is_empty() {
             // Once a lap, so that the blocks before can go.
@@ -239,7 +241,11 @@ impl Ledger {
 
     fn learn_block(&mut self, restates: Restates, notes: Notes, mut rows: &[u8]) {
         (self.tip, self.standing, self.progress) = (notes.tip, notes.standing, notes.progress);
-        for enacted in notes.charter_commands.into_iter().skip(self.charter_commands.len()) {
+        for enacted in notes
+            .charter_commands
+            .into_iter()
+            .skip(self.charter_commands.len())
+        {
             self.in_force.apply(&enacted.1);
             self.charter_commands.push(enacted);
         }
@@ -271,7 +277,9 @@ impl Ledger {
         let window = window.max(self.chain.restated_after(|it| it.window));
         let lanes = self.chain.restated_after(|it| it.lanes.is_some());
         let charter = self.chain.restated_after(|it| it.charter);
-        window.min(lanes.max(self.lanes_need_chain_after())).min(charter)
+        window
+            .min(lanes.max(self.lanes_need_chain_after()))
+            .min(charter)
     }
 
     /// Whether a replay of its chain would rule as this ledger does.

@@ -132,7 +132,12 @@ impl Chain {
 
     /// Forgets the blocks that end by this index.
     pub fn expire(&mut self, index: u64) {
-        while self.links.len() > 1 && self.links.pop_front_if(|it| it.0.cut.index <= index).is_some() {}
+        while self.links.len() > 1
+            && self
+                .links
+                .pop_front_if(|it| it.0.cut.index <= index)
+                .is_some()
+        {}
     }
 
     /// Its file does not open. It is written again if memory has it, and otherwise the chain now begins after it.

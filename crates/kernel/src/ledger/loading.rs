@@ -17,7 +17,8 @@ impl Ledger {
         let files = disk.list().unwrap_or_default();
         let names = files.iter().filter_map(|file| Name::parse(file));
         let own = names.filter(|name| usize::from(name.log) == log);
-        let (mut segments, mut blocks): (Vec<_>, Vec<_>) = own.partition(|it| it.partition.is_some());
+        let (mut segments, mut blocks): (Vec<_>, Vec<_>) =
+            own.partition(|it| it.partition.is_some());
         segments.sort_by_key(|it| (Reverse(it.cut), it.after));
         // Of two blocks that end alike, the longer restates more.
         blocks.sort_by_key(|it| (it.cut, it.after, it.size));
@@ -39,12 +40,22 @@ impl Ledger {
                 }
             }
             let needed = notes.needs_chain_after.min(ledger.store.stored_through());
-            let own = blocks.iter().filter(|it| notes.tip.includes(it.cut) == Some(true));
+            let own = blocks
+                .iter()
+                .filter(|it| notes.tip.includes(it.cut) == Some(true));
             let own = own.filter(|it| it.cut.index >= needed || !is_hasty);
-            let complete = ledger.replay(disk, keys, &Vec::from_iter(own.copied()), notes.needs_chain_after);
+            let complete = ledger.replay(
+                disk,
+                keys,
+                &Vec::from_iter(own.copied()),
+                notes.needs_chain_after,
+            );
             found_damage |= ledger.found_damage;
             if complete == Some(notes.tip.through) {
-                return Self { found_damage, ..ledger };
+                return Self {
+                    found_damage,
+                    ..ledger
+                };
             }
             if !std::mem::take(&mut is_hasty) {
                 // Blocks that are too old for this tip to vouch for may still make a ledger of their own.

@@ -21,11 +21,11 @@ use crate::context::host::Effect;
 use crate::disk::store::Done;
 use crate::frames::{Batch, Frame, Kind, LogFrame, RaftFrame};
 use crate::ledger::Ledger;
-use crate::ledger::history::Tip;
 use crate::ledger::command::Command;
+use crate::ledger::history::Tip;
 use crate::operator::{LogStatus, Notice, RefusedCopy};
-use crate::storage::{Files, Storage};
 use crate::segments::{PAGE, Partition};
+use crate::storage::{Files, Storage};
 use crate::store::{Shelf, Sizes};
 
 /// A new start for the node. It waits until the store durably holds the ledger that it stands on,
@@ -164,7 +164,9 @@ impl Replica {
             }
             Done::Loaded(ledger) => {
                 self.storage.is_loading = false;
-                if ledger.through() > self.ledger.through() && !ledger.tip().forks_from(self.ledger.tip()) {
+                if ledger.through() > self.ledger.through()
+                    && !ledger.tip().forks_from(self.ledger.tip())
+                {
                     let shelf = self.ledger.store.shelf().clone();
                     self.ledger = *ledger;
                     self.ledger.store.move_to(shelf);
@@ -249,8 +251,13 @@ impl Replica {
         self.consensus.cut_entries(cx, is_open);
         self.advance(cx, ruled);
         cx.host.poll_files(&cx.situation, self.files());
-        let (goal, applied) = (self.pending.as_ref().map(PendingRestore::tip), self.consensus.view().applied);
-        if let Some(flush) = (self.storage).flush_if_due(&mut self.ledger, goal, applied, &cx.tuning) {
+        let (goal, applied) = (
+            self.pending.as_ref().map(PendingRestore::tip),
+            self.consensus.view().applied,
+        );
+        if let Some(flush) =
+            (self.storage).flush_if_due(&mut self.ledger, goal, applied, &cx.tuning)
+        {
             cx.tell(Effect::Store(flush));
         }
         self.consensus.end_poll();
@@ -303,7 +310,10 @@ impl Replica {
         let (repairs, tip) = (cx.host.repairs(self.log), self.ledger.tip());
         let goal = self.pending.as_ref().map_or(tip, PendingRestore::tip);
         let lacks_blocks = goal.through.index > tip.through.index;
-        let (store, kept) = (&self.ledger.store, self.storage.keeps_chain_after(&self.ledger));
+        let (store, kept) = (
+            &self.ledger.store,
+            self.storage.keeps_chain_after(&self.ledger),
+        );
         let replayed = self.ledger.chain.names().filter(|it| it.cut.index > kept);
         let segments = store.segments(Partition::ALL);
         let segments = BTreeMap::from_iter(segments.iter().map(|it| (it.name(), it.summary())));

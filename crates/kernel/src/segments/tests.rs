@@ -154,7 +154,7 @@ fn assert_holds(disk: &impl Disk, segment: &Segment, model: &Model) {
     let summary = segment.summary();
     assert_eq!(summary.rows, model.len() as u64);
     assert_eq!(summary.row_bytes, bytes(model));
-    assert_eq!(segment.scrub(disk), []);
+    assert!(segment.scrub(disk).is_empty());
 }
 
 fn reads(disk: &MemoryDisk, segment: &Segment, key: Key) -> usize {

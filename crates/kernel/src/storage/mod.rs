@@ -86,11 +86,20 @@ impl Storage {
     pub fn tend(&mut self, ledger: &mut Ledger, tuning: &Tuning) -> Option<StoreJob> {
         ledger.store.shed(ledger.through());
         let is_free = !self.is_merging && !self.is_loading;
-        let (bytes, merge) = ledger.store.backlog(is_free.then_some(self.flushed_through));
-        let unwritten = ledger.chain.unwritten.iter().map(|it| it.name.size as usize);
+        let (bytes, merge) = ledger
+            .store
+            .backlog(is_free.then_some(self.flushed_through));
+        let unwritten = ledger
+            .chain
+            .unwritten
+            .iter()
+            .map(|it| it.name.size as usize);
         self.is_behind = bytes.max(unwritten.sum()) > tuning.backlog_bytes;
         let is_flushed = !self.is_overdue && self.flushing.is_none();
-        if self.lost_bytes > 0 && is_flushed && ledger.chain.from() <= self.keeps_chain_after(ledger) {
+        if self.lost_bytes > 0
+            && is_flushed
+            && ledger.chain.from() <= self.keeps_chain_after(ledger)
+        {
             self.lost_bytes = 0;
         }
         self.is_merging |= merge.is_some();
@@ -99,7 +108,8 @@ impl Storage {
 
     /// The blocks after this index may have the only copy of some change on this disk.
     pub fn keeps_chain_after(&self, ledger: &Ledger) -> u64 {
-        self.needs_chain_after.min(ledger.store.merged_through(Partition::ALL))
+        self.needs_chain_after
+            .min(ledger.store.merged_through(Partition::ALL))
     }
 }
 
@@ -139,7 +149,10 @@ impl Files<'_> {
 
     /// How many accounts have ever been enrolled in this log, and in how many partitions.
     pub fn size(&self) -> (u64, u64) {
-        (self.ledger.standing.totals.enrollments, 1 << self.ledger.store.bits())
+        (
+            self.ledger.standing.totals.enrollments,
+            1 << self.ledger.store.bits(),
+        )
     }
 
     /// The chain, but for blocks that no job has been queued for.
@@ -263,10 +276,13 @@ impl Files<'_> {
     pub fn expire_blocks(&mut self) {
         let (kept, ledger) = (self.keeps_chain_after(), &mut *self.ledger);
         let spare = SPARE_CHAIN_CUTS.max(SPARE_CHAIN_LAPS << ledger.store.bits());
-        let needless = ledger.chain.names().rev().skip_while(|it| it.cut.index > kept);
+        let needless = ledger
+            .chain
+            .names()
+            .rev()
+            .skip_while(|it| it.cut.index > kept);
         let too_old = needless.into_iter().nth(spare).map_or(0, |it| it.cut.index);
         let swept = ledger.progress.schedule.sweeps_began[1];
         ledger.chain.expire(kept.min(too_old.max(swept)));
     }
 }
-

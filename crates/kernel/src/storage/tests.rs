@@ -41,7 +41,9 @@ struct Copy {
 
 fn account(number: u16) -> AccountHash {
     let hash = blake3::hash(&number.to_le_bytes());
-    AccountHash(std::array::from_fn(|at| hash.as_bytes()[at] * u8::from(at / 2 != 4)))
+    AccountHash(std::array::from_fn(|at| {
+        hash.as_bytes()[at] * u8::from(at / 2 != 4)
+    }))
 }
 
 impl Copy {
@@ -114,11 +116,15 @@ impl Copy {
     fn work(&mut self) {
         let (tuning, at) = (&Tuning::USUAL, self.ledger.tip().through);
         self.storage.is_overdue = true;
-        let flush = self.storage.flush_if_due(&mut self.ledger, None, at, tuning);
+        let flush = self
+            .storage
+            .flush_if_due(&mut self.ledger, None, at, tuning);
         self.worker.run(flush.unwrap()).1.unwrap();
         self.storage.flushed();
         while let Some(StoreJob(_, Task::Merge(it))) = self.storage.tend(&mut self.ledger, tuning) {
-            let merged = it.run(&mut self.worker.disk, &self.keys, &Counters).unwrap();
+            let merged = it
+                .run(&mut self.worker.disk, &self.keys, &Counters)
+                .unwrap();
             merged.into_iter().for_each(|it| self.ledger.adopt(it));
             self.storage.is_merging = false;
         }
@@ -159,7 +165,10 @@ impl Copy {
             let is_recent = due.is_some_and(|it| it.2 + window > self.ledger.through());
             assert!(latest.is_some() || !is_recent);
             let read = store.shelf().look_up(account, None);
-            let Ok(stored) = read.finish(&self.worker.disk).map_err(|why| unread.push((account, why))) else {
+            let Ok(stored) = read
+                .finish(&self.worker.disk)
+                .map_err(|why| unread.push((account, why)))
+            else {
                 continue;
             };
             assert!(store.has_every_change_after(account, stored.as_of.index));
@@ -314,7 +323,10 @@ fn a_box_that_is_loaded_anew_keeps_its_own_rows_sheds_new_ones_and_takes_any_seg
     peer.serve(500);
     copy.serve(500);
     assert!(copy.check().iter().any(|it| it.1 == Unreadable::Missing));
-    assert_eq!(copy.ledger.store.memory_bytes(), peer.ledger.store.memory_bytes());
+    assert_eq!(
+        copy.ledger.store.memory_bytes(),
+        peer.ledger.store.memory_bytes()
+    );
     for gap in copy.files().gaps() {
         for segment in peer.files().segments(gap.partition) {
             if copy.files().would_fill(gap, &segment.name()) {
@@ -333,10 +345,15 @@ fn no_file_of_an_abandoned_fork_is_used_whether_it_is_offered_or_found_at_a_star
     (fork.dice, copy.term) = (SmallRng::seed_from_u64(8), 3);
     fork.serve(150);
     copy.serve(100);
-    copy.worker.disk.0.retain(|name, _| name.starts_with("block"));
+    copy.worker
+        .disk
+        .0
+        .retain(|name, _| name.starts_with("block"));
     copy.restart();
     let digest = copy.ledger.digest();
-    fork.names().into_iter().for_each(|it| copy.fetch(&fork, it));
+    fork.names()
+        .into_iter()
+        .for_each(|it| copy.fetch(&fork, it));
     copy.check();
     copy.restart();
     copy.check();
@@ -346,10 +363,19 @@ fn no_file_of_an_abandoned_fork_is_used_whether_it_is_offered_or_found_at_a_star
 /// The journal would drop the entries in between, and a log that opened from it could never fill the gap.
 #[test]
 fn a_ledger_that_is_behind_its_log_makes_no_checkpoint() {
-    let Copy { mut ledger, mut storage, .. } = Copy::new(0);
+    let Copy {
+        mut ledger,
+        mut storage,
+        ..
+    } = Copy::new(0);
     let checkpoints = [1, 2].map(|index| {
         storage.is_overdue = true;
-        storage.flush_if_due(&mut ledger, None, Position { term: 1, index }, &Tuning::USUAL);
+        storage.flush_if_due(
+            &mut ledger,
+            None,
+            Position { term: 1, index },
+            &Tuning::USUAL,
+        );
         storage.flushed().is_some()
     });
     assert_eq!(checkpoints, [true, false]);

@@ -3,9 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
+use super::Frozen;
 use super::stack::Stack;
 use super::table::Table;
-use super::Frozen;
 use crate::base::hardware::Disk;
 use crate::keys::Keys;
 use crate::segments::{Heads, Name, Partition, Scan, Segment, Unmerged, Writer, merge};
@@ -77,7 +77,11 @@ impl Merging {
         let (partition, rows) = (self.partition, self.table.sorted(self.partition));
         let inputs = || {
             let beneath = (self.beneath.iter()).map(|it| Scan::of(it, partition.keys().start));
-            Vec::from_iter([Scan::of_rows(partition.keys(), &rows)].into_iter().chain(beneath))
+            Vec::from_iter(
+                [Scan::of_rows(partition.keys(), &rows)]
+                    .into_iter()
+                    .chain(beneath),
+            )
         };
         let mut bytes = 0;
         if self.name.is_old() {
@@ -91,7 +95,9 @@ impl Merging {
             bytes += (self.beneath.iter().map(|it| share(it, partition))).sum::<u64>();
         }
         let mut out = Writer::create(disk, keys, self.name, bytes)?;
-        merge(disk, partition, inputs(), heads, |disk, row| out.push(disk, row))?;
+        merge(disk, partition, inputs(), heads, |disk, row| {
+            out.push(disk, row)
+        })?;
         Ok(out.finish(disk)?)
     }
 }

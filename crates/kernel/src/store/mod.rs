@@ -71,7 +71,10 @@ pub struct Gap {
 impl Part {
     /// Segments must have the changes up to here.
     fn memory_after(&self, from: Position) -> Position {
-        self.frozen.front().map_or(self.after, |it| it.after).max(from)
+        self.frozen
+            .front()
+            .map_or(self.after, |it| it.after)
+            .max(from)
     }
 }
 
@@ -185,7 +188,12 @@ impl Store {
                     frozen,
                 }
             };
-            self.parts = self.parts.iter().flat_map(|it| [it, it]).map(half).collect();
+            self.parts = self
+                .parts
+                .iter()
+                .flat_map(|it| [it, it])
+                .map(half)
+                .collect();
             let stacks = &mut self.shelf.write(self.log).by_partition;
             *stacks = stacks.iter().flat_map(|it| [it, it]).cloned().collect();
         }
@@ -221,7 +229,9 @@ impl Store {
         let (mut bytes, mut oldest) = (0, None::<(usize, &Frozen)>);
         self.unmerged(|number, it| {
             bytes += it.bytes;
-            oldest = oldest.filter(|(_, old)| old.cut <= it.cut).or(Some((number, it)));
+            oldest = oldest
+                .filter(|(_, old)| old.cut <= it.cut)
+                .or(Some((number, it)));
         });
         let next = oldest.filter(|(_, it)| Some(it.cut.index) <= durable);
         let plan = |(number, frozen)| {

@@ -54,12 +54,16 @@ impl Schedule {
     }
 
     pub fn sweep(&mut self, sizes: &Sizes, index: u64) -> Option<Cut> {
-        let (step, each) = (self.steps % sizes.sweep_steps(), sizes.sweep_steps() >> self.bits);
+        let (step, each) = (
+            self.steps % sizes.sweep_steps(),
+            sizes.sweep_steps() >> self.bits,
+        );
         self.steps += 1;
         if step == 0 {
             self.sweeps_began = [self.sweeps_began[1], index];
         }
-        self.cut(step / each, true).filter(|_| (step + 1).is_multiple_of(each))
+        self.cut(step / each, true)
+            .filter(|_| (step + 1).is_multiple_of(each))
     }
 
     pub fn split(&mut self, sizes: &Sizes, accounts: u64) -> Option<Cut> {

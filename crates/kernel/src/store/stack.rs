@@ -17,9 +17,11 @@ pub(super) struct Stack(Arc<[Arc<Segment>]>);
 
 /// Whether these segments, the newest first, have every change after one index and through another.
 fn cover<'a>(segments: impl Iterator<Item = &'a Arc<Segment>>, after: u64, through: u64) -> bool {
-    let lacking = segments.fold(through, |lacking, it| match it.name().cut.index >= lacking {
-        true => lacking.min(it.name().after.index),
-        false => lacking,
+    let lacking = segments.fold(through, |lacking, it| {
+        match it.name().cut.index >= lacking {
+            true => lacking.min(it.name().after.index),
+            false => lacking,
+        }
     });
     lacking <= after
 }

@@ -414,7 +414,9 @@ impl<H: Host> Vault<H> {
             for step in self.forgetting.tick(&self.cx, &mut self.logs) {
                 self.cx.tell(Effect::Store(StoreJob(0, Task::LookUp(step))));
             }
-            self.logs.iter_mut().for_each(|log| log.sweep_if_due(&self.cx));
+            self.logs
+                .iter_mut()
+                .for_each(|log| log.sweep_if_due(&self.cx));
             self.closing.tick(&self.cx, &mut self.logs);
             self.refilling.tick(&self.cx, &mut self.logs, led);
             self.requests.tick(&mut self.cx, &mut self.logs);

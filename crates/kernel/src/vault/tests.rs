@@ -11,8 +11,8 @@ use crate::disk::journal::{Done, Job, JournalJob, LogCopy};
 use crate::fixtures::{context, incarnation, order};
 use crate::frames::{Checkpoint, Kind, RaftFrame, Snapshot};
 use crate::ledger::Committed;
-use crate::ledger::history::Tip;
 use crate::ledger::command::Command;
+use crate::ledger::history::Tip;
 use crate::policy::Policy;
 use crate::releases::{Approvals, TpmTerms};
 

@@ -1,6 +1,6 @@
+use hushvault_box::policy::Pages;
 use hushvault_kernel::{Stall, Tuning};
 use hushvault_ops::ceremony::draft;
-use hushvault_twin::inside;
 
 use super::*;
 use crate::clients::account_id;
@@ -11,7 +11,7 @@ fn in_calm_fleets(block_facts: u32, story: impl Fn(&mut World) -> Checked) {
     for seed in 0..6 {
         let mut world = World::with_plan(seed, FIVE, |plan| {
             plan.tuning = Tuning {
-                chunk_records: 1,
+                chunk_pages: 1,
                 ..Tuning::default()
             };
             (plan.block_facts, plan.hostility) = (block_facts, 0.0);
@@ -35,29 +35,29 @@ fn boxes_that_rebuild_together_do_not_take_each_others_word_that_a_record_is_gon
 
 #[test]
 #[ignore = "slow"]
-fn a_box_acknowledges_no_snapshot_without_its_records_until_its_leader_has_denied_them() {
+fn a_box_acknowledges_no_snapshot_without_its_chain() {
     in_calm_fleets(2048, World::stall_the_holders);
     in_calm_fleets(1, World::stall_the_holders);
 }
 
 #[test]
 #[ignore = "slow"]
-fn a_record_that_a_peer_calls_superseded_is_fetched_all_the_same() {
-    in_calm_fleets(2048, World::call_everything_superseded);
-    in_calm_fleets(1, World::call_everything_superseded);
+fn a_file_that_a_peer_denies_is_fetched_all_the_same() {
+    in_calm_fleets(2048, World::deny_everything);
+    in_calm_fleets(1, World::deny_everything);
 }
 
-/// Each write takes two syncs, and the reads for clients wait behind them.
 #[test]
-fn records_wait_for_a_slow_write_and_then_share_the_next() {
-    in_calm_fleets(2048, |world| {
+fn a_slow_disk_builds_no_queue_of_jobs() {
+    in_calm_fleets(1, |world| {
         world.run_for(seconds(3))?;
         world.process(0).store_stalls = true;
         for account in ACCOUNTS {
             world.call_alone(account, Op::Enroll, Manner::default())?;
             world.run_for(BETWEEN_CHECKS)?;
         }
-        assert!(world.process(0).store_jobs.len() <= LOGS);
+        // A flush, a merge, a step of the scrub and a listing.
+        assert!(world.process(0).store_jobs.len() <= 4 * LOGS);
         world.process(0).store_stalls = false;
         world.run_for(2 * BETWEEN_CHECKS)?;
         assert!((0..LOGS).all(|log| world.lacking(0, log).is_empty()));
@@ -65,12 +65,11 @@ fn records_wait_for_a_slow_write_and_then_share_the_next() {
     });
 }
 
-/// The store has it in memory, and no other box answers for it.
 #[test]
 fn a_record_that_waits_for_its_write_is_read_from_memory_and_is_no_damage() {
     in_calm_fleets(2048, |world| {
         world.run_for(seconds(3))?;
-        (1..5).for_each(|peer| world.process(peer).store_stalls = true);
+        (0..5).for_each(|index| world.process(index).store_stalls = true);
         let at_box_0 = |world: &mut World, account, op| {
             let call = world.call(account, op, Manner::only_at(0), seconds(3));
             while world.clients.calls[call].result.is_none() {
@@ -79,15 +78,13 @@ fn a_record_that_waits_for_its_write_is_read_from_memory_and_is_no_damage() {
             }
             Checked::Ok(world.clients.calls[call].result)
         };
-        let mut waited = 0;
         for account in ACCOUNTS {
             assert_eq!(at_box_0(world, account, Op::Enroll)?, Some(Got::Enrolled));
-            waited += (0..LOGS)
-                .map(|log| world.lacking(0, log).len())
-                .sum::<usize>();
-            at_box_0(world, account, Op::Try(Guess::Right))?;
+            assert_eq!(
+                at_box_0(world, account, Op::Try(Guess::Right))?,
+                Some(Got::Key)
+            );
         }
-        assert!(waited > 0, "every record was written before it was read");
         Ok(())
     });
 }
@@ -237,38 +234,54 @@ fn after_a_failed_sync_a_box_does_not_vouch_for_what_is_only_in_the_cache() {
     in_calm_fleets(2048, World::restart_after_a_failed_sync);
 }
 
-fn spoil_first_blocks(image: &mut Image) {
-    (LEDGER_FILES.iter()).for_each(|name| image.get_mut(*name).unwrap()[5] ^= 1)
+/// Its accounts are then in old segments, and not in memory.
+fn enroll_and_age(world: &mut World) -> Checked<Vec<usize>> {
+    let accounts = world.enroll_some()?;
+    world.plan.tuning.sweep = seconds(1);
+    (0..5).try_for_each(|index| world.restart(index))?;
+    world.run_for(seconds(10))?;
+    world.plan.tuning.sweep = Tuning::default().sweep;
+    (0..5).try_for_each(|index| world.restart(index))?;
+    // The files that those replace go too.
+    world.run_for(seconds(15))?;
+    Ok(accounts)
 }
 
-fn stop_box_0_with_damage_beneath_its_tables(world: &mut World) -> Checked {
-    world.enroll_some()?;
-    world.run_for(seconds(1))?;
+fn stop_box_0_with_damage(world: &mut World) {
     world.kill(0);
-    world.machines[0].hardware.mend();
-    inside::save_tables(&world.twin_keys, &mut world.machines[0].hardware).unwrap();
-    world.edit_disk(0, spoil_first_blocks);
-    Ok(())
+    world.edit_disk(0, spoil_old_segments);
+}
+
+fn lacks_nothing(world: &mut World, index: usize) -> bool {
+    (0..LOGS).all(|log| world.lacking(index, log).is_empty())
+}
+
+fn borrow_a_page(world: &mut World, lender: usize, asker: Seat, log: usize) {
+    let mut files = world.machines[lender].hardware.image().into_keys();
+    let file = files.rfind(|it| is_of_log(it, log)).unwrap();
+    let (first, count) = (0, 1);
+    let request = Message::Log(log as u8, LogMessage::Get(Pages { file, first, count }));
+    world.hand(lender, Event::Frame(asker, Wire::of_host(&request)));
 }
 
 #[test]
-fn a_peer_that_is_too_busy_to_lend_a_block_does_not_count_as_lacking_it() {
+fn a_peer_that_is_too_busy_to_lend_a_page_does_not_count_as_lacking_it() {
     in_calm_fleets(1, |world| {
+        enroll_and_age(world)?;
         // What a peer lends is limited in proportion, so a few requests leave it busy for a while.
-        world.plan.tuning.rebuild_bytes_per_s = 4_000;
+        world.plan.tuning.rebuild_bytes_per_s = 40_000;
         (1..5).try_for_each(|peer| world.restart(peer))?;
         world.plan.tuning.rebuild_bytes_per_s = Tuning::default().rebuild_bytes_per_s;
-        stop_box_0_with_damage_beneath_its_tables(world)?;
+        stop_box_0_with_damage(world);
         for peer in 1..5 {
-            for log in (0..LOGS as u8).cycle().take(20 * LOGS) {
-                let request = Message::Log(log, LogMessage::GetBlocks { offset: 0 });
-                world.hand(peer, Event::Frame(0, Wire::of_host(&request)));
+            for log in (0..LOGS).cycle().take(20 * LOGS) {
+                borrow_a_page(world, peer, 0, log);
                 world.run_for(millis(1))?;
             }
         }
         world.start(0)?;
         let serves = world.run_until(seconds(600), |world| says(world, 0).ready)?;
-        assert!(serves && (0..LOGS).all(|log| world.has_ledger_file(0, log)));
+        assert!(serves && lacks_nothing(world, 0));
         Ok(())
     });
 }
@@ -294,9 +307,8 @@ fn a_sole_lender_does_not_hold_back_while_its_log_waits_for_the_borrowers() {
         world.call_each(calls(Op::Try(Guess::Wrong)), true)?;
         world.run_for(seconds(1))?;
         // These ledgers are lent in one piece, so a request stands for the first pieces of a long one.
-        for log in 0..LOGS as u8 {
-            let request = Message::Log(log, LogMessage::GetBlocks { offset: 0 });
-            world.hand(0, Event::Frame(3, Wire::of_host(&request)));
+        for log in 0..LOGS {
+            borrow_a_page(world, 0, 3, log);
         }
         (3..5).for_each(|index| world.kill(index));
         world.heal(&ways);
@@ -306,13 +318,14 @@ fn a_sole_lender_does_not_hold_back_while_its_log_waits_for_the_borrowers() {
 }
 
 #[test]
-fn a_box_that_lacks_a_block_is_not_whole_while_an_absent_box_might_have_it() {
+fn a_box_that_lacks_a_page_is_not_whole_while_an_absent_box_might_have_it() {
     in_calm_fleets(1, |world| {
-        stop_box_0_with_damage_beneath_its_tables(world)?;
+        enroll_and_age(world)?;
+        stop_box_0_with_damage(world);
         world.kill(4);
         for peer in 1..4 {
             world.process(peer).holes.are_excused = true;
-            world.edit_disk(peer, spoil_first_blocks);
+            world.edit_disk(peer, spoil_old_segments);
         }
         world.start(0)?;
         world.demand("it has no seat", |world| says(world, 0).ready)?;
@@ -320,24 +333,97 @@ fn a_box_that_lacks_a_block_is_not_whole_while_an_absent_box_might_have_it() {
         assert!(!says(world, 0).whole);
         world.start(4)?;
         world.demand("it is not whole", |world| says(world, 0).whole)?;
-        assert_eq!(says(world, 0).total(|log| log.damaged_ledger_bytes), 0);
+        world.demand("it is not mended", |world| {
+            says(world, 0).total(|log| log.missing_records) == 0
+        })?;
+        assert!(lacks_nothing(world, 0));
         Ok(())
     });
 }
 
 #[test]
 #[ignore = "slow"]
-fn a_box_that_starts_from_tables_takes_its_seat_only_with_the_ledger_beneath_them() {
+fn a_box_with_a_damaged_segment_takes_no_seat_while_its_peers_are_slow_to_lend() {
     in_calm_fleets(1, |world| {
-        stop_box_0_with_damage_beneath_its_tables(world)?;
+        enroll_and_age(world)?;
+        stop_box_0_with_damage(world);
         (1..5).for_each(|peer| world.process(peer).store_stalls = true);
         world.start(0)?;
         world.run_for(seconds(5))?;
         let status = says(world, 0);
-        assert!(!status.ready && status.total(|log| log.damaged_ledger_bytes) > 0);
+        assert!(!status.ready && status.total(|log| log.missing_records) > 0);
         (1..5).for_each(|peer| world.process(peer).store_stalls = false);
         world.demand("it has no seat", |world| says(world, 0).ready)?;
-        assert!((0..LOGS).all(|log| world.has_ledger_file(0, log)));
+        assert!(lacks_nothing(world, 0));
+        Ok(())
+    });
+}
+
+/// No box has a sound copy of any segment, but each page is sound somewhere.
+#[test]
+#[ignore = "slow"]
+fn boxes_mend_each_other_page_by_page() {
+    in_calm_fleets(1, |world| {
+        let accounts = enroll_and_age(world)?;
+        for index in 0..5 {
+            world.process(index).holes.are_excused = true;
+            world.edit_disk(index, |image| {
+                let segments = image.iter_mut().filter(|it| it.0.starts_with("segment"));
+                segments.for_each(|(_, file)| file[index % 2 * PAGE] ^= 1);
+            });
+        }
+        world.run_for(seconds(30))?;
+        assert!((0..5).all(|index| lacks_nothing(world, index)));
+        world.demand_keys(&accounts)
+    });
+}
+
+#[test]
+#[ignore = "slow"]
+fn a_chain_that_rots_on_every_running_box_is_written_again_before_the_power_fails() {
+    for block_facts in [1, 2048] {
+        in_calm_fleets(block_facts, |world| {
+            let accounts = world.enroll_some()?;
+            lock(world, &accounts[..1], 1)?;
+            (0..5).try_for_each(|index| world.restart(index))?;
+            for index in 0..5 {
+                world.process(index).holes.are_excused = true;
+                world.edit_disk(index, |image| {
+                    image.retain(|it, _| !it.starts_with("block"))
+                });
+            }
+            world.run_for(seconds(30))?;
+            world.cut_all_power();
+            world.start_and_order()?;
+            world.demand_keys(&accounts[1..])?;
+            world.demand_tallies()
+        });
+    }
+}
+
+/// They acknowledge the new entries, which they keep, though they can fetch no older segment.
+#[test]
+#[ignore = "slow"]
+fn a_bare_majority_serves_while_two_of_its_three_boxes_rebuild() {
+    in_calm_fleets(1, |world| {
+        let accounts = enroll_and_age(world)?;
+        world.cut_all_power();
+        (3..5).for_each(|index| world.machines[index].retired = true);
+        (1..3).for_each(|index| {
+            world.edit_disk(index, |it| {
+                it.retain(|name, _| !name.starts_with("segment"))
+            })
+        });
+        world.plan.tuning.rebuild_bytes_per_s = 1000;
+        world.start_and_order()?;
+        world.demand("the vault stays closed", |world| says(world, 0).ready)?;
+        for guess in [Guess::Wrong, Guess::Right] {
+            world.call_each(
+                accounts.iter().map(|it| (*it, Op::Try(guess), 0)).collect(),
+                true,
+            )?;
+        }
+        assert!((1..3).all(|index| !says(world, index).whole));
         Ok(())
     });
 }
@@ -346,17 +432,16 @@ fn a_box_that_starts_from_tables_takes_its_seat_only_with_the_ledger_beneath_the
 #[ignore = "slow"]
 fn a_record_that_only_an_absent_box_has_stops_nothing_and_is_reported_until_that_box_is_back() {
     in_calm_fleets(1, |world| {
-        let accounts = world.enroll_some()?;
-        world.run_for(seconds(1))?;
+        let accounts = enroll_and_age(world)?;
         (0..5).for_each(|index| world.kill(index));
-        (0..3).for_each(|index| world.edit_disk(index, spoil_first_slots));
+        (0..3).for_each(|index| world.edit_disk(index, spoil_old_segments));
         world.machines[3..]
             .iter_mut()
             .for_each(|it| it.retired = true);
         world.start_and_order()?;
         for _ in 0..200 {
             // However often a peer answers, it counts once.
-            (0..LOGS).for_each(|log| world.reply_unasked(0, 1, log, 1..50, &[]));
+            world.deny_unasked(0, 1);
             world.run_for(millis(100))?;
         }
         for status in world.statuses() {
@@ -377,10 +462,9 @@ fn a_record_that_only_an_absent_box_has_stops_nothing_and_is_reported_until_that
 #[ignore = "slow"]
 fn a_record_that_is_gone_everywhere_keeps_no_box_from_its_seat_and_is_reported_for_good() {
     in_calm_fleets(1, |world| {
-        world.enroll_some()?;
-        world.run_for(seconds(1))?;
+        enroll_and_age(world)?;
         (0..5).for_each(|index| world.kill(index));
-        (0..5).for_each(|index| world.edit_disk(index, spoil_first_slots));
+        (0..5).for_each(|index| world.edit_disk(index, spoil_old_segments));
         world.start_and_order()?;
         world.demand("the vault stays closed", World::all_ready)?;
 
@@ -393,38 +477,35 @@ fn a_record_that_is_gone_everywhere_keeps_no_box_from_its_seat_and_is_reported_f
         world.run_for(seconds(30))?;
         assert!(world.totals.notices.contains_key("records_unavailable"));
         for index in 0..5 {
-            let lacks = (0..LOGS).map(|log| world.lacking(index, log).len() as u64);
-            let (lacks, status) = (lacks.sum::<u64>(), says(world, index));
-            assert!(lacks > 0 && status.whole);
-            assert_eq!(status.total(|log| log.missing_records), lacks);
+            let status = says(world, index);
+            let lacks = status.total(|log| log.missing_records);
+            assert!(lacks > 0 && !lacks_nothing(world, index) && status.whole);
             assert_eq!(status.total(|log| log.unavailable_records), lacks);
         }
         Ok(())
     });
 }
 
-/// Only the record can judge a password or a key. So no try is counted, and no reset can replace it.
+/// Its count is gone with its record. To take it for absent would give its name ten more guesses.
 #[test]
-fn of_all_calls_only_a_deletion_ends_the_report_of_a_record_that_is_gone_everywhere() {
+#[ignore = "slow"]
+fn an_account_whose_page_is_gone_everywhere_is_refused_and_never_enrolled_anew() {
     in_calm_fleets(1, |world| {
-        let account = crate::changers::FIRST_ACCOUNT;
-        world.call_each(vec![(account, Op::Enroll, 0)], true)?;
-        world.run_for(seconds(1))?;
+        let account = enroll_and_age(world)?[0];
         (0..5).for_each(|index| world.kill(index));
-        (0..5).for_each(|index| world.edit_disk(index, spoil_first_slots));
+        (0..5).for_each(|index| world.edit_disk(index, spoil_old_segments));
         world.start_and_order()?;
         world.demand("the vault stays closed", World::all_ready)?;
-        let all_report = |world: &World, records| {
-            (0..5).all(|index| says(world, index).total(|log| log.unavailable_records) == records)
+        let all_report = |world: &World| {
+            (0..5).all(|index| says(world, index).total(|log| log.unavailable_records) > 0)
         };
-        world.demand("nobody reports it", |world| all_report(world, 1))?;
-        for _ in 0..10 {
-            let got = world.call_alone(account, Op::Try(Guess::Wrong), Manner::default())?;
-            assert_eq!(got, Some(Got::Refused));
+        world.demand("nobody reports it", all_report)?;
+        for op in [Op::Try(Guess::Wrong), Op::Status, Op::Enroll, Op::Delete] {
+            let got = world.call_alone(account, op, Manner::default())?;
+            assert!(matches!(got, Some(Got::Refused | Got::Unknown)), "{got:?}");
         }
-        assert!(all_report(world, 1));
-        world.call_each(vec![(account, Op::Delete, 0)], true)?;
-        world.demand("it is still reported", |world| all_report(world, 0))
+        assert!(all_report(world));
+        Ok(())
     });
 }
 
@@ -434,22 +515,17 @@ fn of_all_calls_only_a_deletion_ends_the_report_of_a_record_that_is_gone_everywh
 fn a_box_that_meets_damage_is_not_whole_until_it_has_read_every_record_again() {
     for (idle, client_meets_it) in [(0, true), (8, false), (14, false)] {
         in_calm_fleets(1, |world| {
-            let accounts = world.enroll_some()?;
+            let accounts = enroll_and_age(world)?;
             world.run_for(seconds(1 + idle))?;
-            let logs = (0..LOGS).max_by_key(|log| world.in_force(0, *log).len());
-            let log = logs.unwrap();
+            let log = world.keys.hash(&account_id(accounts[0])).home();
             world.process(0).holes.are_excused = true;
-            world.edit_disk(0, |image| image.get_mut(RECORD_FILES[log]).unwrap().clear());
-            let all = world.lacking(0, log).len();
+            world.edit_disk(0, spoil_old_segments);
             if client_meets_it {
-                for account in accounts {
-                    if world.lacking(0, log).len() == all {
-                        world.call_each(vec![(account, Op::Try(Guess::Right), 0)], true)?;
-                    }
-                }
+                world.call_alone(accounts[0], Op::Try(Guess::Right), Manner::only_at(0))?;
             }
             let limit = world.now() + seconds(120);
-            while world.lacking(0, log).len() == all || !says(world, 0).whole {
+            let all = world.lacking(0, log).len();
+            while world.lacking(0, log).len() >= all.max(1) || !says(world, 0).whole {
                 assert!(world.now() < limit);
                 world.run_for(millis(20))?;
             }
@@ -477,13 +553,12 @@ fn a_leader_whose_store_is_slow_keeps_no_box_from_its_seat() {
     seat_a_box_while_a_leaders_store_waits(None);
 }
 
-/// Only the leader's word lets a newcomer do without the records that have been erased since its snapshot.
 fn seat_a_box_while_a_leaders_store_waits(stall: Option<Stall>) {
     in_calm_fleets(1, |world| {
         let accounts = world.enroll_some()?;
         world.run_for(seconds(10))?;
-        let log = (0..LOGS).find(|log| !world.in_force(0, *log).is_empty());
-        let hung = usize::from(says(world, 0).logs[log.unwrap()].leader.unwrap());
+        let log = world.keys.hash(&account_id(accounts[0])).home();
+        let hung = usize::from(says(world, 0).logs[log].leader.unwrap());
         world.process(hung).store_stalls = true;
         world.hand(hung, Event::Stalled(stall));
         let (newcomer, other) = ((hung + 1) % 5, (hung + 2) % 5);
@@ -499,22 +574,21 @@ fn seat_a_box_while_a_leaders_store_waits(stall: Option<Stall>) {
     });
 }
 
-/// Its snapshot names records that have been erased since, and it hears why only after it has asked for them again.
 #[test]
-fn a_box_that_is_catching_up_does_not_report_superseded_records_as_unavailable() {
+fn a_box_that_is_catching_up_does_not_report_erased_records_as_unavailable() {
     catch_up_past_erased_records(None);
 }
 
-/// A lender whose store is busy says nothing, and in five boxes each one leads a log.
+/// A lender whose store is busy lends nothing.
 #[test]
 #[ignore = "slow"]
-fn nor_does_it_if_its_leader_is_too_busy_to_call_them_superseded() {
+fn nor_does_it_if_a_peer_is_too_busy_to_lend() {
     (1..5).for_each(|busy| catch_up_past_erased_records(Some(busy)));
 }
 
 fn catch_up_past_erased_records(busy: Option<usize>) {
-    in_calm_fleets(2048, |world| {
-        let accounts = world.enroll_some()?;
+    in_calm_fleets(1, |world| {
+        let accounts = enroll_and_age(world)?;
         world.kill(0);
         world.empty_disk(0);
         world.start(0)?;
@@ -523,14 +597,11 @@ fn catch_up_past_erased_records(busy: Option<usize>) {
         lock(world, &accounts, 1)?;
         world.process(0).journal_stalls_in = Some(says(world, 0).era);
         world.process(0).store_stalls = false;
-        let lacks = |world: &World| says(world, 0).total(|log| log.unavailable_records) > 0;
-        world.demand("its snapshot names no old record", lacks)?;
-        world.run_for(seconds(1))?;
-        if let Some(busy) = busy {
-            world.process(busy).store_stalls = true;
-            world.run_for(seconds(5))?;
-            world.process(busy).store_stalls = false;
-        }
+        busy.into_iter()
+            .for_each(|it| world.process(it).store_stalls = true);
+        world.run_for(seconds(6))?;
+        busy.into_iter()
+            .for_each(|it| world.process(it).store_stalls = false);
         world.process(0).journal_stalls_in = None;
         world.demand("it has no seat", World::all_ready)?;
         assert!(!world.totals.notices.contains_key("records_unavailable"));
@@ -538,7 +609,6 @@ fn catch_up_past_erased_records(busy: Option<usize>) {
     });
 }
 
-/// Nobody can supply those records, and a leader behind a detour cannot say so.
 #[test]
 #[ignore = "slow"]
 fn a_box_gets_its_seat_though_its_snapshot_names_erased_records_and_a_route_is_down() {
@@ -561,7 +631,7 @@ fn a_box_gets_its_seat_though_its_snapshot_names_erased_records_and_a_route_is_d
         lock(world, &accounts[..1], 1)?;
         world.process(0).store_stalls = false;
         world.process(hung).store_stalls = true;
-        let has_caught_up = |world: &World| says(world, 0).logs[log].missing_records == 0;
+        let has_caught_up = |world: &World| says(world, 0).logs[log].applied > 0;
         world.run_for(seconds(1))?;
         world.demand("it waits for a hung box between", has_caught_up)
     };
@@ -672,8 +742,8 @@ fn a_leader_that_cannot_commit_refuses_calls_until_it_can() {
     });
 }
 
-/// Three boxes commit what two miss, and only the log's leader stores it. If `is_damaged`, its ledger file is then
-/// cut short. The other two restart with their disks as they are, and the two that lag come back.
+/// Three boxes commit what two miss, and only the log's leader stores it. If `is_damaged`, those files are
+/// then removed. The other two restart with their disks as they are, and the two that lag come back.
 fn leave_a_block_to_the_leader(world: &mut World, is_damaged: bool) -> Checked<Vec<usize>> {
     world.plan.tuning.memory_log_bytes = 500;
     world.plan.tuning.segment_bytes = 300;
@@ -683,7 +753,7 @@ fn leave_a_block_to_the_leader(world: &mut World, is_damaged: bool) -> Checked<V
     let leader = usize::from(says(world, 0).logs[log].leader.unwrap());
     let others = [1, 2, 3, 4].map(|step| (leader + step) % 5);
     let (restarting, lagging) = others.split_at(2);
-    let before = says(world, leader).logs[log].ledger_bytes;
+    let before = says(world, leader).logs[log].ledger_digest.0;
 
     let mut ways = world.ways_out_of(lagging);
     ways.extend(ways.clone().into_iter().map(|(from, to)| (to, from)));
@@ -695,14 +765,13 @@ fn leave_a_block_to_the_leader(world: &mut World, is_damaged: bool) -> Checked<V
         world.call_each(accounts.iter().map(|it| (*it, op, leader)).collect(), true)?;
     }
     world.run_for(seconds(1))?;
-    assert!(world.has_ledger_file(leader, log));
-    assert!(says(world, leader).logs[log].ledger_bytes > before);
+    assert!(world.lacking(leader, log).is_empty());
 
     if is_damaged {
         world.process(leader).holes.are_excused = true;
         world.edit_disk(leader, |image| {
-            let file = image.get_mut(LEDGER_FILES[log]).unwrap();
-            file.truncate(before as usize)
+            let is_new = |name: Name| usize::from(name.log) == log && name.cut.index > before;
+            image.retain(|name, _| !Name::parse(name).is_some_and(is_new))
         });
     }
     restarting.iter().for_each(|it| world.kill(*it));

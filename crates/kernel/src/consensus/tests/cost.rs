@@ -15,8 +15,8 @@ use crate::frames::{Batch, Usage};
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::command::{Attempt, Command, Enrollment, Forget, Tally};
 use crate::ledger::head::Head;
-use crate::ledger::stamps::{CarriedHeads, Stamp};
 use crate::ledger::record::{NO_VERSION, Record};
+use crate::ledger::stamps::{CarriedHeads, Stamp};
 use crate::ledger::tallies::WrongTry;
 use crate::policy::Effect;
 use crate::policy::admission::Recent;
@@ -117,7 +117,13 @@ fn cost_of_applying_a_try() {
     for round in 0..ROUNDS {
         let (mut applying, mut noting) = (Duration::ZERO, Duration::ZERO);
         let entries: Vec<_> = (0..ENTRIES)
-            .map(|at| entry(cx, (round * ENTRIES + at) * TRIES, log.ledger.through() + at))
+            .map(|at| {
+                entry(
+                    cx,
+                    (round * ENTRIES + at) * TRIES,
+                    log.ledger.through() + at,
+                )
+            })
             .collect();
         let bytes = entries[0].len() as u64 / TRIES;
         for entry in entries {
@@ -147,5 +153,8 @@ fn cost_of_applying_a_try() {
             each(noting)
         );
     }
-    assert_eq!(log.ledger.standing.totals.enrollments, ROUNDS * ENTRIES * TRIES / 15);
+    assert_eq!(
+        log.ledger.standing.totals.enrollments,
+        ROUNDS * ENTRIES * TRIES / 15
+    );
 }

@@ -318,8 +318,7 @@ impl Member {
         match Frame::decode(frame).unwrap() {
             Frame::Host => {
                 let message = postcard::from_bytes(&frame[1..]).unwrap();
-                cx.host
-                    .receive(&cx.situation, log.files(), from, message);
+                cx.host.receive(&cx.situation, log.files(), from, message);
             }
             Frame::Log(_, LogFrame::Raft(frame)) if frame.to != cx.me => {}
             Frame::Log(_, frame) => log.receive(cx, from, frame),

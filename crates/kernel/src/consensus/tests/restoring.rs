@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use crate::base::LOGS;
 use crate::base::hardware::{Position, first_term};
 use crate::base::tuning::MAX_LOG_BYTES;
-use crate::base::LOGS;
 use crate::charter::order::OrderId;
 use crate::consensus::opening::Opening;
 use crate::context::Context;
@@ -12,8 +12,8 @@ use crate::context::host::Effect;
 use crate::disk::journal::LogCopy;
 use crate::fixtures::{TestContext, context, incarnation, order, policy, renew_policy};
 use crate::frames::{Checkpoint, Entry, Kind, LogFrame, Payload, RaftFrame, Snapshot};
-use crate::ledger::history::Tip;
 use crate::ledger::Ledger;
+use crate::ledger::history::Tip;
 use crate::replica::{Reopened, Replica};
 
 const AT: Position = Position { term: 1, index: 9 };

@@ -39,12 +39,7 @@ fn merges_and_lookups() {
     let young = write(disk, name(YOUNG, 2), &changes);
     let merging = time(|| {
         let inputs = vec![all_of(&young), all_of(&old)];
-        let new = merged(
-            &mut ReadOnly(disk),
-            name(OLD, 3),
-            inputs,
-            bytes(&model),
-        );
+        let new = merged(&mut ReadOnly(disk), name(OLD, 3), inputs, bytes(&model));
         assert_eq!(new.unwrap().summary().rows, model.len() as u64);
     });
     let rate = file_bytes as f64 / merging.as_secs_f64() / 1e6;

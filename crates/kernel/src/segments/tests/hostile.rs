@@ -85,7 +85,9 @@ fn no_splice_of_pages_drops_a_row_from_a_lookup_or_a_merge() {
     let mut donors = Vec::from_iter([0, 0, 20, 100, 300].map(|unchanged| {
         let (mut disk, mut rows) = (MemoryDisk::default(), accounts(unchanged, dice));
         rows.extend(model.clone());
-        own = write_planned(&mut disk, own, &rows, bytes(&model)).unwrap().name;
+        own = write_planned(&mut disk, own, &rows, bytes(&model))
+            .unwrap()
+            .name;
         disk.file(&own.to_string()).clone()
     }));
     let disk = &mut MemoryDisk::default();
@@ -116,7 +118,10 @@ fn no_splice_of_pages_drops_a_row_from_a_lookup_or_a_merge() {
             }
         }
     }
-    assert!(partly_read > 30 && unmerged > 30, "{partly_read} {unmerged}");
+    assert!(
+        partly_read > 30 && unmerged > 30,
+        "{partly_read} {unmerged}"
+    );
 }
 
 #[test]
@@ -152,7 +157,7 @@ fn after_a_power_cut_a_segment_is_whole_or_does_not_open() {
             return assert_holds(&disk, &segment, &model);
         }
         let again = write_planned(&mut disk, name, &model, bytes(&model)).unwrap();
-        assert_eq!(again.scrub(&disk), []);
+        assert!(again.scrub(&disk).is_empty());
     }
 }
 
