@@ -10,6 +10,7 @@ use crate::base::hardware::Position;
 use crate::frames::{Batch, Entry};
 use crate::ledger::Committed;
 use crate::ledger::command::Command;
+use crate::ledger::history::Tip;
 
 /// The witness that a majority has synced a command.
 pub(crate) struct Majority(());
@@ -41,17 +42,26 @@ impl Consensus {
     /// box's own disk.
     pub fn committed(&self, index: u64) -> Option<CommittedEntry> {
         let entry = self.node.memory().get(index)?;
-        let (weight, entry) = (memory_log::weight(entry), Entry::from(entry));
         let is_committed = index <= self.node.raw.raft.raft_log.committed;
-        is_committed.then(|| {
-            let batches =
-                Batch::all_in(&entry).map(|batches| batches.into_iter().map(mark).collect());
-            CommittedEntry {
-                at: entry.at,
-                weight,
-                batches,
-            }
-        })
+        is_committed.then(|| with_witness(&entry.into(), memory_log::weight(entry)))
+    }
+
+    /// The same by the word of a leader's ledger, which is made of committed entries alone. A position names one entry.
+    pub fn committed_in(&self, tip: &Tip, index: u64) -> Option<CommittedEntry> {
+        let (term, logged) = (tip.term_at(index)?, self.node.memory().get(index));
+        let logged = logged.filter(|it| it.term == term).map(Entry::from);
+        let entry = logged
+            .as_ref()
+            .or(self.salvage.get(Position { term, index }))?;
+        Some(with_witness(entry, 0))
+    }
+}
+
+fn with_witness(entry: &Entry, weight: usize) -> CommittedEntry {
+    CommittedEntry {
+        at: entry.at,
+        weight,
+        batches: Batch::all_in(entry).map(|batches| batches.into_iter().map(mark).collect()),
     }
 }
 

@@ -50,6 +50,7 @@ use crate::charter::order::Incarnation;
 use crate::charter::order::OrderId;
 use crate::context::Context;
 use crate::disk::journal::{Edit, LogCopy};
+use crate::disk::salvage::Salvage;
 use crate::frames::{Checkpoint, Entry, Frame, Kind, LogFrame, RaftFrame};
 use crate::ledger::history::Tip;
 use crate::operator::Notice;
@@ -91,6 +92,7 @@ pub(crate) struct Consensus {
     /// When the link to a leader last closed.
     unlinked_at: Option<Duration>,
     was_seated: bool,
+    pub salvage: Salvage,
 }
 
 /// Events.
@@ -104,11 +106,13 @@ impl Consensus {
             led_at: None,
             unlinked_at: None,
             was_seated: false,
+            salvage: Salvage::default(),
         }
     }
 
     /// Leaves the old era's Raft state behind.
     pub fn enter(&mut self, cx: &Context, era: u32) {
+        (self.node.memory().after(0)).for_each(|it| self.salvage.keep(&it.into()));
         self.node = Node::new(cx, self.log, era, MemoryLog::default());
         (self.leader, self.contact) = (None, None);
     }

@@ -2,6 +2,7 @@
 
 pub(crate) mod frames;
 pub(crate) mod journal;
+pub(crate) mod salvage;
 pub(crate) mod store;
 
 use std::io;

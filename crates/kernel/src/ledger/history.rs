@@ -47,7 +47,7 @@ impl Tip {
         Some(self.term_at(at.index)? == at.term)
     }
 
-    fn term_at(&self, index: u64) -> Option<u64> {
+    pub(crate) fn term_at(&self, index: u64) -> Option<u64> {
         let first = self.terms.iter().rfind(|first| first.index <= index)?;
         (index <= self.through.index).then_some(first.term)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Replica, Rulings};
+use super::{PendingRestore, Replica, Rulings};
 use crate::base::Seat;
 use crate::charter::amendment::{CharterCommand, Provision};
 use crate::charter::formats::LaterFormat;
@@ -21,8 +21,23 @@ impl Replica {
     }
 
     pub fn is_usable(&self) -> bool {
-        let is_free = !self.storage.is_behind && !self.storage.is_loading;
-        self.agrees() && is_free && self.later_format().is_none()
+        self.agrees() && self.can_take_entries()
+    }
+
+    fn can_take_entries(&self) -> bool {
+        !self.storage.is_behind && !self.storage.is_loading && self.later_format().is_none()
+    }
+
+    /// On the way to a snapshot, it is any entry of that snapshot's history which this box has logged.
+    fn next_entry(&self) -> Option<CommittedEntry> {
+        let (own, next) = (self.ledger.tip().through, self.ledger.through() + 1);
+        let committed = self.agrees().then(|| self.consensus.committed(next));
+        committed.flatten().or_else(|| match &self.pending {
+            Some(PendingRestore::Snapshot(_, tip)) if tip.includes(own) == Some(true) => {
+                self.consensus.committed_in(tip, next)
+            }
+            _ => None,
+        })
     }
 
     /// This release would rule otherwise than the fleet does. A ledger from a disk or a peer may be past the switch.
@@ -40,7 +55,7 @@ impl Replica {
     /// Applies what is newly committed, and returns the boxes that should hear of that at once.
     pub(super) fn apply(&mut self, cx: &mut Context, ruled: &mut Rulings) -> Vec<Seat> {
         let mut origins = Vec::new();
-        if !self.is_usable() {
+        if !self.can_take_entries() {
             return origins;
         }
         let mut sites = BTreeSet::new();
@@ -48,7 +63,7 @@ impl Replica {
             at,
             weight,
             batches,
-        }) = self.consensus.committed(self.ledger.through() + 1)
+        }) = self.next_entry()
         {
             let Some(batches) = batches else {
                 cx.notice(Notice::BadEntry(self.log));
@@ -95,6 +110,9 @@ impl Replica {
             // A restart should find a charter command at once.
             self.storage.is_overdue |= self.ledger.has_just_enacted();
             self.storage.unflushed += weight;
+        }
+        if !self.agrees() {
+            return Vec::new();
         }
         // What has gathered was asked for under the old issuers, and its batch must say so.
         if self.ledger.has_new_issuers_after(cx.seen[self.log]) {

@@ -218,6 +218,10 @@ impl Replica {
         self.consensus.tick_as_leader(cx, joiners, in_force);
         self.send_batches(cx);
         let view = self.consensus.view();
+        if view.is_current && self.is_usable() && self.pending.is_none() {
+            // The ledger has all that earlier starts and eras committed.
+            self.consensus.salvage = Default::default();
+        }
         self.tend_store(cx);
         let files = self.files();
         cx.host.tick_files(&cx.situation, files);

@@ -106,7 +106,7 @@ pub struct Vault<H> {
 
 impl<H: Host> Vault<H> {
     pub fn new(start: Start, host: H) -> Self {
-        let (now, found) = ((start.clock)(), start.found);
+        let (now, mut found) = ((start.clock)(), start.found);
         let me = Incarnation::new(start.tenure, &start.entropy);
         let mut cx = Context::new(now, me, start.tuning, start.keys, host);
         if found.is_stale() {
@@ -114,7 +114,12 @@ impl<H: Host> Vault<H> {
         }
         let era = found.marks.era;
         Self {
-            logs: (start.ledgers).map(|ledger| Replica::new(&mut cx, era, ledger, &start.shelf)),
+            logs: (start.ledgers).map(|ledger| {
+                let salvage = std::mem::take(&mut found.salvage[ledger.log()]);
+                let mut log = Replica::new(&mut cx, era, ledger, &start.shelf);
+                log.consensus.salvage = salvage;
+                log
+            }),
             cx,
             clock: start.clock,
             era,

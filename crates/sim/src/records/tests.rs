@@ -152,7 +152,7 @@ fn records_that_are_only_in_the_journals_of_boxes_that_miss_a_reopening_survive_
         world.run_for(seconds(3))?;
         let accounts = world.enroll_some()?;
         world.cut_all_power();
-        world.remove_records(0);
+        world.edit_disk(0, |image| image.retain(|it, _| !it.starts_with("segment")));
         (1..3).for_each(|index| world.machines[index].retired = true);
         world.start_and_order()?;
         world.demand("the vault stays closed", |world| says(world, 0).ready)?;

@@ -1,6 +1,7 @@
 //! The journal: the five logs on the disk, and the marks in the chip.
 //!
-//! A box never trusts its journal with a vote. Only the custodians' reopening reads a log back from it.
+//! A box never trusts its journal with a vote. Only the custodians' reopening reads a log back from it. A start takes
+//! just its entries, as [`Salvage`].
 //!
 //! It is a few *segments*. Each is a chain of sealed frames, written once, by one incarnation, under a key of its own.
 //! All that an operator can do to a segment is cut it short, which leaves an older copy.
@@ -20,6 +21,7 @@ use crate::base::hardware::{Chip, Disk, Marks, Position, Recall};
 use crate::base::{LOGS, Signature};
 use crate::charter::order::{OrderError, SignedOrder};
 use crate::disk::frames::Head;
+use crate::disk::salvage::Salvage;
 use crate::frames::{Checkpoint, Entry};
 use crate::keys::{Keys, Sealer};
 use crate::ledger::history::Tip;
@@ -108,6 +110,8 @@ pub struct Found {
     pub(crate) copies: [Position; LOGS],
     /// For each log, the last entry that the disk shows to be committed.
     pub(crate) committed: [Position; LOGS],
+    /// It is empty but at the start.
+    pub(crate) salvage: Box<[Salvage; LOGS]>,
 }
 
 impl Found {
@@ -162,15 +166,19 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         };
         let mut names = journal.disk.list()?;
         names.sort();
+        let mut salvage: Box<[Salvage; LOGS]> = Default::default();
         for name in names.into_iter().filter(|name| name.starts_with(PREFIX)) {
             // The last incarnation may have died before its sync, and we are about to count on these bytes.
             if journal.disk.sync(&name).is_ok() {
                 let mut segment = journal.segment(name);
-                segment.survey(&journal.disk);
+                segment.survey(&journal.disk, |log, entry| salvage[log].keep(entry));
                 journal.older.push(segment);
             }
         }
-        let found = journal.found();
+        let found = Found {
+            salvage,
+            ..journal.found()
+        };
         Ok((journal, found))
     }
 
@@ -326,7 +334,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             self.current
                 .iter_mut()
                 .chain(&mut self.older)
-                .for_each(|segment| segment.survey(&self.disk));
+                .for_each(|segment| segment.survey(&self.disk, |_, _| ()));
         }
         copy
     }
@@ -365,6 +373,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             recall,
             copies: furthest(|segment| &segment.copies),
             committed: furthest(|segment| &segment.committed),
+            salvage: Default::default(),
         }
     }
 }
@@ -396,10 +405,11 @@ impl Segment {
         })
     }
 
-    fn survey(&mut self, disk: &impl Disk) {
+    fn survey(&mut self, disk: &impl Disk, mut each: impl FnMut(usize, &Entry)) {
         let (mut copies, mut committed) = Default::default();
         for edit in self.edits(disk) {
             note(&mut copies, &mut committed, &edit);
+            edit.entries.iter().for_each(|it| each(edit.log.into(), it));
         }
         (self.copies, self.committed) = (copies, committed);
     }

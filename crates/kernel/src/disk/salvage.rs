@@ -1,0 +1,32 @@
+//! Entries that this box has logged, and that its Raft node no longer has: those of an earlier start or era. It has
+//! acknowledged them, and every other copy may be lost.
+//!
+//! It need not know which were committed. A snapshot's tip picks those out, and the box applies them before it asks
+//! any peer for blocks.
+
+use std::collections::BTreeMap;
+
+use crate::base::hardware::Position;
+use crate::base::tuning::MAX_LOG_BYTES;
+use crate::frames::{Entry, Payload};
+
+#[derive(Clone, Default)]
+pub(crate) struct Salvage {
+    entries: BTreeMap<Position, Entry>,
+    bytes: usize,
+}
+
+impl Salvage {
+    pub fn keep(&mut self, entry: &Entry) {
+        if self.bytes < MAX_LOG_BYTES && self.entries.insert(entry.at, entry.clone()).is_none() {
+            self.bytes += size_of::<Entry>();
+            if let Payload::Batches(batches) = &entry.payload {
+                self.bytes += batches.len();
+            }
+        }
+    }
+
+    pub fn get(&self, at: Position) -> Option<&Entry> {
+        self.entries.get(&at)
+    }
+}
