@@ -126,8 +126,7 @@ impl Lane {
 
     fn rows_to_look_at(&mut self, log: &Replica, due: u64, now: u64) -> Vec<LaneHead> {
         let (lanes, looked) = (&log.ledger.lanes, self.looked_through);
-        // One that has changed since will come up again.
-        (self.needed).retain(|it, _| lanes.get(*it).is_some_and(|row| row.changed <= looked));
+        (self.needed).retain(|account, _| lanes.get(*account).is_some());
         let mut rows = Vec::new();
         if self.needed.len() <= MAX_KEPT_ROWS {
             rows.extend(
@@ -139,6 +138,7 @@ impl Lane {
             let last = rows.get(MAX_LOOKED_AT).map_or(due, |it| it.changed);
             rows.retain(|it| it.changed <= last);
             self.looked_through = rows.last().map_or(looked, |it| it.changed);
+            rows.retain(|it| !self.needed.contains_key(&it.account));
         }
         let again = self.needed.iter().filter(|(_, it)| it.next_look <= now);
         rows.extend(again.filter_map(|(account, _)| lanes.get(*account)));

@@ -62,7 +62,7 @@ impl Aged {
         else {
             panic!("the call did not reach the vault")
         };
-        assert_eq!(reads.len(), 1);
+        assert_eq!(reads.len(), 1, "{reads:?}");
         let stored = self.home.read(&self.disk, request.account, None);
         let found = (self.home).found(&self.home.head_from(&stored).unwrap(), &stored);
         let located = request.receipt.decide(Decision::Located(found.unwrap()));

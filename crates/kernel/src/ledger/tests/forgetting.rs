@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::base::tuning::{CHARGES_PER_GENERATION, MAX_LANE_ROWS};
+use crate::ledger::Committed;
 use crate::ledger::command::Forget;
 use crate::ledger::lanes::{LaneChange, Lanes};
 use crate::ledger::stamps::Stamps;
@@ -140,7 +141,7 @@ fn the_changes_since_the_entry_that_a_lane_names_or_a_restatement_give_that_lane
         lane.begin_next_entry();
         lane.batch.stamps = [crate::base::hardware::Position::UNKNOWN.into(); LOGS];
         lane.rule_on(
-            crate::ledger::Committed::assumed(command),
+            Committed::assumed(command),
             &mut std::iter::empty(),
             keys,
         );
@@ -165,26 +166,29 @@ fn the_changes_since_the_entry_that_a_lane_names_or_a_restatement_give_that_lane
 #[test]
 #[ignore = "slow"]
 fn a_lane_that_is_kept_from_forgetting_stops_growing_and_goes_on_once_it_forgets() {
-    let mut ledgers = Ledgers::new();
-    let mut accounts = (1..).map(account);
-    let mut is_held = |ledgers: &mut Ledgers| {
+    let (mut ledgers, mut accounts) = (Ledgers::new(), (1..).map(account));
+    ledgers.commit(LANE, ledgers.fence(1));
+    // All in one entry, since nothing merges here.
+    let mut is_taken = |ledgers: &mut Ledgers, is_fence: bool| {
         ledgers.account = accounts.next().unwrap();
-        matches!(ledgers.judge(LANE, 0), Ruling::Held)
+        let command = match is_fence {
+            true => ledgers.fence(2),
+            false => Command::Attempt(ledgers.attempt(LANE, 0)),
+        };
+        let (command, heads) = (Committed::assumed(command), &mut std::iter::empty());
+        let ruling = ledgers.logs[LANE].rule_on(command, heads, &ledgers.keys);
+        matches!(ruling, Ruling::Held | Ruling::Passed)
     };
-    let held = (0..).take_while(|_| is_held(&mut ledgers)).count();
-    assert_eq!(held, MAX_LANE_ROWS / 2);
-    for number in 0..MAX_LANE_ROWS as u64 {
-        ledgers.account = account(u64::MAX - number);
-        ledgers.commit(LANE, ledgers.fence(2));
-    }
-    assert_eq!(ledgers.logs[LANE].lanes.rows().count(), MAX_LANE_ROWS);
-    for _ in 0..2 {
+    for _ in 0..3 {
         ledgers.forget(LANE);
-        assert_eq!((0..).take_while(|_| is_held(&mut ledgers)).count(), held);
+        ledgers.logs[LANE].batch.stamps = ledgers.stamps();
+        for is_fence in [false, true] {
+            let taken = (0..=MAX_LANE_ROWS).take_while(|_| is_taken(&mut ledgers, is_fence));
+            assert_eq!(taken.count(), MAX_LANE_ROWS / 2);
+        }
+        _ = ledgers.logs[LANE].lanes.take_changes();
     }
     let lane = ledgers.logs[LANE].lanes.restate();
-    let charges = lane
-        .iter()
-        .filter(|it| matches!(it, LaneChange::Charge { .. }));
+    let charges = (lane.iter()).filter(|it| matches!(it, LaneChange::Charge { .. }));
     assert_eq!(charges.count(), 2 * CHARGES_PER_GENERATION as usize);
 }

@@ -126,3 +126,14 @@ fn a_quiet_lane_drops_its_charges_in_the_end() {
     bench.tidy_up();
     assert_eq!(bench.logs[HOME].ledger.lanes_need_chain_after(), u64::MAX);
 }
+
+/// Each `Forget` that keeps a row gives it a new index, which once made the box drop what it had read for that row.
+#[test]
+fn a_row_is_dealt_with_though_it_is_kept_before_its_head_has_been_read() {
+    let mut bench = Bench::enrolled();
+    bench.cx.tuning.forget_after = Duration::ZERO;
+    bench.hold(1, 1);
+    bench.shed();
+    bench.tidy_up();
+    assert_eq!(bench.head().standing(), Ok(9));
+}
