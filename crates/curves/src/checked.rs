@@ -66,9 +66,11 @@ impl Checked {
     fn run<T: Outcome, R: AsRef<[T]>>(
         &self,
         operation: Operation,
+        calls: usize,
         compute: impl Fn(&dyn Arithmetic) -> R,
     ) -> R {
-        let (Some(candidate), State::Vectors) = (&self.candidate, self.state()) else {
+        // An empty batch must not use up a turn to be sampled.
+        let (Some(candidate), State::Vectors, 1..) = (&self.candidate, self.state(), calls) else {
             return compute(&Library);
         };
         let found = compute(&**candidate);
@@ -127,19 +129,21 @@ fn are_same<T: Outcome>(found: &[T], expected: &[T]) -> bool {
 
 impl Arithmetic for Checked {
     fn x25519(&self, key: &Bytes, points: &[Bytes]) -> Secrets<Option<Bytes>> {
-        self.run(Operation::X25519, |it| it.x25519(key, points))
+        self.run(Operation::X25519, points.len(), |it| it.x25519(key, points))
     }
 
     fn commitments(&self, signer: &Signer, scalars: &[[Scalar; 2]]) -> Vec<Bytes> {
-        self.run(Operation::Commitments, |it| it.commitments(signer, scalars))
+        self.run(Operation::Commitments, scalars.len(), |it| {
+            it.commitments(signer, scalars)
+        })
     }
 
     fn shares(&self, scalars: &[[Scalar; 2]]) -> Vec<Bytes> {
-        self.run(Operation::Shares, |it| it.shares(scalars))
+        self.run(Operation::Shares, scalars.len(), |it| it.shares(scalars))
     }
 
     fn z_and_v(&self, calls: &[Terms]) -> Secrets<Option<[Bytes; 2]>> {
-        self.run(Operation::ZAndV, |it| it.z_and_v(calls))
+        self.run(Operation::ZAndV, calls.len(), |it| it.z_and_v(calls))
     }
 }
 

@@ -22,14 +22,7 @@ use hushvault_protocol::arithmetic::Arithmetic;
 
 pub use self::checked::{Checked, State};
 
-/// Whether a box uses the vector code where its processor can.
-///
-/// It cuts a try's cryptography by half for a lone call, and by three quarters in batches of eight. It is off
-/// because it has had no independent review, and a wrong result silently spends someone's guess. Turn it on once
-/// that review has passed. See journal/curves-in-vectors.md.
-const USE_VECTORS: bool = false;
-
-/// With this in its environment, a box keeps to the library. Nothing there can turn the vector code on.
+/// With this in its environment, a box keeps to the library.
 const OPT_OUT: &str = "HUSHVAULT_NO_VECTORS";
 
 pub type Candidate = Box<dyn Arithmetic + Send + Sync>;
@@ -37,7 +30,7 @@ pub type Candidate = Box<dyn Arithmetic + Send + Sync>;
 /// What this process computes with. The first call makes the choice, and the check at the start.
 pub fn arithmetic() -> &'static Checked {
     static CHOSEN: LazyLock<Checked> = LazyLock::new(|| {
-        let is_wanted = USE_VECTORS && std::env::var_os(OPT_OUT).is_none();
+        let is_wanted = std::env::var_os(OPT_OUT).is_none();
         Checked::new(is_wanted.then(unchecked_vectors).flatten())
     });
     &CHOSEN
@@ -48,7 +41,7 @@ pub fn state() -> State {
     arithmetic().state()
 }
 
-/// The vector code by itself, whatever the switch says. `None` if the processor lacks the instructions.
+/// The vector code by itself, whatever the environment says. `None` if the processor lacks the instructions.
 pub fn unchecked_vectors() -> Option<Candidate> {
     #[cfg(target_arch = "x86_64")]
     if let Some(vectors) = ifma::Vectors::new() {

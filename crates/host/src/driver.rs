@@ -13,13 +13,13 @@ use crate::admission_state::AdmissionState;
 use crate::alarm::Alarm;
 use crate::disk::FileDisk;
 use crate::disk_format::Marker;
-use crate::handle::{Fetched, Input, Requested, VaultHandle};
-use crate::kernel::{Event, JournalJob, Outcome, RequestId, Seat, Stall, Store, Usage};
+use crate::handle::{Fetched, Input, Outcomes, Requested, VaultHandle};
+use crate::kernel::{Event, JournalJob, RequestId, Seat, Stall, Store, Usage};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::policy::{self, Effect, Engine, Job, Notice, Policy};
 use crate::stalls::{DiskWatch, PatientDisk};
-use crate::tuning::VAULT_QUEUE;
+use crate::tuning::{ROUNDS_QUEUE, VAULT_QUEUE};
 
 pub struct Driver {
     engine: Engine,
@@ -33,7 +33,7 @@ pub struct Driver {
     /// What the vault was last told.
     stall: Option<Stall>,
     links: HashMap<Seat, Outbox>,
-    waiting: HashMap<RequestId, oneshot::Sender<Outcome>>,
+    waiting: HashMap<RequestId, (u64, Outcomes)>,
     fetching: HashMap<RequestId, oneshot::Sender<Fetched>>,
     last_request_id: RequestId,
     /// Noted after the other effects, and all together.
@@ -51,7 +51,7 @@ impl Driver {
         metrics: Arc<Metrics>,
     ) -> io::Result<(Self, VaultHandle)> {
         let (input_sender, inputs) = mpsc::channel(VAULT_QUEUE);
-        let (request_sender, requests) = mpsc::channel(VAULT_QUEUE);
+        let (request_sender, requests) = mpsc::channel(ROUNDS_QUEUE);
         let admission = Arc::new(AdmissionState::new());
         let handle = VaultHandle::new(
             input_sender,
@@ -108,13 +108,14 @@ impl Driver {
             tokio::select! {
                 biased;
                 1.. = self.inputs.recv_many(&mut inputs, VAULT_QUEUE) => {}
-                1.. = self.requests.recv_many(&mut requests, VAULT_QUEUE) => {}
+                1.. = self.requests.recv_many(&mut requests, ROUNDS_QUEUE) => {}
                 // Work that is due waits only for the links. Setting a timer is dear, above all in a virtual machine.
                 () = tokio::task::yield_now(), if is_due => {}
                 rung = alarm.rings() => set_for = rung.map(|()| None)?,
             }
             inputs.extend(std::iter::from_fn(|| self.inputs.try_recv().ok()).take(VAULT_QUEUE));
-            requests.extend(std::iter::from_fn(|| self.requests.try_recv().ok()).take(VAULT_QUEUE));
+            requests
+                .extend(std::iter::from_fn(|| self.requests.try_recv().ok()).take(ROUNDS_QUEUE));
             inputs.drain(..).for_each(|input| self.take(input));
             self.tell_of_stall();
             requests.drain(..).for_each(|it| self.take_request(it));
@@ -183,18 +184,25 @@ impl Driver {
     }
 
     fn take_request(&mut self, requested: Requested) {
-        self.last_request_id += 1;
-        let id = self.last_request_id;
-        self.engine.handle(match requested {
-            Requested::Outcome(request, reply) => {
-                self.waiting.insert(id, reply);
-                policy::Event::Vault(Event::Request(id, request))
+        match requested {
+            Requested::Outcomes(requests, reply) => {
+                for (number, request) in requests {
+                    let id = self.next_request_id();
+                    self.waiting.insert(id, (number, reply.clone()));
+                    (self.engine).handle(policy::Event::Vault(Event::Request(id, request)));
+                }
             }
             Requested::Record(locator, reply) => {
+                let id = self.next_request_id();
                 self.fetching.insert(id, reply);
-                policy::Event::Fetch(id, locator)
+                self.engine.handle(policy::Event::Fetch(id, locator));
             }
-        });
+        }
+    }
+
+    fn next_request_id(&mut self) -> RequestId {
+        self.last_request_id += 1;
+        self.last_request_id
     }
 
     fn carry_out(&mut self, now: Instant, effect: Effect) {
@@ -208,7 +216,11 @@ impl Driver {
                     self.metrics.dropped_frames.inc();
                 }
             }
-            Effect::Outcome(id, it) => drop(self.waiting.remove(&id).map(|to| to.send(it))),
+            Effect::Outcome(id, outcome) => {
+                if let Some((number, to)) = self.waiting.remove(&id) {
+                    to.send((number, outcome)).ok();
+                }
+            }
             Effect::Fetched(id, it) => drop(self.fetching.remove(&id).map(|to| to.send(it))),
             Effect::Journal(job) => drop(self.journal.send(job)),
             Effect::Store(job) => drop(self.stores[job.log()].send(job)),

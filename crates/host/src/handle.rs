@@ -34,12 +34,14 @@ type Visit = Box<dyn FnOnce(&Member, &mut Vault) + Send>;
 
 pub type Fetched = Result<Box<Sealed>, Hint>;
 
-/// What a call asks of the vault's thread.
-#[allow(clippy::large_enum_variant, reason = "nearly all are requests")]
+/// What calls ask of the vault's thread.
 pub enum Requested {
-    Outcome(Request, oneshot::Sender<Outcome>),
+    /// A round's requests. Each outcome comes back with its request's number.
+    Outcomes(Vec<(u64, Request)>, Outcomes),
     Record(Locator, oneshot::Sender<Fetched>),
 }
+
+pub type Outcomes = mpsc::UnboundedSender<(u64, Outcome)>;
 
 /// `None` from any of its methods means that the box is stopping.
 #[derive(Clone)]
@@ -82,12 +84,16 @@ impl VaultHandle {
         self.inputs.send(input).await.ok()
     }
 
-    pub async fn request<T>(
-        &self,
-        asks: impl FnOnce(oneshot::Sender<T>) -> Requested,
-    ) -> Option<T> {
+    pub async fn request(&self, requests: Vec<(u64, Request)>, reply: Outcomes) -> Option<()> {
+        let requested = Requested::Outcomes(requests, reply);
+        self.requests.send(requested).await.ok()
+    }
+
+    /// From a peer's disk.
+    pub async fn fetch(&self, record: Locator) -> Option<Fetched> {
         let (reply, answer) = oneshot::channel();
-        self.requests.send(asks(reply)).await.ok()?;
+        let requested = Requested::Record(record, reply);
+        self.requests.send(requested).await.ok()?;
         answer.await.ok()
     }
 

@@ -42,8 +42,10 @@ pub const ROOM_GLANCE: Duration = Duration::from_millis(100);
 pub const MAX_REWRITTEN_BYTES: usize = 32 << 20;
 /// Calls open the record files anew this often, in case one has been replaced.
 pub const REOPEN_FILES: Duration = Duration::from_secs(1);
-/// How many inputs, and how many requests, may wait for the vault. Past that their senders wait.
+/// How many inputs may wait for the vault. Past that their senders wait.
 pub const VAULT_QUEUE: usize = 1024;
+/// Likewise for rounds of calls. This bounds the work that the vault's thread does between two looks at its peers.
+pub const ROUNDS_QUEUE: usize = 16;
 /// Connections that wait to be accepted. Linux cuts this to `net.core.somaxconn`.
 pub const LISTEN_BACKLOG: i32 = 65_535;
 /// How long to wait for a place or a file descriptor before looking again.
@@ -81,9 +83,11 @@ pub const MIN_LINKS: usize = 64;
 pub const MAX_GATEWAYS: usize = 256;
 /// With one key. A gateway needs one, and may have left dead ones behind.
 pub const LINKS_OF_A_GATEWAY: usize = 4;
-/// Calls that one thread takes together: about a millisecond's work. A longer batch is spread over
-/// threads.
-pub const CALLS_IN_A_BATCH: usize = 8;
+/// New calls that one thread takes together: about a millisecond's work in vectors, and three without. A longer
+/// queue is spread over threads.
+pub const CALLS_IN_A_BATCH: usize = 32;
+/// Calls that it takes back from the vault in the same round. Each is a tenth of that work.
+pub const OUTCOMES_IN_A_ROUND: usize = 256;
 /// Calls on all links together. It bounds the memory that they can hold.
 pub const MAX_UNDER_WAY_IN_ALL: usize = 2 * MAX_UNDER_WAY;
 /// One read takes up to this much, which is dozens of calls.

@@ -6,8 +6,10 @@ use std::process::Command;
 #[test]
 fn built_alone_it_has_no_other_crate_of_ours_and_no_feature_for_tests() {
     let mut tree = Command::new(env!("CARGO"));
-    tree.args("tree --offline -p hushvault-box -e normal --prefix none --format".split(' '))
-        .arg("{p} [{f}]");
+    tree.args(
+        "tree --offline -p hushvault-box -e normal,no-proc-macro --prefix none --format".split(' '),
+    )
+    .arg("{p} [{f}]");
     let output = tree.output().unwrap();
     assert!(output.status.success(), "{output:?}");
     let tree = String::from_utf8(output.stdout).unwrap();

@@ -230,9 +230,16 @@ impl Keys {
 
     /// A cloned machine repeats its entropy, and a broken one lets it be guessed. Even then, nobody without the
     /// fleet's secrets can tell what this gives, and it is the same only for the same call.
-    pub(crate) fn harden(&self, entropy: &[u8; 32], call: &[u8]) -> Zeroizing<[u8; 32]> {
+    /// A batch shares its entropy, so a call's place tells it from its copies.
+    pub(crate) fn harden(
+        &self,
+        entropy: &[u8; 32],
+        place: usize,
+        call: &[u8],
+    ) -> Zeroizing<[u8; 32]> {
         let mut hasher = blake3::Hasher::new_keyed(&self.entropy);
-        Zeroizing::new(hasher.update(entropy).update(call).finalize().into())
+        hasher.update(entropy).update(&place.to_le_bytes());
+        Zeroizing::new(hasher.update(call).finalize().into())
     }
 
     /// For `ledger/rule/attempt.rs` alone. It is one block of AES, since every box does it for every attempt.

@@ -69,7 +69,9 @@ pub mod kernel {
     };
 
     pub mod calls {
-        pub use hushvault_kernel::calls::{Call, Caller, Ending, Kind, Reading, Step};
+        pub use hushvault_kernel::calls::{
+            Call, Caller, Ending, Extent, Kind, Reading, Requesting, Step,
+        };
     }
 }
 
@@ -372,16 +374,12 @@ impl Member {
     }
 
     /// The time of day is the host's word, since an attacker has every clock. No count depends on it.
-    pub fn unseal(&self, now: SystemTime, call: &[u8]) -> Result<Call, Ending> {
-        let (in_force, era) = self.known();
+    pub fn unseal_all(&self, now: SystemTime, calls: &[&[u8]]) -> Vec<Result<Call, Ending>> {
+        let ((in_force, era), pace) = (self.known(), *lock(&self.pace));
         let issuers = &in_force.charter.issuers;
-        Call::unseal(
-            self.keys(),
-            Circumstances { now, era, issuers },
-            call,
-            random(),
-        )
-        .map(|call| call.with_pace(*lock(&self.pace)))
+        let circumstances = Circumstances { now, era, issuers };
+        let calls = Call::unseal_all(self.keys(), circumstances, calls, random()).into_iter();
+        calls.map(|call| Ok(call?.with_pace(pace))).collect()
     }
 
     /// Signed by the chip.

@@ -76,6 +76,16 @@ fn code_that_is_wrong_from_the_start_serves_no_call() {
 }
 
 #[test]
+fn empty_batches_take_no_turn_to_be_sampled() {
+    let is_broken = Arc::new(AtomicBool::new(false));
+    let checked = Checked::new(Some(Box::new(Faulty(Operation::Shares, is_broken.clone()))));
+    is_broken.store(true, Relaxed);
+    checked.shares(&[]);
+    second_of_two(&checked, Operation::Shares);
+    assert_eq!(checked.state(), State::FellBack);
+}
+
+#[test]
 fn code_that_goes_wrong_later_is_caught_by_the_next_sample_and_never_used_again() {
     for operation in Operation::ALL {
         let is_broken = Arc::new(AtomicBool::new(false));

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::restart_lock::RestartLock;
 use crate::config::Config;
 use crate::connection_limit::{ConnectionLimit, Place};
-use crate::handle::{Requested, Vault, VaultHandle};
+use crate::handle::{Vault, VaultHandle};
 use crate::http::{BadRequest, Connection, HttpRequest};
 use crate::kernel::Status;
 use crate::kernel::amendment::{Amendment, Provision};
@@ -138,9 +138,9 @@ impl Admin {
         let request = |barrier| {
             let vault = vault.clone();
             let task = tokio::spawn(async move {
-                vault
-                    .request(|reply| Requested::Outcome(barrier, reply))
-                    .await
+                let (reply, mut outcomes) = tokio::sync::mpsc::unbounded_channel();
+                vault.request(vec![(0, barrier)], reply).await?;
+                Some(outcomes.recv().await?.1)
             });
             async { task.await.ok()? }
         };

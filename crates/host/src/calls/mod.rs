@@ -7,37 +7,34 @@ mod link;
 #[cfg(test)]
 mod port_tests;
 mod records;
+mod round;
 
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use futures_util::future::join_all;
 use hushvault_link::{Blame, Room, SILENCE_S, State};
-use hushvault_protocol::wire::Hint;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
-use tokio::task::{JoinHandle, yield_now};
+use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use self::admission::{Admission, Waiting};
+use self::admission::Admission;
 pub use self::gateways::Gateways;
 use self::link::Delivery;
 use self::records::Records;
 use crate::connection_limit::ConnectionLimit;
-use crate::handle::{Requested, VaultHandle};
-use crate::kernel::Locator;
-use crate::kernel::calls::{Ending, Reading, Step};
+use crate::handle::VaultHandle;
+use crate::kernel::Usage;
+use crate::kernel::calls::{Call, Ending};
 use crate::metrics::Metrics;
 use crate::policy::admission::{Caller, Rank};
 use crate::process;
 use crate::sockets::Port;
 use crate::stalls::DiskWatch;
 use crate::tuning::{DISK_READERS, DRAIN_POLL, LAST_ARRIVALS, REOPEN_FILES};
-
-type Started = (Delivery, Step);
 
 pub struct Calls {
     seat: u8,
@@ -100,7 +97,7 @@ impl Calls {
         runtime.spawn(async move { queue.admission.watch_queue(&queue.vault).await });
         runtime.spawn(async move { load.admission.watch_load(workers).await });
         for _ in 0..workers {
-            runtime.spawn(calls.clone().work());
+            runtime.spawn(round::work(calls.clone()));
         }
         let accepting = runtime.spawn(ConnectionLimit::run(
             listener,
@@ -124,102 +121,30 @@ impl Calls {
         }
     }
 
-    async fn work(self: Arc<Self>) {
-        let vault = self.vault.wait().await;
-        loop {
-            let batch = self.admission.next_batch().await;
-            let started = self.begin(vault, batch);
-            let calls = self.clone();
-            tokio::spawn(async move {
-                join_all(started.into_iter().map(|call| calls.complete(call))).await
-            });
-            // The calls that have begun come first, so that all the waiting is done in the queue, by rank.
-            yield_now().await;
-        }
-    }
-
-    /// Does the cryptography of the whole batch first, so that the vault's thread is woken once for all of it.
-    fn begin(&self, vault: &VaultHandle, batch: Vec<(Rank, Waiting)>) -> Vec<Started> {
-        let (time_of_day, mut news) = (vault.admission.clock.now(), Vec::new());
-        let mut started = Vec::with_capacity(batch.len());
-        for (
-            mut rank,
-            Waiting {
-                mut delivery,
-                opened,
-            },
-        ) in batch
-        {
-            let call = if let Some(call) = opened {
-                *call
-            } else {
-                let bytes = delivery.take_bytes();
-                let call = match vault.member.unseal(time_of_day, &bytes) {
-                    Ok(call) => call,
-                    Err(ending) => {
-                        delivery.blame = Blame::Sender;
-                        delivery.end(ending);
-                        continue;
-                    }
-                };
-                let caller = Caller::new(call.caller);
-                let callers_rank = delivery.count(caller, &vault.admission, &mut news);
-                if callers_rank > rank {
-                    self.admission
-                        .enter(callers_rank, delivery, Some(call.into()));
-                    continue;
-                }
-                rank = callers_rank;
-                call
-            };
-            self.metrics.admitted.of(rank.into()).inc();
-            started.push((delivery, call.start()));
-        }
-        vault.admission.report(news);
-        started
-    }
-
-    async fn complete(&self, (delivery, mut step): Started) {
-        let vault = self.vault.wait().await;
-        let ending = loop {
-            step = match step {
-                Step::End(ending) => break ending,
-                Step::Request(request, requesting) => {
-                    let began = Instant::now();
-                    let outcome = vault.request(|reply| Requested::Outcome(request, reply));
-                    let Some(outcome) = outcome.await else {
-                        break Ending::from(Hint::GaveUp);
-                    };
-                    if outcome.is_right() {
-                        let seconds = began.elapsed().as_secs_f64();
-                        self.metrics.commit_seconds.observe(seconds);
-                    }
-                    requesting.answered(outcome)
-                }
-                Step::Read(at, reading) => match self.read(vault, at, reading).await {
-                    Ok(step) => step,
-                    Err(hint) => break hint.into(),
-                },
-            };
-        };
-        delivery.end(ending);
-    }
-
-    /// From this box's disk, or else from a peer's.
-    async fn read(
+    /// Gives back a call that has just opened, unless its caller's rank sends it back to the queue.
+    fn admit(
         &self,
         vault: &VaultHandle,
-        at: Locator,
-        reading: Box<Reading>,
-    ) -> Result<Step, Hint> {
-        let own = self.records.read(at.file(), at.offset()).await?;
-        let reading = match reading.read(own.as_ref().map_or(&[], |bytes| bytes)) {
-            Ok(step) => return Ok(step),
-            Err(reading) => reading,
+        (rank, mut delivery): (Rank, Delivery),
+        opened: Result<Call, Ending>,
+        news: &mut Vec<Usage>,
+    ) -> Option<(Rank, Delivery, Call)> {
+        let call = match opened {
+            Ok(call) => call,
+            Err(ending) => {
+                delivery.blame = Blame::Sender;
+                delivery.end(ending);
+                return None;
+            }
         };
-        let fetched = vault.request(|reply| Requested::Record(at, reply)).await;
-        let sealed = fetched.ok_or(Hint::GaveUp)??;
-        reading.read(&sealed.0).map_err(|_| Hint::GaveUp)
+        let caller = Caller::new(call.caller);
+        let callers_rank = delivery.count(caller, &vault.admission, news);
+        if callers_rank > rank {
+            self.admission
+                .enter(callers_rank, delivery, Some(call.into()));
+            return None;
+        }
+        Some((callers_rank, delivery, call))
     }
 }
 

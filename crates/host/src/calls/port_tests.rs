@@ -1,7 +1,9 @@
 //! Who gets a link at the port for gateways, and who keeps it.
 
 use std::net::SocketAddr;
+use std::time::Instant;
 
+use futures_util::future::join_all;
 use hushvault_link::handshake::{Challenge, Failure, LinkKey, Proof, receive, send};
 use hushvault_link::{GREETING, ToBox, ToGateway, VERSIONS, greeting, write};
 use tokio::io::AsyncWriteExt;

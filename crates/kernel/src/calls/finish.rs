@@ -1,8 +1,9 @@
 //! The second call: a try, or a write. Each becomes a command that is harmless to repeat.
 
 use hushvault_curves::arithmetic;
-use hushvault_protocol::arithmetic::only;
-use hushvault_protocol::exchange::{Binding, BoxExchange, BoxReply, Finishing, WrappedKey};
+use hushvault_protocol::exchange::{
+    BadPoint, Binding, BoxExchange, BoxReply, Finishing, Proof, WrappedKey,
+};
 use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::wire::{
     Aim, Answer, Enroll, Finish, MAX_EARLIER, NewRecord, Objection, Reset, Try,
@@ -10,13 +11,60 @@ use hushvault_protocol::wire::{
 use hushvault_protocol::{EnrollmentId, MAX_VERSION, Version};
 
 use super::ticket::{Opened, Precedence, Ticket};
-use super::{Line, Step, Waiting};
+use super::{Call, Content, Line, Step, Waiting};
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::command::{Attempt, Change, Enrollment, Matched, Milestone, Successor};
 use crate::ledger::record::{Record, Sealed};
 use crate::requests::{Operation, Read, Resetting, Trying};
 
-pub(super) fn start(mut line: Line, mut ticket: Ticket, finish: Finish, current: bool) -> Step {
+/// The proof that a try should have brought, and the reply if it has.
+pub(super) type Finished = Result<(Proof, BoxReply), BadPoint>;
+
+/// One result for each call, which is `None` unless it is a try under a current ticket.
+pub(super) fn exchanges(calls: &[Call]) -> Vec<Option<Finished>> {
+    let tries = calls.iter().map(|Call { line, content, .. }| {
+        let Content::Finish {
+            ticket,
+            finish,
+            current: true,
+        } = content
+        else {
+            return None;
+        };
+        let (Finish::Try(typed), Some(opened)) = (&**finish, &ticket.record) else {
+            return None;
+        };
+        let binding = Binding {
+            fleet: line.keys.fleet(),
+            account: typed.account.clone(),
+        };
+        Some((opened, binding, &typed.share, line.random("blind", &())))
+    });
+    let tries = Vec::from_iter(tries);
+    let finishing = tries
+        .iter()
+        .flatten()
+        .map(|(opened, binding, client_share, entropy)| Finishing {
+            exchange: &opened.exchange,
+            binding,
+            client_share,
+            entropy,
+        });
+    let finishing = Vec::from_iter(finishing);
+    let mut finished = BoxExchange::finish_all(arithmetic(), &finishing);
+    (tries
+        .iter()
+        .map(|it| it.as_ref().and_then(|_| finished.next())))
+    .collect()
+}
+
+pub(super) fn start(
+    mut line: Line,
+    mut ticket: Ticket,
+    finish: Finish,
+    current: bool,
+    finished: Option<Finished>,
+) -> Step {
     line.goes_first = match &finish {
         Finish::Try(Try {
             aim: Aim::Recover, ..
@@ -41,7 +89,7 @@ pub(super) fn start(mut line: Line, mut ticket: Ticket, finish: Finish, current:
         // Its phone can get no later ticket once the record has been erased.
         (Finish::Reset(new), _) if !current => recall(keys.reset(account, &new.id)),
         _ if !current => return line.answer(Answer::Again),
-        (Finish::Try(typed), Some(opened)) => attempt(&line, ticket, *opened, typed),
+        (Finish::Try(typed), Some(opened)) => attempt(keys, ticket, *opened, typed, finished),
         (Finish::Reset(new), Some(opened)) => reset(keys, ticket, &opened, new),
         (Finish::Enroll(enroll), None) => enrollment(keys, account, enroll),
         (Finish::Delete, None) => Ok((Operation::Delete, Waiting::Answer)),
@@ -55,19 +103,20 @@ pub(super) fn start(mut line: Line, mut ticket: Ticket, finish: Finish, current:
 /// Makes the attempt, and compares nothing: `Ledger::judge` does that, after the commit. From here until then
 /// nothing depends on the password. No objection does either.
 fn attempt(
-    line: &Line,
+    keys: &Keys,
     ticket: Ticket,
     opened: Opened,
     typed: Try,
+    finished: Option<Finished>,
 ) -> Result<(Operation, Waiting), Objection> {
     let Opened {
         version,
-        exchange,
         enrollment_id,
         wrapped_key,
         reset_check,
+        ..
     } = opened;
-    let (keys, account) = (&*line.keys, ticket.account);
+    let account = ticket.account;
     if typed.earlier.len() > MAX_EARLIER {
         return Err(Objection::Malformed);
     }
@@ -85,17 +134,7 @@ fn attempt(
             enrollment: keys.enrollment(account, &enrollment_id),
         }),
     };
-    let binding = Binding {
-        fleet: keys.fleet(),
-        account: typed.account,
-    };
-    let call = Finishing {
-        exchange: &exchange,
-        binding: &binding,
-        client_share: &typed.share,
-        entropy: &line.random("blind", &()),
-    };
-    let finished = only(BoxExchange::finish_all(arithmetic(), &[call]));
+    let finished = finished.expect("each current try has its exchange finished");
     let (expected, reply) = finished.map_err(|_| Objection::Share)?;
     // The id leaves out the ticket, or a retry under a new one would be another guess.
     let try_id = keys.try_id(account, &typed.share);

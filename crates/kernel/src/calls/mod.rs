@@ -3,10 +3,12 @@
 //! A box keeps nothing between two calls. What an exchange needs travels in its [`ticket`], so any box can
 //! finish what another has opened, and a gateway may deliver any call anywhere, any number of times.
 //!
-//! This is where the curve operations are, so a box runs it away from the vault's thread.
+//! This is where the curve operations are, so a box runs it away from the vault's thread. Each stage takes a
+//! batch, whose calls share the processor's vectors and nothing else. A lone call is a batch of one.
 
 mod finish;
 mod open;
+mod reading;
 #[cfg(test)]
 mod tests;
 mod ticket;
@@ -17,20 +19,23 @@ use std::time::SystemTime;
 use hushvault_curves::arithmetic;
 use hushvault_protocol::EnrollmentId;
 use hushvault_protocol::arithmetic::only;
-use hushvault_protocol::envelope::{AnswerKey, Envelope, Unsealed};
+use hushvault_protocol::envelope::{AnswerKey, Envelope, FinishEnvelope, Unsealed};
 use hushvault_protocol::pace::Pace;
 use hushvault_protocol::reset::ResetCheck;
-use hushvault_protocol::token::{Denial, Issuers};
+use hushvault_protocol::token::{Bearer, Denial, Issuers};
 use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose, Reply};
 use serde::Serialize;
+use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
-use self::finish::Unjudged;
+use self::finish::{Finished, Unjudged};
+use self::reading::Reader;
+pub use self::reading::{Extent, Reading};
 pub(crate) use self::ticket::{Precedence, Ticket};
 use crate::base::encode;
 use crate::context::{Decision, Outcome, Receipt};
 use crate::keys::{AccountHash, Keys};
-use crate::ledger::record::{Locator, Sealed};
+use crate::ledger::record::Locator;
 use crate::requests::{Grant, Operation, Request};
 
 /// What a call is checked against. None of it matters for the count, so it may be slightly out of date.
@@ -62,7 +67,7 @@ pub enum Step {
     End(Ending),
     /// Give this to the vault, and its answer to [`Requesting::answered`].
     Request(Request, Requesting),
-    /// Read `Locator::LEN` bytes there, from this disk or a peer's, and give them to [`Reading::read`].
+    /// Read what [`Reading::wants`], and give it to [`Reading::read_all`]. Failing that, a peer has the record.
     Read(Locator, Box<Reading>),
 }
 
@@ -126,60 +131,64 @@ impl Call {
         self
     }
 
-    /// `entropy` must be fresh for every delivery, even of the same bytes.
+    /// `entropy` must be fresh for every batch, even of the same bytes.
+    pub fn unseal_all(
+        keys: &Arc<Keys>,
+        circumstances: Circumstances,
+        calls: &[&[u8]],
+        entropy: [u8; 32],
+    ) -> Vec<Result<Self, Ending>> {
+        let mut opens = unseal_opens(keys, circumstances, calls).into_iter();
+        let unseal = |(place, bytes): (usize, &&[u8])| {
+            let unsealed = match Envelope::of(bytes).ok_or(Hint::Unreadable)? {
+                Envelope::Open(_) => opens.next().expect("each open has a result"),
+                Envelope::Finish(envelope) => unseal_finish(keys, circumstances, envelope),
+            };
+            let Unsealed { message, answers } = unsealed.ok_or(Hint::Unreadable)?;
+            let digest: [u8; 32] = Sha256::digest(bytes).into();
+            let line = Line {
+                keys: keys.clone(),
+                answers,
+                era: circumstances.era,
+                grant: None,
+                goes_first: false,
+                has_waited: false,
+                entropy: keys.harden(&entropy, place, &digest),
+                pace: Pace::default(),
+            };
+            match message {
+                None => Err(line.ending(Answer::Invalid(Objection::Malformed))),
+                Some(Err(denial)) => Err(line.ending(Answer::Denied(denial))),
+                Some(Ok(content)) => Ok(Self {
+                    caller: content.caller(keys, circumstances.now, &digest),
+                    line,
+                    content,
+                }),
+            }
+        };
+        calls.iter().enumerate().map(unseal).collect()
+    }
+
     pub fn unseal(
         keys: &Arc<Keys>,
         circumstances: Circumstances,
         bytes: &[u8],
         entropy: [u8; 32],
     ) -> Result<Self, Ending> {
-        let line = |answers| Line {
-            keys: keys.clone(),
-            answers,
-            era: circumstances.era,
-            grant: None,
-            goes_first: false,
-            has_waited: false,
-            entropy: keys.harden(&entropy, bytes),
-            pace: Pace::default(),
-        };
-        let (line, content) = match Envelope::of(bytes).ok_or(Hint::Unreadable)? {
-            Envelope::Open(envelope) => {
-                let opened = only(keys.envelopes.open_all(arithmetic(), &[envelope]));
-                let Unsealed { message, answers } = opened.ok_or(Hint::Unreadable)?;
-                (
-                    line(answers),
-                    message.map(|open| check_token(keys, circumstances, &open)),
-                )
-            }
-            Envelope::Finish(envelope) => {
-                let (ticket, Unsealed { message, answers }) = keys
-                    .envelopes
-                    .finish::<Ticket>(envelope)
-                    .ok_or(Hint::Unreadable)?;
-                let current = ticket.is_current(circumstances);
-                let finish = |finish| {
-                    Ok(Content::Finish {
-                        ticket,
-                        finish: Box::new(finish),
-                        current,
-                    })
-                };
-                (line(answers), message.map(finish))
-            }
-        };
-        match content {
-            None => Err(line.ending(Answer::Invalid(Objection::Malformed))),
-            Some(Err(denial)) => Err(line.ending(Answer::Denied(denial))),
-            Some(Ok(content)) => Ok(Self {
-                caller: content.caller(keys, circumstances.now, bytes),
-                line,
-                content,
-            }),
-        }
+        only(Self::unseal_all(keys, circumstances, &[bytes], entropy).into_iter())
     }
 
-    pub fn start(mut self) -> Step {
+    pub fn start_all(calls: Vec<Self>) -> Vec<Step> {
+        let finished = finish::exchanges(&calls);
+        let start = |(call, finished): (Self, _)| call.start_with(finished);
+        calls.into_iter().zip(finished).map(start).collect()
+    }
+
+    pub fn start(self) -> Step {
+        only(Self::start_all(vec![self]).into_iter())
+    }
+
+    fn start_with(mut self, finished: Option<Finished>) -> Step {
         self.line.grant = match &self.content {
             Content::Finish { current: false, .. } => None,
             Content::Finish { ticket, .. } => Some(ticket.grant()),
@@ -195,14 +204,57 @@ impl Call {
                 ticket,
                 finish,
                 current,
-            } => finish::start(self.line, ticket, *finish, current),
+            } => finish::start(self.line, ticket, *finish, current, finished),
         }
     }
 }
 
-fn check_token(keys: &Keys, circumstances: Circumstances, open: &Open) -> Result<Content, Denial> {
+/// `None` if the envelope does not open.
+type Opening = Option<Unsealed<Result<Content, Denial>>>;
+
+/// One result for each call that has the shape of an `open`.
+fn unseal_opens(keys: &Keys, circumstances: Circumstances, calls: &[&[u8]]) -> Vec<Opening> {
     let Circumstances { issuers, now, .. } = circumstances;
-    let bearer = only(issuers.verify_all(arithmetic(), &[&open.token], &keys.fleet(), now))?;
+    let envelopes = calls.iter().filter_map(|bytes| match Envelope::of(bytes)? {
+        Envelope::Open(envelope) => Some(envelope),
+        Envelope::Finish(_) => None,
+    });
+    let envelopes = Vec::from_iter(envelopes);
+    let opens = Vec::from_iter(keys.envelopes.open_all(arithmetic(), &envelopes));
+    let messages = opens.iter().flatten().flat_map(|it| &it.message);
+    let (tokens, fleet) = (Vec::from_iter(messages.map(|it| &*it.token)), keys.fleet());
+    let mut bearers = issuers.verify_all(arithmetic(), &tokens, &fleet, now);
+    let mut check = |open: &Open| {
+        let bearer = bearers.next().expect("each token has a verdict")?;
+        check_bearer(keys, circumstances, open, bearer)
+    };
+    let checked = opens.iter().map(|opened| {
+        opened.as_ref().map(|it| Unsealed {
+            message: it.message.as_ref().map(&mut check),
+            answers: it.answers.clone(),
+        })
+    });
+    checked.collect()
+}
+
+fn unseal_finish(keys: &Keys, circumstances: Circumstances, envelope: FinishEnvelope) -> Opening {
+    let (ticket, Unsealed { message, answers }) = keys.envelopes.finish::<Ticket>(envelope)?;
+    let message = message.map(|finish| {
+        Ok(Content::Finish {
+            current: ticket.is_current(circumstances),
+            ticket,
+            finish: Box::new(finish),
+        })
+    });
+    Some(Unsealed { message, answers })
+}
+
+fn check_bearer(
+    keys: &Keys,
+    circumstances: Circumstances,
+    open: &Open,
+    bearer: Bearer,
+) -> Result<Content, Denial> {
     // The name is the app's. Whoever could choose it by choosing the token would get ten guesses for each.
     if bearer.account != open.account {
         return Err(Denial::OtherAccount);
@@ -212,12 +264,12 @@ fn check_token(keys: &Keys, circumstances: Circumstances, open: &Open) -> Result
 }
 
 impl Content {
-    fn caller(&self, keys: &Keys, now: SystemTime, bytes: &[u8]) -> Caller {
+    fn caller(&self, keys: &Keys, now: SystemTime, digest: &[u8; 32]) -> Caller {
         let (Self::Open(ticket, ..) | Self::Finish { ticket, .. }) = self;
         Caller {
             token: keys.short_name(&ticket.token.0),
             account: keys.short_name(&ticket.account.0),
-            call: keys.short_name(bytes),
+            call: keys.short_name(digest),
             kind: match self {
                 Self::Open(_, Purpose::Status, _) => Kind::Status,
                 Self::Open(_, Purpose::Recall(_) | Purpose::RecallReset(_), _) => Kind::Recall,
@@ -288,14 +340,12 @@ enum Waiting {
     Enrollment(EnrollmentId),
 }
 
-/// Why a call needs a record.
-enum Reader {
-    Open(Ticket, Option<ResetCheck>),
-    Mismatch(ResetCheck),
-    Enrollment { id: EnrollmentId, guesses_left: u8 },
-}
-
 impl Requesting {
+    pub fn answered_all(calls: Vec<(Self, Outcome)>) -> Vec<Step> {
+        let go_on = |(call, outcome): (Self, _)| call.answered(outcome);
+        calls.into_iter().map(go_on).collect()
+    }
+
     pub fn answered(self, outcome: Outcome) -> Step {
         let (line, waiting) = *self.1;
         match (waiting, self.0.redeem(outcome)) {
@@ -311,7 +361,7 @@ impl Requesting {
             ) => line.answer(unjudged.release(matched, guesses_left)),
             (Waiting::Enrollment(id), Decision::Taken(at, guesses_left)) => {
                 let reader = Reader::Enrollment { id, guesses_left };
-                Step::Read(at, Box::new(Reading { line, at, reader }))
+                line.read(at, reader)
             }
             (
                 Waiting::Locator(mut ticket),
@@ -321,7 +371,7 @@ impl Requesting {
                     ticket.precedence = Precedence::HasWaited;
                 }
                 let reader = Reader::Open(ticket, None);
-                Step::Read(at, Box::new(Reading { line, at, reader }))
+                line.read(at, reader)
             }
             (
                 Waiting::Finish {
@@ -337,47 +387,16 @@ impl Requesting {
                     Precedence::HandedOn
                 };
                 let reader = Reader::Open(ticket, kept_key);
-                Step::Read(at, Box::new(Reading { line, at, reader }))
+                line.read(at, reader)
             }
             (Waiting::Mismatch(key), Decision::Replaced(at)) => {
                 let reader = Reader::Mismatch(key);
-                Step::Read(at, Box::new(Reading { line, at, reader }))
+                line.read(at, reader)
             }
             (_, Decision::Answer(answer)) => line.answer(answer),
             (_, Decision::Hint(hint)) => Step::End(hint.into()),
             // Each of the others is for a kind of call that did not ask.
             _ => Step::End(Hint::GaveUp.into()),
         }
-    }
-}
-
-/// A call that waits for the disk.
-pub struct Reading {
-    line: Line,
-    at: Locator,
-    reader: Reader,
-}
-
-impl Reading {
-    /// The call comes back if the bytes are not that record.
-    pub fn read(self: Box<Self>, bytes: &[u8]) -> Result<Step, Box<Self>> {
-        let Some(record) = self.at.open(&self.line.keys, &Sealed::from_slice(bytes)) else {
-            return Err(self);
-        };
-        Ok(match self.reader {
-            Reader::Open(ticket, kept_key) => {
-                open::exchange(self.line, ticket, self.at.version, record, kept_key)
-            }
-            Reader::Mismatch(key) if key.is(&record.body.reset_check) => {
-                self.line.answer(Answer::Again)
-            }
-            // This record was in force after the call came. The reset was not done then, and no copy of it can be now.
-            Reader::Mismatch(_) => self.line.answer(Answer::Invalid(Objection::OtherKey)),
-            // Comparing verifiers instead of ids would be a guess that nobody counts.
-            Reader::Enrollment { id, guesses_left } if id == record.enrollment_id => {
-                self.line.answer(Answer::Enrolled { guesses_left })
-            }
-            Reader::Enrollment { .. } => self.line.answer(Answer::Exists),
-        })
     }
 }

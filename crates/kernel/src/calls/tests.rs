@@ -1,5 +1,6 @@
 //! One box against a gateway that replays, splices and lies. The tests play the vault's part by hand.
 
+mod batches;
 mod rollback;
 
 use std::time::{Duration, UNIX_EPOCH};

@@ -1,0 +1,202 @@
+//! A worker serves calls in rounds. It takes what is ready, and never waits for more. It takes each call as far as
+//! it goes without waiting, and then crosses to the vault's thread once. Between two rounds, the links are read and written.
+
+use std::collections::HashMap;
+use std::iter::zip;
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures_util::FutureExt;
+use hushvault_protocol::wire::Hint;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::task::yield_now;
+
+use super::Calls;
+use super::admission::Waiting;
+use super::link::Delivery;
+use crate::handle::{Outcomes, VaultHandle};
+use crate::kernel::calls::{Call, Reading, Requesting, Step};
+use crate::kernel::{Locator, Outcome};
+use crate::policy::admission::Rank;
+use crate::tuning::OUTCOMES_IN_A_ROUND;
+
+type Steps = Vec<(Delivery, Step)>;
+
+/// A call that wants to read.
+type Reader = (Delivery, Locator, Box<Reading>);
+
+struct Worker {
+    calls: Arc<Calls>,
+    vault: VaultHandle,
+    /// The calls that wait for the vault, and since when, by their requests' numbers.
+    requesting: HashMap<u64, (Delivery, Requesting, Instant)>,
+    last_number: u64,
+    outcomes: Outcomes,
+    disk: Disk,
+}
+
+pub async fn work(calls: Arc<Calls>) {
+    let vault = calls.vault.wait().await.clone();
+    let ((outcomes, mut decided), (resume, mut resumed)) =
+        (unbounded_channel(), unbounded_channel());
+    let mut worker = Worker {
+        calls: calls.clone(),
+        vault: vault.clone(),
+        requesting: HashMap::new(),
+        last_number: 0,
+        outcomes,
+        disk: Disk {
+            calls: calls.clone(),
+            vault,
+            resume,
+        },
+    };
+    let mut outcomes = Vec::new();
+    loop {
+        let (mut steps, mut batch) = (Vec::new(), None);
+        tokio::select! {
+            biased;
+            1.. = decided.recv_many(&mut outcomes, OUTCOMES_IN_A_ROUND) => {}
+            Some(read) = resumed.recv() => steps = read,
+            new = calls.admission.next_batch() => batch = Some(new),
+        }
+        steps.extend(std::iter::from_fn(|| resumed.try_recv().ok()).flatten());
+        // The calls that have begun come first, so that all the waiting is done in the queue, by rank.
+        if batch.is_none() && outcomes.len() < OUTCOMES_IN_A_ROUND {
+            batch = calls.admission.next_batch().now_or_never();
+        }
+        worker.take_back(outcomes.drain(..), &mut steps);
+        if let Some(batch) = batch {
+            steps.extend(worker.begin(batch));
+        }
+        worker.advance(steps).await;
+        yield_now().await;
+    }
+}
+
+impl Worker {
+    fn begin(&self, batch: Vec<(Rank, Waiting)>) -> impl Iterator<Item = (Delivery, Step)> {
+        let Self { calls, vault, .. } = self;
+        let room = batch.len();
+        let (mut sealed, mut bytes) = (Vec::with_capacity(room), Vec::with_capacity(room));
+        let mut admitted = Vec::with_capacity(room);
+        for (
+            rank,
+            Waiting {
+                mut delivery,
+                opened,
+            },
+        ) in batch
+        {
+            if let Some(call) = opened {
+                admitted.push((rank, delivery, *call));
+            } else {
+                bytes.push(delivery.take_bytes());
+                sealed.push((rank, delivery));
+            }
+        }
+        let bytes = Vec::from_iter(bytes.iter().map(Vec::as_slice));
+        let opened = vault.member.unseal_all(vault.admission.clock.now(), &bytes);
+        let mut news = Vec::new();
+        admitted.extend(
+            zip(sealed, opened).filter_map(|(it, call)| calls.admit(vault, it, call, &mut news)),
+        );
+        vault.admission.report(news);
+        let count = |(rank, delivery, call): (Rank, _, _)| {
+            calls.metrics.admitted.of(rank.into()).inc();
+            (delivery, call)
+        };
+        let (deliveries, admitted): (Vec<_>, _) = admitted.into_iter().map(count).unzip();
+        zip(deliveries, Call::start_all(admitted))
+    }
+
+    fn take_back(&mut self, outcomes: impl Iterator<Item = (u64, Outcome)>, steps: &mut Steps) {
+        let now = Instant::now();
+        let take = |(number, outcome): (u64, Outcome)| {
+            let (delivery, requesting, since) = self.requesting.remove(&number)?;
+            if outcome.is_right() {
+                let seconds = (now - since).as_secs_f64();
+                self.calls.metrics.commit_seconds.observe(seconds);
+            }
+            Some((delivery, (requesting, outcome)))
+        };
+        let (deliveries, answered): (Vec<_>, _) = outcomes.filter_map(take).unzip();
+        steps.extend(zip(deliveries, Requesting::answered_all(answered)));
+    }
+
+    /// It waits only if the vault's thread is behind, and then calls should wait in the queue.
+    async fn advance(&mut self, mut steps: Steps) {
+        let (mut requests, now) = (Vec::with_capacity(steps.len()), Instant::now());
+        while !steps.is_empty() {
+            let mut readers = Vec::new();
+            for (delivery, step) in steps {
+                match step {
+                    Step::End(ending) => delivery.end(ending),
+                    Step::Read(at, reading) => readers.push((delivery, at, reading)),
+                    Step::Request(request, requesting) => {
+                        self.last_number += 1;
+                        requests.push((self.last_number, request));
+                        (self.requesting).insert(self.last_number, (delivery, requesting, now));
+                    }
+                }
+            }
+            steps = self.disk.read(readers);
+        }
+        if !requests.is_empty() {
+            self.vault.request(requests, self.outcomes.clone()).await;
+        }
+    }
+}
+
+/// Serves a worker's reads. A call that must wait, for the disk or for a peer's, rejoins a later round.
+#[derive(Clone)]
+struct Disk {
+    calls: Arc<Calls>,
+    vault: VaultHandle,
+    resume: UnboundedSender<Steps>,
+}
+
+impl Disk {
+    fn read(&self, readers: Vec<Reader>) -> Steps {
+        let (mut cached, mut cold, mut wanted) = (Vec::new(), Vec::new(), Vec::new());
+        for reader in readers {
+            let extents = reader.2.wants();
+            if let Some(bytes) = self.calls.records.read_cached(&extents) {
+                cached.push((reader, bytes));
+            } else {
+                cold.push(reader);
+                wanted.push(extents);
+            }
+        }
+        if !cold.is_empty() {
+            let disk = self.clone();
+            tokio::spawn(async move {
+                match disk.calls.records.read(wanted).await {
+                    Ok(bytes) => drop(disk.resume.send(disk.open(zip(cold, bytes).collect()))),
+                    Err(hint) => cold.into_iter().for_each(|it| it.0.end(hint.into())),
+                }
+            });
+        }
+        self.open(cached)
+    }
+
+    fn open(&self, read: Vec<(Reader, Vec<u8>)>) -> Steps {
+        let apart = |((delivery, at, reading), bytes)| ((delivery, at), (reading, bytes));
+        let (calls, read): (Vec<_>, _) = read.into_iter().map(apart).unzip();
+        let mut steps = Vec::with_capacity(calls.len());
+        for ((delivery, at), opened) in zip(calls, Reading::read_all(read)) {
+            match opened {
+                Ok(step) => steps.push((delivery, step)),
+                Err(reading) => drop(tokio::spawn(self.clone().fetch((delivery, at, reading)))),
+            }
+        }
+        steps
+    }
+
+    async fn fetch(self, (delivery, at, reading): Reader) {
+        let fetched = self.vault.fetch(at).await.unwrap_or(Err(Hint::GaveUp));
+        let step = fetched.and_then(|sealed| reading.read(&sealed.0).map_err(|_| Hint::GaveUp));
+        let step = step.unwrap_or_else(|hint| Step::End(hint.into()));
+        self.resume.send(vec![(delivery, step)]).ok();
+    }
+}
