@@ -53,7 +53,7 @@ fn each_call_of_a_mixed_batch_gets_what_it_gets_alone() {
     let spoil = |mut call: SealedCall, spoil: fn(&mut Vec<u8>)| {
         let mut bytes = call.bytes.to_vec();
         spoil(&mut bytes);
-        call.bytes = bytes.into();
+        call.bytes = bytes;
         call
     };
     let finish = |number| scene.finishing(&scene.opened(), &typed(number));
