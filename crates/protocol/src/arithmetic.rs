@@ -3,6 +3,8 @@
 //! The protocol's hashes, blinds and rules are written once, above [`Arithmetic`]. [`Library`] defines its results.
 //! `hushvault-curves` has a faster way to the same bytes, which no phone links.
 
+use std::iter::zip;
+
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::scalar::HalfWidthScalar;
 use curve25519_dalek::{EdwardsPoint, MontgomeryPoint, RistrettoPoint, Scalar};
@@ -45,17 +47,23 @@ pub struct Terms {
     pub l: Bytes,
 }
 
-/// `curve25519-dalek`, on any processor.
+/// `curve25519-dalek`, on any processor. A batch shares the inversion that encodes its results.
 pub struct Library;
 
 impl Arithmetic for Library {
     fn x25519(&self, key: &Bytes, points: &[Bytes]) -> Secrets<Option<Bytes>> {
         // By way of the Edwards form, for which the library has vector code. It has no point for one on the twist.
-        let shared = |point: &Bytes| {
-            let theirs = MontgomeryPoint(*point).to_edwards(0)?;
-            Some(theirs.mul_clamped(*key).to_montgomery().0)
-        };
-        Zeroizing::new(points.iter().map(shared).collect())
+        let theirs = Vec::from_iter(points.iter().map(|it| MontgomeryPoint(*it).to_edwards(0)));
+        let shared = theirs
+            .iter()
+            .map(|it| it.map_or_else(Default::default, |it| it.mul_clamped(*key)));
+        let shared = Secrets::new(shared.collect());
+        let shared = Secrets::new(EdwardsPoint::to_montgomery_batch(&shared));
+        Secrets::new(
+            zip(theirs, &*shared)
+                .map(|(it, shared)| it.map(|_| shared.0))
+                .collect(),
+        )
     }
 
     fn commitments(&self, signer: &Signer, scalars: &[[Scalar; 2]]) -> Vec<Bytes> {
@@ -72,23 +80,38 @@ impl Arithmetic for Library {
     }
 
     fn shares(&self, scalars: &[[Scalar; 2]]) -> Vec<Bytes> {
-        scalars.iter().map(|[y, w0]| N.share(y, w0).0).collect()
+        let half = |scalars: &[Scalar; 2]| {
+            let halves = Zeroizing::new(scalars.each_ref().map(Scalar::div_by_2));
+            RistrettoPoint::mul_base(&halves[0]) + &N.table * &halves[1]
+        };
+        let halves = Secrets::new(scalars.iter().map(half).collect());
+        let encoded = RistrettoPoint::double_and_compress_batch(&*halves);
+        encoded.into_iter().map(|point| point.0).collect()
     }
 
     fn z_and_v(&self, calls: &[Terms]) -> Secrets<Option<[Bytes; 2]>> {
-        let both = |terms: &Terms| {
-            let x = CompressedRistretto(terms.x).decompress()?;
+        let xs = Vec::from_iter(
+            calls
+                .iter()
+                .map(|it| CompressedRistretto(it.x).decompress()),
+        );
+        let halves = |(terms, x): (&Terms, &Option<RistrettoPoint>)| {
+            let Some(x) = x else {
+                return Default::default();
+            };
             let l = CompressedRistretto(terms.l).decompress();
             let l = Zeroizing::new(l.unwrap_or_else(|| N.table.basepoint()));
             let [half_y, half_after] =
                 [&terms.y, &terms.after].map(|scalar| Zeroizing::new(scalar.div_by_2()));
             let blinded = Zeroizing::new(x + &M.table * &terms.before);
-            Some(*encode_doubles(Zeroizing::new([
-                *blinded * *half_y + &M.table * &*half_after,
-                *l * *half_y,
-            ])))
+            [*blinded * *half_y + &M.table * &*half_after, *l * *half_y]
         };
-        Zeroizing::new(calls.iter().map(both).collect())
+        let halves = Secrets::new(zip(calls, &xs).map(halves).collect());
+        let encoded = Secrets::new(RistrettoPoint::double_and_compress_batch(
+            halves.as_flattened(),
+        ));
+        let results = zip(xs, encoded.as_chunks().0).map(|(x, [z, v])| x.map(|_| [z.0, v.0]));
+        Secrets::new(results.collect())
     }
 }
 
