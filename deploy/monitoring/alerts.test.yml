@@ -151,16 +151,16 @@ tests:
   - name: shedding attackers raises nothing, but shedding calls with nothing against them does
     interval: 1m
     input_series:
-      - {series: 'hushvault_shed_total{instance="a", rank="hostile"}', values: 0+900000x30}
+      - {series: 'hushvault_shed_total{instance="a", rank="deferred"}', values: 0+900000x30}
       - {series: 'hushvault_shed_total{instance="a", rank="opening"}', values: 0x15 0+6000x14}
     promql_expr_test:
       - {expr: *firing, eval_time: 15m, exp_samples: []}
       - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="ShuttingOutHonestCalls"}', value: 1}]}
 
-  - name: most honest calls rank as common, and are shed before any that are opening
+  - name: so does shedding what has been begun
     interval: 1m
     input_series:
-      - {series: 'hushvault_shed_total{instance="a", rank="common"}', values: 0x15 0+6000x14}
+      - {series: 'hushvault_shed_total{instance="a", rank="finishing"}', values: 0x15 0+6000x14}
     promql_expr_test:
       - {expr: *firing, eval_time: 25m, exp_samples: [{labels: '{alertname="ShuttingOutHonestCalls"}', value: 1}]}
 

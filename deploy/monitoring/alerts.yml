@@ -132,7 +132,7 @@ groups:
           runbook: docs/tpm.md#wear
 
       - alert: ShuttingOutHonestCalls
-        expr: sum(rate(hushvault_shed_total{rank=~"opening|flooded|common"}[5m])) > 1
+        expr: sum(rate(hushvault_shed_total{rank=~"opening|finishing"}[5m])) > 1
         for: 5m
         labels: {severity: page}
         annotations:

@@ -189,7 +189,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A fixed set of tokens starved owners](fixed-tokens-starve-owners.md)
 - [A call that was opened and then shed came back as a copy](a-shed-call-returns-as-a-copy.md)
 - [An alert could miss a rank's first refusals](first-refusals-were-not-counted.md)
-- [A burst of one token's opens ranks as people's](a-burst-of-opens.md) \*
+- [A burst of one token's opens ranks as people's](a-burst-of-opens.md)
 - [A false gateway with valid tokens can lie about its passes](a-proven-link-lies.md)
 - [Replays of a typo could lower the next try's rank](replays-lower-the-next-try.md)
 - [Strangers at a box's port can turn out a new gateway](strangers-turn-out-a-new-gateway.md)

@@ -9,6 +9,8 @@ An independent review named this limit.
 Its owner pays for that: their `finish` now waits among the flood's calls as their `open` does, and that rank takes turns with `repeated`, which it used to precede. It also costs 6 bytes in a log and one entry in the table for each token.
 A million accounts first get three or four tokens each at people's rank, which is 10 to 15 s of that flood, and again whenever the fleet has forgotten them. None of this was measured.
 
+[Now](../counting-in-one-place.md) each box counts the tokens that it sees itself, so the flood takes longer to show, and only opens are deferred.
+
 **Why the rest cannot be mended.** Whoever has a fresh token for an account sends the same bytes as its owner on a new phone. Nothing that a box or a gateway sees tells them apart,
 so any order of service gives both the same chance. The same goes for a fresh account, and for a token that is as new as an owner's and has had no more calls.
 So a fixed set is such a flood only to someone who signed in before it did, and only until its tokens have made more calls than theirs within the fleet's memory. [Everyone else goes first](fixed-tokens-starve-owners.md).
@@ -21,5 +23,5 @@ And until a box has decrypted an `open`, in about 70 µs, it knows neither token
 `people_are_served_in_a_flood_that_has_a_fresh_account_for_every_call` is expected to fail for everyone. A tester found that this case had lost its test, and it is back as it was.
 
 **Review.** A second review found two flaws in the count of tokens, and mended both. A flood could hide by using only tokens whose signatures begin alike, so a token's name is now a keyed hash:
-`tokens_that_were_picked_for_their_fingerprints_still_show_an_account_to_be_flooded`. And an eavesdropper could make an account look flooded with four old tickets, so expired ones no longer count: `hoarded_tickets_do_not_make_an_account_look_flooded`.
+`tokens_that_were_picked_for_their_fingerprints_still_show_an_account_to_be_flooded`. And an eavesdropper could make an account look flooded with four old tickets, so expired ones no longer count: `hoarded_tickets_sink_and_do_not_make_an_account_look_flooded`.
 It also saw that [a call that was shed came back as a copy](a-shed-call-returns-as-a-copy.md).

@@ -98,7 +98,8 @@ export class Call {
     await this.race(new Promise(() => {}), ms);
   }
 
-  met(obstacle: Obstacle): void {
+  met(obstacle: Obstacle, tellAtOnce = false): void {
+    this.#mayTell ||= tellAtOnce;
     if (rank(obstacle) > rank(this.#obstacle)) this.#obstacle = obstacle;
     this.#tell();
   }

@@ -12,7 +12,7 @@ import type { Credentials } from "./protocol/credentials.js";
 import { farthestCommitMs, isFinish, openAnswer, type SealedCall } from "./protocol/envelope.js";
 import type { Fleet } from "./protocol/fleet.js";
 import type { Answer } from "./protocol/messages.js";
-import { MAX_REPLY, PATH, pack, unpackReply, type Hint } from "./protocol/packet.js";
+import { MAX_REPLY, PATH, RETURNED, pack, takingWaits, unpackReply, type Hint } from "./protocol/packet.js";
 import { join } from "./protocol/primitives.js";
 
 /** Until a round trip has been measured, the link is taken for a poor one. */
@@ -33,6 +33,10 @@ const MOST_AT_ONCE = 3;
 /** One gateway may lie about the pass or the fleet. When this many sites agree, asking on is useless. */
 const ENOUGH_WITNESSES = 3;
 const AFTER_OVERLOAD_MS = { first: 100, longest: 1600 };
+/** The app hears at once if a gateway asks for a wait this long. */
+const WAIT_WORTH_TELLING_MS = 500;
+/** A phone that is told to wait keeps its connection for this many attempts, since a handshake costs more. */
+const STAY = 4;
 
 const OBSTACLE_OF: Record<Hint, Obstacle> = {
   working: "no_answer",
@@ -50,7 +54,8 @@ type Post = {
   stop: AbortController;
   /** A gateway sends the head of its response to a `finish` at once, and the body when a box has answered. */
   isAcknowledged: boolean;
-  result: Promise<[Post, Answer | Obstacle]>;
+  /** A number is an `overload`, for so many milliseconds. */
+  result: Promise<[Post, Answer | Obstacle | number]>;
 };
 
 /** `found` gives the first gateway that would serve the call. */
@@ -80,7 +85,8 @@ export class Courier {
     if (this.#tour.length === 0) this.#tour = await this.#planTour(credentials, call);
     call.signal.throwIfAborted();
     leaving();
-    const packet = pack(credentials, sealed.id, sealed.bytes, this.settings.onlyBox);
+    const [id, { onlyBox }] = [takingWaits(sealed.id), this.settings];
+    let packet = pack(credentials, id, sealed.bytes, onlyBox);
     const posts = new Set<Post>();
     const said = new Map<string, Obstacle>();
     let [stalls, overloads] = [0, 0];
@@ -94,7 +100,7 @@ export class Courier {
     try {
       for (;;) {
         if (dueAt !== undefined && dueAt <= this.platform.now()) {
-          this.#send(posts, sealed, packet);
+          this.#send(posts, { ...sealed, id }, packet);
           // If every gateway has been silent, it is the link that is slow.
           const slack = stalls < this.#tour.length ? 1 : 1.5;
           [dueAt, stalledAt] = [undefined, this.platform.now() + this.#patienceMs * slack];
@@ -119,9 +125,18 @@ export class Courier {
           continue;
         }
         let pauseMs = 0;
-        if (heard) {
-          const [post, result] = heard;
-          posts.delete(post);
+        const [post, result] = heard ?? [];
+        if (post) posts.delete(post);
+        if (post && typeof result === "number") {
+          call.met("overload", result >= WAIT_WORTH_TELLING_MS);
+          packet = pack(credentials, id, sealed.bytes, onlyBox ?? RETURNED);
+          // One gateway may lie, or be short of time by itself. So its word holds only for it.
+          const isFirst = overloads++ === 0 && this.#tour.length > 1;
+          if (isFirst || overloads % STAY === 0) this.#leave(post.gateway);
+          pauseMs = jittered(Math.max(isFirst ? 0 : result, AFTER_OVERLOAD_MS.first));
+          search.end();
+          search = this.#search(credentials, pauseMs);
+        } else if (post && result && typeof result !== "number") {
           if (typeof result !== "string") return this.#answered(post.gateway, result, call);
           call.met(result);
           if (this.#isHopeless(said.set(post.gateway, result), result)) throw new Stop(result);
@@ -151,7 +166,7 @@ export class Courier {
    * A deadline has room to wait for only a few silent gateways. So after a silence this probes them all in turn, and
    * waits for none. The current one comes first, so a phone that only waits for a slow fleet stays where it is.
    */
-  #search(credentials: Credentials): Search {
+  #search(credentials: Credentials, restMs = 0): Search {
     const probes: AbortController[] = [];
     let cancel: () => void;
     const found = new Promise<string>((resolve) => {
@@ -165,7 +180,7 @@ export class Courier {
           () => {},
         );
       };
-      cancel = this.platform.after(SEARCH.afterMs, () => probe(this.#tour));
+      cancel = this.platform.after(restMs + SEARCH.afterMs, () => probe(this.#tour));
     });
     const search: Search = {
       found,
@@ -280,10 +295,11 @@ export class Courier {
     posts.add(post);
   }
 
-  #read(sealed: SealedCall, bytes: Uint8Array): Answer | Obstacle {
+  #read(sealed: SealedCall, bytes: Uint8Array): Answer | Obstacle | number {
     try {
       const reply = unpackReply(sealed.id, bytes);
       if (typeof reply === "string") return OBSTACLE_OF[reply];
+      if (typeof reply === "number") return reply;
       const answer = openAnswer(sealed, reply);
       this.#commitMs = Math.max(LEAST_COMMIT_MS, farthestCommitMs(reply) + 20);
       return answer;
@@ -356,7 +372,9 @@ export async function readAtMost(most: number, response: Response): Promise<Uint
   throw new RangeError("the reply is too long");
 }
 
+const jittered = (ms: number): number => ms * (1 + Math.random() / 2);
+
 const afterOverload = (earlier: number): number =>
-  Math.min(AFTER_OVERLOAD_MS.first * 2 ** earlier, AFTER_OVERLOAD_MS.longest) * (1 + Math.random() / 2);
+  jittered(Math.min(AFTER_OVERLOAD_MS.first * 2 ** earlier, AFTER_OVERLOAD_MS.longest));
 
 const rotated = <T>(items: T[], by: number): T[] => [...items.slice(by), ...items.slice(0, by)];

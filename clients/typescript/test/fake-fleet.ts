@@ -50,14 +50,16 @@ export const ANSWER = {
 };
 export const HINT = { working: 0, noMajority: 1, overload: 2, unreadable: 4, badPass: 5, expiredPass: 7 };
 
-/** An answer, a hint's number, a whole response, or a failure of the network. */
-export type Reply = Uint8Array | number | Response | "silence" | "reset";
+/** An answer, a hint's number, a timed `overload`, a whole response, or a failure of the network. */
+export type Reply = Uint8Array | number | { waitMs: number } | Response | "silence" | "reset";
 export type Heard = {
   site: number;
   at: number;
   kind: "probe" | "open" | "finish";
   message: Uint8Array;
   ticket?: Uint8Array;
+  /** The packet's call id, and then its box. */
+  label?: Uint8Array;
 };
 /** One stretch. `password` and `stretched` are the client's own buffers, to see whether it wipes them. */
 type Run = { text: string; from: number; until?: number; password: Uint8Array; stretched: Uint8Array };
@@ -203,7 +205,7 @@ export class FakeFleet {
     fetch: async (url, { body }) => {
       const [site, packet] = [Number(/site(\d+)/.exec(url)?.[1]), body as Uint8Array];
       const { secret, ...call } = await unsealCall(packet.subarray(28, -16));
-      const heard = { site, at: this.now, ...call };
+      const heard = { site, at: this.now, label: packet.subarray(17, 26), ...call };
       this.heard.push(heard);
       const reply = await this.scripts[site]!(heard, bytesToHex(packet.subarray(17, 25)));
       if (reply === "reset") throw new TypeError("fetch failed");
@@ -212,7 +214,9 @@ export class FakeFleet {
       const rest =
         typeof reply === "number"
           ? join(1, reply)
-          : join(0, sealAnswer(secret!, reply, join(...this.pace, randomBytes(13))));
+          : "waitMs" in reply
+            ? join(1, HINT.overload, reply.waitMs / 20)
+            : join(0, sealAnswer(secret!, reply, join(...this.pace, randomBytes(13))));
       const bytes = join(2, packet.subarray(17, 25), rest) as Uint8Array<ArrayBuffer>;
       if (this.bodyMs(heard) === 0) return new Response(bytes);
       const start = async (stream: ReadableStreamDefaultController) => {

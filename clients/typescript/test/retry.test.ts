@@ -58,6 +58,23 @@ test("a call that three gateways have had no room for keeps to them", async () =
   assert.equal(new Set(fleet.heard.map(({ site }) => site)).size, 3);
 });
 
+test("a phone that is told to wait tells the app at once, stays away that long, and says that it returns", async () => {
+  const fleet = new FakeFleet(always({ waitMs: 3000 }));
+  const told: [string, number][] = [];
+  await recover(fleet, { onObstacle: (obstacle) => told.push([obstacle, fleet.now]) });
+  assert.deepEqual(told, [["overload", 0]]);
+  const gaps = fleet.heard.slice(1).map(({ at }, before) => at - fleet.heard[before]!.at);
+  assert.ok(gaps.length >= 3 && gaps.slice(1).every((gap) => gap >= 3000 && gap <= 4501), gaps.join());
+  const labels = fleet.heard.map(({ label }) => [Buffer.from(label!).toString("latin1", 0, 2), label![8]]);
+  assert.deepEqual(labels, [["wt", 255], ...gaps.map(() => ["wt", 254])]);
+});
+
+test("one gateway that asks for the longest wait holds nobody", async () => {
+  const fleet = new FakeFleet([() => ({ waitMs: 5100 }), working()]);
+  assert.equal((await recover(fleet)).result, "wrong");
+  assert.ok(fleet.now <= 151);
+});
+
 test("the app hears of no majority within two seconds, and the call still ends well if one returns", async () => {
   const fleet: FakeFleet = new FakeFleet([
     (heard) => (fleet.now < 5000 ? HINT.noMajority : working()(heard)),

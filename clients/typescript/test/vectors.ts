@@ -98,7 +98,6 @@ export async function computeSealed(given: typeof vectors.sealed) {
       recall_reset: purpose("recall_reset", writeId),
       reset: purpose("reset"),
     },
-    marks: { open: opening.bytes[1], finish: ticket.sealed.at(-1) },
     open_call: hex(opening.bytes),
     open_answer_secret: hex(opening.answerSecret),
     open_answer: hex(

@@ -2,14 +2,16 @@
 //!
 //! ```text
 //! packet   2 ‖ pass ‖ call id ‖ box ‖ index ‖ count ‖ piece of the call ‖ MAC of all that
-//! reply    2 ‖ call id ‖ (0 ‖ sealed answer | 1 ‖ hint)
+//! reply    2 ‖ call id ‖ (0 ‖ sealed answer | 1 ‖ hint ‖ perhaps a wait)
 //! ```
+
+use std::time::Duration;
 
 use hushvault_protocol::envelope::{MAX_CALL, SealedAnswer};
 use hushvault_protocol::format::Format;
 use hushvault_protocol::public_bytes;
 use hushvault_protocol::symmetric::mac;
-use hushvault_protocol::wire::Reply;
+use hushvault_protocol::wire::{Hint, Reply};
 use subtle::ConstantTimeEq;
 
 use crate::pass::{Credentials, Pass, PassKey};
@@ -26,10 +28,22 @@ const HEADER: usize = 28;
 const MAC: usize = 16;
 const MAX_PIECE: usize = MAX_DATAGRAM - HEADER - MAC;
 const ANY_BOX: u8 = 255;
+/// In place of a seat: any box, for a call that has been told to wait.
+pub const RETURNED: u8 = 254;
+/// The libraries of release 0.1.0 take no reply with a wait in it, so only an id that begins thus gets one.
+const TAKES_WAITS: [u8; 2] = *b"wt";
+const WAIT_STEP: Duration = Duration::from_millis(20);
 
 public_bytes! {
     /// Chosen at random by the phone. With the pass, it tells a gateway which packets are copies of one call.
     CallId, 8
+}
+
+impl CallId {
+    /// An id whose `overload` says for how long.
+    pub fn taking_waits([a, b, c, d, e, f]: [u8; 6]) -> Self {
+        Self([TAKES_WAITS[0], TAKES_WAITS[1], a, b, c, d, e, f])
+    }
 }
 
 /// What the packets of one call have in common.
@@ -85,6 +99,7 @@ impl Packer<'_> {
 /// A packet that has the right shape. Believe nothing in it before [`Self::is_under`].
 pub struct Packet<'a> {
     pub label: Label,
+    pub has_returned: bool,
     /// Below `count`, which is at most [`MAX_PIECES`].
     pub index: u8,
     pub count: u8,
@@ -101,7 +116,8 @@ impl<'a> Packet<'a> {
         let (pass, rest) = signed.strip_prefix(&[VERSION])?.split_first_chunk()?;
         let (id, rest) = rest.split_first_chunk()?;
         let (&[only_box, index, count], piece) = rest.split_first_chunk()?;
-        let only_box = (only_box != ANY_BOX).then_some(only_box);
+        let has_returned = only_box == RETURNED;
+        let only_box = (only_box < RETURNED).then_some(only_box);
         let label = Label {
             pass: Pass(*pass),
             id: CallId(*id),
@@ -109,6 +125,7 @@ impl<'a> Packet<'a> {
         };
         (index < count && count <= MAX_PIECES).then_some(Self {
             label,
+            has_returned,
             index,
             count,
             piece,
@@ -127,7 +144,11 @@ impl<'a> Packet<'a> {
 /// A reply as it travels to the phone.
 pub trait ReplyExt: Sized {
     fn encode(&self, id: CallId) -> Vec<u8>;
+    /// An `overload` then says for how long, if its id asks for that.
+    fn encode_with_wait(&self, id: CallId, wait: Duration) -> Vec<u8>;
     fn decode(bytes: &[u8]) -> Option<(CallId, Self)>;
+    /// Of a reply that says for how long to stay away. That is 5.1 s at most.
+    fn wait_in(bytes: &[u8]) -> Option<Duration>;
 }
 
 impl ReplyExt for Reply {
@@ -137,9 +158,27 @@ impl ReplyExt for Reply {
             .expect("our own types always serialize")
     }
 
+    fn encode_with_wait(&self, id: CallId, wait: Duration) -> Vec<u8> {
+        let mut bytes = self.encode(id);
+        if *self == Self::Hint(Hint::Overload) && id.0.starts_with(&TAKES_WAITS) {
+            bytes.push(wait.div_duration_f32(WAIT_STEP).round() as u8);
+        }
+        bytes
+    }
+
     fn decode(bytes: &[u8]) -> Option<(CallId, Self)> {
         match postcard::take_from_bytes(bytes).ok()? {
             ((Format::<2>, id, reply), []) => Some((id, reply)),
+            ((_, id, reply @ Self::Hint(Hint::Overload)), [_]) => Some((id, reply)),
+            _ => None,
+        }
+    }
+
+    fn wait_in(bytes: &[u8]) -> Option<Duration> {
+        match postcard::take_from_bytes(bytes).ok()? {
+            ((Format::<2>, CallId(_), Self::Hint(Hint::Overload)), &[steps]) => {
+                Some(WAIT_STEP * steps.into())
+            }
             _ => None,
         }
     }

@@ -43,6 +43,12 @@ impl Pass {
         }))
     }
 
+    /// What boxes count it by. The account service has chosen its bytes at random.
+    pub fn name(&self) -> u64 {
+        let bits = u128::from_be_bytes(self.0);
+        (bits >> 64) as u64 ^ (bits as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+
     pub fn expiry_unix_s(&self) -> u64 {
         u64::from(u32::from_be_bytes(std::array::from_fn(|at| self.0[at]))) * 60
     }

@@ -70,16 +70,36 @@ fn credentials_are_one_word_and_a_pass_lasts_at_least_as_long_as_asked() {
     }
 }
 
+/// The libraries of release 0.1.0 would take a longer one for no reply at all.
+#[test]
+fn only_an_id_that_asks_for_it_is_told_how_long_an_overload_lasts() {
+    use hushvault_edge::packet::ReplyExt;
+    use hushvault_protocol::wire::{Hint, Reply};
+    let (overload, wait) = (
+        Reply::Hint(Hint::Overload),
+        std::time::Duration::from_secs(3),
+    );
+    let (old, new) = (CallId([7; 8]), CallId::taking_waits([7; 6]));
+    assert_eq!(overload.encode_with_wait(old, wait), overload.encode(old));
+    let bytes = overload.encode_with_wait(new, wait);
+    assert_eq!(bytes, *b"\x02wt\x07\x07\x07\x07\x07\x07\x01\x02\x96");
+    assert_eq!(Reply::wait_in(&bytes), Some(wait));
+    assert_eq!(Reply::decode(&bytes), Some((new, overload)));
+}
+
 #[test]
 fn a_frame_is_taken_only_once_it_is_whole_and_an_overlong_one_at_once_ends_the_link() {
     let (frame, mut bytes) = (
         ToBox::Call {
             number: u64::MAX,
-            suspect: true,
             call: &[7; MAX_CALL],
-            pass: link::Freshness {
-                date: u64::MAX,
-                calls: 1,
+            report: link::Report {
+                pass: u64::MAX,
+                freshness: link::Freshness {
+                    date: u64::MAX,
+                    calls: 1,
+                },
+                ..Default::default()
             },
         },
         Vec::new(),

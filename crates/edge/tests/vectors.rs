@@ -239,10 +239,6 @@ fn every_message_and_the_reset_secret_are_as_published() {
     ] {
         assert_eq!(encoded(&purpose), sealed["purposes"][name], "{name}");
     }
-    for (name, mark) in sealed["marks"].as_object().unwrap() {
-        let call: Vec<u8> = bytes(sealed, &format!("{name}_call"));
-        assert_eq!(Envelope::of(&call).unwrap().mark(), *mark, "{name}");
-    }
     for (name, published) in sealed["answers"].as_object().unwrap() {
         let answer = answer(sealed, name);
         assert_eq!(encoded(&answer), *published);

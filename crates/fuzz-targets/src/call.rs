@@ -33,9 +33,8 @@ impl Target for Links {
         link::write(
             &ToBox::Call {
                 number: 1,
-                suspect: false,
                 call: &open,
-                pass: Default::default(),
+                report: Default::default(),
             },
             &mut both,
         );

@@ -237,7 +237,6 @@ impl Fleet {
                 Effect::Notice(notice) => {
                     self.bad_frames += usize::from(notice.kind() == "bad_frame")
                 }
-                Effect::Usages(_) => {}
             }
         }
     }

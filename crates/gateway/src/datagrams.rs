@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::time::UNIX_EPOCH;
 
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
@@ -75,9 +76,10 @@ impl Reader {
         let mut buffers: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
         let mut metas = [RecvMeta::default(); BATCH_SIZE];
-        let Ok(count) = state.recv(socket.into(), &mut buffers, &mut metas) else {
-            return false;
-        };
+        let count = (state.recv(socket.into(), &mut buffers, &mut metas)).unwrap_or(0);
+        // Only a full batch has a last one, and leaves any behind.
+        let arrived = metas[BATCH_SIZE - 1].timestamp;
+        let lag = arrived.and_then(|arrived| (UNIX_EPOCH + arrived).elapsed().ok());
         let (passes, unix_s) = (hub.passes.get(), unix_s());
         let mut packets = Vec::with_capacity(count);
         for (meta, buffer) in metas[..count].iter().zip(&buffers) {
@@ -94,7 +96,7 @@ impl Reader {
                 packets.push((passes.check_datagram(datagram, unix_s), caller));
             }
         }
-        hub.receive(packets);
+        hub.receive(packets, Some(lag.unwrap_or_default()));
         count == BATCH_SIZE
     }
 }

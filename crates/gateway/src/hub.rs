@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use hushvault_edge::packet::ReplyExt;
 use tokio::sync::oneshot;
@@ -50,9 +50,16 @@ impl Hub {
         )
     }
 
-    /// Hands packets to the policy, and sends the replies that are due at once.
-    pub fn receive<'a>(&self, packets: impl IntoIterator<Item = (Checked<'a>, Caller<Way>)>) {
+    /// Hands packets to the policy, and sends the replies that are due at once. Datagrams come with their socket's lag.
+    pub fn receive<'a>(
+        &self,
+        packets: impl IntoIterator<Item = (Checked<'a>, Caller<Way>)>,
+        lag: Option<Duration>,
+    ) {
         let (mut policy, now) = self.policy();
+        if let Some(lag) = lag {
+            policy.note_lag(lag, now);
+        }
         packets
             .into_iter()
             .for_each(|(checked, caller)| policy.receive(checked, caller, now));
@@ -62,11 +69,12 @@ impl Hub {
     }
 
     pub fn deliver(&self, deliveries: Vec<Delivery<Way>>) {
-        for Delivery { way, id, reply } in deliveries {
-            match way {
-                Way::Datagram(path) => self.ports.send(path, &reply.encode(id)),
+        for delivery in deliveries {
+            let bytes = delivery.reply.encode_with_wait(delivery.id, delivery.wait);
+            match delivery.way {
+                Way::Datagram(path) => self.ports.send(path, &bytes),
                 // The phone may have gone.
-                Way::Request(request) => drop(request.send(reply.encode(id))),
+                Way::Request(request) => drop(request.send(bytes)),
             }
         }
     }

@@ -165,7 +165,6 @@ impl Booting {
                 .charter
                 .site_of(member.seat())
                 .unwrap_or(0),
-            config.peers.len(),
             config.disk.clone(),
             watch.clone(),
             admin.vault.clone(),

@@ -14,7 +14,7 @@ use crate::alarm::Alarm;
 use crate::disk::FileDisk;
 use crate::disk_format::Marker;
 use crate::handle::{Fetched, Input, Outcomes, Requested, VaultHandle};
-use crate::kernel::{Event, JournalJob, RequestId, Seat, Stall, Store, Usage};
+use crate::kernel::{Event, JournalJob, RequestId, Seat, Stall, Store};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::policy::{self, Effect, Engine, Job, Notice, Policy};
@@ -36,8 +36,6 @@ pub struct Driver {
     waiting: HashMap<RequestId, (u64, Outcomes)>,
     fetching: HashMap<RequestId, oneshot::Sender<Fetched>>,
     last_request_id: RequestId,
-    /// Noted after the other effects, and all together.
-    seen: Vec<Usage>,
     leaving: Option<oneshot::Sender<()>>,
     member: Arc<Member>,
     metrics: Arc<Metrics>,
@@ -90,7 +88,6 @@ impl Driver {
                 waiting,
                 fetching,
                 last_request_id: 0,
-                seen: Vec::new(),
                 leaving: None,
                 member,
                 metrics,
@@ -119,7 +116,7 @@ impl Driver {
             inputs.drain(..).for_each(|input| self.take(input));
             self.tell_of_stall();
             requests.drain(..).for_each(|it| self.take_request(it));
-            self.admission.exchange(&mut self.engine);
+            self.admission.note_pressure(&self.engine);
             let effects = self.engine.poll();
             if let Some(format) = self.engine.vault.format() {
                 marker.raise(format)?;
@@ -128,9 +125,6 @@ impl Driver {
             effects
                 .into_iter()
                 .for_each(|effect| self.carry_out(polled, effect));
-            self.admission
-                .recent
-                .note_all(self.admission.now(), &std::mem::take(&mut self.seen));
             if let Some(reply) = self
                 .leaving
                 .take_if(|_| self.engine.vault.has_handed_over())
@@ -225,7 +219,6 @@ impl Driver {
             Effect::Journal(job) => drop(self.journal.send(job)),
             Effect::Store(job) => drop(self.stores[job.log()].send(job)),
             Effect::Notice(notice) => self.report(&notice),
-            Effect::Usages(usages) => self.seen.extend(usages),
         }
     }
 

@@ -249,7 +249,7 @@ impl Keys {
         block.into()
     }
 
-    /// For admission, of a call, a token or an account. Nobody can aim one at another's name.
+    /// For admission, of a token or an account. Nobody can aim one at another's name.
     pub(crate) fn short_name(&self, bytes: &[u8]) -> [u8; 5] {
         let hash = blake3::keyed_hash(&self.calls, bytes);
         std::array::from_fn(|at| hash.as_bytes()[at])

@@ -74,7 +74,7 @@ pub use disk::journal::{Found, Journal, JournalDone, JournalJob};
 pub use disk::store::{Store, StoreDone, StoreJob};
 #[cfg(test)]
 use fixtures::{kernel, policy};
-pub use frames::{Parcel, Usage, Wire};
+pub use frames::{Parcel, Wire};
 pub use ledger::blocks::{CHUNK, LEDGER_FILES, Tip};
 pub use ledger::chain::{Head, frames as chained_frames};
 pub use ledger::command::Attempt;

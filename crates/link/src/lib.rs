@@ -1,51 +1,69 @@
 //! Between gateway and box: frames on a standing TCP connection, as many to a write as are ready.
 //!
 //! A gateway proves its key in a [`handshake`]. The frames after that are neither secret nor signed: all that matters
-//! in them is sealed. The two programs also share their way of writing a [`log`].
+//! in them is sealed. The two programs also share a [`queue`], and their way of writing a [`log`].
 
 pub mod dial;
 pub mod greeting;
 pub mod handshake;
 pub mod log;
+pub mod queue;
 
 use hushvault_protocol::bytes::encoded_size;
-use hushvault_protocol::envelope::MAX_CALL;
+use hushvault_protocol::envelope::{Envelope, MAX_CALL};
 use hushvault_protocol::format::Versions;
 use hushvault_protocol::wire::Reply;
 use serde::{Deserialize, Serialize, Serializer};
 
 pub use self::greeting::{GREETING, VERSIONS};
+use self::queue::Rank;
 
 /// A box closes a link that has been silent for this many seconds, so a gateway pings more often.
 pub const SILENCE_S: u64 = 10;
 /// The most calls that a gateway keeps under way on one link. A box takes twice as many on all its links together.
 pub const MAX_UNDER_WAY: usize = 8192;
 
-/// So many boxes are designated for a call. In a fleet of five equal sites, that is one in each.
-const DESIGNATED: usize = 5;
-
-const MAX_FRAME: usize = MAX_CALL + 32;
+const MAX_FRAME: usize = MAX_CALL + 48;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToBox<'a> {
     Call {
         /// The gateway's own, to match the reply.
         number: u64,
-        /// The gateway has seen much of this sender. It can only lower the call's rank.
-        suspect: bool,
         #[serde(serialize_with = "all_at_once")]
         call: &'a [u8],
-        /// Of the call's pass. It orders calls only within their rank.
-        pass: Freshness,
+        report: Report,
     },
     /// Asks for the box's state. It is answered in turn, so the wait shows the distance and the queue.
     Ping(u64),
 }
 
-/// How new a pass or a token is, and how little used.
+/// What a gateway knows of a call. A box believes it only within that gateway's share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// A name for the call's pass, which is the same at every gateway.
+    pub pass: u64,
+    pub freshness: Freshness,
+    /// The gateway has seen much of this sender.
+    pub is_suspect: bool,
+    /// It is an `open` that has been refused before, or the call names its own box.
+    pub is_deferred: bool,
+}
+
+impl Report {
+    pub fn rank(&self, envelope: &Envelope) -> Rank {
+        match envelope {
+            _ if self.is_suspect || self.is_deferred => Rank::Deferred,
+            Envelope::Finish(_) => Rank::Finishing,
+            Envelope::Open(_) => Rank::Opening,
+        }
+    }
+}
+
+/// How new a pass is, and how little used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Freshness {
-    /// A pass's expiry or a token's start, in seconds since the Unix epoch.
+    /// Its expiry, in seconds since the Unix epoch.
     pub date: u64,
     /// How many different calls it has made lately, and one more if this is a copy.
     pub calls: u8,
@@ -109,13 +127,6 @@ pub enum Room {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the other end sent something that is not a frame of this link")]
 pub struct BadFrame;
-
-/// Whether a call with this envelope's mark has its full rank at this box. Copies can reach all boxes before any has
-/// heard of another's, so only a few may put it first. A gateway turns to those when boxes are short of time.
-pub fn is_designated(mark: u8, seat: u8, boxes: usize) -> bool {
-    let stride = boxes.div_ceil(DESIGNATED);
-    usize::from(mark) % stride == usize::from(seat) % stride
-}
 
 /// Appends the frame after its length, which is 2 bytes, big-endian.
 pub fn write(frame: &impl Serialize, buffer: &mut Vec<u8>) {

@@ -64,13 +64,13 @@ pub mod kernel {
         CHUNK, Event, Files, Head, JournalDone, JournalJob, LEDGER_FILES, LOGS, Ledger, Locator,
         LogStatus, MAX_FRAME, NO_VERSION, Notice, Outcome, Parcel, Put, RECORD_FILES, Request,
         RequestId, Sealed, Seat, Situation, Slot, Stall, Status, Store, StoreJob, Tip, Tuning,
-        Unwelcome, Usage, Vault, Wire, amendment, budget, chained_frames, charter, formats,
-        hardware, host, order, tuning,
+        Unwelcome, Vault, Wire, amendment, budget, chained_frames, charter, formats, hardware,
+        host, order, tuning,
     };
 
     pub mod calls {
         pub use hushvault_kernel::calls::{
-            Call, Caller, Ending, Extent, Kind, Reading, Requesting, Step,
+            Call, Caller, Ending, Extent, Reading, Requesting, Step,
         };
     }
 }

@@ -166,12 +166,11 @@ impl<'a> Envelope<'a> {
         }
     }
 
-    /// The same for all copies of a call. For a `finish`, the box that issued the ticket has chosen it.
-    pub fn mark(&self) -> u8 {
-        match self {
-            Self::Open(open) => open.encapsulated[0],
-            Self::Finish(finish) => finish.ticket[TICKET - 1],
-        }
+    /// The end of its seal. No other call that opens has the same.
+    pub fn tag(&self) -> &'a [u8] {
+        let (Self::Open(OpenEnvelope { sealed, .. }) | Self::Finish(FinishEnvelope { sealed, .. })) =
+            self;
+        &sealed[sealed.len() - TAG..]
     }
 }
 

@@ -333,7 +333,6 @@ impl World {
                 return Err(format!("box {index}: {notice}"));
             }
             // Nobody here floods, so admission needs no memory of tokens.
-            Effect::Usages(_) => {}
             Effect::Notice(notice) => {
                 self.trace(format_args!("box {index}: {notice}"));
                 count(&mut self.totals.notices, notice.kind());

@@ -38,9 +38,8 @@ impl Link {
         link::write(
             &ToBox::Call {
                 number: 0,
-                suspect: false,
                 call,
-                pass: Default::default(),
+                report: Default::default(),
             },
             &mut frame,
         );

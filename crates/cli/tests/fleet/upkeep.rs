@@ -158,9 +158,8 @@ async fn a_stopping_box_takes_no_new_link_and_goes_though_calls_keep_coming() {
     link::write(
         &ToBox::Call {
             number: 0,
-            suspect: false,
             call: &status.bytes,
-            pass: Default::default(),
+            report: Default::default(),
         },
         &mut frame,
     );

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hushvault_edge::envelope::SealedCall;
-use hushvault_edge::packet::{CallId, Packer, ReplyExt};
+use hushvault_edge::packet::{CallId, Packer, RETURNED, ReplyExt};
 use hushvault_protocol::envelope::Envelope;
 use hushvault_protocol::pace::Pace;
 use hushvault_protocol::wire::{Answer, Hint, Reply};
@@ -15,7 +15,7 @@ use hushvault_protocol::wire::{Answer, Hint, Reply};
 use super::datagrams::Datagrams;
 use super::https::Https;
 use super::lookout::Lookout;
-use super::timing::{Distances, Work};
+use super::timing::{Distances, WAIT_WORTH_TELLING, Work};
 use super::tour::{Setback, Tour};
 use super::{Event, Failure, Fleet, GatewayId, Turn, earliest};
 use crate::{Credentials, Obstacle, Options};
@@ -34,6 +34,8 @@ pub struct Call {
     pub work: Duration,
     pub distances: Distances,
     pub sent_at: Duration,
+    /// The longest that a gateway has told it to wait. From then on its packets say so, and let new calls go first.
+    told_to_wait: Option<Duration>,
 }
 
 /// A reply, as far as it matters to the choice of gateway.
@@ -60,6 +62,14 @@ impl Call {
         self.packer(self.probe_id).whole(&[])
     }
 
+    pub fn has_returned(&self) -> bool {
+        self.told_to_wait.is_some()
+    }
+
+    pub fn must_wait_long(&self) -> bool {
+        self.told_to_wait >= Some(WAIT_WORTH_TELLING)
+    }
+
     /// Gateways acknowledge these at once.
     pub fn is_finish(&self) -> bool {
         matches!(Envelope::of(&self.sealed.bytes), Some(Envelope::Finish(_)))
@@ -74,7 +84,7 @@ impl Call {
         Packer {
             credentials: &self.credentials,
             id,
-            only_box: self.only_box,
+            only_box: self.only_box.or(self.has_returned().then_some(RETURNED)),
         }
     }
 }
@@ -140,7 +150,7 @@ impl Courier {
         credentials: Arc<Credentials>,
         turn: &mut Turn,
     ) {
-        let (id, probe_id) = (CallId(turn.bytes()), CallId(turn.bytes()));
+        let (id, probe_id) = (CallId::taking_waits(turn.bytes()), CallId(turn.bytes()));
         let call = Call {
             sealed,
             credentials,
@@ -150,6 +160,7 @@ impl Courier {
             work: self.distances.time_for(work),
             distances: self.distances,
             sent_at: turn.now,
+            told_to_wait: None,
         };
         if let Some(datagrams) = &mut self.datagrams {
             datagrams.begin(&call, turn);
@@ -283,7 +294,7 @@ impl Courier {
         bytes: &[u8],
         answer: &mut Option<Answer>,
     ) -> Option<Heard> {
-        let (call, (id, reply)) = (self.call.as_ref()?, Reply::decode(bytes)?);
+        let (call, (id, reply)) = (self.call.as_mut()?, Reply::decode(bytes)?);
         let hint = match reply {
             Reply::Answer(sealed) if id == call.id => {
                 *answer = call.sealed.answers.open(&sealed);
@@ -307,7 +318,14 @@ impl Courier {
             }
             Hint::GaveUp | Hint::NoBox => (Obstacle::NoAnswer, refused),
             Hint::NoMajority => (Obstacle::NoMajority, refused),
-            Hint::Overload => (Obstacle::Overload, Heard::Setback(Setback::Overloaded)),
+            Hint::Overload => {
+                let wait = Reply::wait_in(bytes);
+                call.told_to_wait = call.told_to_wait.max(wait);
+                (
+                    Obstacle::Overload,
+                    Heard::Setback(Setback::Overloaded(wait)),
+                )
+            }
             Hint::Unreadable => (Obstacle::FalseFleet, refused),
             Hint::BadPass => (Obstacle::BadPass, refused),
             Hint::ExpiredPass => (Obstacle::Credentials, refused),

@@ -154,7 +154,7 @@ impl Datagrams {
             self.stall(turn);
         }
         if turn.now >= self.send_at(call) {
-            self.visit.copies_left = if self.visit.sends == 0 {
+            self.visit.copies_left = if self.visit.sends == 0 && !call.has_returned() {
                 self.copies - 1
             } else {
                 0

@@ -294,7 +294,9 @@ impl Https {
         if !self.must_locate {
             self.close_idle_elsewhere(turn);
         }
-        if setback != Setback::Stalled && !self.search.has_begun() {
+        if let Setback::Overloaded(Some(_)) = setback {
+            self.search.rest(next.rest, turn);
+        } else if setback != Setback::Stalled && !self.search.has_begun() {
             self.search.put_off(turn);
         }
         let probing = next.probe || (setback == Setback::Stalled && self.visit.probing);

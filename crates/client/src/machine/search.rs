@@ -43,6 +43,12 @@ impl Search {
         self.due = turn.now + SEARCH_AFTER;
     }
 
+    /// A rest that a gateway has asked for is no silence.
+    pub fn rest(&mut self, rest: Duration, turn: &mut Turn) {
+        self.put_off(turn);
+        self.due += rest;
+    }
+
     pub fn wake_at(&self) -> Option<Duration> {
         (!self.left.as_ref().is_some_and(VecDeque::is_empty)).then_some(self.due)
     }

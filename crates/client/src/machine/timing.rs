@@ -41,6 +41,8 @@ pub const SEARCH_SPACING: Duration = ms(250);
 
 /// When the app hears why it is still waiting.
 pub const TELL_AFTER: Duration = ms(1500);
+/// It hears at once if a gateway asks for a wait this long.
+pub const WAIT_WORTH_TELLING: Duration = ms(500);
 /// Silence is an obstacle only once a single call has met this much of it.
 pub const TELL_SILENCE_AFTER: Duration = ms(1000);
 /// A box honours a ticket for ten minutes.

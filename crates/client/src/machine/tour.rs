@@ -19,7 +19,8 @@ pub enum Setback {
     /// Nothing listens there.
     Dead,
     Refused,
-    Overloaded,
+    /// With the time for which the gateway has asked the phone to stay away, if it has said.
+    Overloaded(Option<Duration>),
     /// The call has had no answer for too long. One may still come.
     Stalled,
 }
@@ -242,13 +243,26 @@ impl Tour {
                 (rest, earlier > 0, earlier)
             }
             // The gateway has looked for room in every site already, so there is no hurry to ask another.
-            Setback::Overloaded => {
+            Setback::Overloaded(Some(wait)) => {
+                // One gateway may lie, or be short of time by itself. So its word holds only for it.
+                let is_first = counted(&mut self.setbacks.overloaded) == 0 && self.stops.len() > 1;
+                if is_first || self.setbacks.overloaded.is_multiple_of(stay) {
+                    self.move_on();
+                }
+                let wait = if is_first { Duration::ZERO } else { wait };
+                let least = wait.max(AFTER_OVERLOAD.after(0));
+                return Next {
+                    rest: least * (100 + turn.below(50) as u32) / 100,
+                    probe: false,
+                };
+            }
+            Setback::Overloaded(None) => {
                 let earlier = counted(&mut self.setbacks.overloaded);
                 (Some(AFTER_OVERLOAD.after(earlier)), earlier > 0, earlier)
             }
             Setback::Stalled => (None, false, counted(&mut self.setbacks.stalled)),
         };
-        if setback == Setback::Overloaded && (earlier + 1) % (stay * WITNESSES) == 0 {
+        if setback == Setback::Overloaded(None) && (earlier + 1) % (stay * WITNESSES) == 0 {
             let back = (WITNESSES as usize - 1) % self.stops.len();
             self.stops.rotate_right(back);
         } else if rest.is_none() || earlier % stay == stay - 1 {

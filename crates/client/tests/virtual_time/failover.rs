@@ -205,6 +205,43 @@ fn a_call_that_three_gateways_have_had_no_room_for_keeps_to_them() {
     }
 }
 
+#[test]
+fn a_phone_that_is_told_to_wait_tells_the_app_at_once_stays_away_that_long_and_says_that_it_returns()
+ {
+    let mut returns = HashSet::new();
+    for mut world in worlds(10) {
+        let began = world.now;
+        world.mood = Box::new(move |_, now| match now < began + ms(2500) {
+            true => Mood::Asks(3000),
+            false => Mood::Serving,
+        });
+        assert_eq!(world.recover(PASSWORD).name(), "key");
+        let (told_at, obstacle) = world.seen.obstacles[0];
+        assert!(told_at < began + ms(1000) && obstacle == hushvault_client::Obstacle::Overload);
+        let mut packets = world.seen.packets.iter();
+        let (at, _, packet) = packets.find(|(at, ..)| *at > began + ms(1500)).unwrap();
+        assert!((ms(3000)..ms(6000)).contains(&(*at - began)));
+        assert!(
+            hushvault_edge::packet::Packet::decode(packet)
+                .unwrap()
+                .has_returned
+        );
+        returns.insert((*at - began).as_millis() / 100);
+    }
+    assert!(returns.len() > 5, "they return together");
+}
+
+#[test]
+fn one_site_that_asks_for_the_longest_wait_holds_nobody() {
+    for mut world in worlds(10) {
+        world.mood = Box::new(|gateway, _| match gateway.site {
+            HOME => Mood::Asks(5100),
+            _ => Mood::Serving,
+        });
+        assert!(world.wait_for_key() < ms(2000));
+    }
+}
+
 /// The app is frozen while the person fetches their password from another, and its first call is answered meanwhile.
 #[test]
 fn a_phone_that_was_frozen_in_a_call_leaves_a_silent_site_as_one_that_has_measured_nothing() {

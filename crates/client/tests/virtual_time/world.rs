@@ -89,6 +89,8 @@ pub enum Mood {
     /// It is out of cores. Each of its replies is up to so many milliseconds late.
     Queued(u64),
     Says(Hint),
+    /// It says `overload`, for so many milliseconds.
+    Asks(u64),
 }
 
 impl Mood {
@@ -565,7 +567,8 @@ impl World {
                 .get(&key)
                 .is_some_and(|carried| carried.since.is_some()) => {}
             Mood::Says(hint) if is_last => return self.reply(way, id, &Reply::Hint(hint)),
-            Mood::Says(_) => return,
+            Mood::Asks(_) if is_last => return self.reply(way, id, &Reply::Hint(Hint::Overload)),
+            Mood::Says(_) | Mood::Asks(_) => return,
             _ if packet.piece.is_empty() => {
                 return self.reply(way, id, &Reply::Hint(Hint::Working));
             }
@@ -662,9 +665,13 @@ impl World {
             Mood::Queued(most) => ms(self.random.random_range(0..=most)),
             _ => Duration::ZERO,
         };
+        let bytes = match mood {
+            Mood::Asks(wait) => reply.encode_with_wait(id, ms(wait)),
+            _ => reply.encode(id),
+        };
         self.after(
             takes + queued + mood.lateness() + self.dawdling(gateway),
-            Happening::Returns(way, reply.encode(id)),
+            Happening::Returns(way, bytes),
         );
     }
 }

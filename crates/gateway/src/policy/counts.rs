@@ -17,7 +17,6 @@ pub enum Event {
     ProbeHeld,
     Copy,
     SuspectRefused,
-    ReturnRefused,
     // Calls that are sent to a box.
     Forwarded,
     ForwardedSuspect,

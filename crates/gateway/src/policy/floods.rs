@@ -13,11 +13,8 @@ impl<W: WayBack> Policy<W> {
     /// move it too, but would also stop phones that probe before a retry, and leave nowhere to go if all were strained.
     pub(super) fn answer_probe(&mut self, label: Label, caller: Caller<W>, now: Instant) {
         let is_held = now < self.strained_until && caller.is_datagram();
-        let delivery = Delivery {
-            way: caller.way,
-            id: label.id,
-            reply: Reply::Hint(self.outlook(label.only_box, now)),
-        };
+        let outlook = Reply::Hint(self.outlook(label.only_box, now));
+        let delivery = Delivery::new(caller.way, label.id, outlook);
         if is_held && self.held_replies.len() < MAX_UNDER_WAY {
             self.counts.add(Event::ProbeHeld);
             self.held_replies.push_back((now + PROBE_HELD, delivery));
@@ -41,6 +38,7 @@ impl<W: WayBack> Policy<W> {
         while let Some((_, label)) = self.held_calls.pop_front_if(|(due, _)| *due <= now) {
             self.release_call(&label, now);
         }
+        self.work_gate(now);
     }
 
     /// The first passes from a port look like a phone's. By now the flood's ports have shown more.
@@ -56,9 +54,6 @@ impl<W: WayBack> Policy<W> {
             let callers = self.take(label).into_iter().flat_map(|call| call.callers);
             return self.refuse_cheaply(callers, label.id, Hint::Overload, now);
         }
-        match self.boxes.choose(label.only_box, now) {
-            Ok(seat) => self.send_first(label, seat, now),
-            Err(hint) => self.end(label, Reply::Hint(hint), now),
-        }
+        self.enter_gate(label, now);
     }
 }

@@ -5,6 +5,7 @@
 mod budget;
 mod counts;
 mod floods;
+mod gate;
 mod health;
 mod replies;
 mod routing;
@@ -16,10 +17,11 @@ pub mod tuning;
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hushvault_edge::packet::{CallId, Label, MAX_PIECES, Packet};
-use hushvault_link::{Blame, Freshness, Room, ToBox};
+use hushvault_link::queue::Rank;
+use hushvault_link::{Blame, Freshness, Report, Room, ToBox};
 use hushvault_protocol::envelope::{Envelope, SealedAnswer};
 use hushvault_protocol::wire::{Hint, Reply};
 use prometheus_client::metrics::histogram::Histogram;
@@ -28,6 +30,7 @@ use tinyvec::ArrayVec;
 pub use self::budget::Budget;
 use self::counts::CALL_SECONDS;
 pub use self::counts::{Counts, Event, Snapshot};
+use self::gate::Gate;
 use self::routing::Boxes;
 pub use self::routing::Seat;
 use self::suspects::{Standing, Suspects};
@@ -66,7 +69,7 @@ impl<W: WayBack> Caller<W> {
     fn acknowledgement(&self, id: CallId) -> Option<Delivery<W>> {
         let way = self.way.again().filter(|_| self.is_datagram())?;
         let reply = Reply::Hint(Hint::Working);
-        Some(Delivery { way, id, reply })
+        Some(Delivery::new(way, id, reply))
     }
 }
 
@@ -74,21 +77,40 @@ pub struct Delivery<W> {
     pub way: W,
     pub id: CallId,
     pub reply: Reply,
+    /// For how long an `overload` asks the phone to stay away.
+    pub wait: Duration,
+}
+
+impl<W> Delivery<W> {
+    fn new(way: W, id: CallId, reply: Reply) -> Self {
+        let wait = SHORTEST_TOLD;
+        Self {
+            way,
+            id,
+            reply,
+            wait,
+        }
+    }
 }
 
 /// A call whose pieces are still coming.
 struct Incomplete<W> {
     pieces: [Vec<u8>; MAX_PIECES as usize],
     count: u8,
+    has_returned: bool,
     standing: Standing,
     callers: Vec<Caller<W>>,
 }
 
-/// A call that a box has.
+/// A call that a box has, or that waits for one.
 struct UnderWay<W> {
     number: u64,
     bytes: Vec<u8>,
     standing: Standing,
+    report: Report,
+    rank: Rank,
+    /// The gate has let it through.
+    is_inside: bool,
     callers: Vec<Caller<W>>,
     since: Instant,
     /// We wait for the last of these, but take an answer from any.
@@ -108,9 +130,7 @@ pub struct Policy<W> {
     strained_until: Instant,
     next_number: u64,
     retries: Budget,
-    /// For opens that return after boxes had no time for them. That crowd would keep the boxes full for ten seconds
-    /// after an overload, and every newcomer would wait with it.
-    returns: Budget,
+    gate: Gate,
     refusals_told: Budget,
     ticked: Instant,
     swept: Instant,
@@ -135,7 +155,7 @@ impl<W: WayBack> Policy<W> {
             strained_until: now,
             next_number: 0,
             retries: Budget::new(RETRIES_PER_S, RETRIES_SAVED, now),
-            returns: Budget::new(RETRIES_PER_S, RETRIES_SAVED, now),
+            gate: Gate::new(now),
             refusals_told: Budget::new(REFUSALS_TOLD_PER_S, REFUSALS_TOLD_PER_S, now),
             ticked: now,
             swept: now,
@@ -175,6 +195,12 @@ impl<W: WayBack> Policy<W> {
     /// What a new call would hear: `Working` if it would be served.
     pub fn outlook(&mut self, only_box: Option<Seat>, now: Instant) -> Hint {
         self.choose(only_box, now).err().unwrap_or(Hint::Working)
+    }
+
+    /// For how long the datagrams that are received next have waited to be read.
+    pub fn note_lag(&mut self, lag: Duration, now: Instant) {
+        self.gate.lag = lag;
+        self.release(now);
     }
 
     pub fn last_possible_site(&self) -> usize {
@@ -257,6 +283,7 @@ impl<W: WayBack> Policy<W> {
         let mut call = Incomplete {
             pieces: Default::default(),
             count: packet.count,
+            has_returned: packet.has_returned,
             standing,
             callers,
         };
@@ -270,6 +297,7 @@ impl<W: WayBack> Policy<W> {
     fn forward(&mut self, label: Label, call: Incomplete<W>, now: Instant) {
         let Incomplete {
             pieces,
+            has_returned,
             standing,
             callers,
             ..
@@ -280,16 +308,23 @@ impl<W: WayBack> Policy<W> {
                 .blame(label.pass, standing, Blame::Sender, now);
             return self.end_with_hint(callers, label.id, Hint::Unreadable);
         };
-        let seat = match self.choose(label.only_box, now) {
-            Ok(seat) => seat,
-            Err(hint) => return self.end_with_hint(callers, label.id, hint),
-        };
-        let is_finish = matches!(envelope, Envelope::Finish(_));
-        let has_returned = !is_finish && !standing.fresh && self.suspects.was_shed(&label, now);
-        if has_returned && !self.returns.spend(now) {
-            self.counts.add(Event::ReturnRefused);
-            return self.deliver(callers, label.id, &Reply::Hint(Hint::Overload));
+        if let Err(hint) = self.choose(label.only_box, now) {
+            return self.end_with_hint(callers, label.id, hint);
         }
+        let is_finish = matches!(envelope, Envelope::Finish(_));
+        // The libraries of release 0.1.0 do not say that they return.
+        let has_returned = !is_finish
+            && (has_returned || (!standing.fresh && self.suspects.was_shed(&label, now)));
+        let report = Report {
+            pass: label.pass.name(),
+            freshness: Freshness {
+                date: label.pass.expiry_unix_s(),
+                calls: standing.calls,
+            },
+            is_suspect: standing.suspect,
+            is_deferred: has_returned || label.only_box.is_some(),
+        };
+        let rank = report.rank(&envelope);
         // An `open` is answered in a moment. If it is not, its second copy is acknowledged.
         if is_finish {
             let first = callers.first().and_then(|it| it.acknowledgement(label.id));
@@ -307,6 +342,9 @@ impl<W: WayBack> Policy<W> {
                 number,
                 bytes,
                 standing,
+                report,
+                rank,
+                is_inside: false,
                 callers,
                 since: now,
                 tried,
@@ -315,30 +353,56 @@ impl<W: WayBack> Policy<W> {
         if is_held {
             self.held_calls.push_back((now + BUSY_TICK, label));
         } else {
-            self.send_first(&label, seat, now);
+            self.enter_gate(&label, now);
         }
     }
 
-    fn send_first(&mut self, label: &Label, seat: Seat, now: Instant) {
-        self.counts.add(if self.under_way[label].standing.suspect {
+    fn enter_gate(&mut self, label: &Label, now: Instant) {
+        let UnderWay { rank, report, .. } = self.under_way[label];
+        if rank == Rank::Finishing || self.gate.enter(*label, rank, report.freshness, now) {
+            self.send_first(label, now);
+        }
+    }
+
+    /// Sends on the calls that the gate has room for, and refuses those that have waited too long.
+    fn work_gate(&mut self, now: Instant) {
+        while let Some(label) = self.gate.pop(now) {
+            self.send_first(&label, now);
+        }
+        while let Some(label) = self.gate.pop_overdue(now) {
+            self.suspects.shed(&label, now);
+            self.end(&label, Reply::Hint(Hint::Overload), now);
+        }
+    }
+
+    fn send_first(&mut self, label: &Label, now: Instant) {
+        let call = self.under_way.get_mut(label);
+        let call = call.expect("a call that no box has had ends only at the gate");
+        call.is_inside = call.rank != Rank::Finishing;
+        let is_suspect = call.standing.suspect;
+        let seat = match self.boxes.choose(label.only_box, now) {
+            Ok(seat) => seat,
+            Err(hint) => return self.end(label, Reply::Hint(hint), now),
+        };
+        self.counts.add(if is_suspect {
             Event::ForwardedSuspect
         } else {
             Event::Forwarded
         });
         self.retries.earn(RETRY_SHARE);
         self.boxes.count_call();
-        self.send(label, self.with_rank(label, seat, false, now), now);
+        self.send(label, self.counter_or(label, seat, false, now), now);
     }
 
-    /// A box with room serves every rank, and calls that meet at one box cost less. So a call goes to a designated box
-    /// only if it has been shed, or if even the cheapest is full.
-    fn with_rank(&self, label: &Label, cheapest: Seat, was_shed: bool, now: Instant) -> Seat {
+    /// Calls that meet at one box cost less. So a call goes to a box that counts its pass only if it has been shed, or
+    /// if even the cheapest is full.
+    fn counter_or(&self, label: &Label, cheapest: Seat, was_shed: bool, now: Instant) -> Seat {
         let is_full = self.boxes.room(cheapest) == Some(Room::Full);
         if label.only_box.is_some() || !(was_shed || is_full) {
             return cheapest;
         }
-        let UnderWay { bytes, tried, .. } = &self.under_way[label];
-        self.boxes.designated(bytes, tried, now).unwrap_or(cheapest)
+        let UnderWay { report, tried, .. } = &self.under_way[label];
+        (self.boxes.counter(report.pass, tried, now)).unwrap_or(cheapest)
     }
 
     fn choose(&mut self, only_box: Option<Seat>, now: Instant) -> Result<Seat, Hint> {
@@ -367,12 +431,8 @@ impl<W: WayBack> Policy<W> {
         health.send(
             &ToBox::Call {
                 number: call.number,
-                suspect: call.standing.suspect,
                 call: &call.bytes,
-                pass: Freshness {
-                    date: label.pass.expiry_unix_s(),
-                    calls: call.standing.calls,
-                },
+                report: call.report,
             },
             now,
         );
@@ -390,11 +450,7 @@ impl<W: WayBack> Policy<W> {
             Source::Datagram(_) => self.refusals_told.spend(now),
             Source::Connection(_) | Source::Proxy => true,
         });
-        let deliveries = told.map(|Caller { way, .. }| Delivery {
-            way,
-            id,
-            reply: Reply::Hint(hint),
-        });
+        let deliveries = told.map(|it| Delivery::new(it.way, id, Reply::Hint(hint)));
         self.deliveries.extend(deliveries);
     }
 
@@ -403,6 +459,7 @@ impl<W: WayBack> Policy<W> {
             way,
             id,
             reply: reply.clone(),
+            wait: self.gate.wait(),
         });
         self.deliveries.extend(deliveries);
     }

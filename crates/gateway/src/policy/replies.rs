@@ -5,6 +5,7 @@
 use std::time::{Duration, Instant};
 
 use hushvault_edge::packet::{CallId, Label};
+use hushvault_link::queue::Rank;
 use hushvault_link::{Blame, Room, ToGateway};
 use hushvault_protocol::wire::{Hint, Reply};
 
@@ -38,6 +39,7 @@ impl<W: WayBack> Policy<W> {
             } => {
                 health.hear_reply(&reply, now);
                 self.hear_reply(seat, number, reply, blame, now);
+                self.work_gate(now);
             }
             ToGateway::State { ping, state } => {
                 let is_news = health.state.is_none_or(|before| before.room != state.room);
@@ -65,6 +67,7 @@ impl<W: WayBack> Policy<W> {
         self.release(now);
         self.note_strain(now);
         self.suspects.tick(now);
+        self.gate.tick(now);
         self.incomplete.expire(now);
         self.answers.expire(now);
         for seat in self.boxes.tick(now) {
@@ -77,7 +80,7 @@ impl<W: WayBack> Policy<W> {
             let overdue = self
                 .under_way
                 .iter()
-                .filter(|(_, call)| now - call.since >= GIVE_UP);
+                .filter(|(_, call)| now - call.since >= GIVE_UP && !call.tried.is_empty());
             for label in Vec::from_iter(overdue.map(|(label, _)| *label)) {
                 self.end(&label, Reply::Hint(Hint::GaveUp), now);
             }
@@ -102,10 +105,9 @@ impl<W: WayBack> Policy<W> {
         let call = &self.under_way[&label];
         let flagged = blame != Blame::Nobody;
         self.suspects.blame(label.pass, call.standing, blame, now);
-        if matches!(reply, Reply::Answer(_)) {
-            let has_room = self.boxes.room(seat) == Some(Room::Everyone);
-            self.returns
-                .earn(RETRY_SHARE / if has_room { 1.0 } else { 2.0 });
+        let is_gated = call.is_inside && label.only_box.is_none();
+        if is_gated && matches!(reply, Reply::Answer(_)) {
+            self.gate.note_answer();
         }
         let is_final = match reply {
             Reply::Answer(_) | Reply::Hint(Hint::Unreadable) => true,
@@ -117,7 +119,11 @@ impl<W: WayBack> Policy<W> {
             }
             Reply::Hint(Hint::Overload) => {
                 self.suspects.shed(&label, now);
-                !self.resend(&label, true, now)
+                let is_final = !self.resend(&label, true, now);
+                if is_final && is_gated {
+                    self.gate.note_refusal(now);
+                }
+                is_final
             }
             Reply::Hint(_) => !self.resend(&label, false, now),
         };
@@ -143,14 +149,19 @@ impl<W: WayBack> Policy<W> {
 
     /// Says whether another box has got the call.
     fn resend(&mut self, label: &Label, was_shed: bool, now: Instant) -> bool {
-        let tried = self.under_way[label].tried;
+        let UnderWay { tried, rank, .. } = self.under_way[label];
         if label.only_box.is_some() || tried.len() == MAX_BOXES_TRIED {
             return false;
         }
         let Ok(seat) = self.boxes.cheapest(&tried, now) else {
             return false;
         };
-        let seat = self.with_rank(label, seat, was_shed, now);
+        let seat = self.counter_or(label, seat, was_shed, now);
+        // Only a `finish` is worth a place in a second queue.
+        let has_room = rank == Rank::Opening && self.boxes.room(seat) == Some(Room::Everyone);
+        if was_shed && !has_room && rank != Rank::Finishing {
+            return false;
+        }
         if !self.retries.spend(now) {
             self.counts.add(Event::RetryBudgetSpent);
             return false;
@@ -163,6 +174,9 @@ impl<W: WayBack> Policy<W> {
     pub(super) fn take(&mut self, label: &Label) -> Option<UnderWay<W>> {
         let call = self.under_way.remove(label)?;
         self.labels.remove(&call.number);
+        if call.is_inside {
+            self.gate.leave();
+        }
         Some(call)
     }
 

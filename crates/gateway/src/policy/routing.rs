@@ -1,9 +1,9 @@
 //! Which box gets a call.
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
-use hushvault_link::{Room, is_designated};
-use hushvault_protocol::envelope::Envelope;
+use hushvault_link::Room;
 use hushvault_protocol::wire::Hint;
 
 use super::health::Health;
@@ -18,8 +18,8 @@ pub struct Boxes {
     first_far: usize,
     /// `None` while there is no link.
     links: Vec<Option<Health>>,
-    /// The last choice, and how many more calls it stands for.
-    run: (Seat, u8),
+    /// The last choice, how many more calls it stands for, and its room at the time.
+    run: (Seat, u8, Option<Room>),
 }
 
 impl Boxes {
@@ -29,7 +29,7 @@ impl Boxes {
             site,
             first_far,
             links: (0..count).map(|_| None).collect(),
-            run: (0, 0),
+            run: (0, 0, None),
         }
     }
 
@@ -77,9 +77,11 @@ impl Boxes {
                 Err(why_not(self.room(seat)))
             };
         }
-        let (seat, left) = self.run;
-        if left == 0 || self.room(seat) != Some(Room::Everyone) {
-            self.run = (self.cheapest(&[], now)?, RUN);
+        let (seat, left, room) = self.run;
+        if left == 0 || self.room(seat) != room || !self.get(seat).is_some_and(Health::takes_calls)
+        {
+            let seat = self.cheapest(&[], now)?;
+            self.run = (seat, RUN, self.room(seat));
         }
         Ok(self.run.0)
     }
@@ -88,10 +90,17 @@ impl Boxes {
         self.run.1 = self.run.1.saturating_sub(1);
     }
 
-    /// The cheapest of the boxes that give this call its full rank.
-    pub fn designated(&self, call: &[u8], except: &[Seat], now: Instant) -> Option<Seat> {
-        let (mark, boxes) = (Envelope::of(call)?.mark(), self.links.len());
-        let fits = |seat| is_designated(mark, seat, boxes) && !except.contains(&seat);
+    /// The cheapest of the boxes that count this pass's use. Each site has one, the same at every gateway: that with the
+    /// highest lot (rendezvous hashing). So a box that goes away moves only its own passes.
+    pub fn counter(&self, pass: u64, except: &[Seat], now: Instant) -> Option<Seat> {
+        let mut counters = BTreeMap::new();
+        for seat in self.seats() {
+            if let Some(health) = self.get(seat).filter(|health| health.takes_calls()) {
+                let best = counters.entry(health.site()).or_insert((0, seat));
+                *best = (lot(pass, seat), seat).max(*best);
+            }
+        }
+        let fits = |seat| counters.values().any(|it| it.1 == seat) && !except.contains(&seat);
         self.cheapest_of(fits, now).ok()
     }
 
@@ -163,6 +172,17 @@ impl Boxes {
         }
         fallen
     }
+}
+
+/// SplitMix64's mixer. Gateways of all releases must draw the same lots.
+fn lot(pass: u64, seat: Seat) -> u64 {
+    let mix = |bits: u64, shift: u32, by: u64| (bits ^ bits >> shift).wrapping_mul(by);
+    let bits = pass.wrapping_add(u64::from(seat).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    mix(
+        mix(bits, 30, 0xbf58_476d_1ce4_e5b9),
+        27,
+        0x94d0_49bb_1331_11eb,
+    )
 }
 
 fn why_not(best: Option<Room>) -> Hint {

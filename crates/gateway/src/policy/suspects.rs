@@ -135,7 +135,6 @@ impl Suspects {
         match self.refused.get(call, now).map(|(_, age)| age) {
             // The other pieces and copies of a refused call would only waste the budget.
             Some(age) if age < PATIENCE => return None,
-            // A box holds junk against the link unless it was warned, so it always hears of a blamed pass.
             Some(_) if self.patient.spend(now) => {
                 return Some(Standing {
                     suspect: blamed,
@@ -197,7 +196,7 @@ impl Suspects {
     /// Takes a box's word on a call.
     ///
     /// A repeat may be an eavesdropper's, so it leaves the pass's new calls alone. It cannot be let off: a hint is not
-    /// kept, so one label could otherwise carry junk or copies as fast as they were refused, and ruin our links' standing.
+    /// kept, so one label could otherwise carry junk or copies as fast as they were refused.
     pub fn blame(&mut self, pass: Pass, standing: Standing, blame: Blame, now: Instant) {
         let mark = match blame {
             Blame::Nobody => return,

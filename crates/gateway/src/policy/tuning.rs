@@ -77,6 +77,24 @@ pub const RETRIES_PER_S: f64 = 100.0;
 /// Enough to move all that waits on a site's boxes when they die at once.
 pub const RETRIES_SAVED: f64 = 16_384.0;
 
+// The gate.
+
+/// Each answer widens the window by this much, so boxes refuse one call for every four that they serve.
+pub const WINDOW_GAIN: f64 = 0.25;
+pub const LEAST_WINDOW: f64 = 8.0;
+/// This long after a box's last refusal, the gate stands open again.
+pub const NARROW_KEPT: Duration = ms(300);
+/// In an overload a call waits at the gate for this long at most.
+pub const GATE_WAIT: Duration = ms(10);
+/// When datagrams have waited this long to be read, the gateway is short of CPU.
+pub const LAG: Duration = ms(4);
+/// A refused phone is told to wait this long for each who is refused beside one who is served, within these bounds.
+/// The longest leaves it three attempts in ten seconds.
+pub const TOLD_FOR_EACH: Duration = ms(1500);
+pub const SHORTEST_TOLD: Duration = ms(100);
+pub const LONGEST_TOLD: Duration = ms(3000);
+pub const WAIT_PERIOD: Duration = ms(100);
+
 // Suspects.
 
 /// A phone has one pass, or two if it has just renewed its credentials.

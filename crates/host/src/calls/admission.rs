@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use hushvault_link::Room;
 use hushvault_protocol::wire::Hint;
@@ -13,18 +14,19 @@ use super::link::Delivery;
 use crate::handle::VaultHandle;
 use crate::kernel::calls::Call;
 use crate::metrics::Metrics;
-use crate::policy::admission::{Queue, Rank};
+use crate::policy::admission::{Rank, Shares, Uses};
 use crate::tuning::{CALLS_IN_A_BATCH, LOAD_SPAN, QUEUE_GLANCE};
 use crate::{lock, process};
 
 pub struct Waiting {
     pub delivery: Delivery,
-    /// A call that has opened comes back to the queue if its caller ranks below its envelope.
+    /// A call that has opened comes back to the queue if its token ranks below its pass.
     pub opened: Option<Box<Call>>,
 }
 
 pub struct Admission {
-    queue: Mutex<Queue<Waiting>>,
+    queue: Mutex<Shares<Waiting>>,
+    pub uses: Uses,
     epoch: Instant,
     has_work: Notify,
     pub gateways: Arc<Gateways>,
@@ -37,6 +39,7 @@ impl Admission {
     pub fn new(metrics: Arc<Metrics>) -> Self {
         Self {
             queue: Mutex::default(),
+            uses: Uses::default(),
             epoch: Instant::now(),
             has_work: Notify::new(),
             gateways: Arc::default(),
@@ -46,13 +49,16 @@ impl Admission {
         }
     }
 
-    pub fn enter(&self, rank: Rank, delivery: Delivery, opened: Option<Box<Call>>) {
-        let sender = delivery.sender;
-        let waiting = Waiting { delivery, opened };
+    pub fn now(&self) -> Duration {
+        self.epoch.elapsed()
+    }
+
+    pub fn enter(&self, delivery: Delivery, opened: Option<Box<Call>>) {
+        let (gateway, priority) = (delivery.gateway(), delivery.priority);
         let mut queue = lock(&self.queue);
         // Waking a thread for each call would cost more than the call. A thread with a full batch wakes the next.
-        let is_first = queue.has_none_of(rank);
-        match queue.push(self.epoch.elapsed(), rank, sender, waiting) {
+        let is_first = queue.is_empty() || queue.pressure.backlog >= 1.0;
+        match queue.push(self.now(), gateway, priority, Waiting { delivery, opened }) {
             Some(refused) => self.refuse(refused),
             None if is_first => self.has_work.notify_one(),
             None => {}
@@ -62,8 +68,9 @@ impl Admission {
     pub async fn next_batch(&self) -> Vec<(Rank, Waiting)> {
         loop {
             let batch = {
-                let mut queue = lock(&self.queue);
-                let batch = std::iter::from_fn(|| queue.pop()).take(CALLS_IN_A_BATCH);
+                let (mut queue, now) = (lock(&self.queue), self.now());
+                self.refuse_overdue(&mut queue);
+                let batch = std::iter::from_fn(|| queue.pop(now)).take(CALLS_IN_A_BATCH);
                 let batch = Vec::from_iter(batch);
                 self.tell_room(&queue);
                 batch
@@ -84,7 +91,7 @@ impl Admission {
         loop {
             sleep(QUEUE_GLANCE).await;
             let mut queue = lock(&self.queue);
-            let now = self.epoch.elapsed();
+            let now = self.now();
             // The threads may have left calls waiting for the logs.
             if queue.pressure.backlog > 0.0 {
                 self.has_work.notify_one();
@@ -92,7 +99,7 @@ impl Admission {
             queue.pressure = vault.admission.pressure();
             let wait = queue.wait(now).as_secs_f64();
             self.metrics.queue_seconds.observe(wait);
-            std::iter::from_fn(|| queue.pop_overdue(now)).for_each(|call| self.refuse(call));
+            self.refuse_overdue(&mut queue);
             self.tell_room(&queue);
         }
     }
@@ -109,13 +116,18 @@ impl Admission {
         }
     }
 
-    fn tell_room(&self, queue: &Queue<Waiting>) {
+    fn tell_room(&self, queue: &Shares<Waiting>) {
         let at_best = match self.leaving.load(Relaxed) {
             true => Room::Leaving,
             false => Room::Everyone,
         };
-        let now = self.epoch.elapsed();
+        let now = self.now();
         self.gateways.tell(|it| queue.room(now, it).max(at_best));
+    }
+
+    fn refuse_overdue(&self, queue: &mut Shares<Waiting>) {
+        let overdue = queue.take_overdue(self.now());
+        overdue.into_iter().for_each(|call| self.refuse(call));
     }
 
     fn refuse(&self, (rank, waiting): (Rank, Waiting)) {

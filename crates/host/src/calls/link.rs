@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use hushvault_link::{self as link, Blame, Freshness, Room, SILENCE_S, ToBox, ToGateway};
+use hushvault_link::{self as link, Blame, Report, Room, SILENCE_S, ToBox, ToGateway};
 use hushvault_protocol::envelope::Envelope;
 use hushvault_protocol::wire::{Hint, Reply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -15,12 +15,10 @@ use tokio::time::{Instant, timeout};
 
 use super::gateways::Gateway;
 use super::{Calls, handshake};
-use crate::admission_state::AdmissionState;
 use crate::connection_limit::Place;
-use crate::kernel::Usage;
-use crate::kernel::calls::Ending;
+use crate::kernel::calls::{Caller, Ending};
 use crate::lock;
-use crate::policy::admission::{Caller, Rank, Sender};
+use crate::policy::admission::{GatewayNumber, Priority};
 use crate::tuning::{
     IDLE_AT_ONCE, IDLE_FRAME, MAX_UNDER_WAY_IN_ALL, MAX_UNSENT_BYTES, READ_BYTES, REFUSED_CALL,
 };
@@ -39,12 +37,7 @@ pub struct Delivery {
     number: u64,
     arrived: Instant,
     bytes: Vec<u8>,
-    is_designated: bool,
-    pub sender: Sender,
-    /// This box's word, for the reply.
-    pub blame: Blame,
-    /// Once it has opened: who sent it, its rank, and where it was counted.
-    counted: Option<(Caller, Rank, Arc<AdmissionState>)>,
+    pub priority: Priority,
 }
 
 pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Option<()> {
@@ -120,13 +113,12 @@ impl Link {
                 }
                 ToBox::Call {
                     number,
-                    suspect,
                     call,
-                    pass,
-                } => match self.welcome(room, call, suspect) {
-                    Ok((rank, is_designated)) => {
-                        let delivery = Delivery::new(self, number, call, pass, is_designated);
-                        self.calls.admission.enter(rank, delivery, None);
+                    report,
+                } => match self.welcome(room, call, report) {
+                    Ok(priority) => {
+                        let delivery = Delivery::new(self, number, call, priority);
+                        self.calls.admission.enter(delivery, None);
                     }
                     Err(hint) => {
                         idle += u32::from(hint == Hint::Unreadable);
@@ -138,8 +130,8 @@ impl Link {
         Ok(idle)
     }
 
-    /// Every call passes here before it costs any cryptography. Also says whether this box is designated for it.
-    fn welcome(&self, room: Room, call: &[u8], suspect: bool) -> Result<(Rank, bool), Hint> {
+    /// Every call passes here before it costs any cryptography.
+    fn welcome(&self, room: Room, call: &[u8], report: Report) -> Result<Priority, Hint> {
         let envelope = Envelope::of(call).ok_or(Hint::Unreadable)?;
         // A box that has yet to catch up may know only retired issuers, so it judges no token either way.
         if room == Room::NoMajority || !self.calls.vault.initialized() {
@@ -148,9 +140,8 @@ impl Link {
         if self.calls.under_way.load(Relaxed) >= MAX_UNDER_WAY_IN_ALL {
             return Err(Hint::Overload);
         }
-        let is_designated = link::is_designated(envelope.mark(), self.calls.seat, self.calls.boxes);
-        let rank = Rank::of_sealed(&envelope, suspect).at_box(is_designated);
-        Ok((rank, is_designated))
+        let admission = &self.calls.admission;
+        Ok(admission.uses.arrive(admission.now(), &envelope, report))
     }
 
     async fn write(&self, mut writer: WriteHalf<'_>) -> Option<()> {
@@ -188,60 +179,42 @@ impl Link {
 }
 
 impl Delivery {
-    fn new(
-        link: &Arc<Link>,
-        number: u64,
-        bytes: &[u8],
-        freshness: Freshness,
-        is_designated: bool,
-    ) -> Self {
+    fn new(link: &Arc<Link>, number: u64, bytes: &[u8], priority: Priority) -> Self {
         link.calls.under_way.fetch_add(1, Relaxed);
         Self {
             link: link.clone(),
             number,
             arrived: Instant::now(),
             bytes: bytes.into(),
-            is_designated,
-            sender: Sender {
-                gateway: link.gateway.number,
-                name: link.gateway.number as u8,
-                freshness,
-            },
-            blame: Blame::Nobody,
-            counted: None,
+            priority,
         }
+    }
+
+    pub fn gateway(&self) -> GatewayNumber {
+        self.link.gateway.number
     }
 
     pub fn take_bytes(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.bytes)
     }
 
-    /// Counts a call that has opened, and gives its rank from now on.
-    pub fn count(
-        &mut self,
-        caller: Caller,
-        state: &Arc<AdmissionState>,
-        news: &mut Vec<Usage>,
-    ) -> Rank {
-        let (callers, blame, is_good) = caller.arrive(state.now(), &state.recent, news);
-        self.blame = blame;
-        let rank = callers.at_box(self.is_designated);
-        // Most common calls have yet to be opened, and a token's date does not compare with a pass's.
-        if rank != Rank::Common {
-            self.sender = caller.sender(self.sender.gateway, state.now(), &state.recent, is_good);
-        }
-        self.counted = Some((caller, rank, state.clone()));
-        rank
+    /// Counts a call that has opened, and says whether it must wait again.
+    pub fn sinks(&mut self, caller: Caller) -> bool {
+        let (admission, before) = (&self.link.calls.admission, self.priority);
+        (admission.uses).opened(admission.now(), caller, &mut self.priority);
+        self.priority.rank > before.rank
+            || (self.priority.hostile_sender.is_some() && before.hostile_sender.is_none())
     }
 
     pub fn end(self, ending: Ending) {
-        if let (Some((caller, rank, state)), Reply::Hint(_)) = (&self.counted, &ending.reply) {
-            caller.unserved(*rank, &state.recent);
+        let admission = &self.link.calls.admission;
+        if let Reply::Hint(_) = ending.reply {
+            admission.uses.unserved(admission.now(), &self.priority);
         }
         let histograms = &self.link.calls.metrics.call_seconds;
         let histogram = histograms.get_or_create_owned(&[("result", ending.name)]);
         histogram.observe(self.arrived.elapsed().as_secs_f64());
-        self.link.reply(self.number, ending, self.blame);
+        self.link.reply(self.number, ending, self.priority.blame);
     }
 }
 
@@ -259,30 +232,11 @@ mod tests {
 
     use super::*;
     use crate::calls::port_tests::calls;
-    use crate::kernel::calls;
+    use crate::policy::admission::Rank;
     use crate::policy::tuning::MAX_WAITING;
 
     fn link() -> Arc<Link> {
         Link::new(calls(), Gateway::new(GatewayId([1; 32]), 7).into())
-    }
-
-    fn caller() -> Caller {
-        Caller::new(calls::Caller {
-            token: [1; 5],
-            account: [2; 5],
-            call: [3; 5],
-            kind: calls::Kind::Open,
-            expired: false,
-            date: 1000,
-        })
-    }
-
-    #[test]
-    fn a_call_that_has_opened_stays_in_its_gateways_share() {
-        let mut delivery = Delivery::new(&link(), 0, &[], Freshness::default(), true);
-        assert_eq!(delivery.sender.gateway, 7);
-        delivery.count(caller(), &AdmissionState::new().into(), &mut vec![]);
-        assert_eq!(delivery.sender.gateway, 7);
     }
 
     #[tokio::test(start_paused = true)]
@@ -295,32 +249,23 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_new_pass_does_not_make_an_old_token_fresh() {
-        let (link, state) = (link(), Arc::new(AdmissionState::new()));
-        let fresh = |date, calls| Freshness { date, calls };
-        let opened = [true, true, false].map(|is_designated| {
-            let state = if is_designated {
-                state.clone()
-            } else {
-                AdmissionState::new().into()
-            };
-            let mut delivery = Delivery::new(&link, 0, &[], fresh(2000, 0), is_designated);
-            delivery.count(caller(), &state, &mut vec![]);
-            delivery.sender.freshness
-        });
-        assert_eq!(opened, [fresh(1000, 1), fresh(1000, 2), fresh(2000, 0)]);
-    }
-
     #[tokio::test]
     async fn a_call_that_is_opened_queued_again_and_shed_keeps_its_rank_when_it_returns() {
-        let (link, state) = (link(), Arc::new(AdmissionState::new()));
-        let delivery = || Delivery::new(&link, 0, &[], Freshness::default(), true);
+        let (link, open) = (link(), [1; 1 + 1120 + 256 + 16]);
+        let admission = &link.calls.admission;
+        let caller = Caller {
+            token: [1; 5],
+            account: [2; 5],
+            expired: false,
+        };
+        let other = || Delivery::new(&link, 0, &[], Priority::of(Rank::Opening));
         for _ in 0..5 {
-            let mut owners = delivery();
-            assert_eq!(owners.count(caller(), &state, &mut vec![]), Rank::Opening);
-            for call in once(owners).chain(repeat_with(delivery).take(MAX_WAITING)) {
-                link.calls.admission.enter(Rank::Flooded, call, None);
+            let envelope = Envelope::of(&open).unwrap();
+            let priority = (admission.uses).arrive(admission.now(), &envelope, Report::default());
+            let mut owners = Delivery::new(&link, 0, &open, priority);
+            assert!(!owners.sinks(caller) && owners.priority.rank == Rank::Opening);
+            for call in once(owners).chain(repeat_with(other).take(MAX_WAITING)) {
+                admission.enter(call, None);
             }
         }
     }

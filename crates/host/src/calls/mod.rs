@@ -27,10 +27,9 @@ use self::link::Delivery;
 use self::records::Records;
 use crate::connection_limit::ConnectionLimit;
 use crate::handle::VaultHandle;
-use crate::kernel::Usage;
 use crate::kernel::calls::{Call, Ending};
 use crate::metrics::Metrics;
-use crate::policy::admission::{Caller, Rank};
+use crate::policy::admission::Rank;
 use crate::process;
 use crate::sockets::Port;
 use crate::stalls::DiskWatch;
@@ -39,7 +38,6 @@ use crate::tuning::{DISK_READERS, DRAIN_POLL, LAST_ARRIVALS, REOPEN_FILES};
 pub struct Calls {
     seat: u8,
     site: u8,
-    boxes: usize,
     records: Arc<Records>,
     admission: Admission,
     /// On all links together.
@@ -52,7 +50,6 @@ impl Calls {
     pub fn new(
         seat: u8,
         site: u8,
-        boxes: usize,
         disk: PathBuf,
         watch: DiskWatch,
         vault: Arc<SetOnce<VaultHandle>>,
@@ -61,7 +58,6 @@ impl Calls {
         Self {
             seat,
             site,
-            boxes,
             records: Records::new(disk, watch),
             admission: Admission::new(metrics.clone()),
             under_way: AtomicUsize::new(0),
@@ -124,27 +120,22 @@ impl Calls {
     /// Gives back a call that has just opened, unless its caller's rank sends it back to the queue.
     fn admit(
         &self,
-        vault: &VaultHandle,
         (rank, mut delivery): (Rank, Delivery),
         opened: Result<Call, Ending>,
-        news: &mut Vec<Usage>,
     ) -> Option<(Rank, Delivery, Call)> {
         let call = match opened {
             Ok(call) => call,
             Err(ending) => {
-                delivery.blame = Blame::Sender;
+                delivery.priority.blame = Blame::Sender;
                 delivery.end(ending);
                 return None;
             }
         };
-        let caller = Caller::new(call.caller);
-        let callers_rank = delivery.count(caller, &vault.admission, news);
-        if callers_rank > rank {
-            self.admission
-                .enter(callers_rank, delivery, Some(call.into()));
+        if delivery.sinks(call.caller) {
+            self.admission.enter(delivery, Some(call.into()));
             return None;
         }
-        Some((callers_rank, delivery, call))
+        Some((rank, delivery, call))
     }
 }
 

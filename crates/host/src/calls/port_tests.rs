@@ -23,7 +23,7 @@ const UNKNOWN: u8 = 99;
 pub fn calls() -> Arc<Calls> {
     let (watch, vault) = Default::default();
     let metrics = Metrics::new(1, ".".as_ref()).into();
-    Calls::new(0, 0, 5, "".into(), watch, vault, metrics).into()
+    Calls::new(0, 0, "".into(), watch, vault, metrics).into()
 }
 
 fn key(number: u8) -> LinkKey {
@@ -219,9 +219,8 @@ async fn links_that_never_stop_sending_junk_make_way_for_a_gateway() {
     let (port, mut junk) = (TestPort::with(LINKS_OF_A_GATEWAY + 1).await, Vec::new());
     let call = ToBox::Call {
         number: 0,
-        suspect: false,
         call: &[0; 3000],
-        pass: Default::default(),
+        report: Default::default(),
     };
     write(&call, &mut junk);
     for _ in 0..2 * LINKS_OF_A_GATEWAY {

@@ -97,11 +97,7 @@ impl Worker {
         }
         let bytes = Vec::from_iter(bytes.iter().map(Vec::as_slice));
         let opened = vault.member.unseal_all(vault.admission.clock.now(), &bytes);
-        let mut news = Vec::new();
-        admitted.extend(
-            zip(sealed, opened).filter_map(|(it, call)| calls.admit(vault, it, call, &mut news)),
-        );
-        vault.admission.report(news);
+        admitted.extend(zip(sealed, opened).filter_map(|(it, call)| calls.admit(it, call)));
         let count = |(rank, delivery, call): (Rank, _, _)| {
             calls.metrics.admitted.of(rank.into()).inc();
             (delivery, call)

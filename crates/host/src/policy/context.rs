@@ -9,9 +9,7 @@ use super::messages::{LogMessage, Message};
 use super::tuning::BUSY_STORE_JOBS;
 use super::upkeep::store::{Job, Task};
 use super::words::Notice;
-use crate::kernel::{
-    JournalJob, Outcome, RequestId, Sealed, Seat, Situation, StoreJob, Usage, Wire,
-};
+use crate::kernel::{JournalJob, Outcome, RequestId, Sealed, Seat, Situation, StoreJob, Wire};
 
 /// What the engine leaves for the box to carry out.
 pub enum Effect {
@@ -24,8 +22,6 @@ pub enum Effect {
     /// Run those of each log in order. The policy bounds how many wait.
     Store(Job),
     Notice(Notice),
-    /// Give these to `Recent::note_all`.
-    Usages(Vec<Usage>),
 }
 
 /// What clients would lose if this box were slow. It decides how much the box lends to one that rebuilds.

@@ -7,11 +7,11 @@ use hushvault_protocol::wire::Hint;
 
 use super::admission::Pressure;
 use super::messages::Message;
-use super::tuning::{FLEET_BACKLOG_ATTEMPTS, MAX_USAGES, USAGES_FOR_A_BATCH};
+use super::tuning::FLEET_BACKLOG_ATTEMPTS;
 use super::upkeep::store::Done;
 use super::{Effect, Policy};
 use crate::kernel::host::Host;
-use crate::kernel::{self, Files, LOGS, Locator, RequestId, Seat, Situation, Usage, Vault};
+use crate::kernel::{self, Files, LOGS, Locator, RequestId, Seat, Situation, Vault};
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are the vault's")]
 pub enum Event {
@@ -108,15 +108,6 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
         let relay = self.vault.host().borrow().relay.wake_at();
         let relay = relay.filter(|_| !self.vault.has_halted());
         self.vault.wake_at().min(relay.unwrap_or(Duration::MAX))
-    }
-
-    /// Passes usages to every box, this one included.
-    pub fn spread(&mut self, usages: impl Iterator<Item = Usage>) {
-        let waiting = &mut self.policy().usages;
-        waiting.extend(usages.take(MAX_USAGES - waiting.len()));
-        if waiting.len() >= USAGES_FOR_A_BATCH {
-            self.vault.nudge();
-        }
     }
 
     /// For admission.

@@ -53,7 +53,7 @@ pub use self::upkeep::store::Job;
 pub use self::words::Notice;
 use crate::kernel::host::{self, Candidacy, Host, Lead, Pace, Repairs};
 use crate::kernel::order::Incarnation;
-use crate::kernel::{self, Files, Parcel, Seat, Situation, Usage, Wire};
+use crate::kernel::{self, Files, Parcel, Seat, Situation, Wire};
 
 #[derive(Default)]
 pub struct Policy {
@@ -63,7 +63,6 @@ pub struct Policy {
     /// By log. There is none until [`Self::take_on`].
     logs: Vec<LogPolicy>,
     /// They ride on the next batch, to whichever log.
-    usages: Vec<Usage>,
     last_request: Option<Duration>,
 }
 
@@ -203,7 +202,6 @@ impl Host for Policy {
                 cx.notice(notice.clone());
                 self.overhear(at, &notice);
             }
-            host::Effect::Usages(usages) => cx.push(Effect::Usages(usages)),
             host::Effect::Tick => {
                 self.beat.keep(cx);
                 for (to, report) in cx.shared.links.tick(at) {
@@ -217,10 +215,6 @@ impl Host for Policy {
 
     fn next_beat(&self, at: &Situation, early: Duration) -> Duration {
         self.beat.next(at, early)
-    }
-
-    fn take_usages(&mut self) -> Vec<Usage> {
-        std::mem::take(&mut self.usages)
     }
 
     fn unbundle(&mut self, at: &Situation, from: Seat, parcels: Vec<Parcel>) -> Vec<Parcel> {

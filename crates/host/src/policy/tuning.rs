@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hushvault_protocol::GUESSES;
 
-pub use crate::kernel::tuning::{APPENDS_IN_FLIGHT, LONGEST_TRIP_TICKS, MAX_FRAME, MAX_USAGES};
+pub use crate::kernel::tuning::{APPENDS_IN_FLIGHT, LONGEST_TRIP_TICKS, MAX_FRAME};
 use crate::kernel::tuning::{OUTCOME_TICKS, Tuning};
 use crate::kernel::{LOGS, Locator};
 
@@ -129,42 +129,31 @@ pub const SCRUB_PASS_TICKS: u32 = 500;
 
 // Admission.
 
-/// A token with this many calls loses rank. A person needs it for an `open` and a few tries.
-pub const REPEATED_CALLS: u32 = 7;
-/// A token with this many calls of one kind is hostile. Ten guesses take ten of each at most.
-pub const HOSTILE_CALLS: u32 = 13;
+/// A pass or a token with more calls than this is deferred. Ten tries that each have their own `open` take 20.
+pub const BUDGET_CALLS: u8 = 22;
+/// With more than this it is hostile. Ten tries that each follow a recall and a status take 40.
+pub const HOSTILE_CALLS: u8 = 44;
 /// A call of which one box has had this many copies is being replayed.
-pub const HOSTILE_COPIES: u32 = 3;
+pub const HOSTILE_COPIES: u8 = 3;
 /// An account with this many tokens is being flooded. A person signs in on a device or two.
-pub const FLOODED_TOKENS: u32 = 4;
+pub const FLOODED_TOKENS: u8 = 4;
 /// What a box admits is work for all 45. Its own spare time therefore says too little, and a quiet
 /// site would flood a busy one through the logs. So no box serves more hostile requests in a
 /// second than this.
 pub const HOSTILE_PER_SECOND: u32 = 300;
 /// A sender who wants more than one in so many of those waits for the others.
 pub const HOSTILE_SHARES: u32 = 8;
-/// Most honest calls are common, so they get this many for each of a much used token's. So do flooded accounts'.
-pub const COMMON_IN_A_TURN: usize = 8;
-/// Opens get one turn in so many, however many finishes wait. People make about one `finish` for each.
-pub const OPENS_TURN: usize = 4;
-/// Owners of flooded accounts get one turn in so many, whatever outranks them, and so do much used tokens. Few people
-/// are either.
-pub const OWNERS_TURN: usize = 32;
 /// When calls with nothing against them wait this long, a box tells gateways that it is full.
 pub const FULL_WAIT: Duration = Duration::from_millis(20);
-/// A call that has waited this long is refused. By then its phone is about to send it elsewhere.
-pub const LONGEST_WAIT: Duration = Duration::from_millis(200);
+/// An overloaded box refuses an `open` after this long. It is before a phone tries HTTPS too.
+pub const SHORT_WAIT: Duration = Duration::from_millis(20);
 /// Past this many calls in the queue, the gateway that has the most there loses one at once. It bounds their memory.
 pub const MAX_WAITING: usize = 4096;
-/// Fewer than this are not worth a batch of their own.
-pub const USAGES_FOR_A_BATCH: usize = 256;
-/// With `RECENT_WAYS`, four million names, in 32 MiB, for each of two tables. A million tokens need as many again for
-/// their accounts.
-pub const RECENT_BUCKETS: usize = 1 << 18;
-/// Names in a bucket. One more than this could keep erasing each other, but nobody can aim a name.
-pub const RECENT_WAYS: usize = 16;
-/// A token is forgotten this long after its last new call. It is one person's for minutes.
-pub const TOKEN_MEMORY_S: u32 = 300;
+/// Each takes 8 bytes. The boxes of a site share a flood's passes among them.
+pub const COUNTED_SENDERS: usize = 1 << 21;
+pub const COUNTED_CALLS: usize = 1 << 22;
+/// A name is forgotten this long after it was first counted. A pass is one person's for minutes.
+pub const COUNTS_KEPT_S: u32 = 300;
 /// A box that has had a call within this time counts as one that gateways are using.
 pub const CALLS_TICKS: u32 = 2;
 /// How many attempts may be late in the whole fleet, each box having an equal share: half a second
@@ -173,7 +162,7 @@ pub const FLEET_BACKLOG_ATTEMPTS: usize = 16_384;
 
 const _: () = {
     let usual = Tuning::USUAL;
-    assert!(REPAIR_PATIENCE_TICKS + 2 <= OUTCOME_TICKS && USAGES_FOR_A_BATCH <= MAX_USAGES);
+    assert!(REPAIR_PATIENCE_TICKS + 2 <= OUTCOME_TICKS);
 
     // An echo is held for up to one report's time, and the next comes one later.
     assert!(3 * LINK_REPORT_TICKS < SOUND_LINK_TICKS && 2 * LINK_REPORT_TICKS < POOR_TICKS);
@@ -193,7 +182,6 @@ const _: () = {
     assert!(REPLY_TICKS < REPAIR_PATIENCE_TICKS && REPLY_TICKS < IMPORT_TICKS);
 
     // Nobody is hostile for using all ten guesses, and asking for the status before.
-    assert!(REPEATED_CALLS < HOSTILE_CALLS && 1 + (GUESSES as u32) < HOSTILE_CALLS);
-    assert!(OWNERS_TURN.is_multiple_of(OPENS_TURN) && OPENS_TURN > 3);
-    assert!(FULL_WAIT.as_micros() < LONGEST_WAIT.as_micros());
+    assert!(2 * GUESSES < BUDGET_CALLS && 4 * GUESSES < HOSTILE_CALLS);
+    assert!(FULL_WAIT.as_micros() < hushvault_link::queue::LONGEST_WAIT.as_micros());
 };

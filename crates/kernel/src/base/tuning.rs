@@ -203,8 +203,6 @@ pub(crate) const TICKET_LIFETIME: Duration = Duration::from_secs(600);
 pub(crate) const DATE_WITNESSES: usize = 16;
 /// A log takes a date only if it is so much later than its own, since the ledger keeps each.
 pub(crate) const DATE_STEP_S: u64 = 60;
-/// The most usages that wait for a batch. Dropping one at worst spares an attacker's token once.
-pub const MAX_USAGES: usize = 4096;
 /// The most places in a file that one double write covers. Each may bring two blocks with it.
 pub(crate) const MAX_DOUBLE_WRITES: usize = 4096;
 /// A box begins a new journal at least this often. A record stays in the journal for at most twice as long.
@@ -238,8 +236,8 @@ const _: () = {
         usual.tick.as_millis() * OUTCOME_TICKS as u128 <= LONGEST_WAIT_WHEN_LEAVING.as_millis()
     );
 
-    // A leader drops a batch that is larger than an entry, however often it is sent. A usage takes 6 bytes.
-    assert!(MAX_BATCH_COMMANDS * COMMAND_BYTES + MAX_USAGES * 6 + 1024 <= ENTRY_BYTES);
+    // A leader drops a batch that is larger than an entry, however often it is sent.
+    assert!(MAX_BATCH_COMMANDS * COMMAND_BYTES + 1024 <= ENTRY_BYTES);
     assert!(MAX_ENROLLMENTS <= MAX_BATCH_COMMANDS);
     // Entries fit in a frame, and our own bounds act before Raft's and the journal's.
     assert!(ENTRY_BYTES + usual.append_bytes <= MAX_FRAME / 4 && ENTRY_BYTES <= MAX_INBOX_BYTES);

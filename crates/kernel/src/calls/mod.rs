@@ -81,24 +81,11 @@ pub struct Call {
 /// All that admission may know of a call.
 #[derive(Clone, Copy)]
 pub struct Caller {
-    /// Keyed hashes of its token, its account and its bytes.
+    /// Keyed hashes.
     pub token: [u8; 5],
     pub account: [u8; 5],
-    pub call: [u8; 5],
-    pub kind: Kind,
     /// Its ticket has expired.
     pub expired: bool,
-    /// When its token became valid, in seconds since the Unix epoch.
-    pub date: u64,
-}
-
-/// A person may make one call of each kind for a try.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Kind {
-    Open,
-    Finish,
-    Status,
-    Recall,
 }
 
 enum Content {
@@ -160,7 +147,7 @@ impl Call {
                 None => Err(line.ending(Answer::Invalid(Objection::Malformed))),
                 Some(Err(denial)) => Err(line.ending(Answer::Denied(denial))),
                 Some(Ok(content)) => Ok(Self {
-                    caller: content.caller(keys, circumstances.now, &digest),
+                    caller: content.caller(keys, circumstances.now),
                     line,
                     content,
                 }),
@@ -264,20 +251,12 @@ fn check_bearer(
 }
 
 impl Content {
-    fn caller(&self, keys: &Keys, now: SystemTime, digest: &[u8; 32]) -> Caller {
+    fn caller(&self, keys: &Keys, now: SystemTime) -> Caller {
         let (Self::Open(ticket, ..) | Self::Finish { ticket, .. }) = self;
         Caller {
             token: keys.short_name(&ticket.token.0),
             account: keys.short_name(&ticket.account.0),
-            call: keys.short_name(digest),
-            kind: match self {
-                Self::Open(_, Purpose::Status, _) => Kind::Status,
-                Self::Open(_, Purpose::Recall(_) | Purpose::RecallReset(_), _) => Kind::Recall,
-                Self::Open(..) => Kind::Open,
-                Self::Finish { .. } => Kind::Finish,
-            },
             expired: ticket.has_expired(now),
-            date: ticket.grant().date.seconds,
         }
     }
 }

@@ -23,7 +23,7 @@ use crate::fixtures::context;
 use crate::keys::{Membership, Seed};
 use crate::ledger::command::Command;
 use crate::ledger::record::Record;
-use crate::policy::admission::{self, Rank, Recent};
+use crate::policy::admission::{Priority, Rank, Uses};
 use crate::requests::{Read, Trying};
 
 const RIGHT: u8 = 1;
@@ -583,6 +583,12 @@ fn a_ticket_from_another_era_or_long_ago_compares_nothing_but_still_asks_what_be
     }
 }
 
+fn rank(uses: &Uses, call: Result<Call, Ending>, sealed: Rank) -> Rank {
+    let mut priority = Priority::of(sealed);
+    uses.opened(Duration::ZERO, call.ok().unwrap().caller, &mut priority);
+    priority.rank
+}
+
 #[test]
 fn an_expired_ticket_comes_after_current_ones_and_after_those_that_a_reopening_ended() {
     let scene = Scene::new();
@@ -594,18 +600,15 @@ fn an_expired_ticket_comes_after_current_ones_and_after_those_that_a_reopening_e
             issuers: &scene.keys.founding().charter.issuers,
         };
         let call = Call::unseal(&scene.keys, circumstances, &finish.bytes, rand::random());
-        let caller = admission::Caller::new(call.ok().unwrap().caller);
-        caller
-            .arrive(Duration::ZERO, &Recent::default(), &mut Vec::new())
-            .0
+        rank(&Uses::default(), call, Rank::Finishing)
     });
-    assert_eq!(ranks, [Rank::Finishing, Rank::Finishing, Rank::Repeated]);
+    assert_eq!(ranks, [Rank::Finishing, Rank::Finishing, Rank::Deferred]);
 }
 
 /// A flood can ask for many tokens, and use only those whose fingerprints begin alike.
 #[test]
 fn tokens_that_were_picked_for_their_fingerprints_still_show_an_account_to_be_flooded() {
-    let (scene, recent) = (Scene::new(), Recent::default());
+    let (scene, uses) = (Scene::new(), Uses::default());
     let (fleet, now) = (scene.keys.fleet(), scene.now);
     let issuers = &scene.keys.founding().charter.issuers;
     let lives = (60..3000).map(Duration::from_secs);
@@ -616,40 +619,14 @@ fn tokens_that_were_picked_for_their_fingerprints_still_show_an_account_to_be_fl
         let (open, era) = (scene.seal(ana(), token, Purpose::Exchange), scene.era);
         let circumstances = Circumstances { now, era, issuers };
         let call = Call::unseal(&scene.keys, circumstances, &open.bytes, [0; 32]);
-        let caller = admission::Caller::new(call.ok().unwrap().caller);
-        caller.arrive(Duration::ZERO, &recent, &mut Vec::new()).0
+        rank(&uses, call, Rank::Opening)
     });
-    assert_eq!(Vec::from_iter(ranks)[9], Rank::Flooded);
+    assert_eq!(Vec::from_iter(ranks)[9], Rank::Deferred);
 }
 
 #[test]
-fn no_recall_uses_up_the_open_that_follows_it() {
+fn a_ticket_with_another_last_byte_does_not_open() {
     let scene = Scene::new();
-    let circumstances = Circumstances {
-        now: scene.now,
-        era: scene.era,
-        issuers: &scene.keys.founding().charter.issuers,
-    };
-    for purpose in [
-        Purpose::Recall(Share([1; 32])),
-        Purpose::RecallReset(ResetId([1; 16])),
-    ] {
-        let bytes = scene.opening(purpose).bytes;
-        let call = Call::unseal(&scene.keys, circumstances, &bytes, rand::random());
-        assert!(call.ok().unwrap().caller.kind == super::Kind::Recall);
-    }
-}
-
-#[test]
-fn all_tickets_of_a_token_designate_the_same_boxes() {
-    let scene = Scene::new();
-    let opening = scene.opening(Purpose::Exchange);
-    let marks = [(); 20].map(|()| {
-        let finish = scene.finishing(&scene.open(&opening, RIGHT, 1), &typed(RIGHT));
-        Envelope::of(&finish.bytes).unwrap().mark()
-    });
-    assert_eq!(marks, [marks[0]; 20]);
-
     let mut opened = scene.opened();
     *opened.ticket.sealed.0.last_mut().unwrap() ^= 1;
     let finish = scene.finishing(&opened, &typed(RIGHT));

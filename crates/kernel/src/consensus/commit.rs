@@ -61,7 +61,7 @@ fn mark(batch: Batch) -> Batch<Committed<Command>> {
         number: batch.number,
         seen: batch.seen,
         commands: batch.commands.into_iter().map(witnessed).collect(),
-        usages: batch.usages,
+        unused: Vec::new(),
     }
 }
 

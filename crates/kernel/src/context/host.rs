@@ -12,7 +12,7 @@ use crate::base::{RequestId, Seat};
 use crate::charter::order::Incarnation;
 use crate::disk::journal::JournalJob;
 use crate::disk::store::StoreJob;
-use crate::frames::{Parcel, Usage, Wire};
+use crate::frames::{Parcel, Wire};
 use crate::ledger::record::Locator;
 use crate::operator::Notice;
 use crate::storage::Files;
@@ -22,8 +22,6 @@ pub trait Host: 'static {
 
     /// The next moment that lies `early` before the leaders cut their entries.
     fn next_beat(&self, at: &Situation, early: Duration) -> Duration;
-    /// What the next batch should carry to every box's admission.
-    fn take_usages(&mut self) -> Vec<Usage>;
 
     /// Takes a peer's bundle, and returns the part of it that is for this box.
     fn unbundle(&mut self, at: &Situation, from: Seat, parcels: Vec<Parcel>) -> Vec<Parcel>;
@@ -68,8 +66,6 @@ pub enum Effect {
     Absorbed(usize, Option<Vec<Locator>>),
     /// For the operator's log. It names no account.
     Notice(Notice),
-    /// From a committed batch.
-    Usages(Vec<Usage>),
     /// A tick begins.
     Tick,
     /// A tick ends, or the box has halted.

@@ -20,15 +20,8 @@ pub(crate) struct Batch<C = Command> {
     /// How far the box had applied each log.
     pub seen: [Position; LOGS],
     pub commands: Vec<C>,
-    /// For every box's admission. No ledger sees these.
-    pub usages: Vec<Usage>,
-}
-
-/// What one box's admission tells the others: that a token has made a call, or an account has had a token. Both are a few bytes of a hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Usage {
-    pub name: [u8; 5],
-    pub call: u8,
+    /// Release 0.1.0 put notes for admission here, and its journals are still read. Nothing looks at them.
+    pub unused: Vec<[u8; 6]>,
 }
 
 impl Batch {
@@ -44,7 +37,7 @@ impl Batch {
             number: 0,
             seen,
             commands: commands.into_iter().map(enact).collect(),
-            usages: Vec::new(),
+            unused: Vec::new(),
         }
     }
 
@@ -79,7 +72,7 @@ mod tests {
     use crate::ledger::record::Sealed;
 
     #[test]
-    fn the_largest_command_and_a_usage_are_no_larger_than_the_tuning_assumes() {
+    fn the_largest_command_is_no_larger_than_the_tuning_assumes() {
         let (of, secret) = (
             Milestone {
                 account: AccountHash::unused(0),
@@ -104,13 +97,5 @@ mod tests {
         // A pardon is a try's id and a lane.
         let pardon = size_of::<TryId>() + 1;
         assert!(encode(&Command::Rewrite(rewrite.into())).len() + pardon <= COMMAND_BYTES);
-        assert_eq!(
-            encode(&Usage {
-                name: [255; _],
-                call: 255
-            })
-            .len(),
-            6
-        );
     }
 }

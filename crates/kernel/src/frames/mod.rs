@@ -8,7 +8,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batch::Batch;
-pub use self::batch::Usage;
 pub(crate) use self::raft_frame::{Kind, RaftFrame, Snapshot};
 pub use self::wire::{Parcel, Wire};
 use crate::base::hardware::Position;

@@ -8,7 +8,6 @@ use crate::charter::amendment::{CharterCommand, Provision};
 use crate::charter::formats::LaterFormat;
 use crate::consensus::CommittedEntry;
 use crate::context::Context;
-use crate::context::host::Effect;
 use crate::frames::Batch;
 use crate::ledger::command::Command;
 use crate::operator::Notice;
@@ -67,7 +66,7 @@ impl Replica {
                 number,
                 seen,
                 commands,
-                usages,
+                ..
             } in batches
             {
                 let (ledger, puts) = (&mut self.ledger, &mut self.storage.records);
@@ -85,9 +84,6 @@ impl Replica {
                     ruled.extend(self.proposer.committed(cx.now, number, rulings.collect()));
                 } else {
                     rulings.for_each(drop);
-                }
-                if !usages.is_empty() {
-                    cx.tell(Effect::Usages(usages));
                 }
                 origins.push(origin.seat());
             }

@@ -17,7 +17,7 @@ use crate::base::tuning::{
 };
 use crate::base::{RequestId, encode};
 use crate::context::Context;
-use crate::frames::{Batch, Usage};
+use crate::frames::Batch;
 use crate::ledger::command::Command;
 use crate::ledger::dates::Dateline;
 use crate::ledger::rulings::Ruling;
@@ -144,11 +144,11 @@ impl Proposer {
     /// Closes the batch, if it has any commands, before its time.
     pub fn close_now(&mut self, cx: &Context) {
         if !self.commands.is_empty() {
-            self.close(cx, Vec::new());
+            self.close(cx);
         }
     }
 
-    fn close(&mut self, cx: &Context, usages: Vec<Usage>) {
+    fn close(&mut self, cx: &Context) {
         self.number += 1;
         if let Some(expiry) = self.expiry.take()
             && self.commands.iter().any(Command::rests_on_a_token)
@@ -163,7 +163,7 @@ impl Proposer {
             number: self.number,
             seen: cx.seen,
             commands,
-            usages,
+            unused: Vec::new(),
         })
         .into();
         let waiters = std::mem::take(&mut self.waiters);
@@ -186,8 +186,7 @@ impl Proposer {
     pub fn close_if_due(&mut self, cx: &mut Context) -> bool {
         let due = self.wake_at().is_some_and(|at| at <= cx.now);
         if due {
-            let usages = cx.host.take_usages();
-            self.close(cx, usages);
+            self.close(cx);
         }
         if self.closes <= cx.now {
             // Just in time for the next entry of a leader in this site.

@@ -240,15 +240,6 @@ impl<H: Host> Vault<H> {
         (&mut self.cx.host, &self.cx.situation, files)
     }
 
-    /// Sends an empty batch if some log has none under way, to carry the host's usages.
-    pub fn nudge(&mut self) {
-        if self.serves()
-            && let Some(log) = self.logs.iter_mut().find(|log| log.proposer.is_idle())
-        {
-            log.proposer.barrier(None);
-        }
-    }
-
     pub fn now(&self) -> Duration {
         (self.clock)()
     }

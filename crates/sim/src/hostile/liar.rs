@@ -8,7 +8,7 @@ use std::time::Duration;
 use hushvault_box::policy::Policy;
 use hushvault_kernel::host::{Candidacy, Effect, Host, Lead, Pace, Repairs};
 use hushvault_kernel::order::Incarnation;
-use hushvault_kernel::{Files, Head, Parcel, Seat, Situation, Usage, Wire};
+use hushvault_kernel::{Files, Head, Parcel, Seat, Situation, Wire};
 
 use super::{Gang, Hosts, Lie, hoard};
 use crate::agenda::{millis, seconds};
@@ -167,21 +167,6 @@ impl Host for Liar {
         } else {
             self.policy.next_beat(at, early)
         }
-    }
-
-    fn take_usages(&mut self) -> Vec<Usage> {
-        if !self.lies(Lie::FalseUsages) {
-            return self.policy.take_usages();
-        }
-        let dice = &mut self.gang().dice;
-        let (name, [call]) = (dice.bytes(), dice.bytes());
-        // The most is more than an entry holds.
-        let count = if dice.chance(0.02) {
-            50_000
-        } else {
-            dice.below(30)
-        };
-        vec![Usage { name, call }; count]
     }
 
     fn unbundle(&mut self, at: &Situation, from: Seat, parcels: Vec<Parcel>) -> Vec<Parcel> {

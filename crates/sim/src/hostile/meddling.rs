@@ -36,9 +36,6 @@ impl World {
             let seat = self.any_seat();
             self.hand(index, event(seat));
         }
-        if self.lies(index, Lie::FalseUsages) {
-            self.drive(index, |engine| engine.vault.nudge());
-        }
         if self.lies(index, Lie::FalseStop) {
             self.stop_falsely(index);
         }

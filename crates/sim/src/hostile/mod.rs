@@ -50,7 +50,6 @@ pub enum Lie {
     ReaddressParcel,
     ReplayParcel,
     FalseBeat,
-    FalseUsages,
     FalsePace,
     FalseRank,
     FalseRepairs,

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use hushvault_box::policy::admission::{Queue, Rank};
+use hushvault_box::policy::admission::{Priority, Rank, Shares};
 use hushvault_kernel::keys::{AccountHash, TryId};
 use hushvault_kernel::{Attempt, Event, Operation, Outcome, Request, RequestId, Trying};
 use hushvault_link::Room;
@@ -48,7 +48,7 @@ pub struct Crowd {
 /// One box's admission, and whom it has let in.
 #[derive(Default)]
 pub struct Door {
-    queue: Queue<u64>,
+    queue: Shares<u64>,
     inside: BTreeMap<RequestId, u64>,
 }
 
@@ -114,7 +114,7 @@ impl World {
             };
             self.crowd.retry_at(person, now + SILENCE);
             let queue = &mut self.process(to.machine).door.queue;
-            if let Some((_, refused)) = queue.push(now, Rank::Opening, Default::default(), person) {
+            if let Some((_, refused)) = queue.push(now, 0, Priority::of(Rank::Opening), person) {
                 self.refuse(refused);
             }
         }
@@ -140,10 +140,10 @@ impl World {
         if self.process(at.machine).backlog.is_some() {
             return;
         }
-        while let Some((_, person)) = self.process(at.machine).door.queue.pop_overdue(now) {
+        for (_, person) in self.process(at.machine).door.queue.take_overdue(now) {
             self.refuse(person);
         }
-        while let Some((_, person)) = self.process(at.machine).door.queue.pop() {
+        while let Some((_, person)) = self.process(at.machine).door.queue.pop(now) {
             self.agenda
                 .after(Duration::ZERO, Happening::Input(at, Input::Try(person)));
         }

@@ -51,7 +51,7 @@ pub enum Seen {
         bytes: usize,
     },
     Synced,
-    /// A job for the journal or the store, a notice, or usages.
+    /// A job for the journal or the store, or a notice.
     Other(std::mem::Discriminant<Effect>),
 }
 
@@ -331,7 +331,7 @@ impl Fleet {
                 Effect::Store(job) => self.events.push_back((at, job.run(&mut member.store))),
                 Effect::Outcome(_, outcome) => self.outcome = Some(outcome),
                 Effect::Fetched(_, sealed) => self.fetched = Some(sealed.expect("some box has it")),
-                Effect::Notice(_) | Effect::Usages(_) => {}
+                Effect::Notice(_) => {}
             }
             self.seen.extend(
                 [seen]

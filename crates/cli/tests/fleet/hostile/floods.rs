@@ -21,9 +21,8 @@ async fn a_link_that_floods_pings_or_scraps_is_left_unread() {
         ToBox::Ping(1),
         ToBox::Call {
             number: 0,
-            suspect: false,
             call: &[],
-            pass: Default::default(),
+            report: Default::default(),
         },
     ] {
         let (mut link, mut bytes, started) = (Link::to(&rig, 0).await, Vec::new(), Instant::now());

@@ -215,8 +215,9 @@ impl State {
         } else {
             Duration::ZERO
         };
+        let after = TELL_AFTER * u32::from(!call.must_wait_long());
         (running.retries.told < Some(obstacle))
-            .then(|| (running.started + TELL_AFTER).max(call.sent_at + silence))
+            .then(|| (running.started + after).max(call.sent_at + silence))
     }
 
     fn tell(&mut self, turn: &mut Turn) {

@@ -204,7 +204,7 @@ fn junk_under_the_label_of_an_earlier_call_is_held_against_the_pass() {
         (fake.blame, fake.hint) = (Blame::Sender, Some(Hint::Unreadable))
     });
     world.change(0..45, |fake| fake.calls.clear());
-    // A hint is not kept, so each of these would cost a box the opening of a call, and the link its standing.
+    // A hint is not kept, so each of these would cost a box the opening of a call.
     for _ in 0..1000 {
         world.send(open(1));
         world.wait(2);
@@ -306,31 +306,6 @@ fn probes_are_answered_late_while_all_boxes_seem_slow_and_not_for_one_slow_site(
     assert_eq!(probe_ms(&mut world), 0);
 }
 
-#[test]
-fn opens_that_boxes_had_no_time_for_return_within_a_budget_and_new_ones_do_not_wait() {
-    let mut world = World::new();
-    world.change(0..45, |fake| fake.hint = Some(Hint::Overload));
-    let crowd = |world: &mut World| {
-        (0..20_000).for_each(|phone| {
-            world.send(open(phone));
-            world.wait(u64::from(phone % 100 == 0));
-        })
-    };
-    crowd(&mut world);
-    world.wait(1000);
-    world.change(0..45, |fake| (fake.hint, fake.work_ms) = (None, 1000));
-    let before = world.count(Event::Forwarded);
-    crowd(&mut world);
-    let returned = (world.count(Event::Forwarded) - before) as f64;
-    assert!(
-        (RETRIES_SAVED..RETRIES_SAVED + 100.0).contains(&returned),
-        "{returned}"
-    );
-    assert_eq!(world.ask(open(1 << 20)).0, answer());
-    // Answers have paid for more.
-    assert_eq!(world.ask(open(19_999)).0, answer());
-}
-
 /// The seats that have had a call since this was last asked.
 fn called(world: &mut World) -> Vec<usize> {
     let seats = (0..45)
@@ -340,27 +315,41 @@ fn called(world: &mut World) -> Vec<usize> {
     seats
 }
 
-/// A `finish` here has the mark 2.
-#[test]
-fn when_all_boxes_are_full_a_call_goes_to_its_designated_ones_and_to_any_if_those_are_down() {
-    let mut world = strict();
-    assert_eq!(world.ask(finish(1)).0, answer());
-    assert_eq!(called(&mut world), [2]);
-    for seat in [2, 11, 20, 29] {
-        world.policy.link_down(seat, world.now);
+/// The boxes that a pass's calls reach, when all are full, from a gateway with this seed.
+fn counters(seed: u64, phone: u64, down: &[usize]) -> Vec<usize> {
+    let mut world = World::with_seed(seed);
+    world.set_room(0..45, Room::Full);
+    (down.iter()).for_each(|seat| world.policy.link_down(*seat as Seat, world.now));
+    for id in 0..10 {
+        let call = [open, finish][id as usize % 2](phone);
+        assert_eq!(world.ask(Call { id, ..call }).0, answer());
     }
-    assert_eq!(world.ask(finish(2)).0, answer());
-    assert_eq!(called(&mut world), [38]);
-    world.policy.link_down(38, world.now);
-    assert_eq!(world.ask(finish(3)).0, answer());
+    called(&mut world)
+}
+
+/// See `journal/bugs/a-burst-of-opens.md`.
+#[test]
+fn when_all_boxes_are_full_a_sites_gateways_take_a_pass_to_one_box_and_to_another_if_that_is_down()
+{
+    let mut seats = std::collections::BTreeSet::new();
+    for phone in 0..30 {
+        let first = counters(1, phone, &[]);
+        assert!(first.len() == 1 && first[0] < 9);
+        assert_eq!(counters(2, phone, &[(first[0] + 1) % 9]), first);
+        let second = counters(1, phone, &first);
+        assert!(second.len() == 1 && second[0] < 9);
+        seats.extend(first);
+    }
+    assert!(seats.len() >= 8);
 }
 
 #[test]
-fn a_call_that_a_box_has_shed_goes_on_to_a_designated_one() {
-    let mut world = World::new();
-    world.change(3..45, |fake| fake.hint = Some(Hint::Overload));
+fn a_call_that_a_box_has_shed_goes_on_to_one_that_counts_its_pass() {
+    let (mut world, counter) = (World::new(), counters(1, 1, &[])[0]);
+    world.change(0..45, |fake| fake.hint = Some(Hint::Overload));
+    world.boxes[counter].hint = None;
     assert_eq!(world.ask(finish(1)).0, answer());
-    assert_eq!(called(&mut world), [2, 8]);
+    assert_eq!(called(&mut world), [counter, 8]);
 }
 
 #[test]
@@ -389,5 +378,8 @@ fn a_box_is_told_how_new_a_pass_is_and_how_much_it_has_been_used() {
         });
     }
     let told = [1, 2].map(|calls| Freshness { date: 60, calls });
-    assert_eq!(world.boxes[0].passes, told);
+    let reports = &world.boxes[0].reports;
+    assert_eq!(Vec::from_iter(reports.iter().map(|it| it.freshness)), told);
+    // Whoever names a box could name each in turn.
+    assert!(reports.iter().all(|it| it.is_deferred));
 }

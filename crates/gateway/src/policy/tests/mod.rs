@@ -2,6 +2,7 @@
 
 mod copies;
 mod floods;
+mod overload;
 mod routing;
 
 use std::collections::VecDeque;
@@ -31,7 +32,10 @@ struct FakeBox {
     work_ms: u64,
     /// For each call that it got, whether it came as a suspect.
     calls: Vec<bool>,
-    passes: Vec<Freshness>,
+    reports: Vec<Report>,
+    /// It refuses calls beyond this rate, unless that is 0.
+    per_ms: i32,
+    allowance: i32,
     saying: Vec<(Instant, ToGateway)>,
 }
 
@@ -122,6 +126,10 @@ impl Call {
 
 impl World {
     fn new() -> Self {
+        Self::with_seed(1)
+    }
+
+    fn with_seed(seed: u64) -> Self {
         let now = Instant::now();
         let idle = FakeBox {
             room: Room::Everyone,
@@ -132,11 +140,13 @@ impl World {
             queue_ms: 0,
             work_ms: 90,
             calls: Vec::new(),
-            passes: Vec::new(),
+            reports: Vec::new(),
+            per_ms: 0,
+            allowance: 0,
             saying: Vec::new(),
         };
         let passes = Passes::from_json(format!("[\"{}\"]", "07".repeat(32)).as_bytes()).unwrap();
-        let policy = Policy::new(0, 45, 1, now);
+        let policy = Policy::new(0, 45, seed, now);
         let mut world = Self {
             policy,
             passes,
@@ -216,6 +226,7 @@ impl World {
         let Some(unsent) = self.policy.unsent(seat).filter(|_| !fake.frozen) else {
             return;
         };
+        fake.allowance = (fake.allowance + fake.per_ms).min(10 * fake.per_ms);
         let bytes = std::mem::take(unsent);
         let mut unread = &bytes[..];
         let due = now + Duration::from_millis(fake.queue_ms + if seat < 9 { 0 } else { 80 });
@@ -236,17 +247,16 @@ impl World {
                         },
                     )
                 }
-                ToBox::Call {
-                    number,
-                    suspect,
-                    pass,
-                    ..
-                } => {
-                    fake.calls.push(suspect);
-                    fake.passes.push(pass);
-                    let reply = fake.hint.map_or(answer(), Reply::Hint);
-                    let work =
-                        Duration::from_millis(if fake.hint.is_some() { 0 } else { fake.work_ms });
+                ToBox::Call { number, report, .. } => {
+                    fake.calls.push(report.is_suspect);
+                    fake.reports.push(report);
+                    if fake.per_ms > 0 {
+                        fake.allowance -= 1;
+                    }
+                    let hint = fake.hint.or((fake.allowance < 0).then_some(Hint::Overload));
+                    fake.allowance = fake.allowance.max(0);
+                    let reply = hint.map_or(answer(), Reply::Hint);
+                    let work = Duration::from_millis(if hint.is_some() { 0 } else { fake.work_ms });
                     (
                         due + work,
                         ToGateway::Reply {

@@ -1,22 +1,17 @@
 //! Admission: whom a box serves first when it is short of time.
 //!
-//! The [`Queue`] gives each gateway a turn, and refuses whoever has waited too long. In its turn a gateway's best
-//! [`Rank`] is served, and within a rank it goes by the [`Sender`].
+//! The [`Shares`] give each gateway a turn. In its turn, [`hushvault_link::queue`] picks one of that gateway's calls by
+//! its [`Rank`], and by how new and how little used its pass is.
 //!
-//! A call gets a rank twice. Before any cryptography it has that of its envelope. Once it has opened it has that of
-//! its [`Caller`], from what the whole fleet has seen lately ([`Recent`]). Only a few boxes give it the best ranks
-//! ([`hushvault_link::is_designated`]).
+//! [`Uses`] counts that use before any decryption. Under load, a site's gateways send all calls of a pass to one box, so
+//! boxes need tell each other nothing.
 //!
 //! Nothing here sees a share, a proof or which way a verdict went, and nothing here matters for safety.
 
-mod caller;
-mod line;
-mod queue;
-mod recent;
-mod share;
+mod counts;
+mod shares;
+mod uses;
 
-pub use caller::Caller;
-pub use line::{GatewayNumber, Sender};
-pub use queue::{Pressure, Queue};
-pub use recent::Recent;
-pub use share::Rank;
+pub use hushvault_link::queue::Rank;
+pub use shares::{GatewayNumber, Pressure, Shares};
+pub use uses::{Priority, Uses};

@@ -11,13 +11,11 @@ use hushvault_protocol::wire::NewRecord;
 use super::fleet::{Fleet, Member, Shape};
 use crate::base::encode;
 use crate::context::Context;
-use crate::frames::{Batch, Usage};
+use crate::frames::Batch;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::command::{Attempt, Command, Enrollment, Tally};
 use crate::ledger::record::{NO_VERSION, Record};
 use crate::ledger::tallies::WrongTry;
-use crate::policy::Effect;
-use crate::policy::admission::Recent;
 
 /// With two wrong tries in each 15, the last round meets a table of two million accounts.
 const ROUNDS: u64 = 15;
@@ -45,7 +43,7 @@ fn random<const N: usize>(number: u64) -> [u8; N] {
 }
 
 fn entry(cx: &Context, first: u64) -> Vec<u8> {
-    let (mut commands, mut usages) = (Vec::new(), Vec::new());
+    let mut commands = Vec::new();
     for number in first..first + TRIES {
         let account = (0..)
             .map(|salt: u64| AccountHash(random(number | salt << 40)))
@@ -78,27 +76,23 @@ fn entry(cx: &Context, first: u64) -> Vec<u8> {
                 record,
             }));
         }
-        usages.extend([0, 1].map(|call| Usage {
-            name: random(number),
-            call,
-        }));
     }
     encode(&Batch {
         origin: cx.me,
         number: 0,
         seen: cx.seen,
         commands,
-        usages,
+        unused: Vec::new(),
     })
 }
 
 #[test]
 #[ignore = "a benchmark"]
 fn cost_of_applying_a_try() {
-    let (mut fleet, recent) = (Fleet::new(ALONE), Recent::default());
+    let mut fleet = Fleet::new(ALONE);
     let Member { cx, log, .. } = &mut fleet.members[0];
     for round in 0..ROUNDS {
-        let (mut applying, mut noting) = (Duration::ZERO, Duration::ZERO);
+        let mut applying = Duration::ZERO;
         let entries: Vec<_> = (0..ENTRIES)
             .map(|at| entry(cx, (round * ENTRIES + at) * TRIES))
             .collect();
@@ -110,13 +104,8 @@ fn cost_of_applying_a_try() {
             let edits = log.consensus.take_edits(&mut Vec::new());
             log.synced(cx, edits);
             log.poll(cx, true, &mut Vec::new());
-            let applied = Instant::now();
-            for effect in cx.host.take_effects() {
-                if let Effect::Usages(usages) = effect {
-                    recent.note_all(cx.now, &usages);
-                }
-            }
-            (applying, noting) = (applying + (applied - started), noting + applied.elapsed());
+            applying += started.elapsed();
+            cx.host.take_effects();
         }
         log.consensus
             .node
@@ -125,9 +114,8 @@ fn cost_of_applying_a_try() {
             .trim(log.ledger.through(), 0);
         let each = |time: Duration| time.as_nanos() as u64 / (ENTRIES * TRIES);
         println!(
-            "round {round}: {bytes} bytes, {} ns to apply, {} ns of usages",
-            each(applying),
-            each(noting)
+            "round {round}: {bytes} bytes, {} ns to apply",
+            each(applying)
         );
     }
     assert_eq!(log.ledger.totals.enrollments, ROUNDS * ENTRIES * TRIES / 15);

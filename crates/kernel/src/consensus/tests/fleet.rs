@@ -13,7 +13,7 @@ use crate::charter::order::Incarnation;
 use crate::consensus::*;
 use crate::context::host::{Effect, Host};
 use crate::fixtures::{TestContext, context, incarnation, renew_policy};
-use crate::frames::{Batch, Parcel, Usage};
+use crate::frames::{Batch, Parcel};
 use crate::ledger::Ledger;
 use crate::ledger::command::Command;
 use crate::policy;
@@ -96,17 +96,12 @@ impl Fleet {
             .collect();
         let Member { cx, log, .. } = &mut members[0];
         log.consensus.node.raw.campaign().unwrap();
-        let filler = Usage {
-            name: [0; _],
-            call: 0,
-        };
-        let usages = vec![filler; shape.entry_bytes / encode(&filler).len()];
         let entry = encode(&Batch::<Command> {
             origin: cx.me,
             number: 0,
             seen: cx.seen,
             commands: vec![],
-            usages,
+            unused: vec![[0; 6]; shape.entry_bytes / 6],
         });
         let (links, proposed) = Default::default();
         let mut fleet = Self {

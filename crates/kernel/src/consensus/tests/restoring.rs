@@ -135,7 +135,7 @@ fn rivals(cx: &Context, term: u64, ids: &[u8]) -> Entry {
         number: 0,
         seen: cx.seen,
         commands: ids.iter().map(enroll).collect(),
-        usages: Vec::new(),
+        unused: Vec::new(),
     };
     Entry {
         at: Position {

@@ -84,7 +84,7 @@ impl Fleet {
             number: 0,
             seen: cx.seen,
             commands: Vec::new(),
-            usages: Vec::new(),
+            unused: Vec::new(),
         });
         log.consensus.node.raw.propose(Vec::new(), batch).unwrap();
     }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use hushvault_edge::packet::{CallId, MAX_DATAGRAM, ReplyExt};
 use hushvault_link::handshake::LinkKey;
-use hushvault_link::{self as link, Freshness, ToBox, ToGateway};
+use hushvault_link::{self as link, Freshness, Report, ToBox, ToGateway};
 use hushvault_protocol::wire::{Hint, Reply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::UdpSocket;
@@ -177,11 +177,14 @@ impl Link {
         link::write(
             &ToBox::Call {
                 number,
-                suspect: false,
                 call,
-                pass: Freshness {
-                    date: u64::MAX,
-                    calls: 0,
+                report: Report {
+                    pass: rand::random(),
+                    freshness: Freshness {
+                        date: u64::MAX,
+                        calls: 0,
+                    },
+                    ..Report::default()
                 },
             },
             &mut frame,

@@ -1,0 +1,101 @@
+use hushvault_edge::packet::RETURNED;
+
+use super::*;
+
+const REFUSED: Reply = Reply::Hint(Hint::Overload);
+
+/// One box, which serves 2,000 calls a second.
+fn small_fleet() -> World {
+    let mut world = World::new();
+    (0..45)
+        .filter(|seat| *seat != 8)
+        .for_each(|seat| world.policy.link_down(seat, world.now));
+    world.change(8..9, |fake| (fake.per_ms, fake.work_ms) = (2, 10));
+    world
+}
+
+/// Spreads the phones over a second, and gives those that were served.
+fn offer(world: &mut World, phones: Range<u64>, call: fn(u64) -> Call) -> Vec<u64> {
+    world.heard.clear();
+    let per_ms = (phones.end - phones.start) / 1000;
+    for phone in phones {
+        world.send(call(phone));
+        world.wait(u64::from((phone + 1) % per_ms == 0));
+    }
+    let served = world
+        .heard
+        .iter()
+        .filter(|(_, reply, _)| *reply == answer());
+    served.map(|(phone, ..)| *phone).collect()
+}
+
+fn returning(phone: u64) -> Call {
+    Call {
+        only_box: Some(RETURNED),
+        ..open(phone)
+    }
+}
+
+#[test]
+fn ten_times_too_many_keep_a_box_busy_without_burying_it_and_are_told_at_once_for_how_long() {
+    let mut world = small_fleet();
+    offer(&mut world, 0..20_000, open);
+    let before = world.calls(0..45);
+    assert!(offer(&mut world, 20_000..40_000, open).len() >= 1990);
+    assert!(world.calls(0..45) - before < 2600);
+    assert_eq!(world.policy.gate.wait(), LONGEST_TOLD);
+    let (reply, ms) = world.ask(finish(1 << 20));
+    assert!(ms <= 10, "a finish waited at the gate, and got {reply:?}");
+
+    world.wait(2000);
+    assert_eq!(world.ask(open(1 << 21)), (answer(), 10));
+    assert_eq!(world.policy.gate.wait(), SHORTEST_TOLD);
+}
+
+#[test]
+fn opens_that_return_take_only_the_room_that_new_ones_leave() {
+    let mut world = small_fleet();
+    let mixed = |phone| if phone % 20 == 0 { open } else { returning }(phone);
+    offer(&mut world, 0..20_000, mixed);
+    world.boxes[8].reports.clear();
+    offer(&mut world, 20_000..40_000, mixed);
+    let reports = &world.boxes[8].reports;
+    let new = reports.iter().filter(|it| !it.is_deferred).count();
+    assert!(new >= 999 && reports.len() > 2000, "{new}");
+}
+
+#[test]
+fn an_open_that_was_refused_here_returns_deferred_though_its_phone_does_not_say_so() {
+    let mut world = small_fleet();
+    world.boxes[8].hint = Some(Hint::Overload);
+    for call in [open(1), open(1), open(2), returning(3)] {
+        assert_eq!(world.ask(call).0, REFUSED);
+    }
+    let deferred = world.boxes[8].reports.iter().map(|it| it.is_deferred);
+    assert_eq!(Vec::from_iter(deferred), [false, true, false, true]);
+}
+
+#[test]
+fn calls_that_name_a_full_box_do_not_narrow_the_gate_for_the_others() {
+    let mut world = World::new();
+    world.boxes[0].hint = Some(Hint::Overload);
+    let mixed = |phone| Call {
+        only_box: (phone % 2 == 0).then_some(0),
+        ..open(phone)
+    };
+    assert!(offer(&mut world, 0..4000, mixed).len() > 1800);
+}
+
+#[test]
+fn a_gateway_that_is_behind_its_socket_finishes_what_is_begun_and_refuses_the_rest() {
+    let mut world = World::new();
+    world.policy.note_lag(LAG, world.now);
+    assert_eq!(world.ask(finish(1)), (answer(), 90));
+    assert_eq!(world.ask(open(2)).0, REFUSED);
+    let (reply, ms) = world.ask(open(3));
+    assert!(reply == REFUSED && ms <= 15);
+    world.send(open(4));
+    world.policy.note_lag(Duration::ZERO, world.now);
+    assert_eq!(world.first_reply(4, world.now), (answer(), 90));
+    assert_eq!(world.calls(0..45), 2);
+}

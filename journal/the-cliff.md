@@ -1,0 +1,29 @@
+# The cliff
+
+**Problem.** Five boxes and five gateways of one core each served 7,900 tries a second when 8,000 were offered, and 6,200 to 7,600 when 12,000 were. The median wait rose to seconds, and a gateway's CPU for a try from 190 µs to between 510 and 800.
+
+## Cause
+
+A full box served its queue in order, and refused after 200 ms. So every call waited nearly 200 ms, which is longer than all of a phone's timers:
+
+| after | a phone, or its gateway |
+|---|---|
+| 25 ms | sends its second copy |
+| 30 ms with no word | also connects by HTTPS, with a TLS handshake |
+| 100 ms | sends the call to a second site |
+| a refusal | The gateway tries up to five more boxes. The phone returns after 0.1 s, and nine more times in 10 s. |
+
+Each of those is work that serves nobody. Once a gateway is late, its phones all turn to HTTPS, which makes it later.
+
+## Design
+
+1. **No standing queue.** A rank that has had to refuse serves its newest call first, and refuses after 20 ms.
+2. **Refuse at the gateway.** A congestion window sends boxes a quarter more than they serve. A shed `open` goes to a second box only if that has room.
+3. **A gateway watches its own lag,** by the kernel's timestamps on its datagrams.
+4. **Say for how long.** A phone then makes about four attempts in 10 s, not ten.
+5. **Those who return say so,** and get the room that new people leave. A gateway cannot know that of a call which another refused.
+
+The libraries of 0.1.0 reject a reply with a byte more. A new version of the packet would have cut new apps off from old gateways. So a phone asks for the wait by the first two bytes of its call id.
+An old phone draws those once in 65,536 calls, and then takes that call's refusals for silence.
+
+A probe could have told the wait more cheaply than a call. But phones also probe while the person types, and to find the nearest site, and a refusal would mislead both.
