@@ -151,6 +151,11 @@ impl Ledger {
         self.budgets().is_spent(budget)
     }
 
+    /// Half of its allowance is spent.
+    pub(crate) fn is_depleted(&self) -> bool {
+        self.totals.spent[Budget::Allowance as usize] >= self.granted(Budget::Allowance) / 2
+    }
+
     pub(crate) fn can_afford(&self, account: AccountHash, successor: &Successor) -> bool {
         self.head_of(account).can_afford(self.budgets(), successor)
     }

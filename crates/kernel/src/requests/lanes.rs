@@ -41,6 +41,7 @@ pub(crate) fn place(
     }
     let reach = logs.each_ref().map(|lane| lane.consensus.reach(cx));
     let mut lanes = quickest_first(cx, logs, reach, home);
+    spare_the_depleted(&mut lanes, logs, reach);
     lanes.sort_by_key(|lane| successor.is_some() && *lane != home);
     for lane in lanes {
         if !logs[lane].ledger.is_spent(Budget::Allowance)
@@ -68,6 +69,12 @@ pub(crate) fn place(
     }
     logs[home].proposer.barrier(Some(request_id));
     home
+}
+
+/// A busy site's wrong guesses can outrun its own lane's refills, long before they outrun the fleet's. So they then draw
+/// on the other lanes, and leave the rest of this one to accounts that have a guess nowhere else.
+pub(super) fn spare_the_depleted(lanes: &mut [usize; LOGS], logs: &Logs, reach: [Reach; LOGS]) {
+    lanes.sort_by_key(|&lane| (reach[lane] == Reach::Lost, logs[lane].ledger.is_depleted()));
 }
 
 /// The nearest lane is the quickest by a wide-area round trip, unless its leader is slow. Among equals, home comes first.

@@ -7,9 +7,11 @@ use crate::base::tuning::{ORPHAN_TICKS, REFILL_TIME};
 use crate::charter::Charter;
 use crate::charter::amendment::Tenure;
 use crate::charter::budget::Budget;
+use crate::consensus::Reach;
 use crate::keys::{Keys, Membership, Seed};
 use crate::ledger::command::Refund;
 use crate::ledger::rulings::Ruling;
+use crate::requests::lanes::spare_the_depleted;
 use crate::requests::{Orphans, Refilling};
 
 const SCALE: u64 = 10_000;
@@ -127,6 +129,40 @@ fn peaks_guesses_and_a_flood_of_a_million_accounts_spend_no_lane_however_long_th
         (1..10).for_each(|number| _ = siege.bench.serve(trying(number)));
         assert!(siege.gives_the_key());
     }
+}
+
+/// They all call at the site of lane 3. One guess in five has no other lane left.
+#[test]
+fn a_storm_of_forgotten_passwords_at_one_site_spends_no_lane_however_long_it_lasts() {
+    let mut siege = Siege::new();
+    for second in 0..24 * HOUR {
+        siege.pass_a_second();
+        for guess in second * 11_000 / SCALE..(second + 1) * 11_000 / SCALE {
+            let mut lanes = [3, 4, 0, 1, 2];
+            if guess % 5 > 0 {
+                spare_the_depleted(&mut lanes, &siege.bench.logs, [Reach::LedElsewhere; LOGS]);
+            }
+            assert!(siege.guess(lanes[0]), "after {second} s");
+        }
+    }
+}
+
+#[test]
+fn a_try_passes_over_a_lane_that_is_half_spent_unless_it_has_no_other() {
+    let (mut siege, mut charges) = (Siege::new(), Vec::new());
+    assert!((0..LANES_PART / 2).all(|_| siege.guess(HOME)));
+    for number in 1..10 {
+        let spent =
+            |siege: &Siege| siege.bench.logs[HOME].ledger.totals.spent[Budget::Allowance as usize];
+        let before = spent(&siege);
+        siege.bench.serve(trying(number));
+        charges.push(spent(&siege) - before);
+    }
+    assert!(
+        charges[..4] == [0; 4] && charges.iter().sum::<u64>() <= 1,
+        "{charges:?}"
+    );
+    assert!(siege.gives_the_key());
 }
 
 #[test]
