@@ -14,7 +14,7 @@ use crate::alarm::Alarm;
 use crate::disk::FileDisk;
 use crate::disk_format::Marker;
 use crate::handle::{Input, Outcomes, Requested, VaultHandle};
-use crate::kernel::{Event, JournalJob, RequestId, Seat, Stall, StoreWorker, Usage};
+use crate::kernel::{Event, JournalJob, RequestId, Seat, Stall, StoreWorker};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::policy::{self, Effect, Engine, Job, Notice, Policy};
@@ -35,8 +35,6 @@ pub struct Driver {
     links: HashMap<Seat, Outbox>,
     waiting: HashMap<RequestId, (u64, Outcomes)>,
     last_request_id: RequestId,
-    /// Noted after the other effects, and all together.
-    seen: Vec<Usage>,
     leaving: Option<oneshot::Sender<()>>,
     member: Arc<Member>,
     metrics: Arc<Metrics>,
@@ -88,7 +86,6 @@ impl Driver {
                 links,
                 waiting,
                 last_request_id: 0,
-                seen: Vec::new(),
                 leaving: None,
                 member,
                 metrics,
@@ -117,7 +114,7 @@ impl Driver {
             inputs.drain(..).for_each(|input| self.take(input));
             self.tell_of_stall();
             requests.drain(..).for_each(|it| self.take_request(it));
-            self.admission.exchange(&mut self.engine);
+            self.admission.note_pressure(&self.engine);
             let effects = self.engine.poll();
             if let Some(format) = self.engine.vault.format() {
                 marker.raise(format)?;
@@ -126,9 +123,6 @@ impl Driver {
             effects
                 .into_iter()
                 .for_each(|effect| self.carry_out(polled, effect));
-            self.admission
-                .recent
-                .note_all(self.admission.now(), &std::mem::take(&mut self.seen));
             if let Some(reply) = self
                 .leaving
                 .take_if(|_| self.engine.vault.has_handed_over())
@@ -213,7 +207,6 @@ impl Driver {
             Effect::Journal(job) => drop(self.journal.send(job)),
             Effect::Store(job) => drop(self.stores[job.log()].send(job)),
             Effect::Notice(notice) => self.report(&notice),
-            Effect::Usages(usages) => self.seen.extend(usages),
         }
     }
 
