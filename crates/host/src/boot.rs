@@ -18,7 +18,7 @@ use crate::admin::server::Admin;
 use crate::calls::{Calls, Gateways};
 use crate::config::{Config, ConfigError};
 use crate::disk::FileDisk;
-use crate::disk_format::Marker;
+use crate::disk_format::{Marker, check_room_to_convert};
 use crate::driver::Driver;
 use crate::error::BoxError;
 use crate::handle::Input;
@@ -126,8 +126,12 @@ impl Booting {
         let admin_port = bind(config.listen.admin)?;
         let unusable = |error| BoxError::Disk(config.disk.clone(), error);
         let disk = FileDisk::open(&config.disk).map_err(unusable)?;
+        let marker = Marker::claim(disk.view()).map_err(unusable)?;
+        if marker.needs_conversion() {
+            check_room_to_convert(&config.disk).map_err(unusable)?;
+        }
         let booting = Self {
-            marker: Marker::claim(disk.view()).map_err(unusable)?,
+            marker,
             disk,
             gateway_port: bind(config.listen.gateways)?,
             peer_port: bind(config.listen.peers)?,
@@ -175,7 +179,7 @@ impl Booting {
         let calls = calls.start(gateway_port, config.workers(), max_links)?;
 
         let view = || PatientDisk::new(disk.view(), watch.clone());
-        let started = member.start(view, config.tuning(), Policy::default())?;
+        let started = member.start(view, marker.needs_conversion(), config.tuning(), Policy::default())?;
         let (driver, vault) = Driver::new(started, watch, member.clone(), metrics.clone())?;
         tracing::info!(seat = member.seat(), fleet = %member.founding().fleet, commit = admin.commit, "started");
         admin.vault.set(vault.clone()).ok();

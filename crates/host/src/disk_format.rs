@@ -4,13 +4,15 @@
 //! another release wrote the disk.
 
 use std::io;
+use std::path::Path;
 
 use crate::kernel::formats::FORMATS;
 use crate::kernel::hardware::Disk;
+use crate::kernel::is_released_file;
 
 const FILE: &str = "version";
 const MAX_LINE: usize = 128;
-/// That of release 0.1.0. The next only adds commands and facts, so such a disk needs only [`Marker::raise`].
+/// That of release 0.1.0. Such a disk is converted at each start, and that release can use it until [`Marker::raise`].
 const FIRST_RELEASED: u16 = 4;
 
 pub struct Marker<D> {
@@ -26,9 +28,13 @@ impl<D: Disk> Marker<D> {
             if format != FIRST_RELEASED {
                 FORMATS.check(format).map_err(io::Error::other)?;
             }
-            return Ok(Self { disk, format });
+            let mut marker = Self { disk, format };
+            return marker.remove_released_files().map(|()| marker);
         }
-        let format = FORMATS.oldest;
+        let format = match disk.list()?.iter().any(|file| is_released_file(file)) {
+            true => FIRST_RELEASED,
+            false => FORMATS.oldest,
+        };
         let mut marker = Self { disk, format };
         // A disk that fails here fails the journal too, which halts the box and leaves it up to say why.
         if let Err(error) = marker.write() {
@@ -44,12 +50,47 @@ impl<D: Disk> Marker<D> {
         }
         tracing::info!(format, "the fleet has switched to this format");
         self.format = format;
-        self.write()
+        self.write()?;
+        self.remove_released_files()
+    }
+
+    pub fn needs_conversion(&self) -> bool {
+        self.format == FIRST_RELEASED
+    }
+
+    fn remove_released_files(&mut self) -> io::Result<()> {
+        let (files, are_needed) = (self.disk.list()?, self.needs_conversion());
+        let mut needless = files.iter().filter(|it| is_released_file(it) && !are_needed);
+        needless.try_for_each(|file| self.disk.remove(file))
     }
 
     fn write(&mut self) -> io::Result<()> {
         self.disk.write(FILE, 0, marker(self.format).as_bytes())?;
         self.disk.sync(FILE)
+    }
+}
+
+/// A conversion writes each account twice: into a scratch file, and from there into a segment.
+pub fn check_room_to_convert(folder: &Path) -> io::Result<()> {
+    let stats = rustix::fs::statvfs(folder)?;
+    let (mut needed, mut free) = (0, stats.f_bavail.saturating_mul(stats.f_frsize));
+    for entry in std::fs::read_dir(folder)? {
+        let (name, bytes) = entry.and_then(|it| Ok((it.file_name(), it.metadata()?.len())))?;
+        match name.to_string_lossy() {
+            name if name.starts_with("tables-") => {}
+            name if is_released_file(&name) => needed += 3 * bytes,
+            // What an earlier conversion has left goes first.
+            _ => free += bytes,
+        }
+    }
+    let megabytes = |bytes: u64| bytes.div_ceil(1_000_000);
+    match needed <= free {
+        true => Ok(()),
+        false => Err(io::Error::other(format!(
+            "converting the files of release 0.1.0 needs {} MB, and {} MB are free; make room, or go on with that release",
+            megabytes(needed),
+            megabytes(free)
+        ))),
     }
 }
 

@@ -114,6 +114,8 @@ pub struct Keys {
     pub(crate) envelopes: Unsealer,
     pub(crate) records: Sealer,
     first_epoch: EpochKey,
+    /// Opens the ledger files of release 0.1.0.
+    pub(crate) released_blocks: Sealer,
 }
 
 impl Keys {
@@ -137,6 +139,7 @@ impl Keys {
             tries: derive("hushvault 1 try id", &seed),
             proofs: Aes256Enc::new((&*derive("hushvault 1 expected proof", &seed)).into()),
             records: Sealer::new(&derive("hushvault 1 records", &seed)),
+            released_blocks: Sealer::new(&derive("hushvault 1 ledger blocks", &seed)),
             first_epoch: EpochKey::new(*derive("hushvault 1 first epoch", &seed)),
             seed,
         }

@@ -32,6 +32,7 @@
 //! | `storage` | when the ledger counts as durable |
 //! | `context` | what the rest share, and **the boundary with the host** |
 //! | `consensus` | Raft |
+//! | `conversion` | makes this release's files from those of 0.1.0 |
 //! | `replica` | one log: its consensus, proposer, ledger and storage |
 //! | `requests` | what each kind of call asks of the logs, and the choice of lane |
 //! | `calls` | sealed calls, and their cryptography |
@@ -42,6 +43,7 @@
 
 pub mod calls;
 pub mod charter;
+pub mod conversion;
 #[cfg(feature = "twin")]
 #[path = "../../twin/src/inside.rs"]
 pub mod inside;

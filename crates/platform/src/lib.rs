@@ -36,6 +36,7 @@ use hushvault_kernel::calls::{Call, Circumstances, Ending};
 use hushvault_kernel::charter::{Charter, PublicKey};
 use hushvault_kernel::hardware::{Chip, Disk, Recall};
 use hushvault_kernel::host::Host;
+use hushvault_kernel::conversion;
 use hushvault_kernel::keys::{Keys, Membership};
 use hushvault_kernel::order::Signed;
 use hushvault_kernel::releases::{DatedApprovals, Measurement};
@@ -61,6 +62,7 @@ pub use self::versions::{Known, Mismatch, Program};
 
 /// The kernel without its `keys`. All that is dangerous in the rest is private, or takes a `&Keys`.
 pub mod kernel {
+    pub use hushvault_kernel::conversion::is_released_file;
     pub use hushvault_kernel::{
         Event, Files, Gap, JournalDone, JournalJob, LOGS, LogStatus, MAX_FRAME, Notice, Outcome,
         Parcel, Request, RequestId, Seat, Situation, Stall, Status, StoreJob, StoreWorker, Survey,
@@ -259,9 +261,12 @@ impl Member {
     }
 
     /// Reads the ledgers and makes the vault, once. Each call of `disk` gives a view of the same folder.
+    ///
+    /// If it `converts`, the files of release 0.1.0 replace all others. That is no more than a host can do with an old disk.
     pub fn start<D: Disk + Send + Sync + 'static, H: Host>(
         &self,
-        disk: impl Fn() -> D,
+        disk: impl Fn() -> D + Sync,
+        converts: bool,
         tuning: Tuning,
         host: H,
     ) -> Result<Started<D, H>, ChipError> {
@@ -278,9 +283,15 @@ impl Member {
         let keys = self.keys();
         hushvault_kernel::distrust_the_cache(&mut disk())
             .map_err(|error| ChipError::Io("the disk's folder".into(), error))?;
-        let ledgers = ledgers::load(&disk(), keys);
-        let (mut journal, found) = Journal::open(disk(), chip, keys, random())
+        let unconverted = |error| ChipError::Io("the conversion of the disk".into(), error);
+        let old = converts.then(|| conversion::begin(&mut disk(), &chip, keys));
+        let old = old.transpose().map_err(unconverted)?;
+        let (mut journal, mut found) = Journal::open(disk(), chip, keys, random())
             .map_err(|error| ChipError::Io("the journal's folder".into(), error))?;
+        if let Some(old) = old {
+            found = ledgers::convert(&disk, keys, (old, &mut journal)).map_err(unconverted)?;
+        }
+        let ledgers = ledgers::load(&disk(), keys);
         let epoch = Instant::now();
         let start = Start {
             keys: keys.clone(),

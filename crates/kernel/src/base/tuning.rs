@@ -130,6 +130,8 @@ pub(crate) const RETRY_TICKS: u64 = 36;
 pub(crate) const MAX_LOOKED_AT: usize = 1 << 15;
 /// With more rows that are still needed, a lane forgets nothing until some have been dealt with.
 pub(crate) const MAX_KEPT_ROWS: usize = 1024;
+/// Untallied holds and unsettled fences that a lane takes over from release 0.1.0. They go into one command.
+pub(crate) const MAX_CONVERTED_LANE_ROWS: usize = 1 << 15;
 /// Reads of heads for those rows that one box has under way.
 pub(crate) const MAX_LOOKUPS: usize = 512;
 /// It fills a table of 2^21 slots, or 70 MB. A lane has some 60,000 rows at peak.

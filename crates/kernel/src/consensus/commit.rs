@@ -55,6 +55,12 @@ impl Consensus {
     }
 }
 
+/// For a batch in this box's own journal, which also names the `last` entry that the box knew to be committed.
+pub(crate) fn committed_before(batch: Batch, at: Position, last: Position) -> Batch<Committed<Command>> {
+    assert!(at <= last, "that would compare before the commit");
+    mark(batch)
+}
+
 fn mark(batch: Batch) -> Batch<Committed<Command>> {
     Batch {
         origin: batch.origin,

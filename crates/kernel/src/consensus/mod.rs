@@ -35,7 +35,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub(crate) use self::commit::CommittedEntry;
+pub(crate) use self::commit::{CommittedEntry, committed_before};
 use self::leader::Leader;
 use self::memory_log::MemoryLog;
 use self::node::Node;

@@ -59,6 +59,12 @@ impl Totals {
         *spent = spent.saturating_add_signed(amount);
     }
 
+    pub(super) fn refund(&mut self) {
+        self.refunded += 1;
+        self.refunds_left = self.refunds_left.map(|it| it.saturating_sub(1));
+        self.spend(Budget::Allowance, -1);
+    }
+
     /// The account had so many versions before it.
     pub(super) fn count(&mut self, fact: Fact, versions: Version) {
         match fact {

@@ -37,6 +37,16 @@ fn key_of(account: AccountHash, id: TryId) -> u64 {
     account.spread() ^ u64::from_le_bytes(id.0)
 }
 
+impl LaneChange {
+    pub(super) fn first_charge(account: AccountHash, id: TryId, stands: bool) -> Self {
+        Self::Charge {
+            generation: 0,
+            key: key_of(account, id),
+            stands,
+        }
+    }
+}
+
 impl Charges {
     pub fn restate(&self) -> impl Iterator<Item = LaneChange> {
         self.0.iter().flat_map(|(generation, keys)| {
@@ -108,10 +118,7 @@ impl Ledger {
         if self.is_refundable(account, id)
             && let Some(generation) = self.generation_of(key)
         {
-            let totals = &mut self.standing.totals;
-            totals.refunded += 1;
-            totals.refunds_left = totals.refunds_left.map(|it| it.saturating_sub(1));
-            totals.spend(Budget::Allowance, -1);
+            self.standing.totals.refund();
             self.lanes.change(LaneChange::Charge {
                 generation,
                 key,

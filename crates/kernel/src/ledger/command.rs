@@ -13,6 +13,7 @@ use crate::ledger::lanes::LaneHead;
 use crate::ledger::record::{Record, Sealed};
 pub use crate::ledger::rule::{Attempt, Matched};
 use crate::ledger::stamps::Stamps;
+use crate::ledger::takeover::{Recall, Takeover};
 use crate::ledger::tallies::WrongTry;
 use crate::ledger::versions::Closure;
 
@@ -46,6 +47,8 @@ pub(crate) enum Command {
     EndGeneration(u64),
     /// To any log. It names how many steps of sweeps came before it.
     Sweep(u64),
+    Recall(Recall),
+    Takeover(Box<Takeover>),
 }
 
 impl Command {
@@ -58,6 +61,7 @@ impl Command {
             Self::Enact(_) | Self::Refund(_) | Self::Refill(_) | Self::Dateline(_) => false,
             Self::Wait(_) | Self::HoldCopy(_) | Self::Close(_) => false,
             Self::Forget(_) | Self::EndGeneration(_) | Self::Sweep(_) => false,
+            Self::Recall(_) | Self::Takeover(_) => false,
         }
     }
 

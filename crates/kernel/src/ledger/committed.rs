@@ -5,6 +5,7 @@ use super::command::{
     Refund, Rewrite, Tally, Wait,
 };
 use super::dates::Dateline;
+use super::takeover::{Recall, Takeover};
 use super::versions::Closure;
 use crate::base::NeedsWitness;
 use crate::charter::amendment::CharterCommand;
@@ -42,6 +43,8 @@ pub(crate) enum CommittedCommand {
     Close(Committed<Closure>),
     Forget(Committed<Forget>),
     EndGeneration(Committed<u64>),
+    Recall(Committed<Recall>),
+    Takeover(Committed<Takeover>),
 }
 
 impl Committed<Rewrite> {
@@ -77,6 +80,8 @@ impl Committed<Command> {
             Command::Dateline(it) => CommittedCommand::Dateline(Committed(it)),
             Command::Wait(it) => CommittedCommand::Wait(Committed(it)),
             Command::Rewrite(it) => CommittedCommand::Rewrite(Committed(*it)),
+            Command::Recall(it) => CommittedCommand::Recall(Committed(it)),
+            Command::Takeover(it) => CommittedCommand::Takeover(Committed(*it)),
             Command::Close(it) => CommittedCommand::Close(Committed(it)),
             Command::Forget(it) => CommittedCommand::Forget(Committed(*it)),
             Command::EndGeneration(it) => CommittedCommand::EndGeneration(Committed(it)),

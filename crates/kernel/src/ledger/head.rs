@@ -6,6 +6,7 @@
 mod bytes;
 
 use hushvault_protocol::Version;
+use serde::{Deserialize, Serialize};
 use tinyvec::TinyVec;
 
 pub(crate) use self::bytes::HeadRules;
@@ -31,7 +32,7 @@ pub(crate) struct Head {
     pub(super) learnt: TinyVec<[Fact; 4]>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) enum Fact {
     Enrolled,
     Wrong(Tallied),

@@ -28,7 +28,7 @@ impl Tip {
         Self { through, terms }
     }
 
-    pub(super) fn advance(&mut self, to: Position) {
+    pub(crate) fn advance(&mut self, to: Position) {
         if to.term != self.through.term {
             self.terms.push(to);
         }

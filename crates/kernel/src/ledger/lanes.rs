@@ -29,6 +29,18 @@ pub(crate) struct LaneHead {
     pub changed: u64,
 }
 
+impl LaneHead {
+    pub(super) fn empty(account: AccountHash, log: u8) -> Self {
+        Self {
+            account,
+            log,
+            held: None,
+            fence: 0,
+            changed: 0,
+        }
+    }
+}
+
 /// What one lane tells a box about one account.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LaneView {
@@ -134,14 +146,9 @@ impl Ledger {
         LaneView { held, fence, floor }
     }
 
-    fn lane_head(&self, account: AccountHash) -> LaneHead {
-        self.lanes.get(account).copied().unwrap_or(LaneHead {
-            account,
-            log: self.log,
-            held: None,
-            fence: 0,
-            changed: 0,
-        })
+    pub(super) fn lane_head(&self, account: AccountHash) -> LaneHead {
+        let row = self.lanes.get(account).copied();
+        row.unwrap_or(LaneHead::empty(account, self.log))
     }
 
     /// It takes no attempts until it has forgotten some rows. The room that is left is for fences and copies, without
@@ -170,7 +177,7 @@ impl Ledger {
         Some(ruling)
     }
 
-    fn put_lane_head(&mut self, head: LaneHead) {
+    pub(super) fn put_lane_head(&mut self, head: LaneHead) {
         let (changed, forgotten) = (self.through(), &mut self.standing.forgotten);
         forgotten.rows_between = (forgotten.rows_after().unwrap_or(changed - 1), changed);
         (self.lanes).change(LaneChange::Row(LaneHead { changed, ..head }));

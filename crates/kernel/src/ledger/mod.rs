@@ -21,16 +21,17 @@ pub(crate) mod lanes;
 mod last_tallies;
 pub(crate) mod lines;
 mod loading;
-#[cfg(any(test, feature = "twin"))]
 pub(crate) mod origin;
 #[cfg(feature = "twin")]
 #[path = "../../../twin/src/oracle.rs"]
 pub(crate) mod oracle;
 pub(crate) mod record;
+pub(crate) mod released;
 pub(crate) mod rows;
 pub(crate) mod rule;
 pub(crate) mod rulings;
 pub(crate) mod stamps;
+mod takeover;
 pub(crate) mod tallies;
 #[cfg(test)]
 mod tests;
@@ -93,6 +94,7 @@ pub(crate) struct Standing {
     horizon: [Position; LOGS],
     pub forgotten: Forgotten,
     pub charges: Generations,
+    awaits_takeover: bool,
 }
 
 /// Of the batch that is being ruled on.
@@ -101,6 +103,8 @@ struct Circumstances {
     stamps: Stamps,
     /// It was made before its box knew of the issuers that are now in force, or its tokens are too old.
     is_outdated: bool,
+    /// Release 0.1.0 made it.
+    is_translated: bool,
 }
 
 impl Ledger {
@@ -138,6 +142,7 @@ impl Ledger {
         self.batch = Circumstances {
             stamps,
             is_outdated,
+            is_translated: false,
         };
         let horizon = &mut self.standing.horizon;
         *horizon = std::array::from_fn(|log| horizon[log].max(seen[log]));
@@ -153,6 +158,7 @@ impl Ledger {
         let carried = command.needs_head().map(|of| (of, heads.next()));
         let ruling = match carried {
             _ if self.batch.is_outdated && command.rests_on_a_token() => None,
+            _ if self.must_wait_for_takeover(&command) => None,
             None => self.rule_without_head(command, keys),
             Some((of, carried)) => carried
                 .and_then(|carried| self.head_for(of, carried))
@@ -170,6 +176,8 @@ impl Ledger {
             }
             CommittedCommand::Fence(it) => self.raise_fence(it)?,
             CommittedCommand::Forget(it) => self.forget(it),
+            CommittedCommand::Recall(it) => self.recall(it),
+            CommittedCommand::Takeover(it) => self.take_over(it),
             CommittedCommand::Refund(it) => self.refund(it),
             CommittedCommand::EndGeneration(number) => self.end_generation(number),
             CommittedCommand::Close(it) => {
@@ -196,6 +204,10 @@ impl Ledger {
         let (opens, proposed) = (proposed.is_some(), proposed.as_ref());
         match command.into_kind() {
             CommittedCommand::Tally(it) => {
+                if self.batch.is_translated {
+                    // As on a box that converted after this entry.
+                    head.now = Stamp::default();
+                }
                 if let Some(earlier) = self.with_head(head, None, |head, _| head.tally(&it)) {
                     let (tallied, held) = (self.tip.through, it.held);
                     let positions = TallyPositions { tallied, held };

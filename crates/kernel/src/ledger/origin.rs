@@ -3,6 +3,7 @@
 use std::io;
 
 use super::Ledger;
+use super::history::Tip;
 use crate::base::hardware::{Disk, Position};
 use crate::keys::Keys;
 use crate::segments::{Name, Partition, Row, Writer};
@@ -16,7 +17,7 @@ pub struct Origin {
 }
 
 impl Origin {
-    /// The rows are those after the entry `at`. No later command may carry a head from before it, which a new era ensures.
+    /// The rows are those after the entry `at`. No later command may carry a head from before its block's changes.
     pub fn new(keys: &Keys, log: usize, at: Position, enrollments: u64) -> Self {
         assert!(at > Position::GENESIS, "at its beginning a log has no rows");
         let schedule = Schedule::for_accounts(&Sizes::of(&keys.founding().charter), enrollments);
@@ -51,13 +52,25 @@ impl Origin {
 
     /// Give it a new ledger whose lanes, standing and charter commands have been set. Afterwards it has the tip for a
     /// journal's checkpoint, and `Ledger::load` finds it on the disk.
+    #[cfg(any(test, feature = "twin"))]
     pub(crate) fn write_block(
         &self,
         disk: &mut impl Disk,
         keys: &Keys,
         ledger: &mut Ledger,
     ) -> io::Result<Name> {
-        let block = ledger.begin_chain(self.at, self.schedule);
+        self.write_block_after(disk, keys, ledger, (self.at, Tip::at(self.at)))
+    }
+
+    /// The same, with the changes since an earlier entry: see [`Ledger::begin_chain`].
+    pub(crate) fn write_block_after(
+        &self,
+        disk: &mut impl Disk,
+        keys: &Keys,
+        ledger: &mut Ledger,
+        (after, tip): (Position, Tip),
+    ) -> io::Result<Name> {
+        let block = ledger.begin_chain(after, tip, self.schedule);
         block.write(disk, keys).map(|()| block.name)
     }
 }

@@ -32,15 +32,6 @@ pub(crate) struct TicketHead {
     bytes: Vec<u8>,
 }
 
-fn row<'a>(key: Key, head: &'a [u8], record: segments::Record<'a>) -> Row<'a> {
-    Row {
-        key,
-        head,
-        record,
-        is_disputed: false,
-    }
-}
-
 /// Whether some of the account's writes had rows of their own when it was read.
 pub(crate) fn has_older_writes(stored: &Stored) -> bool {
     let bytes = stored.row.as_ref().map_or(&[][..], |it| it.row().head);
@@ -56,7 +47,7 @@ impl TicketHead {
         write: Option<TryId>,
     ) -> Option<Stored> {
         let (term, index) = (first_term(era), self.index);
-        let row = row(Key::of(account), &self.bytes, segments::Record::AsBefore);
+        let row = Row::new(Key::of(account), &self.bytes, segments::Record::AsBefore);
         (!self.bytes.is_empty()).then(|| Stored {
             account,
             as_of: Position { term, index },
@@ -159,22 +150,30 @@ impl Ledger {
         proposed: Option<&Record>,
         command: impl FnOnce(&mut Head, Budgets) -> T,
     ) -> T {
-        let (account, versions) = (head.account, head.vacant_version());
+        let versions = head.vacant_version();
         let was_locked = head.in_force() == Err(NoRecord::Locked);
         let ruling = command(head, self.budgets());
         if head.learnt.is_empty() {
             return ruling;
         }
-        let mut written = None;
+        (head.learnt.iter()).for_each(|fact| self.standing.totals.count(*fact, versions));
+        self.put_head(head, proposed);
+        if !was_locked {
+            self.note_if_locked(head);
+        }
+        ruling
+    }
+
+    pub(super) fn put_head(&mut self, head: &mut Head, proposed: Option<&Record>) {
+        let (account, mut written) = (head.account, None);
         for fact in std::mem::take(&mut head.learnt) {
-            self.standing.totals.count(fact, versions);
             match fact {
                 Fact::Enrolled | Fact::Changed { .. } => {
                     written = proposed.map(|it| Zeroizing::new(encode(it)));
                 }
                 Fact::Displaced(id) => {
                     self.store
-                        .put(row(Key::of_write(account, id), &[], segments::Record::None));
+                        .put(Row::new(Key::of_write(account, id), &[], segments::Record::None));
                 }
                 _ => {}
             }
@@ -185,11 +184,7 @@ impl Ledger {
             (Some(_), None) => segments::Record::AsBefore,
         };
         self.store
-            .put(row(Key::of(account), &head.to_bytes(), record));
-        if !was_locked {
-            self.note_if_locked(head);
-        }
-        ruling
+            .put(Row::new(Key::of(account), &head.to_bytes(), record));
     }
 
     /// An account's own row, which has come in a block and from no command.

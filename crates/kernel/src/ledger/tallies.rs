@@ -14,7 +14,7 @@ pub(crate) struct WrongTry {
     pub lane: u8,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Tallied {
     pub id: TryId,
     /// The lane that it was first reported from.

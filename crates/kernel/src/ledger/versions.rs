@@ -37,7 +37,7 @@ pub(crate) const DELETED: Version = Version::MAX - 1;
 
 /// Evidence that an account is locked for good. Closing any other would destroy its key.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Closure(AccountHash);
+pub(crate) struct Closure(pub(super) AccountHash);
 
 impl Closure {
     pub fn account(&self) -> AccountHash {

@@ -91,7 +91,10 @@ impl Replica {
         let swapped = tenures
             .filter(|tenure| self.consensus.has_voter(*tenure))
             .map(CharterCommand::Swapped);
-        let batch = Batch::enacting(cx.me, cx.seen, swapped.chain(next));
+        let mut batch = Batch::enacting(cx.me, cx.seen, swapped.chain(next));
+        if self.ledger.tip().through.term == view.term {
+            batch.commands.extend(self.ledger.next_takeover());
+        }
         if !batch.commands.is_empty() {
             self.next_charter_commands = (view.term, cx.now + cx.ticks(CHARTER_COMMAND_TICKS));
             // Charter commands go into this term's log or nowhere: a proposer might resend them to a leader with an older log.

@@ -78,6 +78,11 @@ pub enum Record<'a> {
     Some(&'a [u8]),
 }
 
+impl Record<'_> {
+    /// It was not in its slot when this box converted its disk.
+    pub const MISSING: Self = Self::Some(&[]);
+}
+
 /// Its head and its record each have at most 255 bytes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Row<'a> {
@@ -89,6 +94,15 @@ pub struct Row<'a> {
 }
 
 impl<'a> Row<'a> {
+    pub fn new(key: Key, head: &'a [u8], record: Record<'a>) -> Self {
+        Self {
+            key,
+            head,
+            record,
+            is_disputed: false,
+        }
+    }
+
     /// This row, with what it inherits from an older one of the same key.
     #[must_use]
     pub fn over(mut self, older: Self) -> Self {

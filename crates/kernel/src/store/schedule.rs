@@ -30,7 +30,6 @@ pub(crate) struct Schedule {
 
 impl Schedule {
     /// For a log that begins with so many accounts.
-    #[cfg(any(test, feature = "twin"))]
     pub fn for_accounts(sizes: &Sizes, accounts: u64) -> Self {
         let mut schedule = Self::default();
         while schedule.split(sizes, accounts).is_some() {}

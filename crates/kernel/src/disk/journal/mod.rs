@@ -25,7 +25,7 @@ use crate::keys::{Keys, Sealer};
 use crate::ledger::history::Tip;
 
 /// A segment's name is this and then its salt. The digit is the format's version.
-const PREFIX: &str = "journal-5-";
+pub(crate) const PREFIX: &str = "journal-5-";
 
 /// One frame. With a base it replaces the log's copy. Without, it continues or overwrites the copy's tail.
 #[derive(Serialize, Deserialize)]
@@ -228,6 +228,13 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         })
     }
 
+    /// Takes copies that an earlier release has synced. No mark moves.
+    pub(crate) fn import(&mut self, edits: &[Edit]) -> io::Result<Found> {
+        self.append(edits)?;
+        self.older.extend(self.current.take());
+        Ok(self.found())
+    }
+
     fn append(&mut self, edits: &[Edit]) -> io::Result<()> {
         if edits.is_empty() {
             return Ok(());
@@ -332,17 +339,9 @@ impl<D: Disk, C: Chip> Journal<D, C> {
     }
 
     fn segment(&self, name: String) -> Segment {
-        let mut hasher = blake3::Hasher::new_keyed(self.chip.sealing_key().expose());
-        let key = Zeroizing::new(
-            *hasher
-                .update(&self.fleet.0)
-                .update(name.as_bytes())
-                .finalize()
-                .as_bytes(),
-        );
         Segment {
+            sealer: sealer(&self.chip, self.fleet, &name),
             name,
-            sealer: Sealer::new(&key),
             head: Head::default(),
             copies: Default::default(),
             committed: Default::default(),
@@ -367,6 +366,12 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             committed: furthest(|segment| &segment.committed),
         }
     }
+}
+
+pub(crate) fn sealer(chip: &impl Chip, fleet: FleetId, file: &str) -> Sealer {
+    let mut hasher = blake3::Hasher::new_keyed(chip.sealing_key().expose());
+    hasher.update(&fleet.0).update(file.as_bytes());
+    Sealer::new(&Zeroizing::new(hasher.finalize().into()))
 }
 
 impl Segment {
