@@ -25,38 +25,32 @@ async fn a_fleet_that_the_release_has_just_made_opens_and_serves_its_client() {
     check(&path("RELEASED_FLEET"), &path("RELEASED_CLIENT")).await;
 }
 
-/// That release refuses any other mark, and would take the new commands for damage.
+/// That release refuses any other mark, and ignores the new files.
 #[tokio::test]
-async fn a_disk_is_marked_for_release_0_1_0_until_the_reopening_and_no_longer() {
+async fn that_releases_files_stay_until_the_reopening_and_then_open_nothing() {
     let _turn = turn(5).await;
-    let copy = copy_of(&first_release());
-    let options = Options {
-        rtt_ms: Some(0),
-        ..Options::new(PROGRAM, copy.path().join("test-fleet"))
-    };
-    let fleet = LocalFleet::start(&options).await.unwrap();
-    let all_say = |words| {
-        let mut disks = fleet.boxes().iter().map(|one| one.disk());
-        disks.all(|disk| {
-            fs::read_to_string(disk.join("version"))
-                .unwrap()
-                .contains(words)
-        })
-    };
-    assert!(all_say("format 5"));
-    fleet.boxes().iter().for_each(|one| one.kill());
+    let upgraded = Upgraded::open(&first_release()).await;
+    let fleet = &upgraded.fleet;
     for one in fleet.boxes() {
-        let old_marker = first_release().join("test-fleet/boxes/0/disk/version");
-        fs::copy(old_marker, one.disk().join("version")).unwrap();
-        one.restart().unwrap();
-        eventually("a box has read its disk", async || {
-            one.status().await.is_ok()
+        eventually("a box has only the new format", async || {
+            let marker = fs::read_to_string(one.disk().join("version")).unwrap();
+            marker.contains("format 5") && !one.disk().join("records-0").exists()
         })
         .await;
     }
-    assert!(all_say("format 4"));
-    fleet.open().await.unwrap();
-    assert!(all_say("format 5"));
+    fleet.boxes().iter().for_each(|one| one.kill());
+    for one in fleet.boxes() {
+        let old = first_release().join(format!("test-fleet/boxes/{}/disk", one.number));
+        let mut cp = Command::new("cp");
+        succeed(cp.arg("-R").arg(old.join(".")).arg(one.disk()), "");
+        one.restart().unwrap();
+        eventually("a box has read its disk", async || one.status().await.is_ok()).await;
+        for file in fs::read_dir(old).unwrap().map(Result::unwrap) {
+            let now = fs::read(one.disk().join(file.file_name())).unwrap();
+            assert!(now == fs::read(file.path()).unwrap(), "{file:?} has changed");
+        }
+    }
+    assert!(fleet.open().await.is_err(), "old disks have opened the vault");
 }
 
 fn first_release() -> PathBuf {

@@ -230,6 +230,9 @@ impl Ledger {
 
     /// A box that replays the changes of all later entries has this very lane. It goes by [`super::Standing`] alone.
     pub(crate) fn lanes_need_chain_after(&self) -> u64 {
+        if self.standing.awaits_takeover {
+            return 0;
+        }
         let rows = self.standing.forgotten.rows_after();
         (rows.into_iter().chain(self.charges_after())).fold(u64::MAX, u64::min)
     }
