@@ -179,7 +179,12 @@ impl Booting {
         let calls = calls.start(gateway_port, config.workers(), max_links)?;
 
         let view = || PatientDisk::new(disk.view(), watch.clone());
-        let started = member.start(view, marker.needs_conversion(), config.tuning(), Policy::default())?;
+        let started = member.start(
+            view,
+            marker.needs_conversion(),
+            config.tuning(),
+            Policy::default(),
+        )?;
         let (driver, vault) = Driver::new(started, watch, member.clone(), metrics.clone())?;
         tracing::info!(seat = member.seat(), fleet = %member.founding().fleet, commit = admin.commit, "started");
         admin.vault.set(vault.clone()).ok();

@@ -60,7 +60,9 @@ impl<D: Disk> Marker<D> {
 
     fn remove_released_files(&mut self) -> io::Result<()> {
         let (files, are_needed) = (self.disk.list()?, self.needs_conversion());
-        let mut needless = files.iter().filter(|it| is_released_file(it) && !are_needed);
+        let mut needless = files
+            .iter()
+            .filter(|it| is_released_file(it) && !are_needed);
         needless.try_for_each(|file| self.disk.remove(file))
     }
 
@@ -77,7 +79,7 @@ pub fn check_room_to_convert(folder: &Path) -> io::Result<()> {
     for entry in std::fs::read_dir(folder)? {
         let (name, bytes) = entry.and_then(|it| Ok((it.file_name(), it.metadata()?.len())))?;
         match name.to_string_lossy() {
-            name if name.starts_with("tables-") => {}
+            name if name.starts_with("tables") => {}
             name if is_released_file(&name) => needed += 3 * bytes,
             // What an earlier conversion has left goes first.
             _ => free += bytes,

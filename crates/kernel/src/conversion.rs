@@ -66,7 +66,11 @@ pub fn begin(disk: &mut impl Disk, chip: &impl Chip, keys: &Keys) -> io::Result<
         if file.starts_with("journal-4-") {
             let sealer = journal::sealer(chip, keys.fleet(), &file);
             files.push((file, sealer));
-        } else if [SPILL, journal::PREFIX].iter().any(|it| file.starts_with(it)) || Name::parse(&file).is_some() {
+        } else if [SPILL, journal::PREFIX]
+            .iter()
+            .any(|it| file.starts_with(it))
+            || Name::parse(&file).is_some()
+        {
             disk.remove(&file)?;
         }
     }
@@ -86,7 +90,12 @@ impl OldJournal {
         };
         let mut files = Vec::from_iter(self.0.iter().map(edits));
         let committed = Vec::from_iter(files.iter().flatten().map(|edit| edit.committed));
-        let end = |edit: &OldEdit| edit.entries.last().map(|it| it.at).or(edit.base.as_ref().map(|it| it.0));
+        let end = |edit: &OldEdit| {
+            edit.entries
+                .last()
+                .map(|it| it.at)
+                .or(edit.base.as_ref().map(|it| it.0))
+        };
         let freshest = files.iter().flatten().filter_map(end).max()?;
         let rebuild = |edits: &mut Vec<OldEdit>| {
             edits.truncate(1 + edits.iter().position(|it| end(it) == Some(freshest))?);
@@ -98,7 +107,12 @@ impl OldJournal {
                 entries.splice(kept.., edit.entries);
             }
             let committed = committed.clone();
-            Some(OldCopy { base, tip, entries, committed })
+            Some(OldCopy {
+                base,
+                tip,
+                entries,
+                committed,
+            })
         };
         files.iter_mut().find_map(rebuild)
     }
@@ -106,7 +120,9 @@ impl OldJournal {
 
 impl OldCopy {
     fn positions(&self) -> impl Iterator<Item = Position> {
-        [self.base].into_iter().chain(self.entries.iter().map(|it| it.at))
+        [self.base]
+            .into_iter()
+            .chain(self.entries.iter().map(|it| it.at))
     }
 }
 
@@ -136,19 +152,26 @@ impl Read {
     pub fn of(disk: &impl Disk, keys: &Keys, journal: &OldJournal, log: usize) -> io::Result<Self> {
         let copy = journal.copy(disk, log);
         let mut outline = Outline::of(disk, keys, log, copy.as_ref().map(|it| &it.tip));
-        let (through, mut known, mut entries, mut tip) = (outline.through, Vec::new(), Vec::new(), None);
+        let (through, mut known, mut entries, mut tip) =
+            (outline.through, Vec::new(), Vec::new(), None);
         if let Some(copy) = copy {
             // Otherwise the ledger is ahead of the copy, damaged, or of another history. It then stands alone, as an old disk does.
             if copy.positions().any(|at| at == through) {
                 known = Vec::from_iter(copy.positions());
-                let committed = copy.committed.iter().filter(|at| known.binary_search(at).is_ok());
+                let committed = copy
+                    .committed
+                    .iter()
+                    .filter(|at| known.binary_search(at).is_ok());
                 let last = committed.fold(through, |last, at| last.max(*at));
                 known.retain(|at| *at <= last);
                 entries = Vec::from_iter(copy.entries.into_iter().filter(|it| it.at > through));
             }
             tip = Some(copy.tip);
         }
-        let (first, last) = (*known.first().unwrap_or(&through), *known.last().unwrap_or(&through));
+        let (first, last) = (
+            *known.first().unwrap_or(&through),
+            *known.last().unwrap_or(&through),
+        );
         // A head that is carried further would be void. No log has had so many entries without a commit.
         entries.retain(|it| it.at.index <= last.index + Sizes::of(&keys.founding().charter).window);
         for entry in &entries {
@@ -157,11 +180,22 @@ impl Read {
         }
         let rest = entries.split_off(entries.partition_point(|it| it.at <= last));
         let since = outline.since;
-        let after = if since.term == first.term || since > first { since } else { first };
+        let after = if since.term == first.term || since > first {
+            since
+        } else {
+            first
+        };
         let mut history = Tip::at(after);
         let later = known.into_iter().chain([last]).filter(|at| *at > after);
         later.for_each(|at| history.advance(at));
-        Ok(Self { log, outline, tip, entries: [entries, rest], history, after })
+        Ok(Self {
+            log,
+            outline,
+            tip,
+            entries: [entries, rest],
+            history,
+            after,
+        })
     }
 
     /// Learns the facts, and applies the committed entries. `key` must be fresh. `scratch` is the same folder.
@@ -173,8 +207,13 @@ impl Read {
         progress: impl FnMut(f32),
     ) -> io::Result<Replay> {
         let sizes = Sizes::of(&keys.founding().charter);
-        let bits = all.each_ref().map(|it| Schedule::for_accounts(&sizes, it.outline.enrollments).bits);
-        let (log, spill) = ((self.log, self.tip.as_ref(), &self.outline), Spill::new(self.log, key, bits));
+        let bits = all
+            .each_ref()
+            .map(|it| Schedule::for_accounts(&sizes, it.outline.enrollments).bits);
+        let (log, spill) = (
+            (self.log, self.tip.as_ref(), &self.outline),
+            Spill::new(self.log, key, bits),
+        );
         let mut replayed = Replayed::of(disk, scratch, keys, log, spill, progress)?;
         for entry in &self.entries[0] {
             let batches = translate(&mut replayed, keys, entry)?;
@@ -184,7 +223,8 @@ impl Read {
                 let batch = committed_before(batch, entry.at, self.history.through);
                 ledger.begin_batch(batch.seen, batch.stamps);
                 let mut heads = batch.heads.iter();
-                (batch.commands.into_iter()).for_each(|it| drop(ledger.rule_on(it, &mut heads, keys)));
+                (batch.commands.into_iter())
+                    .for_each(|it| drop(ledger.rule_on(it, &mut heads, keys)));
             }
         }
         replayed.spill_changes(scratch)?;
@@ -225,11 +265,15 @@ impl Replay {
         all: &[Self; LOGS],
         disk: &mut impl Disk,
         keys: &Keys,
-        read: &Read,
+        (read, log): (&[Read; LOGS], usize),
         progress: impl FnMut(f32),
     ) -> io::Result<Sorted> {
-        let (origin, spills) = (read.origin(keys), all.each_ref().map(|it| &it.0.spill));
-        let home = (read.log, origin.as_ref(), &read.outline.named);
+        let (origin, spills) = (read[log].origin(keys), all.each_ref().map(|it| &it.0.spill));
+        let home = (
+            log,
+            origin.as_ref(),
+            read.each_ref().map(|it| &it.outline.named),
+        );
         released::sort(disk, keys, home, spills, progress).map(Sorted)
     }
 }
@@ -263,12 +307,19 @@ pub fn finish(
         report.accounts += replayed.ledger.standing.totals.enrollments;
         report.missing_records += homes[log].missing;
         let [_, mut entries] = read.entries;
-        for entry in entries.iter_mut().filter(|it| matches!(it.payload, Payload::Batches(_))) {
+        for entry in entries
+            .iter_mut()
+            .filter(|it| matches!(it.payload, Payload::Batches(_)))
+        {
             let mut batches = translate(&mut replayed, keys, entry)?;
             // A log with no commit has no block, and must wait for its takeover all the same.
             if entry.at.index == Position::GENESIS.index + 1 {
-                let (commands, nobody) = (replayed.translate(keys, Vec::new()).0, Incarnation([0; _]));
-                batches.push(Batch { commands, ..Batch::enacting(nobody, Default::default(), []) });
+                let (commands, nobody) =
+                    (replayed.translate(keys, Vec::new()).0, Incarnation([0; _]));
+                batches.push(Batch {
+                    commands,
+                    ..Batch::enacting(nobody, Default::default(), [])
+                });
             }
             entry.payload = Payload::Batches(Bytes::from_iter(batches.iter().flat_map(encode)));
         }

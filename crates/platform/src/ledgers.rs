@@ -36,9 +36,10 @@ pub fn convert<D: Disk>(
         read[log].replay((&disk(), &mut disk()), keys, (&read, &key), progress)
     })?;
     let sorted = step(3, |log, progress| {
-        Replay::sort(&replays, &mut disk(), keys, &read[log], progress)
+        Replay::sort(&replays, &mut disk(), keys, (&read, log), progress)
     })?;
-    let (found, report) = conversion::finish((&mut disk(), journal), keys, (read, replays, sorted))?;
+    let (found, report) =
+        conversion::finish((&mut disk(), journal), keys, (read, replays, sorted))?;
     tracing::info!(
         accounts = report.accounts,
         missing_records = report.missing_records,
@@ -46,7 +47,10 @@ pub fn convert<D: Disk>(
         "converted the disk of release 0.1.0"
     );
     for log in report.skipped_logs {
-        tracing::warn!(log, "the disk's other logs are far behind this one, so it will come from peers");
+        tracing::warn!(
+            log,
+            "the disk's other logs are far behind this one, so it will come from peers"
+        );
     }
     Ok(found)
 }
@@ -66,8 +70,13 @@ fn step<T: Send>(
             }
         })
     });
-    let mut all = results.into_iter().collect::<io::Result<Vec<_>>>()?.into_iter();
-    Ok(std::array::from_fn(|_| all.next().expect("one for each log")))
+    let mut all = results
+        .into_iter()
+        .collect::<io::Result<Vec<_>>>()?
+        .into_iter();
+    Ok(std::array::from_fn(|_| {
+        all.next().expect("one for each log")
+    }))
 }
 
 fn side_by_side<T: Send>(work: impl Fn(usize) -> T + Sync) -> [T; LOGS] {

@@ -44,13 +44,22 @@ async fn that_releases_files_stay_until_the_reopening_and_then_open_nothing() {
         let mut cp = Command::new("cp");
         succeed(cp.arg("-R").arg(old.join(".")).arg(one.disk()), "");
         one.restart().unwrap();
-        eventually("a box has read its disk", async || one.status().await.is_ok()).await;
+        eventually("a box has read its disk", async || {
+            one.status().await.is_ok()
+        })
+        .await;
         for file in fs::read_dir(old).unwrap().map(Result::unwrap) {
             let now = fs::read(one.disk().join(file.file_name())).unwrap();
-            assert!(now == fs::read(file.path()).unwrap(), "{file:?} has changed");
+            assert!(
+                now == fs::read(file.path()).unwrap(),
+                "{file:?} has changed"
+            );
         }
     }
-    assert!(fleet.open().await.is_err(), "old disks have opened the vault");
+    assert!(
+        fleet.open().await.is_err(),
+        "old disks have opened the vault"
+    );
 }
 
 fn first_release() -> PathBuf {

@@ -26,7 +26,8 @@ pub(crate) struct Recall(pub(super) Vec<LaneChange>);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Takeover {
     totals: Totals,
-    keep: Vec<LaneHead>,
+    /// Each with whether the try that it holds is still charged.
+    keep: Vec<(LaneHead, bool)>,
 }
 
 impl Ledger {
@@ -58,7 +59,14 @@ impl Ledger {
             let keep = self.lanes.rows().filter(|it| it.changed != FINISHED);
             Command::Takeover(Box::new(Takeover {
                 totals: self.standing.totals,
-                keep: keep.copied().collect(),
+                keep: keep
+                    .map(|it| {
+                        (
+                            *it,
+                            it.held.is_some_and(|id| self.is_charged(it.account, id)),
+                        )
+                    })
+                    .collect(),
             }))
         })
     }
@@ -74,6 +82,11 @@ impl Ledger {
         self.standing.forgotten.through = index - 1;
         self.standing.forgotten.floors = [Stamp { era, index: 0 }; LOGS];
         self.lanes.change(LaneChange::Restated);
-        takeover.keep.iter().for_each(|it| self.put_lane_head(*it));
+        for &(row, is_charged) in &takeover.keep {
+            self.put_lane_head(row);
+            if let Some(id) = row.held.filter(|_| is_charged) {
+                self.charge(row.account, id);
+            }
+        }
     }
 }

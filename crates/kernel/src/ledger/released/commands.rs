@@ -104,11 +104,15 @@ impl OldCommand {
 impl Replayed {
     /// One batch, with all that this ledger now knows of its accounts. Nothing is ruled on.
     pub fn translate(&mut self, keys: &Keys, old: Vec<OldCommand>) -> (Vec<Command>, CarriedHeads) {
-        let rows = old.iter().filter_map(|it| self.ledger.lanes.get(it.account()?));
+        let rows = old
+            .iter()
+            .filter_map(|it| self.ledger.lanes.get(it.account()?));
         let recall = rows.flat_map(|row| {
             let tries = (self.tries).range((row.account, [0; _])..=(row.account, [u8::MAX; _]));
-            let charged = tries.filter(|(account, id)| self.ledger.is_charged(*account, TryId(*id)));
-            let charges = charged.map(|(account, id)| LaneChange::first_charge(*account, TryId(*id), true));
+            let charged =
+                tries.filter(|(account, id)| self.ledger.is_charged(*account, TryId(*id)));
+            let charges =
+                charged.map(|(account, id)| LaneChange::first_charge(*account, TryId(*id), true));
             [LaneChange::Row(*row)].into_iter().chain(charges)
         });
         let mut commands = vec![Command::Recall(Recall(recall.collect()))];
@@ -117,7 +121,9 @@ impl Replayed {
         (self.tries).extend(attempts.map(|it| (it.account, it.try_id.0)));
         let mut heads = CarriedHeads::default();
         for (account, write) in commands.iter().filter_map(Command::needs_head) {
-            let head = self.ledger.overlay(account, &[], write.map(|id| (id, false)));
+            let head = self
+                .ledger
+                .overlay(account, &[], write.map(|id| (id, false)));
             heads.push(&head.expect("this ledger encoded it"));
         }
         (commands, heads)

@@ -21,7 +21,7 @@ pub(super) const CLOSED: Version = Version::MAX;
 const CHUNK: usize = 2 << 20;
 
 pub fn is_released_file(name: &str) -> bool {
-    let prefixes = ["journal-4-", "ledger-", "records-", "spare-", "tables-"];
+    let prefixes = ["journal-4-", "ledger-", "records-", "spare-", "tables"];
     prefixes.iter().any(|prefix| name.starts_with(prefix))
 }
 
@@ -114,15 +114,18 @@ pub(super) fn blocks<'a>(
                 (chunk, used) = (disk.read(&ledger_file(log), offset, CHUNK).ok()?, 0);
                 frame(&chunk)
             })?;
-            let (len, next_tag, mut nonce) = (4 + sealed.len(), *sealed.last_chunk()?, [log as u8; 12]);
+            let (len, next_tag, mut nonce) =
+                (4 + sealed.len(), *sealed.last_chunk()?, [log as u8; 12]);
             nonce[..8].copy_from_slice(&u64::to_le_bytes(offset));
             let text = keys.released_blocks.open(nonce, &tag, &mut sealed)?;
             let block: OldBlock = postcard::from_bytes(text).ok()?;
-            (used, offset, tag, through) = (used + len, offset + len as u64, next_tag, block.through);
+            (used, offset, tag, through) =
+                (used + len, offset + len as u64, next_tag, block.through);
             Some(block)
         };
         next().or_else(|| {
-            let goes_on = |it: &&OldTip| it.end == (offset, tag) && it.through.index > through.index;
+            let goes_on =
+                |it: &&OldTip| it.end == (offset, tag) && it.through.index > through.index;
             let OldTip {
                 through,
                 horizon,

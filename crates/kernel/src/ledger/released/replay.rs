@@ -42,12 +42,14 @@ impl Outline {
         let (mut through, mut since) = (Position::GENESIS, Position::GENESIS);
         let (mut recent, mut enrollments, mut count) = (VecDeque::new(), 0, 0);
         for block in blocks(disk, keys, log, tip) {
-            let is_new = |it: &&OldFact| matches!(it, OldFact::Enrolled(_) | OldFact::Placeholder(_));
+            let is_new =
+                |it: &&OldFact| matches!(it, OldFact::Enrolled(_) | OldFact::Placeholder(_));
             enrollments += block.facts.iter().filter(is_new).count() as u64;
             (through, count) = (block.through, count + 1);
             recent.push_back(block);
             while recent.len() > RECENT_BLOCKS
-                && let Some(old) = recent.pop_front_if(|it| it.through.index + window < through.index)
+                && let Some(old) =
+                    recent.pop_front_if(|it| it.through.index + window < through.index)
             {
                 since = old.through;
             }
@@ -93,7 +95,8 @@ impl Replayed {
         spill: Spill,
         mut progress: impl FnMut(f32),
     ) -> io::Result<Self> {
-        let (ledger, tries, mut slots) = (Ledger::new(keys, log), BTreeSet::new(), Slots::default());
+        let (ledger, tries, mut slots) =
+            (Ledger::new(keys, log), BTreeSet::new(), Slots::default());
         let mut replayed = Self {
             ledger,
             spill,
@@ -101,13 +104,16 @@ impl Replayed {
         };
         for (block, number) in blocks(disk, keys, log, tip).zip(0..outline.blocks) {
             progress(number as f32 / outline.blocks as f32 / 2.0);
-            (replayed.ledger.tip, replayed.ledger.standing.horizon) = (Tip::at(block.through), block.horizon);
+            (replayed.ledger.tip, replayed.ledger.standing.horizon) =
+                (Tip::at(block.through), block.horizon);
             for fact in block.facts {
                 replayed.learn(scratch, &mut slots, &outline.named, fact)?;
             }
         }
         if replayed.ledger.tip.through != outline.through {
-            return Err(io::Error::other("a ledger file has changed while it was read"));
+            return Err(io::Error::other(
+                "a ledger file has changed while it was read",
+            ));
         }
         slots.spill_records(disk, scratch, log, &mut replayed.spill, progress)?;
         replayed.ledger.store.changes = Default::default();
@@ -125,7 +131,10 @@ impl Replayed {
             self.learn_of_the_log(slots, old);
             return Ok(());
         };
-        let (is_home, is_named) = (account.home() == self.ledger.log(), named.contains(&account));
+        let (is_home, is_named) = (
+            account.home() == self.ledger.log(),
+            named.contains(&account),
+        );
         if let Some(item) = self.learn_as_lane(account, is_named, &old) {
             self.spill.push(disk, account, &item)?;
         }
@@ -165,8 +174,16 @@ impl Replayed {
         }
     }
 
-    fn learn_as_lane(&mut self, account: AccountHash, is_named: bool, fact: &OldFact) -> Option<Item> {
-        let (mut row, totals) = (self.ledger.lane_head(account), &mut self.ledger.standing.totals);
+    fn learn_as_lane(
+        &mut self,
+        account: AccountHash,
+        is_named: bool,
+        fact: &OldFact,
+    ) -> Option<Item> {
+        let (mut row, totals) = (
+            self.ledger.lane_head(account),
+            &mut self.ledger.standing.totals,
+        );
         let (item, charge) = match *fact {
             OldFact::Held(_, id) => {
                 totals.spend(Budget::Allowance, 1);
@@ -205,11 +222,16 @@ impl Replayed {
         let mut rest = changes.text();
         while let (before, Some(row)) = (rest, Row::take(&mut rest)) {
             let bytes = before[..before.len() - rest.len()].to_vec();
-            self.spill.push(disk, row.key.account(), &Item::Row(bytes))?;
+            self.spill
+                .push(disk, row.key.account(), &Item::Row(bytes))?;
         }
         for change in Vec::from_iter(self.ledger.lanes.take_changes()) {
             if let LaneChange::Row(row) = change {
-                let mut items = row.held.map(Item::Held).into_iter().chain([Item::Fenced(row.fence)]);
+                let mut items = row
+                    .held
+                    .map(Item::Held)
+                    .into_iter()
+                    .chain([Item::Fenced(row.fence)]);
                 items.try_for_each(|item| self.spill.push(disk, row.account, &item))?;
                 // Its home log will say if it is not.
                 let changed = FINISHED;
@@ -252,7 +274,9 @@ pub(super) fn learn(head: &mut Head, mut fact: Fact) {
 impl Slots {
     /// Returns how many versions the account had before.
     fn learn(&mut self, account: AccountHash, fact: Fact, has_record: bool) -> Version {
-        let Self { rows, free, index, .. } = self;
+        let Self {
+            rows, free, index, ..
+        } = self;
         let term = has_record.then_some(self.terms.len() as u32);
         let theirs = |slot: &u32| rows[*slot as usize].0 == account;
         match (fact, index.find_entry(account.spread(), theirs)) {
@@ -261,7 +285,9 @@ impl Slots {
                 rows.resize(rows.len().max(slot as usize + 1), (account, None));
                 rows[slot as usize] = (account, term);
                 let hash = |slot: &u32| rows[*slot as usize].0.spread();
-                absent.into_table().insert_unique(account.spread(), slot, hash);
+                absent
+                    .into_table()
+                    .insert_unique(account.spread(), slot, hash);
             }
             (Fact::Changed { .. }, Ok(slot)) => rows[*slot.get() as usize].1 = term,
             (Fact::Erased { .. } | Fact::Locked | Fact::Deleted, Ok(entry)) => {
@@ -274,7 +300,9 @@ impl Slots {
         let before = self.versions.get(&account).copied();
         let version = match fact {
             Fact::Enrolled => before.map(|it| it + 1),
-            Fact::Changed { .. } | Fact::Erased { .. } => Some(before.unwrap_or(Past::NONE.version) + 1),
+            Fact::Changed { .. } | Fact::Erased { .. } => {
+                Some(before.unwrap_or(Past::NONE.version) + 1)
+            }
             Fact::Skipped(version) => Some(version),
             _ => None,
         };
@@ -293,7 +321,11 @@ impl Slots {
         const LEN: usize = size_of::<Sealed>();
         let file = record_file(log);
         let read = |slot: usize, count| disk.read(&file, (slot * LEN) as u64, count * LEN).ok();
-        for (rows, first) in self.rows.chunks(SLOTS_IN_A_READ).zip((0..).step_by(SLOTS_IN_A_READ)) {
+        for (rows, first) in self
+            .rows
+            .chunks(SLOTS_IN_A_READ)
+            .zip((0..).step_by(SLOTS_IN_A_READ))
+        {
             progress(0.5 + first as f32 / self.rows.len() as f32 / 2.0);
             let together = read(first, rows.len());
             for (at, &(account, term)) in rows.iter().enumerate() {

@@ -8,7 +8,7 @@ use super::replay::{Replayed, learn};
 use super::spill::{Item, Spill};
 use crate::base::LOGS;
 use crate::base::hardware::{Disk, Position};
-use crate::base::tuning::MAX_CONVERTED_LANE_ROWS;
+use crate::base::tuning::{MAX_CONVERTED_LANE_ROWS, MAX_KEPT_ROWS};
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::head::{Fact, Head};
 use crate::ledger::history::Tip;
@@ -24,6 +24,8 @@ pub(crate) struct Sorted {
     named: Plain,
     /// For each lane, the rows that this home log still needs.
     unfinished: [Vec<LaneHead>; LOGS],
+    /// Those that hold a try which another lane holds too. It may be a retry that is yet to be refunded.
+    retried: [Vec<LaneHead>; LOGS],
     /// Records that were not in their slots. A later entry may have overwritten one.
     pub missing: u64,
 }
@@ -32,7 +34,7 @@ pub(crate) struct Sorted {
 pub(crate) fn sort(
     disk: &mut impl Disk,
     keys: &Keys,
-    (home, origin, named): (usize, Option<&Origin>, &BTreeSet<AccountHash>),
+    (home, origin, named): (usize, Option<&Origin>, [&BTreeSet<AccountHash>; LOGS]),
     spills: [&Spill; LOGS],
     mut progress: impl FnMut(f32),
 ) -> io::Result<Sorted> {
@@ -41,14 +43,18 @@ pub(crate) fn sort(
         progress(group.number() as f32 / f32::from(1u16 << group.bits()));
         let (mut items, mut rows) = (Vec::new(), Vec::new());
         for (log, spill) in spills.iter().enumerate() {
-            spill.read(disk, (home, group), |account, it| items.push((account, log, it)))?;
+            spill.read(disk, (home, group), |account, it| {
+                items.push((account, log, it))
+            })?;
         }
         items.sort_by_key(|(account, ..)| *account);
         for own in items.chunk_by(|a, b| a.0 == b.0) {
             let first = rows.len();
-            rows.extend(sorted.gather(keys, own));
-            if named.contains(&own[0].0) {
-                rows[first..].iter().for_each(|it| sorted.named.push(&it.row()));
+            rows.extend(sorted.gather(keys, own, named));
+            if named[home].contains(&own[0].0) {
+                rows[first..]
+                    .iter()
+                    .for_each(|it| sorted.named.push(&it.row()));
             }
         }
         let Some(origin) = origin else { continue };
@@ -70,6 +76,7 @@ impl Sorted {
         &mut self,
         keys: &Keys,
         items: &[(AccountHash, usize, Item)],
+        named: [&BTreeSet<AccountHash>; LOGS],
     ) -> impl Iterator<Item = RowBuf> + use<> {
         let account = items[0].0;
         let (own, mut head) = (Key::of(account), Head::vacant(account, Stamp::default()));
@@ -79,7 +86,9 @@ impl Sorted {
             match item {
                 Item::Home(fact) => learn(&mut head, *fact),
                 Item::Record(slot, sealed) => {
-                    let opened = head.record.and_then(|it| open_record(keys, (account, it), *slot, sealed));
+                    let opened = head
+                        .record
+                        .and_then(|it| open_record(keys, (account, it), *slot, sealed));
                     record = Some(opened.unwrap_or_default());
                 }
                 Item::Row(bytes) => later.extend(Row::take(&mut &bytes[..])),
@@ -90,7 +99,10 @@ impl Sorted {
         let mut rows: BTreeMap<Key, RowBuf> = BTreeMap::new();
         let mut put = |row: Row| {
             let older = rows.remove(&row.key);
-            rows.insert(row.key, older.map_or(row.into(), |it| row.over(it.row()).into()));
+            rows.insert(
+                row.key,
+                older.map_or(row.into(), |it| row.over(it.row()).into()),
+            );
         };
         for fact in &head.learnt {
             if let Fact::Displaced(id) = fact {
@@ -106,9 +118,18 @@ impl Sorted {
             self.missing += u64::from(row.record == Record::MISSING);
             head = Head::from_bytes(account, head.now, row.head).expect("it was just encoded");
         }
-        for (lane, unfinished) in lanes.iter().zip(&mut self.unfinished) {
+        for (log, lane) in lanes.iter().enumerate() {
+            let (unfinished, retried) = (&mut self.unfinished[log], &mut self.retried[log]);
+            let holders = lanes
+                .iter()
+                .filter(|it| it.held.is_some() && it.held == lane.held);
             if needs(&head, lane) && unfinished.len() <= MAX_CONVERTED_LANE_ROWS {
                 unfinished.push(*lane);
+            } else if holders.count() > 1
+                && named[log].contains(&account)
+                && retried.len() < MAX_KEPT_ROWS
+            {
+                retried.push(*lane);
             }
         }
         rows.retain(|key, _| *key == own || !head.is_closed);
@@ -137,16 +158,19 @@ impl Replayed {
         (origin, after, tip): (&Origin, Position, Tip),
         sorted: [&Sorted; LOGS],
     ) -> io::Result<bool> {
-        let (log, ledger, mut count) = (self.ledger.log(), &mut self.ledger, 0);
-        for row in sorted.iter().flat_map(|home| &home.unfinished[log]) {
-            ledger.put_lane_head(*row);
-            count += 1;
-        }
-        if count > MAX_CONVERTED_LANE_ROWS {
+        let (log, ledger) = (self.ledger.log(), &mut self.ledger);
+        let unfinished = sorted.iter().flat_map(|home| &home.unfinished[log]);
+        if unfinished.clone().count() > MAX_CONVERTED_LANE_ROWS {
             return Ok(false);
         }
+        let retried = sorted.iter().flat_map(|home| &home.retried[log]);
+        unfinished
+            .chain(retried)
+            .for_each(|row| ledger.put_lane_head(*row));
         ledger.standing.awaits_takeover = true;
         ledger.store.changes.extend(sorted[log].named.text());
-        origin.write_block_after(disk, keys, ledger, (after, tip)).map(|_| true)
+        origin
+            .write_block_after(disk, keys, ledger, (after, tip))
+            .map(|_| true)
     }
 }

@@ -103,7 +103,8 @@ impl Spill {
         mut each: impl FnMut(AccountHash, Item),
     ) -> io::Result<()> {
         let Group { frames, unwritten } = &self.groups[home][group.number()];
-        let damaged = || io::Error::other(format!("{} has changed since it was written", self.file));
+        let damaged =
+            || io::Error::other(format!("{} has changed since it was written", self.file));
         let mut take = |mut text: &[u8]| {
             while !text.is_empty() {
                 let (account, item);
