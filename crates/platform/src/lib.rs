@@ -66,8 +66,8 @@ pub mod kernel {
     pub use hushvault_kernel::{
         Event, Files, Gap, JournalDone, JournalJob, LOGS, LogStatus, MAX_FRAME, Notice, Outcome,
         Parcel, Request, RequestId, Seat, Situation, Stall, Status, StoreJob, StoreWorker, Survey,
-        Tuning, Unwelcome, Vault, Wire, amendment, budget, charter, formats, hardware, host,
-        order, tuning,
+        Tuning, Unwelcome, Vault, Wire, amendment, budget, charter, formats, hardware, host, order,
+        tuning,
     };
 
     pub mod segments {

@@ -66,7 +66,11 @@ fn with_witness(entry: &Entry, weight: usize) -> CommittedEntry {
 }
 
 /// For a batch in this box's own journal, which also names the `last` entry that the box knew to be committed.
-pub(crate) fn committed_before(batch: Batch, at: Position, last: Position) -> Batch<Committed<Command>> {
+pub(crate) fn committed_before(
+    batch: Batch,
+    at: Position,
+    last: Position,
+) -> Batch<Committed<Command>> {
     assert!(at <= last, "that would compare before the commit");
     mark(batch)
 }

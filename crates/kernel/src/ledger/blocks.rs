@@ -197,7 +197,12 @@ impl Ledger {
 
     /// Begins the chain, for a ledger whose rows are all in segments and whose other state has been set. The store's
     /// `changes` must have every row that has changed since `after`.
-    pub(crate) fn begin_chain(&mut self, after: Position, tip: Tip, schedule: Schedule) -> Arc<Block> {
+    pub(crate) fn begin_chain(
+        &mut self,
+        after: Position,
+        tip: Tip,
+        schedule: Schedule,
+    ) -> Arc<Block> {
         let at = tip.through;
         (self.tip, self.open) = (tip, Open::after(after));
         (self.progress.schedule, self.open.restates.window) = (schedule, true);

@@ -195,7 +195,8 @@ impl Ledger {
 
     /// Half of its allowance is spent.
     pub(crate) fn is_depleted(&self) -> bool {
-        self.standing.totals.spent[Budget::Allowance as usize] >= self.granted(Budget::Allowance) / 2
+        self.standing.totals.spent[Budget::Allowance as usize]
+            >= self.granted(Budget::Allowance) / 2
     }
 
     pub(crate) fn can_afford(&self, head: &Head, successor: &Successor) -> bool {

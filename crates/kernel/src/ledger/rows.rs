@@ -172,8 +172,11 @@ impl Ledger {
                     written = proposed.map(|it| Zeroizing::new(encode(it)));
                 }
                 Fact::Displaced(id) => {
-                    self.store
-                        .put(Row::new(Key::of_write(account, id), &[], segments::Record::None));
+                    self.store.put(Row::new(
+                        Key::of_write(account, id),
+                        &[],
+                        segments::Record::None,
+                    ));
                 }
                 _ => {}
             }

@@ -23,6 +23,7 @@ fn box_with(own: Position, clock: Rc<Cell<Duration>>) -> (Vault<Policy>, SignedO
     let (cx, found) = (
         context(3),
         Found {
+            salvage: Default::default(),
             recall: Default::default(),
             marks: Marks::default(),
             copies: [own; LOGS],

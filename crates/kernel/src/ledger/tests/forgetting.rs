@@ -140,11 +140,7 @@ fn the_changes_since_the_entry_that_a_lane_names_or_a_restatement_give_that_lane
         let (lane, keys) = (&mut ledgers.logs[LANE], &ledgers.keys);
         lane.begin_next_entry();
         lane.batch.stamps = [crate::base::hardware::Position::UNKNOWN.into(); LOGS];
-        lane.rule_on(
-            Committed::assumed(command),
-            &mut std::iter::empty(),
-            keys,
-        );
+        lane.rule_on(Committed::assumed(command), &mut std::iter::empty(), keys);
         let index = lane.through();
         changes.extend(lane.lanes.take_changes().map(|it| (index, it)));
 

@@ -148,8 +148,9 @@ fn a_try_passes_over_a_lane_that_is_half_spent_unless_it_has_no_other() {
     let (mut siege, mut charges) = (Siege::new(), Vec::new());
     assert!((0..LANES_PART / 2).all(|_| siege.guess(HOME)));
     for number in 1..10 {
-        let spent =
-            |siege: &Siege| siege.bench.logs[HOME].ledger.totals.spent[Budget::Allowance as usize];
+        let spent = |siege: &Siege| {
+            siege.bench.logs[HOME].ledger.standing.totals.spent[Budget::Allowance as usize]
+        };
         let before = spent(&siege);
         siege.bench.serve(trying(number));
         charges.push(spent(&siege) - before);
