@@ -61,10 +61,6 @@ pub struct RestartArgs {
     /// How long to wait for the fleet to be safe, and for each box to come back.
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     patience: u64,
-    /// Go on though a block of the ledger is on no box. The command must leave each box its saved tables.
-    // It is off because a box whose disk is emptied then can never be rebuilt. See journal/bugs/lost-block-is-hidden.md.
-    #[arg(long)]
-    despite_warnings: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -108,7 +104,6 @@ async fn restart(args: &RestartArgs) -> Result<ExitCode> {
         operator: &operator,
         margin,
         patience,
-        keeps_tables: args.despite_warnings,
     };
     let seats = if args.only.is_empty() {
         (0..size).collect()

@@ -244,8 +244,7 @@ async fn retired_custodians_reopen_nothing_even_at_boxes_that_have_forgotten_the
 
     // Without their ledger files the boxes know only the founding charter, but their copies know better.
     rig.boxes().iter().for_each(LocalBox::kill);
-    let ledgers = rig.boxes().iter().map(|one| one.disk().join("ledger-0"));
-    ledgers.for_each(|ledger| fs::write(ledger, "").unwrap());
+    rig.boxes().iter().for_each(crate::disks::empty_the_chain_of_log_0);
     power_cut(&rig).await;
     let refused = order(&rig, "reopen", &FOUNDERS);
     assert_fails(

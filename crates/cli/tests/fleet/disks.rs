@@ -3,8 +3,9 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
-use hushvault_kernel::Locator;
+use hushvault_kernel::segments::{Name, PAGE};
 #[cfg(target_os = "linux")]
 use hushvault_kernel::Stall;
 #[cfg(target_os = "linux")]
@@ -15,7 +16,7 @@ use serde_json::json;
 use crate::custodians::{FOUNDERS, order};
 use crate::rig::*;
 
-/// Enough to close a block of each log's ledger, so that there is a file of every kind to harm.
+/// Enough to cut each log's rows, so that there is a file of every kind to harm.
 const PEOPLE: usize = 11_000;
 /// Those whose keys are fetched afterwards, from each end of the files.
 const SAMPLE: usize = 150;
@@ -28,6 +29,52 @@ pub fn files(one: &LocalBox) -> Vec<PathBuf> {
     files.sort();
     assert!(!files.is_empty());
     files
+}
+
+/// Those whose names begin so.
+pub fn files_named(one: &LocalBox, start: &str) -> Vec<PathBuf> {
+    let is_named = |it: &PathBuf| it.file_name().unwrap().to_string_lossy().starts_with(start);
+    files(one).into_iter().filter(is_named).collect()
+}
+
+/// Until the boxes next start, log 0's ledger is in no block.
+pub fn empty_the_chain_of_log_0(one: &LocalBox) {
+    (files_named(one, "block-0-").iter()).for_each(|file| fs::write(file, "").unwrap());
+}
+
+/// Each log's newest old segment.
+pub fn old_segments(one: &LocalBox) -> Vec<(Name, PathBuf)> {
+    let named = |path: PathBuf| Some((Name::parse(path.file_name()?.to_str()?)?, path));
+    let old = Vec::from_iter(files_named(one, "segment-").into_iter().filter_map(named));
+    let newest = |log| {
+        let own = old.iter().filter(|(it, _)| it.log == log && it.is_old());
+        own.max_by_key(|(it, _)| it.cut).cloned()
+    };
+    (0..5).filter_map(newest).collect()
+}
+
+/// Sweeps, which take a day, are hurried until all that the fleet has is in old segments and in no box's memory.
+pub async fn age(rig: &Rig) {
+    let restart_all = async |setting: &str| {
+        for one in rig.boxes() {
+            let path = rig.folder().config(one.number);
+            let usual = fs::read_to_string(&path).unwrap();
+            fs::write(&path, format!("{setting}\n{usual}")).unwrap();
+            one.restart().unwrap();
+            rig.all_seated().await;
+            fs::write(&path, usual).unwrap();
+        }
+    };
+    restart_all("sweep_s = 1").await;
+    for one in rig.boxes() {
+        let is_in_memory = async || one.status().await.unwrap().total(|log| log.memory_bytes) > 0;
+        let began = Instant::now();
+        while is_in_memory().await {
+            assert!(began.elapsed().as_secs() < 300, "rows never leave memory");
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    }
+    restart_all("").await;
 }
 
 fn flip_bits(one: &LocalBox) {
@@ -113,6 +160,7 @@ async fn records_damaged_under_a_running_box_are_fetched_again() {
     let rig = Rig::five().await;
     let people = rig.people();
     people.enroll(0..100);
+    age(&rig).await;
     people.recover(0..100, 10, Some(3));
     let victim = &rig.boxes()[3];
     victim.pause();
@@ -298,90 +346,64 @@ async fn acknowledges_nothing(rig: &Rig, complaint: &str) {
     rig.boxes()[..2].iter().for_each(LocalBox::resume);
 }
 
-/// All five record files, end to end.
-fn slots(one: &LocalBox) -> Vec<u8> {
-    (0..5)
-        .flat_map(|log| fs::read(one.disk().join(format!("records-{log}"))).unwrap_or_default())
-        .collect()
-}
-
 #[tokio::test]
 #[ignore = "slow"]
-async fn the_scrub_repairs_records_that_nobody_has_asked_for() {
+async fn the_scrub_repairs_pages_that_nobody_has_asked_for() {
     let rig = Rig::five().await;
     let one = &rig.boxes()[2];
-    rig.people().enroll(0..80);
-    eventually("the records are written", async || {
-        slots(one).len() == 80 * Locator::LEN
+    rig.people().enroll(0..PEOPLE);
+    eventually("rows are written", async || {
+        old_segments(one).iter().filter(|(it, _)| it.size > 10).count() == 5
     })
     .await;
-    let sound = slots(one);
-    let file = fs::File::options()
-        .write(true)
-        .open(one.disk().join("records-3"))
-        .unwrap();
-    file.write_all_at(b"damage", 10).unwrap();
-    eventually("the damage is gone", async || slots(one) == sound).await;
+    let (_, path) = &old_segments(one)[3];
+    let sound = fs::read(&rig.boxes()[0].disk().join(path.file_name().unwrap())).unwrap();
+    let file = File::options().write(true).open(path).unwrap();
+    file.write_all_at(b"damage", 5 * PAGE as u64).unwrap();
+    eventually("the damage is gone", async || fs::read(path).unwrap() == sound).await;
 }
 
 #[tokio::test]
 #[ignore = "slow"]
-async fn an_erased_slot_is_overwritten_and_used_again() {
+async fn an_erased_record_leaves_every_file_once_the_fleet_has_swept() {
     let rig = Rig::five().await;
-    let one = &rig.boxes()[2];
     rig.people().enroll(0..1);
     rig.people().lock(0);
-    eventually("the slot is blank", async || {
-        slots(one) == [0; Locator::LEN]
-    })
-    .await;
-    rig.people().enroll(1..101);
-    let filled = |slot: &[u8]| slot != [0; Locator::LEN];
-    eventually("all are written", async || {
-        slots(one)
-            .chunks(Locator::LEN)
-            .filter(|slot| filled(slot))
-            .count()
-            == 100
-    })
-    .await;
-    assert_eq!(slots(one).len(), 100 * Locator::LEN);
+    let erased = rig.boxes()[2].status().await.unwrap().logs.map(|log| log.committed);
+    age(&rig).await;
+    for one in rig.boxes() {
+        eventually("the files from before are gone", async || {
+            let names = files(one).into_iter();
+            let mut names = names.filter_map(|it| Name::parse(it.file_name()?.to_str()?));
+            names.all(|it| {
+                let is_fold = it.partition.is_some() && it.is_old();
+                [it.after, it.cut][usize::from(is_fold)].index >= erased[usize::from(it.log)]
+            })
+        })
+        .await;
+    }
+    assert_eq!(rig.people().ask_one(recover(0))["result"], "locked");
 }
 
 #[tokio::test]
 #[ignore = "slow"]
-async fn a_box_starts_from_its_saved_tables_and_keeps_every_count() {
+async fn a_box_starts_from_its_segments_and_its_last_blocks_and_keeps_every_count() {
     let rig = Rig::five().await;
     let (people, one) = (rig.people(), &rig.boxes()[0]);
     people.enroll(0..40);
     people.mistype(0..20, 9);
     people.lock(20);
-    // An amendment closes a block in every log, so that the files hold all of the above.
-    stdout_of(order(&rig, "top-up --guesses 5", &FOUNDERS));
-    let written = |log| one.disk().join(format!("ledger-{log}")).exists();
-    eventually("the blocks are written", async || (0..5).all(written)).await;
-    let path = rig.folder().config(0);
-    let usual = fs::read_to_string(&path).unwrap();
-    fs::write(&path, format!("unsaved_bytes = 1\n{usual}")).unwrap();
-    one.restart().unwrap();
-    eventually("it saves", async || one.log().contains("has saved its")).await;
+    age(&rig).await;
     people.mistype(35..36, 9);
-    people.recover(35..36, 9, Some(0));
-    eventually("it is done", async || one.disk().join("tables").exists()).await;
+    // An amendment is flushed at once.
+    stdout_of(order(&rig, "top-up --guesses 5", &FOUNDERS));
     one.kill();
-    fs::write(&path, usual).unwrap();
 
     people.mistype(0..10, 8);
     one.restart().unwrap();
     rig.all_seated().await;
-    let status = one.status().await.unwrap();
-    assert!(
-        status
-            .logs
-            .iter()
-            .all(|log| log.unsaved_ledger_bytes < log.ledger_bytes)
-    );
-    for (person, guesses_left) in [(0, 8), (10, 9), (30, 10)] {
+    assert!(!one.log().contains("too far behind"));
+    for (person, guesses_left) in [(0, 8), (10, 9), (30, 10), (35, 9)] {
         assert_eq!(
             people.ask_one(with(recover(person), "box", 0)),
             key_answer(person, guesses_left)

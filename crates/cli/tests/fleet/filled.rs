@@ -1,10 +1,10 @@
-//! Fleets that `fill` made, with ledgers that take several fetches to copy.
+//! Fleets that `fill` made, with segments that take several fetches to copy.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 
-use hushvault_kernel::LOGS;
+use hushvault_kernel::segments::{Name, PAGE};
 use hushvault_lab::local::{LocalBox, LocalFleet, Options};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -40,8 +40,12 @@ fn filled(accounts: u32) -> TempDir {
     dir
 }
 
-fn records(one: &LocalBox, log: usize) -> Vec<u8> {
-    fs::read(one.disk().join(format!("records-{log}"))).unwrap()
+/// The old segments that `fill` wrote, by name.
+fn segments(one: &LocalBox) -> Vec<(String, Vec<u8>)> {
+    let files = crate::disks::files_named(one, "segment-").into_iter();
+    let named = files.map(|it| (it.file_name().unwrap().to_string_lossy().into_owned(), it));
+    let filled = named.filter(|(name, _)| Name::parse(name).is_some_and(|it| it.cut.index == 2));
+    filled.map(|(name, it)| (name, fs::read(it).unwrap())).collect()
 }
 
 #[tokio::test]
@@ -102,23 +106,23 @@ async fn a_rebuild_survives_an_interruption_and_damage_at_its_source() {
     let [first, second, rebuilt] = fleet.boxes() else {
         panic!("three boxes were laid out")
     };
-    let sound: [_; LOGS] = std::array::from_fn(|log| records(first, log));
-    // Whichever peer is the source, it has a bad record that the other must supply.
-    for (source, offset) in [(first, 1_000), (second, 2_000)] {
+    let sound = segments(first);
+    // Whichever peer is the source, it has a bad page that the other must supply.
+    for (source, offset) in [(first, 100 * PAGE), (second, 200 * PAGE)] {
         let file = fs::File::options()
             .write(true)
-            .open(source.disk().join("records-0"))
+            .open(source.disk().join(&sound[0].0))
             .unwrap();
-        file.write_all_at(b"damage", offset).unwrap();
+        file.write_all_at(b"damage", offset as u64).unwrap();
     }
 
     rebuilt.wipe().unwrap();
     rebuilt.restart().unwrap();
-    eventually("a block arrived", async || {
-        rebuilt.disk().join("ledger-0").exists()
+    eventually("a segment has begun", async || {
+        rebuilt.disk().join(&sound[0].0).exists()
     })
     .await;
     rebuilt.restart().unwrap();
     fleet.wait_until_ready(PATIENCE).await.unwrap();
-    assert!((0..LOGS).all(|log| records(rebuilt, log) == sound[log]));
+    assert!(sound.len() == 20 && segments(rebuilt) == sound);
 }

@@ -368,19 +368,20 @@ async fn a_process_that_was_silent_before_the_command_is_not_taken_for_a_new_one
 async fn a_vault_that_lacks_a_record_serves_but_no_command_is_run_on_the_box_that_has_it() {
     let rig = Rig::five().await;
     rig.people().enroll(0..40);
+    crate::disks::age(&rig).await;
     rig.people().recover(0..40, 10, Some(4));
     let (last, others) = rig.boxes().split_last().unwrap();
     last.stop().await;
     for one in others {
-        let path = one.disk().join("records-0");
-        let mut records = fs::File::options().write(true).open(path).unwrap();
-        std::io::Write::write_all(&mut records, &[b'x'; 100]).unwrap();
+        let (_, path) = &crate::disks::old_segments(one)[0];
+        let segment = fs::File::options().write(true).open(path).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&segment, &[b'x'; 100], 5000).unwrap();
     }
     eventually("all the others miss it", async || {
         let recoveries = (0..40).map(|one| with(recover(one), "deadline_ms", BRIEF_MS));
         rig.people().ask(recoveries);
         let table = fleet(&rig, &["status"]).stdout;
-        String::from_utf8_lossy(&table).matches("lacks 1 ").count() == 4
+        String::from_utf8_lossy(&table).matches("lacks some of").count() == 4
     })
     .await;
     let table = stdout_of(fleet(&rig, &["status"]));
@@ -393,59 +394,23 @@ async fn a_vault_that_lacks_a_record_serves_but_no_command_is_run_on_the_box_tha
 
 #[tokio::test]
 #[ignore = "slow"]
-async fn a_ledger_block_that_is_on_no_box_is_shown_and_no_command_is_run_unasked() {
+async fn blocks_that_rot_on_every_running_box_are_written_again_and_outlast_a_power_cut() {
     let rig = Rig::on_files().await;
     rig.people().enroll(0..40);
-    // An amendment closes a block in every log.
-    stdout_of(order(&rig, "top-up --guesses 5", &FOUNDERS));
+    rig.people().mistype(0..40, 9);
+    // Each box's journal then stands on its blocks.
     for one in rig.boxes() {
-        let written = |log| one.disk().join(format!("ledger-{log}")).exists();
-        eventually("the blocks are written", async || (0..5).all(written)).await;
-        let path = rig.folder().config(one.number);
-        let usual = fs::read_to_string(&path).unwrap();
-        fs::write(&path, format!("unsaved_bytes = 1\n{usual}")).unwrap();
+        one.restart().unwrap();
+        rig.all_seated().await;
     }
+    rig.boxes().iter().for_each(crate::disks::empty_the_chain_of_log_0);
+    for one in rig.boxes() {
+        eventually("it finds the damage", async || one.log().contains("a block of log 0 is damaged")).await;
+    }
+    rig.all_seated().await;
     power_cut(&rig).await;
     stdout_of(rig.run_reopen());
-    for one in rig.boxes() {
-        eventually("it has saved", async || one.disk().join("tables").exists()).await;
-        let path = rig.folder().config(one.number);
-        let eager = fs::read_to_string(&path).unwrap();
-        fs::write(&path, eager.split_once('\n').unwrap().1).unwrap();
-    }
-    rig.boxes().iter().for_each(LocalBox::kill);
-    let sound = rig.boxes()[0].image().unwrap();
-    for one in rig.boxes() {
-        let path = one.disk().join("ledger-0");
-        let mut ledger = fs::read(&path).unwrap();
-        ledger[100] ^= 1;
-        fs::write(path, ledger).unwrap();
-        (crate::disks::files(one).iter())
-            .filter(|file| file.to_string_lossy().contains("/spare-"))
-            .for_each(|spare| fs::remove_file(spare).unwrap());
-        one.restart().unwrap();
-    }
-    stdout_of(rig.run_reopen());
-    eventually("all are ready", async || standing(&rig)["ready"] == 5).await;
-
-    let table = stdout_of(fleet(&rig, &["status"]));
-    assert_says(&table, "ready, but a block of its ledger is on no box");
-    let arguments = ["restart", "--only=1", "--patience=1", "--command=false"];
-    let began = Instant::now();
-    let patient = ["restart", "--only=1", "--patience=120", "--command=false"];
-    assert_fails(&fleet(&rig, &patient), "not safe to restart box 1");
-    assert!(
-        began.elapsed().as_secs() < 120,
-        "it waited for the block to be forgotten"
-    );
-    let insisting = [&arguments[..], &["--despite-warnings"]].concat();
-    let insisted = once_safe(|| fleet(&rig, &insisting)).await;
-    assert_fails(&insisted, "the command for box 1 failed");
-
-    rig.boxes()[0].restore(&sound).unwrap();
-    rig.boxes()[0].restart().unwrap();
-    let mended = once_safe(|| fleet(&rig, &arguments)).await;
-    assert_fails(&mended, "the command for box 1 failed");
+    rig.people().recover(0..40, 9, None);
 }
 
 #[tokio::test]

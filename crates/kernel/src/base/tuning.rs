@@ -234,6 +234,8 @@ pub(crate) const RENEWAL_TIME: Duration = Duration::from_secs(300);
 /// Beyond what it needs, a log keeps so many laps of its chain for peers that have been away, or else so many blocks.
 pub(crate) const SPARE_CHAIN_LAPS: usize = 3;
 pub(crate) const SPARE_CHAIN_CUTS: usize = 16;
+/// A leader proposes at most so many overdue steps of a sweep at once.
+pub(crate) const MAX_SWEEP_STEPS: u64 = 32;
 /// A ledger can tell whether a file is of its own history for at least so many terms.
 pub(crate) const KEPT_TERMS: usize = 256;
 /// A start whose segments are old or gone replays at most so much of a log's chain, and fetches the rest as segments.

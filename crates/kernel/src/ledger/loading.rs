@@ -10,6 +10,7 @@ use crate::base::hardware::{Disk, Position};
 use crate::base::tuning::MAX_REPLAYED_BYTES;
 use crate::keys::Keys;
 use crate::segments::{Name, Segment};
+use crate::store::Worth;
 
 impl Ledger {
     /// The latest one that is complete.
@@ -33,7 +34,7 @@ impl Ledger {
             ledger.store.split_to(notes.progress.schedule.bits);
             for name in &segments {
                 if may_stand_on(&notes.tip, &ledger.store, name)
-                    && !ledger.store.covers(name, u64::MAX)
+                    && !ledger.store.covers(Worth::by_name(name), name, u64::MAX)
                     && let Some(segment) = Segment::open(disk, keys, *name)
                 {
                     ledger.store.adopt(segment);

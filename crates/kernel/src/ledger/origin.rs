@@ -6,7 +6,7 @@ use super::Ledger;
 use super::history::Tip;
 use crate::base::hardware::{Disk, Position};
 use crate::keys::Keys;
-use crate::segments::{Name, Partition, Row, Writer};
+use crate::segments::{Name, Partition, Record, Row, Writer};
 use crate::store::{Schedule, Sizes};
 
 /// Write every one of its partitions, on any threads and in any order, and then its block.
@@ -43,6 +43,7 @@ impl Origin {
             after: Position::GENESIS,
             epoch: 0,
             size: 0,
+lacks_records: rows.iter().any(|row| row.record == Record::MISSING),
         };
         let bytes = rows.iter().map(|row| row.bytes() as u64).sum();
         let mut out = Writer::create(disk, keys, name, bytes)?;

@@ -12,6 +12,7 @@ pub(crate) use self::orders::Reopened;
 use self::proposer::Proposer;
 pub(crate) use self::proposer::Rulings;
 use crate::base::hardware::Position;
+use crate::base::tuning::MAX_SWEEP_STEPS;
 use crate::base::{LOGS, Seat};
 use crate::charter::budget::Budget;
 use crate::charter::formats::LaterFormat;
@@ -200,9 +201,12 @@ impl Replica {
             self.swept = (steps, cx.now);
         }
         let pause = cx.tuning.sweep / Sizes::of(&cx.charter).sweep_steps() as u32;
-        if self.consensus.leads() && cx.now >= self.swept.1 + pause {
+        let due = (cx.now - self.swept.1).div_duration_f32(pause) as u64;
+        if self.consensus.leads() && due > 0 {
             self.swept.1 = cx.now;
-            self.proposer.commit(cx, None, Command::Sweep(steps));
+            for step in steps..steps + due.min(MAX_SWEEP_STEPS) {
+                self.proposer.commit(cx, None, Command::Sweep(step));
+            }
         }
     }
 

@@ -84,6 +84,8 @@ pub struct Name {
     pub epoch: u32,
     /// A block's bytes, or the pages that a segment's keys are spread over. So files of one name can mend each other.
     pub size: u64,
+    /// An old segment has rows whose records are `Record::MISSING`. Any that has none is to be preferred.
+    pub lacks_records: bool,
 }
 
 impl Name {
@@ -110,6 +112,7 @@ impl Name {
             after,
             epoch,
             size,
+            lacks_records: fields.next().is_some(),
         };
         (name.to_string() == file).then_some(name)
     }
@@ -134,6 +137,7 @@ impl fmt::Display for Name {
         for Position { term, index } in [self.after, self.cut] {
             write!(f, "-{term}-{index}")?;
         }
-        write!(f, "-{}-{}", self.epoch, self.size)
+        let flaw = if self.lacks_records { "-lacking" } else { "" };
+        write!(f, "-{}-{}{flaw}", self.epoch, self.size)
     }
 }

@@ -19,7 +19,7 @@ use crate::frames::Checkpoint;
 use crate::ledger::Ledger;
 use crate::ledger::history::Tip;
 use crate::segments::{Name, Partition, Segment};
-use crate::store::{Cut, Gap};
+use crate::store::{Cut, Gap, Worth};
 
 #[derive(Default)]
 pub(crate) struct Storage {
@@ -186,7 +186,7 @@ impl Files<'_> {
     pub fn would_fill(&self, gap: Gap, name: &Name) -> bool {
         name.partition.is_some_and(|it| it.contains(gap.partition))
             && self.ledger.may_stand_on(name)
-            && !self.ledger.store.covers(name, gap.through)
+            && !self.ledger.store.covers(Worth::by_name(name), name, gap.through)
     }
 
     /// Whether the ledger could learn from this block, by its name.
@@ -207,7 +207,7 @@ impl Files<'_> {
         let kept = self.keeps_chain_after();
         let is_needless = |name: &Name| match name.partition {
             _ if self.storage.is_loading || self.stands_on(name) => false,
-            Some(partition) => partition.bits() <= store.bits() && store.covers(name, u64::MAX),
+            Some(partition) => partition.bits() <= store.bits() && store.covers(Worth::Sound, name, u64::MAX),
             None => {
                 name.cut.index < self.storage.flushed_through
                     && (name.cut.index <= kept || name.after.index >= chain.from())

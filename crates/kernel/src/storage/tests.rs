@@ -10,6 +10,7 @@ use crate::charter::amendment::Tenure;
 use crate::disk::store::StoreWorker;
 use crate::fixtures::{MemoryDisk, context};
 use crate::keys::{AccountHash, Keys, Membership, Seed};
+use crate::ledger::origin::Origin;
 use crate::segments::{Heads, Key, PAGE, Record, Row, Unreadable};
 use crate::store::Sizes;
 
@@ -358,6 +359,47 @@ fn no_file_of_an_abandoned_fork_is_used_whether_it_is_offered_or_found_at_a_star
     copy.restart();
     copy.check();
     assert_eq!(copy.ledger.digest(), digest);
+}
+
+/// Each box converts its own old files, at its own entry, and one of those may have had a rotten slot.
+#[test]
+fn a_segment_that_lacks_a_record_is_a_gap_through_its_folds_and_gives_way_only_to_a_whole_one() {
+    let converted = |index, record| {
+        let (mut copy, at) = (Copy::new(9), Position { term: 2, index });
+        let (disk, keys) = (&mut copy.worker.disk, &copy.keys);
+        let origin = Origin::new(keys, 0, at, 1);
+        let row = Row::new(Key::of(account(0)), &[0; 4], record);
+        origin.write_partition(disk, keys, Partition::ALL, &[row]).unwrap();
+        origin.write_block(disk, keys, &mut Ledger::new(keys, 0)).unwrap();
+        copy.restart();
+        copy.model.insert(account(0), (0, Some(7), 0));
+        copy
+    };
+    for sweeps in [false, true] {
+        let mut copies = [(9, Record::MISSING), (8, Record::MISSING), (7, Record::Some(&[7]))]
+            .map(|(index, record)| converted(index, record));
+        for copy in &mut copies {
+            while copy.ledger.through() < 200 {
+                copy.apply(0, sweeps && copy.ledger.through() > 9);
+                copy.work();
+            }
+        }
+        let [mut copy, peers @ ..] = copies;
+        for (mut peer, is_whole) in peers.into_iter().zip([false, true]) {
+            let gap = copy.files().gaps()[0];
+            peer.files().cut_through(gap);
+            peer.work();
+            for segment in peer.files().segments(gap.partition) {
+                if copy.files().would_fill(gap, &segment.name()) {
+                    copy.fetch(&peer, segment.name());
+                }
+            }
+            assert_eq!(copy.files().gaps().is_empty(), is_whole);
+        }
+        copy.work();
+        copy.restart();
+        assert_eq!(copy.check(), []);
+    }
 }
 
 /// The journal would drop the entries in between, and a log that opened from it could never fill the gap.

@@ -8,7 +8,7 @@ use super::stack::Stack;
 use super::table::Table;
 use crate::base::hardware::Disk;
 use crate::keys::Keys;
-use crate::segments::{Heads, Name, Partition, Scan, Segment, Unmerged, Writer, merge};
+use crate::segments::{Heads, Name, Partition, Record, Scan, Segment, Unmerged, Writer, merge};
 
 pub(crate) struct Merging {
     /// All but its size.
@@ -47,6 +47,7 @@ impl Merging {
                 after,
                 epoch: frozen.epoch,
                 size: 0,
+lacks_records: false,
             },
             partition,
             table: frozen.table.clone(),
@@ -83,18 +84,19 @@ impl Merging {
                     .chain(beneath),
             )
         };
-        let mut bytes = 0;
+        let (mut name, mut bytes) = (self.name, 0);
         if self.name.is_old() {
             // Nearly all of a disk is old segments, so they are worth a pass that only measures.
             merge(disk, partition, inputs(), heads, |_, row| {
                 bytes += row.bytes() as u64;
+                name.lacks_records |= row.record == Record::MISSING;
                 Ok(())
             })?;
         } else {
             bytes += rows.iter().map(|row| row.bytes() as u64).sum::<u64>();
             bytes += (self.beneath.iter().map(|it| share(it, partition))).sum::<u64>();
         }
-        let mut out = Writer::create(disk, keys, self.name, bytes)?;
+        let mut out = Writer::create(disk, keys, name, bytes)?;
         merge(disk, partition, inputs(), heads, |disk, row| {
             out.push(disk, row)
         })?;

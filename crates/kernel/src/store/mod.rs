@@ -23,6 +23,7 @@ use self::shelf::Stacks;
 pub use self::shelf::{Reading, Shelf, Step, Stored};
 pub use self::sizes::Sizes;
 use self::stack::Stack;
+pub(crate) use self::stack::Worth;
 use self::table::Table;
 use crate::base::hardware::Position;
 use crate::keys::AccountHash;
@@ -61,7 +62,7 @@ struct Frozen {
     folds: bool,
 }
 
-/// A partition whose sound segments do not reach from the log's beginning through this index.
+/// A partition whose whole segments do not reach from the log's beginning through this index.
 #[derive(Clone, Copy, Debug)]
 pub struct Gap {
     pub partition: Partition,
@@ -80,7 +81,7 @@ impl Part {
 
 impl Frozen {
     fn is_in(&self, stack: &Stack) -> bool {
-        stack.covers(self.after.index, self.cut.index)
+        stack.covers(Worth::Sound, self.after.index, self.cut.index)
     }
 }
 
@@ -288,17 +289,17 @@ impl Store {
         stacks.iter().flat_map(Stack::segments).cloned().collect()
     }
 
-    /// Whether sound segments have all that this one has, as far as that index.
-    pub fn covers(&self, name: &Name, through: u64) -> bool {
+    /// Whether segments of such worth have all that this one has, as far as that index.
+    pub fn covers(&self, worth: Worth, name: &Name, through: u64) -> bool {
         let stacks = &self.shelf.read(self.log).by_partition[self.numbers(name)];
-        (stacks.iter()).all(|it| it.covers(name.after.index, name.cut.index.min(through)))
+        (stacks.iter()).all(|it| it.covers(worth, name.after.index, name.cut.index.min(through)))
     }
 
     /// Every partition's segments reach from the log's beginning through this index.
     pub fn stored_through(&self) -> u64 {
         let reach = |stack: &Stack| {
             let mut cuts = stack.segments().iter().map(|it| it.name().cut.index);
-            cuts.find(|cut| stack.covers(FIRST, *cut)).unwrap_or(FIRST)
+            cuts.find(|cut| stack.covers(Worth::Sound, FIRST, *cut)).unwrap_or(FIRST)
         };
         let stacks = self.shelf.read(self.log);
         stacks.by_partition.iter().map(reach).min().unwrap_or(FIRST)
@@ -307,11 +308,10 @@ impl Store {
     pub fn gaps(&self) -> Vec<Gap> {
         let stacks = self.shelf.read(self.log);
         let gap = |(number, (part, stack)): (usize, (&Part, &Stack))| {
-            let damaged = stack.segments().iter().filter(|it| it.is_damaged());
-            let cuts = damaged.map(|it| it.name().cut);
-            let through = cuts.fold(part.memory_after(self.from), Position::max).index;
+            let flaw = stack.last_flaw().unwrap_or_default();
+            let through = part.memory_after(self.from).max(flaw).index;
             let partition = self.partition(number);
-            (!stack.covers(FIRST, through)).then_some(Gap { partition, through })
+            (!stack.covers(Worth::Whole, FIRST, through)).then_some(Gap { partition, through })
         };
         let parts = self.parts.iter().zip(&stacks.by_partition);
         parts.enumerate().filter_map(gap).collect()

@@ -9,21 +9,54 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
+use crate::base::hardware::Position;
 use crate::segments::{Name, Segment};
 
 /// The newest comes first.
 #[derive(Clone, Default)]
 pub(super) struct Stack(Arc<[Arc<Segment>]>);
 
-/// Whether these segments, the newest first, have every change after one index and through another.
-fn cover<'a>(segments: impl Iterator<Item = &'a Arc<Segment>>, after: u64, through: u64) -> bool {
-    let lacking = segments.fold(through, |lacking, it| {
-        match it.name().cut.index >= lacking {
-            true => lacking.min(it.name().after.index),
-            false => lacking,
+/// What a segment is worth. It gives way only to segments that are worth as much, and never to damaged ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Worth {
+    Damaged,
+    /// Every page opens, though it may lack records.
+    Sound,
+    Whole,
+}
+
+impl Worth {
+    pub fn by_name(name: &Name) -> Self {
+        match name.lacks_records {
+            true => Self::Sound,
+            false => Self::Whole,
         }
-    });
+    }
+
+    fn of(segment: &Segment) -> Self {
+        match segment.is_damaged() {
+            true => Self::Damaged,
+            false => Self::by_name(&segment.name()),
+        }
+    }
+}
+
+/// Whether those that are worth so much have every change after one index and through another. The newest comes first.
+fn cover<'a>(
+    segments: impl Iterator<Item = &'a Arc<Segment>>,
+    worth: Worth,
+    (after, mut lacking): (u64, u64),
+) -> bool {
+    for name in segments.filter(|it| Worth::of(it) >= worth).map(|it| it.name()) {
+        if name.cut.index >= lacking {
+            lacking = lacking.min(name.after.index);
+        }
+    }
     lacking <= after
+}
+
+fn range(segment: &Segment) -> (u64, u64) {
+    (segment.name().after.index, segment.name().cut.index)
 }
 
 impl Stack {
@@ -31,24 +64,26 @@ impl Stack {
         &self.0
     }
 
-    /// By sound segments alone.
-    pub fn covers(&self, after: u64, through: u64) -> bool {
-        cover(self.0.iter().filter(|it| !it.is_damaged()), after, through)
+    pub fn covers(&self, worth: Worth, after: u64, through: u64) -> bool {
+        cover(self.0.iter(), worth, (after, through))
+    }
+
+    /// The newest cut of any that is not whole.
+    pub fn last_flaw(&self) -> Option<Position> {
+        let flawed = self.0.iter().find(|it| Worth::of(it) < Worth::Whole);
+        flawed.map(|it| it.name().cut)
     }
 
     /// If it adds anything. Those that it makes needless are left out.
     pub fn with(&self, new: &Arc<Segment>) -> Option<Self> {
-        let Name { after, cut, .. } = new.name();
-        let rivals = (self.0.iter()).filter(|it| new.is_damaged() || !it.is_damaged());
-        if cover(rivals, after.index, cut.index) {
+        if cover(self.0.iter(), Worth::of(new), range(new)) {
             return None;
         }
         let mut all = Vec::from_iter(self.0.iter().chain([new]).cloned());
         all.sort_by_key(|it| (Reverse(it.name().cut), it.name().after));
         for at in (0..all.len()).rev() {
-            let Name { after, cut, .. } = all[at].name();
             let others = all[..at].iter().chain(&all[at + 1..]);
-            if cover(others.filter(|it| !it.is_damaged()), after.index, cut.index) {
+            if cover(others, Worth::of(&all[at]).max(Worth::Sound), range(&all[at])) {
                 all.remove(at);
             }
         }

@@ -20,8 +20,6 @@ pub struct Restart<'a> {
     pub margin: usize,
     /// For the fleet to become safe, and again for the box to come back.
     pub patience: Duration,
-    /// The operator vouches that the command leaves each box its saved tables, which a lost block makes irreplaceable.
-    pub keeps_tables: bool,
 }
 
 impl Restart<'_> {
@@ -77,12 +75,8 @@ impl Restart<'_> {
 
     async fn until_safe(&self, seat: usize) -> Result<Standing> {
         let refusal = format!("it is not safe to restart box {seat}");
-        // A missing block ends the wait. The one box that knows of it may stop answering, and it would seem mended.
-        let is_barred = |it: &Standing| !self.keeps_tables && !it.can_empty_a_disk();
-        let ends = |it: &Standing| is_barred(it) || it.can_do_without(seat, self.margin);
-        let standing = self.until(|_| refusal.clone(), ends).await?;
-        ensure!(!is_barred(&standing), "{refusal}\n{standing}");
-        Ok(standing)
+        let is_safe = |it: &Standing| it.can_do_without(seat, self.margin);
+        self.until(|_| refusal.clone(), is_safe).await
     }
 
     async fn under_lock(

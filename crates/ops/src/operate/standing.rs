@@ -56,11 +56,6 @@ pub struct BoxStanding {
     pub halted: bool,
     /// It waits for its disk.
     pub stalled: bool,
-    /// It lacks a block of its ledger, and every other box has denied that block too. No empty disk can be rebuilt then.
-    pub lost_block: bool,
-    /// It lacks a block, which a box that is away may still have.
-    #[serde(skip)]
-    pub lacks_block: bool,
     /// The boxes that it could lead by its own links.
     #[serde(skip)]
     pub reaches: BTreeSet<Seat>,
@@ -194,13 +189,6 @@ impl Operator {
     }
 }
 
-impl Standing {
-    /// One box's word is enough, since the others may not have read that block of their own yet.
-    fn has_lost_block(&self) -> bool {
-        self.boxes.iter().any(|one| one.lost_block)
-    }
-}
-
 /// A box that makes no link says only that it hears no leader, and one of release 0.1.0 cannot say more.
 fn name_mismatches(boxes: &mut [BoxStanding]) {
     let (mut own, mut by_peers) = (BTreeMap::new(), BTreeMap::new());
@@ -254,20 +242,15 @@ impl BoxStanding {
                 .unwrap_or_default()
                 .saturating_sub(status.logs[log].applied)
         };
-        let lacks_block = status.total(|log| log.damaged_ledger_bytes) > 0;
-        let lost_block = ready && lacks_block;
         Self {
             ready,
-            lost_block,
-            lacks_block,
             halted: status.halted.is_some(),
             stalled: status.stall.is_some(),
             reaches: status.reaches.clone(),
             state: match status.total(|log| log.unavailable_records) {
                 _ if !ready => why_not_ready(status, eras, serves),
-                0 if lost_block => "ready, but a block of its ledger is on no box".into(),
                 0 => "ready".into(),
-                lost => format!("ready, but {lost} records are on no box"),
+                lost => format!("ready, but some of {lost} records are on no box"),
             },
             has_vote: status.halted.is_none() && status.logs.iter().any(|log| log.seated),
             incarnation: Some(status.incarnation.to_string()),
@@ -317,10 +300,9 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>, serves: bool) -> S
             "has no vote, and hears no leader in some log".into()
         }
     } else if let count @ 1.. = status.total(|log| log.unavailable_records) {
-        format!("lacks {count} records that no box has supplied; bring back every box that is away")
-    } else if !status.whole && status.total(|log| log.damaged_ledger_bytes) > 0 {
-        "lacks a block of its ledger that no box has supplied; bring back every box that is away"
-            .into()
+        format!("lacks some of {count} records, which no box has supplied; bring back every box that is away")
+    } else if status.total(|log| log.damaged_ledger_bytes) > 0 {
+        "writing what a damaged block held again, from memory".into()
     } else if let count @ 1.. = status.total(|log| log.unchecked_records) {
         format!("checking its disk: {count} records to go")
     } else if logs().all(|log| log.seated) && status.whole {
@@ -447,12 +429,6 @@ impl fmt::Display for Standing {
             ),
             _ => write!(f, "{spare} more may be lost"),
         }?;
-        if self.has_lost_block() {
-            f.write_str(
-                "\nA block of the ledger is on no box, so a box that loses its saved tables cannot be rebuilt. Empty no disk.\n\
-                 `fleet restart` runs no command without --despite-warnings. See \"Too few copies\" in the runbook.",
-            )?;
-        }
         if self.boxes.iter().any(|one| one.stalled && !one.halted) {
             f.write_str(
                 "\nBoxes that are waiting keep their votes, and a restart would lose them. Make room on their disks, \

@@ -198,7 +198,7 @@ async fn a_vault_reopens_after_many_changes_of_custodians_though_most_disks_know
     }
     for one in &rig.boxes()[1..4] {
         one.kill();
-        fs::write(one.disk().join("ledger-0"), "").unwrap();
+        crate::disks::empty_the_chain_of_log_0(one);
     }
     power_cut(&rig).await;
     let ceremony = Ceremony {

@@ -119,17 +119,18 @@ async fn a_record_of_an_abandoned_fork_does_not_pass_for_one_of_the_same_version
     let abandoned = |request| with(with(request, "password", "abandoned"), "box", 4);
     people.ask_one(abandoned(enroll(1)));
     assert_eq!(people.ask_one(abandoned(recover(1))), key_answer(1, 10));
-    let files = crate::disks::files(one).into_iter();
-    let records: Vec<_> = files
-        .filter(|file| file.to_string_lossy().contains("records-"))
-        .map(|file| (std::fs::read(&file).unwrap(), file))
-        .collect();
+    crate::disks::age(&rig).await;
+    let records = crate::disks::old_segments(one).into_iter();
+    let records = Vec::from_iter(records.map(|(_, file)| (std::fs::read(&file).unwrap(), file)));
 
     roll_back_and_reopen(&rig, &old).await;
     people.enroll(1..2);
     people.recover(1..2, 10, Some(4));
-    for (bytes, file) in records {
-        std::fs::write(file, bytes).unwrap();
+    crate::disks::age(&rig).await;
+    // Under their own names, and under those that the box stands on.
+    for ((bytes, file), (_, own)) in records.into_iter().zip(crate::disks::old_segments(one)) {
+        std::fs::write(file, &bytes).unwrap();
+        std::fs::write(own, bytes).unwrap();
     }
     assert_eq!(people.ask_one(abandoned(recover(1)))["result"], "wrong");
     people.recover(1..2, 9, Some(4));

@@ -186,7 +186,7 @@ async fn no_chip_skips_an_era_even_for_custodians_in_office_or_retired_ones_that
     rig.boxes().iter().for_each(LocalBox::kill);
     rig.boxes()
         .iter()
-        .for_each(|one| std::fs::write(one.disk().join("ledger-0"), "").unwrap());
+        .for_each(crate::disks::empty_the_chain_of_log_0);
     power_cut(&rig).await;
     leap().await;
 

@@ -29,6 +29,7 @@ fn a_file_opens_only_under_its_own_name() {
         |it| it.cut.index += 1,
         |it| it.epoch += 1,
         |it| it.size += 1,
+        |it| it.lacks_records = true,
     ];
     for edit in edits {
         let mut other = own;
