@@ -244,7 +244,9 @@ async fn retired_custodians_reopen_nothing_even_at_boxes_that_have_forgotten_the
 
     // Without their ledger files the boxes know only the founding charter, but their copies know better.
     rig.boxes().iter().for_each(LocalBox::kill);
-    rig.boxes().iter().for_each(crate::disks::empty_the_chain_of_log_0);
+    rig.boxes()
+        .iter()
+        .for_each(crate::disks::empty_the_chain_of_log_0);
     power_cut(&rig).await;
     let refused = order(&rig, "reopen", &FOUNDERS);
     assert_fails(

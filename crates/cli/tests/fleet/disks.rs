@@ -5,9 +5,9 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use hushvault_kernel::segments::{Name, PAGE};
 #[cfg(target_os = "linux")]
 use hushvault_kernel::Stall;
+use hushvault_kernel::segments::{Name, PAGE};
 #[cfg(target_os = "linux")]
 use hushvault_lab::local::Slowness;
 use hushvault_lab::local::{Image, LocalBox};
@@ -353,14 +353,21 @@ async fn the_scrub_repairs_pages_that_nobody_has_asked_for() {
     let one = &rig.boxes()[2];
     rig.people().enroll(0..PEOPLE);
     eventually("rows are written", async || {
-        old_segments(one).iter().filter(|(it, _)| it.size > 10).count() == 5
+        old_segments(one)
+            .iter()
+            .filter(|(it, _)| it.size > 10)
+            .count()
+            == 5
     })
     .await;
     let (_, path) = &old_segments(one)[3];
     let sound = fs::read(&rig.boxes()[0].disk().join(path.file_name().unwrap())).unwrap();
     let file = File::options().write(true).open(path).unwrap();
     file.write_all_at(b"damage", 5 * PAGE as u64).unwrap();
-    eventually("the damage is gone", async || fs::read(path).unwrap() == sound).await;
+    eventually("the damage is gone", async || {
+        fs::read(path).unwrap() == sound
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -369,7 +376,12 @@ async fn an_erased_record_leaves_every_file_once_the_fleet_has_swept() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
     rig.people().lock(0);
-    let erased = rig.boxes()[2].status().await.unwrap().logs.map(|log| log.committed);
+    let erased = rig.boxes()[2]
+        .status()
+        .await
+        .unwrap()
+        .logs
+        .map(|log| log.committed);
     age(&rig).await;
     for one in rig.boxes() {
         eventually("the files from before are gone", async || {

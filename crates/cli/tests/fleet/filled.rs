@@ -45,7 +45,9 @@ fn segments(one: &LocalBox) -> Vec<(String, Vec<u8>)> {
     let files = crate::disks::files_named(one, "segment-").into_iter();
     let named = files.map(|it| (it.file_name().unwrap().to_string_lossy().into_owned(), it));
     let filled = named.filter(|(name, _)| Name::parse(name).is_some_and(|it| it.cut.index == 2));
-    filled.map(|(name, it)| (name, fs::read(it).unwrap())).collect()
+    filled
+        .map(|(name, it)| (name, fs::read(it).unwrap()))
+        .collect()
 }
 
 #[tokio::test]

@@ -381,7 +381,10 @@ async fn a_vault_that_lacks_a_record_serves_but_no_command_is_run_on_the_box_tha
         let recoveries = (0..40).map(|one| with(recover(one), "deadline_ms", BRIEF_MS));
         rig.people().ask(recoveries);
         let table = fleet(&rig, &["status"]).stdout;
-        String::from_utf8_lossy(&table).matches("lacks some of").count() == 4
+        String::from_utf8_lossy(&table)
+            .matches("lacks some of")
+            .count()
+            == 4
     })
     .await;
     let table = stdout_of(fleet(&rig, &["status"]));
@@ -403,9 +406,14 @@ async fn blocks_that_rot_on_every_running_box_are_written_again_and_outlast_a_po
         one.restart().unwrap();
         rig.all_seated().await;
     }
-    rig.boxes().iter().for_each(crate::disks::empty_the_chain_of_log_0);
+    rig.boxes()
+        .iter()
+        .for_each(crate::disks::empty_the_chain_of_log_0);
     for one in rig.boxes() {
-        eventually("it finds the damage", async || one.log().contains("a block of log 0 is damaged")).await;
+        eventually("it finds the damage", async || {
+            one.log().contains("a block of log 0 is damaged")
+        })
+        .await;
     }
     rig.all_seated().await;
     power_cut(&rig).await;

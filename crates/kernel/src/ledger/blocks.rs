@@ -163,7 +163,7 @@ impl Ledger {
             after: open.after,
             epoch: self.epoch(),
             size: 0,
-lacks_records: false,
+            lacks_records: false,
         };
         let rows = self.store.changes.text();
         let block = Arc::new(Block::new(name, open.restates, &notes, rows));

@@ -43,7 +43,7 @@ impl Origin {
             after: Position::GENESIS,
             epoch: 0,
             size: 0,
-lacks_records: rows.iter().any(|row| row.record == Record::MISSING),
+            lacks_records: rows.iter().any(|row| row.record == Record::MISSING),
         };
         let bytes = rows.iter().map(|row| row.bytes() as u64).sum();
         let mut out = Writer::create(disk, keys, name, bytes)?;

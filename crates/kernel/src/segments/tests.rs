@@ -65,7 +65,7 @@ fn name(after: u64, index: u64) -> Name {
         after,
         epoch: 0,
         size: 0,
-lacks_records: false,
+        lacks_records: false,
     }
 }
 

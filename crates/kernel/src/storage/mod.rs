@@ -186,7 +186,10 @@ impl Files<'_> {
     pub fn would_fill(&self, gap: Gap, name: &Name) -> bool {
         name.partition.is_some_and(|it| it.contains(gap.partition))
             && self.ledger.may_stand_on(name)
-            && !self.ledger.store.covers(Worth::by_name(name), name, gap.through)
+            && !self
+                .ledger
+                .store
+                .covers(Worth::by_name(name), name, gap.through)
     }
 
     /// Whether the ledger could learn from this block, by its name.
@@ -207,7 +210,9 @@ impl Files<'_> {
         let kept = self.keeps_chain_after();
         let is_needless = |name: &Name| match name.partition {
             _ if self.storage.is_loading || self.stands_on(name) => false,
-            Some(partition) => partition.bits() <= store.bits() && store.covers(Worth::Sound, name, u64::MAX),
+            Some(partition) => {
+                partition.bits() <= store.bits() && store.covers(Worth::Sound, name, u64::MAX)
+            }
             None => {
                 name.cut.index < self.storage.flushed_through
                     && (name.cut.index <= kept || name.after.index >= chain.from())

@@ -369,15 +369,23 @@ fn a_segment_that_lacks_a_record_is_a_gap_through_its_folds_and_gives_way_only_t
         let (disk, keys) = (&mut copy.worker.disk, &copy.keys);
         let origin = Origin::new(keys, 0, at, 1);
         let row = Row::new(Key::of(account(0)), &[0; 4], record);
-        origin.write_partition(disk, keys, Partition::ALL, &[row]).unwrap();
-        origin.write_block(disk, keys, &mut Ledger::new(keys, 0)).unwrap();
+        origin
+            .write_partition(disk, keys, Partition::ALL, &[row])
+            .unwrap();
+        origin
+            .write_block(disk, keys, &mut Ledger::new(keys, 0))
+            .unwrap();
         copy.restart();
         copy.model.insert(account(0), (0, Some(7), 0));
         copy
     };
     for sweeps in [false, true] {
-        let mut copies = [(9, Record::MISSING), (8, Record::MISSING), (7, Record::Some(&[7]))]
-            .map(|(index, record)| converted(index, record));
+        let mut copies = [
+            (9, Record::MISSING),
+            (8, Record::MISSING),
+            (7, Record::Some(&[7])),
+        ]
+        .map(|(index, record)| converted(index, record));
         for copy in &mut copies {
             while copy.ledger.through() < 200 {
                 copy.apply(0, sweeps && copy.ledger.through() > 9);

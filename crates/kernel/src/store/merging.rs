@@ -47,7 +47,7 @@ impl Merging {
                 after,
                 epoch: frozen.epoch,
                 size: 0,
-lacks_records: false,
+                lacks_records: false,
             },
             partition,
             table: frozen.table.clone(),

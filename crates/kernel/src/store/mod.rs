@@ -299,7 +299,8 @@ impl Store {
     pub fn stored_through(&self) -> u64 {
         let reach = |stack: &Stack| {
             let mut cuts = stack.segments().iter().map(|it| it.name().cut.index);
-            cuts.find(|cut| stack.covers(Worth::Sound, FIRST, *cut)).unwrap_or(FIRST)
+            cuts.find(|cut| stack.covers(Worth::Sound, FIRST, *cut))
+                .unwrap_or(FIRST)
         };
         let stacks = self.shelf.read(self.log);
         stacks.by_partition.iter().map(reach).min().unwrap_or(FIRST)

@@ -47,7 +47,10 @@ fn cover<'a>(
     worth: Worth,
     (after, mut lacking): (u64, u64),
 ) -> bool {
-    for name in segments.filter(|it| Worth::of(it) >= worth).map(|it| it.name()) {
+    for name in segments
+        .filter(|it| Worth::of(it) >= worth)
+        .map(|it| it.name())
+    {
         if name.cut.index >= lacking {
             lacking = lacking.min(name.after.index);
         }
@@ -83,7 +86,11 @@ impl Stack {
         all.sort_by_key(|it| (Reverse(it.name().cut), it.name().after));
         for at in (0..all.len()).rev() {
             let others = all[..at].iter().chain(&all[at + 1..]);
-            if cover(others, Worth::of(&all[at]).max(Worth::Sound), range(&all[at])) {
+            if cover(
+                others,
+                Worth::of(&all[at]).max(Worth::Sound),
+                range(&all[at]),
+            ) {
                 all.remove(at);
             }
         }

@@ -139,11 +139,6 @@ impl Restart<'_> {
 }
 
 impl Standing {
-    /// The disk of a box that is away may have the last copy of a block that another lacks.
-    fn can_empty_a_disk(&self) -> bool {
-        !self.boxes.iter().any(|one| one.lacks_block)
-    }
-
     /// A box that is not ready may still hold a vote, so it too goes only if the others suffice. At an address
     /// where another box answers, the command might stop one of those others.
     fn can_do_without(&self, seat: usize, margin: usize) -> bool {
@@ -202,14 +197,6 @@ mod tests {
             standing.boxes[seat].reaches = reaches.iter().copied().collect();
         }
         assert!(standing.can_do_without(0, 0) && !standing.can_do_without(1, 0));
-    }
-
-    #[test]
-    fn no_disk_is_emptied_while_a_box_lacks_a_block() {
-        let mut standing = five(3);
-        assert!(standing.can_empty_a_disk());
-        standing.boxes[3].lacks_block = true;
-        assert!(!standing.can_empty_a_disk());
     }
 
     #[test]

@@ -300,7 +300,9 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>, serves: bool) -> S
             "has no vote, and hears no leader in some log".into()
         }
     } else if let count @ 1.. = status.total(|log| log.unavailable_records) {
-        format!("lacks some of {count} records, which no box has supplied; bring back every box that is away")
+        format!(
+            "lacks some of {count} records, which no box has supplied; bring back every box that is away"
+        )
     } else if status.total(|log| log.damaged_ledger_bytes) > 0 {
         "writing what a damaged block held again, from memory".into()
     } else if let count @ 1.. = status.total(|log| log.unchecked_records) {
