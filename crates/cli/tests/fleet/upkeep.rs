@@ -17,7 +17,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::by_hand::{Link, opening};
-use crate::custodians::{FOUNDERS, assert_says, order, power_cut, say};
+use crate::custodians::{FOUNDERS, order, power_cut, say};
 use crate::operator::up;
 use crate::rig::*;
 
