@@ -39,6 +39,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 
 ## No disk is believed
 
+- [Carried heads, and lanes that forget](carried-heads.md): ruling on an account that is on the disk
 - [Segment files](segments.md): accounts on the disk, in pages that prove absence
 - [Using Raft](raft.md), and [keeping it in one folder](consensus-in-one-folder.md)
 - [The ledger is a list of facts](ledger-as-facts.md)

@@ -14,6 +14,6 @@ A box that starts still looks only at each lane's last 32,768 held tries. One th
 **Cost.** Every box now looks up each held try once, where only the leader did. Not measured. No format changed.
 
 **Test.** Those in `requests/tests/orphans.rs`. After the storm, and before any further call, the simulator demands that every wrong try that was compared is on the count.
-Some seeds also kill a guess's box and then its lane's leader. The planted bug is `orphans-get-one-look`.
+Some seeds also kill a guess's box and then its lane's leader. The planted bug is `orphans-are-never-tallied`. [A lane now keeps the try](../carried-heads.md) until its tally has been seen, so no number of them is lost.
 
 **Review.** An independent review read whether a waiting try can stay for ever, as on a locked, deleted or closed account, or be tallied under a lane that never held it. It found no flaw.

@@ -78,15 +78,17 @@ impl Forgetting {
             .collect()
     }
 
+    pub fn begin_anew(&mut self) {
+        self.lanes = Default::default();
+    }
+
     /// After a read that failed, the row stays needed. Another box will deal with it.
     pub fn looked_up(&mut self, read: Result<Stored, Unreadable>) {
         self.lookups = self.lookups.saturating_sub(1);
-        for (lane, stored) in self.lanes.iter_mut().zip(std::iter::repeat(read.ok())) {
-            if let Some(needed) = stored
-                .as_ref()
-                .and_then(|it| lane.needed.get_mut(&it.account))
-            {
-                (needed.next_look, needed.read) = (0, stored);
+        let Ok(stored) = read else { return };
+        for lane in &mut self.lanes {
+            if let Some(needed) = lane.needed.get_mut(&stored.account) {
+                (needed.next_look, needed.read) = (0, Some(stored.clone()));
             }
         }
     }

@@ -502,6 +502,9 @@ impl<H: Host> Vault<H> {
                 .iter_mut()
                 .for_each(|log| log.enter(&self.cx, era));
             self.requests.dismiss(&mut self.cx);
+            // Both have acted on what a rollback may have undone.
+            self.closing = Closing::default();
+            self.forgetting.begin_anew();
             self.cx.notice(Notice::Entered(era));
         }
     }
