@@ -69,7 +69,6 @@ fn mark(batch: Batch) -> Batch<Committed<Command>> {
         stamps: batch.stamps,
         heads: batch.heads,
         commands: batch.commands.into_iter().map(witnessed).collect(),
-        usages: batch.usages,
     }
 }
 

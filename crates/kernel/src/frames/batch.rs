@@ -24,15 +24,6 @@ pub(crate) struct Batch<C = Command> {
     pub stamps: Stamps,
     pub commands: Vec<C>,
     pub heads: CarriedHeads,
-    /// For every box's admission. No ledger sees these.
-    pub usages: Vec<Usage>,
-}
-
-/// What one box's admission tells the others: that a token has made a call, or an account has had a token. Both are a few bytes of a hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Usage {
-    pub name: [u8; 5],
-    pub call: u8,
 }
 
 impl Batch {
@@ -50,7 +41,6 @@ impl Batch {
             stamps: Stamps::default(),
             commands: commands.into_iter().map(enact).collect(),
             heads: CarriedHeads::default(),
-            usages: Vec::new(),
         }
     }
 
@@ -85,7 +75,7 @@ mod tests {
     use crate::ledger::record::Sealed;
 
     #[test]
-    fn the_largest_command_and_a_usage_are_no_larger_than_the_tuning_assumes() {
+    fn the_largest_command_is_no_larger_than_the_tuning_assumes() {
         let (of, secret) = (
             Milestone {
                 account: AccountHash::unused(0),
@@ -110,13 +100,5 @@ mod tests {
         // A pardon is a try's id and a lane.
         let pardon = size_of::<TryId>() + 1;
         assert!(encode(&Command::Rewrite(rewrite.into())).len() + pardon <= COMMAND_BYTES);
-        assert_eq!(
-            encode(&Usage {
-                name: [255; _],
-                call: 255
-            })
-            .len(),
-            6
-        );
     }
 }
