@@ -79,7 +79,7 @@ impl Ledger {
     }
 
     /// The command has a number, so that it counts once however many boxes propose it.
-    pub(super) fn sweep(&mut self, step: u64) {
+    pub(crate) fn sweep(&mut self, step: u64) {
         let (index, schedule) = (self.through(), &mut self.progress.schedule);
         if step == schedule.steps {
             self.open.cuts.extend(schedule.sweep(&self.sizes, index));
@@ -106,8 +106,10 @@ impl Ledger {
     pub(crate) fn end_entry(&mut self) {
         let (bytes, open, progress) = (self.note_changes(), &mut self.open, &mut self.progress);
         let accounts = self.standing.totals.enrollments;
-        open.cuts.extend(progress.schedule.count(&self.sizes, bytes));
-        open.cuts.extend(progress.schedule.split(&self.sizes, accounts));
+        open.cuts
+            .extend(progress.schedule.count(&self.sizes, bytes));
+        open.cuts
+            .extend(progress.schedule.split(&self.sizes, accounts));
         self.open.restates.charter |= self.has_just_enacted();
         if !self.open.cuts.is_empty() {
             // Once a lap, so that the blocks before can go.
@@ -195,7 +197,12 @@ impl Ledger {
 
     /// Begins the chain, for a ledger whose rows are all in segments and whose other state has been set. The store's
     /// `changes` must have every row that has changed since `after`.
-    pub(crate) fn begin_chain(&mut self, after: Position, tip: Tip, schedule: Schedule) -> Arc<Block> {
+    pub(crate) fn begin_chain(
+        &mut self,
+        after: Position,
+        tip: Tip,
+        schedule: Schedule,
+    ) -> Arc<Block> {
         let at = tip.through;
         (self.tip, self.open) = (tip, Open::after(after));
         (self.progress.schedule, self.open.restates.window) = (schedule, true);
@@ -240,7 +247,11 @@ impl Ledger {
 
     fn learn_block(&mut self, restates: Restates, notes: Notes, mut rows: &[u8]) {
         (self.tip, self.standing, self.progress) = (notes.tip, notes.standing, notes.progress);
-        for enacted in notes.charter_commands.into_iter().skip(self.charter_commands.len()) {
+        for enacted in notes
+            .charter_commands
+            .into_iter()
+            .skip(self.charter_commands.len())
+        {
             self.in_force.apply(&enacted.1);
             self.charter_commands.push(enacted);
         }
@@ -272,7 +283,9 @@ impl Ledger {
         let window = window.max(self.chain.restated_after(|it| it.window));
         let lanes = self.chain.restated_after(|it| it.lanes.is_some());
         let charter = self.chain.restated_after(|it| it.charter);
-        window.min(lanes.max(self.lanes_need_chain_after())).min(charter)
+        window
+            .min(lanes.max(self.lanes_need_chain_after()))
+            .min(charter)
     }
 
     /// Whether a replay of its chain would rule as this ledger does.

@@ -106,7 +106,7 @@ pub struct Vault<H> {
 
 impl<H: Host> Vault<H> {
     pub fn new(start: Start, host: H) -> Self {
-        let (now, found) = ((start.clock)(), start.found);
+        let (now, mut found) = ((start.clock)(), start.found);
         let me = Incarnation::new(start.tenure, &start.entropy);
         let mut cx = Context::new(now, me, start.tuning, start.keys, host);
         if found.is_stale() {
@@ -114,7 +114,12 @@ impl<H: Host> Vault<H> {
         }
         let era = found.marks.era;
         Self {
-            logs: (start.ledgers).map(|ledger| Replica::new(&mut cx, era, ledger, &start.shelf)),
+            logs: (start.ledgers).map(|ledger| {
+                let salvage = std::mem::take(&mut found.salvage[ledger.log()]);
+                let mut log = Replica::new(&mut cx, era, ledger, &start.shelf);
+                log.consensus.salvage = salvage;
+                log
+            }),
             cx,
             clock: start.clock,
             era,
@@ -405,7 +410,9 @@ impl<H: Host> Vault<H> {
             for step in self.forgetting.tick(&self.cx, &mut self.logs) {
                 self.cx.tell(Effect::Store(StoreJob(0, Task::LookUp(step))));
             }
-            self.logs.iter_mut().for_each(|log| log.sweep_if_due(&self.cx));
+            self.logs
+                .iter_mut()
+                .for_each(|log| log.sweep_if_due(&self.cx));
             self.closing.tick(&self.cx, &mut self.logs);
             self.refilling.tick(&self.cx, &mut self.logs, led);
             self.requests.tick(&mut self.cx, &mut self.logs);

@@ -15,8 +15,8 @@ use crate::frames::Batch;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::command::{Attempt, Command, Enrollment, Forget, Tally};
 use crate::ledger::head::Head;
-use crate::ledger::stamps::{CarriedHeads, Stamp};
 use crate::ledger::record::{NO_VERSION, Record};
+use crate::ledger::stamps::{CarriedHeads, Stamp};
 use crate::ledger::tallies::WrongTry;
 
 /// With two wrong tries in each 15, the last round meets two million rows, since nothing is merged.
@@ -110,7 +110,13 @@ fn cost_of_applying_a_try() {
     for round in 0..ROUNDS {
         let mut applying = Duration::ZERO;
         let entries: Vec<_> = (0..ENTRIES)
-            .map(|at| entry(cx, (round * ENTRIES + at) * TRIES, log.ledger.through() + at))
+            .map(|at| {
+                entry(
+                    cx,
+                    (round * ENTRIES + at) * TRIES,
+                    log.ledger.through() + at,
+                )
+            })
             .collect();
         let bytes = entries[0].len() as u64 / TRIES;
         for entry in entries {
@@ -134,5 +140,8 @@ fn cost_of_applying_a_try() {
             each(applying)
         );
     }
-    assert_eq!(log.ledger.standing.totals.enrollments, ROUNDS * ENTRIES * TRIES / 15);
+    assert_eq!(
+        log.ledger.standing.totals.enrollments,
+        ROUNDS * ENTRIES * TRIES / 15
+    );
 }

@@ -101,9 +101,8 @@ impl Fleet {
             number: 0,
             seen: cx.seen,
             stamps: Default::default(),
+            heads: Default::default(),
             commands: vec![],
-            // No command takes them.
-            heads: postcard::from_bytes(&encode(&vec![0_u8; shape.entry_bytes])).unwrap(),
         });
         let (links, proposed) = Default::default();
         let mut fleet = Self {
@@ -313,8 +312,7 @@ impl Member {
         match Frame::decode(frame).unwrap() {
             Frame::Host => {
                 let message = postcard::from_bytes(&frame[1..]).unwrap();
-                cx.host
-                    .receive(&cx.situation, log.files(), from, message);
+                cx.host.receive(&cx.situation, log.files(), from, message);
             }
             Frame::Log(_, LogFrame::Raft(frame)) if frame.to != cx.me => {}
             Frame::Log(_, frame) => log.receive(cx, from, frame),
