@@ -10,12 +10,13 @@ use hushvault_chip::HeldChip;
 use hushvault_edge::envelope::TicketExt;
 use hushvault_kernel::calls::{Reading, Step};
 use hushvault_kernel::hardware::{Chip, Disk, Position};
-use hushvault_kernel::{Journal, LOGS, Ledger, Locator};
+use hushvault_kernel::segments::{Name, PAGE};
+use hushvault_kernel::{Journal, LOGS, Ledger};
 use hushvault_ops::factory::Factory;
 use hushvault_protocol::wire::{Finish, Purpose};
 use tempfile::TempDir;
 
-use crate::fleet::{ENROLLED, Fleet, KEYS, MEMBERSHIP, first_step};
+use crate::fleet::{ENROLLED, Fleet, KEYS, MEMBERSHIP};
 use crate::hardware::{Files, NumberedChip};
 use crate::peer::commit_rare_batches;
 use crate::phone::{self, account};
@@ -90,19 +91,23 @@ fn pieces(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(piece).take(4)
 }
 
-pub struct Ledgers(Chain);
+/// A block of the chain, in the place of a real one. An input's second byte says which.
+pub struct Ledgers {
+    disk: Files,
+    blocks: Vec<Name>,
+}
 
-const LEDGER: &str = "ledger-0";
+fn cipher_of(name: Name) -> LessSafeKey {
+    let epoch = blake3::derive_key("hushvault 1 first epoch", MEMBERSHIP.seed.expose());
+    Chain::new(blake3::keyed_hash(&epoch, name.to_string().as_bytes()).as_bytes()).cipher
+}
+
+fn zero_nonce() -> Nonce {
+    Nonce::assume_unique_for_key([0; 12])
+}
 
 impl Default for Ledgers {
     fn default() -> Self {
-        let key = blake3::derive_key("hushvault 1 ledger blocks", MEMBERSHIP.seed.expose());
-        Self(Chain::new(&key))
-    }
-}
-
-impl Target for Ledgers {
-    fn seeds(&self) -> Vec<Vec<u8>> {
         let mut fleet = Fleet::default();
         commit_rare_batches(&mut fleet);
         // The writes after an account's eighth are noted by the other logs too.
@@ -116,13 +121,41 @@ impl Target for Ledgers {
             let ticket = fleet.ticket(number, Purpose::Exchange);
             fleet.call(&ticket.seal(&Finish::Try(phone::wrong_try(number)), [0; 16]));
         }
-        self.0.seeds(&fleet.disk(0).whole(LEDGER))
+        let disk = fleet.disk(0).clone();
+        let files = disk.list().unwrap();
+        let names = files.iter().filter_map(|file| Name::parse(file));
+        let mut blocks = Vec::from_iter(names.filter(|it| it.log == 0 && it.partition.is_none()));
+        blocks.sort_by_key(|it| it.cut);
+        Self { disk, blocks }
+    }
+}
+
+impl Target for Ledgers {
+    fn seeds(&self) -> Vec<Vec<u8>> {
+        let seed = |(number, name): (u8, &Name)| {
+            let mut file = self.disk.whole(&name.to_string());
+            let clear = cipher_of(*name).open_in_place(zero_nonce(), Aad::empty(), &mut file);
+            [&[SEAL, number][..], clear.expect("the seal has changed")].concat()
+        };
+        (0..).zip(&self.blocks).map(seed).collect()
     }
 
     fn run(&mut self, input: &[u8]) -> bool {
-        let disk = Files::one(LEDGER, raw_or(input, |clear| self.0.seal(clear)));
-        let [ledger, ..] = Ledger::for_each_log(&KEYS);
-        !ledger.load(&disk, &KEYS).is_empty()
+        let [mode, number, rest @ ..] = input else {
+            return false;
+        };
+        let (mut name, mut bytes) = (self.blocks[usize::from(*number) % self.blocks.len()], rest.to_vec());
+        name.size = (bytes.len() + TAG) as u64;
+        if mode % 2 == SEAL {
+            (cipher_of(name).seal_in_place_append_tag(zero_nonce(), Aad::empty(), &mut bytes)).unwrap();
+        }
+        let mut disk = Files::one(&name.to_string(), bytes);
+        for file in self.disk.list().unwrap() {
+            if Name::parse(&file).is_some_and(|it| it.partition.is_some() || it.cut < name.cut) {
+                disk.write(&file, 0, &self.disk.whole(&file)).unwrap();
+            }
+        }
+        Ledger::load(0, &disk, &KEYS).through() == name.cut.index
     }
 }
 
@@ -167,7 +200,7 @@ impl Target for Journals {
     }
 }
 
-/// The slot that an `Open` reads. Only boxes seal records, and only valid ones, so nothing is sealed here.
+/// The page that an `Open` reads. Only boxes seal pages, and only valid ones, so nothing is sealed here.
 pub struct Records {
     fleet: Fleet,
     open: Vec<u8>,
@@ -183,31 +216,33 @@ impl Default for Records {
 }
 
 impl Records {
-    fn open(&mut self) -> (Locator, Box<Reading>) {
-        let Step::Request(request, requesting) = first_step(&self.open) else {
-            panic!("the box did not look")
-        };
-        let Step::Read(locator, reading) = requesting.answered(self.fleet.request(request)) else {
-            panic!("no record")
-        };
-        (locator, reading)
+    /// Each damaged page has its segment fetched anew.
+    fn open(&mut self) -> Box<Reading> {
+        for _ in 0..1000 {
+            match self.fleet.first_step(&self.open) {
+                Step::Read(reading) => return reading,
+                _ => self.fleet.tick(),
+            }
+        }
+        panic!("the account never reached a segment")
     }
 }
 
 impl Target for Records {
     fn seeds(&self) -> Vec<Vec<u8>> {
         let mut records = Self::default();
-        let (locator, _) = records.open();
-        vec![records.fleet.record(&locator)]
+        let reading = records.open();
+        vec![records.fleet.extent(&reading)]
     }
 
     fn run(&mut self, input: &[u8]) -> bool {
-        let (locator, reading) = self.open();
-        let believed = matches!(reading.read(input), Ok(Step::End(_)));
+        let reading = self.open();
+        let real = self.fleet.extent(&reading);
+        let believed = matches!(reading.read(input), Step::Request(..));
         assert_eq!(
             believed,
-            input == self.fleet.record(&locator),
-            "a slot is believed only if it is the real one"
+            input.get(..PAGE) == real.get(..PAGE),
+            "a page is believed only if it is the real one"
         );
         believed
     }

@@ -11,13 +11,13 @@ use hushvault_box::policy::{self, Effect, Engine, Policy};
 use hushvault_edge::envelope::{SealedCall, TicketExt};
 use hushvault_edge::token::Issuer;
 use hushvault_kernel::amendment::Tenure;
-use hushvault_kernel::calls::{Call, Circumstances, Ending, Step};
+use hushvault_kernel::calls::{Call, Circumstances, Ending, Extent, Reading, Step};
 use hushvault_kernel::charter::{Charter, SeatHolder};
 use hushvault_kernel::hardware::{Chip, Disk, Position};
 use hushvault_kernel::keys::{Keys, Membership, Seed};
 use hushvault_kernel::order::{Order, Reopening, SignedOrder};
 use hushvault_kernel::{
-    Event, Journal, LOGS, Ledger, Locator, Outcome, Request, Sealed, Seat, Start, Store, Tuning,
+    Event, Journal, LOGS, Ledger, Outcome, Request, Seat, Shelf, Start, StoreWorker, Tuning,
     Vault,
 };
 use hushvault_protocol::GUESSES;
@@ -70,7 +70,8 @@ pub static KEYS: LazyLock<Arc<Keys>> = LazyLock::new(|| Keys::new(&MEMBERSHIP).i
 struct Machine {
     engine: Engine,
     journal: Journal<Files, NumberedChip>,
-    store: Store<Files>,
+    store: StoreWorker<Files>,
+    shelf: Arc<Shelf>,
     disk: Files,
 }
 
@@ -79,8 +80,8 @@ impl Machine {
         let (disk, entropy) = (Files::default(), [seat; 32]);
         let (journal, found) =
             Journal::open(disk.clone(), NumberedChip::new(seat), &KEYS, entropy).unwrap();
-        let ledgers = Ledger::for_each_log(&KEYS).map(|ledger| ledger.load(&disk, &KEYS));
-        let keys = KEYS.clone();
+        let ledgers = std::array::from_fn(|log| Ledger::load(log, &disk, &KEYS));
+        let (keys, shelf) = (KEYS.clone(), Arc::<Shelf>::default());
         let start = Start {
             keys,
             tenure: Tenure {
@@ -92,12 +93,14 @@ impl Machine {
             tuning: Tuning::default(),
             found,
             ledgers,
+            shelf: shelf.clone(),
         };
-        let store = Store::new(disk.clone(), KEYS.clone());
+        let store = StoreWorker::new(disk.clone(), KEYS.clone());
         Self {
             engine: Engine::new(Vault::new(start, Policy::default())),
             journal,
             store,
+            shelf,
             disk,
         }
     }
@@ -109,7 +112,6 @@ pub struct Fleet {
     events: VecDeque<(Seat, policy::Event)>,
     last_request_id: u64,
     answer: Option<Outcome>,
-    fetched: Option<Result<Box<Sealed>, wire::Hint>>,
     pub order: SignedOrder,
     /// Each frame so far, from and to.
     pub sent: Vec<(Seat, Seat, Bytes)>,
@@ -141,7 +143,6 @@ impl Default for Fleet {
             events,
             last_request_id: 0,
             answer: None,
-            fetched: None,
             order,
             sent,
             bad_frames: 0,
@@ -228,7 +229,6 @@ impl Fleet {
                     self.events.push_back((to, event));
                 }
                 Effect::Outcome(_, outcome) => self.answer = Some(outcome),
-                Effect::Fetched(_, found) => self.fetched = Some(found),
                 Effect::Journal(job) => {
                     let done = Event::Journal(machine.journal.run(job));
                     self.events.push_back((seat, policy::Event::Vault(done)));
@@ -250,18 +250,15 @@ impl Fleet {
 
     /// Carries one call through box 0.
     pub fn serve(&mut self, call: &[u8]) -> Ending {
-        let mut step = first_step(call);
+        let mut step = self.first_step(call);
         loop {
             step = match step {
                 Step::End(ending) => return ending,
                 Step::Request(request, requesting) => requesting.answered(self.request(request)),
-                Step::Read(at, reading) => match reading.read(&self.record(&at)) {
-                    Ok(step) => step,
-                    Err(reading) => match self.fetch(at).map(|it| reading.read(&it.0)) {
-                        Ok(Ok(step)) => step,
-                        _ => return wire::Hint::GaveUp.into(),
-                    },
-                },
+                Step::Read(reading) => {
+                    let bytes = self.extent(&reading);
+                    reading.read(&bytes)
+                }
             };
         }
     }
@@ -270,12 +267,6 @@ impl Fleet {
         self.last_request_id += 1;
         self.deliver(0, Event::Request(self.last_request_id, request));
         self.tick_until(|fleet| fleet.answer.take())
-    }
-
-    fn fetch(&mut self, at: Locator) -> Result<Box<Sealed>, wire::Hint> {
-        self.events.push_front((0, policy::Event::Fetch(0, at)));
-        self.settle();
-        self.tick_until(|fleet| fleet.fetched.take())
     }
 
     fn tick_until<T>(&mut self, answered: impl Fn(&mut Self) -> Option<T>) -> T {
@@ -288,20 +279,20 @@ impl Fleet {
         panic!("a request was never answered");
     }
 
-    pub fn record(&self, locator: &Locator) -> Vec<u8> {
-        self.disk(0)
-            .read(locator.file(), locator.offset(), Locator::LEN)
-            .unwrap()
+    pub fn extent(&self, reading: &Reading) -> Vec<u8> {
+        let Extent { file, offset, len } = reading.wants();
+        self.disk(0).read(&file, offset, len).unwrap()
     }
-}
 
-pub fn first_step(call: &[u8]) -> Step {
-    let circumstances = Circumstances {
-        now: time_of_day(),
-        era: ERA,
-        issuers: &MEMBERSHIP.charter.issuers,
-    };
-    Call::unseal(&KEYS, circumstances, call, [3; 32]).map_or_else(Step::End, Call::start)
+    pub fn first_step(&self, call: &[u8]) -> Step {
+        let circumstances = Circumstances {
+            now: time_of_day(),
+            era: ERA,
+            issuers: &MEMBERSHIP.charter.issuers,
+            shelf: &self.machines[0].shelf,
+        };
+        Call::unseal(&KEYS, circumstances, call, [3; 32]).map_or_else(Step::End, Call::start)
+    }
 }
 
 fn signed(order: Reopening) -> SignedOrder {

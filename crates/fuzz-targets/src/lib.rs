@@ -12,7 +12,6 @@ mod gateway;
 mod hardware;
 mod peer;
 mod phone;
-mod tables;
 mod token;
 
 use std::path::Path;
@@ -26,7 +25,7 @@ pub trait Target {
 
 type Make = fn() -> Box<dyn Target>;
 
-pub const TARGETS: [(&str, Make); 14] = [
+pub const TARGETS: [(&str, Make); 13] = [
     ("gateway", make::<gateway::Gateways>),
     ("gateway-link", make::<call::Links>),
     ("token", make::<token::Tokens>),
@@ -37,7 +36,6 @@ pub const TARGETS: [(&str, Make); 14] = [
     ("frame", make::<peer::Frames>),
     ("admin", make::<admin::Calls>),
     ("ledger", make::<disk::Ledgers>),
-    ("tables", make::<tables::Tables>),
     ("journal", make::<disk::Journals>),
     ("record", make::<disk::Records>),
     ("chip", make::<disk::Chips>),

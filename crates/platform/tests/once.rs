@@ -62,7 +62,7 @@ async fn a_process_takes_one_chip_which_asks_for_no_second_fleet_and_starts_one_
         platform
             .member()
             .unwrap()
-            .start(|| Empty, Tuning::default(), Policy::default())
+            .start(|| Empty, false, Tuning::default(), Policy::default())
     };
     assert!(start().is_ok());
     assert!(matches!(start(), Err(ChipError::Twice)));

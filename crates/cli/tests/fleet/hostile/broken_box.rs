@@ -5,14 +5,14 @@
 use std::collections::HashSet;
 use std::fs;
 
-use aws_lc_rs::cipher::{AES_256, EncryptingKey, UnboundCipherKey};
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use hushvault_client::pepper::{Pepper, PepperCheck, PepperSecret, check};
 use hushvault_client::{Password, Stretched, Stretching};
-use hushvault_kernel::Locator;
 use hushvault_kernel::charter::Charter;
 use hushvault_kernel::keys::{Keys, Membership};
+use hushvault_kernel::segments::{Name, PAGE};
 use hushvault_protocol::FleetId;
-use hushvault_protocol::envelope::{Envelope, Unsealer};
+use hushvault_protocol::envelope::{Envelope, TICKET_ROOM, TicketKey, Unsealer};
 use hushvault_protocol::exchange::WrappedKey;
 use hushvault_protocol::wire::Finish;
 
@@ -29,7 +29,7 @@ struct Loot {
     messages: Vec<u8>,
     /// The tickets in its overheard `finish` calls.
     tickets: Vec<u8>,
-    /// Its record, from each disk.
+    /// The rows on each disk.
     records: Vec<u8>,
     /// The phone's packets and every link as they crossed the wire, and every chip and file as it lies.
     raw: Vec<u8>,
@@ -57,8 +57,8 @@ impl Loot {
             loot.open_calls(&membership, calls_in(&recordings, place.calls()));
             for path in crate::disks::files(one) {
                 let file = fs::read(&path).unwrap();
-                if path.to_string_lossy().contains("records-") {
-                    loot.open_records(&membership, &file);
+                if let Some(name) = Name::parse(&path.file_name().unwrap().to_string_lossy()) {
+                    loot.open_rows(&membership, name, &file);
                 }
                 loot.raw.extend(file);
             }
@@ -71,14 +71,21 @@ impl Loot {
         let tickets = blake3::keyed_hash(&derive("hushvault 2 tickets", membership), &fleet.0);
         let fleet_key = derive("hushvault 2 fleet key", membership);
         let unsealer = Unsealer::new(fleet, &fleet_key, <[u8; 32]>::from(tickets).into());
+        let ticket_keys = derive("hushvault 1 ticket keys", membership);
         for call in calls {
             let message = match Envelope::of(call).unwrap() {
                 Envelope::Open(envelope) => {
                     postcard::to_stdvec(&unsealer.open(envelope).unwrap().message.unwrap())
                 }
                 Envelope::Finish(envelope) => {
-                    // All 255 bytes that a ticket holds besides its key.
-                    let (ticket, finish) = unsealer.finish::<[[u8; 15]; 17]>(envelope).unwrap();
+                    // A ticket's key comes from its contents, of whatever length.
+                    let open = |len| {
+                        unsealer.finish(envelope, |all: &[[u8; 7]; TICKET_ROOM / 7]| {
+                            let contents = &all.as_flattened()[..len];
+                            TicketKey::new(blake3::keyed_hash(&ticket_keys, contents).into())
+                        })
+                    };
+                    let (ticket, finish) = (0..=TICKET_ROOM).find_map(open).unwrap();
                     self.tickets.extend(ticket.as_flattened());
                     let finish = finish.message.unwrap();
                     if let Finish::Enroll(enroll) = &finish {
@@ -91,22 +98,18 @@ impl Loot {
         }
     }
 
-    /// AES-256-GCM-SIV (RFC 8452) without checking the tag, so the attacker need not know what a slot is bound to.
-    fn open_records(&mut self, membership: &Membership, file: &[u8]) {
-        let nonce = Keys::new(membership).hash(&account(VICTIM)).0;
-        let master = derive("hushvault 1 records", membership);
-        let key: Vec<u8> = (2..6)
-            .flat_map(|counter| aes(&master, counter, &nonce).into_iter().take(8))
-            .collect();
-        for slot in file.chunks_exact(Locator::LEN) {
-            let (text, tag) = slot.split_last_chunk::<16>().unwrap();
-            let (first, rest) = tag.split_first_chunk().unwrap();
-            let mut rest = rest.to_vec();
-            rest[11] |= 0x80;
-            let counters = (0..).map(|block| u32::from_le_bytes(*first).wrapping_add(block));
-            let stream = counters.flat_map(|counter| aes(&key, counter, &rest));
-            self.records
-                .extend(text.iter().zip(stream).map(|(byte, mask)| byte ^ mask));
+    /// A block is sealed whole, and a segment by the page.
+    fn open_rows(&mut self, membership: &Membership, name: Name, file: &[u8]) {
+        let epoch = derive("hushvault 1 first epoch", membership);
+        let key = blake3::keyed_hash(&epoch, name.to_string().as_bytes());
+        let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key.as_bytes()).unwrap());
+        let pages = file.chunks(PAGE).skip(1).zip(0_u64..);
+        let pages = pages.map(|(page, number)| (page, [&[1; 4][..], &number.to_le_bytes()].concat()));
+        for (sealed, nonce) in pages.chain([(file, vec![0; 12])]) {
+            let (nonce, mut text) = (Nonce::try_assume_unique_for_key(&nonce), sealed.to_vec());
+            if let Ok(text) = key.open_in_place(nonce.unwrap(), Aad::empty(), &mut text) {
+                self.records.extend(&*text);
+            }
         }
     }
 
@@ -149,14 +152,6 @@ impl Loot {
 
 fn derive(purpose: &str, membership: &Membership) -> [u8; 32] {
     blake3::derive_key(purpose, membership.seed.expose())
-}
-
-/// Encrypts the one block that is this counter and then 12 more bytes.
-fn aes(key: &[u8], counter: u32, rest: &[u8]) -> Vec<u8> {
-    let mut block = [&counter.to_le_bytes(), rest].concat();
-    let key = EncryptingKey::ecb(UnboundCipherKey::new(&AES_256, key).unwrap());
-    key.unwrap().encrypt(&mut block).unwrap();
-    block
 }
 
 /// Looks for each candidate's verifier among the bytes.
