@@ -60,7 +60,6 @@ class Run:
         scale = self.options.account_scale
         records = max(int(self.workload["accounts"] * scale + 0.5), self.options.records)
         words = ["--dir", fleet, "--accounts", max(records, self.options.ledger), "--records", records]
-        words += ["--tables"] * self.options.tables
         words += ["--account-scale", scale, "--mistyped", self.options.mistyped, "--boxes", *number]
         self.hushvault("fill", self.options.workload, *words)
 
@@ -281,7 +280,6 @@ def parse_options():
     add("--account-scale", default=1, type=float)
     add("--ledger", default=0, type=int, metavar="ACCOUNTS", help="pad the ledger to this size, with no records")
     add("--records", default=0, type=int, metavar="ACCOUNTS", help="give records to some of the padding too, up to so many in all")
-    add("--tables", action="store_true", help="start from saved tables, which take about as much disk as memory")
     add("--mistyped", default=0, type=float, metavar="SHARE", help="of the padding, with one wrong guess each")
     add("--cold", action="store_true", help="drop each box's files from the page cache before the load")
     add("--check-one-in", default=1, type=int, metavar="N", help="check all the calls on one account in N")

@@ -22,8 +22,8 @@ from local import HERE, Fleet, search_for_secrets
 WARMING_S = 2
 # The faults that certainly take a box's vote away, by the name that the checker knows them by.
 SILENCING = {"cut": "cut", "mute": "cut", "deafen": "cut", "pause": "pause", "kill": "kill", "restore": "kill", "wipe": "kill", "power_cut": "kill"}
-# Small enough that boxes save their tables many times in a run.
-UNSAVED_BYTES = 20_000
+# Short enough that boxes rewrite their segments many times in a run.
+SWEEP_S = 30
 
 
 def start_bench(fleet, workload, *more):
@@ -74,13 +74,13 @@ def audit(options):
         load = recorder("load", "--start-at", str(start_at), "--other-ways", https, fleet.out / "hostile")
         # Bench has just written these. Each box reads its own again when the first fault restarts it.
         for config in fleet.folder.glob("boxes/*/config.toml"):
-            config.write_text(f"unsaved_bytes = {UNSAVED_BYTES}\n{config.read_text()}")
+            config.write_text(f"sweep_s = {SWEEP_S}\n{config.read_text()}")
         print(bench.stdout.read())
         await_end(bench, "bench, with its own check,")
         await_end(load, "the recorder")
         note_faults(fleet, start_at)
-        saved = {path.parent.parent.name for path in fleet.folder.glob("boxes/*/disk/tables-*")}
-        fleet.probe("0", "boxes saved their tables while they ran", bool(saved), sorted(saved))
+        saved = {path.parent.parent.name for path in fleet.folder.glob("boxes/*/disk/segment-*") if path.stat().st_size > 8192}
+        fleet.probe("0", "boxes wrote rows to segments while they ran", bool(saved), sorted(saved))
 
         fleet = Fleet(options.binary, options.out, options.boxes_per_site)
         gateway.send_signal(signal.SIGUSR1)

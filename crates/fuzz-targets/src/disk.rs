@@ -144,10 +144,14 @@ impl Target for Ledgers {
         let [mode, number, rest @ ..] = input else {
             return false;
         };
-        let (mut name, mut bytes) = (self.blocks[usize::from(*number) % self.blocks.len()], rest.to_vec());
+        let (mut name, mut bytes) = (
+            self.blocks[usize::from(*number) % self.blocks.len()],
+            rest.to_vec(),
+        );
         name.size = (bytes.len() + TAG) as u64;
         if mode % 2 == SEAL {
-            (cipher_of(name).seal_in_place_append_tag(zero_nonce(), Aad::empty(), &mut bytes)).unwrap();
+            (cipher_of(name).seal_in_place_append_tag(zero_nonce(), Aad::empty(), &mut bytes))
+                .unwrap();
         }
         let mut disk = Files::one(&name.to_string(), bytes);
         for file in self.disk.list().unwrap() {

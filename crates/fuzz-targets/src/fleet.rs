@@ -17,8 +17,7 @@ use hushvault_kernel::hardware::{Chip, Disk, Position};
 use hushvault_kernel::keys::{Keys, Membership, Seed};
 use hushvault_kernel::order::{Order, Reopening, SignedOrder};
 use hushvault_kernel::{
-    Event, Journal, LOGS, Ledger, Outcome, Request, Seat, Shelf, Start, StoreWorker, Tuning,
-    Vault,
+    Event, Journal, LOGS, Ledger, Outcome, Request, Seat, Shelf, Start, StoreWorker, Tuning, Vault,
 };
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::envelope::Ticket;

@@ -10,6 +10,7 @@ use hushvault_platform::{open_plain, sync_folder};
 use rustix::fs::OFlags;
 
 use crate::kernel::hardware::Disk;
+use crate::kernel::segments::Name;
 use crate::tuning::MAX_OPEN_FILES;
 
 /// One thread's view of the folder.
@@ -67,7 +68,9 @@ impl FileDisk {
 impl Disk for FileDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         let entries = fs::read_dir(&self.folder)?.collect::<io::Result<Vec<_>>>()?;
-        let files = entries.into_iter().filter(|entry| entry.path().is_file());
+        let files = entries
+            .into_iter()
+            .filter(|entry| entry.file_type().is_ok_and(|it| it.is_file()));
         let mut names: Vec<_> = files
             .filter_map(|entry| entry.file_name().into_string().ok())
             .collect();
@@ -101,12 +104,22 @@ impl Disk for FileDisk {
             sync_folder(&path)?;
         }
         (open.unsynced, open.name_is_durable) = (false, true);
+        // The scrub must see what bears that name now, and not the file that once did.
+        if Name::parse(name).is_some() {
+            self.open.remove(name);
+        }
         Ok(())
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
         self.open.remove(name);
         unless_missing(fs::remove_file(self.folder.join(name))).map(drop)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn sync_all_instead_of(&mut self, files: usize) -> bool {
+        let sync = |folder| rustix::fs::syncfs(folder).is_ok();
+        files > crate::tuning::MAX_FILES_SYNCED_SINGLY && File::open(&self.folder).is_ok_and(sync)
     }
 
     #[cfg(target_os = "linux")]

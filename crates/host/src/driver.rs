@@ -65,8 +65,14 @@ impl Driver {
             seconds.observe(began.elapsed().as_secs_f64());
             policy::Event::Vault(Event::Journal(done))
         })?;
-        let start =
-            |mut store: StoreWorker<_>| handle.worker("store", move |job: Job| job.run(&mut store));
+        let start = |mut store: StoreWorker<_>| {
+            let mut priority = Some(crate::process::lower_thread_priority);
+            handle.worker("store", move |job: Job| {
+                // A merge takes a core for up to half a second. Replication must not wait for that.
+                priority.take().inspect(|lower| lower());
+                job.run(&mut store)
+            })
+        };
         let stores = started
             .stores
             .into_iter()

@@ -153,6 +153,10 @@ impl<D: Disk> Disk for PatientDisk<D> {
         (self.watch.during(&mut remove)).or_else(|error| self.watch.until_room(error, remove))
     }
 
+    fn sync_all_instead_of(&mut self, files: usize) -> bool {
+        self.watch.during(|| self.disk.sync_all_instead_of(files))
+    }
+
     fn uncache(&mut self, file: &str) -> io::Result<()> {
         self.watch.during(|| self.disk.uncache(file))
     }

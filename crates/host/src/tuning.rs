@@ -28,6 +28,8 @@ pub const DRAIN_POLL: Duration = Duration::from_millis(10);
 pub const OWN_FILES: usize = 160;
 /// Past this many open files, those with nothing to sync are closed.
 pub const MAX_OPEN_FILES: usize = 32;
+/// A start syncs each file in about half a millisecond. With more it syncs the volume, and so waits for others' writes too.
+pub const MAX_FILES_SYNCED_SINGLY: usize = 1000;
 /// Threads for reading records that are not in the page cache.
 pub const DISK_READERS: usize = 32;
 /// A call whose record takes longer than this to read is given up, and its gateway takes it to another box.

@@ -12,9 +12,11 @@ use crate::base::hardware::Disk;
 /// A start must do this first. When a sync fails, Linux keeps the bytes in its cache and never tries to write them
 /// again. The next incarnation would read them, sync them without an error, and vouch for what is on no disk.
 pub fn distrust_the_cache(disk: &mut impl Disk) -> io::Result<()> {
-    for file in disk.list()? {
+    let files = disk.list()?;
+    let are_synced = disk.sync_all_instead_of(files.len());
+    for file in files {
         // Whatever a failure here has lost is then missed, as any damage is. A file that does not open reads as damage too.
-        let _ = disk.sync(&file);
+        let _ = (!are_synced).then(|| disk.sync(&file));
         let _ = disk.uncache(&file);
     }
     Ok(())

@@ -1,11 +1,13 @@
 //! A ledger and its files against a map in memory. Heads are counters here, so no rule is involved.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
+use crate::charter::Charter;
 use crate::charter::amendment::Tenure;
 use crate::disk::store::StoreWorker;
 use crate::fixtures::{MemoryDisk, context};
@@ -50,8 +52,12 @@ fn account(number: u16) -> AccountHash {
 impl Copy {
     /// Two with one seed make the same entries.
     fn new(seed: u64) -> Self {
+        Self::of_scale(seed, 4)
+    }
+
+    fn of_scale(seed: u64, block_facts: u32) -> Self {
         let mut charter = context(1).situation.charter;
-        charter.block_facts = 4;
+        charter.block_facts = block_facts;
         let keys = Arc::new(Keys::new(&Membership {
             seed: Seed::new([0; 32]),
             charter,
@@ -429,4 +435,48 @@ fn a_ledger_that_is_behind_its_log_makes_no_checkpoint() {
         storage.flushed().is_some()
     });
     assert_eq!(checkpoints, [true, false]);
+}
+
+/// One log of a large fleet, through two laps of tallies, which are the smallest rows. The disk is memory.
+#[test]
+#[ignore = "a benchmark"]
+fn a_lap_of_tallies_and_a_restart() {
+    use std::time::Instant;
+
+    let mut copy = Copy::of_scale(0, Charter::BLOCK_FACTS);
+    copy.ledger.standing.totals.enrollments = 200_000_000;
+    let (mut applying, mut working, mut rows) = (Duration::ZERO, Duration::ZERO, 0);
+    for index in 2..130_000 {
+        let start = Instant::now();
+        copy.ledger.begin_entry(Position { term: 2, index });
+        for _ in 0..100 {
+            let key = Key::of(AccountHash(copy.dice.random()));
+            let older = copy.ledger.store.get(key);
+            assert!(older.is_none());
+            (copy.ledger.store).put(Row::new(key, &[1; 28], Record::AsBefore));
+        }
+        copy.ledger.end_entry();
+        (applying, rows) = (applying + start.elapsed(), rows + 100);
+        if !copy.ledger.chain.unwritten.is_empty() {
+            let start = Instant::now();
+            copy.work();
+            working += start.elapsed();
+        }
+    }
+    let (memory, kept) = (
+        copy.ledger.store.memory_bytes(),
+        copy.files().keeps_chain_after(),
+    );
+    let replayed = copy.files().blocks().filter(|it| it.cut.index > kept);
+    let replayed = replayed.map(|it| it.size).sum::<u64>();
+    let start = Instant::now();
+    copy.restart();
+    println!(
+        "a row: {:?} to apply and {:?} to write; {} MB of rows in memory; {} MB replayed in {:?}",
+        applying / rows,
+        working / rows,
+        memory >> 20,
+        replayed >> 20,
+        start.elapsed()
+    );
 }
