@@ -146,6 +146,29 @@ mod tests {
     }
 
     #[test]
+    fn the_first_releases_files_stay_whatever_the_marker_until_it_is_raised() {
+        let folder = tempfile::tempdir().unwrap();
+        let records = folder.path().join("records-0");
+        fs::write(&records, [1]).unwrap();
+        let mut marker = Marker::claim(FileDisk::open(folder.path()).unwrap()).unwrap();
+        assert!(marker.needs_conversion() && records.exists());
+        marker.raise(5).unwrap();
+        assert!(!marker.needs_conversion() && !records.exists());
+    }
+
+    #[test]
+    fn too_little_room_for_a_conversion_is_named() {
+        let folder = tempfile::tempdir().unwrap();
+        let records = fs::File::create(folder.path().join("records-0")).unwrap();
+        records.set_len(1000).unwrap();
+        check_room_to_convert(folder.path()).unwrap();
+        let stats = rustix::fs::statvfs(folder.path()).unwrap();
+        records.set_len(stats.f_blocks * stats.f_frsize).unwrap();
+        let error = check_room_to_convert(folder.path()).unwrap_err();
+        assert!(error.to_string().contains("make room"), "{error}");
+    }
+
+    #[test]
     fn a_marker_follows_the_fleets_format_up_and_never_down() {
         let folder = tempfile::tempdir().unwrap();
         let mut marker = Marker::claim(FileDisk::open(folder.path()).unwrap()).unwrap();

@@ -283,6 +283,8 @@ impl Replay {
 pub struct Report {
     pub accounts: u64,
     pub missing_records: u64,
+    /// The reopening decides about these.
+    pub undecided_entries: usize,
     /// They must come from peers.
     pub skipped_logs: Vec<usize>,
 }
@@ -307,6 +309,7 @@ pub fn finish(
         report.accounts += replayed.ledger.standing.totals.enrollments;
         report.missing_records += homes[log].missing;
         let [_, mut entries] = read.entries;
+        report.undecided_entries += entries.len();
         for entry in entries
             .iter_mut()
             .filter(|it| matches!(it.payload, Payload::Batches(_)))

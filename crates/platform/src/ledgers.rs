@@ -43,6 +43,7 @@ pub fn convert<D: Disk>(
     tracing::info!(
         accounts = report.accounts,
         missing_records = report.missing_records,
+        undecided_entries = report.undecided_entries,
         seconds = started.elapsed().as_secs_f32(),
         "converted the disk of release 0.1.0"
     );
