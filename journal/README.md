@@ -39,6 +39,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 
 ## No disk is believed
 
+- [Carried heads, and lanes that forget](carried-heads.md): ruling on an account that is on the disk
 - [Segment files](segments.md): accounts on the disk, in pages that prove absence
 - [Using Raft](raft.md), and [keeping it in one folder](consensus-in-one-folder.md)
 - [The ledger is a list of facts](ledger-as-facts.md)
@@ -79,6 +80,9 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Wide links that lose packets](lossy-links.md)
 - [Bounding connections](connection-limits.md)
 - [Gateways prove a key](gateway-keys.md), in place of reputations
+- [Counting a pass in one place](counting-in-one-place.md), in place of gossip through the logs
+- [The cliff](the-cliff.md): why more load got fewer people served
+- [Forgotten passwords](forgotten-passwords.md) draw on all lanes' allowance
 - [Admission](admission.md), and [the same without connections](admission-without-connections.md)
 - [One queue in place of six gates](one-queue.md), and what else was taken out
 - [Two replayed calls starved everyone](replayed-calls.md)

@@ -77,7 +77,7 @@ pub use disk::journal::{Found, Journal, JournalDone, JournalJob};
 pub use disk::store::{StoreDone, StoreJob, StoreWorker, Survey};
 #[cfg(test)]
 use fixtures::{kernel, policy};
-pub use frames::{Parcel, Usage, Wire};
+pub use frames::{Parcel, Wire};
 pub use ledger::Ledger;
 pub use ledger::command::Attempt;
 pub use ledger::history::Tip;

@@ -229,13 +229,13 @@ pub(crate) const TICKET_LIFETIME: Duration = Duration::from_secs(600);
 pub(crate) const DATE_WITNESSES: usize = 16;
 /// A log takes a date only if it is so much later than its own, since the ledger keeps each.
 pub(crate) const DATE_STEP_S: u64 = 60;
-/// The most usages that wait for a batch. Dropping one at worst spares an attacker's token once.
-pub const MAX_USAGES: usize = 4096;
 /// A box begins a new journal at least this often. A record stays in the journal for at most twice as long.
 pub(crate) const RENEWAL_TIME: Duration = Duration::from_secs(300);
 /// Beyond what it needs, a log keeps so many laps of its chain for peers that have been away, or else so many blocks.
 pub(crate) const SPARE_CHAIN_LAPS: usize = 3;
 pub(crate) const SPARE_CHAIN_CUTS: usize = 16;
+/// A leader proposes at most so many overdue steps of a sweep at once.
+pub(crate) const MAX_SWEEP_STEPS: u64 = 32;
 /// A ledger can tell whether a file is of its own history for at least so many terms.
 pub(crate) const KEPT_TERMS: usize = 256;
 /// A start whose segments are old or gone replays at most so much of a log's chain, and fetches the rest as segments.
@@ -265,8 +265,8 @@ const _: () = {
         usual.tick.as_millis() * OUTCOME_TICKS as u128 <= LONGEST_WAIT_WHEN_LEAVING.as_millis()
     );
 
-    // A leader drops a batch that is larger than an entry, however often it is sent. A usage takes 6 bytes.
-    assert!(MAX_BATCH_BYTES + MAX_USAGES * 6 + 1024 <= ENTRY_BYTES);
+    // A leader drops a batch that is larger than an entry, however often it is sent.
+    assert!(MAX_BATCH_BYTES + 1024 <= ENTRY_BYTES);
     assert!(MAX_ENROLLMENTS * (COMMAND_BYTES + HEAD_BYTES) <= MAX_BATCH_BYTES);
     assert!(MAX_KEPT_ROWS * 40 <= MAX_BATCH_BYTES);
     // No batch that is still awaited is voided by a lane's floor.

@@ -193,6 +193,12 @@ impl Ledger {
         self.budgets().is_spent(budget)
     }
 
+    /// Half of its allowance is spent.
+    pub(crate) fn is_depleted(&self) -> bool {
+        self.standing.totals.spent[Budget::Allowance as usize]
+            >= self.granted(Budget::Allowance) / 2
+    }
+
     pub(crate) fn can_afford(&self, head: &Head, successor: &Successor) -> bool {
         head.can_afford(self.budgets(), successor)
     }

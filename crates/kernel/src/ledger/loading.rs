@@ -10,6 +10,7 @@ use crate::base::hardware::{Disk, Position};
 use crate::base::tuning::MAX_REPLAYED_BYTES;
 use crate::keys::Keys;
 use crate::segments::{Name, Segment};
+use crate::store::Worth;
 
 impl Ledger {
     /// The latest one that is complete.
@@ -17,7 +18,8 @@ impl Ledger {
         let files = disk.list().unwrap_or_default();
         let names = files.iter().filter_map(|file| Name::parse(file));
         let own = names.filter(|name| usize::from(name.log) == log);
-        let (mut segments, mut blocks): (Vec<_>, Vec<_>) = own.partition(|it| it.partition.is_some());
+        let (mut segments, mut blocks): (Vec<_>, Vec<_>) =
+            own.partition(|it| it.partition.is_some());
         segments.sort_by_key(|it| (Reverse(it.cut), it.after));
         // Of two blocks that end alike, the longer restates more.
         blocks.sort_by_key(|it| (it.cut, it.after, it.size));
@@ -32,19 +34,29 @@ impl Ledger {
             ledger.store.split_to(notes.progress.schedule.bits);
             for name in &segments {
                 if may_stand_on(&notes.tip, &ledger.store, name)
-                    && !ledger.store.covers(name, u64::MAX)
+                    && !ledger.store.covers(Worth::by_name(name), name, u64::MAX)
                     && let Some(segment) = Segment::open(disk, keys, *name)
                 {
                     ledger.store.adopt(segment);
                 }
             }
             let needed = notes.needs_chain_after.min(ledger.store.stored_through());
-            let own = blocks.iter().filter(|it| notes.tip.includes(it.cut) == Some(true));
+            let own = blocks
+                .iter()
+                .filter(|it| notes.tip.includes(it.cut) == Some(true));
             let own = own.filter(|it| it.cut.index >= needed || !is_hasty);
-            let complete = ledger.replay(disk, keys, &Vec::from_iter(own.copied()), notes.needs_chain_after);
+            let complete = ledger.replay(
+                disk,
+                keys,
+                &Vec::from_iter(own.copied()),
+                notes.needs_chain_after,
+            );
             found_damage |= ledger.found_damage;
             if complete == Some(notes.tip.through) {
-                return Self { found_damage, ..ledger };
+                return Self {
+                    found_damage,
+                    ..ledger
+                };
             }
             if !std::mem::take(&mut is_hasty) {
                 // Blocks that are too old for this tip to vouch for may still make a ledger of their own.

@@ -12,6 +12,7 @@ pub(crate) use self::orders::Reopened;
 use self::proposer::Proposer;
 pub(crate) use self::proposer::Rulings;
 use crate::base::hardware::Position;
+use crate::base::tuning::MAX_SWEEP_STEPS;
 use crate::base::{LOGS, Seat};
 use crate::charter::budget::Budget;
 use crate::charter::formats::LaterFormat;
@@ -21,11 +22,11 @@ use crate::context::host::Effect;
 use crate::disk::store::Done;
 use crate::frames::{Batch, Frame, Kind, LogFrame, RaftFrame};
 use crate::ledger::Ledger;
-use crate::ledger::history::Tip;
 use crate::ledger::command::Command;
+use crate::ledger::history::Tip;
 use crate::operator::{LogStatus, Notice, RefusedCopy};
-use crate::storage::{Files, Storage};
 use crate::segments::{PAGE, Partition};
+use crate::storage::{Files, Storage};
 use crate::store::{Shelf, Sizes};
 
 /// A new start for the node. It waits until the store durably holds the ledger that it stands on,
@@ -164,7 +165,9 @@ impl Replica {
             }
             Done::Loaded(ledger) => {
                 self.storage.is_loading = false;
-                if ledger.through() > self.ledger.through() && !ledger.tip().forks_from(self.ledger.tip()) {
+                if ledger.through() > self.ledger.through()
+                    && !ledger.tip().forks_from(self.ledger.tip())
+                {
                     let shelf = self.ledger.store.shelf().clone();
                     self.ledger = *ledger;
                     self.ledger.store.move_to(shelf);
@@ -198,9 +201,12 @@ impl Replica {
             self.swept = (steps, cx.now);
         }
         let pause = cx.tuning.sweep / Sizes::of(&cx.charter).sweep_steps() as u32;
-        if self.consensus.leads() && cx.now >= self.swept.1 + pause {
+        let due = (cx.now - self.swept.1).div_duration_f32(pause) as u64;
+        if self.consensus.leads() && due > 0 {
             self.swept.1 = cx.now;
-            self.proposer.commit(cx, None, Command::Sweep(steps));
+            for step in steps..steps + due.min(MAX_SWEEP_STEPS) {
+                self.proposer.commit(cx, None, Command::Sweep(step));
+            }
         }
     }
 
@@ -216,6 +222,10 @@ impl Replica {
         self.consensus.tick_as_leader(cx, joiners, in_force);
         self.send_batches(cx);
         let view = self.consensus.view();
+        if view.is_current && self.is_usable() && self.pending.is_none() {
+            // The ledger has all that earlier starts and eras committed.
+            self.consensus.salvage = Default::default();
+        }
         self.tend_store(cx);
         let files = self.files();
         cx.host.tick_files(&cx.situation, files);
@@ -249,8 +259,13 @@ impl Replica {
         self.consensus.cut_entries(cx, is_open);
         self.advance(cx, ruled);
         cx.host.poll_files(&cx.situation, self.files());
-        let (goal, applied) = (self.pending.as_ref().map(PendingRestore::tip), self.consensus.view().applied);
-        if let Some(flush) = (self.storage).flush_if_due(&mut self.ledger, goal, applied, &cx.tuning) {
+        let (goal, applied) = (
+            self.pending.as_ref().map(PendingRestore::tip),
+            self.consensus.view().applied,
+        );
+        if let Some(flush) =
+            (self.storage).flush_if_due(&mut self.ledger, goal, applied, &cx.tuning)
+        {
             cx.tell(Effect::Store(flush));
         }
         self.consensus.end_poll();
@@ -303,7 +318,10 @@ impl Replica {
         let (repairs, tip) = (cx.host.repairs(self.log), self.ledger.tip());
         let goal = self.pending.as_ref().map_or(tip, PendingRestore::tip);
         let lacks_blocks = goal.through.index > tip.through.index;
-        let (store, kept) = (&self.ledger.store, self.storage.keeps_chain_after(&self.ledger));
+        let (store, kept) = (
+            &self.ledger.store,
+            self.storage.keeps_chain_after(&self.ledger),
+        );
         let replayed = self.ledger.chain.names().filter(|it| it.cut.index > kept);
         let segments = store.segments(Partition::ALL);
         let segments = BTreeMap::from_iter(segments.iter().map(|it| (it.name(), it.summary())));

@@ -3,12 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
+use super::Frozen;
 use super::stack::Stack;
 use super::table::Table;
-use super::Frozen;
 use crate::base::hardware::Disk;
 use crate::keys::Keys;
-use crate::segments::{Heads, Name, Partition, Scan, Segment, Unmerged, Writer, merge};
+use crate::segments::{Heads, Name, Partition, Record, Scan, Segment, Unmerged, Writer, merge};
 
 pub(crate) struct Merging {
     /// All but its size.
@@ -47,6 +47,7 @@ impl Merging {
                 after,
                 epoch: frozen.epoch,
                 size: 0,
+                lacks_records: false,
             },
             partition,
             table: frozen.table.clone(),
@@ -77,21 +78,28 @@ impl Merging {
         let (partition, rows) = (self.partition, self.table.sorted(self.partition));
         let inputs = || {
             let beneath = (self.beneath.iter()).map(|it| Scan::of(it, partition.keys().start));
-            Vec::from_iter([Scan::of_rows(partition.keys(), &rows)].into_iter().chain(beneath))
+            Vec::from_iter(
+                [Scan::of_rows(partition.keys(), &rows)]
+                    .into_iter()
+                    .chain(beneath),
+            )
         };
-        let mut bytes = 0;
+        let (mut name, mut bytes) = (self.name, 0);
         if self.name.is_old() {
             // Nearly all of a disk is old segments, so they are worth a pass that only measures.
             merge(disk, partition, inputs(), heads, |_, row| {
                 bytes += row.bytes() as u64;
+                name.lacks_records |= row.record == Record::MISSING;
                 Ok(())
             })?;
         } else {
             bytes += rows.iter().map(|row| row.bytes() as u64).sum::<u64>();
             bytes += (self.beneath.iter().map(|it| share(it, partition))).sum::<u64>();
         }
-        let mut out = Writer::create(disk, keys, self.name, bytes)?;
-        merge(disk, partition, inputs(), heads, |disk, row| out.push(disk, row))?;
+        let mut out = Writer::create(disk, keys, name, bytes)?;
+        merge(disk, partition, inputs(), heads, |disk, row| {
+            out.push(disk, row)
+        })?;
         Ok(out.finish(disk)?)
     }
 }

@@ -23,6 +23,7 @@ use self::shelf::Stacks;
 pub use self::shelf::{Reading, Shelf, Step, Stored};
 pub use self::sizes::Sizes;
 use self::stack::Stack;
+pub(crate) use self::stack::Worth;
 use self::table::Table;
 use crate::base::hardware::Position;
 use crate::keys::AccountHash;
@@ -61,7 +62,7 @@ struct Frozen {
     folds: bool,
 }
 
-/// A partition whose sound segments do not reach from the log's beginning through this index.
+/// A partition whose whole segments do not reach from the log's beginning through this index.
 #[derive(Clone, Copy, Debug)]
 pub struct Gap {
     pub partition: Partition,
@@ -71,13 +72,16 @@ pub struct Gap {
 impl Part {
     /// Segments must have the changes up to here.
     fn memory_after(&self, from: Position) -> Position {
-        self.frozen.front().map_or(self.after, |it| it.after).max(from)
+        self.frozen
+            .front()
+            .map_or(self.after, |it| it.after)
+            .max(from)
     }
 }
 
 impl Frozen {
     fn is_in(&self, stack: &Stack) -> bool {
-        stack.covers(self.after.index, self.cut.index)
+        stack.covers(Worth::Sound, self.after.index, self.cut.index)
     }
 }
 
@@ -185,7 +189,12 @@ impl Store {
                     frozen,
                 }
             };
-            self.parts = self.parts.iter().flat_map(|it| [it, it]).map(half).collect();
+            self.parts = self
+                .parts
+                .iter()
+                .flat_map(|it| [it, it])
+                .map(half)
+                .collect();
             let stacks = &mut self.shelf.write(self.log).by_partition;
             *stacks = stacks.iter().flat_map(|it| [it, it]).cloned().collect();
         }
@@ -221,7 +230,9 @@ impl Store {
         let (mut bytes, mut oldest) = (0, None::<(usize, &Frozen)>);
         self.unmerged(|number, it| {
             bytes += it.bytes;
-            oldest = oldest.filter(|(_, old)| old.cut <= it.cut).or(Some((number, it)));
+            oldest = oldest
+                .filter(|(_, old)| old.cut <= it.cut)
+                .or(Some((number, it)));
         });
         let next = oldest.filter(|(_, it)| Some(it.cut.index) <= durable);
         let plan = |(number, frozen)| {
@@ -278,17 +289,18 @@ impl Store {
         stacks.iter().flat_map(Stack::segments).cloned().collect()
     }
 
-    /// Whether sound segments have all that this one has, as far as that index.
-    pub fn covers(&self, name: &Name, through: u64) -> bool {
+    /// Whether segments of such worth have all that this one has, as far as that index.
+    pub fn covers(&self, worth: Worth, name: &Name, through: u64) -> bool {
         let stacks = &self.shelf.read(self.log).by_partition[self.numbers(name)];
-        (stacks.iter()).all(|it| it.covers(name.after.index, name.cut.index.min(through)))
+        (stacks.iter()).all(|it| it.covers(worth, name.after.index, name.cut.index.min(through)))
     }
 
     /// Every partition's segments reach from the log's beginning through this index.
     pub fn stored_through(&self) -> u64 {
         let reach = |stack: &Stack| {
             let mut cuts = stack.segments().iter().map(|it| it.name().cut.index);
-            cuts.find(|cut| stack.covers(FIRST, *cut)).unwrap_or(FIRST)
+            cuts.find(|cut| stack.covers(Worth::Sound, FIRST, *cut))
+                .unwrap_or(FIRST)
         };
         let stacks = self.shelf.read(self.log);
         stacks.by_partition.iter().map(reach).min().unwrap_or(FIRST)
@@ -297,11 +309,10 @@ impl Store {
     pub fn gaps(&self) -> Vec<Gap> {
         let stacks = self.shelf.read(self.log);
         let gap = |(number, (part, stack)): (usize, (&Part, &Stack))| {
-            let damaged = stack.segments().iter().filter(|it| it.is_damaged());
-            let cuts = damaged.map(|it| it.name().cut);
-            let through = cuts.fold(part.memory_after(self.from), Position::max).index;
+            let flaw = stack.last_flaw().unwrap_or_default();
+            let through = part.memory_after(self.from).max(flaw).index;
             let partition = self.partition(number);
-            (!stack.covers(FIRST, through)).then_some(Gap { partition, through })
+            (!stack.covers(Worth::Whole, FIRST, through)).then_some(Gap { partition, through })
         };
         let parts = self.parts.iter().zip(&stacks.by_partition);
         parts.enumerate().filter_map(gap).collect()

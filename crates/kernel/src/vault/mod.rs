@@ -106,7 +106,7 @@ pub struct Vault<H> {
 
 impl<H: Host> Vault<H> {
     pub fn new(start: Start, host: H) -> Self {
-        let (now, found) = ((start.clock)(), start.found);
+        let (now, mut found) = ((start.clock)(), start.found);
         let me = Incarnation::new(start.tenure, &start.entropy);
         let mut cx = Context::new(now, me, start.tuning, start.keys, host);
         if found.is_stale() {
@@ -114,7 +114,12 @@ impl<H: Host> Vault<H> {
         }
         let era = found.marks.era;
         Self {
-            logs: (start.ledgers).map(|ledger| Replica::new(&mut cx, era, ledger, &start.shelf)),
+            logs: (start.ledgers).map(|ledger| {
+                let salvage = std::mem::take(&mut found.salvage[ledger.log()]);
+                let mut log = Replica::new(&mut cx, era, ledger, &start.shelf);
+                log.consensus.salvage = salvage;
+                log
+            }),
             cx,
             clock: start.clock,
             era,
@@ -234,15 +239,6 @@ impl<H: Host> Vault<H> {
         self.cx.now = self.now();
         let files = self.logs[log].files();
         (&mut self.cx.host, &self.cx.situation, files)
-    }
-
-    /// Sends an empty batch if some log has none under way, to carry the host's usages.
-    pub fn nudge(&mut self) {
-        if self.serves()
-            && let Some(log) = self.logs.iter_mut().find(|log| log.proposer.is_idle())
-        {
-            log.proposer.barrier(None);
-        }
     }
 
     pub fn now(&self) -> Duration {
@@ -414,7 +410,9 @@ impl<H: Host> Vault<H> {
             for step in self.forgetting.tick(&self.cx, &mut self.logs) {
                 self.cx.tell(Effect::Store(StoreJob(0, Task::LookUp(step))));
             }
-            self.logs.iter_mut().for_each(|log| log.sweep_if_due(&self.cx));
+            self.logs
+                .iter_mut()
+                .for_each(|log| log.sweep_if_due(&self.cx));
             self.closing.tick(&self.cx, &mut self.logs);
             self.refilling.tick(&self.cx, &mut self.logs, led);
             self.requests.tick(&mut self.cx, &mut self.logs);
@@ -502,6 +500,9 @@ impl<H: Host> Vault<H> {
                 .iter_mut()
                 .for_each(|log| log.enter(&self.cx, era));
             self.requests.dismiss(&mut self.cx);
+            // Both have acted on what a rollback may have undone.
+            self.closing = Closing::default();
+            self.forgetting.begin_anew();
             self.cx.notice(Notice::Entered(era));
         }
     }

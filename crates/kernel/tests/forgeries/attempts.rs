@@ -9,19 +9,20 @@ use crate::consensus::commit::Majority;
 use crate::keys::{Keys, TryId};
 use crate::ledger::budgets::Budgets;
 use crate::ledger::command::{Attempt, Command, Matched, Refund};
-use crate::ledger::head::LaneHead;
+use crate::ledger::head::Head;
+use crate::ledger::lanes::LaneHead;
 use crate::ledger::rule::{Here, Pardon};
 use crate::ledger::tallies::Tallies;
-use crate::ledger::{Committed, Ledger};
+use crate::ledger::{Closure, Committed, Ledger};
 
 fn honest_use_compiles(
-    home: &Ledger,
+    head: &Head,
     (lane, budgets): (&mut LaneHead, Budgets),
     mut attempt: Attempt,
     committed: Committed<Attempt>,
     keys: &Keys,
 ) {
-    attempt.pardon = home.tallies(attempt.account).pardon(0, |_| None).unwrap();
+    attempt.pardon = head.pardon(0, |_| Default::default()).unwrap();
     lane.judge(budgets, committed, keys);
 }
 
@@ -46,7 +47,7 @@ fn comparing_before_the_commit(
 
 /// A head that is never stored would forget a wrong try.
 fn judging_by_a_head_of_ones_own(lane: &Ledger, attempt: Attempt) {
-    lane.head_of(attempt.account); // E0624 method `head_of` is private
+    lane.lane_head(attempt.account); // E0624 method `lane_head` is private
 }
 
 fn comparing_outside_the_rule(attempt: Committed<Attempt>, keys: &Keys) {
@@ -99,6 +100,10 @@ fn refunding_without_a_match(attempt: Attempt, earlier: TryId) {
 fn pardoning_what_home_has_not(mut attempt: Attempt, held: TryId) {
     Pardon(held, 0); // E0423 cannot initialize a tuple struct which contains private fields
     attempt.pardon = Some(held); // E0308 expected `Pardon`, found `TryId`
+}
+
+fn closing_an_account_that_is_not_locked(attempt: Attempt) {
+    Closure(attempt.account); // E0423 cannot initialize a tuple struct which contains private fields
 }
 
 fn making_up_tallies() {

@@ -51,7 +51,6 @@ pub enum Lie {
     ReaddressParcel,
     ReplayParcel,
     FalseBeat,
-    FalseUsages,
     FalsePace,
     FalseRank,
     FalseRepairs,

@@ -11,15 +11,13 @@ use hushvault_protocol::wire::NewRecord;
 use super::fleet::{Fleet, Member, Shape};
 use crate::base::encode;
 use crate::context::Context;
-use crate::frames::{Batch, Usage};
+use crate::frames::Batch;
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::command::{Attempt, Command, Enrollment, Forget, Tally};
 use crate::ledger::head::Head;
-use crate::ledger::stamps::{CarriedHeads, Stamp};
 use crate::ledger::record::{NO_VERSION, Record};
+use crate::ledger::stamps::{CarriedHeads, Stamp};
 use crate::ledger::tallies::WrongTry;
-use crate::policy::Effect;
-use crate::policy::admission::Recent;
 
 /// With two wrong tries in each 15, the last round meets two million rows, since nothing is merged.
 const ROUNDS: u64 = 15;
@@ -48,7 +46,7 @@ fn random<const N: usize>(number: u64) -> [u8; N] {
 
 /// It follows the entry `index`.
 fn entry(cx: &Context, first: u64, index: u64) -> Vec<u8> {
-    let (mut commands, mut usages) = (Vec::new(), Vec::new());
+    let mut commands = Vec::new();
     let (mut heads, now) = (CarriedHeads::default(), Stamp { era: 0, index });
     if index.is_multiple_of(20) {
         commands.push(Command::Forget(Box::new(Forget {
@@ -93,10 +91,6 @@ fn entry(cx: &Context, first: u64, index: u64) -> Vec<u8> {
                 record,
             }));
         }
-        usages.extend([0, 1].map(|call| Usage {
-            name: random(number),
-            call,
-        }));
     }
     encode(&Batch {
         origin: cx.me,
@@ -105,19 +99,24 @@ fn entry(cx: &Context, first: u64, index: u64) -> Vec<u8> {
         stamps: [now; _],
         heads,
         commands,
-        usages,
     })
 }
 
 #[test]
 #[ignore = "a benchmark"]
 fn cost_of_applying_a_try() {
-    let (mut fleet, recent) = (Fleet::new(ALONE), Recent::default());
+    let mut fleet = Fleet::new(ALONE);
     let Member { cx, log, .. } = &mut fleet.members[0];
     for round in 0..ROUNDS {
-        let (mut applying, mut noting) = (Duration::ZERO, Duration::ZERO);
+        let mut applying = Duration::ZERO;
         let entries: Vec<_> = (0..ENTRIES)
-            .map(|at| entry(cx, (round * ENTRIES + at) * TRIES, log.ledger.through() + at))
+            .map(|at| {
+                entry(
+                    cx,
+                    (round * ENTRIES + at) * TRIES,
+                    log.ledger.through() + at,
+                )
+            })
             .collect();
         let bytes = entries[0].len() as u64 / TRIES;
         for entry in entries {
@@ -127,13 +126,8 @@ fn cost_of_applying_a_try() {
             let edits = log.consensus.take_edits(&mut Vec::new());
             log.synced(cx, edits);
             log.poll(cx, true, &mut Vec::new());
-            let applied = Instant::now();
-            for effect in cx.host.take_effects() {
-                if let Effect::Usages(usages) = effect {
-                    recent.note_all(cx.now, &usages);
-                }
-            }
-            (applying, noting) = (applying + (applied - started), noting + applied.elapsed());
+            applying += started.elapsed();
+            cx.host.take_effects();
         }
         log.consensus
             .node
@@ -142,10 +136,12 @@ fn cost_of_applying_a_try() {
             .trim(log.ledger.through(), 0);
         let each = |time: Duration| time.as_nanos() as u64 / (ENTRIES * TRIES);
         println!(
-            "round {round}: {bytes} bytes, {} ns to apply, {} ns of usages",
-            each(applying),
-            each(noting)
+            "round {round}: {bytes} bytes, {} ns to apply",
+            each(applying)
         );
     }
-    assert_eq!(log.ledger.standing.totals.enrollments, ROUNDS * ENTRIES * TRIES / 15);
+    assert_eq!(
+        log.ledger.standing.totals.enrollments,
+        ROUNDS * ENTRIES * TRIES / 15
+    );
 }

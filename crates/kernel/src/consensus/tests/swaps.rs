@@ -86,7 +86,6 @@ impl Fleet {
             stamps: Default::default(),
             heads: Default::default(),
             commands: Vec::new(),
-            usages: Vec::new(),
         });
         log.consensus.node.raw.propose(Vec::new(), batch).unwrap();
     }

@@ -7,6 +7,9 @@
 //! So a box may acknowledge from a flushed chain while it lacks older segments: it holds all that it acknowledges. It
 //! is then not *whole*, and takes no seat until the host has fetched them, through [`Files`].
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 
 use crate::base::hardware::Position;
@@ -16,7 +19,7 @@ use crate::frames::Checkpoint;
 use crate::ledger::Ledger;
 use crate::ledger::history::Tip;
 use crate::segments::{Name, Partition, Segment};
-use crate::store::{Cut, Gap};
+use crate::store::{Cut, Gap, Worth};
 
 #[derive(Default)]
 pub(crate) struct Storage {
@@ -83,11 +86,20 @@ impl Storage {
     pub fn tend(&mut self, ledger: &mut Ledger, tuning: &Tuning) -> Option<StoreJob> {
         ledger.store.shed(ledger.through());
         let is_free = !self.is_merging && !self.is_loading;
-        let (bytes, merge) = ledger.store.backlog(is_free.then_some(self.flushed_through));
-        let unwritten = ledger.chain.unwritten.iter().map(|it| it.name.size as usize);
+        let (bytes, merge) = ledger
+            .store
+            .backlog(is_free.then_some(self.flushed_through));
+        let unwritten = ledger
+            .chain
+            .unwritten
+            .iter()
+            .map(|it| it.name.size as usize);
         self.is_behind = bytes.max(unwritten.sum()) > tuning.backlog_bytes;
         let is_flushed = !self.is_overdue && self.flushing.is_none();
-        if self.lost_bytes > 0 && is_flushed && ledger.chain.from() <= self.keeps_chain_after(ledger) {
+        if self.lost_bytes > 0
+            && is_flushed
+            && ledger.chain.from() <= self.keeps_chain_after(ledger)
+        {
             self.lost_bytes = 0;
         }
         self.is_merging |= merge.is_some();
@@ -96,7 +108,8 @@ impl Storage {
 
     /// The blocks after this index may have the only copy of some change on this disk.
     pub fn keeps_chain_after(&self, ledger: &Ledger) -> u64 {
-        self.needs_chain_after.min(ledger.store.merged_through(Partition::ALL))
+        self.needs_chain_after
+            .min(ledger.store.merged_through(Partition::ALL))
     }
 }
 
@@ -136,7 +149,10 @@ impl Files<'_> {
 
     /// How many accounts have ever been enrolled in this log, and in how many partitions.
     pub fn size(&self) -> (u64, u64) {
-        (self.ledger.standing.totals.enrollments, 1 << self.ledger.store.bits())
+        (
+            self.ledger.standing.totals.enrollments,
+            1 << self.ledger.store.bits(),
+        )
     }
 
     /// The chain, but for blocks that no job has been queued for.
@@ -170,7 +186,10 @@ impl Files<'_> {
     pub fn would_fill(&self, gap: Gap, name: &Name) -> bool {
         name.partition.is_some_and(|it| it.contains(gap.partition))
             && self.ledger.may_stand_on(name)
-            && !self.ledger.store.covers(name, gap.through)
+            && !self
+                .ledger
+                .store
+                .covers(Worth::by_name(name), name, gap.through)
     }
 
     /// Whether the ledger could learn from this block, by its name.
@@ -191,7 +210,9 @@ impl Files<'_> {
         let kept = self.keeps_chain_after();
         let is_needless = |name: &Name| match name.partition {
             _ if self.storage.is_loading || self.stands_on(name) => false,
-            Some(partition) => partition.bits() <= store.bits() && store.covers(name, u64::MAX),
+            Some(partition) => {
+                partition.bits() <= store.bits() && store.covers(Worth::Sound, name, u64::MAX)
+            }
             None => {
                 name.cut.index < self.storage.flushed_through
                     && (name.cut.index <= kept || name.after.index >= chain.from())
@@ -260,28 +281,13 @@ impl Files<'_> {
     pub fn expire_blocks(&mut self) {
         let (kept, ledger) = (self.keeps_chain_after(), &mut *self.ledger);
         let spare = SPARE_CHAIN_CUTS.max(SPARE_CHAIN_LAPS << ledger.store.bits());
-        let needless = ledger.chain.names().rev().skip_while(|it| it.cut.index > kept);
+        let needless = ledger
+            .chain
+            .names()
+            .rev()
+            .skip_while(|it| it.cut.index > kept);
         let too_old = needless.into_iter().nth(spare).map_or(0, |it| it.cut.index);
         let swept = ledger.progress.schedule.sweeps_began[1];
         ledger.chain.expire(kept.min(too_old.max(swept)));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::fixtures::context;
-
-    /// The journal would drop the entries in between, and a log that opened from it could never fill the gap.
-    #[test]
-    fn a_ledger_that_is_behind_its_log_makes_no_checkpoint() {
-        let (cx, mut storage) = (context(1), Storage::default());
-        let mut ledger = Ledger::new(&cx.keys, 0);
-        let checkpoints = [1, 2].map(|index| {
-            storage.is_overdue = true;
-            storage.flush_if_due(&mut ledger, None, Position { term: 1, index }, &cx.tuning);
-            storage.flushed().is_some()
-        });
-        assert_eq!(checkpoints, [true, false]);
     }
 }
