@@ -82,15 +82,17 @@ fn rare_batches() -> Vec<Vec<u8>> {
     );
     let commands = [
         // `Enact` of `Claimed`, and a `Dateline`.
-        encode(&(6_u8, 3_u8, Tenure::default(), [1_u8; 32])),
-        encode(&(11_u8, Some((60_u64, bearer.unwrap().issuer)), 600_u64)),
+        encode(&(5_u8, 3_u8, Tenure::default(), [1_u8; 32])),
+        encode(&(10_u8, Some((60_u64, bearer.unwrap().issuer)), 600_u64)),
         // `Wait`, for a place, for a rest and for an `open`.
-        encode(&(12_u8, account, 0_u8, write, false, true)),
-        encode(&(12_u8, account, 1_u8, 1_u8)),
-        encode(&(12_u8, account, 2_u8, 2_u8)),
+        encode(&(11_u8, account, 0_u8, write, false, true)),
+        encode(&(11_u8, account, 1_u8, 1_u8)),
+        encode(&(11_u8, account, 2_u8, 2_u8)),
     ];
-    let head = encode(&([0_u8; 8], 0_u8, [Position::GENESIS; LOGS], 1_u8));
-    Vec::from(commands.map(|command| [&head[..], &command, &[0]].concat()))
+    let (seen, stamps) = ([Position::GENESIS; LOGS], [(ERA, 1_u8); LOGS]);
+    let start = encode(&([0_u8; 8], 0_u8, seen, stamps, 1_u8));
+    // It ends with one head, of a name that has never been used.
+    Vec::from(commands.map(|command| [&start[..], &command, &[2, 0, 0]].concat()))
 }
 
 /// Each goes to every box, since only the leader takes it.
@@ -196,8 +198,10 @@ mod tests {
         (ENROLLED..3 * ENROLLED).for_each(|number| honest.enroll(number));
         let mut fleet = Fleet::default();
         // A proposal ends with its batch, whose length is two bytes here.
-        let is_proposal =
-            |frame: &Bytes| frame.len() > 128 && usize::from(frame[4]) + 6 == frame.len();
+        let is_proposal = |frame: &Bytes| {
+            frame.len() > 128
+                && postcard::from_bytes(&frame[4..]) == Ok(frame.len() - 6)
+        };
         let proposals: Vec<_> = honest
             .sent
             .into_iter()

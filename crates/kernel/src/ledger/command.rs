@@ -19,7 +19,7 @@ use crate::ledger::versions::Closure;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// This, `HoldCopy`, `Fence`, `Refund` and the last two go to any log, as a lane. The others go to the account's home.
+    /// This, `HoldCopy`, `Fence`, `Refund`, `Forget` and `EndGeneration` go to any log, as a lane. The others go to the account's home.
     #[serde(serialize_with = "Attempt::encode")]
     #[serde(deserialize_with = "Attempt::decode")]
     Attempt(Attempt),
