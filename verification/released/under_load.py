@@ -99,7 +99,8 @@ def load(fleet: Fleet, dice: random.Random) -> dict[str, list[State]]:
 
 
 def ask(fleet: Fleet, requests: dict[str, Json]) -> dict[str, Json]:
-    names, answers = list(requests), {}
+    names = list(requests)
+    answers: dict[str, Json] = {}
     for first in range(0, len(names), AT_ONCE):
         numbers = range(first, min(first + AT_ONCE, len(names)))
         lines = [json.dumps({"id": at, "account": names[at], "deadline_ms": 60000} | requests[names[at]]) for at in numbers]
