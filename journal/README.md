@@ -41,6 +41,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 
 - [Carried heads, and lanes that forget](carried-heads.md): ruling on an account that is on the disk
 - [Segment files](segments.md): accounts on the disk, in pages that prove absence
+- [The store](the-store.md): one rule for restarts, rebuilds and repair, and why holes went
 - [Converting a disk of release 0.1.0](converting-a-disk.md), without ruling on what may not be committed
 - [Using Raft](raft.md), and [keeping it in one folder](consensus-in-one-folder.md)
 - [The ledger is a list of facts](ledger-as-facts.md)

@@ -1,7 +1,7 @@
 # Segment files
 
 **The problem.** Every box keeps every account in memory. By earlier measurements one more aged account takes 52 B, a restart takes 30 s at 40 million accounts, and a billion would need about 76 GB. Records that are overwritten in place also caused 20 bugs.
-So accounts will move to immutable files, which the box that takes a call reads. This entry is about those files alone: `crates/kernel/src/segments`. No box uses them yet.
+So accounts will move to immutable files, which the box that takes a call reads. This entry is about those files alone: `crates/kernel/src/segments`. No box used them yet. [The store](the-store.md) came next, and took the holes out again.
 
 ## The format, and why
 

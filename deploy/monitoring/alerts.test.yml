@@ -34,7 +34,6 @@ tests:
     interval: 1m
     input_series:
       - {series: 'hushvault_log_unavailable_records{instance="a", log="0"}', values: 0 3 0 0 1x5}
-      - {series: 'hushvault_log_damaged_ledger_bytes{instance="a", log="0"}', values: 0x9}
     promql_expr_test:
       - {expr: *firing, eval_time: 3m, exp_samples: []}
       - {expr: *firing, eval_time: 7m, exp_samples: [{labels: '{alertname="TooFewCopies"}', value: 1}]}
@@ -122,11 +121,19 @@ tests:
       - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="ExtraWritesHalfSpent"}', value: 1}]}
       - {expr: *firing, eval_time: 4m, exp_samples: []}
 
-  - name: the ledger outgrows the saved tables, and they are saved again
+  - name: a merge finds rows that contradict each other
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_log_disputed_records{instance="a", log="0"}', values: 0 0 1}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: []}
+      - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="AccountsDisputed"}', value: 1}]}
+
+  - name: merges fall behind, and catch up
     interval: 1m
     input_series:
       - {series: 'hushvault_ready{instance="a"}', values: 1x4}
-      - {series: 'hushvault_unsaved_ledger_bytes{instance="a"}', values: 0 1999999999 2000000000 2000000000 0}
+      - {series: 'hushvault_unsaved_ledger_bytes{instance="a"}', values: 0 2999999999 3000000000 3000000000 0}
     promql_expr_test:
       - {expr: *firing, eval_time: 1m, exp_samples: []}
       - {expr: *firing, eval_time: 2m, exp_samples: [{labels: '{alertname="RestartGettingSlow"}', value: 1}]}

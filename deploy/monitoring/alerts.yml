@@ -50,11 +50,11 @@ groups:
           runbook: docs/runbook.md#a-dead-box
 
       - alert: TooFewCopies
-        expr: sum(hushvault_log_unavailable_records + hushvault_log_damaged_ledger_bytes) > 0
+        expr: sum(hushvault_log_unavailable_records) > 0
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: A box lacks records or ledger blocks that no peer supplies. Empty no disk.
+          summary: A box lacks records that no peer supplies. Empty no disk.
           runbook: docs/runbook.md#too-few-copies
 
       - alert: WrongGuessesSurging
@@ -110,11 +110,18 @@ groups:
           summary: Half the extra writes are spent. When all are, accounts past their eighth write can make no more.
           runbook: docs/custodians.md#the-budget-for-writes
 
+      - alert: AccountsDisputed
+        expr: max(hushvault_log_disputed_records) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Some accounts have rows that contradict each other, and are refused. Keep the disks.
+          runbook: docs/runbook.md#too-few-copies
+
       - alert: RestartGettingSlow
-        expr: max(hushvault_unsaved_ledger_bytes and on (instance) hushvault_ready == 1) >= 2e9
+        expr: max(hushvault_unsaved_ledger_bytes and on (instance) hushvault_ready == 1) >= 3e9
         labels: {severity: ticket}
         annotations:
-          summary: A box would replay over 2 GB of ledger at its next start. If this lasts two hours, it cannot save its tables.
+          summary: A box would replay over 3 GB of blocks at its next start. Its merges are behind.
           runbook: docs/runbook.md#keeping-restarts-short
 
       - alert: CurvesFellBack

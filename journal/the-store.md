@@ -1,0 +1,40 @@
+# The store: chain, stacks and catching up
+
+**The problem.** A box kept every account in memory, and a ledger that only grew. A billion aged accounts would have needed about 76 GB, and a restart minutes. Records that were overwritten in place had caused 20 bugs.
+[Segment files](segments.md) gave a format. This entry is about the rest: what is in memory, what a restart replays, and how a box catches up and is repaired. The old store's last release is `aa270df3`.
+
+## One rule for all files
+
+Every file holds the rows that changed in a range of a log's entries, as absolute values, and its name says which range. Any files will do whose ranges leave no gap, if the ledger has the same term at each one's last entry.
+A restart, a late box, a rebuild, a repair and the conversion from 0.1.0 all use that rule. The log schedules cuts so that boxes have the same files, but safety does not rest on it.
+
+| choice | the other options |
+|---|---|
+| **A damaged segment is never merged.** Later changes pile up above it, and its pages are fetched by name. | The first design merged it, and wrote a *hole* for the lost range. Holes needed a filler, a rule for how new that must be, and the inputs kept anyway. They also gave one name two layouts. We built them (see [segments](segments.md)) and took them out. |
+| **A box that rebuilds merges its own changes at once,** over nothing. | To drop them and fetch later needs a rule for when a voter may acknowledge, and a chain that never expires until 23 boxes have merged it. This way a box keeps all that it acknowledges. |
+| **Partitions are halved as a log grows,** from 1 to 1,024. The halves share their parent's files until they fold. | With 1,024 from the start, a fleet of 5,000 accounts would have 5,000 files on each box after one sweep. |
+| **A block is a file,** from one cut to the next. A flush writes the open block again, under a new name. | Appending needs padding, a way to find the next block after damage, and a second kind of fetch. Rows in the snapshot itself would put records under the journal's key, which never rotates. |
+| **A rotten chain is written again from memory.** | Fetching the block fails when every box has lost it, though all 45 still know what it held. The old store had a state, a flag and a runbook page for that. |
+| **A box that is too far behind loads a new ledger** beside its old one, with the code of a start. | Jumping in place leaves it with no usable ledger if its peer dies halfway. |
+| **Whether a chain is long enough is worked out from the blocks that were replayed.** | A block could state what it needs. But its writer may have restated something in an earlier block, which this box has in another version. |
+| **A ledger keeps the first entry of each term,** for two sweeps and at least 256 terms. Beyond that, a segment vouches for the one that it joins exactly. | The first and last entry of each era is less, but passes a deposed leader's entries after two rollbacks. |
+| **A fold reads its inputs twice,** first to measure. | The sum of the inputs counts each changed account twice, and the disk's target has no room for that. |
+
+## Wrong guesses
+
+- **"Salvage can go, since blocks carry the records."** Two old tests of the simulator failed. A box whose store had stalled had acknowledged entries in its journal alone. It took a snapshot, and the other copies were gone.
+  It now applies its own entries first. The snapshot's terms say which were committed, so this is smaller than the digests were.
+- **"The newest chain can vouch for any older block."** A box that died while it fetched a peer's chain came back with nothing, since that chain had forgotten the terms of its own. The simulator's power cuts found it.
+- **"Two sweeps of terms are enough."** Not for a box whose merges were late, with sweeps of four seconds.
+- **"Syncing each file at a start is cheap."** It takes 0.5 ms, which is 15 s for 30,000. A start with many now syncs the volume once.
+- A filter's pages were sealed without its length. Two boxes may seal filters of different lengths under one name, and a spliced one would have hidden a tally. Found by reasoning; a test has it now.
+
+## Figures
+
+FIGURES
+
+## What is still weak
+
+- A box that was away for longer than its peers keep their chain drops the entries that were only in its journal, if its own chain has a gap before them. It takes no seat until it has fetched them again.
+- A page that is lost everywhere keeps its segment on the disk for good, with any erased records in it. Its accounts cannot be deleted, since their counts are lost too.
+- A segment whose first page is lost everywhere is lost as a whole. So is a log's latest state, if one block that it needs is lost everywhere while every box is down.
