@@ -80,7 +80,7 @@ impl Loot {
                 Envelope::Finish(envelope) => {
                     // A ticket's key comes from its contents, of whatever length.
                     let open = |len| {
-                        unsealer.finish(envelope, |all: &[[u8; 7]; TICKET_ROOM / 7]| {
+                        unsealer.finish(envelope, |all: &[[u8; 9]; TICKET_ROOM / 9]| {
                             let contents = &all.as_flattened()[..len];
                             TicketKey::new(blake3::keyed_hash(&ticket_keys, contents).into())
                         })
