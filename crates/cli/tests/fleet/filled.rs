@@ -44,7 +44,9 @@ fn filled(accounts: u32) -> TempDir {
 fn segments(one: &LocalBox) -> Vec<(String, Vec<u8>)> {
     let files = crate::disks::files_named(one, "segment-").into_iter();
     let named = files.map(|it| (it.file_name().unwrap().to_string_lossy().into_owned(), it));
-    let filled = named.filter(|(name, _)| Name::parse(name).is_some_and(|it| it.cut.index == 2));
+    // An era begins by folding each log's first partition.
+    let is_kept = |it: Name| it.cut.index == 2 && it.partition.is_some_and(|it| it.number() > 0);
+    let filled = named.filter(|(name, _)| Name::parse(name).is_some_and(is_kept));
     filled
         .map(|(name, it)| (name, fs::read(it).unwrap()))
         .collect()
@@ -126,5 +128,5 @@ async fn a_rebuild_survives_an_interruption_and_damage_at_its_source() {
     .await;
     rebuilt.restart().unwrap();
     fleet.wait_until_ready(PATIENCE).await.unwrap();
-    assert!(sound.len() == 20 && segments(rebuilt) == sound);
+    assert!(sound.len() == 15 && segments(rebuilt) == sound);
 }
