@@ -75,6 +75,11 @@ pub async fn age(rig: &Rig) {
         }
     }
     restart_all("").await;
+    // A box would mend itself from those.
+    eventually("the segments before the last are gone", async || {
+        (rig.boxes().iter()).all(|one| files_named(one, "segment-").len() == 5)
+    })
+    .await;
 }
 
 fn flip_bits(one: &LocalBox) {
@@ -375,7 +380,9 @@ async fn the_scrub_repairs_pages_that_nobody_has_asked_for() {
 async fn an_erased_record_leaves_every_file_once_the_fleet_has_swept() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);
-    rig.people().lock(0);
+    // A wrong guess would keep its blocks for the 20 minutes in which it may be refunded.
+    let deleted = rig.people().ask_one(with(status(0), "op", "delete"));
+    assert_eq!(deleted["result"], "deleted");
     let erased = rig.boxes()[2]
         .status()
         .await
