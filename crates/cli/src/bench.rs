@@ -199,6 +199,9 @@ pub struct Fill {
     /// The share of those that have been deleted.
     #[arg(long, default_value_t = 0.0)]
     deleted: f64,
+    /// Write one copy of the accounts, and give each box hard links to it. Damage to one of those files is then damage to all.
+    #[arg(long)]
+    shared: bool,
     /// Fill only these boxes' disks. With no number, only found the fleet, so that copies of the folder agree.
     #[arg(long, value_delimiter = ',', num_args = 0..=1)]
     boxes: Option<Vec<usize>>,
@@ -359,6 +362,7 @@ pub fn fill(args: Fill) -> Result<ExitCode> {
         locked: args.locked,
         changed: args.changed,
         deleted: args.deleted,
+        shared: args.shared,
         boxes: args
             .boxes
             .unwrap_or((0..folder.layout()?.boxes.len()).collect()),

@@ -25,21 +25,41 @@ pub struct Account<'a> {
     pub deleted: bool,
 }
 
+/// All of an [`Account`] that its head depends on.
+#[derive(Clone, Copy)]
+pub(crate) struct Past {
+    wrong_tries: u8,
+    lane: u8,
+    changed: bool,
+    deleted: bool,
+}
+
 impl Account<'_> {
-    pub fn is_closed(&self) -> bool {
+    pub(crate) fn past(&self) -> Past {
+        Past {
+            wrong_tries: self.wrong_tries,
+            lane: self.lane,
+            changed: self.changed,
+            deleted: self.deleted,
+        }
+    }
+}
+
+impl Past {
+    pub fn is_closed(self) -> bool {
         self.deleted || self.wrong_tries == GUESSES
     }
 
     /// The tries went to the owner's lane. Each after the fifth has shut a lane, and that one last.
-    pub(crate) fn head(&self) -> Head {
-        let (mut head, lane) = (Head::vacant(self.hash, Stamp::default()), self.lane);
+    pub fn head(self, hash: AccountHash) -> Head {
+        let (mut head, lane) = (Head::vacant(hash, Stamp::default()), self.lane);
         head.learn(Fact::Enrolled);
         if self.changed {
             let by = TryId([GUESSES; _]);
             head.learn(Fact::Changed { by });
             head.learn(Fact::Settled);
         }
-        let mut order = std::array::from_fn(|at| ((self.hash.home() + LOGS - 1 - at) % LOGS) as u8);
+        let mut order = std::array::from_fn(|at| ((hash.home() + LOGS - 1 - at) % LOGS) as u8);
         order.sort_by_key(|other| *other == lane);
         for number in 0..self.wrong_tries {
             // Every floor is past this stamp.
@@ -65,7 +85,8 @@ impl Ledger {
     pub(crate) fn count_in(&mut self, account: &Account) {
         let (is_home, totals) = (account.hash.home() == self.log(), &mut self.standing.totals);
         if is_home {
-            (account.head().learnt.into_iter()).for_each(|fact| totals.count(fact, 0));
+            (account.past().head(account.hash).learnt.into_iter())
+                .for_each(|fact| totals.count(fact, 0));
         }
         match account.wrong_tries {
             _ if account.lane != self.log => {}

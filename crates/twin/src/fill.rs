@@ -2,6 +2,7 @@
 //!
 //! It opens no way into a fleet. Its caller has the keys only because a test fleet's seed is public.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
@@ -9,12 +10,13 @@ use crate::base::hardware::{Chip, Disk, Position};
 use crate::base::{LOGS, encode};
 use crate::disk::journal::{Edit, Job, Journal, JournalJob};
 use crate::frames::Checkpoint;
-use crate::keys::Keys;
+use crate::keys::{AccountHash, Keys};
 use crate::ledger::Ledger;
 pub use crate::ledger::facts::Account;
+use crate::ledger::facts::Past;
 use crate::ledger::origin::Origin;
 use crate::ledger::record::Record;
-use crate::segments::{self, Key, Partition, Row, RowBuf};
+use crate::segments::{self, Key, Partition, Row};
 
 /// The entry that all accounts seem to have come in.
 const FILLED_AT: Position = Position {
@@ -22,19 +24,31 @@ const FILLED_AT: Position = Position {
     ..Position::GENESIS
 };
 
-/// Fills one log, on any number of boxes' disks alike. It keeps the rows in memory.
+/// Fills one log, on any number of boxes' disks alike. It keeps 20 bytes of each account in memory, and each different record.
 pub struct Fill {
     keys: Arc<Keys>,
     ledger: Ledger,
-    rows: Vec<RowBuf>,
+    accounts: Vec<Packed>,
+    /// Each with its number, from 1.
+    records: HashMap<Vec<u8>, u32>,
 }
+
+struct Packed {
+    hash: AccountHash,
+    /// 0 for none.
+    record: u32,
+    past: Past,
+}
+
+const _: () = assert!(size_of::<Packed>() == 20);
 
 impl Fill {
     pub fn for_each_log(keys: &Arc<Keys>) -> [Self; LOGS] {
         std::array::from_fn(|log| Self {
             keys: keys.clone(),
             ledger: Ledger::new(keys, log),
-            rows: Vec::new(),
+            accounts: Vec::new(),
+            records: HashMap::new(),
         })
     }
 
@@ -42,22 +56,23 @@ impl Fill {
     pub fn add<'a>(&mut self, accounts: impl Iterator<Item = Account<'a>>) {
         for account in accounts {
             self.ledger.count_in(&account);
-            if account.hash.home() != self.ledger.log() {
+            let (hash, past) = (account.hash, account.past());
+            if hash.home() != self.ledger.log() {
                 continue;
             }
-            let record = (account.record.filter(|_| !account.is_closed())).map(|it| {
-                encode(&Record {
-                    enrollment_id: it.id,
-                    body: it.record.clone(),
-                })
-            });
-            let row = Row {
-                key: Key::of(account.hash),
-                head: &account.head().to_bytes(),
-                record: (record.as_deref()).map_or(segments::Record::None, segments::Record::Some),
-                is_disputed: false,
-            };
-            self.rows.push(row.into());
+            let record = account
+                .record
+                .filter(|_| !past.is_closed())
+                .map_or(0, |it| {
+                    let (enrollment_id, body) = (it.id, it.record.clone());
+                    let next = self.records.len() as u32 + 1;
+                    *(self.records.entry(encode(&Record {
+                        enrollment_id,
+                        body,
+                    })))
+                    .or_insert(next)
+                });
+            self.accounts.push(Packed { hash, record, past });
         }
     }
 
@@ -65,16 +80,26 @@ impl Fill {
     pub fn write(&mut self, disks: &mut [impl Disk]) -> io::Result<()> {
         let (keys, enrollments) = (&*self.keys, self.ledger.standing.totals.enrollments);
         let origin = Origin::new(keys, self.ledger.log(), FILLED_AT, enrollments);
-        let mut rows = Vec::from_iter(self.rows.iter().map(RowBuf::row));
-        rows.sort_unstable_by_key(|row| row.key);
-        for disk in disks {
-            let mut rest = &rows[..];
-            for partition in origin.partitions() {
-                let is_in = |row: &Row| Partition::of(row.key, partition.bits()) == partition;
-                let own;
-                (own, rest) = rest.split_at(rest.partition_point(is_in));
-                origin.write_partition(disk, keys, partition, own)?;
+        let mut records = vec![segments::Record::None; self.records.len() + 1];
+        for (bytes, number) in &self.records {
+            records[*number as usize] = segments::Record::Some(bytes);
+        }
+        self.accounts.sort_unstable_by_key(|it| Key::of(it.hash));
+        let mut rest = &self.accounts[..];
+        for partition in origin.partitions() {
+            let is_in =
+                |it: &Packed| Partition::of(Key::of(it.hash), partition.bits()) == partition;
+            let own;
+            (own, rest) = rest.split_at(rest.partition_point(is_in));
+            let heads = Vec::from_iter(own.iter().map(|it| it.past.head(it.hash).to_bytes()));
+            let rows = (own.iter().zip(&heads))
+                .map(|(it, head)| Row::new(Key::of(it.hash), head, records[it.record as usize]));
+            let rows = Vec::from_iter(rows);
+            for disk in &mut *disks {
+                origin.write_partition(disk, keys, partition, &rows)?;
             }
+        }
+        for disk in disks {
             origin.write_block(disk, keys, &mut self.ledger)?;
         }
         Ok(())

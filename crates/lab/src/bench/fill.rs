@@ -2,6 +2,8 @@
 //!
 //! It needs the stand-in chips that `lay-out` made, and refuses any that belongs to another fleet.
 
+use std::collections::BTreeSet;
+use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +49,8 @@ pub struct Filling {
     pub deleted: f64,
     /// Whose disks to fill. The same filling gives the same files on any machine.
     pub boxes: Vec<usize>,
+    /// The other boxes get hard links to the first one's segments. Damage to one of those files is then damage to all.
+    pub shared: bool,
 }
 
 /// Tells `bench` which accounts it need not enroll.
@@ -112,16 +116,36 @@ impl Filling {
         let keys = Arc::new(inside::keys(&membership));
         let mut logs = Fill::for_each_log(&keys);
         self.gather(&keys, &people, folder.pepper_secret()?.as_ref(), &mut logs);
-        let views = || Vec::from_iter(boxes.iter().map(|(disk, _)| disk.view()));
+        let written = if self.shared { &boxes[..1] } else { &boxes[..] };
+        let views = || Vec::from_iter(written.iter().map(|(disk, _)| disk.view()));
         (logs
             .par_iter_mut()
             .try_for_each(|log| log.write(&mut views())))
         .context("cannot write the accounts")?;
+        if self.shared {
+            self.share(folder).context("cannot link the boxes' files")?;
+        }
         for (disk, chip) in boxes {
             let (mut journal, _) = Journal::open(disk, chip, &keys, rand::random())?;
             logs.iter()
                 .try_for_each(|log| log.finish(&mut journal))
                 .context("cannot write the journal")?;
+        }
+        Ok(())
+    }
+
+    fn share(&self, folder: &Folder) -> std::io::Result<()> {
+        let numbers = BTreeSet::from_iter(&self.boxes);
+        let disks = Vec::from_iter(numbers.into_iter().map(|number| folder.disk(*number)));
+        for file in fs::read_dir(&disks[0])? {
+            let name = file?.file_name();
+            for other in &disks[1..] {
+                let (from, to) = (disks[0].join(&name), other.join(&name));
+                match name.as_encoded_bytes().starts_with(b"segment-") {
+                    true => fs::hard_link(from, to)?,
+                    false => fs::copy(from, to).map(drop)?,
+                }
+            }
         }
         Ok(())
     }

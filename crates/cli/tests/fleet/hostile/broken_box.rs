@@ -104,7 +104,8 @@ impl Loot {
         let key = blake3::keyed_hash(&epoch, name.to_string().as_bytes());
         let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key.as_bytes()).unwrap());
         let pages = file.chunks(PAGE).skip(1).zip(0_u64..);
-        let pages = pages.map(|(page, number)| (page, [&[1; 4][..], &number.to_le_bytes()].concat()));
+        let pages =
+            pages.map(|(page, number)| (page, [&[1; 4][..], &number.to_le_bytes()].concat()));
         for (sealed, nonce) in pages.chain([(file, vec![0; 12])]) {
             let (nonce, mut text) = (Nonce::try_assume_unique_for_key(&nonce), sealed.to_vec());
             if let Ok(text) = key.open_in_place(nonce.unwrap(), Aad::empty(), &mut text) {
