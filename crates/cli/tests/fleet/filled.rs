@@ -128,3 +128,26 @@ async fn a_rebuild_survives_an_interruption_and_damage_at_its_source() {
     fleet.wait_until_ready(PATIENCE).await.unwrap();
     assert!(sound.len() == 20 && segments(rebuilt) == sound);
 }
+
+#[tokio::test]
+#[ignore = "slow"]
+async fn boxes_that_share_one_copy_of_their_segments_serve_from_it() {
+    use std::os::unix::fs::MetadataExt;
+
+    let _turn = turn(3).await;
+    let dir = TempDir::new().unwrap();
+    fs::write(dir.path().join("workload.toml"), WORKLOAD).unwrap();
+    for command in [
+        "lay-out --dir fleet --site 127.0.0.1,127.0.0.1,127.0.0.1",
+        "fill workload.toml --dir fleet --accounts 20000 --shared",
+    ] {
+        succeed(&mut within(&dir, command), "");
+    }
+    let files = fs::read_dir(dir.path().join("fleet/boxes/2/disk")).unwrap();
+    let links = files.map(|it| it.unwrap().metadata().unwrap().nlink());
+    assert_eq!(links.filter(|links| *links == 3).count(), 5);
+    succeed(
+        &mut within(&dir, "bench workload.toml --dir fleet --out out"),
+        "",
+    );
+}
