@@ -43,6 +43,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Using Raft](raft.md), and [keeping it in one folder](consensus-in-one-folder.md)
 - [The ledger is a list of facts](ledger-as-facts.md)
 - [A reopening names positions](reopening-by-position.md)
+- [Reopening: freeze first, then choose](freeze-then-choose.md): one signing, stranded boxes, and the standing permit
 - [Amendments](amendments.md), and whose chip counts
 - [Hosts that lie to the ceremonies](lying-hosts.md): eras one at a time, signed reports, and the fleet file
 - [Ceremonies that survive a typo](ceremonies.md), a hostile folder and years of amendments

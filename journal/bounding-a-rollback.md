@@ -66,4 +66,4 @@ Only the chosen one was built. The others were weighed by argument.
 ## What it costs
 
 During an amendment every try waits for a few TPM writes, and all TPMs write at once, as they do at a reopening. A power cut then relies on their counters surviving a torn
-write, which the TPM's specification demands and we cannot test. [Long cuts, again and again,](bugs/long-cuts-wear-a-tpm.md) take more writes.
+write, which the TPM's specification demands and we cannot test. [Long cuts, again and again,](bugs/long-cuts-wear-a-tpm.md) took more writes. Mending that made the entries a second apart, and every count here ten times as large.

@@ -51,7 +51,7 @@ So 23 seated boxes that stay up are a majority on both sides of every later swap
 
 With fewer than 23, a majority has restarted or died before the first of them was back in its seat. The promises say that the vault then stays closed until it is reopened.
 
-A stranded box is [an open bug](bugs/stranded-box-needs-an-order.md).
+A stranded box was [an open bug](bugs/stranded-box-needs-an-order.md).
 
 ## W19: a plain `cargo build`
 

@@ -140,6 +140,15 @@ tests:
       - {expr: *firing, eval_time: 4m, exp_samples: []}
       - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="CurvesFellBack"}', value: 1}]}
 
+  - name: the vault reopens under the standing permit
+    interval: 1m
+    input_series:
+      - {series: 'hushvault_ready{instance="a"}', values: 1x10}
+      - {series: 'hushvault_permit_uses_owed{instance="a"}', values: 0x4 1x5}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 4m, exp_samples: []}
+      - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="VaultReopenedItself"}', value: 1}]}
+
   - name: a TPM advances as usual, and then its box keeps fetching snapshots
     interval: 1m
     input_series:

@@ -124,6 +124,14 @@ groups:
           summary: A box has computed a wrong result, and may have counted right passwords as wrong.
           runbook: docs/runbook.md#a-box-that-computes-wrongly
 
+      # A box that has just started may not know its latest entries yet. Each use shows for eight hours.
+      - alert: VaultReopenedItself
+        expr: max(hushvault_permit_uses_owed and on (instance) hushvault_ready == 1) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: A majority restarted, and the vault reopened under the standing permit. Find out why.
+          runbook: docs/tpm.md#the-standing-permit
+
       - alert: TpmWearingFast
         expr: increase(hushvault_tpm_writes_total[1d]) > 274
         labels: {severity: ticket}

@@ -103,7 +103,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A TPM's "not now" halted its box](tpm-busy-halts-the-fleet.md)
 - [The last write wore a TPM out in nine and a half years](tpm-wears-out-early.md)
 - [Snapshots wore a TPM out early](forced-snapshots-wear-a-tpm.md)
-- [Long cuts wear a TPM out early](long-cuts-wear-a-tpm.md) \*
+- [Long cuts wear a TPM out early](long-cuts-wear-a-tpm.md)
 - [A keeper's idle session would have stopped its box](keepers-session-idles.md)
 - [A box that ended just after its keeper made no last write](stop-misses-a-dead-keeper.md)
 - [A record of an abandoned fork opened, if the fork began within an era](fork-within-an-era.md)
@@ -144,7 +144,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [An order that came late stranded boxes](stale-order-strands-boxes.md)
 - [A box that had just resumed dropped a reopening's order](resumed-box-drops-the-order.md)
 - [Rival orders could leave the vault closed](rival-orders.md)
-- [A stranded box does not come back by itself](stranded-box-needs-an-order.md) \*
+- [A stranded box does not come back by itself](stranded-box-needs-an-order.md)
 - [An order that read normally aborted boxes](order-with-a-zero-incarnation.md)
 - [After an outage, all boxes saved their tables at once](saving-stampede.md)
 - [Two candidates tied for ever](tied-candidates.md)
@@ -237,7 +237,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [After a change of custodians was cut short, a reopening failed with no advice](succession-in-doubt.md)
 - [`fleet status` counted a retired chip's vote](retired-chip-counts-as-a-vote.md)
 - [`fleet status` hid a ledger block that was on no box](lost-block-is-hidden.md)
-- [A vault that is half open voids orders](half-open-vault-voids-orders.md) \*
+- [A vault that is half open voids orders](half-open-vault-voids-orders.md)
 - [A stale draft was "carried out", and did nothing](stale-draft-is-carried-out.md)
 - [A token without `nbf` could be used for a day after it expired](undated-tokens.md)
 - [A real founding used stand-in chips unless told otherwise](stand-ins-by-default.md)

@@ -5,10 +5,9 @@ It is up and connected, and yet counts for nothing, so 23 boxes of which it is o
 
 **Cause.** Its chip has promised to acknowledge nothing more in the old era, and the order may still carry for all that the chip knows.
 
-**Fix.** **This is still open.** [Asking a majority first](stale-order-strands-boxes.md) has narrowed it to one round trip. A new chip, or `reopen --stranded`, brings the box back, and both need the custodians.
-A fix exists on paper, and was not built: once the old era has committed an entry beyond the order's copy, no majority can accept that order, and a chip that saw proof of this could take its promise back.
-But the era in a chip would then no longer only rise, and every argument against a rollback rests on that.
+**Fix.** [Chips now promise before any copy is named](../freeze-then-choose.md), so a log that grows strands nobody. If a box is stranded all the same, the boxes that have served since they started begin a later era, with no order.
+The era in a chip still only rises.
 
-**Cost.** None so far.
+**Cost.** That holds calls up for as long as a reopening takes.
 
-**Test.** `a_stranded_box_takes_its_seat_again_with_no_order` is expected to fail.
+**Test.** `a_stranded_box_takes_its_seat_again_with_no_order`, `a_stranded_box_opens_no_vault_whose_majority_has_restarted`, and the model's `RENEWAL`.

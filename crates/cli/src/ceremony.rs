@@ -70,10 +70,7 @@ pub struct Reopen {
     /// The fleet's folder, with the custodians' keys in it.
     #[arg(long, conflicts_with = "parts", value_parser = crate::lab_folder)]
     dir: Option<PathBuf>,
-    /// Bring back boxes that `fleet status` calls stranded, though that interrupts a vault that serves.
-    // One order then brings back many boxes, where each would need a new chip. That gain was not measured. It is off
-    // because of that interruption. Give it when `fleet status` names stranded boxes and the logs stand still. See
-    // journal/bugs/stale-order-strands-boxes.md.
+    /// Also wait for the fleet to join the boxes that `fleet status` calls stranded. One that serves does so unasked.
     #[arg(long)]
     stranded: bool,
     /// Name none of these seats, such as those that show the freshest copy and never open it.

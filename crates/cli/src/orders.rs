@@ -92,7 +92,7 @@ impl Warnings {
 
 #[derive(clap::Subcommand)]
 pub enum Proposal {
-    /// Reopen a closed vault. Restarting a box that the order names takes that box out of it.
+    /// Reopen a closed vault. The order is good until the vault has opened, whatever restarts meanwhile.
     Reopen {
         /// A signed change of custodians that the boxes have lost sight of. Give each signed copy.
         #[arg(long, value_name = "FILE")]
@@ -103,12 +103,6 @@ pub enum Proposal {
         // journal/lying-hosts.md and journal/bugs/reopening-ignores-survivors.md.
         #[arg(long, value_name = "SEATS", value_delimiter = ',')]
         without: Vec<u8>,
-        /// Propose it though the vault serves, to bring back stranded boxes. It lapses as soon as a log grows.
-        // One order then brings back many boxes, where each would need a new chip. That gain was not measured. It is
-        // off because a reopening interrupts a vault that serves. Give it when `fleet status` names stranded boxes and
-        // the logs stand still. See journal/bugs/stale-order-strands-boxes.md.
-        #[arg(long)]
-        stranded: bool,
         /// On TPMs, after a majority lost power with no warning: open though the last 25 minutes may have been undone.
         // Nothing else opens such a vault, a gain that was not measured. It is off because, if files were put back, it
         // gives ten more guesses at any account and loses writes. Give it only when fewer than a majority of the chips
@@ -169,6 +163,10 @@ pub enum Proposal {
         #[arg(long, value_name = "FORMAT")]
         to: u16,
     },
+    /// Let a fleet on TPMs reopen itself, a few times a day, whenever a majority of its chips are exact.
+    StandingPermit,
+    /// Withdraw the standing permit.
+    WithdrawPermit,
     /// Give phones other gateways, or another cost for new records.
     FleetFile {
         /// A copy of fleet.json, edited. Only `stretching`, `sites`, `nearest` and `gateway_roots` are taken.
@@ -299,14 +297,12 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
         Proposal::Reopen {
             after,
             without,
-            stranded,
             give_up_exactness,
         } => {
             return OrderFile::propose_reopening(
                 admins,
                 read_all(&after)?,
                 &without.into_iter().collect(),
-                stranded,
                 give_up_exactness,
             )
             .await;
@@ -334,6 +330,8 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
                 gateway_roots: file.gateway_roots,
             })
         }
+        Proposal::StandingPermit => Provision::StandingPermit { granted: true },
+        Proposal::WithdrawPermit => Provision::StandingPermit { granted: false },
         Proposal::Format { to } => Provision::Format { format: to },
         Proposal::TopUp { guesses } => Provision::TopUp { guesses },
         Proposal::TopUpDeletions { deletions } => Provision::TopUpDeletions { deletions },

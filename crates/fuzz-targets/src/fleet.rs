@@ -121,9 +121,6 @@ impl Default for Fleet {
     fn default() -> Self {
         let now: Rc<Cell<_>> = Rc::default();
         let machines = Vec::from_iter((0..SEATS).map(|seat| Machine::new(seat, now.clone())));
-        let incarnations = machines[..2]
-            .iter()
-            .map(|one| one.engine.vault.status().incarnation);
         let order = signed(Reopening {
             inexact: false,
             roster: None,
@@ -131,7 +128,7 @@ impl Default for Fleet {
             fleet: KEYS.fleet(),
             era: ERA,
             previous: KEYS.era_proof(ERA - 1),
-            incarnations: incarnations.collect(),
+            without: Vec::new(),
             copies: [Position::GENESIS; LOGS],
         });
         let (events, sent) = Default::default();

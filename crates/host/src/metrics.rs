@@ -287,6 +287,12 @@ fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
     );
     gauge("seat", "This box's seat", status.incarnation.seat().into());
     gauge("era", "The era that this box is in", status.era.into());
+    let permit = status.in_force.permit;
+    gauge(
+        "permit_uses_owed",
+        "Reopenings under the standing permit that time has yet to make up for",
+        permit.uses.saturating_sub(permit.rested).into(),
+    );
     let total = |figure: fn(&LogStatus) -> u64| status.total(figure).try_into().unwrap_or(i64::MAX);
     // The logs are fetched side by side, so the slowest decides.
     let left = status

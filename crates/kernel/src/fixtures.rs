@@ -9,7 +9,9 @@ pub(crate) use crate as kernel;
 use crate::base::hardware::{DISK_BLOCK, Disk, Position};
 use crate::base::{LOGS, Seat};
 use crate::charter::amendment::Tenure;
+use crate::charter::ballot::{Ballot, Warrant};
 use crate::charter::order::{Incarnation, Reopening, SignedOrder};
+use crate::consensus::opening::Opening;
 use crate::context::Context;
 use crate::keys::{Keys, Membership, Seed};
 use crate::ledger::Ledger;
@@ -54,14 +56,14 @@ pub fn renew_policy(cx: &mut TestContext) {
     }
 }
 
-/// An order for era 1 that names nobody, and that nobody has signed.
+/// An order for era 1 that nobody has signed.
 pub fn order(cx: &Context, copies: [Position; LOGS]) -> SignedOrder {
     let (fleet, previous) = (cx.keys.fleet(), cx.keys.era_proof(0));
     let order = Reopening {
         fleet,
         era: 1,
         previous,
-        incarnations: Vec::new(),
+        without: Vec::new(),
         copies,
         inexact: false,
         roster: None,
@@ -70,6 +72,26 @@ pub fn order(cx: &Context, copies: [Position; LOGS]) -> SignedOrder {
     SignedOrder {
         order,
         signatures: Vec::new(),
+    }
+}
+
+/// A ballot for era 1 under that order, which names the first start in every seat.
+pub fn ballot(cx: &Context, copies: [Position; LOGS]) -> Ballot {
+    Ballot {
+        era: 1,
+        warrant: Warrant::Order(order(cx, copies).into()),
+        incarnations: (cx.charter.all_seats())
+            .map(|seat| incarnation(seat, 0, 0))
+            .collect(),
+        copies,
+    }
+}
+
+/// As if another box had found the ballot good for every log.
+pub fn carried(ballot: Ballot) -> Opening {
+    Opening {
+        voters: std::array::from_fn(|_| Some(ballot.incarnations.clone())),
+        ..Opening::new(ballot)
     }
 }
 

@@ -6,6 +6,7 @@
 mod custodian;
 mod draft;
 mod formats;
+mod former;
 mod found;
 mod key_file;
 mod names;
@@ -17,8 +18,7 @@ mod words;
 
 pub use custodian::{Custodian, sign};
 pub use draft::{
-    StaysClosed, check_commits, draft, era_to_follow, failed_openers, has_seated_majority,
-    latest_in_force,
+    StaysClosed, check_commits, draft, era_to_follow, has_seated_majority, latest_in_force,
 };
 pub use found::{charter, found};
 pub use key_file::KeyFile;

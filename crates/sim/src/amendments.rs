@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use hushvault_kernel::amendment::{Amendment, InForce, Provision};
 use hushvault_kernel::budget::Budget;
 use hushvault_kernel::hardware::Chip;
-use hushvault_kernel::order::{Reopening, Signed};
+use hushvault_kernel::order::{Order, Reopening, Signed};
+use hushvault_kernel::tuning::PERMIT_USES_IN_A_ROW;
 use hushvault_kernel::{Seat, Status};
 
 use super::agenda::{millis, seconds};
@@ -37,12 +38,12 @@ pub struct Amendments {
     crates: Vec<(u32, Seat, Hardware)>,
     retired_custodians: Vec<Custodian>,
     /// Eras for which only retired custodians have signed.
-    pub usurped_eras: BTreeSet<u32>,
+    pub usurped: BTreeSet<[u8; 32]>,
 }
 
 impl Amendments {
     pub fn new(latest: InForce) -> Self {
-        let (genuine, crates, retired_custodians, usurped_eras) = Default::default();
+        let (genuine, crates, retired_custodians, usurped) = Default::default();
         Self {
             ever_allowed: latest.charter.allowance,
             latest,
@@ -51,8 +52,17 @@ impl Amendments {
             genuine,
             crates,
             retired_custodians,
-            usurped_eras,
+            usurped,
         }
+    }
+
+    /// Whether the standing permit is in force, or an amendment that may yet be committed would grant it.
+    pub fn may_have_permit(&self) -> bool {
+        let grants = |it: &Signed<Amendment>| {
+            it.order.serial > self.latest.serial()
+                && it.order.change == Provision::StandingPermit { granted: true }
+        };
+        self.latest.permit.is_granted || self.genuine.iter().any(grants)
     }
 
     /// The changes of custodians that the order's roster does not cover.
@@ -103,6 +113,9 @@ impl World {
                     threshold: 1,
                 }
             }
+            2 if self.charter.tpm.is_some() && self.dice.chance(0.6) => Provision::StandingPermit {
+                granted: self.dice.chance(0.8),
+            },
             2 => Provision::Issuers {
                 issuers: self.service.next_issuers(&mut self.dice),
             },
@@ -204,12 +217,12 @@ impl World {
             return Ok(());
         };
         self.note("retired custodians signed an order");
-        self.amendments.usurped_eras.insert(order.era);
         let order = Reopening {
             roster: None,
             successions: Vec::new(),
             ..order
         };
+        self.amendments.usurped.insert(order.digest());
         self.submit_order(
             ceremony::sign(order, &self.amendments.retired_custodians),
             self.running(),
@@ -339,13 +352,16 @@ impl World {
                 }
             }
         }
-        if self
-            .amendments
-            .usurped_eras
-            .contains(&((status.logs[0].term >> 32) as u32))
-        {
+        if !(self.amendments.usurped).is_disjoint(&self.wiretap.replay.orders_used) {
             return Err("has opened log 0 for retired custodians".into());
         }
+        if status.ready && self.wiretap.replay.permit_used.contains(&status.era) {
+            self.note("the vault reopened under the standing permit");
+            if !(1..=PERMIT_USES_IN_A_ROW).contains(&status.in_force.permit.uses) {
+                return Err("serves under a permit that is uncounted or used up".into());
+            }
+        }
+        let seen = &self.amendments.carried_out;
         if theirs.len() > seen.len() {
             self.note("an amendment was carried out");
             self.amendments.latest = status.in_force.clone();

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use hushvault_kernel::LOGS;
 use hushvault_kernel::hardware::Position;
-use hushvault_kernel::tuning::{LONGEST_ROLLBACK, MAX_EMPTY_ENTRIES};
+use hushvault_kernel::tuning::{LONGEST_ROLLBACK, MAX_SECONDS_ABOVE};
 
 use super::agenda::millis;
 use super::watch::broken;
 use super::world::{Checked, World};
 
-/// A leader that is idle wakes this late for an empty entry. Against 10 s that is nothing, but here it adds up.
+/// A leader that is idle wakes this late for an empty entry. Against a second that is made up for, but here it adds up.
 const LATE: Duration = millis(30);
 
 #[derive(Default)]
@@ -61,7 +61,8 @@ impl World {
         }
         let service = self.bound.service - *since;
         let rollback = self.plan.tuning.rollback;
-        if service > LONGEST_ROLLBACK.min(rollback + LATE * MAX_EMPTY_ENTRIES as u32) {
+        let entries = MAX_SECONDS_ABOVE / self.plan.tuning.empty_entry_seconds();
+        if service > LONGEST_ROLLBACK.min(rollback + LATE * entries as u32) {
             let what = format!("a rollback could undo more of log {log} than the bound");
             return Err(broken(5, what));
         }
@@ -88,6 +89,7 @@ impl World {
 #[cfg(test)]
 mod tests {
     use hushvault_kernel::Tuning;
+    use hushvault_kernel::tuning::SPARE_ADVANCES;
 
     use super::*;
     use crate::Options;
@@ -166,16 +168,50 @@ mod tests {
 
     /// See `journal/bugs/long-cuts-wear-a-tpm.md`.
     #[test]
-    #[should_panic(expected = "known issue")]
     #[ignore = "slow"]
     fn a_box_that_is_cut_off_for_25_minutes_at_a_time_has_a_tpm_for_ten_years() {
         let writes = cut_off(&mut forgetful(), &[0; 2], 26 * MINUTE);
-        assert!(writes < 500_000, "known issue: {writes} writes");
+        assert!(writes < 500_000, "{writes} writes");
+    }
+
+    /// Box 0 is cut off for 25 minutes, and then hears its logs' leaders one after another.
+    fn come_back_log_by_log(world: &mut World, floors: &mut Vec<[Position; LOGS]>) {
+        world.network.cut(&world.ways_around(&[0]));
+        world.run_for(25 * MINUTE).unwrap();
+        world.heal(&world.ways_around(&[0]));
+        for log in 0..=LOGS {
+            world.process(0).hears_logs_below = Some(log + 1).filter(|it| *it < LOGS);
+            for _ in 0..200 {
+                world.run_for(millis(10)).unwrap();
+                floors.push(world.machines[0].hardware.floor());
+            }
+        }
+        floors.dedup();
+    }
+
+    #[test]
+    #[ignore = "slow"]
+    fn a_box_whose_logs_are_kept_apart_rations_its_advances_and_yet_votes_when_it_is_needed() {
+        let (mut world, mut floors) = (forgetful(), Vec::new());
+        (0..24).for_each(|_| come_back_log_by_log(&mut world, &mut floors));
+        assert!(
+            floors.len() > SPARE_ADVANCES as usize,
+            "{} advances",
+            floors.len()
+        );
+        let (began, mut floors) = (world.now(), Vec::new());
+        (0..12).for_each(|_| come_back_log_by_log(&mut world, &mut floors));
+        let writes = in_ten_years(floors, world.now() - began);
+        assert!(writes < 500_000, "{writes} writes");
+
+        assert!(!world.status(0).unwrap().ready);
+        (3..5).for_each(|index| world.kill(index));
+        let serve = |world: &World| (0..3).all(|it| world.status(it).unwrap().ready);
+        assert!(world.run_until(seconds(5), serve).unwrap());
     }
 
     /// See `journal/bugs/long-cuts-wear-a-tpm.md`. Here the logs' clocks run true.
     #[test]
-    #[should_panic(expected = "known issue")]
     #[ignore = "slow"]
     fn a_log_whose_every_leader_is_cut_off_leaves_a_tpm_for_ten_years() {
         let mut world = on_tpms(Tuning::default());
@@ -191,6 +227,6 @@ mod tests {
             floors.push(world.machines[0].hardware.floor());
         }
         let writes = in_ten_years(floors, (world.now() - began) / 10);
-        assert!(writes < 500_000, "known issue: {writes} writes");
+        assert!(writes < 500_000, "{writes} writes");
     }
 }

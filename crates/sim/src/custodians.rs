@@ -2,8 +2,8 @@
 
 use hushvault_kernel::charter::PublicKey;
 use hushvault_kernel::hardware::Position;
-use hushvault_kernel::order::{Reopening, SignedOrder};
-use hushvault_kernel::{LOGS, Status};
+use hushvault_kernel::order::{Order, Reopening, SignedOrder};
+use hushvault_kernel::{LOGS, Status, Wire};
 
 use super::agenda::{millis, seconds};
 use super::dice::Dice;
@@ -17,6 +17,8 @@ pub struct Custodians {
     /// Whoever is in office, and those named after them in amendments that may yet be committed.
     pub keys: Vec<Custodian>,
     signed: Vec<SignedOrder>,
+    /// The highest era in which any box has been ready. Every order for it or an earlier one must be worthless.
+    pub served_era: u32,
     /// Whether they keep an eye on the fleet and reopen it, faults or no faults.
     pub on_call: bool,
 }
@@ -26,12 +28,18 @@ impl Custodians {
         Self {
             keys: vec![Custodian::new(dice.bytes())],
             signed: Vec::new(),
+            served_era: 0,
             on_call: false,
         }
     }
 
     pub fn public_keys(&self) -> Vec<PublicKey> {
         self.keys.iter().map(Custodian::public_key).collect()
+    }
+
+    /// Those that may yet open the vault.
+    pub fn unspent(&self) -> impl Iterator<Item = &SignedOrder> {
+        (self.signed.iter()).filter(|it| it.order.era > self.served_era)
     }
 
     pub fn highest_era(&self) -> u32 {
@@ -49,7 +57,11 @@ impl World {
             return;
         }
         if self.seems_closed() {
-            self.reopen();
+            let last = self.custodians.unspent().last().cloned();
+            match last.filter(|_| self.dice.chance(0.6)) {
+                Some(signed) => self.submit(&signed, self.running()),
+                None => drop(self.reopen()),
+            }
         }
         let pause = millis(300) + self.dice.up_to(seconds(3));
         self.agenda.after(pause, Happening::Ceremony);
@@ -61,7 +73,13 @@ impl World {
 
     /// Seat 0 lost its disk before the first opening had committed. The fleet holds nothing, and no order can open it.
     pub fn must_be_founded_again(&self) -> bool {
-        let order = ceremony::draft(self.keys.fleet(), &self.charter, &self.statuses(), true);
+        let order = ceremony::draft(
+            self.keys.fleet(),
+            &self.charter,
+            &self.statuses(),
+            &[].into(),
+            true,
+        );
         matches!(order, Err(StaysClosed::NoFounder))
             && self.machines[0].is_unsound()
             && (self.clients.calls.iter()).all(|it| it.result != Some(Got::Enrolled))
@@ -69,12 +87,13 @@ impl World {
 
     /// An honest ceremony. Returns whether it could draft an order.
     pub fn reopen(&mut self) -> bool {
-        self.reopen_from(0)
-    }
-
-    /// Likewise, in no lower era than this.
-    pub fn reopen_from(&mut self, era: u32) -> bool {
-        match ceremony::draft(self.keys.fleet(), &self.charter, &self.statuses(), true) {
+        match ceremony::draft(
+            self.keys.fleet(),
+            &self.charter,
+            &self.statuses(),
+            &[].into(),
+            true,
+        ) {
             Ok(order) => {
                 // With marks that were put back, such an order would break promises, as its signers are told.
                 if order.inexact {
@@ -83,13 +102,7 @@ impl World {
                         machine.hardware.return_true_marks();
                     }
                 }
-                self.sign_and_submit(
-                    Reopening {
-                        era: order.era.max(era),
-                        ..order
-                    },
-                    self.running(),
-                );
+                self.sign_and_submit(order, self.running());
                 true
             }
             Err(why) => {
@@ -136,7 +149,7 @@ impl World {
             some
         };
         let receivers = self.dice.sample(self.running(), some);
-        self.sign_and_submit(order, receivers);
+        self.sign_and_force(order, receivers);
     }
 
     /// An order for the last era there is. It is not kept among those signed, since no chip may accept it.
@@ -198,7 +211,14 @@ impl World {
         for status in &mut statuses {
             (status.marks.logs, status.recall) = Default::default();
         }
-        ceremony::draft(self.keys.fleet(), &self.charter, &statuses, false).ok()
+        ceremony::draft(
+            self.keys.fleet(),
+            &self.charter,
+            &statuses,
+            &[].into(),
+            false,
+        )
+        .ok()
     }
 
     pub fn sign_and_submit(&mut self, mut order: Reopening, receivers: Vec<Address>) {
@@ -206,14 +226,31 @@ impl World {
         order.successions = self.amendments.successions(&order);
         // They name only an era that follows one which a chip has reached, and so have seen its proof.
         order.previous = self.keys.era_proof(order.era - 1);
-        self.amendments.usurped_eras.remove(&order.era);
+        self.amendments.usurped.remove(&order.digest());
         self.trace(format_args!("the custodians sign {order:x?}"));
         self.end_outage();
         self.submit_order(ceremony::sign(order, &self.custodians.keys), receivers);
     }
 
+    /// As `sign_and_submit`, and a broken box then drafts a ballot for the order's very copies.
+    pub fn sign_and_force(&mut self, order: Reopening, receivers: Vec<Address>) {
+        self.sign_and_submit(order, receivers);
+        let signed = self
+            .custodians
+            .signed
+            .last()
+            .expect("it has just been signed")
+            .clone();
+        let named = Vec::from_iter(self.statuses().iter().map(|it| it.incarnation));
+        for index in self.running().into_iter().map(|it| it.machine) {
+            let frame =
+                hushvault_twin::inside::forged_ballot(&signed, &named, self.machines[index].seat);
+            let frame = Wire::received(&self.keys, frame.into());
+            self.process(index).forged_ballot = Some((signed.order.era, frame));
+        }
+    }
+
     pub fn submit_order(&mut self, signed: SignedOrder, receivers: Vec<Address>) {
-        (self.wiretap.replay).see_order(hushvault_twin::inside::twin(&signed));
         self.submit(&signed, receivers);
         self.custodians.signed.push(signed);
     }

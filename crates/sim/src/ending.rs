@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use hushvault_kernel::hardware::Position;
+
 use hushvault_kernel::hardware::Chip;
 use hushvault_kernel::{LOGS, Status};
 
@@ -124,39 +126,28 @@ impl World {
         self.reopen_honestly(sound_disks)
     }
 
-    /// Steady boxes in the latest era that any order has named. A chip that takes an order leaves its old era.
+    /// Steady boxes in the latest era that has served. They must bring back every other, even a stranded one.
     fn surviving_seats(&self) -> usize {
-        let era = self.custodians.highest_era();
+        let era = self.custodians.served_era;
         self.machines
             .iter()
             .filter(|machine| machine.is_steady() && machine.hardware.marks().era == era)
             .count()
     }
 
-    /// An order is out of date if the old era moves on while it is drafted, so the custodians may try again.
+    /// One signing must be enough, even if the whole fleet loses power before the boxes have chosen their copies.
     pub fn reopen_honestly(&mut self, owed: bool) -> Checked<bool> {
-        for _ in 0..if owed { 3 } else { 1 } {
-            // Only retired chips may have taken the last order, and this waits for the highest era.
-            let least = if self.plan.amendments {
-                self.custodians.highest_era()
-            } else {
-                0
-            };
-            let patience = if self.reopen_from(least) && owed {
-                PATIENCE
-            } else {
-                HOPE
-            };
-            let era = self.custodians.highest_era();
-            let in_era = |world: &Self| world.statuses().iter().all(|status| status.era == era);
-            if self.run_until(patience, |world| world.all_ready() && in_era(world))? {
-                self.note("service returned after an honest reopening");
-                return Ok(true);
-            }
-            if owed {
-                self.note("an honest ceremony had to be repeated");
-                self.still_the_logs()?;
-            }
+        let is_owed = self.reopen() && owed;
+        if is_owed && self.charter.tpm.is_none() && self.dice.chance(0.3) {
+            self.restart_in_mid_reopening()?;
+        }
+        let is_open = |world: &Self| {
+            let eras = BTreeSet::from_iter(world.statuses().iter().map(|status| status.era));
+            world.all_ready() && eras.len() == 1
+        };
+        if self.run_until(if is_owed { PATIENCE } else { HOPE }, is_open)? {
+            self.note("service returned after an honest reopening");
+            return Ok(true);
         }
         if owed {
             return Err(format!(
@@ -167,14 +158,29 @@ impl World {
         Ok(false)
     }
 
-    /// On TPMs a vault that still serves outdates every order with its empty entries, so the operator restarts the boxes.
-    fn still_the_logs(&mut self) -> Checked {
-        if self.charter.tpm.is_none() || !self.statuses().iter().any(|status| status.ready) {
+    /// An order is spent once every log has an entry of its era, so this comes before that.
+    fn restart_in_mid_reopening(&mut self) -> Checked {
+        let Some(signed) = self.custodians.unspent().last().cloned() else {
+            return Ok(());
+        };
+        let has_begun = |world: &Self| {
+            let is_new = |at: &Position| at.era() >= signed.order.era;
+            (world.machines.iter()).any(|it| it.hardware.marks().logs.iter().any(is_new))
+        };
+        let delay = self.dice.any_scale_up_to(seconds(1));
+        if self.run_until(delay, has_begun)? {
             return Ok(());
         }
-        (0..self.machines.len()).for_each(|index| self.kill(index));
-        (0..self.machines.len()).try_for_each(|index| self.start(index))?;
-        self.run_for(millis(200))
+        self.note("boxes restarted in mid-reopening");
+        let count = self.dice.within(1..=self.plan.boxes);
+        let victims = self
+            .dice
+            .sample(self.running().iter().map(|it| it.machine), count);
+        victims.iter().for_each(|index| self.kill(*index));
+        victims.iter().try_for_each(|index| self.start(*index))?;
+        self.run_for(millis(200))?;
+        self.submit_order(signed, self.running());
+        Ok(())
     }
 
     /// Every wrong try that was compared must reach the count with no further call, or a tenth would erase nothing.

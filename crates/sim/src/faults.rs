@@ -363,7 +363,9 @@ impl World {
         let hardware = &self.machines[index].hardware;
         hardware.cut_power(&mut self.dice);
         if self.charter.tpm.is_some() && self.dice.chance(0.5) {
-            hardware.miss_last_write(self.dice.chance(0.5));
+            // With marks that are put back, an order that gives up exactness breaks promises, as its signers are told.
+            let is_exposed = self.custodians.unspent().any(|it| it.order.inexact);
+            hardware.miss_last_write(self.dice.chance(0.5) && !is_exposed);
             self.note("a TPM lost power with no warning");
         }
     }

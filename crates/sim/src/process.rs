@@ -7,10 +7,11 @@ use std::time::Duration;
 use hushvault_box::policy::{self, Effect, Engine, Job};
 use hushvault_kernel::amendment::Amendment;
 use hushvault_kernel::calls::{Call, Circumstances, Reading, Requesting, Step};
-use hushvault_kernel::hardware::{Chip, Disk};
+use hushvault_kernel::hardware::Disk;
 use hushvault_kernel::order::{Signed, SignedOrder};
 use hushvault_kernel::{Event, Journal, JournalJob, Locator, Notice, RequestId, Seat, Store, Wire};
 use hushvault_protocol::wire::Hint;
+use hushvault_twin::inside::has_log_from;
 
 use super::agenda::{Clock, millis};
 use super::dice::Dice;
@@ -48,6 +49,12 @@ pub struct Process {
     pub links: Vec<Option<Address>>,
     /// The era in which it was last seen ready.
     pub ready_in: Option<u32>,
+    /// The last era for which its chip accepted a ballot.
+    accepted_in: Option<u32>,
+    /// It is handed this ballot as soon as it and a majority have promised that era, before any box can draft one.
+    pub forged_ballot: Option<(u32, Wire)>,
+    /// Frames of the other logs do not reach it.
+    pub hears_logs_below: Option<usize>,
     pub holes: Holes,
     /// Its store jobs wait meanwhile.
     pub store_stalls: bool,
@@ -114,6 +121,9 @@ impl Process {
             clock_offset,
             links: vec![None; seats],
             ready_in: None,
+            accepted_in: None,
+            forged_ballot: None,
+            hears_logs_below: None,
             holes: Holes::default(),
             store_stalls: false,
             journal_stalls_in: None,
@@ -212,6 +222,7 @@ impl World {
         let Some(input) = self.mishandle_input(address, input) else {
             return Ok(());
         };
+        let keys = self.keys.clone();
         let process = self.process(index);
         match input {
             Input::Wake => process.wake_at = None,
@@ -219,6 +230,9 @@ impl World {
             Input::Try(person) => self.take_try(index, person),
             Input::Linked(seat) => self.hand(index, Event::Linked(seat)),
             Input::Unlinked(seat) => self.hand(index, Event::Unlinked(seat)),
+            Input::Frame(_, frame)
+                if (process.hears_logs_below)
+                    .is_some_and(|below| has_log_from(frame.expose(&keys), below)) => {}
             Input::Frame(from, frame) => {
                 if load {
                     process.processor.spend_on_frame(now, frame.size());
@@ -258,12 +272,26 @@ impl World {
         self.drive(index, |it| it.handle(policy::Event::Vault(event)));
     }
 
+    fn hand_forged_ballot(&mut self, index: usize) {
+        let Some((era, _)) = self.process(index).forged_ballot else {
+            return;
+        };
+        let processes = self.machines.iter().filter_map(|it| it.process.as_ref());
+        let promised = processes.filter(|it| it.engine.vault.era() == era).count();
+        let is_due =
+            promised >= self.plan.majority() && self.process(index).engine.vault.era() == era;
+        if let Some((_, frame)) = self.process(index).forged_ballot.take_if(|_| is_due) {
+            self.hand(index, Event::Frame(self.machines[index].seat, frame));
+        }
+    }
+
     fn poll(&mut self, address: Address) -> Checked {
         let (now, index, patience) = (
             self.now(),
             address.machine,
             self.plan.tuning.tick * ANSWER_TICKS,
         );
+        self.hand_forged_ballot(index);
         let effects = self.drive(index, Engine::poll).unwrap_or_default();
         effects
             .into_iter()
@@ -334,6 +362,9 @@ impl World {
             }
             // Nobody here floods, so admission needs no memory of tokens.
             Effect::Notice(notice) => {
+                if let policy::Notice::Vault(Notice::Accepted(era)) = notice {
+                    self.process(index).accepted_in = Some(era);
+                }
                 self.trace(format_args!("box {index}: {notice}"));
                 count(&mut self.totals.notices, notice.kind());
                 self.reach(Moment::Notice, index);
@@ -361,8 +392,8 @@ impl World {
 
     fn run_journal_job(&mut self, address: Address) {
         let index = address.machine;
-        let era = self.machines[index].hardware.marks().era;
-        if self.process(index).journal_stalls_in == Some(era) {
+        let process = self.process(index);
+        if process.journal_stalls_in.is_some() && process.journal_stalls_in == process.accepted_in {
             return self.after_disk(address, Input::RunJournalJob);
         }
         let Some(job) = self.process(index).journal_job.take() else {

@@ -52,6 +52,7 @@ fn five_boxes_keep_the_promises_under_every_fault() {
         "in the end, a reset counted as just before another",
         "an account was deleted",
         "a typo was refunded",
+        "boxes restarted in mid-reopening",
         "a copy was refunded",
         "a twin run changed one password",
         "a crowd loaded the fleet",
@@ -111,6 +112,8 @@ fn on_tpms_no_rollback_could_undo_an_amendment_or_more_than_its_bound() {
         ] {
             assert!(totals.situations.contains_key(situation), "{totals}");
         }
+        let by_permit = "the vault reopened under the standing permit";
+        assert_eq!(totals.situations.contains_key(by_permit), amendments);
     }
 }
 

@@ -111,7 +111,7 @@ impl World {
         self.run_for(millis(200))?;
         if let Some(mut order) = self.draft_blindly(&self.statuses()) {
             order.copies[log] = copy;
-            self.sign_and_submit(order, self.running());
+            self.sign_and_force(order, self.running());
         }
         self.run_until(seconds(10), Self::all_ready)
     }

@@ -157,6 +157,9 @@ impl Watch {
     }
 }
 
+/// Each takes an era, and no seed lasts for so many after its last order.
+const MOST_BALLOTS: u32 = 20;
+
 impl World {
     pub fn record_marks(&mut self, index: usize) {
         let (machine, watch) = (&self.machines[index], &mut self.watch);
@@ -539,7 +542,7 @@ impl World {
                 continue;
             };
             self.follow_commits(&status)?;
-            if status.marks.era > self.custodians.highest_era() {
+            if status.marks.era > self.custodians.highest_era() + MOST_BALLOTS {
                 return Err(broken(
                     5,
                     "a chip has leapt to an era that no later order can follow",
@@ -565,6 +568,7 @@ impl World {
             }
             if status.ready {
                 process.ready_in = Some(status.era);
+                self.custodians.served_era = status.era.max(self.custodians.served_era);
             }
             if status.ready
                 && status.whole
@@ -602,7 +606,7 @@ impl World {
         Ok(())
     }
 
-    /// Once fewer than a majority of the seats have a running box, only an order can bring service back.
+    /// Once fewer than a majority of the seats have a running box, only an order or the permit can bring service back.
     pub fn begin_outage_if_due(&mut self) {
         let seats: BTreeSet<_> = self
             .running()
@@ -611,7 +615,9 @@ impl World {
             .collect();
         if seats.len() < self.plan.majority() && self.watch.outage.is_none() {
             self.note("a majority was down at once");
-            self.watch.outage = Some(self.now() + Duration::from_micros(1));
+            if self.custodians.unspent().next().is_none() && !self.amendments.may_have_permit() {
+                self.watch.outage = Some(self.now() + Duration::from_micros(1));
+            }
         }
     }
 

@@ -92,6 +92,7 @@ impl<D: Disk> Fill<D> {
         }];
         journal
             .run(JournalJob(Job::Write {
+                empty_entry_seconds: 1,
                 era: 0,
                 edits,
                 next_segment: Vec::new(),

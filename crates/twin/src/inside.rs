@@ -21,8 +21,10 @@ use serde::de::DeserializeOwned;
 pub use self::fill::{Account, Fill};
 use crate::base::hardware::{Chip, Disk, Marks, SealingKey};
 use crate::base::{Signature, encode};
+use crate::charter::ballot::{Ballot, Warrant};
+use crate::charter::order::SignedOrder;
 pub use crate::consensus::commit::replay::{Applied, Fork, Replay};
-use crate::frames::Frame;
+use crate::frames::{Frame, Support};
 use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::ledger::saved::SavedTables;
@@ -38,6 +40,34 @@ pub fn keys(membership: &Membership) -> Keys {
 
 pub fn is_detour(frame: &[u8]) -> bool {
     matches!(Frame::decode(frame), Some(Frame::Detour { .. }))
+}
+
+/// Whether the frame carries anything of this log or a later one.
+pub fn has_log_from(frame: &[u8], first: usize) -> bool {
+    match Frame::decode(frame) {
+        Some(Frame::Log(log, _) | Frame::Relay(log, ..)) => usize::from(log) >= first,
+        Some(Frame::Bundle(all)) => all.iter().any(|(log, _)| usize::from(*log) >= first),
+        Some(Frame::Detour { frame, .. }) => has_log_from(&frame, first),
+        _ => false,
+    }
+}
+
+/// The frame in which a broken box in this seat would ask for the order's own copies, whatever the promises say.
+pub fn forged_ballot(signed: &impl Serialize, named: &impl Serialize, seat: u8) -> Vec<u8> {
+    let signed: Box<SignedOrder> = twin(signed);
+    let ballot = Ballot {
+        era: signed.order.era,
+        copies: signed.order.copies,
+        incarnations: twin(named),
+        warrant: Warrant::Order(signed),
+    };
+    let support = Support {
+        ballot,
+        seat,
+        acceptance: None,
+        voters: Default::default(),
+    };
+    encode(&Frame::Support(support.into()))
 }
 
 /// What a call asks for.

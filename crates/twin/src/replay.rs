@@ -11,8 +11,9 @@ use hushvault_protocol::{GUESSES, Version};
 use super::witnessed;
 use crate::base::hardware::Position;
 use crate::base::{LOGS, encode};
+use crate::charter::ballot::{Ballot, Warrant};
 use crate::charter::budget::PerBudget;
-use crate::charter::order::SignedOrder;
+use crate::charter::order::Order;
 use crate::consensus::opening::Opening;
 use crate::frames::{Batch, Entry, Frame, Kind, LogFrame, Payload, RaftFrame};
 use crate::keys::{AccountHash, Keys, TryId};
@@ -27,6 +28,10 @@ pub struct Replay {
     pub closed: Vec<AccountHash>,
     /// A log in which some box has taken a change of seats, and not known that the one before it is committed.
     pub stale_voters: Option<usize>,
+    /// The digest of the order behind each ballot that has opened log 0, if there is one.
+    pub orders_used: BTreeSet<[u8; 32]>,
+    /// The eras of those under the standing permit.
+    pub permit_used: BTreeSet<u32>,
 }
 
 struct Overheard {
@@ -87,11 +92,13 @@ impl Replay {
             logs,
             closed: Vec::new(),
             stale_voters: None,
+            orders_used: BTreeSet::new(),
+            permit_used: BTreeSet::new(),
         }
     }
 
-    pub fn see_order(&mut self, signed: SignedOrder) {
-        let (copies, opening) = (signed.order.copies, Opening::new(signed));
+    fn see_ballot(&mut self, ballot: Ballot) {
+        let (copies, opening) = (ballot.copies, Opening::new(ballot));
         for (log, overheard) in self.logs.iter_mut().enumerate() {
             let first = opening.first_entry(log);
             (overheard.unspoken).extend(first.map(|entry| (entry.at, (copies[log], entry))));
@@ -106,6 +113,15 @@ impl Replay {
                 self.note_entries(log, frame)
             }
             Some(Frame::Detour { frame, .. }) => self.overhear(&frame),
+            Some(Frame::Support(support)) => {
+                if support.voters[0].is_some() {
+                    let Ballot { era, warrant, .. } = &support.ballot;
+                    (self.orders_used).extend(warrant.order().map(|it| it.order.digest()));
+                    (self.permit_used).extend((*warrant == Warrant::StandingPermit).then_some(era));
+                }
+                self.see_ballot(support.ballot);
+                Vec::new()
+            }
             Some(Frame::Bundle(frames)) => {
                 (frames.iter()).for_each(|(log, frame)| self.check_acknowledgement(*log, frame));
                 Vec::new()

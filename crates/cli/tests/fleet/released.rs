@@ -268,3 +268,20 @@ fn recover(name: &str, password: &Value) -> Value {
 fn key_answer(account: &Value) -> Value {
     json!({"result": "key", "key": account["key"], "guesses_left": account["guesses_left"]})
 }
+
+/// That release proposed it, and printed this id. It is kept without its witnesses.
+#[tokio::test]
+async fn a_reopening_of_the_release_is_still_read_and_is_given_to_no_box() {
+    let file = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/fleet/reopening-of-0.1.0.json"
+    );
+    let words = succeed(&mut hushvault(["order", "inspect", file]), "");
+    assert!(
+        words.starts_with("Order 7741286b38002a11c7a32508ad55be9d"),
+        "{words}"
+    );
+    assert!(words.contains("no later box takes"), "{words}");
+    let rig = crate::rig::Rig::five().await;
+    crate::rig::assert_fails(&crate::custodians::submit(&rig, file), "no later box takes");
+}

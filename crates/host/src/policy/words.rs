@@ -125,12 +125,12 @@ fn words(notice: &Vault) -> String {
         }
         Vault::Truncated(log) => format!("a new leader replaced the uncommitted tail of log {log}"),
         Vault::Rotated => "the journal began a new segment".into(),
-        Vault::Accepted(era) => format!("this chip accepted the order for era {era}"),
+        Vault::Accepted(era) => format!("this chip accepted the ballot for era {era}"),
         Vault::RefusedOrder(why) => format!("this chip refused an order: {why}"),
         Vault::Entered(era) => format!("this box is now in era {era}"),
         Vault::Opened(log) => format!("log {log} opens from this box's copy"),
         Vault::CopyGone(log) => format!(
-            "this disk no longer holds the copy of log {log} that the order names; draft a new order"
+            "this disk no longer holds the copy of log {log} that the ballot names; the boxes will try another"
         ),
     }
 }

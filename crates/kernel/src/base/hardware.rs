@@ -43,7 +43,7 @@ pub(crate) fn first_term(era: u32) -> u64 {
 /// A chip's memory of what its box has promised. Nothing in it may go down, but see `Chip::begin_advance`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
-    /// The box acknowledges nothing from an older era, and accepts no order for this one.
+    /// The box acknowledges nothing from an older era, and promises no ballot for this one.
     pub era: u32,
     /// For each log, the highest position ever acknowledged.
     pub logs: [Position; LOGS],

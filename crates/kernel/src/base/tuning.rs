@@ -48,10 +48,20 @@ impl Tuning {
         close_after: TICKET_LIFETIME,
     };
 
-    /// The longest that a leader on TPMs goes without an empty entry: 10 s. A rollback spans one more of these than
-    /// it holds entries, and one is spare.
+    /// The longest that a leader on TPMs goes without an empty entry: a second. Each term begins with one too, so with
+    /// rarer ones, elections would wear TPMs out.
     pub(crate) fn between_empty_entries(&self) -> Duration {
-        self.rollback.min(LONGEST_ROLLBACK) / (MAX_EMPTY_ENTRIES as u32 + 2)
+        let entries = LONGEST_ROLLBACK.as_secs() / self.empty_entry_seconds();
+        self.rollback.min(LONGEST_ROLLBACK) / entries as u32
+    }
+
+    /// What each counts for, out of 25 minutes. A test that shortens the bound would otherwise drown in them.
+    pub fn empty_entry_seconds(&self) -> u64 {
+        if self.rollback < LONGEST_ROLLBACK {
+            10
+        } else {
+            1
+        }
     }
 }
 
@@ -69,11 +79,15 @@ pub const TPM_AGAIN: Duration = Duration::from_millis(20);
 // The bound on a rollback, which `disk/journal/floor.rs` keeps.
 
 pub const LONGEST_ROLLBACK: Duration = Duration::from_secs(25 * 60);
-/// So many empty entries of one log may be acknowledged above a chip's floor.
-pub const MAX_EMPTY_ENTRIES: u64 = 148;
+/// So many seconds of one log may be acknowledged above a chip's floor. A rollback spans one more entry, and the rest is spare.
+pub const MAX_SECONDS_ABOVE: u64 = 1480;
 /// An advance begins at one of these counts, 23 minutes or more after the last, which a TPM bears for ten years.
-/// It then has a minute or more before the box must wait for it.
-pub const EARLY_EMPTY_ENTRIES: Range<u64> = 138..144;
+/// It then has most of a minute or more before the box must wait for it.
+pub const EARLY_SECONDS: Range<u64> = 1380..1431;
+/// A box that has lost touch may advance so often in a row, and then once in 25 minutes.
+pub const SPARE_ADVANCES: u32 = 64;
+/// After a long cut, a box waits this long for its other logs, so that they share an advance.
+pub(crate) const SHARED_SYNC_TICKS: u32 = 50;
 /// A box that joins syncs nothing until so many logs have begun. They share one advance, which pays for the last write.
 pub const LOGS_IN_FIRST_SYNC: usize = 2;
 
@@ -130,10 +144,17 @@ pub(crate) const MAX_VERSIONS_BEHIND: u16 = 32;
 
 // Elections and seats.
 
-/// A box that a reopening names waits this long for the order, to open its own copy, before it takes a snapshot.
+/// A box that a reopening names waits this long for the ballot, to open its own copy, before it takes a snapshot.
 pub(crate) const ORDER_TICKS: u32 = 250;
-/// A box counts acceptances for this many reopening orders at once. Each takes a ceremony, and names this very start.
-pub(crate) const FOLLOWED_ORDERS: usize = 16;
+/// Each box has this long to draft a ballot before the next does.
+pub(crate) const DRAFT_TICKS: u32 = 25;
+/// Boxes try again if a new era has not served after this long, which doubles each time.
+pub(crate) const BALLOT_TICKS: u32 = 500;
+/// A box follows a peer that is at most so many eras ahead of it and of its order.
+pub(crate) const ERAS_AHEAD: u32 = 1024;
+/// The standing permit allows so many reopenings in a row, and one more for each rest.
+pub const PERMIT_USES_IN_A_ROW: u32 = 3;
+pub const PERMIT_REST: Duration = Duration::from_secs(8 * 3600);
 /// Between the heartbeats of a leader that has nothing to append.
 pub(crate) const HEARTBEAT_TICKS: usize = 5;
 /// A follower refuses other candidates for this long after it last heard its leader.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::base::{PublicKey, Seat};
 use crate::charter::edition::Edition;
 use crate::charter::order::{Order, OrderError, Roster, Signed};
+use crate::charter::permit::Permit;
 use crate::charter::releases::Approvals;
 use crate::charter::{Charter, formats};
 
@@ -48,6 +49,8 @@ pub enum Provision {
     WriteBudget { writes: u64 },
     /// Switches on the next format, for good. Releases that do not know that format must still decode this.
     Format { format: u16 },
+    /// Lets a fleet on TPMs reopen itself, or withdraws that.
+    StandingPermit { granted: bool },
 }
 
 impl Order for Amendment {
@@ -73,6 +76,10 @@ pub(crate) enum CharterCommand {
     ReopenedInexactly(u32),
     /// This blank chip has asked for the secrets with this key. It changes nothing, and only a tenure's first counts.
     Claimed(Tenure, PublicKey),
+    /// This era began under the standing permit.
+    PermitUsed,
+    /// A leader has seen no use of the permit for hours, which makes up for this one.
+    PermitRested(u32),
 }
 
 /// It goes into every report, so it keeps the amendments' effects and not their history, which is in the ledger.
@@ -95,6 +102,8 @@ pub struct InForce {
     /// The reports in the order files of release 0.1.0 lack it.
     #[serde(default = "formats::at_founding")]
     pub format: u16,
+    #[serde(default)]
+    pub permit: Permit,
 }
 
 impl InForce {
@@ -109,6 +118,7 @@ impl InForce {
             retired: Vec::new(),
             changing_hands: Vec::new(),
             format: formats::at_founding(),
+            permit: Permit::default(),
         }
     }
 
@@ -182,6 +192,11 @@ impl InForce {
         if let Provision::FleetFile(edition) = &amendment.change {
             edition.may_follow(self)?;
         }
+        if matches!(amendment.change, Provision::StandingPermit { .. })
+            && self.charter.tpm.is_none()
+        {
+            return Err(OrderError::PermitNeedsTpms);
+        }
         // Whether this release knows the format must not matter here, where every box has to decide alike.
         if let Provision::Format { format } = amendment.change
             && format.checked_sub(1) != Some(self.format)
@@ -208,7 +223,10 @@ impl InForce {
             CharterCommand::Swapped(tenure) => {
                 self.changing_hands.contains(&tenure.seat) && self.tenure(tenure.seat) == *tenure
             }
-            CharterCommand::ReopenedInexactly(_) => true,
+            CharterCommand::ReopenedInexactly(_) | CharterCommand::PermitUsed => true,
+            CharterCommand::PermitRested(nth) => {
+                *nth <= self.permit.uses && nth.checked_sub(1) == Some(self.permit.rested)
+            }
             CharterCommand::Claimed(tenure, _) => self.tenure(tenure.seat) == *tenure,
         }
     }
@@ -220,6 +238,8 @@ impl InForce {
             CharterCommand::Swapped(tenure) => {
                 self.changing_hands.retain(|seat| *seat != tenure.seat)
             }
+            CharterCommand::PermitUsed => self.permit.uses = self.permit.uses.saturating_add(1),
+            CharterCommand::PermitRested(nth) => self.permit.rested = *nth,
             CharterCommand::ReopenedInexactly(_) | CharterCommand::Claimed(..) => {}
         }
     }
@@ -235,6 +255,7 @@ impl InForce {
                 charter.deletions = charter.deletions.saturating_add(*deletions)
             }
             Provision::WriteBudget { writes } => charter.writes = *writes,
+            Provision::StandingPermit { granted } => self.permit.is_granted = *granted,
             Provision::Format { format } => self.format = *format,
             Provision::Custodians {
                 custodians,

@@ -2,10 +2,12 @@
 //! read from a config file.
 
 pub mod amendment;
+pub mod ballot;
 pub mod budget;
 pub mod edition;
 pub mod formats;
 pub mod order;
+pub mod permit;
 pub mod releases;
 
 use hushvault_protocol::GUESSES;

@@ -15,7 +15,7 @@ public_bytes! {
 }
 
 public_bytes! {
-    /// The start of a reopening order's digest.
+    /// The start of the digest of a reopening order, or of a ballot.
     OrderId, 16
 }
 
@@ -27,6 +27,12 @@ public_bytes! {
 public_bytes! {
     /// A MAC that only a box of the fleet can make.
     RosterProof, 32
+}
+
+impl OrderId {
+    pub fn of(digest: [u8; 32]) -> Self {
+        Self(std::array::from_fn(|at| digest[at]))
+    }
 }
 
 /// This bit of its first byte keeps an incarnation apart from a vacancy.
@@ -64,18 +70,18 @@ impl Incarnation {
     }
 }
 
-/// Opens a closed vault. A fleet's first opening is such an order too, for era 1.
+/// Lets the boxes open a closed vault once, in as many ballots as that takes. A fleet's first opening is such an order too, for era 1.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reopening {
     pub fleet: FleetId,
-    /// One higher than the highest that any chip has reached.
+    /// The first that it may open: one higher than the highest that any chip has reached.
     pub era: u32,
     /// For the era before it, so that chips which have missed eras can catch up, and none is ever skipped.
     pub previous: EraProof,
-    /// The incarnations that may accept, at most one for each seat. They are the new era's first voters.
-    pub incarnations: Vec<Incarnation>,
-    /// For each log, the freshest copy that any of them has.
+    /// For each log, the freshest copy that the custodians were shown. It opens from no older one.
     pub copies: [Position; LOGS],
+    /// Seats that its ballots leave out.
+    pub without: Vec<Seat>,
     /// The chips cannot vouch for the last 25 minutes of service, and the custodians give those up. Without this, a
     /// chip whose marks are inexact refuses. Every log records such an order for good.
     pub inexact: bool,
@@ -144,16 +150,18 @@ pub enum OrderError {
     NewKeyUnsigned,
     #[error("no box of this fleet gave the order's list of custodians; draft a new one")]
     ForgedRoster,
-    #[error("the order must name a majority of the seats, each at most once")]
-    BadIncarnations,
+    #[error("the order has opened the vault once, or another has since; draft a new one")]
+    Spent,
+    #[error("the boxes chose an older copy or era than the order allows")]
+    TooOld,
+    #[error("this chip has promised no ballot of era {0}, or has accepted one")]
+    NotPromised(u32),
+    #[error("the standing permit is withdrawn or used up; the custodians must sign a reopening")]
+    NoPermit,
     #[error(
-        "a fleet's first opening needs the box in seat 0; if its chip is gone, found a new fleet on new chips"
+        "only a fleet on TPMs can have a standing permit, since a stand-in cannot tell that it was put back"
     )]
-    NoFounder,
-    #[error("the order does not name this incarnation; draft a new one")]
-    NotNamed,
-    #[error("this box has already reached era {0}; draft an order for a higher one")]
-    OldEra(u32),
+    PermitNeedsTpms,
     #[error("the order skips eras: it must follow one that a chip has reached; draft a new one")]
     SkipsEras,
     #[error(
@@ -164,7 +172,9 @@ pub enum OrderError {
         "this box's ledger has entries of log {0} that the order's copy lacks; find a fresher disk"
     )]
     LedgerAhead(usize),
-    #[error("the order counts on chips that are retired, or not yet swapped in; draft a new one")]
+    #[error(
+        "too few of these chips have a say: some are retired, or not yet swapped in; start more boxes"
+    )]
     Uncounted,
     #[error("the next amendment must have serial {0}; propose it again")]
     OutOfTurn(u32),
@@ -205,32 +215,24 @@ pub enum OrderError {
 }
 
 impl Order for Reopening {
-    const PURPOSE: &str = "hushvault 1 reopening order";
+    const PURPOSE: &str = "hushvault 2 reopening order";
 }
 
 impl Reopening {
-    pub(crate) fn id(&self) -> OrderId {
-        let digest = self.digest();
-        OrderId(std::array::from_fn(|at| digest[at]))
+    /// A box serves only once every log has a commit of its era. So after it has, no chips accept copies that fail this.
+    pub fn is_spent_by(&self, logs: &[Position; LOGS]) -> bool {
+        logs.iter().all(|end| end.era() >= self.era)
     }
 
-    /// Whether these seats are enough to open the vault.
-    ///
-    /// Until its chip accepts an order, the founder gives out the secrets by the founding charter. So log 0, which
-    /// amends that charter, cannot begin without it.
-    pub(crate) fn is_carried_by(
-        &self,
-        charter: &Charter,
-        seats: impl Iterator<Item = Seat>,
-    ) -> bool {
-        let seats = Vec::from_iter(seats);
-        let is_first = self.copies[0] == Position::GENESIS;
-        seats.len() >= charter.majority() && (!is_first || seats.contains(&0))
-    }
-
-    /// What a chip signs when it accepts.
-    pub(crate) fn acceptance(&self) -> [u8; 32] {
-        blake3::derive_key("hushvault 1 acceptance", &self.digest())
+    /// Whether it covers a ballot for this era and these copies.
+    pub(crate) fn allows(&self, era: u32, copies: &[Position; LOGS]) -> Result<(), OrderError> {
+        if self.is_spent_by(copies) {
+            return Err(OrderError::Spent);
+        }
+        if era < self.era || (0..LOGS).any(|log| copies[log] < self.copies[log]) {
+            return Err(OrderError::TooOld);
+        }
+        Ok(())
     }
 }
 
@@ -277,21 +279,6 @@ impl SignedOrder {
         {
             return Err(OrderError::ForgedRoster);
         }
-        let charter = &in_force.after(self.order.roster.as_ref(), &self.order.successions);
-        self.check(charter)?;
-        let named = &self.order.incarnations;
-        let seats = charter
-            .all_seats()
-            .filter(|seat| named.iter().any(|one| one.seat() == *seat))
-            .count();
-        // Raft takes the id 0 for nobody, and panics on a list of voters that has it.
-        let all_could_start = named.iter().all(|one| one.0[0] & STARTED != 0);
-        if seats != named.len() || seats < charter.majority() || !all_could_start {
-            return Err(OrderError::BadIncarnations);
-        }
-        if !(self.order).is_carried_by(charter, named.iter().map(|one| one.seat())) {
-            return Err(OrderError::NoFounder);
-        }
-        Ok(())
+        self.check(&in_force.after(self.order.roster.as_ref(), &self.order.successions))
     }
 }

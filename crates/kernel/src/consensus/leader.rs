@@ -82,7 +82,9 @@ impl Leader {
         let is_due = cx.now >= self.last_empty_entry + cx.tuning.between_empty_entries();
         // Whenever Raft drops this proposal, it drops all others too.
         if cx.charter.tpm.is_some() && is_due && node.raw.propose(Vec::new(), Vec::new()).is_ok() {
-            self.last_empty_entry = cx.now;
+            // Wakings that are a little late must not add up.
+            let period = cx.tuning.between_empty_entries();
+            self.last_empty_entry = (self.last_empty_entry + period).max(cx.now - period / 10);
         }
     }
 

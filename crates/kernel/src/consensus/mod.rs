@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `commit` | what counts as committed |
 //! | `node` | nothing is acknowledged before it is synced; how a log begins from a copy |
-//! | `opening` | when the custodians' order has a majority |
+//! | `opening` | when a ballot for a new era has a majority |
 //! | `seats` | a new incarnation takes its box's seat by joint consensus |
 //! | `elections` | who may stand in a new era |
 //! | `leader` | `keep_time` bounds a rollback on TPMs |
@@ -115,7 +115,7 @@ impl Consensus {
         (self.leader, self.contact) = (None, None);
     }
 
-    /// Begins an era from a copy, which is the one that the custodians `named` or an older one.
+    /// Begins an era from a copy, which is the one that the ballot `named` or an older one.
     pub fn open(&mut self, cx: &mut Context, copy: LogCopy, opening: &Opening, named: bool) {
         self.node.open(cx, copy, opening, named);
     }
@@ -264,7 +264,7 @@ impl Consensus {
 
     pub fn cut_entries(&mut self, cx: &Context, is_open: bool) {
         if let Some(leader) = &mut self.leader {
-            // The logs of a closed vault must stand still, or they would outdate every order to reopen it.
+            // The time of a closed vault is no service, and must not wear its TPMs.
             if is_open || leader.inbox.wake_at(cx).is_some() {
                 leader.keep_time(cx, &mut self.node);
             }

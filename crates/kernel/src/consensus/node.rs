@@ -37,12 +37,12 @@ struct Held {
 pub(super) struct Node {
     pub log: usize,
     pub era: u32,
-    /// The order that opened the log. A node is silent until it has opened or has been told.
+    /// The ballot that opened the log. A node is silent until it has opened or has been told.
     order: OrderId,
     pub raw: RawNode<MemoryLog>,
-    /// This node began with the copy that the custodians named.
+    /// This node began with the copy that the ballot named.
     pub opened: bool,
-    /// Where that copy ends, and by which order, if this node began with any copy.
+    /// Where that copy ends, and by which ballot, if this node began with any copy.
     pub named_end: Option<(OrderId, Position)>,
     /// At its last tick as leader, it had lately heard from a majority.
     pub backed: bool,
@@ -119,11 +119,8 @@ impl Node {
         if self.raw.raft.raft_log.last_index() > 0 {
             return;
         }
-        let voters = opening
-            .voters(cx)
-            .iter()
-            .map(|voter| voter.raft_id())
-            .collect();
+        let voters = opening.voters[self.log].iter().flatten();
+        let voters = voters.map(|voter| voter.raft_id()).collect();
         let mut memory = MemoryLog::at(
             base.at,
             ConfState {
@@ -147,7 +144,7 @@ impl Node {
         };
         *self = Self {
             opened: named,
-            named_end: Some((opening.id, opening.signed.order.copies[self.log])),
+            named_end: Some((opening.id, opening.ballot.copies[self.log])),
             order: opening.id,
             saved: Some(base.clone()),
             ..Self::new(cx, self.log, self.era, memory)

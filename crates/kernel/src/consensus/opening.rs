@@ -1,123 +1,103 @@
-//! An order that names this incarnation, on its way to a majority.
+//! A ballot that names this incarnation, on its way to a majority.
 //!
 //! A reopening is a Raft election with the chip as the voter's memory. Nothing of the new era is written or
-//! said until a box with the named copy of a log has checked the order against that very copy: its custodians,
+//! said until a box with the named copy of a log has checked the ballot against that very copy: its custodians,
 //! its chips, and a majority of their signed acceptances. What the box knows besides may be rolled back.
 
 use std::collections::BTreeMap;
 
 use crate::base::hardware::{Position, first_term};
-use crate::base::{Seat, Signature, encode};
-use crate::charter::amendment::{CharterCommand, InForce};
-use crate::charter::order::{Incarnation, OrderError, OrderId, SignedOrder};
+use crate::base::{LOGS, Seat, Signature, encode};
+use crate::charter::amendment::InForce;
+use crate::charter::ballot::Ballot;
+use crate::charter::order::{Incarnation, OrderId};
 use crate::context::Context;
-use crate::frames::{Batch, Entry, Frame, Payload};
+use crate::frames::{Batch, Entry, Frame, Payload, Support};
 
-#[derive(Clone)]
 pub(crate) struct Opening {
-    pub signed: SignedOrder,
+    pub ballot: Ballot,
     pub id: OrderId,
-    /// A box whose chip has not accepted still follows the count, as it may be the only one with a named copy.
-    pub own: Option<Signature>,
     /// Not yet verified: only a copy can say whose chips count.
-    accepted: BTreeMap<Seat, Signature>,
+    pub accepted: BTreeMap<Seat, Signature>,
+    /// For each log, its first voters, once this box or another has found the ballot good for it.
+    pub voters: [Option<Vec<Incarnation>>; LOGS],
 }
 
 impl Opening {
-    pub fn new(signed: SignedOrder) -> Self {
+    pub fn new(ballot: Ballot) -> Self {
         Self {
-            id: signed.order.id(),
-            signed,
-            own: None,
+            id: ballot.id(),
+            ballot,
             accepted: BTreeMap::new(),
+            voters: Default::default(),
         }
-    }
-
-    pub fn era(&self) -> u32 {
-        self.signed.order.era
     }
 
     /// The term before the first election. Stand-in chips that are put back forget their era, so two forks may share
     /// one. They must not share terms as well, since only those tell their ledgers and records apart.
     pub fn term(&self) -> u64 {
         let [a, b, c, d, ..] = self.id.0;
-        first_term(self.era()) + u64::from(u32::from_le_bytes([a, b, c, d]) / 2)
+        first_term(self.ballot.era) + u64::from(u32::from_le_bytes([a, b, c, d]) / 2)
     }
 
-    /// Only an order that gives up exactness has one. Every box that opens the named copy adds this same entry, so nothing
-    /// of the era commits without it. And an era's first entry is below the floor, so no later order undoes it.
+    /// Every box that opens the named copy adds this same entry, so nothing of the era commits without it. And an era's
+    /// first entry is below the floor, so no later order undoes it.
     pub fn first_entry(&self, log: usize) -> Option<Entry> {
-        let order = Some(&self.signed.order).filter(|order| order.inexact)?;
-        let command = CharterCommand::ReopenedInexactly(order.era);
+        let command = self.ballot.record(log)?;
         let batch = Batch::enacting(Incarnation::vacancy(0), Default::default(), [command]);
         Some(Entry {
             at: Position {
                 term: self.term(),
-                index: order.copies[log].index.saturating_add(1),
+                index: self.ballot.copies[log].index.saturating_add(1),
             },
             payload: Payload::Batches(encode(&batch).into()),
         })
     }
 
     pub fn announce(&self, cx: &mut Context) {
-        if let Some(signature) = self.own {
-            cx.broadcast(&Frame::Accepted(self.id, cx.me.seat(), signature));
+        let seat = cx.me.seat();
+        let support = Support {
+            ballot: self.ballot.clone(),
+            seat,
+            acceptance: self.accepted.get(&seat).copied(),
+            voters: self.voters.clone(),
+        };
+        cx.broadcast(&Frame::Support(support.into()));
+    }
+
+    /// Takes a peer's word on this ballot, and none on a rival.
+    pub fn hear(&mut self, support: Support) {
+        if support.ballot == self.ballot {
+            (self.accepted).extend(support.acceptance.map(|it| (support.seat, it)));
+            for (known, heard) in self.voters.iter_mut().zip(support.voters) {
+                *known = known.take().or(heard);
+            }
         }
     }
 
-    pub fn has_majority(&self, cx: &Context) -> bool {
-        (self.signed.order).is_carried_by(&cx.charter, self.accepted.keys().copied())
-    }
-
-    /// Others may need this chip's acceptance, so that comes before any number of theirs.
-    pub fn support(&self) -> (bool, usize) {
-        (self.own.is_some(), self.accepted.len())
-    }
-
-    /// Returns true once: for the acceptance that completes the majority.
-    pub fn count(&mut self, cx: &Context, seat: Seat, signature: Signature) -> bool {
-        !self.has_majority(cx)
-            && self.accepted.insert(seat, signature).is_none()
-            && self.has_majority(cx)
-    }
-
-    /// One for every seat, whether or not its box was there.
-    pub fn voters(&self, cx: &Context) -> Vec<Incarnation> {
-        let named = |seat| {
-            self.signed
-                .order
-                .incarnations
-                .iter()
-                .copied()
-                .find(|one| one.seat() == seat)
-        };
-        cx.charter
-            .all_seats()
-            .map(|seat| named(seat).unwrap_or(Incarnation::vacancy(seat)))
-            .collect()
-    }
-
+    /// The era's first voters, if the ballot has carried by this copy: one for every seat, whether or not its box was there.
+    ///
     /// Each seat that counts has had one chip from the copy's last commit to its end. So a majority of them
     /// includes a chip that acknowledged the first commit which the copy lacks, if there is one.
-    pub fn check(&self, cx: &Context, copy: &InForce) -> Result<(), OrderError> {
-        self.signed.verify(copy, &cx.keys.roster_key())?;
-        let acceptance = self.signed.order.acceptance();
-        let genuine = self.accepted.iter().filter(|(seat, signature)| {
-            let holder = copy.charter.seats.get(usize::from(**seat));
-            !copy.changing_hands.contains(seat)
-                && holder.is_some_and(|it| it.chip.signed(&acceptance, signature))
-        });
-        let all_count = self
-            .signed
-            .order
-            .incarnations
-            .iter()
-            .all(|one| copy.counts(one.tenure()));
-        let genuine = genuine.map(|(seat, _)| *seat);
-        if all_count && self.signed.order.is_carried_by(&copy.charter, genuine) {
-            Ok(())
-        } else {
-            Err(OrderError::Uncounted)
-        }
+    pub fn count(&self, copy: &InForce) -> Option<Vec<Incarnation>> {
+        let acceptance = self.ballot.acceptance();
+        let is_genuine = |one: &Incarnation| {
+            let holder = copy.charter.seats.get(usize::from(one.seat()));
+            let signed = holder.zip(self.accepted.get(&one.seat()));
+            signed.is_some_and(|(holder, signature)| holder.chip.signed(&acceptance, signature))
+        };
+        let genuine = counted(&self.ballot, copy).filter(is_genuine);
+        let voter = |seat| counted(&self.ballot, copy).find(|one| one.seat() == seat);
+        let voters =
+            (copy.charter.all_seats()).map(|it| voter(it).unwrap_or(Incarnation::vacancy(it)));
+        (self.ballot)
+            .is_carried_by(&copy.charter, genuine.map(Incarnation::seat))
+            .then(|| voters.collect())
     }
+}
+
+/// Those that the ballot names and that have a say in this copy, each seat once.
+pub(crate) fn counted(ballot: &Ballot, copy: &InForce) -> impl Iterator<Item = Incarnation> {
+    let named = |tenure| ballot.incarnations.iter().find(|it| it.tenure() == tenure);
+    copy.counted().filter_map(named).copied()
 }

@@ -80,6 +80,11 @@ impl Joiners {
         self.last.values().filter(is_recent).count() + 1 >= cx.charter.majority()
     }
 
+    /// Of the boxes that have lately asked.
+    pub fn eras(&self, cx: &Context) -> impl Iterator<Item = (Seat, u32)> {
+        (self.last.keys()).filter_map(|seat| Some((*seat, self.recent(cx, *seat)?.era)))
+    }
+
     pub fn last_heard(&self, seat: Seat) -> Option<Duration> {
         self.last.get(&seat).map(|(_, at)| *at)
     }

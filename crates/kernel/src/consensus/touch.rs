@@ -23,7 +23,7 @@ pub(crate) enum Touch {
     Interrupted,
     /// A box that has no leader for this long is not ready, and asks to join again.
     Out,
-    /// When one log has had no leader for this long, all five stop, so that a reopening finds them still.
+    /// When one log has had no leader for this long, all five stop.
     Gone,
 }
 

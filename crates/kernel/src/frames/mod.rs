@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::batch::Batch;
 pub(crate) use self::raft_frame::{Kind, RaftFrame, Snapshot};
 pub use self::wire::{Parcel, Wire};
-use crate::base::hardware::Position;
+use crate::base::hardware::{Position, Recall};
 use crate::base::{LOGS, Seat, Signature};
-use crate::charter::order::{Incarnation, OrderId};
+use crate::charter::ballot::Ballot;
+use crate::charter::order::Incarnation;
 use crate::ledger::blocks::Tip;
 
 #[derive(Serialize, Deserialize)]
@@ -25,10 +26,8 @@ pub(crate) enum Frame {
     /// Appends from a relay, or acknowledgements on their way through one.
     Bundle(Vec<(u8, RaftFrame)>),
     Join(Join),
-    /// The chip in this seat has accepted this order.
-    Accepted(OrderId, Seat, Signature),
-    /// The chip in this seat would accept this order now.
-    Willing(OrderId, Seat),
+    Support(Box<Support>),
+    Stance(Box<Stance>),
     /// An encoded frame that goes by way of a third box. Like the sender of any frame, `from` is only a host's word.
     Detour {
         from: Seat,
@@ -48,6 +47,49 @@ pub(crate) struct Join {
     pub fit: [bool; LOGS],
 }
 
+/// A box is willing to begin this era, or its chip has promised it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Stance {
+    pub incarnation: Incarnation,
+    pub era: u32,
+    pub is_promised: bool,
+    /// Since it started, and with exact marks.
+    pub has_served: bool,
+    pub marks: [Position; LOGS],
+    pub recall: Recall,
+    pub copies: [Position; LOGS],
+}
+
+impl Stance {
+    /// A box takes them in rising order.
+    pub fn step(&self) -> (u32, bool) {
+        (self.era, self.is_promised)
+    }
+}
+
+/// The box in this seat follows this ballot.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Support {
+    pub ballot: Ballot,
+    pub seat: Seat,
+    /// Its chip's, unless that has refused.
+    pub acceptance: Option<Signature>,
+    /// The first voters of each log that it knows the ballot to have opened.
+    pub voters: [Option<Vec<Incarnation>>; LOGS],
+}
+
+impl Support {
+    /// Raft takes the id 0 for nobody, and panics on a list of voters that has it.
+    fn is_possible(&self) -> bool {
+        let mut lists = self
+            .voters
+            .iter()
+            .flatten()
+            .chain([&self.ballot.incarnations]);
+        lists.all(|all| (1..=255).contains(&all.len()) && all.iter().all(|it| it.raft_id() != 0))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum LogFrame {
     Raft(RaftFrame),
@@ -64,6 +106,7 @@ impl Frame {
             Self::Log(log, _) | Self::Relay(log, ..) if is_no_log(log) => None,
             Self::Relay(.., to) if to.len() > 512 => None,
             Self::Bundle(parcels) if parcels.iter().any(|(log, _)| is_no_log(*log)) => None,
+            Self::Support(support) if !support.is_possible() => None,
             frame => Some(frame),
         }
     }

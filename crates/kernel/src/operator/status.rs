@@ -9,7 +9,7 @@ use crate::base::hardware::{Marks, Position, Recall};
 use crate::base::{LOGS, Seat};
 use crate::charter::amendment::{InForce, Tenure};
 use crate::charter::budget::{Budget, PerBudget};
-use crate::charter::order::{EraProof, Incarnation, Roster};
+use crate::charter::order::{EraProof, Incarnation, OrderId, Roster};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -138,9 +138,12 @@ pub struct Proposals {
 /// Why this box would not open a log from its copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RefusedCopy {
-    /// Of the order.
+    /// Of the ballot.
     pub era: u32,
+    /// The order that this stops, if any.
+    #[serde(default)]
+    pub order: Option<OrderId>,
     pub why: String,
-    /// The chips that have a say in that copy. The next order must name no other.
+    /// The chips that have a say in that copy.
     pub counted: Vec<Tenure>,
 }

@@ -6,6 +6,7 @@ mod proposer;
 
 use std::time::Duration;
 
+use self::orders::OwnCopy;
 pub(crate) use self::orders::Reopened;
 use self::proposer::Proposer;
 pub(crate) use self::proposer::Rulings;
@@ -13,6 +14,7 @@ use crate::base::hardware::Position;
 use crate::base::{LOGS, Seat};
 use crate::charter::budget::Budget;
 use crate::charter::formats::LaterFormat;
+use crate::charter::permit::Permit;
 use crate::consensus::{Consensus, Joiners, Touch};
 use crate::context::Context;
 use crate::context::host::Effect;
@@ -48,12 +50,14 @@ pub(crate) struct Replica {
     log: usize,
     pub consensus: Consensus,
     pending: Option<PendingRestore>,
-    older_copy: Option<Box<Reopened>>,
+    pub own_copy: OwnCopy,
     objection: Option<RefusedCopy>,
     /// The next entry to apply orders it.
     stopped_before: Option<LaterFormat>,
     /// As leader of this term, it proposes no more charter commands until then.
     next_charter_commands: (u64, Duration),
+    /// How the standing permit stands, and since when this box has seen it so.
+    permit_seen: (Permit, Duration),
     pub proposer: Proposer,
     /// The term whose leader the proposer has been sending to.
     proposer_term: u64,
@@ -71,10 +75,11 @@ impl Replica {
             log,
             consensus: Consensus::new(cx, log, era),
             pending: None,
-            older_copy: None,
+            own_copy: OwnCopy::Done,
             objection: None,
             stopped_before: None,
             next_charter_commands: Default::default(),
+            permit_seen: (Permit::default(), cx.now),
             proposer: Proposer::default(),
             proposer_term: 0,
             storage: Storage::new(&ledger),
@@ -92,7 +97,7 @@ impl Replica {
         (self.consensus).salvage_after(self.ledger.through(), &mut self.storage.salvage);
         self.consensus.enter(cx, era);
         self.proposer.forget();
-        (self.pending, self.older_copy) = (None, None);
+        (self.pending, self.own_copy) = (None, OwnCopy::Awaited(cx.now));
     }
 
     pub fn open(&mut self, reopened: Reopened) {
@@ -137,7 +142,6 @@ impl Replica {
     }
 
     fn receive_raft(&mut self, cx: &mut Context, sender: Seat, frame: RaftFrame) {
-        self.open_older_copy(cx, frame.order);
         let Kind::Snapshot(snapshot) = &frame.kind else {
             return self.consensus.receive(cx, sender, frame);
         };
@@ -208,7 +212,9 @@ impl Replica {
         let files = self.files(&cx.keys);
         cx.host.tick_files(&cx.situation, files, is_current);
         self.consensus.end_tick(cx);
-        self.objection.take_if(|_| view.has_this_era);
+        if view.has_this_era {
+            (self.objection, self.own_copy) = (None, OwnCopy::Done);
+        }
     }
 
     pub fn poll(&mut self, cx: &mut Context, is_open: bool, ruled: &mut Rulings) {
@@ -282,14 +288,23 @@ impl Replica {
         self.pending.is_none() && !self.storage.lacks_records && cx.host.repairs(self.log).is_whole
     }
 
+    /// If damage took the only blocks that its `copy` stands on, the next ballot must name another.
+    pub fn openable(&self, copy: Position) -> Position {
+        match &self.pending {
+            Some(own @ PendingRestore::Copy(_))
+                if own.tip().head.offset > self.ledger.tip().head.offset =>
+            {
+                Position::GENESIS
+            }
+            _ => copy,
+        }
+    }
+
     pub fn status(&self, cx: &Context, now: Duration, copy: Position) -> LogStatus {
         let (view, totals) = (self.consensus.view(), self.ledger.totals);
         let (repairs, tip) = (cx.host.repairs(self.log), self.ledger.tip());
         let goal = self.pending.as_ref().map_or(tip, PendingRestore::tip);
         let missing_ledger_bytes = goal.head.offset.saturating_sub(tip.head.offset);
-        // If damage took the only blocks that this copy stands on, the next order must name another copy.
-        let is_copy = matches!(self.pending, Some(PendingRestore::Copy(_)));
-        let baseless = is_copy && missing_ledger_bytes > 0;
         LogStatus {
             seated: self.is_seated(cx),
             swapping: view.swapping,
@@ -299,7 +314,7 @@ impl Replica {
             term: view.term,
             committed: view.committed,
             applied: view.applied.index,
-            copy: if baseless { Position::GENESIS } else { copy },
+            copy: self.openable(copy),
             last_commit: tip.through.max(view.applied),
             missing_records: goal.records.saturating_sub(tip.records) + repairs.missing,
             unavailable_records: repairs.unavailable,

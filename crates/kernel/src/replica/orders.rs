@@ -1,12 +1,16 @@
 //! A log's part in the custodians' orders: opening from a copy, and carrying out amendments.
 
+use std::time::Duration;
+
 use super::Replica;
 use crate::base::encode;
-use crate::base::tuning::CHARTER_COMMAND_TICKS;
+use crate::base::tuning::{CHARTER_COMMAND_TICKS, ORDER_TICKS, PERMIT_REST};
 use crate::charter::amendment::{CharterCommand, InForce};
-use crate::charter::order::{OrderError, OrderId};
-use crate::consensus::opening::Opening;
-use crate::context::Context;
+use crate::charter::ballot::Ballot;
+use crate::charter::order::{Incarnation, Order, OrderError, OrderId};
+use crate::charter::permit::Permit;
+use crate::consensus::opening::{Opening, counted};
+use crate::context::{Context, Situation};
 use crate::disk::journal::LogCopy;
 use crate::frames::Batch;
 use crate::ledger::Ledger;
@@ -16,63 +20,158 @@ use crate::operator::{Notice, RefusedCopy};
 /// What a node starts a new era with.
 pub(crate) struct Reopened {
     pub copy: LogCopy,
-    pub opening: Opening,
-    /// Whether it is the copy that the custodians named, rather than an older one.
+    pub ballot: Ballot,
+    /// Whether it is the copy that the ballot names, rather than an older one.
     pub named: bool,
+}
+
+/// What has become of this disk's copy of the log in the box's era.
+pub(crate) enum OwnCopy {
+    /// The box entered the era then, and has no ballot.
+    Awaited(Duration),
+    ToRead,
+    Reading,
+    /// It has waited since then for a majority. Only the named copy can count one, by what is in force at its end.
+    Judged {
+        since: Duration,
+        copy: Box<LogCopy>,
+        named: Option<Box<InForce>>,
+        /// How many acceptances there were at the last count.
+        counted: usize,
+    },
+    /// It is open, of no use, or with the store until that holds what it stands on.
+    Done,
+}
+
+impl OwnCopy {
+    pub fn name(&mut self) {
+        if matches!(self, Self::Awaited(_)) {
+            *self = Self::ToRead;
+        }
+    }
+
+    pub fn begin_read(&mut self) -> bool {
+        let is_due = matches!(self, Self::ToRead);
+        is_due.then(|| *self = Self::Reading).is_some()
+    }
+
+    pub fn end_read(&mut self) -> bool {
+        let is_wanted = matches!(self, Self::Reading);
+        is_wanted.then(|| *self = Self::Done).is_some()
+    }
+
+    /// Whether it is worth waiting for. One that `is_needed` is waited for without end.
+    pub fn may_open(&self, cx: &Situation, is_needed: bool) -> bool {
+        match self {
+            Self::Awaited(since) | Self::Judged { since, .. } => {
+                is_needed || cx.within(ORDER_TICKS, *since)
+            }
+            Self::ToRead | Self::Reading => true,
+            Self::Done => false,
+        }
+    }
 }
 
 impl Replica {
     /// The ledger must reach the copy's checkpoint.
     pub fn judge_copy(&mut self, cx: &mut Context, reopened: Box<Reopened>) {
-        if !reopened.named {
-            // Raft takes a copy's start for committed, and acknowledges it to any leader. Past the named copy's end it
-            // must be of an abandoned fork, and would count toward this era's entries, which this box does not have.
-            let end = reopened.opening.signed.order.copies[self.log];
-            self.older_copy = Some(reopened).filter(|it| it.copy.base.at.index <= end.index);
+        let Reopened {
+            copy,
+            ballot,
+            named,
+        } = *reopened;
+        // Raft takes a copy's start for committed, and acknowledges it to any leader. Past the named copy's end it
+        // must be of an abandoned fork, and would count toward this era's entries, which this box does not have.
+        if copy.base.at.index > ballot.copies[self.log].index {
             return;
         }
-        let Some(in_force) = in_force_after(&reopened.copy, cx, &self.ledger) else {
-            return cx.notice(Notice::BadEntry(self.log));
+        let named = match named.then(|| self.in_force_after(&copy, cx)) {
+            Some(None) => return cx.notice(Notice::BadEntry(self.log)),
+            in_force => in_force.flatten().map(Box::new),
         };
-        // The custodians and chips in force came from the ledger, so it must be of the copy's own history.
-        let is_in_copy = reopened.copy.includes(self.ledger.tip().through);
-        let checked = is_in_copy
-            .then_some(())
-            .ok_or(OrderError::LedgerAhead(self.log));
-        let in_office = match self.log {
-            0 => reopened.opening.signed.check_office(&in_force),
-            _ => Ok(()),
-        };
-        match (reopened.opening.check(cx, &in_force).and(checked)).and(in_office) {
-            Ok(()) => {
-                let (mut copy, opening) = (reopened.copy, &reopened.opening);
-                copy.entries.extend(opening.first_entry(self.log));
-                self.consensus.open(cx, copy, opening, true)
+        if let Some(in_force) = &named {
+            let objection = |error: OrderError, order| RefusedCopy {
+                era: ballot.era,
+                order,
+                why: error.to_string(),
+                counted: in_force.counted().collect(),
+            };
+            if let Err(error) = self.check(cx, &copy, &ballot, in_force) {
+                let order = ballot
+                    .warrant
+                    .order()
+                    .map(|it| OrderId::of(it.order.digest()));
+                self.objection = Some(objection(error, order));
+                return cx.notice(Notice::RefusedOrder(error));
             }
-            Err(error) => {
-                cx.notice(Notice::RefusedOrder(error));
-                let (era, why) = (reopened.opening.era(), error.to_string());
-                self.objection = Some(RefusedCopy {
-                    era,
-                    why,
-                    counted: in_force.counted().collect(),
-                });
+            // This box cannot lead. If no other has the copy, the next order must do without it.
+            if !in_force.counts(cx.me.tenure()) {
+                self.objection = Some(objection(OrderError::Uncounted, None));
             }
         }
+        self.own_copy = OwnCopy::Judged {
+            since: cx.now,
+            copy: copy.into(),
+            named,
+            counted: 0,
+        };
     }
 
-    /// An older copy cannot tell whether the order is good. Retired chips may have accepted a rival with other
-    /// voters, so it waits until Raft speaks under that same order.
-    pub(super) fn open_older_copy(&mut self, cx: &mut Context, order: OrderId) {
-        if let Some(older) = self.older_copy.take()
-            && older.opening.id == order
+    fn check(
+        &self,
+        cx: &Context,
+        copy: &LogCopy,
+        ballot: &Ballot,
+        in_force: &InForce,
+    ) -> Result<(), OrderError> {
+        ballot.check_warrant(self.log, in_force, &cx.keys.roster_key())?;
+        // An order for a distant era would never be spent.
+        if ballot
+            .warrant
+            .order()
+            .is_some_and(|it| cx.keys.would_skip_eras(&it.order))
         {
-            self.consensus.open(cx, older.copy, &older.opening, false);
+            return Err(OrderError::SkipsEras);
+        }
+        let seats = counted(ballot, in_force).map(Incarnation::seat);
+        if !ballot.is_carried_by(&in_force.charter, seats) {
+            return Err(OrderError::Uncounted);
+        }
+        // The custodians and chips in force came from the ledger, so it must be of the copy's own history.
+        match copy.includes(self.ledger.tip().through) {
+            true => Ok(()),
+            false => Err(OrderError::LedgerAhead(self.log)),
         }
     }
 
-    /// As leader, takes the next amendment that log 0 has `decided`, and records the swaps that have finished.
+    /// An older copy cannot tell whether the ballot is good, nor who votes. It takes the word of a box that can.
+    pub fn open_if_carried(&mut self, cx: &mut Context, opening: &mut Opening) {
+        let OwnCopy::Judged { named, counted, .. } = &mut self.own_copy else {
+            return;
+        };
+        let heard = opening.accepted.len();
+        if let Some(in_force) = named
+            && heard >= in_force.charter.majority()
+            && heard > std::mem::replace(counted, heard)
+            && let Some(voters) = opening.count(in_force)
+        {
+            opening.voters[self.log] = Some(voters);
+            opening.announce(cx);
+        }
+        if opening.voters[self.log].is_some()
+            && let OwnCopy::Judged {
+                mut copy, named, ..
+            } = std::mem::replace(&mut self.own_copy, OwnCopy::Done)
+        {
+            let first = opening.first_entry(self.log).filter(|_| named.is_some());
+            copy.entries.extend(first);
+            self.consensus.open(cx, *copy, opening, named.is_some());
+        }
+    }
+
+    /// As leader, takes the next amendment that log 0 has `decided`, and records finished swaps and the permit's rests.
     pub fn carry_out(&mut self, cx: &Context, decided: Option<&Ledger>) {
+        let rested = self.rest_of(cx, self.ledger.in_force().permit);
         let (view, in_force) = (self.consensus.view(), self.ledger.in_force());
         if !self.consensus.leads()
             || !view.is_current
@@ -91,7 +190,7 @@ impl Replica {
         let swapped = tenures
             .filter(|tenure| self.consensus.has_voter(*tenure))
             .map(CharterCommand::Swapped);
-        let batch = Batch::enacting(cx.me, cx.seen, swapped.chain(next));
+        let batch = Batch::enacting(cx.me, cx.seen, swapped.chain(next).chain(rested));
         if !batch.commands.is_empty() {
             self.next_charter_commands = (view.term, cx.now + cx.ticks(CHARTER_COMMAND_TICKS));
             // Charter commands go into this term's log or nowhere: a proposer might resend them to a leader with an older log.
@@ -99,25 +198,34 @@ impl Replica {
                 .propose(cx, cx.me.seat(), encode(&batch).into());
         }
     }
-}
 
-/// What is in force at the end of a copy. The ledger supplies only what precedes its checkpoint.
-fn in_force_after(copy: &LogCopy, cx: &Context, ledger: &Ledger) -> Option<InForce> {
-    let mut in_force = cx.keys.founding().clone();
-    ledger
-        .charter_commands_through(copy.base.at.index)
-        .for_each(|command| in_force.apply(command));
-    for entry in &copy.entries {
-        for command in Batch::all_in(entry)?
-            .into_iter()
-            .flat_map(|batch| batch.commands)
-        {
-            if let Command::Enact(command) = command
-                && in_force.allows(&command)
+    /// A use is made up for once this box has seen the permit unchanged for hours, by its own clock.
+    pub fn rest_of(&mut self, cx: &Situation, permit: Permit) -> Option<CharterCommand> {
+        if self.permit_seen.0 != permit {
+            self.permit_seen = (permit, cx.now);
+        }
+        let is_due = permit.rested < permit.uses && cx.now >= self.permit_seen.1 + PERMIT_REST;
+        is_due.then(|| CharterCommand::PermitRested(permit.rested + 1))
+    }
+
+    /// What is in force at the end of a copy. The ledger supplies only what precedes its checkpoint.
+    pub fn in_force_after(&self, copy: &LogCopy, cx: &Context) -> Option<InForce> {
+        let mut in_force = cx.keys.founding().clone();
+        self.ledger
+            .charter_commands_through(copy.base.at.index)
+            .for_each(|command| in_force.apply(command));
+        for entry in &copy.entries {
+            for command in Batch::all_in(entry)?
+                .into_iter()
+                .flat_map(|batch| batch.commands)
             {
-                in_force.apply(&command);
+                if let Command::Enact(command) = command
+                    && in_force.allows(&command)
+                {
+                    in_force.apply(&command);
+                }
             }
         }
+        Some(in_force)
     }
-    Some(in_force)
 }

@@ -1,52 +1,104 @@
-//! An order that waits for this box's chip.
-//!
-//! A chip that accepts has left its era for good, and is stranded if the order then opens nothing. So, as in Raft's
-//! pre-vote, it accepts only once a majority say that they would. No promise rests on what they say.
+//! What the boxes say before a ballot, and the ballot that follows from it. No promise rests on any of this.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::base::Seat;
-use crate::base::tuning::{ANNOUNCE_TICKS, JOIN_MEMORY_TICKS};
-use crate::charter::order::{OrderId, SignedOrder};
+use crate::base::hardware::Position;
+use crate::base::tuning::JOIN_MEMORY_TICKS;
+use crate::base::{LOGS, Seat};
+use crate::charter::Charter;
+use crate::charter::ballot::{Ballot, Warrant, vouch};
 use crate::context::Situation;
-use crate::disk::journal::Job;
+use crate::frames::Stance;
 
+/// The last stance of each seat.
 #[derive(Default)]
-pub(super) struct Canvass {
-    waiting: Option<(OrderId, SignedOrder)>,
-    /// The chip is asked again and again, since its marks may rise meanwhile.
-    next_question: Duration,
-    /// The last word from each seat, which may come before the order does.
-    willing: BTreeMap<Seat, (OrderId, Duration)>,
-}
+pub(super) struct Canvass(BTreeMap<Seat, (Stance, Duration)>);
 
 impl Canvass {
-    pub fn begin(&mut self, signed: SignedOrder) {
-        self.waiting = Some((signed.order.id(), signed));
-        self.next_question = Duration::ZERO;
-    }
-
-    pub fn heard(&mut self, cx: &Situation, seat: Seat, order: OrderId) {
-        self.willing.insert(seat, (order, cx.now));
-    }
-
-    pub fn refused(&mut self, order: OrderId) {
-        self.waiting.take_if(|(id, _)| *id == order);
-    }
-
-    /// `era` is the box's. If that is the order's already, the chip has nothing to lose.
-    pub fn next_job(&mut self, cx: &Situation, era: u32) -> Option<Job> {
-        let (id, signed) = self.waiting.as_ref()?;
-        let agrees = |(order, at): &(OrderId, _)| order == id && cx.within(JOIN_MEMORY_TICKS, *at);
-        let willing = self.willing.iter().filter(|(_, word)| agrees(word));
-        let seats = willing.map(|(seat, _)| *seat);
-        if signed.order.is_carried_by(&cx.charter, seats) || signed.order.era <= era {
-            return Some(Job::Accept(self.waiting.take()?.1.into()));
+    /// A host can send a box's old stance again, and that must not hide its new one.
+    pub fn heard(&mut self, cx: &Situation, stance: Stance) {
+        let seat = stance.incarnation.seat();
+        if self
+            .of(cx, seat)
+            .is_none_or(|it| it.step() <= stance.step())
+        {
+            self.0.insert(seat, (stance, cx.now));
         }
-        (cx.now >= self.next_question).then(|| {
-            self.next_question = cx.now + cx.ticks(ANNOUNCE_TICKS);
-            Job::Consider(signed.clone().into())
-        })
     }
+
+    /// That seat has a ballot for this era, and is not to be counted on for another.
+    pub fn has_ballot(&mut self, seat: Seat, era: u32) {
+        self.0.retain(|its, (it, _)| *its != seat || it.era > era);
+    }
+
+    pub fn of(&self, cx: &Situation, seat: Seat) -> Option<&Stance> {
+        let (stance, at) = self.0.get(&seat)?;
+        cx.within(JOIN_MEMORY_TICKS, *at).then_some(stance)
+    }
+
+    /// By seat.
+    pub fn recent(&self, cx: &Situation) -> impl Iterator<Item = &Stance> {
+        self.0.keys().filter_map(|seat| self.of(cx, *seat))
+    }
+}
+
+/// A ballot that a majority of these boxes would accept, if there is one.
+///
+/// It names the freshest copies. But a host can show one and never open it, so a `lean` ballot does without every copy
+/// that a majority can spare.
+pub(super) fn draft(
+    charter: &Charter,
+    era: u32,
+    warrant: Warrant,
+    stances: &[&Stance],
+    lean: bool,
+) -> Option<Ballot> {
+    let may_be_named = |it: &&Stance| match &warrant {
+        Warrant::Order(signed) => !signed.order.without.contains(&it.incarnation.seat()),
+        Warrant::StandingPermit => true,
+        Warrant::Served => it.has_served,
+    };
+    let named = Vec::from_iter(stances.iter().copied().filter(may_be_named));
+    let mut ballot = Ballot {
+        era,
+        warrant,
+        incarnations: named.iter().map(|it| it.incarnation).collect(),
+        copies: freshest(&named),
+    };
+    let has_majority = |ballot: &Ballot| {
+        let inexact = ballot.warrant.is_inexact();
+        let accepts = |it: &&&Stance| vouch(&it.marks, it.recall, &ballot.copies, inexact).is_ok();
+        let seats = named.iter().filter(accepts).map(|it| it.incarnation.seat());
+        ballot.is_carried_by(charter, seats)
+    };
+    let is_allowed = |ballot: &Ballot| {
+        (ballot.warrant.order()).is_none_or(|it| it.order.allows(era, &ballot.copies).is_ok())
+    };
+    let mut best = None;
+    for log in 0..LOGS {
+        let mut ends = Vec::from_iter(named.iter().map(|it| it.copies[log]));
+        ends.sort_unstable();
+        ends.dedup();
+        for end in ends.into_iter().rev() {
+            let before = std::mem::replace(&mut ballot.copies[log], end);
+            let is_too_old = (ballot.warrant.order()).is_some_and(|it| end < it.order.copies[log]);
+            if is_too_old || !has_majority(&ballot) {
+                ballot.copies[log] = before;
+                break;
+            }
+            if is_allowed(&ballot) && (lean || best.is_none()) {
+                best = Some(ballot.copies);
+            }
+        }
+    }
+    ballot.copies = best?;
+    Some(ballot)
+}
+
+pub(super) fn freshest(stances: &[&Stance]) -> [Position; LOGS] {
+    std::array::from_fn(|log| {
+        let copies = stances.iter().map(|it| it.copies[log]);
+        copies.fold(Position::GENESIS, Position::max)
+    })
 }

@@ -1,4 +1,4 @@
-//! What the vault asks of its journal, one job at a time: to accept an order, to read a copy, to make
+//! What the vault asks of its journal, one job at a time: to promise an era, to accept a ballot, to read a copy, to make
 //! the marks exact again, or to sync.
 
 use std::time::Duration;
@@ -6,26 +6,23 @@ use std::time::Duration;
 use super::Vault;
 use crate::base::LOGS;
 use crate::base::hardware::{Position, Recall};
-use crate::base::tuning::{LOGS_IN_FIRST_SYNC, ORDER_TICKS, RENEWAL_TIME};
+use crate::base::tuning::RENEWAL_TIME;
 use crate::context::host::{Effect, Host};
 use crate::disk::journal::{Done, Found, Job, JournalDone, JournalJob};
-use crate::frames::{Frame, Kind, RaftFrame};
+use crate::frames::{Kind, RaftFrame};
 use crate::operator::Notice;
-use crate::replica::{Reopened, Replica};
+use crate::replica::Replica;
 
 pub(super) struct Journaling {
     pub found: Found,
     underway: Option<Underway>,
     next_sync: Duration,
-    has_synced: bool,
     /// The size at which the journal's segment ends. It is unknown until the segment has begun.
     segment_end: Option<u64>,
     segment_is_full: bool,
     next_renewal: Duration,
     /// A new segment is to begin, even if there is nothing to sync.
     segment_is_old: bool,
-    /// For each log, when this box entered its era, until the disk's copy has been read in that era.
-    unread_since: [Option<Duration>; LOGS],
     /// What the logs had committed when this incarnation first served, if its marks were not exact then.
     seated_at: Option<[Position; LOGS]>,
     /// The marks fell short of that, and have not risen since.
@@ -37,8 +34,6 @@ struct Underway {
     era: u32,
     /// For each log, how many of its edits will be synced when the job is done.
     edits: [u64; LOGS],
-    /// The log whose copy it reads.
-    reads: Option<usize>,
 }
 
 impl Journaling {
@@ -47,19 +42,13 @@ impl Journaling {
             found,
             underway: None,
             next_sync: now,
-            has_synced: false,
             segment_end: None,
             segment_is_full: false,
             next_renewal: now + RENEWAL_TIME,
             segment_is_old: false,
-            unread_since: [None; LOGS],
             seated_at: None,
             fell_short: false,
         }
-    }
-
-    pub fn enter(&mut self, now: Duration) {
-        self.unread_since = [Some(now); LOGS];
     }
 }
 
@@ -84,34 +73,23 @@ impl<H: Host> Vault<H> {
             .chain(self.journal.segment_is_old.then_some(self.cx.now))
             .min();
         wanted
-            .filter(|_| free && !self.spares_its_tpm())
+            .filter(|_| free)
+            .and_then(|at| self.shared_sync_at(at))
             .map(|at| at.max(self.journal.next_sync))
-    }
-
-    /// A box is of no use with one log. But in a reopening the others may have no leader until it has synced its copy.
-    fn spares_its_tpm(&self) -> bool {
-        let begun = (self.logs.iter()).filter(|log| log.consensus.sync_at(&self.cx).is_some());
-        self.cx.charter.tpm.is_some()
-            && (!self.journal.has_synced && self.following.is_empty())
-            && begun.count() < LOGS_IN_FIRST_SYNC
     }
 
     /// A snapshot only names records. After a power cut this box's journal may be all that holds them, and entries
     /// whose facts came by a snapshot are never applied. So in a reopening the copy goes first. The leader will resend.
     pub(super) fn would_displace_own_copy(&self, log: usize, frame: &RaftFrame) -> bool {
-        let (Kind::Snapshot(snapshot), Some(since)) = (&frame.kind, self.journal.unread_since[log])
-        else {
+        let Kind::Snapshot(snapshot) = &frame.kind else {
             return false;
         };
         let (at, own) = (snapshot.checkpoint.at, self.journal.found.copies[log]);
         let is_named = snapshot.voters.contains(&self.cx.me.raft_id());
-        let is_reading = self.following.to_open.contains(&log)
-            || self.journal.underway.iter().any(|it| it.reads == Some(log));
-        // The order may never reach this box. Once the era has committed something, a majority has the records.
+        // The ballot may never reach this box. Once the era has committed something, a majority has the records.
         let is_needed = at.era() < self.era && own >= at && at > Position::GENESIS;
-        let may_come = self.cx.within(ORDER_TICKS, since);
         let has_copy = own > Position::GENESIS && own.era() < self.era;
-        is_named && has_copy && (is_reading || is_needed || may_come)
+        is_named && has_copy && self.logs[log].own_copy.may_open(&self.cx, is_needed)
     }
 
     pub(super) fn start_journal_job(&mut self) {
@@ -121,26 +99,15 @@ impl<H: Host> Vault<H> {
         let mut underway = Underway {
             era: self.era,
             edits: [0; LOGS],
-            reads: None,
         };
-        let job = if let Some(job) = self.canvass.next_job(&self.cx, self.era) {
+        let job = if let Some(job) = self.next_reopening_job() {
             job
-        } else if let Some(opening) = &self.following.carried
-            && let Some(log) = self.following.to_open.pop()
-        {
-            underway.reads = Some(log);
-            // An older copy matters too: it may hold enrollments that only a damaged store has taken in.
-            Job::Read {
-                log,
-                at: opening.signed.order.copies[log].min(self.journal.found.copies[log]),
-            }
         } else if let Some(commits) = self.commits_to_regain() {
             Job::Regain(commits)
         } else if self.sync_at().is_none_or(|at| at > self.cx.now) {
             return;
         } else {
             self.journal.next_sync = self.cx.now + self.cx.tuning.batch / 3;
-            self.journal.has_synced = true;
             let mut edits = Vec::new();
             underway.edits = self
                 .logs
@@ -160,6 +127,7 @@ impl<H: Host> Vault<H> {
                 era: self.era,
                 edits,
                 next_segment,
+                empty_entry_seconds: self.cx.tuning.empty_entry_seconds(),
             }
         };
         self.journal.underway = Some(underway);
@@ -196,7 +164,11 @@ impl<H: Host> Vault<H> {
 
     fn journal_done(&mut self, done: Done, job: &Underway) {
         match done {
-            Done::Written { segment_bytes } => {
+            Done::Written {
+                segment_bytes,
+                advances,
+            } => {
+                self.note_wear(advances);
                 self.journal.fell_short = false;
                 // Boxes differ in how long their segments are, so that they do not all end one at once.
                 let room = self.cx.tuning.segment_bytes as u64;
@@ -212,46 +184,12 @@ impl<H: Host> Vault<H> {
                     log.synced(&mut self.cx, edits);
                 }
             }
-            Done::Willing(signed) => {
-                let (order, seat) = (signed.order.id(), self.cx.me.seat());
-                self.canvass.heard(&self.cx, seat, order);
-                self.cx.broadcast(&Frame::Willing(order, seat));
-            }
-            Done::Accepted(signed, signature) if signed.order.era >= self.era => {
-                let (era, order) = (signed.order.era, signed.order.id());
-                self.cx.notice(Notice::Accepted(era));
-                self.enter(era);
-                let opening = self.following.follow(&self.cx, *signed);
-                opening.own = Some(signature);
-                opening.announce(&mut self.cx);
-                self.count_acceptance(order, self.cx.me.seat(), signature);
-            }
-            Done::Accepted(..) => {}
+            Done::Promised(Some(era)) => self.promised(era),
+            Done::Promised(None) => {}
+            Done::Accepted(era, verdict) => self.accepted(era, verdict),
             Done::Regained(true) => self.cx.notice(Notice::RegainedMarks),
             Done::Regained(false) => self.journal.fell_short = true,
-            Done::Refused(order, error) => {
-                self.canvass.refused(order.order.id());
-                self.follow(*order);
-                self.refused_order = Some(error);
-                self.cx.notice(Notice::RefusedOrder(error));
-            }
-            Done::Read { log, at, copy } => {
-                let carried = self.following.carried.as_ref();
-                let Some(opening) = carried.filter(|_| job.era == self.era) else {
-                    return;
-                };
-                self.journal.unread_since[log] = None;
-                let named = at == opening.signed.order.copies[log];
-                match copy {
-                    Some(copy) => self.logs[log].open(Reopened {
-                        copy: *copy,
-                        opening: opening.clone(),
-                        named,
-                    }),
-                    None if named => self.cx.notice(Notice::CopyGone(log)),
-                    None => {}
-                }
-            }
+            Done::Read { log, at, copy } => self.copy_read(log, at, copy),
         }
     }
 }

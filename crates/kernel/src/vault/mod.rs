@@ -1,12 +1,13 @@
 //! The vault: one box's five logs, its era and its journal. Events go in and effects come out.
 
 mod canvass;
-mod following;
 mod journaling;
 mod orders;
+mod reopening;
 mod saving;
 #[cfg(test)]
 mod tests;
+mod wear;
 mod welcoming;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,16 +17,16 @@ use std::time::Duration;
 use hushvault_protocol::pace::Pace;
 use hushvault_protocol::wire::Hint;
 
-use self::canvass::Canvass;
-use self::following::Following;
 use self::journaling::Journaling;
+use self::reopening::Reopener;
 use self::saving::Saving;
+use self::wear::Wear;
 pub use self::welcoming::Unwelcome;
 use crate::base::hardware::Recall;
 use crate::base::tuning::{ANNOUNCE_TICKS, Tuning};
 use crate::base::{LOGS, RequestId, Seat};
 use crate::charter::amendment::Tenure;
-use crate::charter::order::{Incarnation, OrderError, Roster};
+use crate::charter::order::{Incarnation, Roster};
 use crate::consensus::{Joiners, Reach, Touch};
 use crate::context::host::{Effect, Host};
 use crate::context::{Context, Decision, Situation};
@@ -77,7 +78,7 @@ pub struct Vault<H> {
     cx: Context<H>,
     clock: Box<dyn Fn() -> Duration>,
     era: u32,
-    /// It has taken an order or heard from Raft since it started. Until then it has no new entry to write.
+    /// It has promised an era or heard from Raft since it started. Until then it has no new entry to write.
     has_joined: bool,
     logs: Logs,
     requests: Requests,
@@ -97,9 +98,8 @@ pub struct Vault<H> {
     stopping: bool,
     saving: Saving,
     journal: Journaling,
-    canvass: Canvass,
-    refused_order: Option<OrderError>,
-    following: Following,
+    reopener: Reopener,
+    wear: Wear,
     /// For each seat, when this box may propose another claim.
     next_claims: BTreeMap<Seat, Duration>,
 }
@@ -137,9 +137,8 @@ impl<H: Host> Vault<H> {
             stopping: false,
             saving: Saving::Idle(now),
             journal: Journaling::new(found, now),
-            canvass: Canvass::default(),
-            refused_order: None,
-            following: Following::default(),
+            reopener: Reopener::default(),
+            wear: Wear::default(),
             next_claims: BTreeMap::new(),
         }
     }
@@ -208,6 +207,7 @@ impl<H: Host> Vault<H> {
             }
             let own = self.cx.host.release(&self.cx.situation);
             self.receive_parcels(self.cx.me.seat(), own);
+            self.open_what_has_carried();
             // An operator could cut the five leaders off from each other alone, while all other boxes serve.
             let is_open = self.serves() || !self.joiners.make_a_majority_with_us(&self.cx);
             for (log, ruled) in self.logs.iter_mut().zip(&mut ruled) {
@@ -319,7 +319,7 @@ impl<H: Host> Vault<H> {
             marks: self.journal.found.marks,
             recall,
             inexact_reopenings: BTreeSet::from_iter(inexact_eras).len(),
-            refused_order: self.refused_order.map(|error| error.to_string()),
+            refused_order: self.reopener.refusal.map(|error| error.to_string()),
             in_force: self.in_force().clone(),
             roster: Roster::of(self.in_force(), &self.cx.keys.roster_key()),
             logs: std::array::from_fn(|at| {
@@ -375,9 +375,9 @@ impl<H: Host> Vault<H> {
         // A leader must answer for its records, and cannot while it waits for its disk.
         self.cx.leaving = self.stopping || self.saving.has_begun() || self.stall.is_some();
         self.attend_clients();
+        self.tick_reopening();
         // No leader hands its log to a box that has lately announced itself, so one that is leaving does.
         if !self.cx.leaving && self.logs_in_touch(Touch::Interrupted) == LOGS && self.is_seated() {
-            self.following.serves_in(&self.cx, self.era);
             self.last_join = None;
             return;
         }
@@ -389,7 +389,6 @@ impl<H: Host> Vault<H> {
         if self.last_join.replace(join) != Some(join) || self.cx.now >= self.next_announcement {
             self.next_announcement = self.cx.now + self.cx.ticks(ANNOUNCE_TICKS);
             self.cx.broadcast(&Frame::Join(join));
-            self.following.announce(&mut self.cx);
         }
     }
 
@@ -421,7 +420,9 @@ impl<H: Host> Vault<H> {
                     }
                     // Raft speaks in an era only after a majority of chips has accepted it.
                     self.enter(raft.era);
-                    if self.would_displace_own_copy(log.into(), raft) {
+                    if self.would_displace_own_copy(log.into(), raft)
+                        || self.rests_its_tpm(log.into())
+                    {
                         return;
                     }
                 }
@@ -439,13 +440,8 @@ impl<H: Host> Vault<H> {
             Frame::Join(join) if join.incarnation.seat() == from => {
                 self.joiners.heard(&self.cx, join)
             }
-            Frame::Willing(order, seat) if seat == from => {
-                self.canvass.heard(&self.cx, from, order)
-            }
-            Frame::Accepted(order, seat, signature) if seat == from => {
-                self.canvass.heard(&self.cx, from, order);
-                self.count_acceptance(order, from, signature)
-            }
+            Frame::Stance(stance) if stance.incarnation.seat() == from => self.hear_stance(*stance),
+            Frame::Support(support) if support.seat == from => self.hear_support(*support),
             Frame::Halted(seat) if seat == from => drop(self.halted_peers.insert(seat)),
             Frame::Detour {
                 from: first,
@@ -466,8 +462,8 @@ impl<H: Host> Vault<H> {
                 Some(frame) => self.receive(from, frame),
             },
             Frame::Join(_)
-            | Frame::Willing(..)
-            | Frame::Accepted(..)
+            | Frame::Stance(_)
+            | Frame::Support(_)
             | Frame::Halted(_)
             | Frame::Host => {}
         }
@@ -476,21 +472,6 @@ impl<H: Host> Vault<H> {
     fn receive_parcels(&mut self, from: Seat, parcels: Vec<Parcel>) {
         for Parcel { log, frame, .. } in parcels {
             self.receive(from, Frame::Log(log, LogFrame::Raft(frame)));
-        }
-    }
-
-    /// An incarnation enters an era at most once, so it never forgets a vote that it gave there.
-    fn enter(&mut self, era: u32) {
-        self.has_joined = true;
-        if era > self.era {
-            self.era = era;
-            self.journal.enter(self.cx.now);
-            self.following.forget_before(era);
-            self.logs
-                .iter_mut()
-                .for_each(|log| log.enter(&self.cx, era));
-            self.requests.dismiss(&mut self.cx);
-            self.cx.notice(Notice::Entered(era));
         }
     }
 

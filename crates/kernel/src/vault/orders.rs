@@ -1,41 +1,17 @@
-//! How the custodians' orders come into a vault.
+//! How the custodians' amendments come into a vault.
 
 use std::collections::BTreeSet;
 
 use super::Vault;
-use crate::base::{Seat, Signature};
+use crate::base::Seat;
 use crate::charter::amendment::{Amendment, CharterCommand, InForce, Provision, Tenure};
 use crate::charter::formats::FORMATS;
-use crate::charter::order::{OrderError, OrderId, Signed, SignedOrder};
+use crate::charter::order::{OrderError, Signed};
 use crate::context::host::Host;
 use crate::ledger::command::Command;
 use crate::operator::are_connected;
 
 impl<H: Host> Vault<H> {
-    /// Takes an order. `Ok` means that it is well signed; `status` then shows what came of it.
-    pub fn submit(&mut self, signed: SignedOrder) -> Result<(), OrderError> {
-        // Accepting is only a promise. Whoever opens a log checks the order again, against its copy.
-        signed.verify(self.in_force(), &self.cx.keys.roster_key())?;
-        if self.serves() {
-            signed.check_office(self.in_force())?;
-        }
-        // Incarnations are random, so no order that was signed before this start can name this one.
-        if !signed.order.incarnations.contains(&self.cx.me) {
-            return Err(OrderError::NotNamed);
-        }
-        if self.cx.keys.would_skip_eras(&signed.order) {
-            return Err(OrderError::SkipsEras);
-        }
-        // A rival, or another log's leader, can bring this box into the era before its chip hears of the order.
-        self.follow(signed.clone());
-        if signed.order.era <= self.era {
-            return Err(OrderError::OldEra(self.era));
-        }
-        self.canvass.begin(signed);
-        self.refused_order = None;
-        Ok(())
-    }
-
     /// Takes an amendment. `Ok` means that log 0 will hear of it; `in_force` then shows whether a rival won.
     pub fn amend(&mut self, mut signed: Signed<Amendment>) -> Result<(), OrderError> {
         if !self.serves() {
@@ -104,18 +80,5 @@ impl<H: Host> Vault<H> {
     /// Those that log 0 has carried out after this serial, the oldest first.
     pub fn amendments(&self, after: u32) -> impl Iterator<Item = &Signed<Amendment>> {
         self.logs[0].ledger.amendments(after)
-    }
-
-    /// Counts others' acceptances of an order, whatever this chip makes of it.
-    pub(super) fn follow(&mut self, signed: SignedOrder) {
-        if signed.order.era >= self.era {
-            self.following.follow(&self.cx, signed);
-        }
-    }
-
-    pub(super) fn count_acceptance(&mut self, order: OrderId, seat: Seat, signature: Signature) {
-        if let Some(era) = self.following.count(&self.cx, order, seat, signature) {
-            self.enter(era);
-        }
     }
 }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hushvault_kernel::amendment::InForce;
 use hushvault_kernel::charter::Charter;
-use hushvault_kernel::hardware::{Marks, Position, Recall};
+use hushvault_kernel::hardware::{Marks, Position};
 use hushvault_kernel::order::Reopening;
-use hushvault_kernel::{LOGS, Seat, Status, are_connected};
+use hushvault_kernel::{LOGS, Seat, Status, are_connected, vouch};
 use hushvault_protocol::FleetId;
 
 /// How far the fleet follows a minority that is ahead of it. Retired custodians can walk a chip up one era at a
@@ -65,20 +65,21 @@ pub enum StaysClosed {
     ErasSpent,
 }
 
-/// Drafts the order for the boxes that answered. Of two incarnations of one seat it names the later given.
+/// Drafts the order for the boxes that answered, or says why they could not carry one out.
 ///
 /// If it `may_be_inexact`, it gives up exactness where too few of the chips that have a say are exact.
 pub fn draft(
     fleet: FleetId,
     charter: &Charter,
     statuses: &[Status],
+    without: &BTreeSet<Seat>,
     may_be_inexact: bool,
 ) -> Result<Reopening, StaysClosed> {
     let mut named = sound_boxes(charter, statuses);
     let followed = era_to_follow(charter.majority(), statuses);
-    named.retain(|_, status| status.era <= followed);
-    let all = draft_for(may_be_inexact, fleet, charter, statuses, &named);
-    // An earlier order may have shown that some chips have no say. They take their seats afterwards.
+    named.retain(|seat, status| status.era <= followed && !without.contains(seat));
+    let all = terms(charter, &named, may_be_inexact);
+    // A copy may have shown that some chips have no say. Their boxes cannot lead, so their copies are no use either.
     for log in 0..LOGS {
         let objections = statuses
             .iter()
@@ -87,19 +88,19 @@ pub fn draft(
             named.retain(|_, status| latest.counted.contains(&status.incarnation.tenure()));
         }
     }
-    let order = draft_for(may_be_inexact, fleet, charter, statuses, &named).or(all)?;
-    // Nor has a seat that is changing hands. The copies may know of a swap that no report does, so nothing is given up for this.
-    named.retain(|seat, _| may_count(*seat, statuses));
-    let fewer = draft_for(may_be_inexact, fleet, charter, statuses, &named).ok();
-    let is_as_good = |it: &Reopening| it.copies == order.copies && it.inexact == order.inexact;
-    Ok(fewer.filter(is_as_good).unwrap_or(order))
-}
-
-/// One box's word is enough, or a host with an old disk could keep a sound chip out of every order.
-fn may_count(seat: Seat, statuses: &[Status]) -> bool {
-    let latest = latest_in_force(statuses).map(InForce::serial);
-    let mut known = statuses.iter().map(|status| &status.in_force);
-    known.any(|it| Some(it.serial()) == latest && !it.changing_hands.contains(&seat))
+    let (copies, inexact) = terms(charter, &named, may_be_inexact).or(all)?;
+    let furthest = statuses.iter().find(|status| status.era == followed);
+    let rosters = statuses.iter().map(|status| &status.roster);
+    Ok(Reopening {
+        fleet,
+        era: followed.checked_add(1).ok_or(StaysClosed::ErasSpent)?,
+        previous: furthest.expect("it is some box's era").era_proof,
+        copies,
+        without: without.iter().copied().collect(),
+        inexact,
+        roster: rosters.max_by_key(|roster| roster.serial).cloned(),
+        successions: Vec::new(),
+    })
 }
 
 /// Chips that were put back accept an order that discards a commit. So every box is a witness against one, even if
@@ -179,36 +180,6 @@ pub fn era_to_follow<'a>(majority: usize, statuses: impl IntoIterator<Item = &'a
         .unwrap_or_default()
 }
 
-/// The seats that had the `order`'s copy of some log `before` it was given, and have `since` neither opened that log
-/// nor objected. A host can show the freshest copy and then cut its box off, so the next order should do without them.
-pub fn failed_openers(
-    order: &Reopening,
-    majority: usize,
-    before: &[Status],
-    since: &[Status],
-) -> BTreeSet<Seat> {
-    let is_settled = |log: usize| {
-        let logs = || {
-            since
-                .iter()
-                .filter(|status| status.era == order.era)
-                .map(|status| &status.logs[log])
-        };
-        logs().filter(|log| log.leader.is_some()).count() >= majority
-            || logs().any(|log| log.objection.as_ref().is_some_and(|it| it.era == order.era))
-    };
-    let failed = |status: &&Status| {
-        (0..LOGS).any(|log| status.logs[log].copy >= order.copies[log] && !is_settled(log))
-    };
-    let named = before
-        .iter()
-        .filter(|status| order.incarnations.contains(&status.incarnation));
-    named
-        .filter(failed)
-        .map(|status| status.incarnation.seat())
-        .collect()
-}
-
 /// The latest that any box knows to be committed.
 pub fn latest_in_force(statuses: &[Status]) -> Option<&InForce> {
     statuses
@@ -217,85 +188,46 @@ pub fn latest_in_force(statuses: &[Status]) -> Option<&InForce> {
         .max_by_key(|in_force| in_force.serial())
 }
 
-/// Its chip would refuse an order with these copies.
-pub(super) fn is_ahead(status: &Status, copies: &[Position; LOGS]) -> bool {
-    (status.marks.logs.iter().zip(copies)).any(|(mark, copy)| mark > copy)
-}
-
-fn draft_for(
-    may_be_inexact: bool,
-    fleet: FleetId,
+/// The freshest copies, and whether exactness must be given up.
+fn terms(
     charter: &Charter,
-    statuses: &[Status],
     named: &BTreeMap<Seat, &Status>,
-) -> Result<Reopening, StaysClosed> {
-    let needed = charter.majority();
-    if named.len() < needed {
-        return Err(StaysClosed::TooFewBoxes {
-            up: named.len(),
-            needed,
-        });
+    may_be_inexact: bool,
+) -> Result<([Position; LOGS], bool), StaysClosed> {
+    let (up, needed) = (named.len(), charter.majority());
+    if up < needed {
+        return Err(StaysClosed::TooFewBoxes { up, needed });
     }
-    let copies: [Position; LOGS] = std::array::from_fn(|log| {
-        named
-            .values()
-            .map(|status| status.logs[log].copy)
-            .max()
-            .unwrap_or_default()
-    });
-    let ahead: Vec<Seat> = named
-        .iter()
-        .filter(|(_, status)| is_ahead(status, &copies))
-        .map(|(seat, _)| *seat)
-        .collect();
-    let able = named.len() - ahead.len();
+    let freshest = |log: usize| named.values().map(|it| it.logs[log].copy).max();
+    let copies = std::array::from_fn(|log| freshest(log).unwrap_or_default());
+    let refusing = |inexact| {
+        let refuses = |it: &Status| vouch(&it.marks.logs, it.recall, &copies, inexact).is_err();
+        Vec::from_iter(named.keys().copied().filter(|seat| refuses(named[seat])))
+    };
+    let (ahead, mut inexact) = (refusing(true), refusing(false));
+    inexact.retain(|seat| !ahead.contains(seat));
+    let able = up - ahead.len();
     if able < needed {
-        let lost = Vec::from_iter(
-            ahead
-                .iter()
-                .copied()
-                .filter(|seat| named[seat].marks.logs[0] == Position::UNKNOWN),
-        );
-        if able + lost.len() >= needed {
-            return Err(StaysClosed::MarksLost(lost));
-        }
-        return Err(StaysClosed::LatestStateMissing {
-            ahead,
-            able,
-            needed,
+        let mut lost = ahead.clone();
+        lost.retain(|seat| named[seat].marks.logs[0] == Position::UNKNOWN);
+        return Err(match able + lost.len() >= needed {
+            true => StaysClosed::MarksLost(lost),
+            false => StaysClosed::LatestStateMissing {
+                ahead,
+                able,
+                needed,
+            },
         });
     }
     let needs_founder = copies[0] == Position::GENESIS;
     if needs_founder && (!named.contains_key(&0) || ahead.contains(&0)) {
         return Err(StaysClosed::NoFounder);
     }
-    let is_inexact = |seat: &Seat| named[seat].recall == Recall::Inexact && !ahead.contains(seat);
-    let inexact = Vec::from_iter(named.keys().copied().filter(is_inexact));
     let too_few_are_exact = able - inexact.len() < needed || needs_founder && inexact.contains(&0);
     if too_few_are_exact && !may_be_inexact {
         return Err(StaysClosed::MarksInexact(inexact));
     }
-    let followed = era_to_follow(needed, statuses);
-    let furthest = statuses
-        .iter()
-        .find(|status| status.era == followed)
-        .expect("it is some box's era");
-    let (era, previous) = (
-        followed.checked_add(1).ok_or(StaysClosed::ErasSpent)?,
-        furthest.era_proof,
-    );
-    let incarnations = named.values().map(|status| status.incarnation).collect();
-    let rosters = statuses.iter().map(|status| &status.roster);
-    Ok(Reopening {
-        fleet,
-        era,
-        previous,
-        incarnations,
-        copies,
-        inexact: too_few_are_exact,
-        roster: rosters.max_by_key(|roster| roster.serial).cloned(),
-        successions: Vec::new(),
-    })
+    Ok((copies, too_few_are_exact))
 }
 
 /// Whether a live majority still votes in every log. Such a vault is at worst electing, and needs no order.
@@ -342,6 +274,7 @@ mod tests {
     use hushvault_edge::token::Issuer;
     use hushvault_kernel::LogStatus;
     use hushvault_kernel::charter::{PublicKey, SeatHolder};
+    use hushvault_kernel::hardware::Recall;
     use hushvault_kernel::order::{EraProof, Incarnation, Roster, RosterProof};
     use hushvault_protocol::fleet::Stretching;
 
@@ -410,6 +343,16 @@ mod tests {
         }
     }
 
+    fn drafted(statuses: &[Status], may_be_inexact: bool) -> Result<Reopening, StaysClosed> {
+        draft(
+            FLEET,
+            &five_seats(),
+            statuses,
+            &BTreeSet::new(),
+            may_be_inexact,
+        )
+    }
+
     fn seated(seat: Seat) -> Status {
         let mut status = waiting(seat, 9, 9);
         status.logs.iter_mut().for_each(|log| log.seated = true);
@@ -420,11 +363,8 @@ mod tests {
     fn an_order_names_the_freshest_copy_and_an_era_above_every_chips() {
         let mut statuses = [waiting(0, 5, 5), waiting(1, 9, 9), waiting(2, 0, 9)];
         statuses[2].era = 4;
-        let order = draft(FLEET, &five_seats(), &statuses, false).unwrap();
-        assert_eq!(
-            (order.era, order.copies[0].index, order.incarnations.len()),
-            (5, 9, 3)
-        );
+        let order = drafted(&statuses, false).unwrap();
+        assert_eq!((order.era, order.copies[0].index), (5, 9));
         assert_eq!(order.previous, statuses[2].era_proof);
     }
 
@@ -432,13 +372,10 @@ mod tests {
     fn a_minority_that_was_walked_far_ahead_is_not_followed() {
         let mut statuses = [0, 1, 2, 3, 4].map(|seat| waiting(seat, 9, 9));
         (statuses[0].era, statuses[1].era) = (u32::MAX, 2 + FOLLOWED_ERAS);
-        let order = draft(FLEET, &five_seats(), &statuses, false).unwrap();
-        assert_eq!((order.era, order.incarnations.len()), (2, 3));
+        let order = drafted(&statuses, false).unwrap();
+        assert_eq!(order.era, 2);
         let too_few = StaysClosed::TooFewBoxes { up: 2, needed: 3 };
-        assert_eq!(
-            draft(FLEET, &five_seats(), &statuses[..4], false),
-            Err(too_few)
-        );
+        assert_eq!(drafted(&statuses[..4], false), Err(too_few));
     }
 
     #[test]
@@ -449,7 +386,7 @@ mod tests {
         };
         let statuses = [waiting(0, 9, 9), waiting(1, 9, 9), waiting(1, 9, 9), halted];
         assert_eq!(
-            draft(FLEET, &five_seats(), &statuses, false),
+            drafted(&statuses, false),
             Err(StaysClosed::TooFewBoxes { up: 2, needed: 3 })
         );
     }
@@ -464,7 +401,7 @@ mod tests {
                 .iter_mut()
                 .for_each(|log| log.copy = Position::GENESIS);
         }
-        let refusal = |statuses: &[Status]| draft(FLEET, &five_seats(), statuses, false).err();
+        let refusal = |statuses: &[Status]| drafted(statuses, false).err();
         assert_eq!(refusal(&statuses), None);
         assert_eq!(refusal(&statuses[1..]), Some(StaysClosed::NoFounder));
         statuses[0].recall = Recall::Inexact;
@@ -486,15 +423,14 @@ mod tests {
             able: 1,
             needed: 3,
         };
-        assert_eq!(draft(FLEET, &five_seats(), &statuses, false), Err(why));
+        assert_eq!(drafted(&statuses, false), Err(why));
     }
 
     #[test]
     fn an_order_gives_up_exactness_only_if_it_is_asked_to_and_must() {
         let mut statuses = [0, 1, 2, 3, 4].map(|seat| waiting(seat, 9, 9));
         let drafts = |statuses: &[Status]| {
-            [false, true]
-                .map(|may| draft(FLEET, &five_seats(), statuses, may).map(|order| order.inexact))
+            [false, true].map(|may| drafted(statuses, may).map(|order| order.inexact))
         };
         (statuses[0].recall, statuses[1].recall) = (Recall::Inexact, Recall::Inexact);
         assert_eq!(drafts(&statuses), [Ok(false), Ok(false)]);
@@ -506,26 +442,11 @@ mod tests {
         statuses[2].recall = Recall::Exact;
         statuses[0].logs[0].objection = Some(hushvault_kernel::RefusedCopy {
             era: 1,
+            order: None,
             why: String::new(),
             counted: Vec::from_iter(statuses[..4].iter().map(|it| it.incarnation.tenure())),
         });
         assert_eq!(drafts(&statuses)[1], Ok(true));
-    }
-
-    #[test]
-    fn a_seat_that_is_changing_hands_is_left_out_unless_the_order_needs_it() {
-        let mut statuses = [0, 1, 2, 3, 4].map(|seat| waiting(seat, 9, 9));
-        let named = |statuses: &[Status]| {
-            let order = draft(FLEET, &five_seats(), statuses, false).unwrap();
-            order.incarnations.len()
-        };
-        for status in &mut statuses[1..] {
-            status.in_force.changing_hands.push(4);
-        }
-        assert_eq!(named(&statuses), 5, "box 0 has seen the swap end");
-        assert_eq!((named(&statuses[1..]), named(&statuses[2..])), (3, 3));
-        statuses[4].logs[1].copy.index += 1;
-        assert_eq!(named(&statuses[1..]), 4, "it has the longest copy");
     }
 
     #[test]
@@ -535,7 +456,7 @@ mod tests {
             era: 0,
             logs: [Position::UNKNOWN; LOGS],
         };
-        let order = draft(FLEET, &five_seats(), &statuses, false).unwrap();
+        let order = drafted(&statuses, false).unwrap();
         let warning = crate::ceremony::warnings::of_history(&order, 3, &statuses);
         assert_eq!(warning, None);
     }
@@ -579,7 +500,7 @@ mod tests {
     #[test]
     fn a_copy_or_a_mark_beyond_the_orders_copies_draws_a_warning() {
         let named = [0, 1, 2].map(|seat| waiting(seat, 5, 5));
-        let order = draft(FLEET, &five_seats(), &named, false).unwrap();
+        let order = drafted(&named, false).unwrap();
         let mut lost = waiting(3, 5, 5);
         lost.marks.logs = [Position::UNKNOWN; LOGS];
         let warns = |other| crate::ceremony::warnings::of_tails(&order, &[other]).is_some();
@@ -597,7 +518,7 @@ mod tests {
                 (status.marks.era, status.marks.logs[1]) = (era as u32, at);
                 (status.logs[1].copy, status.logs[1].last_commit) = (at, at);
             }
-            let order = draft(FLEET, &five_seats(), &statuses, false).unwrap();
+            let order = drafted(&statuses, false).unwrap();
             let warning = crate::ceremony::warnings::of_history(&order, 3, &statuses);
             (check_history(3, &statuses).is_err(), warning.is_some())
         };
@@ -612,7 +533,7 @@ mod tests {
         let mut named = [0, 1, 2].map(|seat| waiting(seat, 5, 5));
         let mut survivor = waiting(3, 9, 9);
         survivor.logs[2].last_commit = named[0].logs[2].copy;
-        let order = draft(FLEET, &five_seats(), &named, false).unwrap();
+        let order = drafted(&named, false).unwrap();
         assert_eq!(check_commits(&order, [&survivor]), Ok(()));
 
         survivor.logs[2].last_commit.index = 6;
@@ -621,7 +542,7 @@ mod tests {
         assert_eq!(check_commits(&order, [&survivor]), Err(why));
 
         named[0].logs[2].copy.term = 2 << 32;
-        let order = draft(FLEET, &five_seats(), &named, false).unwrap();
+        let order = drafted(&named, false).unwrap();
         assert_eq!(check_commits(&order, [&survivor]), Ok(()));
     }
 }

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use hushvault_kernel::charter::Charter;
-use hushvault_kernel::order::{Incarnation, Reopening};
+use hushvault_kernel::order::{Incarnation, Reopening, SignedOrder};
 use hushvault_kernel::{LOGS, Seat, Status};
 
 use super::draft::{check_copies, check_history};
 use super::{
-    Custodian, StaysClosed, check_commits, draft, era_to_follow, failed_openers,
-    has_seated_majority, latest_in_force, sign, warnings,
+    Custodian, StaysClosed, check_commits, draft, era_to_follow, has_seated_majority,
+    latest_in_force, sign, warnings,
 };
 use crate::admin::{AdminError, Admins, one_for_each_seat};
 
@@ -25,10 +25,14 @@ const WAIT_FOR_SILENT: Duration = Duration::from_secs(10);
 const WAIT_FOR_STARTING: Duration = Duration::from_secs(60);
 /// A seated majority can be stuck: an unfinished swap needs a majority of the old voters as well.
 pub(super) const WAIT_FOR_LEADERS: Duration = Duration::from_secs(30);
-/// Doubles with each order, since boxes may be fetching a large copy.
-const WAIT_FOR_FIRST_ORDER: Duration = Duration::from_secs(10);
+/// The order's copies may be lost, and a new draft can do without them. This doubles with each.
+const WAIT_FOR_FIRST_ORDER: Duration = Duration::from_secs(15);
+
+pub(super) const ADVICE_ON_COPIES: &str = "check that the boxes reach each other, and watch `hushvault fleet status`. If \
+    a box that is cut off alone has the freshest copy, mend it, or draft anew with `--without SEAT`";
 
 pub struct Ceremony {
+    /// As at founding. It holds until a box reports a later one.
     pub charter: Charter,
     pub admins: Admins,
     /// Seats that no order is to name.
@@ -64,50 +68,33 @@ impl Ceremony {
         self.open_era(0, patience).await
     }
 
-    /// A chip that accepted an order which never carried has left the fleet's era for good. Only a later
-    /// era brings it back, so this interrupts a vault that serves.
+    /// Returns once the fleet has also joined its stranded boxes in a later era, as one that serves does unasked.
     pub async fn rejoin_stranded(&self, patience: Duration) -> Result<Opened> {
         let scene = Scene::of(self.admins.reports().await);
-        self.open_era(era_to_follow(self.charter.majority(), &scene.up), patience)
-            .await
+        let least = era_to_follow(self.charter_by(&scene).majority(), &scene.up);
+        self.open_era(least, patience).await
     }
 
-    /// Boxes in an era before `least` count as neither ready nor seated.
+    /// Boxes in an era before `least` do not count as ready.
     async fn open_era(&self, least: u32, patience: Duration) -> Result<Opened> {
         let deadline = Instant::now() + patience;
-        let mut opened = Opened::WithoutOrder;
         let mut pacing = Pacing::new(Instant::now());
-        let mut without = self.without.clone();
-        let mut last_order: Option<(Reopening, Vec<Status>)> = None;
+        let mut given: Option<SignedOrder> = None;
         // A box that has answered once stays a witness, though it falls silent.
         let mut witnesses = BTreeMap::new();
         let mut last_why = None;
-        let mut advice = String::new();
         loop {
             let answers = self.admins.reports().await;
             let heard = answers.iter().flatten();
             witnesses.extend(heard.map(|status| (status.incarnation, status.clone())));
-            let mut scene = Scene::of(answers);
-            for status in scene.up.iter_mut().filter(|status| status.era < least) {
-                status.ready = false;
-                status.logs.iter_mut().for_each(|log| log.seated = false);
+            let scene = Scene::of(answers);
+            let charter = self.charter_by(&scene);
+            if let Some(era) = serving_era(charter, &scene.up).filter(|era| *era >= least) {
+                return Ok(given.map_or(Opened::WithoutOrder, |_| Opened::ByOrder { era }));
             }
-            if scene.up.iter().filter(|status| status.ready).count() >= self.charter.majority() {
-                return Ok(opened);
-            }
-            let due =
-                pacing.order_is_due(Instant::now(), scene.up.len(), scene.wait(&self.charter));
+            let due = pacing.order_is_due(Instant::now(), scene.up.len(), scene.wait(charter));
             let late = Instant::now() >= deadline;
-            if let Some((order, before)) = last_order.take_if(|_| due || late) {
-                without.extend(failed_openers(
-                    &order,
-                    self.charter.majority(),
-                    &before,
-                    &scene.up,
-                ));
-                advice = advice_to_go_without(&without);
-            }
-            let drafted = self.draft_without(&mut without, &scene.up, &witnesses);
+            let drafted = self.draft(charter, &scene.up, &witnesses);
             // Boxes answer at different moments, so a log that still grows can spoil one draft.
             let why = drafted.as_ref().err().cloned();
             let is_steady = std::mem::replace(&mut last_why, why) == last_why;
@@ -117,59 +104,71 @@ impl Ceremony {
                     bail!("the vault stays closed: {why}; {}", scene.trouble())
                 }
                 Ok(_) if late => bail!(
-                    "the vault did not open within {patience:?}: check that the boxes reach each other; {}{advice}",
+                    "the vault did not open within {patience:?}: {ADVICE_ON_COPIES}; {}",
                     scene.trouble()
                 ),
-                Ok(order) if due => {
-                    self.check_custodians(
-                        latest_in_force(&scene.up).map_or(&self.charter, |it| &it.charter),
-                    )?;
-                    if let Opened::ByOrder { era } = opened {
-                        ensure!(
-                            self.signs_for_many_eras || era == order.era,
-                            "the custodians signed for era {era}, and the vault is not open in it. It may have opened \
-                             and closed again, so find out why before you run this again{advice}"
-                        );
+                Ok(mut order) if due => {
+                    self.check_custodians(charter)?;
+                    if let Some(first) = &given {
+                        self.follow_up(&first.order, &mut order, &witnesses)?;
                     }
                     let heard = Vec::from_iter(witnesses.values().cloned());
-                    let history = warnings::of_history(&order, self.charter.majority(), &scene.up);
+                    let history = warnings::of_history(&order, charter.majority(), &scene.up);
                     for warning in warnings::of_tails(&order, &heard).iter().chain(&history) {
                         eprintln!("Warning: {warning}.");
                     }
-                    opened = Opened::ByOrder { era: order.era };
-                    pacing.ordered(self.deliver(order.clone()).await);
-                    last_order = Some((order, scene.up));
+                    given = Some(sign(order, &self.custodians));
+                    pacing.ordered();
                 }
                 _ => tokio::time::sleep(GLANCE).await,
+            }
+            // A box that restarts forgets the order.
+            if let Some(signed) = &given {
+                join_all(self.admins.ports.iter().map(|admin| admin.order(signed))).await;
             }
         }
     }
 
-    /// If no order can do without all of those seats, some were blamed wrongly, and they get another chance.
-    fn draft_without(
+    fn charter_by<'a>(&'a self, scene: &'a Scene) -> &'a Charter {
+        latest_in_force(&scene.up).map_or(&self.charter, |it| &it.charter)
+    }
+
+    fn draft(
         &self,
-        without: &mut BTreeSet<Seat>,
+        charter: &Charter,
         statuses: &[Status],
         witnesses: &BTreeMap<Incarnation, Status>,
     ) -> Result<Reopening, StaysClosed> {
-        let draft = |without: &_| {
-            let order = draft(
-                self.admins.fleet,
-                &self.charter,
-                &all_but(without, statuses),
-                false,
-            )?;
-            check_commits(&order, witnesses.values())?;
-            if !self.discards_longer_copies {
-                check_copies(&order, witnesses.values())?;
-                check_history(self.charter.majority(), statuses)?;
-            }
-            Ok(order)
-        };
-        draft(without).or_else(|_| {
-            without.clone_from(&self.without);
-            draft(without)
-        })
+        let order = draft(self.admins.fleet, charter, statuses, &self.without, false)?;
+        check_commits(&order, witnesses.values())?;
+        if !self.discards_longer_copies {
+            check_copies(&order, witnesses.values())?;
+            check_history(charter.majority(), statuses)?;
+        }
+        Ok(order)
+    }
+
+    /// Orders with one era are spent together, so however many follow the `first`, the vault opens once.
+    fn follow_up(
+        &self,
+        first: &Reopening,
+        next: &mut Reopening,
+        witnesses: &BTreeMap<Incarnation, Status>,
+    ) -> Result<()> {
+        if !self.signs_for_many_eras {
+            ensure!(
+                !first.is_spent_by(&next.copies),
+                "the custodians signed for era {}, and the vault is not open. It may have opened and closed again, so \
+                 find out why before you run this again",
+                first.era
+            );
+            (next.era, next.previous) = (first.era, first.previous);
+        }
+        if self.discards_longer_copies {
+            let commit = |log: usize| witnesses.values().map(|it| it.logs[log].last_commit).max();
+            next.copies = std::array::from_fn(|log| commit(log).unwrap_or_default());
+        }
+        Ok(())
     }
 
     fn check_custodians(&self, charter: &Charter) -> Result<()> {
@@ -186,13 +185,13 @@ impl Ceremony {
         );
         Ok(())
     }
+}
 
-    /// Whether a majority took the order. Boxes that it does not name turn it down.
-    async fn deliver(&self, order: Reopening) -> bool {
-        let signed = sign(order, &self.custodians);
-        let answers = join_all(self.admins.ports.iter().map(|admin| admin.order(&signed))).await;
-        answers.iter().flatten().count() >= self.charter.majority()
-    }
+/// The era in which a majority of the seats are ready.
+pub(super) fn serving_era(charter: &Charter, statuses: &[Status]) -> Option<u32> {
+    let serves = |it: &&Status| it.ready && charter.site_of(it.incarnation.seat()).is_some();
+    let eras = || statuses.iter().filter(serves).map(|it| it.era);
+    eras().find(|era| eras().filter(|other| other == era).count() >= charter.majority())
 }
 
 pub(super) fn all_but(seats: &BTreeSet<Seat>, statuses: &[Status]) -> Vec<Status> {
@@ -201,20 +200,6 @@ pub(super) fn all_but(seats: &BTreeSet<Seat>, statuses: &[Status]) -> Vec<Status
         .filter(|status| !seats.contains(&status.incarnation.seat()))
         .cloned()
         .collect()
-}
-
-pub(super) fn advice_to_go_without(seats: &BTreeSet<Seat>) -> String {
-    let seats = seats
-        .iter()
-        .map(Seat::to_string)
-        .collect::<Vec<_>>()
-        .join(",");
-    if seats.is_empty() {
-        return seats;
-    }
-    format!(
-        "; if boxes {seats} go on failing to open their copies, draft anew with `--without {seats}`"
-    )
 }
 
 /// What one round of questions showed.
@@ -321,16 +306,9 @@ impl Pacing {
         })
     }
 
-    fn ordered(&mut self, taken: bool) {
-        self.next_order = Instant::now()
-            + if taken {
-                self.order_wait
-            } else {
-                WAIT_FOR_DOWN
-            };
-        if taken {
-            self.order_wait *= 2;
-        }
+    fn ordered(&mut self) {
+        self.next_order = Instant::now() + self.order_wait;
+        self.order_wait *= 2;
     }
 }
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use hushvault_kernel::amendment::{Amendment, InForce, Provision};
 use hushvault_kernel::charter::{Charter, PublicKey, Signature};
-use hushvault_kernel::order::{Order, OrderError, Reopening, Signed, SignedOrder};
+use hushvault_kernel::order::{Order, OrderError, OrderId, Reopening, Signed, SignedOrder};
 use hushvault_kernel::{Seat, Status};
 use hushvault_platform::Report;
 use hushvault_protocol::FleetId;
@@ -15,19 +15,17 @@ use hushvault_protocol::format::Format;
 use hushvault_protocol::signed_file::SignedFile;
 use serde::{Deserialize, Serialize};
 
-use super::draft::{has_serving_majority, is_ahead};
+use super::draft::{check_history, has_serving_majority};
 use super::formats::Readers;
-use super::open::{WAIT_FOR_LEADERS, advice_to_go_without, all_but};
-use super::{
-    StaysClosed, check_commits, draft, failed_openers, has_seated_majority, latest_in_force,
-    warnings,
-};
-use crate::admin::{Admins, commonest_refusal, genuine_report, one_for_each_seat};
+use super::former::FormerReopening;
+use super::open::{ADVICE_ON_COPIES, WAIT_FOR_LEADERS, all_but, serving_era};
+use super::{check_commits, draft, has_seated_majority, latest_in_force, warnings};
+use crate::admin::{AdminError, Admins, commonest_refusal, genuine_report, one_for_each_seat};
 
 const GLANCE: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(60);
-/// A leader that has lost its majority steps down long before this.
-const WAIT_FOR_REST: Duration = Duration::from_secs(10);
+/// A vault whose logs have all begun an era serves long before this.
+const WAIT_TO_SERVE: Duration = Duration::from_secs(5);
 const NO_BOX: &str = "no box of this fleet answers; check the admin addresses and the fleet file";
 
 /// An order with the signatures that it has so far. It holds no secret.
@@ -47,7 +45,10 @@ pub struct OrderFile {
 #[serde(rename_all = "snake_case")]
 pub enum Paper {
     Charter(Signed<Charter>),
+    #[serde(rename = "reopen")]
     Reopening(SignedOrder),
+    #[serde(rename = "reopening")]
+    Former(Signed<FormerReopening>),
     Amendment(Signed<Amendment>),
 }
 
@@ -96,18 +97,17 @@ impl OrderFile {
         admins: &Admins,
         after: Vec<Self>,
         without: &BTreeSet<Seat>,
-        for_the_stranded: bool,
         may_be_inexact: bool,
     ) -> Result<Self> {
-        let (witnesses, heard) = match for_the_stranded {
-            true => hear(admins).await,
-            false => hear_at_rest(admins, without).await?,
-        };
+        // First, so that no commit in it is beyond the copies.
+        let (report, _) = admins.latest_report(None).await.context(NO_BOX)?;
+        let (witnesses, heard) = hear_when_closed(admins).await?;
         let (statuses, in_force) = by_seat(heard.clone())?;
         let mut order = draft(
             in_force.fleet,
             &in_force.charter,
-            &all_but(without, &statuses),
+            &statuses,
+            without,
             may_be_inexact,
         )?;
         check_commits(&order, &heard)?;
@@ -132,7 +132,7 @@ impl OrderFile {
         Ok(Self {
             version: Format,
             paper: Paper::Reopening(unsigned(order)),
-            report: Some(admins.latest_report(None).await.context(NO_BOX)?.0),
+            report: Some(report),
             witnesses,
         })
     }
@@ -149,6 +149,7 @@ impl OrderFile {
         match &self.paper {
             Paper::Charter(_) => None,
             Paper::Reopening(signed) => Some(signed.order.fleet),
+            Paper::Former(signed) => Some(signed.order.terms().fleet),
             Paper::Amendment(signed) => Some(signed.order.fleet),
         }
     }
@@ -158,6 +159,7 @@ impl OrderFile {
         match &self.paper {
             Paper::Charter(signed) => signed.order.digest(),
             Paper::Reopening(signed) => signed.order.digest(),
+            Paper::Former(signed) => signed.order.digest(),
             Paper::Amendment(signed) => signed.order.digest(),
         }
     }
@@ -171,6 +173,7 @@ impl OrderFile {
     pub fn signatures(&self) -> Vec<(PublicKey, Signature)> {
         let (Paper::Charter(Signed { signatures, .. })
         | Paper::Reopening(Signed { signatures, .. })
+        | Paper::Former(Signed { signatures, .. })
         | Paper::Amendment(Signed { signatures, .. })) = &self.paper;
         let digest = self.digest();
         signatures
@@ -194,8 +197,7 @@ impl OrderFile {
                 // As a box does, it passes over successions that the proposer has made up.
                 let status = self.status()?;
                 let charter = (status.in_force).after(order.roster.as_ref(), &order.successions);
-                let witnesses = self.witnesses.iter().map(|it| self.read(Some(it)));
-                let witnesses = witnesses.collect::<Result<Vec<_>>>()?;
+                let witnesses = self.witnesses()?;
                 check_commits(order, witnesses.iter().chain([&status]))?;
                 let mut warnings = warnings::of_reopening(order, &witnesses);
                 warnings.extend(warnings::of_tails(order, &witnesses));
@@ -203,6 +205,14 @@ impl OrderFile {
                 warnings.extend(warnings::of_successions(order, &status.in_force));
                 warnings.extend(warnings::of_inexactness(order));
                 (charter.custodians.into_iter().collect(), warnings)
+            }
+            Paper::Former(Signed { order, .. }) => {
+                let (order, in_force) = (order.terms(), self.status()?.in_force);
+                let charter = in_force.after(order.roster.as_ref(), &order.successions);
+                (
+                    charter.custodians.into_iter().collect(),
+                    vec![FormerReopening::VOID.into()],
+                )
             }
             Paper::Amendment(Signed { order, .. }) => {
                 let status = self.status()?;
@@ -233,6 +243,13 @@ impl OrderFile {
         })
     }
 
+    fn witnesses(&self) -> Result<Vec<Status>> {
+        self.witnesses
+            .iter()
+            .map(|it| self.read(Some(it)))
+            .collect()
+    }
+
     fn status(&self) -> Result<Status> {
         self.read(self.report.as_ref())
     }
@@ -261,6 +278,7 @@ impl OrderFile {
         all.dedup_by_key(|(key, _)| *key);
         let (Paper::Charter(Signed { signatures, .. })
         | Paper::Reopening(Signed { signatures, .. })
+        | Paper::Former(Signed { signatures, .. })
         | Paper::Amendment(Signed { signatures, .. })) = &mut self.paper;
         *signatures = all;
     }
@@ -269,7 +287,8 @@ impl OrderFile {
     pub async fn submit(&self, admins: &Admins) -> Result<Submitted> {
         match &self.paper {
             Paper::Charter(_) => bail!("a charter goes to `hushvault found`"),
-            Paper::Reopening(signed) => reopen(admins, signed).await,
+            Paper::Reopening(signed) => reopen(admins, signed, &self.witnesses()?).await,
+            Paper::Former(_) => bail!(FormerReopening::VOID),
             Paper::Amendment(signed) => {
                 amend(admins, signed).await?;
                 if retires_a_release(&signed.order, &self.status()?.in_force) {
@@ -283,7 +302,7 @@ impl OrderFile {
 
 pub enum Submitted {
     CarriedOut,
-    /// The reopening's era had begun. Nothing shows whether by this order or by a rival.
+    /// The reopening was spent. Nothing shows whether by its own use or by a rival's.
     OpenAlready,
 }
 
@@ -306,151 +325,105 @@ async fn hear(admins: &Admins) -> (Vec<SignedFile<Report>>, Vec<Status>) {
     reports.map(|(signed, it)| (signed, it.status)).unzip()
 }
 
-/// An order lapses when a log grows. So this waits for a vault that may only be electing, and for leaders that have
-/// yet to miss their majority. If one log has refused an order, the others may be about to elect.
-/// All these waits end, or one host could put off every order.
-async fn hear_at_rest(
-    admins: &Admins,
-    without: &BTreeSet<Seat>,
-) -> Result<(Vec<SignedFile<Report>>, Vec<Status>)> {
-    let (began, mut last_ends) = (Instant::now(), Vec::new());
+/// A vault that is only electing needs no order. The wait ends, or one host could put off every order.
+async fn hear_when_closed(admins: &Admins) -> Result<(Vec<SignedFile<Report>>, Vec<Status>)> {
+    let began = Instant::now();
     loop {
         let (witnesses, heard) = hear(admins).await;
         let (statuses, InForce { charter, .. }) = by_seat(heard.clone())?;
-        let ready = statuses.iter().filter(|status| status.ready).count();
         ensure!(
-            ready < charter.majority(),
+            serving_era(&charter, &statuses).is_none(),
             "the vault serves, and needs no order"
         );
-        let mut named = all_but(without, &statuses);
-        named.retain(|status| status.halted.is_none());
-        let leads =
-            |it: &Status| (it.logs.iter()).any(|log| log.leader == Some(it.incarnation.seat()));
-        let objects = |it: &Status| {
-            let mut objections = it.logs.iter().filter_map(|log| log.objection.as_ref());
-            objections.any(|objection| objection.era == it.era)
-        };
-        let end_of = |it: &Status| (it.marks, it.logs.each_ref().map(|log| log.copy));
-        let ends = Vec::from_iter(named.iter().map(end_of));
-        let wait = if has_seated_majority(&charter, &statuses) {
-            WAIT_FOR_LEADERS
-        } else if ends != last_ends || named.iter().any(leads) || statuses.iter().any(objects) {
-            WAIT_FOR_REST
-        } else {
-            Duration::ZERO
-        };
-        if began.elapsed() >= wait {
+        if !has_seated_majority(&charter, &statuses) || began.elapsed() >= WAIT_FOR_LEADERS {
             return Ok((witnesses, heard));
         }
-        last_ends = ends;
         tokio::time::sleep(GLANCE).await;
     }
 }
 
-async fn reopen(admins: &Admins, signed: &SignedOrder) -> Result<Submitted> {
-    let heard = Vec::from_iter(admins.reports().await.into_iter().flatten());
-    let (before, in_force) = by_seat(heard.clone())?;
-    // After a commit in its own era, the order is being submitted again. But a box that it does not name may have
-    // served in that era before the others were put back.
-    let is_named = |status: &&Status| signed.order.incarnations.contains(&status.incarnation);
-    let is_under_way = (heard
-        .iter()
-        .filter(is_named)
-        .flat_map(|status| &status.logs))
-    .any(|log| log.last_commit.era() == signed.order.era);
-    if !is_under_way {
-        // Every order for one closure has the same era, so nothing shows which of them opened the vault.
-        let serving = serving_era(in_force.charter.majority(), &before);
-        if let Some(era) = serving.filter(|era| *era >= signed.order.era) {
-            bail!(
-                "the vault serves in era {era}, by this order or another, and needs none now; nothing was sent"
-            );
-        }
-        // The draft had the copies of the boxes that it names, so what they have beyond those is news since then.
-        if let Err(StaysClosed::CommitMissing { log, .. }) =
-            check_commits(&signed.order, heard.iter().filter(is_named))
-        {
-            bail!(
-                "the order has lapsed: log {log} has grown since the draft, and the order would discard a commit. \
-                 Stop any box that keeps restarting, and propose it again"
-            );
-        }
-        check_commits(&signed.order, &heard)?;
-    }
-    let answers = join_all(admins.ports.iter().map(|admin| admin.order(signed))).await;
-    let taken = answers.iter().flatten().count();
-    // Boxes turn the order down once they are in its era, which is before their first commit there.
-    let (since, in_force) = look(admins).await?;
-    if !(since.iter().filter(is_named)).any(|status| status.era == signed.order.era) {
-        ensure!(
-            taken > 0,
-            "no box took the order; for example, {}",
-            with_advice_on_signers(&commonest_refusal(&answers))
-        );
-        check_lapse(&signed.order, in_force.charter.majority(), &since)?;
-    }
-    let deadline = Instant::now() + PATIENCE;
+/// A box that restarts forgets the order, so it is offered until the vault serves. The signers were `shown` these reports.
+async fn reopen(admins: &Admins, signed: &SignedOrder, shown: &[Status]) -> Result<Submitted> {
+    let (order, began) = (&signed.order, Instant::now());
+    let (mut was_taken, mut spent_since) = (false, None);
     loop {
-        let (statuses, in_force) = look(admins).await?;
-        if serving_era(in_force.charter.majority(), &statuses) == Some(signed.order.era) {
-            return Ok(match taken == 0 || is_under_way {
-                true => Submitted::OpenAlready,
-                false => Submitted::CarriedOut,
-            });
-        }
-        let mut objections = (statuses.iter())
-            .filter(|status| status.era == signed.order.era)
-            .flat_map(|status| &status.logs)
-            .filter_map(|log| log.objection.as_ref());
-        if let Some(objection) = objections.find(|objection| objection.era == signed.order.era) {
-            let why = with_advice_on_signers(&objection.why);
-            bail!("the vault stays closed: {why}");
-        }
-        let why = statuses
-            .iter()
-            .find_map(|status| status.refused_order.as_deref());
-        ensure!(
-            Instant::now() < deadline,
-            "{taken} boxes took the order, but the vault is not open yet: {}{}",
-            why.unwrap_or("too few may reach each other, or they may still be fetching; watch `hushvault fleet status`"),
-            advice_to_go_without(&failed_openers(
-                &signed.order,
-                in_force.charter.majority(),
-                &before,
-                &statuses
-            ))
-        );
-        tokio::time::sleep(GLANCE).await;
-    }
-}
-
-/// The era in which a `majority` of the seats are ready.
-fn serving_era(majority: usize, statuses: &[Status]) -> Option<u32> {
-    let eras = || statuses.iter().filter(|it| it.ready).map(|it| it.era);
-    eras().find(|era| eras().filter(|other| other == era).count() >= majority)
-}
-
-/// Fails if too few of the boxes that the order names can still accept it.
-fn check_lapse(order: &Reopening, majority: usize, statuses: &[Status]) -> Result<()> {
-    let (mut restarted, mut ahead) = (Vec::new(), Vec::new());
-    for named in &order.incarnations {
-        let seat = named.seat();
-        match statuses.iter().find(|it| it.incarnation.seat() == seat) {
-            Some(status) if status.incarnation != *named => restarted.push(seat),
-            Some(status) if is_ahead(status, &order.copies) => ahead.push(seat),
+        let heard = Vec::from_iter(admins.reports().await.into_iter().flatten());
+        // Every box may be restarting.
+        let (statuses, charter) = match by_seat(heard.clone()) {
+            Ok((statuses, in_force)) => (statuses, in_force.charter),
+            Err(_) if was_taken && began.elapsed() < PATIENCE => {
+                tokio::time::sleep(GLANCE).await;
+                continue;
+            }
+            Err(error) => return Err(error),
+        };
+        let serving = serving_era(&charter, &statuses);
+        match serving {
+            Some(era) if era < order.era => {
+                bail!("the vault serves in era {era}, and needs no order")
+            }
+            Some(_) if was_taken => return Ok(Submitted::CarriedOut),
+            Some(_) if spent_since.is_some() => return Ok(Submitted::OpenAlready),
             _ => {}
         }
+        let without = order.without.iter().copied().collect();
+        let now = draft(order.fleet, &charter, &statuses, &without, order.inexact);
+        if !was_taken && spent_since.is_none() && serving.is_none() {
+            check_latecomers(order, &charter, shown, &heard)?;
+        }
+        let logs = statuses.iter().flat_map(|status| &status.logs);
+        let mut objections = logs.filter_map(|log| log.objection.as_ref());
+        if let Some(objection) = objections.find(|it| it.order == Some(OrderId::of(order.digest())))
+        {
+            bail!(
+                "the vault stays closed: {}",
+                with_advice_on_signers(&objection.why)
+            );
+        }
+        let answers = join_all(admins.ports.iter().map(|admin| admin.order(signed))).await;
+        let spent = OrderError::Spent.to_string();
+        let is_spent = |it: &Result<_, AdminError>| {
+            it.as_ref()
+                .is_err_and(|why| why.to_string().contains(&spent))
+        };
+        if answers.iter().filter(|it| is_spent(it)).count() >= charter.majority() {
+            let since = *spent_since.get_or_insert(Instant::now());
+            let may_serve =
+                since.elapsed() < WAIT_TO_SERVE || has_seated_majority(&charter, &statuses);
+            ensure!(may_serve, "the vault stays closed: {spent}");
+        } else {
+            was_taken |= answers.iter().any(Result::is_ok);
+            let why = with_advice_on_signers(&commonest_refusal(&answers));
+            ensure!(was_taken, "no box took the order; for example, {why}");
+        }
+        let refusal = statuses.iter().find_map(|it| it.refused_order.clone());
+        ensure!(
+            began.elapsed() < PATIENCE,
+            "the vault is not open yet: {}. The order is still good: submit it again once that is mended",
+            (now.err().map(|why| why.to_string()).or(refusal)).unwrap_or(ADVICE_ON_COPIES.into())
+        );
+        tokio::time::sleep(GLANCE).await;
     }
-    let running = order.incarnations.len() - restarted.len();
-    ensure!(
-        running >= majority,
-        "boxes {restarted:?} have restarted, and the order names too few others; propose it again"
-    );
-    ensure!(
-        running - ahead.len() >= majority,
-        "the order has lapsed: boxes {ahead:?} have acknowledged more than its copies hold, and too few others can \
-         accept it; propose it again"
-    );
+}
+
+/// A box that has come up since the signing may know that the others were restored from images.
+fn check_latecomers(
+    order: &Reopening,
+    charter: &Charter,
+    shown: &[Status],
+    heard: &[Status],
+) -> Result<()> {
+    let mut grown = order.clone();
+    for status in heard {
+        let seat = status.incarnation.seat();
+        if shown.iter().any(|it| it.incarnation.seat() == seat) && !order.without.contains(&seat) {
+            grown.copies = std::array::from_fn(|log| status.logs[log].copy.max(grown.copies[log]));
+        }
+    }
+    check_commits(&grown, heard)?;
+    if check_history(charter.majority(), shown).is_ok() {
+        check_history(charter.majority(), heard)?;
+    }
     Ok(())
 }
 

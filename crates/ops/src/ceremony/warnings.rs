@@ -111,20 +111,14 @@ pub fn of_amendment(amendment: &Amendment, now: &Status) -> Vec<String> {
     warnings
 }
 
-/// Nobody can tell a true incarnation, term or proof by reading it, so each must come from a box's report.
+/// Nobody can tell a true term or proof by reading it, so each must come from a box's report.
 pub fn of_reopening(order: &Reopening, witnesses: &[Status]) -> Vec<String> {
     let is_reported = |shows: &dyn Fn(&Status) -> bool| witnesses.iter().any(shows);
-    let has_copy = |(log, copy): (usize, &_)| {
-        is_reported(&|it| {
-            it.logs[log].copy == *copy && order.incarnations.contains(&it.incarnation)
-        })
-    };
-    let runs = |one: &_| is_reported(&|it| it.incarnation == *one);
+    let has_copy = |(log, copy): (usize, &_)| is_reported(&|it| it.logs[log].copy == *copy);
     let follows =
         |it: &Status| it.era.checked_add(1) == Some(order.era) && it.era_proof == order.previous;
     let gave_roster = |it: &Status| order.roster.as_ref() == Some(&it.roster);
     [
-        (order.incarnations.iter().all(runs), "running boxes"),
         (order.copies.iter().enumerate().all(has_copy), "copies"),
         (is_reported(&follows), "era"),
         (is_reported(&gave_roster), "list of custodians"),

@@ -10,6 +10,7 @@ use hushvault_kernel::charter::{Charter, PublicKey};
 use hushvault_kernel::edition::Edition;
 use hushvault_kernel::order::{Reopening, Signed};
 use hushvault_kernel::releases::{Approvals, TpmTerms};
+use hushvault_kernel::tuning::{PERMIT_REST, PERMIT_USES_IN_A_ROW};
 use hushvault_platform::Report;
 use hushvault_protocol::fleet::{Gateway, Stretching};
 use hushvault_protocol::token::Issuers;
@@ -42,6 +43,7 @@ impl Display for Words<'_, Review<'_>> {
                 Words(order)
             )?,
             Paper::Reopening(Signed { order, .. }) => Words(order).fmt(f)?,
+            Paper::Former(Signed { order, .. }) => Words(&order.terms()).fmt(f)?,
             Paper::Amendment(Signed { order, .. }) => {
                 writeln!(f, "{}{}", Words(order), caution(&order.change))?
             }
@@ -80,6 +82,12 @@ fn caution(change: &Provision) -> &'static str {
         }
         Provision::Format { .. } => {
             "No box can then go back to a release that does not know it. Check that the new release has served well."
+        }
+        Provision::StandingPermit { granted: true } => {
+            "It undoes nothing. But nobody will have to ask why the fleet stopped, so see that someone looks into each alert."
+        }
+        Provision::StandingPermit { granted: false } => {
+            "A closed vault will then wait for the custodians, at any hour."
         }
         Provision::Custodians { .. } => {
             "Anyone not listed loses their say for good. Confirm each key with its owner. Every new custodian must sign \
@@ -137,6 +145,15 @@ impl Display for Words<'_, Amendment> {
             }
             Provision::Format { format } => {
                 writeln!(f, "switch the fleet to format {format}, for good.")
+            }
+            Provision::StandingPermit { granted: true } => writeln!(
+                f,
+                "let the vault reopen itself whenever a majority of its chips are exact: {PERMIT_USES_IN_A_ROW} times in \
+                 a row, and once more for every {} hours without.",
+                PERMIT_REST.as_secs() / 3600
+            ),
+            Provision::StandingPermit { granted: false } => {
+                writeln!(f, "withdraw the standing permit.")
             }
             Provision::Releases(approvals) => write!(f, "from now on, {}", Words(approvals)),
             Provision::FleetFile(edition) => {
@@ -209,8 +226,8 @@ impl Display for Words<'_, Reopening> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Reopening {
             era,
-            incarnations,
             copies,
+            without,
             inexact,
             successions,
             roster,
@@ -229,16 +246,17 @@ impl Display for Words<'_, Reopening> {
                 roster.serial
             )?;
         }
-        let seats: Vec<_> = incarnations.iter().map(|one| one.seat()).collect();
         writeln!(
             f,
-            "Reopen the vault in era {era}, with the {} boxes in seats {seats:?}.",
-            seats.len()
+            "Reopen the vault once, in era {era} or later, whatever boxes restart meanwhile."
         )?;
+        if !without.is_empty() {
+            writeln!(f, "Leave out the boxes in seats {without:?}.")?;
+        }
         for (log, copy) in copies.iter().enumerate() {
             writeln!(
                 f,
-                "  log {log} goes on from entry {}, written in era {}",
+                "  log {log} goes on from entry {}, written in era {}, or from a later one",
                 copy.index,
                 copy.era()
             )?;
@@ -289,6 +307,16 @@ impl Display for Words<'_, Statement> {
         if charter.tpm.is_some() {
             let count = status.inexact_reopenings;
             writeln!(f, "Reopenings that gave up exactness: {count}")?;
+            let permit = in_force.permit;
+            writeln!(f, "Reopenings under the standing permit: {}", permit.uses)?;
+            match permit.is_granted {
+                true => writeln!(
+                    f,
+                    "That permit is in force, for {} more in a row.",
+                    permit.left()
+                )?,
+                false => writeln!(f, "No such permit is in force.")?,
+            }
         }
         Words(charter).fmt(f)?;
         for seat in &in_force.changing_hands {

@@ -300,13 +300,10 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>, serves: bool) -> S
         )
     } else if status.era > era && !serves {
         // That order may yet carry, and any later one takes this box along.
-        format!(
-            "has accepted an order for era {}, and waits for a reopening",
-            status.era
-        )
+        format!("has promised era {}, and waits for a reopening", status.era)
     } else if status.era > era {
         format!(
-            "stranded in era {}, whose order never carried; give its seat a new chip",
+            "stranded in era {}, which never opened; the others will join it in a later era, or else give its seat a new chip",
             status.era
         )
     } else if status.era < era {

@@ -119,7 +119,13 @@ fn a_box_that_has_just_resumed_opens_the_copy_that_only_it_has() {
             world.run_for(millis(150))
         };
         append(world)?;
-        let order = draft(world.keys.fleet(), &world.charter, &world.statuses(), true);
+        let order = draft(
+            world.keys.fleet(),
+            &world.charter,
+            &world.statuses(),
+            &[].into(),
+            true,
+        );
         append(world)?;
         world.sign_and_submit(order.unwrap(), world.running());
         let is_open = |world: &World| says(world, 1).ready && says(world, 1).era == era + 1;

@@ -155,7 +155,7 @@ impl Fleet {
             .iter()
             .map(|member| member.engine.vault.status())
             .collect();
-        let order = ceremony::draft(self.keys.fleet(), charter, &statuses, false)
+        let order = ceremony::draft(self.keys.fleet(), charter, &statuses, &[].into(), false)
             .expect("every box is there");
         let signed = ceremony::sign(order, &[custodian]);
         for member in &mut self.members {

@@ -7,12 +7,12 @@ use crate::log::{
     self, Configuration, Entry, Incarnation, LONGEST_LOG, Log, Position, SEATS, Seat, Term, Voters,
     changes,
 };
-use crate::reopening::Order;
+use crate::reopening::Ballot;
 use crate::scope::{Flaw, Scope};
 
 const MOST_INCARNATIONS: usize = 3;
 const MOST_REIGNS: usize = 4;
-const MOST_ORDERS: usize = 2;
+const MOST_BALLOTS: usize = 2;
 
 /// How many entries each incarnation of each seat has acknowledged to a leader.
 pub type Acks = [[u8; MOST_INCARNATIONS]; SEATS];
@@ -63,6 +63,8 @@ pub struct VaultBox {
     pub chip: Chip,
     pub incarnation: Incarnation,
     pub node: Node,
+    /// The era for which it has promised and not yet accepted, or 0.
+    pub promised: u8,
     /// Acknowledged but not yet in the chip. Only `Flaw::AckBeforeMark` uses it.
     pub unmarked: Position,
 }
@@ -91,11 +93,13 @@ pub struct Fleet {
     /// The freshest copy on each disk, or `None` once the operator has tampered with any.
     pub disks: Option<[Position; SEATS]>,
     pub reigns: ArrayVec<[Reign; MOST_REIGNS]>,
-    pub orders: ArrayVec<[Order; MOST_ORDERS]>,
+    pub ballots: ArrayVec<[Ballot; MOST_BALLOTS]>,
     pub spent: Spent,
     /// Each entry that a leader has committed, with that leader's term.
     pub committed: ArrayVec<[(Entry, Term); LONGEST_LOG]>,
     pub diverged: bool,
+    /// A majority restarted before any ballot was accepted.
+    pub was_closed: bool,
     pub answers: Answers,
 }
 
@@ -129,6 +133,8 @@ impl Fleet {
             incarnation,
             ..VaultBox::default()
         };
+        self.was_closed |=
+            self.ballots.is_empty() && log::is_majority(|seat| self.boxes[seat].incarnation > 0);
     }
 
     /// Syncs the disk and raises the mark, as a box must before it acknowledges or counts itself.

@@ -16,7 +16,7 @@ mod steps;
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
 use crate::properties::*;
-use crate::scope::{Flaw, Scope};
+use crate::scope::{Flaw, Scope, Warrant};
 
 const COUNT: Scope = Scope {
     limit: 2,
@@ -36,13 +36,13 @@ const SWAP: Scope = Scope {
 const REOPENING: Scope = Scope {
     elections: 1,
     restarts: 1,
-    orders: 1,
+    ballots: 1,
     ..Scope::CALM
 };
 const CONTESTED_REOPENING: Scope = Scope {
     elections: 2,
     rounds: 2,
-    orders: 1,
+    ballots: 1,
     ..Scope::CALM
 };
 const SWAP_AND_REOPENING: Scope = Scope {
@@ -52,13 +52,27 @@ const SWAP_AND_REOPENING: Scope = Scope {
 };
 const TWO_REOPENINGS: Scope = Scope {
     elections: 2,
-    orders: 2,
+    ballots: 2,
     ..Scope::CALM
 };
 const TWO_ORDERS_AND_A_RESTART: Scope = Scope {
     tries: 1,
     restarts: 1,
     ..TWO_REOPENINGS
+};
+const ONE_SIGNING: Scope = Scope {
+    warrant: Warrant::OneOrder,
+    ..TWO_REOPENINGS
+};
+const RIVAL_BALLOTS: Scope = Scope {
+    one_era: true,
+    restarts: 1,
+    ..TWO_REOPENINGS
+};
+const RENEWAL: Scope = Scope {
+    warrant: Warrant::Served,
+    restarts: 2,
+    ..REOPENING
 };
 
 /// Visits every state of the scope. No safety property may fail, and all of `reached` must happen.
@@ -140,6 +154,49 @@ fn two_orders_and_a_restart_lose_nothing() {
 }
 
 #[test]
+#[ignore = "slow"]
+fn one_order_outlasts_a_failed_ballot_and_opens_the_vault_once() {
+    assert_safe(ONE_SIGNING, &[SECOND_BALLOT, HONEST_REOPENING]);
+}
+
+#[test]
+#[ignore = "slow"]
+fn rival_ballots_of_one_era_lose_nothing_across_a_restart() {
+    assert_safe(RIVAL_BALLOTS, &[TWO_OPENERS, HONEST_REOPENING]);
+}
+
+#[test]
+fn boxes_that_have_served_begin_an_era_with_no_order_and_no_others_can() {
+    assert_safe(RENEWAL, &[HONEST_REOPENING]);
+}
+
+#[test]
+#[ignore = "slow"]
+fn a_chip_that_accepts_two_ballots_of_an_era_lets_logs_diverge() {
+    assert_broken(RIVAL_BALLOTS.with(Flaw::AcceptsTwice), NEVER_DIVERGES);
+}
+
+#[test]
+#[ignore = "slow"]
+fn a_promise_that_outlives_a_restart_lets_logs_diverge() {
+    assert_broken(
+        RIVAL_BALLOTS.with(Flaw::PromiseOutlivesRestart),
+        NEVER_DIVERGES,
+    );
+}
+
+#[test]
+#[ignore = "slow"]
+fn an_order_that_is_never_spent_opens_the_vault_again() {
+    assert_broken(ONE_SIGNING.with(Flaw::OrderNeverSpent), OPENS_ONCE);
+}
+
+#[test]
+fn if_restarted_boxes_could_renew_an_era_the_vault_would_open_by_itself() {
+    assert_broken(RENEWAL.with(Flaw::RestartedBoxRenews), STAYS_CLOSED);
+}
+
+#[test]
 fn without_marks_an_old_disk_buys_another_guess() {
     assert_broken(REOPENING.with(Flaw::NoMarks), WITHIN_THE_LIMIT);
 }
@@ -200,7 +257,7 @@ mod larger {
         let scope = Scope {
             tries: 4,
             rounds: 1,
-            orders: 1,
+            ballots: 1,
             ..COUNT
         };
         assert_safe(

@@ -4,14 +4,17 @@ use stateright::Property;
 
 use crate::fleet::Fleet;
 use crate::log::Command;
-use crate::scope::Scope;
+use crate::scope::{Scope, Warrant};
 
 pub const NEVER_DIVERGES: &str = "committed entries never diverge";
 pub const NEVER_VANISHES: &str = "every later leader holds every committed entry";
 pub const WITHIN_THE_LIMIT: &str = "no more wrong passwords get a verdict than the limit";
 pub const NEVER_LOCKED_EARLY: &str = "the account is locked only after the limit";
 pub const CAN_REOPEN: &str = "every chip would accept the freshest copy on untouched disks";
+pub const OPENS_ONCE: &str = "one order lets one era commit";
+pub const STAYS_CLOSED: &str = "with no order, nothing opens after a majority has restarted";
 
+pub const SECOND_BALLOT: &str = "the second era commits, and the first never did";
 pub const LOCKED: &str = "a try is refused as locked";
 pub const RETRY_ANSWERED: &str = "a retry is answered";
 pub const KEY_AFTER_A_WRONG_TRY: &str = "a right try succeeds after a wrong one";
@@ -38,6 +41,16 @@ pub fn all() -> Vec<Property<Scope>> {
         }),
         Property::always(CAN_REOPEN, |_, fleet| {
             untouched_disks_satisfy_every_chip(fleet)
+        }),
+        Property::always(OPENS_ONCE, |scope: &Scope, fleet| {
+            scope.warrant != Warrant::OneOrder
+                || !(committed_in(fleet, 1) && committed_in(fleet, 2))
+        }),
+        Property::always(STAYS_CLOSED, |scope: &Scope, fleet: &Fleet| {
+            scope.warrant != Warrant::Served || !(fleet.was_closed && committed_in(fleet, 1))
+        }),
+        Property::sometimes(SECOND_BALLOT, |_, fleet| {
+            !committed_in(fleet, 1) && committed_in(fleet, 2)
         }),
         Property::sometimes(LOCKED, |_, fleet: &Fleet| fleet.answers.locked),
         Property::sometimes(RETRY_ANSWERED, |_, fleet: &Fleet| {

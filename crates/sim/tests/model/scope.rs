@@ -14,10 +14,23 @@ pub struct Scope {
     pub rounds: u8,
     pub restarts: u8,
     pub swaps: u8,
-    /// Also the highest era. Orders choose their eras freely, so two may name the same one. They may even
-    /// skip one, which real chips refuse: that rule saves eras, and nothing checked here may depend on it.
-    pub orders: u8,
+    /// Ballots choose their eras freely, so two may name the same one. No box waits for a majority to be willing, or
+    /// to have promised: those rules save eras, and nothing checked here may depend on them.
+    pub ballots: u8,
+    /// Whether all ballots are for era 1. Otherwise there are as many eras as ballots.
+    pub one_era: bool,
+    pub warrant: Warrant,
     pub flaw: Option<Flaw>,
+}
+
+/// What entitles boxes to a ballot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Warrant {
+    /// Custodians sign as often as they are asked, or have given a standing permit.
+    Always,
+    OneOrder,
+    /// Nobody signs. Only boxes that have served accept, and these scopes seat no newcomer.
+    Served,
 }
 
 /// A broken rule. Each must give a counterexample, or the model could not tell that the rule matters.
@@ -31,6 +44,10 @@ pub enum Flaw {
     AcceptingAlwaysResetsRaft,
     FreshestCopyOverwritten,
     RetryCharged,
+    AcceptsTwice,
+    PromiseOutlivesRestart,
+    OrderNeverSpent,
+    RestartedBoxRenews,
 }
 
 impl Scope {
@@ -43,7 +60,9 @@ impl Scope {
         rounds: 1,
         restarts: 0,
         swaps: 0,
-        orders: 0,
+        ballots: 0,
+        one_era: false,
+        warrant: Warrant::Always,
         flaw: None,
     };
 
@@ -52,6 +71,10 @@ impl Scope {
             flaw: Some(flaw),
             ..self
         }
+    }
+
+    pub fn eras(&self) -> u8 {
+        if self.one_era { 1 } else { self.ballots }
     }
 
     pub fn has(&self, flaw: Flaw) -> bool {

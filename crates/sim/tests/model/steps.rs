@@ -33,18 +33,22 @@ pub enum Step {
     ApplyChange {
         seat: Seat,
     },
-    SignAndAccept {
+    Promise {
+        seat: Seat,
+        era: u8,
+    },
+    DraftAndAccept {
         seat: Seat,
         era: u8,
         named: [bool; SEATS],
     },
     Accept {
         seat: Seat,
-        order: usize,
+        ballot: usize,
     },
     Open {
         seat: Seat,
-        order: usize,
+        ballot: usize,
         reign: usize,
         length: u8,
     },
@@ -121,28 +125,29 @@ impl Scope {
     }
 
     fn reopening(&self, fleet: &Fleet, seat: Seat, steps: &mut Vec<Step>) {
-        if fleet.orders.len() < self.orders.into() {
-            for era in fleet.boxes[seat].chip.era + 1..=self.orders {
+        for era in 1..=self.eras() {
+            steps.push(Step::Promise { seat, era });
+            if fleet.ballots.len() < self.ballots.into() {
                 // Without swaps, a box that is left out can do nothing that it could not do if named.
                 let choices =
                     majorities_with(seat).filter(|named| self.swaps > 0 || *named == [true; SEATS]);
-                steps.extend(choices.map(|named| Step::SignAndAccept { seat, era, named }));
+                steps.extend(choices.map(|named| Step::DraftAndAccept { seat, era, named }));
             }
         }
-        for (order, signed) in fleet.orders.iter().enumerate() {
-            steps.push(Step::Accept { seat, order });
+        for (ballot, drafted) in fleet.ballots.iter().enumerate() {
+            steps.push(Step::Accept { seat, ballot });
             for (reign, sent) in fleet
                 .reigns
                 .iter()
                 .enumerate()
-                .filter(|_| fleet.may_open(seat, signed))
+                .filter(|_| fleet.may_open(seat, drafted))
             {
                 let lengths = (0..=sent.log.len() as u8).filter(|length| {
-                    signed.has_majority_for(position(&sent.log[..(*length).into()]))
+                    drafted.may_name(self, position(&sent.log[..(*length).into()]))
                 });
                 steps.extend(lengths.map(|length| Step::Open {
                     seat,
-                    order,
+                    ballot,
                     reign,
                     length,
                 }));
@@ -194,14 +199,15 @@ impl Model for Scope {
             } => fleet.append(self, seat, &before.reigns[reign], length)?,
             Step::Commit { seat, length } => fleet.commit(self, seat, length)?,
             Step::ApplyChange { seat } => fleet.apply_change(seat)?,
-            Step::SignAndAccept { seat, era, named } => fleet.sign(self, era, named, seat)?,
-            Step::Accept { seat, order } => fleet.accept(self, seat, order)?,
+            Step::Promise { seat, era } => fleet.promise(self, seat, era)?,
+            Step::DraftAndAccept { seat, era, named } => fleet.draft(self, era, named, seat)?,
+            Step::Accept { seat, ballot } => fleet.accept(self, seat, ballot)?,
             Step::Open {
                 seat,
-                order,
+                ballot,
                 reign,
                 length,
-            } => fleet.open(seat, order, &before.reigns[reign].log[..length.into()]),
+            } => fleet.open(seat, ballot, &before.reigns[reign].log[..length.into()]),
         }
         Some(fleet)
     }

@@ -433,7 +433,7 @@ async fn no_field_of_a_charter_or_a_reopening_can_change_and_leave_its_words_alo
         let words = Words(&file.review().ok()?).to_string();
         Some(words.split_once('\n')?.1.to_owned())
     };
-    for (file, order) in [(reopening, "/reopening/order"), (charter, "/charter/order")] {
+    for (file, order) in [(reopening, "/reopen/order"), (charter, "/charter/order")] {
         let genuine = words(&file).unwrap();
         let hidden = |place: &String| {
             let mut edited = file.clone();
@@ -484,76 +484,29 @@ async fn a_reopening_may_be_submitted_again_before_its_first_commit() {
 
 #[tokio::test]
 #[ignore = "slow"]
-async fn an_order_whose_majority_has_restarted_blames_no_other_box() {
+async fn a_reopening_that_is_spent_or_unsigned_is_neither_called_carried_out_nor_a_rollback() {
     let rig = Rig::on_files().await;
     power_cut(&rig).await;
-    rig.boxes()[3..].iter().for_each(|one| one.kill());
-    let files = signed(&rig, "order", "reopen", &FOUNDERS);
-    rig.boxes()[2].kill();
-    rig.boxes()[2].restart().unwrap();
-    statuses(&rig.layout().admins()[..3]).await;
-    assert_fails(&submit(&rig, &files), "boxes [2] have restarted");
-    stdout_of(submit(&rig, &signed(&rig, "order", "reopen", &FOUNDERS)));
-}
-
-#[tokio::test]
-#[ignore = "slow"]
-async fn an_order_that_a_log_has_outgrown_is_said_to_have_lapsed() {
-    let rig = Rig::on_files().await;
-    rig.boxes().iter().for_each(LocalBox::kill);
-    let mut chip = rig.folder().hold_chip(4, PATIENCE).unwrap();
-    let mut marks = chip.marks();
-    marks.logs[0].term += 100;
-    chip.raise(marks).unwrap();
-    drop(chip);
-    power_cut(&rig).await;
-    stdout_of(propose(&rig, "--despite-warnings reopen"));
-
-    // As if it had been drafted for three boxes, before that rise.
-    let path = rig.folder().path().join("order");
-    let mut file: OrderFile = files::read(&path).unwrap();
-    let Paper::Reopening(signed) = &mut file.paper else {
-        panic!("a reopening was proposed")
-    };
-    signed.order.incarnations.retain(|it| it.seat() >= 2);
-    *signed = sign(signed.order.clone(), &rig.folder().custodians().unwrap());
-    files::publish(&path, &file).unwrap();
-    assert_fails(&submit(&rig, "order"), "has lapsed: boxes [4]");
-}
-
-#[tokio::test]
-#[ignore = "slow"]
-async fn a_reopening_that_names_no_running_box_is_neither_called_carried_out_nor_a_rollback() {
-    let rig = Rig::on_files().await;
-    power_cut(&rig).await;
-    let files = signed(&rig, "order", "reopen", &FOUNDERS);
-    stdout_of(submit(&rig, &files));
-    for one in rig.boxes() {
-        rig.all_seated().await;
-        one.restart().unwrap();
-    }
-    rig.all_seated().await;
-    assert_fails(&submit(&rig, &files), "by this order or another");
-
-    // This one is void, and a rival opens its era.
-    power_cut(&rig).await;
-    let void = signed(&rig, "void", "reopen", &FOUNDERS);
-    power_cut(&rig).await;
+    let unused = signed(&rig, "unused", "reopen", &FOUNDERS);
     stdout_of(rig.run_reopen());
     rig.all_seated().await;
-    for order in [void, files] {
-        assert_fails(&submit(&rig, &order), "the vault serves in era");
-    }
-}
+    assert_says(
+        &stdout_of(submit(&rig, &unused)),
+        "by this order or another",
+    );
+    assert_fails(&submit(&rig, "unused"), "needs the signatures");
 
-#[tokio::test]
-#[ignore = "slow"]
-async fn a_commit_since_the_draft_is_not_blamed_on_restored_machines() {
-    let rig = Rig::on_files().await;
-    rig.all_seated().await;
-    let files = signed(&rig, "order", "reopen --stranded", &FOUNDERS);
-    rig.people().enroll(0..1);
-    assert_fails(&submit(&rig, &files), "the order has lapsed");
+    power_cut(&rig).await;
+    assert_fails(
+        &submit(&rig, &unused),
+        "opened the vault once, or another has",
+    );
+    assert!(
+        statuses(&rig.layout().admins())
+            .await
+            .iter()
+            .all(|it| it.era == 2)
+    );
 }
 
 /// The power fails when only log 0's leader has a change of custodians. So that log refuses the old custodians'
@@ -600,7 +553,7 @@ async fn until_four_logs_are_at_rest(rig: &Rig) {
 
 #[tokio::test]
 #[ignore = "slow"]
-async fn no_reopening_is_drafted_while_the_logs_that_the_last_one_opened_are_electing() {
+async fn an_order_that_is_drafted_while_four_logs_elect_is_carried_out() {
     let (rig, proposal) = half_open().await;
     let files = signed(&rig, "order", &proposal, &["heir"]);
     until_four_logs_are_at_rest(&rig).await;
@@ -609,41 +562,13 @@ async fn no_reopening_is_drafted_while_the_logs_that_the_last_one_opened_are_ele
 
 /// See `journal/bugs/half-open-vault-voids-orders.md`.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 #[ignore = "slow"]
 async fn one_restart_does_not_void_an_order_for_a_vault_that_is_half_open() {
     let (rig, proposal) = half_open().await;
     let files = signed(&rig, "order", &proposal, &["heir"]);
     rig.boxes()[0].restart().unwrap();
     until_four_logs_are_at_rest(&rig).await;
-    let submitted = submit(&rig, &files);
-    if !submitted.status.success() {
-        assert_fails(&submitted, "the order has lapsed");
-        stdout_of(order(&rig, &proposal, &["heir"]));
-        panic!("known issue: it took a further order");
-    }
-}
-
-#[tokio::test]
-#[ignore = "slow"]
-async fn a_reopening_is_drafted_only_once_the_leaders_have_missed_their_majority() {
-    let rig = Rig::on_files().await;
-    rig.all_seated().await;
-    let leader = statuses(&rig.layout().admins()).await[0].logs[0].leader;
-    let others = (rig.boxes().iter()).filter(|one| Some(one.number as u8) != leader);
-    let dead = Vec::from_iter(others.take(3));
-    dead.iter().for_each(|one| one.kill());
-    dead[0].restart().unwrap();
-    statuses(&[dead[0].admin.clone()]).await;
-
-    say(
-        &rig,
-        "order propose --dir . --out order --despite-warnings reopen",
-    );
-    for one in rig.boxes().iter().filter(|one| one.is_alive()) {
-        let logs = one.status().await.unwrap().logs;
-        assert!(logs.iter().all(|log| log.leader != Some(one.number as u8)));
-    }
+    stdout_of(submit(&rig, &files));
 }
 
 #[tokio::test]

@@ -384,9 +384,8 @@ async fn a_host_that_shows_the_freshest_copy_and_never_opens_it_is_left_out_of_t
     assert_fails(&command(&rig, &line), "it discards entries");
     let on_paper = say(&rig, &format!("{line} --despite-warnings"));
     assert_eq!(on_paper.matches("Warning: ").count(), 1, "{on_paper}");
-    let others = Vec::from_iter((0..5).filter(|seat| *seat != hoarder));
     assert!(
-        on_paper.contains(&format!("in seats {others:?}")),
+        on_paper.contains(&format!("Leave out the boxes in seats [{hoarder}]")),
         "{on_paper}"
     );
     let reopened = command(&rig, "reopen --dir . --despite-warnings");

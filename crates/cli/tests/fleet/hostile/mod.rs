@@ -107,12 +107,12 @@ fn reckless_order(rig: &Rig, statuses: &[Status]) -> Reopening {
         fleet: rig.folder().fleet_file().unwrap().fleet,
         era: furthest.era + 1,
         previous: furthest.era_proof,
-        incarnations: statuses.iter().map(|status| status.incarnation).collect(),
+        without: Vec::new(),
         copies: std::array::from_fn::<_, LOGS, _>(freshest),
     }
 }
 
-/// Custodians who sign anything give such an order. Returns how many chips accept it.
+/// Custodians who sign anything give such an order. Returns how many chips promise its era.
 async fn force_reopening(rig: &Rig) -> usize {
     force_order(rig, ON_TPMS).await
 }
@@ -127,7 +127,7 @@ async fn force_order(rig: &Rig, inexact: bool) -> usize {
     for admin in &admins {
         admin.order(&signed).await.unwrap();
     }
-    let accepted = |status: &&Status| status.marks.era == signed.order.era;
+    let accepted = |status: &&Status| status.marks.era >= signed.order.era;
     let mut acceptances = 0;
     eventually("every chip has decided", async || {
         let statuses = statuses(&admins).await;

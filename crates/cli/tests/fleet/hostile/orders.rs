@@ -3,7 +3,7 @@
 use hushvault_kernel::amendment::{Amendment, Provision};
 use hushvault_kernel::hardware::{Chip, Marks};
 use hushvault_kernel::order::SignedOrder;
-use hushvault_lab::ceremony::{Custodian, OrderFile, Paper};
+use hushvault_lab::ceremony::{Custodian, Opened, OrderFile, Paper};
 use hushvault_lab::files;
 use hushvault_protocol::FleetId;
 
@@ -27,7 +27,7 @@ fn forgeries(order: &Reopening, custodians: &[Custodian]) -> Vec<(SignedOrder, &
         order: order.clone(),
         ..from
     };
-    let (unsigned, no_majority) = ("signatures of 3 different", "a majority of the seats");
+    let unsigned = "signatures of 3 different";
     vec![
         (by(&[]), unsigned),
         (by(&custodians[..2]), unsigned),
@@ -36,22 +36,10 @@ fn forgeries(order: &Reopening, custodians: &[Custodian]) -> Vec<(SignedOrder, &
         (in_their_names, unsigned),
         (moved(edited(&|order| order.era += 1)), unsigned),
         (moved(edited(&|order| order.copies[4].index += 1)), unsigned),
-        (
-            moved(edited(&|order| order.incarnations[0].0[1] ^= 1)),
-            unsigned,
-        ),
+        (moved(edited(&|order| order.without.push(1))), unsigned),
         (
             edited(&|order| order.fleet = FleetId([1; 32])),
             "another fleet",
-        ),
-        (edited(&|order| order.incarnations.truncate(2)), no_majority),
-        (
-            edited(&|order| order.incarnations[0].0 = [0; 8]),
-            no_majority,
-        ),
-        (
-            edited(&|order| order.incarnations = vec![order.incarnations[0]; 3]),
-            no_majority,
         ),
     ]
 }
@@ -98,11 +86,11 @@ async fn an_order_that_is_forged_short_of_signatures_or_replayed_opens_nothing()
     }
     rig.all_seated().await;
     people.mistype(0..1, 8);
-    assert_all_refuse(&admins, &genuine, "already reached era").await;
+    assert_all_refuse(&admins, &genuine, "opened the vault once").await;
     people.recover(0..1, 8, None);
 
     power_cut().await;
-    assert_all_refuse(&admins, &genuine, "does not name this incarnation").await;
+    assert_all_refuse(&admins, &genuine, "opened the vault once").await;
     assert_closed(&people);
     assert_eq!(highest_era().await, genuine.order.era);
 }
@@ -124,84 +112,73 @@ async fn an_order_that_comes_late_strands_no_box_that_was_cut_off() {
 
     admins[4].order(&late).await.unwrap();
     rig.heal(4).unwrap();
-    eventually("the chip has decided", async || {
-        let status = statuses(&admins).await.remove(4);
-        assert_eq!(status.era, 1);
-        status.refused_order.is_some()
-    })
-    .await;
+    rig.all_seated().await;
+    assert!(statuses(&admins).await.iter().all(|it| it.marks.era == 1));
     people.recover(0..1, 9, Some(4));
 }
 
-/// As if box 4 had heard that a majority were willing, and their logs had grown before they could accept.
+/// As if the box had heard that a majority were willing, and they had restarted before they could promise.
+fn strand(rig: &Rig, number: usize, era: u32) {
+    rig.boxes()[number].kill();
+    let mut chip = rig.folder().hold_chip(number, PATIENCE).unwrap();
+    let marks = chip.marks();
+    chip.raise(Marks { era, ..marks }).unwrap();
+    drop(chip);
+    rig.boxes()[number].restart().unwrap();
+}
+
+/// Box 4 is further ahead than any fleet follows unasked.
 async fn with_a_stranded_box() -> Rig {
     let rig = Rig::on_files().await;
     rig.people().enroll(0..1);
     rig.people().mistype(0..1, 9);
-    rig.boxes()[4].kill();
-    let mut chip = rig.folder().hold_chip(4, PATIENCE).unwrap();
-    let marks = chip.marks();
-    chip.raise(Marks { era: 2, ..marks }).unwrap();
-    drop(chip);
-    rig.boxes()[4].restart().unwrap();
+    strand(&rig, 4, 5000);
     rig.people().mistype(0..1, 8);
     eventually("the box is stranded, and the others serve", async || {
         let table = command(&rig, "fleet status --dir .").stdout;
         let table = String::from_utf8(table).unwrap();
-        table.contains("stranded in era 2") && table.contains("4 of 5 boxes are ready")
+        table.contains("stranded in era 5000") && table.contains("4 of 5 boxes are ready")
     })
     .await;
     rig
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 #[ignore = "slow"]
 async fn a_stranded_box_takes_its_seat_again_with_no_order() {
-    let rig = with_a_stranded_box().await;
+    let rig = Rig::on_files().await;
+    let people = rig.people();
+    people.enroll(0..40);
+    people.mistype(0..1, 9);
+    strand(&rig, 4, 2);
     let wait = std::time::Duration::from_secs(5);
-    let is_back = tokio::time::timeout(wait, rig.all_seated()).await.is_ok();
-    assert!(
-        is_back,
-        "known issue: a chip never returns to an earlier era"
+    while rig.boxes()[0].status().await.unwrap().era == 1 {
+        people.recover(1..40, 10, None);
+    }
+    tokio::time::timeout(wait, rig.all_seated()).await.unwrap();
+    people.recover(0..1, 9, Some(4));
+    let ceremony = rig.folder().ceremony().unwrap();
+    assert_eq!(
+        ceremony.rejoin_stranded(PATIENCE).await.unwrap(),
+        Opened::WithoutOrder
     );
 }
 
 #[tokio::test]
 #[ignore = "slow"]
-async fn a_box_that_alone_accepted_an_order_comes_back_by_another() {
-    let rig = with_a_stranded_box().await;
-    let ceremony = rig.folder().ceremony().unwrap();
-    ceremony.rejoin_stranded(PATIENCE).await.unwrap();
-    rig.all_seated().await;
-    rig.people().recover(0..1, 8, Some(4));
+async fn a_stranded_box_opens_no_vault_whose_majority_has_restarted() {
+    let rig = Rig::on_files().await;
+    rig.people().enroll(0..1);
+    rig.boxes()[2..].iter().for_each(LocalBox::kill);
+    (2..5).for_each(|number| strand(&rig, number, 2));
+    statuses(&rig.layout().admins()).await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert_closed(&rig.people());
 }
 
 #[tokio::test]
 #[ignore = "slow"]
-async fn custodians_on_their_own_machines_bring_a_stranded_box_back_while_the_logs_stand_still() {
-    let rig = with_a_stranded_box().await;
-    let sign = |key| format!("sign --yes --fleet fleet.json --key custodians/{key}.key order");
-    let propose = ["propose --dir . --out order reopen --stranded".to_owned()];
-    let steps = [
-        &propose[..],
-        &FOUNDERS.map(sign),
-        &["submit --dir . order".into()],
-    ]
-    .concat();
-    // An election makes a log grow too, and the order is then proposed again.
-    eventually("an order is carried out", async || {
-        let succeeds = |step| command(&rig, &format!("order {step}")).status.success();
-        steps.iter().all(succeeds)
-    })
-    .await;
-    rig.all_seated().await;
-    rig.people().recover(0..1, 8, Some(4));
-}
-
-#[tokio::test]
-#[ignore = "slow"]
-async fn a_new_chip_brings_a_stranded_box_back_though_the_logs_grow_while_custodians_sign() {
+async fn a_new_chip_replaces_one_that_is_too_far_ahead_to_follow() {
     let rig = with_a_stranded_box().await;
     let proposal = format!("new-chip --seat 4 --chip {}", swap_hardware(&rig, 4).await);
     let files = signed(&rig, "order", &proposal, &FOUNDERS);
@@ -210,6 +187,35 @@ async fn a_new_chip_brings_a_stranded_box_back_though_the_logs_grow_while_custod
     rig.all_seated().await;
     rig.people().recover(0..1, 7, Some(4));
     assert_eq!(rig.boxes()[4].status().await.unwrap().era, 1);
+}
+
+/// The runbook's steps, with a power cut after each. The last comes once chips have promised.
+#[tokio::test]
+#[ignore = "slow"]
+async fn one_signing_reopens_the_vault_though_the_power_fails_at_every_step() {
+    let rig = Rig::five().await;
+    let (people, admins) = (rig.people(), rig.layout().admins());
+    people.enroll(0..20);
+    people.mistype(0..1, 9);
+    power_cut(&rig).await;
+    say(&rig, "order propose --dir . --out order reopen");
+    for key in FOUNDERS {
+        power_cut(&rig).await;
+        say(
+            &rig,
+            &format!("order sign --yes --fleet fleet.json --key custodians/{key}.key order"),
+        );
+    }
+    power_cut(&rig).await;
+    let mut submit = hushvault("order submit --dir . order".split(' '));
+    submit.current_dir(rig.folder().path());
+    let submitting = std::thread::spawn(move || run(&mut submit, ""));
+    while !statuses(&admins).await.iter().any(|it| it.marks.era > 1) {}
+    power_cut(&rig).await;
+    stdout_of(submitting.join().unwrap());
+    people.recover(0..1, 9, None);
+    people.recover(1..20, 10, None);
+    assert!(statuses(&admins).await.iter().any(|it| it.era > 2));
 }
 
 #[tokio::test]

@@ -129,10 +129,7 @@ async fn no_edit_of_a_config_or_the_charters_file_shrinks_the_quorum_or_lifts_th
         ..Config::load(&folder.config(number)).unwrap()
     };
     let pair = [0, 1].map(|number| start_box(&mirrored(number), &folder.home(number)));
-    let mut order = reckless_order(&rig, &statuses(&admins[..2]).await);
-    order.incarnations.extend(
-        (2..5).map(|seat| hushvault_kernel::order::Incarnation([0x80, 0, 0, 0, 0, 0, 0, seat])),
-    );
+    let order = reckless_order(&rig, &statuses(&admins[..2]).await);
     let signed = sign(order, &folder.ceremony().unwrap().custodians);
     let mut small = folder.charter().unwrap();
     small.seats.truncate(2);
@@ -392,20 +389,25 @@ async fn a_founder_that_was_kept_from_every_opening_gives_a_retired_chip_nothing
     );
     let ceremony = fleet.folder.ceremony().unwrap();
     let all = statuses(&admins[..4]).await;
-    let draft =
-        hushvault_lab::ceremony::draft(ceremony.admins.fleet, &ceremony.charter, &all, false);
+    let draft = hushvault_lab::ceremony::draft(
+        ceremony.admins.fleet,
+        &ceremony.charter,
+        &all,
+        &[].into(),
+        false,
+    );
     let with_founder = sign(draft.unwrap(), &ceremony.custodians);
     let mut without = with_founder.order.clone();
-    without.incarnations.remove(0);
+    without.without.push(0);
     let without = sign(without, &ceremony.custodians);
     // No chip can be retired before an opening. One order leaves the founder out, and the other never reaches it.
-    for admin in &admins[1..4] {
-        let refusal = admin.order(&without).await.unwrap_err().to_string();
-        assert!(refusal.contains("needs the box in seat 0"), "{refusal}");
-        admin.order(&with_founder).await.unwrap();
+    for (order, receivers) in [(&without, &admins[1..4]), (&with_founder, &admins[1..4])] {
+        for admin in receivers {
+            admin.order(order).await.unwrap();
+        }
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        assert!(statuses(&admins[..4]).await.iter().all(|it| it.era == 0));
     }
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    assert!(statuses(&admins[..4]).await.iter().all(|it| it.era == 0));
 
     admins[0].order(&with_founder).await.unwrap();
     eventually("the vault opens", async || admins[1].is_ready().await).await;

@@ -8,12 +8,13 @@ use crate::base::hardware::{Position, first_term};
 use crate::base::tuning::MAX_LOG_BYTES;
 use crate::base::{LOGS, encode};
 use crate::charter::order::OrderId;
-use crate::consensus::opening::Opening;
 use crate::context::Context;
 use crate::context::host::Effect;
 use crate::disk::journal::LogCopy;
 use crate::disk::store::{Store, StoreDone};
-use crate::fixtures::{MemoryDisk, TestContext, context, incarnation, order, policy, renew_policy};
+use crate::fixtures::{
+    MemoryDisk, TestContext, ballot, context, incarnation, policy, renew_policy,
+};
 use crate::frames::{Batch, Checkpoint, Entry, Kind, LogFrame, Payload, RaftFrame, Snapshot};
 use crate::keys::AccountHash;
 use crate::ledger::blocks::Tip;
@@ -271,7 +272,7 @@ fn a_copy_whose_blocks_are_gone_is_not_offered_for_the_next_order() {
         };
         log.open(Reopened {
             copy,
-            opening: Opening::new(order(&cx, [AT; LOGS])),
+            ballot: ballot(&cx, [AT; LOGS]),
             named: true,
         });
         log.status(&cx, Duration::ZERO, AT).copy

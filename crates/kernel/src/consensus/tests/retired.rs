@@ -5,13 +5,14 @@ use raft::eraftpb::{ConfState, Message, MessageType};
 use crate::base::hardware::first_term;
 use crate::base::{LOGS, PublicKey};
 use crate::charter::amendment::{Amendment, Provision};
-use crate::charter::order::{Incarnation, Reopening, Signed};
+use crate::charter::ballot::Ballot;
+use crate::charter::order::Incarnation;
 use crate::consensus::message::frame_of;
 use crate::consensus::opening::Opening;
 use crate::consensus::*;
 use crate::disk::journal::LogCopy;
-use crate::fixtures::{context, incarnation};
-use crate::frames::{Checkpoint, Join};
+use crate::fixtures::{ballot, carried, context, incarnation};
+use crate::frames::{Checkpoint, Join, Support};
 use crate::ledger::Ledger;
 use crate::replica::{Reopened, Replica};
 
@@ -70,26 +71,14 @@ fn a_leader_seats_only_the_chip_that_its_log_gives_the_seat_to() {
 }
 
 fn opening(cx: &Context, incarnations: Vec<Incarnation>) -> Opening {
-    let copies = [Position { term: 1, index: 9 }; LOGS];
-    let (fleet, previous) = (cx.keys.fleet(), cx.keys.era_proof(0));
-    let order = Reopening {
-        fleet,
-        era: 1,
-        previous,
+    carried(Ballot {
         incarnations,
-        copies,
-        inexact: false,
-        roster: None,
-        successions: Vec::new(),
-    };
-    Opening::new(Signed {
-        order,
-        signatures: Vec::new(),
+        ..ballot(cx, [Position { term: 1, index: 9 }; LOGS])
     })
 }
 
-/// How many voters a box with an older copy takes from the order that it accepted, before and after a
-/// leader speaks under the order that names `spoken`.
+/// How many voters a box with an older copy takes from the ballot that it accepted, before and after
+/// another box has opened under the ballot that names `spoken`.
 fn voters_taken(accepted: Vec<Incarnation>, spoken: Vec<Incarnation>, start: u64) -> [usize; 2] {
     let mut cx = context(3);
     let [ledger, ..] = Ledger::for_each_log(&cx.keys);
@@ -104,28 +93,29 @@ fn voters_taken(accepted: Vec<Incarnation>, spoken: Vec<Incarnation>, start: u64
         },
         entries: Vec::new(),
     };
+    let mut own = Opening::new(opening(&cx, accepted).ballot);
     let reopened = Reopened {
         copy,
-        opening: opening(&cx, accepted),
+        ballot: own.ballot.clone(),
         named: false,
     };
     log.judge_copy(&mut cx, reopened.into());
+    log.open_if_carried(&mut cx, &mut own);
     let before = log.consensus.node.memory().seats.voters.len();
 
-    let heartbeat = Message {
-        msg_type: MessageType::MsgHeartbeat,
-        from: founders()[2].raft_id(),
-        to: cx.me.raft_id(),
-        term: first_term(1) + 1,
-        ..Message::default()
-    };
-    let frame = frame_of(1, opening(&cx, spoken).id, true, heartbeat, &Tip::genesis()).unwrap();
-    log.receive(&mut cx, 2, LogFrame::Raft(frame));
+    let Opening { ballot, voters, .. } = opening(&cx, spoken);
+    own.hear(Support {
+        ballot,
+        seat: 2,
+        acceptance: None,
+        voters,
+    });
+    log.open_if_carried(&mut cx, &mut own);
     [before, log.consensus.node.memory().seats.voters.len()]
 }
 
 #[test]
-fn an_older_copy_opens_only_once_raft_speaks_under_its_own_order() {
+fn an_older_copy_opens_only_once_another_has_under_its_own_ballot() {
     let rival = vec![founders()[0], incarnation(1, 1, 1), founders()[2]];
     assert_eq!(voters_taken(founders(), founders(), 1), [0, 3]);
     assert_eq!(voters_taken(founders(), rival, 1), [0, 0]);
@@ -143,7 +133,7 @@ fn after_a_leaders_entries(term: u64) -> (u64, bool) {
     let mut cx = context(3);
     let [ledger, ..] = Ledger::for_each_log(&cx.keys);
     let mut log = Replica::new(&mut cx, 1, ledger);
-    let opening = opening(&cx, founders());
+    let mut opening = opening(&cx, founders());
     let leaders_term = opening.term() + 1;
     let entry = |index| raft::eraftpb::Entry {
         term: if index <= 9 { 2 } else { leaders_term },
@@ -170,10 +160,11 @@ fn after_a_leaders_entries(term: u64) -> (u64, bool) {
     let entries = Vec::new();
     let reopened = Reopened {
         copy: LogCopy { base, entries },
-        opening,
+        ballot: opening.ballot.clone(),
         named: false,
     };
     log.judge_copy(&mut cx, reopened.into());
+    log.open_if_carried(&mut cx, &mut opening);
     log.receive(&mut cx, 2, LogFrame::Raft(frame));
     for _ in 0..2 {
         log.consensus.advance(&mut cx, &Tip::genesis());
@@ -204,7 +195,7 @@ fn the_only_box_with_the_named_copy_does_not_wait_for_the_turns_of_the_others() 
     cx.linked = (0..45).filter(|seat| *seat != last).collect();
     let opening = opening(&cx, (0..45).map(|seat| incarnation(seat, 0, 0)).collect());
     let base = Checkpoint {
-        at: opening.signed.order.copies[0],
+        at: opening.ballot.copies[0],
         tip: Tip::genesis(),
     };
     let (mut log, entries) = (Consensus::new(&cx, 0, 1), Vec::new());
@@ -269,35 +260,37 @@ fn a_copy_opens_only_on_the_true_acceptances_of_a_majority() {
     use ed25519_dalek::{Signer, SigningKey};
 
     use crate::base::Signature;
-    use crate::charter::order::{Order, OrderError};
 
     let cx = context(3);
     let key = |number| SigningKey::from_bytes(&[number; 32]);
     let public = |number| PublicKey(key(number).verifying_key().to_bytes());
     let sign = |number, digest: [u8; 32]| Signature(key(number).sign(&digest).to_bytes());
     let mut in_force = cx.keys.founding().clone();
-    in_force.charter.custodians = vec![public(9)];
     (in_force.charter.seats.iter_mut().zip(0..)).for_each(|(it, seat)| it.chip = public(seat));
-    let counted_for = |first_copy, acceptances: &[(Seat, u8)]| {
+    let voters = |in_force: &InForce, first_copy, acceptances: &[(Seat, u8)]| {
         let mut opening = opening(&cx, founders());
-        opening.signed.order.copies[0] = first_copy;
-        let order = opening.signed.order.clone();
-        opening.signed.signatures = vec![(public(9), sign(9, order.digest()))];
+        opening.ballot.copies[0] = first_copy;
         for &(seat, chip) in acceptances {
-            opening.count(&cx, seat, sign(chip, order.acceptance()));
+            (opening.accepted).insert(seat, sign(chip, opening.ballot.acceptance()));
         }
-        (opening.has_majority(&cx), opening.check(&cx, &in_force))
+        opening.count(in_force)
     };
-    let counted = |acceptances: &_| counted_for(Position { term: 1, index: 9 }, acceptances);
-    let uncounted = Err(OrderError::Uncounted);
-    assert_eq!(counted(&[(0, 0), (0, 0)]), (false, uncounted));
-    assert_eq!(counted(&[(0, 0), (1, 0)]), (true, uncounted));
-    assert_eq!(counted(&[(0, 0), (1, 1)]), (true, Ok(())));
-    assert_eq!(counted(&[(1, 1), (2, 2)]), (true, Ok(())));
+    let copy = Position { term: 1, index: 9 };
+    let opens = |acceptances: &_| voters(&in_force, copy, acceptances).is_some();
+    assert!(!opens(&[(0, 0), (0, 0)]) && !opens(&[(0, 0), (1, 0)]));
+    assert!(opens(&[(0, 0), (1, 1)]) && opens(&[(1, 1), (2, 2)]));
 
     // Log 0 begins only with the founder's.
-    let first = |acceptances: &_| counted_for(Position::GENESIS, acceptances);
-    assert_eq!(first(&[(1, 1), (2, 2)]), (false, uncounted));
-    assert_eq!(first(&[(1, 1), (2, 2), (0, 1)]), (true, uncounted));
-    assert_eq!(first(&[(1, 1), (2, 2), (0, 0)]), (true, Ok(())));
+    let first = |acceptances: &_| voters(&in_force, Position::GENESIS, acceptances).is_some();
+    assert!(!first(&[(1, 1), (2, 2)]) && !first(&[(1, 1), (2, 2), (0, 1)]));
+    assert!(first(&[(1, 1), (2, 2), (0, 0)]));
+
+    // A chip that has no say spoils nothing, and gets no vote.
+    in_force.changing_hands.push(1);
+    assert_eq!(voters(&in_force, copy, &[(0, 0), (1, 1)]), None);
+    let expected = vec![founders()[0], Incarnation::vacancy(1), founders()[2]];
+    assert_eq!(
+        voters(&in_force, copy, &[(0, 0), (1, 1), (2, 2)]),
+        Some(expected)
+    );
 }

@@ -5,7 +5,7 @@
 //! above its floor, and helps to commit no amendment that is above it at all. Any majority that accepts a reopening
 //! includes a chip that acknowledged the last commit, and that one refuses a copy below its floor.
 //!
-//! The time is the log's own: its leader appends an empty entry every 10 s, and Raft begins each term with one. A box
+//! The time is the log's own: its leader appends an empty entry every second, and Raft begins each term with one. A box
 //! that went by its own clock could be kept out of touch, and then be shown a year in a moment.
 
 use std::io;
@@ -13,17 +13,17 @@ use std::io;
 use super::Edit;
 use crate::base::LOGS;
 use crate::base::hardware::{Advance, Chip, Marks};
-use crate::base::tuning::{EARLY_EMPTY_ENTRIES, MAX_EMPTY_ENTRIES};
+use crate::base::tuning::{EARLY_SECONDS, MAX_SECONDS_ABOVE};
 use crate::charter::amendment::CharterCommand;
 use crate::frames::{Batch, Entry};
 use crate::ledger::command::Command;
 
-/// What must be below the floor before it is acknowledged counts as this many empty entries.
-const TOO_MANY: u64 = MAX_EMPTY_ENTRIES + 1;
+/// What must be below the floor before it is acknowledged counts as this many seconds.
+const TOO_MANY: u64 = MAX_SECONDS_ABOVE + 1;
 
 #[derive(Default)]
 pub(super) struct Floor {
-    /// For each log, the empty entries that were written above the floor.
+    /// For each log, the seconds of service that were written above the floor.
     above: [u64; LOGS],
     /// For each log, the index of the last amendment that was written.
     amendment: [u64; LOGS],
@@ -31,29 +31,33 @@ pub(super) struct Floor {
     advancing: Option<(Advance, [u64; LOGS])>,
     /// An advance begins at this count. Boxes differ, so that one power cut does not find all their TPMs writing.
     early: u64,
+    pub empty_entry_seconds: u64,
 }
 
 impl Floor {
     pub fn new(random: u8) -> Self {
-        let choices = EARLY_EMPTY_ENTRIES.end - EARLY_EMPTY_ENTRIES.start;
+        let choices = EARLY_SECONDS.end - EARLY_SECONDS.start;
         Self {
-            early: EARLY_EMPTY_ENTRIES.start + u64::from(random) % choices,
+            early: EARLY_SECONDS.start + u64::from(random) % choices,
+            empty_entry_seconds: 1,
             ..Self::default()
         }
     }
 
-    /// Returns once the edits may be acknowledged. The chip's marks have risen to them from `before`.
-    pub fn follow(&mut self, chip: &impl Chip, before: Marks, edits: &[Edit]) -> io::Result<()> {
+    /// Returns how many advances it began, once the edits may be acknowledged. The chip's marks have risen to them from `before`.
+    pub fn follow(&mut self, chip: &impl Chip, before: Marks, edits: &[Edit]) -> io::Result<u32> {
         edits.iter().for_each(|edit| self.count(edit, before));
+        let mut begun = 0;
         loop {
             let most = self.above.into_iter().max().unwrap_or_default();
             if most >= self.early && self.advancing.is_none() {
                 self.advancing = Some((chip.begin_advance(), self.above));
+                begun += 1;
             }
             let Some((finish, covered)) = self.advancing.take_if(|_| most >= TOO_MANY) else {
-                return Ok(());
+                return Ok(begun);
             };
-            // In calm running it ended a minute or more ago.
+            // In calm running it ended long ago.
             finish()?;
             self.above = std::array::from_fn(|log| self.above[log] - covered[log]);
         }
@@ -64,7 +68,8 @@ impl Floor {
         // Every start has a base that stands for any length of time, whatever marks were put back for that start.
         // An amendment in a later one is committed, and so is already below the floors of a majority.
         if edit.base.is_some() {
-            self.above[log] += edit.skipped.unwrap_or(TOO_MANY).min(TOO_MANY);
+            self.above[log] +=
+                edit.skipped.unwrap_or(TOO_MANY).min(TOO_MANY) * self.empty_entry_seconds;
             self.amendment[log] = 0;
         }
         // Or a second rollback could go over to the fork that the first one left.
@@ -80,7 +85,11 @@ impl Floor {
                 // This may begin the term that commits the amendment. A copy from a term in between could lack
                 // the amendment and yet be above it, as in figure 8 of Raft's paper.
                 let may_commit_it = self.amendment[log] > edit.committed.index;
-                self.above[log] += if may_commit_it { TOO_MANY } else { 1 };
+                self.above[log] += if may_commit_it {
+                    TOO_MANY
+                } else {
+                    self.empty_entry_seconds
+                };
             }
         }
     }
@@ -181,16 +190,16 @@ mod tests {
     }
 
     #[test]
-    fn in_calm_running_advances_are_23_minutes_apart_and_have_a_minute_to_end() {
+    fn in_calm_running_advances_are_23_minutes_apart_and_have_40_seconds_to_end() {
         for random in 0..=255 {
             let mut floor = Floor::new(random);
             let mut tpm = Tpm::default();
             assert_eq!(tpm.write(&mut floor, 2, Vec::new()), 0, "a start");
-            let above = Vec::from_iter((0..1000).map(|_| tpm.write(&mut floor, 2, Vec::new())));
-            assert_eq!(above.iter().max(), Some(&MAX_EMPTY_ENTRIES));
-            let waits = Vec::from_iter((1..1000).filter(|at| above[*at] < above[at - 1]));
-            assert!(waits.windows(2).all(|pair| pair[1] - pair[0] >= 23 * 6));
-            assert!(waits.iter().all(|at| above[*at] >= 6));
+            let above = Vec::from_iter((0..10_000).map(|_| tpm.write(&mut floor, 2, Vec::new())));
+            assert_eq!(above.iter().max(), Some(&MAX_SECONDS_ABOVE));
+            let waits = Vec::from_iter((1..10_000).filter(|at| above[*at] < above[at - 1]));
+            assert!(waits.windows(2).all(|pair| pair[1] - pair[0] >= 23 * 60));
+            assert!(waits.iter().all(|at| above[*at] >= 40));
         }
     }
 
@@ -211,19 +220,19 @@ mod tests {
         let (mut floor, mut tpm) = (Floor::new(0), Tpm::default());
         let mut floors = BTreeSet::new();
         for minute in 1..=24 * 60 {
-            let (before, index) = (tpm.marks, 6 * minute);
+            let (before, index) = (tpm.marks, 60 * minute);
             let (at, tip) = (Position { term: 2, index }, Tip::genesis());
             let snapshot = Edit {
                 log: 0,
                 base: Some(Checkpoint { at, tip }),
-                skipped: Some(6),
+                skipped: Some(60),
                 entries: Vec::new(),
                 committed: at,
             };
             tpm.marks.logs[0] = at;
             floor.follow(&tpm, before, &[snapshot]).unwrap();
             let on_the_floor = *tpm.floor.lock().unwrap();
-            assert!(index - on_the_floor.index <= MAX_EMPTY_ENTRIES);
+            assert!(index - on_the_floor.index <= MAX_SECONDS_ABOVE);
             floors.insert(on_the_floor);
         }
         let writes = 3653 * floors.len();

@@ -1,6 +1,6 @@
 //! The journal: the five logs on the disk, and the marks in the chip.
 //!
-//! A box never trusts its journal with a vote. Only the custodians' reopening reads a log back from it. A start takes
+//! A box never trusts its journal with a vote. Only a reopening reads a log back from it. A start takes
 //! just its records, as [`Salvage`].
 //!
 //! It is a few *segments*. Each is a chain of sealed frames, written once, by one incarnation, under a key of its own.
@@ -19,7 +19,8 @@ use zeroize::Zeroizing;
 use self::floor::Floor;
 use crate::base::hardware::{Chip, Disk, Marks, Position, Recall};
 use crate::base::{LOGS, Signature};
-use crate::charter::order::{OrderError, SignedOrder};
+use crate::charter::ballot::{Ballot, vouch};
+use crate::charter::order::OrderError;
 use crate::disk::salvage::Salvage;
 use crate::frames::{Checkpoint, Entry};
 use crate::keys::{Keys, Sealer};
@@ -70,10 +71,12 @@ pub(crate) enum Job {
         era: u32,
         edits: Vec<Edit>,
         next_segment: Vec<Edit>,
+        /// On TPMs, what each empty entry counts for.
+        empty_entry_seconds: u64,
     },
-    /// Asks whether the chip would accept. It binds the chip to nothing.
-    Consider(Box<SignedOrder>),
-    Accept(Box<SignedOrder>),
+    /// The chip leaves every earlier era for good.
+    Promise(u32),
+    Accept(Box<Ballot>),
     /// Makes the marks exact if they have reached these commits, which follow all that earlier incarnations had a part in.
     Regain([Position; LOGS]),
     Read {
@@ -90,10 +93,12 @@ pub struct JournalDone {
 pub(crate) enum Done {
     Written {
         segment_bytes: u64,
+        /// Of a TPM's counter.
+        advances: u32,
     },
-    Willing(Box<SignedOrder>),
-    Accepted(Box<SignedOrder>, Signature),
-    Refused(Box<SignedOrder>, OrderError),
+    /// `None` if the chip had reached that era before.
+    Promised(Option<u32>),
+    Accepted(u32, Result<Signature, OrderError>),
     Regained(bool),
     Read {
         log: usize,
@@ -144,6 +149,8 @@ pub struct Journal<D, C> {
     chip: C,
     /// Only on TPMs.
     floor: Option<Floor>,
+    /// The era to which this incarnation has raised the chip, until it has ruled on a ballot for it.
+    promise: Option<u32>,
     fleet: FleetId,
     salt: blake3::Hash,
     current: Option<Segment>,
@@ -159,6 +166,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             disk,
             chip,
             floor: tpm.map(|_| Floor::new(entropy[0])),
+            promise: None,
             fleet: keys.fleet(),
             salt,
             current: None,
@@ -188,9 +196,13 @@ impl<D: Disk, C: Chip> Journal<D, C> {
                 era,
                 edits,
                 next_segment,
-            } => self.write(era, &edits, &next_segment),
-            Job::Consider(order) => Ok(self.consider(order)),
-            Job::Accept(order) => self.accept(order),
+                empty_entry_seconds,
+            } => {
+                (self.floor.iter_mut()).for_each(|it| it.empty_entry_seconds = empty_entry_seconds);
+                self.write(era, &edits, &next_segment)
+            }
+            Job::Promise(era) => self.promise(era),
+            Job::Accept(ballot) => Ok(Done::Accepted(ballot.era, self.accept(&ballot))),
             Job::Regain(commits) => self.regain(commits),
             Job::Read { log, at } => Ok(Done::Read {
                 log,
@@ -224,11 +236,13 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         }
         let kept = self.chip.marks() == marks;
         assert!(kept, "a reopening could undo what is acknowledged unmarked");
-        if let Some(floor) = &mut self.floor {
-            floor.follow(&self.chip, before, edits)?;
-        }
+        let advances = match &mut self.floor {
+            Some(floor) => floor.follow(&self.chip, before, edits)?,
+            None => 0,
+        };
         self.prune()?;
         Ok(Done::Written {
+            advances,
             segment_bytes: self
                 .current
                 .as_ref()
@@ -270,38 +284,29 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         Ok(())
     }
 
-    /// The chip's vote in a reopening. Any majority of chips includes one that acknowledged the last
-    /// commit, and that one refuses a copy without it.
-    fn consider(&self, signed: Box<SignedOrder>) -> Done {
-        let (order, marks) = (&signed.order, self.chip.marks());
-        if order.era <= marks.era {
-            return Done::Refused(signed, OrderError::OldEra(marks.era));
+    fn promise(&mut self, era: u32) -> io::Result<Done> {
+        let marks = self.chip.marks();
+        if era <= marks.era {
+            return Ok(Done::Promised(None));
         }
-        match self.chip.recall() {
-            Recall::Lost => return Done::Refused(signed, OrderError::MarksLost),
-            Recall::Inexact if !order.inexact => {
-                return Done::Refused(signed, OrderError::MarksInexact);
-            }
-            Recall::Inexact | Recall::Exact => {}
-        }
-        if let Some(log) = (0..LOGS).find(|&log| marks.logs[log] > order.copies[log]) {
-            return Done::Refused(signed, OrderError::MarkAhead(log));
-        }
-        Done::Willing(signed)
+        self.chip.raise(Marks { era, ..marks })?;
+        self.promise = Some(era);
+        Ok(Done::Promised(self.promise))
     }
 
-    fn accept(&mut self, signed: Box<SignedOrder>) -> io::Result<Done> {
-        let signed = match self.consider(signed) {
-            Done::Willing(signed) => signed,
-            refused => return Ok(refused),
-        };
-        let (order, marks) = (&signed.order, self.chip.marks());
-        self.chip.raise(Marks {
-            era: order.era,
-            ..marks
-        })?;
-        let signature = self.chip.sign(&order.acceptance());
-        Ok(Done::Accepted(signed, signature))
+    /// A chip reaches an era once, and a restart forgets the promise. So it accepts at most one ballot of an era.
+    fn accept(&mut self, ballot: &Ballot) -> Result<Signature, OrderError> {
+        let (marks, recall) = (self.chip.marks(), self.chip.recall());
+        if self.promise.take() != Some(ballot.era) || marks.era != ballot.era {
+            return Err(OrderError::NotPromised(ballot.era));
+        }
+        vouch(
+            &marks.logs,
+            recall,
+            &ballot.copies,
+            ballot.warrant.is_inexact(),
+        )?;
+        Ok(self.chip.sign(&ballot.acceptance()))
     }
 
     fn regain(&mut self, commits: [Position; LOGS]) -> io::Result<Done> {

@@ -3,7 +3,7 @@ use ed25519_dalek::{Signer, SigningKey};
 
 use super::*;
 use crate::base::hardware::SealingKey;
-use crate::charter::order::Reopening;
+use crate::charter::ballot::Warrant;
 use crate::fixtures::{MemoryDisk, TearingDisk, context};
 use crate::frames::Payload;
 
@@ -249,25 +249,13 @@ fn accept(
     copy: Position,
     inexact: bool,
 ) -> Result<(), OrderError> {
-    let keys = context(1).keys;
-    let order = Reopening {
-        fleet: keys.fleet(),
-        era,
-        previous: keys.era_proof(era - 1),
-        incarnations: Vec::new(),
-        copies: [copy; LOGS],
-        inexact,
-        roster: None,
-        successions: Vec::new(),
-    };
-    let signatures = Vec::new();
-    match journal
-        .accept(Box::new(SignedOrder { order, signatures }))
-        .unwrap()
-    {
-        Done::Refused(_, why) => Err(why),
-        _ => Ok(()),
+    journal.promise(era).unwrap();
+    let mut ballot = crate::fixtures::ballot(&context(1), [copy; LOGS]);
+    ballot.era = era;
+    if let Warrant::Order(signed) = &mut ballot.warrant {
+        signed.order.inexact = inexact;
     }
+    journal.accept(&ballot).map(drop)
 }
 
 #[test]
@@ -281,8 +269,8 @@ fn inexact_marks_take_only_an_order_that_says_so_and_no_order_gets_past_the_mark
         let journal = &mut written();
         journal.chip.recall = recall;
         assert_eq!(accept(journal, 1, at(2, 5), true), Err(behind));
-        assert_eq!(accept(journal, 1, at(3, 4), false), ordinary);
-        assert_eq!(accept(journal, 2, at(3, 4), true), inexact);
+        assert_eq!(accept(journal, 2, at(3, 4), false), ordinary);
+        assert_eq!(accept(journal, 3, at(3, 4), true), inexact);
         assert_eq!(journal.found().recall, recall, "accepting mends nothing");
     }
 }
@@ -300,16 +288,30 @@ fn marks_are_exact_again_only_once_they_reach_the_commit_that_seated_the_box() {
 }
 
 #[test]
-fn the_chip_accepts_one_order_for_an_era_and_none_for_a_copy_older_than_its_mark() {
+fn the_chip_accepts_one_ballot_for_an_era_and_none_for_a_copy_older_than_its_mark() {
     let mut journal = written();
     let mut accept = |era, copy| accept(&mut journal, era, copy, false);
     assert_eq!(accept(1, at(2, 5)), Err(OrderError::MarkAhead(0)));
-    assert_eq!(accept(1, at(3, 4)), Ok(()));
-    assert_eq!(accept(1, at(3, 9)), Err(OrderError::OldEra(1)));
+    assert_eq!(accept(2, at(3, 4)), Ok(()));
+    assert_eq!(accept(2, at(3, 9)), Err(OrderError::NotPromised(2)));
     assert!(
         journal.write(0, &[edit(3, 5..=5)], &[]).is_err(),
         "the old era must get no more acknowledgements"
     );
+}
+
+/// The earlier incarnation may have accepted a rival.
+#[test]
+fn a_promise_does_not_outlive_a_restart() {
+    let mut before = written();
+    before.promise(1).unwrap();
+    let (mut after, _) =
+        Journal::open(before.disk, before.chip, &context(1).keys, [1; 32]).unwrap();
+    assert_eq!(
+        accept(&mut after, 1, at(3, 4), false),
+        Err(OrderError::NotPromised(1))
+    );
+    assert_eq!(accept(&mut after, 2, at(3, 4), false), Ok(()));
 }
 
 impl<D: Disk, C: Chip> Journal<D, C> {

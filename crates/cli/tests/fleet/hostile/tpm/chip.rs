@@ -12,7 +12,7 @@ use hushvault_chip::{ChipError, HeldChip};
 use hushvault_kernel::hardware::{Chip, Marks, Position, Recall};
 use hushvault_kernel::keys::{Membership, Seed};
 use hushvault_kernel::releases::{Approvals, DatedApprovals, Measurement, Release};
-use hushvault_kernel::tuning::{EARLY_EMPTY_ENTRIES, LOGS_IN_FIRST_SYNC};
+use hushvault_kernel::tuning::{EARLY_SECONDS, LOGS_IN_FIRST_SYNC};
 use hushvault_lab::folder::{Folder, Layout};
 use hushvault_lab::local::Lease;
 use hushvault_lab::tpm::{Maker, Powered};
@@ -711,7 +711,7 @@ fn writes_in_ten_years(advances_in_a_start: usize) -> usize {
 
     // Ten restarts and a reopening a day and an upgrade a week. Each log may take an advance of its own for the
     // start that ends in the reopening and for the new era, and two for each of an upgrade's two amendments.
-    let (days, period) = (3653, 10 * EARLY_EMPTY_ENTRIES.start as usize);
+    let (days, period) = (3653, EARLY_SECONDS.start as usize);
     let each_log = LOGS * advance;
     let starts = 10 * start + 9 * advances_in_a_start * advance + each_log;
     let total = joining

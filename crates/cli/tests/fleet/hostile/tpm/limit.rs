@@ -1,6 +1,6 @@
 //! Turning back a machine's files, its marks among them, after a power cut with no warning. `docs/tpm.md` states the bound that is shown here.
 
-use hushvault_kernel::tuning::MAX_EMPTY_ENTRIES;
+use hushvault_kernel::tuning::MAX_SECONDS_ABOVE;
 
 use super::*;
 
@@ -91,6 +91,9 @@ async fn the_limit_an_order_that_gives_up_exactness_undoes_all_since_the_last_ad
     assert_eq!(force_reopening(&rig).await, 0);
     assert_closed(&people);
 }
+
+/// These fleets shorten the bound, so each counts for ten seconds.
+const MAX_EMPTY_ENTRIES: u64 = MAX_SECONDS_ABOVE / 10;
 
 #[tokio::test]
 async fn an_operator_who_waits_beyond_the_bound_undoes_nothing() {
@@ -214,14 +217,14 @@ async fn a_box_without_marks_counts_in_no_reopening_until_it_has_served_again() 
     (0..2).for_each(|number| rig.heal(number).unwrap());
     rig.all_seated().await;
     for one in &boxes[..2] {
-        assert!(!one.log().contains("accepted the order for era 2"));
+        assert!(!one.log().contains("accepted the ballot for era 2"));
         eventually("it has its marks again", async || {
             one.log().contains("has its marks again")
         })
         .await;
     }
 
-    assert_says(&boxes[2].log(), "accepted the order for era 2");
+    assert_says(&boxes[2].log(), "accepted the ballot for era 2");
 
     people.mistype(0..1, 8);
     boxes.iter().for_each(LocalBox::kill);

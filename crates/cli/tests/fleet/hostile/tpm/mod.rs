@@ -4,6 +4,7 @@ mod chip;
 mod endings;
 mod founding;
 mod limit;
+mod permit;
 mod releases;
 mod slow;
 pub mod tap;

@@ -1,0 +1,115 @@
+//! A ballot: one attempt to begin an era. Any box drafts it once chips have promised, and nothing rests on that box.
+
+use serde::{Deserialize, Serialize};
+
+use crate::base::hardware::{Position, Recall};
+use crate::base::{LOGS, Seat, encode};
+use crate::charter::Charter;
+use crate::charter::amendment::{CharterCommand, InForce};
+use crate::charter::order::{Incarnation, OrderError, OrderId, SignedOrder};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ballot {
+    pub era: u32,
+    pub warrant: Warrant,
+    /// Those that may accept, at most one for each seat. They are the new era's first voters.
+    pub incarnations: Vec<Incarnation>,
+    /// For each log, the copy that it opens from.
+    pub copies: [Position; LOGS],
+}
+
+/// What entitles the boxes to a new era. Whichever it is, the chips refuse a copy that lacks a commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Warrant {
+    Order(Box<SignedOrder>),
+    StandingPermit,
+    /// The vault never closed. Only boxes that have served since they started accept this.
+    Served,
+}
+
+impl Warrant {
+    pub fn order(&self) -> Option<&SignedOrder> {
+        match self {
+            Self::Order(signed) => Some(signed),
+            Self::StandingPermit | Self::Served => None,
+        }
+    }
+
+    pub fn is_inexact(&self) -> bool {
+        self.order().is_some_and(|signed| signed.order.inexact)
+    }
+}
+
+impl Ballot {
+    pub fn id(&self) -> OrderId {
+        OrderId::of(self.acceptance())
+    }
+
+    /// What a chip signs when it accepts.
+    pub fn acceptance(&self) -> [u8; 32] {
+        blake3::derive_key("hushvault 2 acceptance", &encode(self))
+    }
+
+    /// Whether these seats are enough to open the vault.
+    ///
+    /// Until its chip promises an era, the founder gives out the secrets by the founding charter. So log 0, which
+    /// amends that charter, cannot begin without it.
+    pub fn is_carried_by(&self, charter: &Charter, seats: impl Iterator<Item = Seat>) -> bool {
+        let seats = Vec::from_iter(seats);
+        let is_first = self.copies[0] == Position::GENESIS;
+        seats.len() >= charter.majority() && (!is_first || seats.contains(&0))
+    }
+
+    /// Judges the warrant by what is in force at the end of a log's copy. Log 0 has the last word.
+    pub fn check_warrant(
+        &self,
+        log: usize,
+        copy: &InForce,
+        roster_key: &[u8; 32],
+    ) -> Result<(), OrderError> {
+        match &self.warrant {
+            Warrant::Order(signed) => {
+                signed.verify(copy, roster_key)?;
+                signed.order.allows(self.era, &self.copies)?;
+                match log {
+                    0 => signed.check_office(copy),
+                    _ => Ok(()),
+                }
+            }
+            Warrant::StandingPermit if log == 0 && !copy.permit.is_usable() => {
+                Err(OrderError::NoPermit)
+            }
+            Warrant::StandingPermit | Warrant::Served => Ok(()),
+        }
+    }
+
+    /// What this log must record of the era before anything else, for the fleet's statement to count.
+    pub fn record(&self, log: usize) -> Option<CharterCommand> {
+        match &self.warrant {
+            Warrant::Order(signed) if signed.order.inexact => {
+                Some(CharterCommand::ReopenedInexactly(signed.order.era))
+            }
+            Warrant::StandingPermit if log == 0 => Some(CharterCommand::PermitUsed),
+            _ => None,
+        }
+    }
+}
+
+/// A chip's vote on these copies. Any majority of chips includes one that acknowledged the last commit, and that one
+/// refuses a copy without it.
+pub fn vouch(
+    marks: &[Position; LOGS],
+    recall: Recall,
+    copies: &[Position; LOGS],
+    may_be_inexact: bool,
+) -> Result<(), OrderError> {
+    match recall {
+        Recall::Lost => return Err(OrderError::MarksLost),
+        Recall::Inexact if !may_be_inexact => return Err(OrderError::MarksInexact),
+        Recall::Inexact | Recall::Exact => {}
+    }
+    match (0..LOGS).find(|&log| marks[log] > copies[log]) {
+        Some(log) => Err(OrderError::MarkAhead(log)),
+        None => Ok(()),
+    }
+}

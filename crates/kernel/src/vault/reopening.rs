@@ -1,0 +1,334 @@
+//! How a box goes from one era to the next: freeze first, then choose.
+//!
+//! 1. A box that has a reason says that it is *willing*. As with Raft's pre-vote, that binds it to nothing.
+//! 2. Once a majority could open the vault, its chip *promises* the era. Its marks and copies then stand still.
+//! 3. One box drafts a ballot from the promises. Each chip *accepts* one, and `consensus/opening.rs` counts them.
+//!
+//! If the vault does not serve in time, the boxes try again in the next era. Safety rests on the chip's two steps, on the
+//! opener's checks, and here on `follow` alone. `docs/proofs.md` has the argument.
+
+use std::time::Duration;
+
+use super::Vault;
+use super::canvass::{Canvass, draft, freshest};
+use crate::base::Signature;
+use crate::base::hardware::{Position, Recall};
+use crate::base::tuning::{ANNOUNCE_TICKS, BALLOT_TICKS, DRAFT_TICKS, ERAS_AHEAD, ORDER_TICKS};
+use crate::charter::ballot::{Ballot, Warrant, vouch};
+use crate::charter::order::{OrderError, SignedOrder};
+use crate::consensus::opening::Opening;
+use crate::context::host::Host;
+use crate::disk::journal::{Job, LogCopy};
+use crate::frames::{Frame, Stance, Support};
+use crate::operator::Notice;
+use crate::replica::Reopened;
+
+#[derive(Default)]
+pub(super) enum Phase {
+    #[default]
+    Unbound,
+    /// Its chip has promised the box's era, and it has no ballot yet.
+    Promised(Box<Stance>),
+    Following(Box<Opening>),
+}
+
+#[derive(Default)]
+pub(super) struct Reopener {
+    pub phase: Phase,
+    /// The custodians' latest order, and when it came.
+    order: Option<(SignedOrder, Duration)>,
+    /// Why this box's chip could not accept it.
+    pub refusal: Option<OrderError>,
+    /// Whether the standing permit seems usable. A ledger may lack the latest amendments, so a journal is asked.
+    has_permit: Option<bool>,
+    pub has_served: bool,
+    /// The eras that it has entered since it last served, and until when it waits for the last to open.
+    attempts: Option<(u32, Duration)>,
+    canvass: Canvass,
+    /// The step that it last announced, and since when a majority could have taken the next.
+    step: Option<((u32, bool), Option<Duration>)>,
+    next_announcement: Duration,
+    /// For the journal.
+    job: Option<Job>,
+}
+
+impl<H: Host> Vault<H> {
+    /// Takes an order. `Ok` means that it is well signed; `status` then shows what came of it.
+    pub fn submit(&mut self, signed: SignedOrder) -> Result<(), OrderError> {
+        // Whoever opens a log checks the order again, against its copy.
+        signed.verify(self.in_force(), &self.cx.keys.roster_key())?;
+        if self.cx.keys.would_skip_eras(&signed.order) {
+            return Err(OrderError::SkipsEras);
+        }
+        if self.serves() {
+            signed.check_office(self.in_force())?;
+        }
+        let found = &self.journal.found;
+        if found.recall != Recall::Lost && signed.order.is_spent_by(&found.marks.logs) {
+            return Err(OrderError::Spent);
+        }
+        let (own, now) = (&mut self.reopener, self.cx.now);
+        if (own.order.as_ref()).is_none_or(|(held, _)| held.order != signed.order) {
+            own.attempts = own.attempts.map(|_| (0, now));
+            (own.order, own.refusal) = (Some((signed, now)), None);
+        }
+        Ok(())
+    }
+
+    /// An incarnation enters an era at most once, so it never forgets a vote that it gave there.
+    pub(super) fn enter(&mut self, era: u32) {
+        self.has_joined = true;
+        if era > self.era {
+            self.era = era;
+            let own = &mut self.reopener;
+            let failed = own.attempts.map_or(0, |(count, _)| count);
+            // Boxes may be fetching a large copy, and each attempt wears a TPM.
+            let patience = self.cx.ticks(BALLOT_TICKS << failed.min(20));
+            own.attempts = Some((failed + 1, self.cx.now + patience));
+            (own.phase, own.job) = (Phase::Unbound, None);
+            self.logs
+                .iter_mut()
+                .for_each(|log| log.enter(&self.cx, era));
+            self.requests.dismiss(&mut self.cx);
+            self.cx.notice(Notice::Entered(era));
+        }
+    }
+
+    pub(super) fn tick_reopening(&mut self) {
+        if self.serves() {
+            let has_permit = self.in_force().permit.is_usable();
+            let own = &mut self.reopener;
+            (own.phase, own.attempts) = (Phase::Unbound, None);
+            (own.has_permit, own.refusal) = (Some(has_permit), None);
+            own.has_served |= self.journal.found.recall == Recall::Exact;
+            // A box that has just resumed seems to serve, by the frames that waited for it.
+            (own.order).take_if(|(_, at)| !self.cx.within(ORDER_TICKS, *at));
+        }
+        let stance = self.stance();
+        let own = &mut self.reopener;
+        let step = stance.as_ref().map(Stance::step);
+        let is_new = step != own.step.map(|(step, _)| step);
+        if is_new {
+            own.step = step.map(|step| (step, None));
+        }
+        if is_new || self.cx.now >= own.next_announcement {
+            own.next_announcement = self.cx.now + self.cx.ticks(ANNOUNCE_TICKS);
+            if let Phase::Following(opening) = &own.phase {
+                opening.announce(&mut self.cx);
+            }
+            if let Some(stance) = &stance {
+                self.cx.broadcast(&Frame::Stance(stance.clone().into()));
+            }
+        }
+        if let Some(stance) = stance {
+            self.take_next_step(stance);
+        }
+    }
+
+    /// What this box has to say, if it has a reason to want a new era.
+    fn stance(&self) -> Option<Stance> {
+        let (own, cx) = (&self.reopener, &self.cx);
+        // One broken box must not use up the eras.
+        let order = own.order.as_ref().map(|(signed, _)| signed.order.era);
+        let next = self.era.checked_add(1)?.max(order.unwrap_or(0));
+        let is_near = |era: &u32| *era > self.era && era.saturating_sub(next) <= ERAS_AHEAD;
+        let heard = || own.canvass.recent(cx).filter(|it| is_near(&it.era));
+        let is_patient = own.attempts.is_some_and(|(_, until)| cx.now < until);
+        if is_patient && !heard().any(|it| it.is_promised) {
+            return match &own.phase {
+                Phase::Promised(stance) => Some(Stance::clone(stance)),
+                Phase::Unbound | Phase::Following(_) => None,
+            };
+        }
+        let has_warrant = order.is_some() || own.has_permit == Some(true);
+        if !self.wants_renewal() && (!has_warrant || self.serves()) {
+            return None;
+        }
+        // A box that is stranded and says nothing can follow only into a later era than its own.
+        let silent =
+            (self.joiners.eras(cx)).filter(|(seat, _)| own.canvass.of(cx, *seat).is_none());
+        let beyond = silent.map(|(_, era)| era).filter(is_near);
+        let eras = (beyond.map(|era| era.saturating_add(1))).chain(heard().map(|it| it.era));
+        Some(self.describe(eras.fold(next, u32::max), false))
+    }
+
+    /// A box in a later era is stranded: its chip acknowledges nothing of this one. So the others join it.
+    fn wants_renewal(&self) -> bool {
+        let is_ahead =
+            |(_, era): (_, u32)| (1..=ERAS_AHEAD).contains(&era.saturating_sub(self.era));
+        let own = &self.reopener;
+        own.has_served && (own.attempts.is_some() || self.joiners.eras(&self.cx).any(is_ahead))
+    }
+
+    fn describe(&self, era: u32, is_promised: bool) -> Stance {
+        let found = &self.journal.found;
+        Stance {
+            incarnation: self.cx.me,
+            era,
+            is_promised,
+            has_served: self.reopener.has_served,
+            marks: found.marks.logs,
+            recall: found.recall,
+            copies: std::array::from_fn(|log| self.logs[log].openable(found.copies[log])),
+        }
+    }
+
+    fn take_next_step(&mut self, mine: Stance) {
+        let (era, is_promised) = mine.step();
+        let (cx, canvass) = (&self.cx, &self.reopener.canvass);
+        let others = canvass.recent(cx).filter(|it| it.era == era);
+        let mut all = Vec::from_iter(others.chain([&mine]));
+        all.sort_by_key(|it| it.incarnation.seat());
+        let level = Vec::from_iter(
+            all.iter()
+                .copied()
+                .filter(|it| it.is_promised >= is_promised),
+        );
+        let ballot = self.draft(era, &level);
+        let refusal = self.refusal(&mine, &all).filter(|_| ballot.is_none());
+        // All wait one turn for stragglers. Then boxes draft one after another, and each era has another go first.
+        let is_whole =
+            level.len() >= [cx.charter.all_seats().count(), all.len()][usize::from(is_promised)];
+        let place = all.iter().position(|it| it.incarnation == cx.me);
+        let place = (place.unwrap_or_default() + era as usize) % all.len();
+        let turns = u32::from(!is_whole) + if is_promised { place as u32 } else { 0 };
+        // That box has seen a majority, and may know the seats better than this one.
+        let is_led = !is_promised && all.iter().any(|it| it.is_promised);
+
+        let (own, now) = (&mut self.reopener, self.cx.now);
+        let since = own.step.and_then(|(_, since)| since).unwrap_or(now);
+        own.step = Some((mine.step(), ballot.is_some().then_some(since)));
+        if let Some(refusal) = refusal.filter(|it| own.refusal.replace(*it) != Some(*it)) {
+            self.cx.notice(Notice::RefusedOrder(refusal));
+        }
+        match ballot.filter(|_| now >= since + self.cx.ticks(turns * DRAFT_TICKS)) {
+            Some(ballot) if is_promised => self.follow(ballot),
+            Some(_) => self.reopener.job = Some(Job::Promise(era)),
+            None if is_led => self.reopener.job = Some(Job::Promise(era)),
+            None => {}
+        }
+    }
+
+    fn draft(&self, era: u32, stances: &[&Stance]) -> Option<Ballot> {
+        let own = &self.reopener;
+        let lean = own.attempts.is_some_and(|(count, _)| count % 2 == 0);
+        let under = |warrant| draft(&self.cx.charter, era, warrant, stances, lean);
+        let renewal = under(Warrant::Served);
+        if renewal.is_some() && self.wants_renewal() {
+            return renewal;
+        }
+        let by_order = (own.order.clone()).and_then(|(it, _)| under(Warrant::Order(it.into())));
+        // A majority that has served was only cut off, and will elect leaders.
+        let is_closed = renewal.is_none() && own.has_permit == Some(true);
+        by_order.or_else(|| under(Warrant::StandingPermit).filter(|_| is_closed))
+    }
+
+    /// Why this box's chip would refuse even the freshest copies, once all have had time to show theirs.
+    fn refusal(&self, mine: &Stance, all: &[&Stance]) -> Option<OrderError> {
+        let (signed, at) = self.reopener.order.as_ref()?;
+        let refusal = vouch(
+            &mine.marks,
+            mine.recall,
+            &freshest(all),
+            signed.order.inexact,
+        )
+        .err();
+        refusal.filter(|_| !self.cx.within(DRAFT_TICKS, *at))
+    }
+
+    pub(super) fn hear_stance(&mut self, stance: Stance) {
+        if stance.incarnation.seat() != self.cx.me.seat() {
+            self.reopener.canvass.heard(&self.cx, stance);
+        }
+    }
+
+    pub(super) fn hear_support(&mut self, support: Support) {
+        (self.reopener.canvass).has_ballot(support.seat, support.ballot.era);
+        if matches!(self.reopener.phase, Phase::Promised(_)) {
+            self.follow(support.ballot.clone());
+        }
+        if let Phase::Following(opening) = &mut self.reopener.phase
+            && support.seat != self.cx.me.seat()
+        {
+            opening.hear(support);
+        }
+    }
+
+    /// A box follows the first ballot that names it, whatever its chip makes of that: it may alone have a named copy.
+    fn follow(&mut self, ballot: Ballot) {
+        let is_named = ballot.era == self.era && ballot.incarnations.contains(&self.cx.me);
+        if is_named && (ballot.warrant != Warrant::Served || self.reopener.has_served) {
+            self.reopener.job = Some(Job::Accept(ballot.clone().into()));
+            self.reopener.phase = Phase::Following(Opening::new(ballot).into());
+            self.logs.iter_mut().for_each(|log| log.own_copy.name());
+        }
+    }
+
+    pub(super) fn next_reopening_job(&mut self) -> Option<Job> {
+        let (own, copies) = (&mut self.reopener, self.journal.found.copies);
+        if let Some(job) = own.job.take() {
+            return Some(job);
+        }
+        if let Phase::Following(opening) = &own.phase {
+            let log = self
+                .logs
+                .iter_mut()
+                .position(|it| it.own_copy.begin_read())?;
+            // An older copy matters too: it may hold enrollments that only a damaged store has taken in.
+            let at = opening.ballot.copies[log].min(copies[log]);
+            return Some(Job::Read { log, at });
+        }
+        let is_in_doubt = own.has_permit.is_none() && self.cx.charter.tpm.is_some();
+        (is_in_doubt && self.joiners.make_a_majority_with_us(&self.cx)).then(|| {
+            own.has_permit = Some(false);
+            let (log, at) = (0, copies[0]);
+            Job::Read { log, at }
+        })
+    }
+
+    pub(super) fn promised(&mut self, era: u32) {
+        if era > self.era {
+            let stance = self.describe(era, true);
+            self.enter(era);
+            self.reopener.phase = Phase::Promised(stance.into());
+        }
+    }
+
+    pub(super) fn accepted(&mut self, era: u32, verdict: Result<Signature, OrderError>) {
+        if let Phase::Following(opening) = &mut self.reopener.phase
+            && opening.ballot.era == era
+        {
+            (opening.accepted).extend(verdict.ok().map(|it| (self.cx.me.seat(), it)));
+            opening.announce(&mut self.cx);
+            self.reopener.refusal = verdict.err();
+            (self.cx).notice(verdict.map_or_else(Notice::RefusedOrder, |_| Notice::Accepted(era)));
+        }
+    }
+
+    pub(super) fn copy_read(&mut self, log: usize, at: Position, copy: Option<Box<LogCopy>>) {
+        if let Some(copy) = copy.as_ref().filter(|_| log == 0) {
+            let in_force = self.logs[0].in_force_after(copy, &self.cx);
+            self.reopener.has_permit = Some(in_force.is_some_and(|it| it.permit.is_usable()));
+        }
+        if let Phase::Following(opening) = &self.reopener.phase
+            && self.logs[log].own_copy.end_read()
+        {
+            let named = at == opening.ballot.copies[log];
+            match copy {
+                Some(copy) => self.logs[log].open(Reopened {
+                    copy: *copy,
+                    ballot: opening.ballot.clone(),
+                    named,
+                }),
+                None if named => self.cx.notice(Notice::CopyGone(log)),
+                None => {}
+            }
+        }
+    }
+
+    pub(super) fn open_what_has_carried(&mut self) {
+        if let Phase::Following(opening) = &mut self.reopener.phase {
+            (self.logs.iter_mut()).for_each(|log| log.open_if_carried(&mut self.cx, opening));
+        }
+    }
+}

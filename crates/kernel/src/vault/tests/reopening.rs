@@ -1,0 +1,296 @@
+//! One box's part in a reopening. The test speaks for its two peers and its journal.
+
+use super::*;
+use crate::charter::ballot::Warrant;
+use crate::charter::order::{Order, OrderError, SignedOrder};
+use crate::charter::permit::Permit;
+use crate::fixtures::order;
+use crate::frames::{Stance, Support};
+use crate::vault::canvass::draft;
+
+const OLDER: Position = Position { index: 5, ..NAMED };
+
+fn stance(seat: Seat, era: u32, is_promised: bool) -> Stance {
+    Stance {
+        incarnation: incarnation(seat, 0, 0),
+        era,
+        is_promised,
+        has_served: true,
+        marks: [OLDER; LOGS],
+        recall: Recall::Exact,
+        copies: [NAMED; LOGS],
+    }
+}
+
+fn support(ballot: &Ballot, seat: Seat) -> Frame {
+    let support = Support {
+        ballot: ballot.clone(),
+        seat,
+        acceptance: Some(Signature([0; 64])),
+        voters: Default::default(),
+    };
+    Frame::Support(support.into())
+}
+
+struct Scene {
+    vault: Vault<Policy>,
+    ballot: Ballot,
+    found: Found,
+    clock: Rc<Cell<Duration>>,
+}
+
+impl Scene {
+    fn new(own: Position) -> Self {
+        let clock = Rc::<Cell<Duration>>::default();
+        let (vault, mut ballot, found) = box_with(own, clock.clone());
+        ballot.incarnations[0] = vault.cx.me;
+        Self {
+            vault,
+            ballot,
+            found,
+            clock,
+        }
+    }
+
+    /// It has served, and box 2 is in a later era.
+    fn hear_a_stranded_box(&mut self) {
+        self.vault.reopener.has_served = true;
+        let join = Join {
+            incarnation: incarnation(2, 0, 0),
+            era: 1,
+            fit: [false; LOGS],
+        };
+        self.vault.receive(2, Frame::Join(join));
+    }
+
+    /// The jobs that it asks for in 0.8 s. Its chip promises, and refuses every ballot.
+    fn jobs(&mut self) -> Vec<Job> {
+        let mut jobs = Vec::new();
+        for _ in 0..40 {
+            self.clock.update(|now| now + self.vault.cx.ticks(1));
+            self.vault.poll();
+            for effect in self.vault.cx.host.take_effects() {
+                let crate::policy::Effect::Journal(JournalJob(job)) = effect else {
+                    continue;
+                };
+                let result = Ok(match &job {
+                    Job::Promise(era) => Done::Promised(Some(*era)),
+                    Job::Accept(it) => Done::Accepted(it.era, Err(OrderError::MarkAhead(1))),
+                    &Job::Read { log, at } => Done::Read {
+                        log,
+                        at,
+                        copy: None,
+                    },
+                    _ => Done::Written {
+                        segment_bytes: 0,
+                        advances: 0,
+                    },
+                });
+                let found = self.found.clone();
+                (self.vault).handle(Event::Journal(JournalDone { result, found }));
+                jobs.push(job);
+            }
+        }
+        jobs
+    }
+
+    /// It has promised era 1, and is sent these ballots.
+    fn jobs_for(&mut self, ballots: &[Ballot]) -> Vec<Job> {
+        self.vault.promised(1);
+        (ballots.iter()).for_each(|it| self.vault.receive(1, support(it, 1)));
+        self.jobs()
+    }
+}
+
+/// It may be the only box with the named copy. An older one may hold a key that the freshest box has lost to damage.
+#[test]
+fn a_box_reads_the_named_copy_or_its_older_one_though_its_own_chip_refused_the_ballot() {
+    for (own, expected) in [(Position { index: 12, ..NAMED }, NAMED), (OLDER, OLDER)] {
+        let mut scene = Scene::new(own);
+        let jobs = scene.jobs_for(&[scene.ballot.clone()]);
+        let is_read = |job: &&Job| matches!(job, Job::Read { at, .. } if *at == expected);
+        assert_eq!(jobs.iter().filter(is_read).count(), LOGS);
+    }
+}
+
+/// To open again would forget the votes of this era.
+#[test]
+fn a_box_follows_only_the_first_ballot_that_names_it() {
+    let mut scene = Scene::new(NAMED);
+    let mut ballots = [(); 4].map(|()| scene.ballot.clone());
+    ballots[0].incarnations[0] = incarnation(0, 0, 1);
+    ballots[1].era = 2;
+    ballots[3].copies = [OLDER; LOGS];
+    let jobs = scene.jobs_for(&ballots);
+    assert!(matches!(&jobs[0], Job::Accept(it) if **it == ballots[2]));
+    assert_eq!(jobs.len(), 1 + LOGS);
+}
+
+#[test]
+fn only_a_box_that_has_served_accepts_a_ballot_with_no_order() {
+    for has_served in [false, true] {
+        let mut scene = Scene::new(NAMED);
+        scene.vault.reopener.has_served = has_served;
+        scene.ballot.warrant = Warrant::Served;
+        let jobs = scene.jobs_for(&[scene.ballot.clone()]);
+        assert_eq!(jobs.is_empty(), !has_served);
+    }
+}
+
+#[test]
+fn a_chip_promises_only_while_a_majority_are_willing() {
+    let mut scene = Scene::new(NAMED);
+    let promises = |scene: &mut Scene, from, stance: Stance| {
+        scene.hear_a_stranded_box();
+        hear_by_detour(
+            &mut scene.vault,
+            &Frame::Stance(stance.into()).encode(),
+            from,
+        );
+        matches!(scene.jobs()[..], [Job::Promise(2)])
+    };
+    (scene.vault).receive(1, Frame::Stance(stance(1, 2, false).into()));
+    scene.clock.set(Duration::from_secs(60));
+    assert!(
+        !promises(&mut scene, 1, stance(1, 1, false)),
+        "that is an old era"
+    );
+    assert!(
+        !promises(&mut scene, 1, stance(0, 2, false)),
+        "that is its own word, sent back"
+    );
+    assert!(!promises(&mut scene, 0, stance(0, 2, false)), "so is that");
+    assert!(promises(&mut scene, 1, stance(1, 2, false)));
+}
+
+#[test]
+fn a_box_with_no_reason_promises_nothing_whatever_its_peers_do() {
+    let mut scene = Scene::new(NAMED);
+    (1..3)
+        .for_each(|seat| (scene.vault).receive(seat, Frame::Stance(stance(seat, 1, true).into())));
+    assert!(scene.jobs().is_empty());
+}
+
+#[test]
+fn a_lean_ballot_does_without_a_tail_that_a_majority_can_spare_unless_the_custodians_saw_it() {
+    let cx = context(3);
+    let mut stances = [0, 1, 2].map(|seat| stance(seat, 1, true));
+    let tail = Position { index: 12, ..NAMED };
+    (stances[0].copies[3], stances[0].marks[3]) = (tail, tail);
+    (stances[1].copies[3], stances[2].marks[3]) = (OLDER, NAMED);
+    let copy = |warrant, lean| {
+        let ballot = draft(&cx.charter, 1, warrant, &stances.each_ref(), lean);
+        ballot.map(|it| it.copies[3])
+    };
+    assert_eq!(copy(Warrant::Served, false), Some(tail));
+    assert_eq!(copy(Warrant::Served, true), Some(NAMED));
+    let seen = |end| {
+        let mut copies = [OLDER; LOGS];
+        copies[3] = end;
+        Warrant::Order(order(&cx, copies).into())
+    };
+    assert_eq!(copy(seen(tail), true), Some(tail));
+    assert_eq!(copy(seen(Position { index: 13, ..NAMED }), true), None);
+}
+
+fn signed_by_custodian_9(
+    mut signed: SignedOrder,
+    in_force: &mut crate::amendment::InForce,
+) -> Warrant {
+    use ed25519_dalek::{Signer, SigningKey};
+
+    let key = SigningKey::from_bytes(&[9; 32]);
+    let public = PublicKey(key.verifying_key().to_bytes());
+    in_force.charter.custodians = vec![public];
+    signed.signatures = vec![(
+        public,
+        Signature(key.sign(&signed.order.digest()).to_bytes()),
+    )];
+    Warrant::Order(signed.into())
+}
+
+#[test]
+fn an_opener_takes_an_order_until_every_log_has_begun_an_era_since_and_never_for_older_copies() {
+    let cx = context(3);
+    let mut in_force = cx.keys.founding().clone();
+    let mut ballot = ballot(&cx, [NAMED; LOGS]);
+    let check = |it: &Ballot, in_force: &_| it.check_warrant(3, in_force, &cx.keys.roster_key());
+    assert_eq!(
+        check(&ballot, &in_force),
+        Err(OrderError::TooFewSignatures(1))
+    );
+    ballot.warrant = signed_by_custodian_9(order(&cx, [NAMED; LOGS]), &mut in_force);
+    let begun = Position {
+        term: 1 << 32,
+        index: 10,
+    };
+    (ballot.era, ballot.copies) = (7, [begun; LOGS]);
+    assert_eq!(check(&ballot, &in_force), Err(OrderError::Spent));
+    ballot.copies[0] = NAMED;
+    assert_eq!(check(&ballot, &in_force), Ok(()));
+    ballot.copies[0] = OLDER;
+    assert_eq!(check(&ballot, &in_force), Err(OrderError::TooOld));
+}
+
+#[test]
+fn the_standing_permit_opens_three_times_in_a_row_and_only_by_the_copys_own_charter() {
+    let mut cx = context(3);
+    let mut ballot = ballot(&cx, [NAMED; LOGS]);
+    ballot.warrant = Warrant::StandingPermit;
+    assert!(!ballot.warrant.is_inexact());
+    let mut in_force = cx.keys.founding().clone();
+    let permit = |granted| Amendment {
+        fleet: cx.keys.fleet(),
+        serial: 1,
+        nonce: 0,
+        change: Provision::StandingPermit { granted },
+    };
+    assert_eq!(
+        in_force.preview(&permit(true)),
+        Err(OrderError::PermitNeedsTpms)
+    );
+
+    let opens = |in_force: &mut crate::amendment::InForce| {
+        let is_good = ballot
+            .check_warrant(0, in_force, &cx.keys.roster_key())
+            .is_ok();
+        is_good
+            .then(|| in_force.apply(&ballot.record(0).unwrap()))
+            .is_some()
+    };
+    assert!(!opens(&mut in_force));
+    in_force.permit = Permit {
+        is_granted: true,
+        ..Permit::default()
+    };
+    assert!(
+        !in_force.allows(&CharterCommand::PermitRested(1)),
+        "rests are not saved up"
+    );
+    assert_eq!(
+        [(); 4].map(|()| opens(&mut in_force)),
+        [true, true, true, false]
+    );
+    let rested = CharterCommand::PermitRested(1);
+    assert!(in_force.allows(&rested));
+    in_force.apply(&rested);
+    assert!(
+        !in_force.allows(&rested),
+        "two leaders may have seen the same rest"
+    );
+    assert_eq!([(); 2].map(|()| opens(&mut in_force)), [true, false]);
+
+    let [ledger, ..] = Ledger::for_each_log(&cx.keys);
+    let mut log = Replica::new(&mut cx, 1, ledger);
+    let mut is_due = |hours: u64, permit| {
+        cx.now = Duration::from_secs(hours * 3600);
+        log.rest_of(&cx, permit).is_some()
+    };
+    let used = |uses| Permit {
+        uses,
+        ..Permit::default()
+    };
+    let seen = [(9, 0), (10, 1), (17, 1), (18, 1), (19, 2), (26, 2), (27, 2)];
+    let due = seen.map(|(hours, uses)| is_due(hours, used(uses)));
+    assert_eq!(due, [false, false, false, true, false, false, true]);
+}
