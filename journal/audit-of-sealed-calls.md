@@ -60,7 +60,7 @@ failed there for the wrong reason. They were run again with the fifth alone, and
 was of the first version, which had no gateways and no sealed calls.
 
 The last run, at `b024020`, broke no rule, and all 30 probes of the operator and the charter held. The checker noticed each of the 30 ways in
-which that run's record was then doctored. All three runs had the same seed, stories and [faults](../verification/audit/small.toml): sites and
+which that run's record was then doctored. All three runs had the same seed, stories and faults: sites and
 gateways killed and frozen, old disks, a majority frozen, seven boxes wiped, and then every process killed and the vault reopened. Each had
 1,180 accounts, and about 200 other calls a second in the background, in which `hushvault check` found no violation.
 

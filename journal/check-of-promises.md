@@ -1,7 +1,7 @@
 # The check of the promises, after the fixes
 
 An independent review, which read only the promises, the documents and `--help`, ran three tools against the fixes as they came in: the frozen
-[check of the promises](../verification/promises/README.md), [further scenes](../verification/faults/README.md) with the faults behind the known bugs, and [the older audit](../verification/audit/README.md).
+[check of the promises](../verification/promises/README.md), [further scenes](../verification/faults/README.md) with the faults behind the known bugs, and [the older audit](fewer-tools.md).
 Every run is below, and no limit, timing or workload was changed. All shared one machine of 32 cores with much other work. *Load* is its load average, from the least to the most that was seen.
 
 The findings and the first tables end at 9932876. [The later runs](#the-later-runs) are of 23c7c7d, 5277056, c8f0508, e3c3a5a, 4eab6a9, 66d9075, 025ebe6, 3b6fd01, 58af114 and ce35fd4.

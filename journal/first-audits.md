@@ -9,7 +9,7 @@ the checker objects to 58 answers, given while a cut was still being applied. No
 
 ## Results
 
-Every run had 45 boxes 80 ms apart, and the schedule in [workload.toml](../verification/audit/workload.toml): overlapping kills, pauses, restores and
+Every run had 45 boxes 80 ms apart, and the schedule in `verification/audit/workload.toml`: overlapping kills, pauses, restores and
 cuts, 23 boxes frozen, 22 wiped, then all 45 killed and reopened. The runs on 45 machines had a million accounts, a 4-core virtual machine
 for each box, 65 more for the load (50 at `f7c0eeb`, offering the same load), and a power cut that dropped unsynced writes.
 The others shared one machine, and `local.py` has no cuts.

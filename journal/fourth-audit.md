@@ -46,7 +46,7 @@ It is a race, and the runs without it clear nothing.
 
 ## What these records cannot show
 
-[The last audit's list](third-audit.md#what-these-records-cannot-show) still holds. [The coverage table](../verification/audit/coverage.md) has this round's promises, and these have no check here:
+[The last audit's list](third-audit.md#what-these-records-cannot-show) still holds. [The coverage table](../verification/faults/coverage.md) has this round's promises, and these have no check here:
 
 - That a hostile host can break no promise. Every box ran the honest one.
 - That a preparation keeps no `locked`, and that phones leave a gateway that is short of CPU. `batch` does not prepare.

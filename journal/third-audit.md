@@ -1,11 +1,11 @@
 # The audit of peppers, hedges and budgets
 
-An independent review, which read the documents and none of the source, extended [the audit's tools](../verification/audit/README.md) to this round's promises.
+An independent review, which read the documents and none of the source, extended [the audit's tools](../verification/faults/README.md) to this round's promises.
 It ran them at `8429d45`, and again at `2c654fc` after the round's last fixes. **No rule of safety broke. One finding about service is open.**
 
 ## What is newly promised
 
-[The coverage table](../verification/audit/coverage.md) has the whole list. These are the additions, with their results at `2c654fc`.
+[The coverage table](../verification/faults/coverage.md) has the whole list. These are the additions, with their results at `2c654fc`.
 
 | promise | the check | result |
 |---|---|---|

@@ -1,9 +1,10 @@
-// A bad host, preloaded into an unchanged box or gateway: a wrong clock, a full or slow disk, a slow
+// A bad host, preloaded into an unchanged box or gateway: a wrong clock, a full, slow or hung disk, a slow
 // network, and power cuts.
 //
 // BAD_HOST names the server's folder. Its file `host` holds `struct host`, which whoever runs the server
-// may change at any time. For a power cut, kill the server and set `power_was_cut`: before its next start, the
-// writes that it had not synced are undone, reordered or torn. Creating and removing a file are never undone.
+// may change at any time. What a shorter file lacks is 0.
+// For a power cut, kill the server and set `power_was_cut`: before its next start, the writes that it had not
+// synced are undone, reordered or torn. Creating and removing a file are never undone.
 
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -12,6 +13,7 @@
 #include <fcntl.h>
 #include <limits.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -36,6 +38,11 @@ struct host {
     // Noting every write is slow, so it is done only for a server that will lose power.
     int64_t notes_writes;
     int64_t sync_ms, delay_ms, loss_ppm;
+    // No write or sync returns; no write finds room, even within a file; the power fails in the next write.
+    int64_t disk_hangs, disk_refuses, disk_tears;
+    // Those three and `sync_ms` strike only files whose paths begin like `files`, and count how often.
+    int64_t strikes;
+    char files[1024];
 };
 
 // For each write since a file's last sync, `unsynced/INODE` has one of these and then the bytes that it replaced.
@@ -73,20 +80,64 @@ static void remember(int fd, const struct stat *file, off64_t offset, size_t len
     *undo = (struct undo){offset, length, pread64(fd, undo + 1, length, offset), file->st_size};
     int log = open(undo_path(path, file->st_ino), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
     ssize_t size = sizeof *undo + undo->replaced;
-    must(undo->replaced >= 0 && log >= 0 && write(log, undo, size) == size, "bad host: cannot note a write");
+    must(undo->replaced >= 0 && log >= 0 && REAL(write)(log, undo, size) == size, "bad host: cannot note a write");
     close(log);
     free(undo);
+}
+
+static int strikes(int fd, int64_t fault) {
+    if (!fault) return 0;
+    char link[32], path[PATH_MAX] = "";
+    const char *files = (const char *)host->files;
+    sprintf(link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, sizeof path - 1) < 0 || strncmp(path, files, strlen(files))) return 0;
+    host->strikes++;
+    return 1;
+}
+
+static void spoil_block(int fd, off64_t start, off64_t size) {
+    char junk[BLOCK];
+    memset(junk, 0xa5, BLOCK);
+    if (start < size) must(REAL(pwrite64)(fd, junk, MIN(BLOCK, size - start), start) > 0, "bad host: cannot spoil");
+}
+
+// Every block that this write touches is spoiled, and the server does nothing more.
+static void fail_in_write(int fd, off64_t offset, size_t length) {
+    char link[32];
+    struct stat file;
+    fstat(fd, &file);
+    if (fcntl(fd, F_GETFL) & O_APPEND) offset = file.st_size;
+    if (offset < 0) offset = lseek(fd, 0, SEEK_CUR);
+    sprintf(link, "/proc/self/fd/%d", fd);
+    int plain = open(link, O_WRONLY);
+    for (off64_t end = offset + length, block = offset / BLOCK * BLOCK; block < end; block += BLOCK)
+        spoil_block(plain, block, MAX(end, file.st_size));
+    for (;;) kill(getpid(), SIGSTOP);
+}
+
+static int may_write(int fd, off64_t offset, size_t length) {
+    while (strikes(fd, host->disk_hangs)) usleep(20000);
+    if (length && strikes(fd, host->disk_tears)) fail_in_write(fd, offset, length);
+    if (!strikes(fd, host->disk_refuses)) return 1;
+    errno = ENOSPC;
+    return 0;
+}
+
+ssize_t write(int fd, const void *bytes, size_t length) {
+    return !host || may_write(fd, -1, length) ? REAL(write)(fd, bytes, length) : -1;
 }
 
 ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
     struct stat file;
     if (!host || fstat(fd, &file)) return REAL(pwrite64)(fd, bytes, length, offset);
+    if (!may_write(fd, offset, length)) return -1;
     if (host->disk_is_full && file.st_ino != chip && offset + (off64_t)length > file.st_size) {
         errno = ENOSPC;
         return -1;
     }
+    if (!host->notes_writes) return REAL(pwrite64)(fd, bytes, length, offset);
     pthread_mutex_lock(&locks[file.st_ino % LOCKS]);
-    if (host->notes_writes) remember(fd, &file, offset, length);
+    remember(fd, &file, offset, length);
     ssize_t written = REAL(pwrite64)(fd, bytes, length, offset);
     pthread_mutex_unlock(&locks[file.st_ino % LOCKS]);
     return written;
@@ -95,7 +146,9 @@ ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
 static int sync_with(int (*sync)(int), int fd) {
     struct stat file;
     if (!host || fstat(fd, &file)) return sync(fd);
-    if (host->sync_ms) usleep(host->sync_ms * 1000);
+    while (strikes(fd, host->disk_hangs)) usleep(20000);
+    if (strikes(fd, host->sync_ms)) usleep(host->sync_ms * 1000);
+    if (!host->notes_writes) return sync(fd);
     pthread_mutex_lock(&locks[file.st_ino % LOCKS]);
     int failed = sync(fd);
     if (!failed) forget(file.st_ino);
@@ -263,10 +316,7 @@ static void tear(int fd, const struct undo *undo, unsigned *seed) {
 
 // The disk was in the middle of one of the write's blocks, and all of that is lost, old bytes included.
 static void spoil(int fd, const struct undo *undo, off64_t size, unsigned *seed) {
-    off64_t start = (undo->offset + rand_r(seed) % MAX(undo->length, 1)) / BLOCK * BLOCK;
-    char junk[BLOCK];
-    memset(junk, 0xa5, BLOCK);
-    if (start < size) must(REAL(pwrite64)(fd, junk, MIN(BLOCK, size - start), start) > 0, "bad host: cannot spoil");
+    spoil_block(fd, (undo->offset + rand_r(seed) % MAX(undo->length, 1)) / BLOCK * BLOCK, size);
 }
 
 // Of its unsynced writes a file loses all, or those after a random one, or random sectors, or those and a whole block.

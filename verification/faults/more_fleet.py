@@ -1,27 +1,30 @@
 """More that can be done to a fleet: ailing disks, a link that falls behind, lost answers, name servers, and orders."""
-import asyncio, contextlib, os, re, shlex, socket, struct, subprocess, sys
+import asyncio, contextlib, os, re, shlex, shutil, socket, struct, subprocess, sys
 from pathlib import Path
 import late, network
 from fleet import PIPE, Fleet
 
-DISK_FAULTS = ["well", "slow", "hung", "full", "tear"]   # as in disk.c
+HOST = Path(__file__).resolve().parents[2] / "bench/rehearsal/host.c"
+SETTINGS = "clock_ahead_s disk_is_full power_was_cut notes_writes sync_ms delay_ms loss_ppm disk_hangs disk_refuses disk_tears strikes files".split()
+DISK_FAULTS = {"slow": {"sync_ms": 400}, "hung": {"disk_hangs": 1}, "full": {"disk_refuses": 1}, "tear": {"disk_tears": 1}}
 
 
 class MoreFleet(Fleet):
-    chip = "file"
+    chip, gateways_per_site = "file", 1
 
     async def found(self, per_site, seed):
-        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", self.root / "disk.so", Path(__file__).with_name("disk.c")], check=True)
-        wrapper = self.root / "hushvault"   # it adds the one option that `Fleet.found` lacks
-        wrapper.write_text(f'#!/bin/sh\n[ "$1" = up ] && set -- "$@" --chip {self.chip}\nexec {shlex.quote(self.program)} "$@"\n')
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", self.root / "host.so", HOST, "-ldl", "-pthread"], check=True)
+        wrapper = self.root / "hushvault"   # it adds the options that `Fleet.found` lacks
+        wrapper.write_text(f'#!/bin/sh\n[ "$1" = up ] && set -- "$@" --chip {self.chip} --gateways-per-site {self.gateways_per_site}\n'
+                           f'exec {shlex.quote(self.program)} "$@"\n')
         wrapper.chmod(0o755)
         self.program = wrapper
         await super().found(per_site, seed)
 
     async def start(self, servers):
-        for box in (s for s in servers if s.disk and s.command[0] != "env" and self.chip == "file"):
-            self.set_disks([box], "well")
-            box.command = ["env", f"LD_PRELOAD={self.root / 'disk.so'}", f"AILMENT={self.ailment(box)}", *box.command]
+        for server in (s for s in servers if s.command[0] != "env" and self.chip == "file"):
+            self.host(server).write_bytes(bytes(4096))
+            server.command = ["env", f"LD_PRELOAD={self.root / 'host.so'}", f"BAD_HOST={self.host(server).parent}", *server.command]
         await super().start(servers)
 
     def config(self, server):
@@ -39,30 +42,62 @@ class MoreFleet(Fleet):
         yield
         self.fault("heal", servers), self.trouble(servers if excused else [], add="unseated", drop=kind)
 
-    # Disks.
+    # Hosts and their disks.
 
-    def ailment(self, box):
-        return self.root / f"ailment-{box.seat}"
+    def host(self, server):
+        return self.config(server).with_name("host")
 
-    def set_disks(self, boxes, fault, files=""):
-        for box in boxes:
-            with open(os.open(self.ailment(box), os.O_RDWR | os.O_CREAT), "r+b", buffering=0) as shared:
-                shared.seek(4), shared.write(struct.pack("i1016s", 0, f"{box.disk}/{files}".encode()))
-                shared.seek(0), shared.write(struct.pack("i", DISK_FAULTS.index(fault)))
+    def set_hosts(self, servers, **settings):
+        """Sets fields of host.c's `struct host`, in the order given."""
+        for server in servers:
+            with self.host(server).open("r+b", buffering=0) as shared:
+                for name, value in settings.items():
+                    data = struct.pack("1024s", value.encode()) if name == "files" else struct.pack("q", value)
+                    os.pwrite(shared.fileno(), data, 8 * SETTINGS.index(name))
 
     def struck(self, boxes):
         """Those whose disk's fault has met a write or a sync."""
-        return [box for box in boxes if struct.unpack_from("ii", self.ailment(box).read_bytes())[1]]
+        return [box for box in boxes if struct.unpack_from("q", self.host(box).read_bytes(), 8 * SETTINGS.index("strikes"))[0]]
+
+    @contextlib.contextmanager
+    def hosts(self, kind, servers, excused=False, **settings):
+        with self.ailing(kind, servers, excused):
+            self.set_hosts(servers, **settings)
+            yield
+            self.set_hosts(servers, **dict.fromkeys(settings, 0))
 
     @contextlib.contextmanager
     def disks(self, fault, boxes, files="", excused=True):
-        with self.ailing(f"{fault}_disk", boxes, excused):
-            self.set_disks(boxes, fault, files)
+        for box in boxes:
+            self.set_hosts([box], strikes=0, files=f"{box.disk}/{files}")
+        with self.hosts(f"{fault}_disk", boxes, excused, **DISK_FAULTS[fault]):
             yield
             self.record.note("struck", servers=[box.name for box in self.struck(boxes)])
             if not self.struck(boxes):
                 self.record.note("error", what=f"the fault `{fault}` met no write to `{files}*`")
-            self.set_disks(boxes, "well")
+        self.set_hosts(boxes, files="")
+
+    async def cut_power(self, boxes, rng):
+        """In a second these boxes die, and what they had not synced is lost, reordered or torn."""
+        for box in boxes:
+            shutil.rmtree(unsynced := self.host(box).with_name("unsynced")), unsynced.mkdir()
+        self.set_hosts(boxes, notes_writes=1)
+        await asyncio.sleep(1)
+        self.kill(boxes), self.fault("power_cut", boxes)
+        for box in boxes:
+            self.set_hosts([box], notes_writes=0, power_was_cut=rng.randrange(1, 2**31))
+
+    def damage(self, boxes, rng):
+        """Half the files of these dead boxes get up to a block of noise, and one in twenty is cut short."""
+        self.fault("damage", boxes)
+        for path in sorted(path for box in boxes for path in Path(box.disk).rglob("*") if path.is_file()):
+            size, fate = path.stat().st_size, rng.randrange(20)
+            with path.open("r+b") as file:
+                file.seek(at := rng.randint(0, size))
+                if fate == 0:
+                    file.truncate()
+                elif fate <= 10:
+                    file.write(rng.randbytes(min(rng.randrange(1, 4096), size - at)))
 
     # The network.
 

@@ -1,29 +1,24 @@
-#!/usr/bin/env python3
-"""A fleet whose allowance and budget for deletions run out, through a power cut. Its one argument is the hushvault program."""
+"""A fleet whose allowance and budget for deletions run out, through a power cut."""
 
 import json
 import subprocess
-import sys
-import tempfile
 from collections import Counter
-from pathlib import Path
 
 from charter_probes import order
-from local import Fleet, cut_power
-from operator_probes import KEY, PASSWORD, ask, report
-from schedule import SITES
+from operator_probes import KEY, PASSWORD, ask
 
+SITES = 5
 ALLOWANCE, DELETIONS, PORT = 100, 10, "17300"
 ACCOUNTS = [f"account-{n}" for n in range(100)]
 
 
-def found(binary, out):
-    folder = out / "fleet"
+def found(fleets):
+    binary, folder = fleets.binary, fleets.root / "allowance/fleet"
     subprocess.run([binary, "lay-out", "--dir", folder, *["--site", "127.0.0.1"] * SITES, "--port", PORT, "--cheap-stretching"], check=True, capture_output=True)
     charter = json.loads((folder / "charter.json").read_text())
     charter["charter"]["order"] |= {"allowance": ALLOWANCE, "deletions": DELETIONS}
     (folder / "charter.json").write_text(json.dumps(charter))
-    return Fleet(binary, out, per_site=1)
+    return fleets.start("allowance")
 
 
 def ask_all(fleet, op, accounts=ACCOUNTS, **fields):
@@ -33,11 +28,12 @@ def ask_all(fleet, op, accounts=ACCOUNTS, **fields):
     return Counter(json.loads(line)["result"] for line in answers.splitlines())
 
 
-def probes(fleet):
+def probes(fleets):
+    fleet = found(fleets)
     yield "enrollments", ask_all(fleet, "enroll", password=PASSWORD, key=KEY)["enrolled"], len(ACCOUNTS)
     verdicts = sum(ask_all(fleet, "recover", password=f"typo-{n}")["wrong"] for n in range(4))
     yield f"that 400 wrong tries hear no more verdicts than the allowance, and over half as many ({verdicts})", ALLOWANCE / 2 < verdicts <= ALLOWANCE, True
-    yield "a reopening", cut_power(fleet)[0], True
+    yield "a reopening", fleet.cut_power(), True
     answered = [ask_all(fleet, "recover", password=password).keys() - {"refused", "unknown"} for password in ("typo-4", PASSWORD)]
     yield "what wrong and right passwords hear after it", answered, [set(), set()]
     yield "an enrollment", ask(fleet, "enroll", key=KEY), "enrolled"
@@ -45,17 +41,3 @@ def probes(fleet):
     yield "keys after it", ask_all(fleet, "recover", password=PASSWORD)["key"], len(ACCOUNTS)
     yield "the deletions made, of 100 at once", ask_all(fleet, "delete")["locked"], DELETIONS
     yield "the keys that are left", ask_all(fleet, "recover", password=PASSWORD)["key"], len(ACCOUNTS) - DELETIONS
-
-
-def main():
-    with tempfile.TemporaryDirectory() as folder:
-        fleet = found(str(Path(sys.argv[1]).resolve()), Path(folder))
-        try:
-            failed = report(probes(fleet))
-        finally:
-            fleet.stop()
-    sys.exit(failed)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,8 +1,7 @@
-#!/usr/bin/env python3
 """A gateway that drops, duplicates, delays, replays, swaps and damages calls and replies, and forges hints.
 
 It takes datagrams and HTTPS from phones, and has links of its own to the boxes, so no honest gateway merges its copies. Its
-arguments are a fleet's folder and the audit's. SIGUSR1 makes it replay every `finish` that it has seen, and SIGTERM ends it.
+arguments are a fleet's folder and the audit's. SIGUSR1 makes it replay every `finish` that it has seen. On SIGTERM it prints what it found.
 """
 
 import asyncio
@@ -20,7 +19,7 @@ from collections import Counter, defaultdict
 from contextlib import closing, suppress
 from pathlib import Path
 
-from clients import HINTS, RAW_PATIENCE_S, append, box_addresses, connect, reply, send
+from raw import HINTS, RAW_PATIENCE_S, Links, reply, send
 
 # What is done to a call, and how often.
 DEEDS = {"deliver": 10, "drop the call": 1, "drop the reply": 2, "duplicate": 3, "delay": 2, "refuse, and deliver later": 2,
@@ -46,10 +45,19 @@ def damaged(data):
 
 
 class Gateway:
-    def __init__(self, boxes, wire, datagrams):
-        self.boxes, self.wire, self.socket = boxes, wire, datagrams
+    def __init__(self, folder, wire):
+        self.folder, self.links, self.wire = folder, Links(folder), wire
+        self.listener, self.socket = socket.create_server(("127.0.0.1", 0)), socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        self.socket.bind(("127.0.0.1", 0))
+        self.address = {"url": f"https://127.0.0.1:{self.listener.getsockname()[1]}", "datagrams": f"127.0.0.1:{self.socket.getsockname()[1]}"}
         self.pieces, self.finishes, self.last_answer = defaultdict(dict), {}, bytes(ANSWER_BYTES + 1)
         self.done, self.broken, self.tasks = Counter(), Counter(), set()
+
+    async def listen(self):
+        tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        tls.load_cert_chain(self.folder / "gateways/0/certificate.pem", self.folder / "gateways/0/key.pem")
+        await asyncio.start_server(self.serve_https, sock=self.listener, ssl=tls, backlog=4096)
+        asyncio.get_running_loop().add_reader(self.socket, self.read_datagrams)
 
     def spawn(self, work):
         self.tasks.add(task := asyncio.create_task(work))
@@ -60,10 +68,10 @@ class Gateway:
         await asyncio.sleep(after_s)
         with suppress(OSError, EOFError):
             async with asyncio.timeout(RAW_PATIENCE_S):
-                reader, writer = await connect(random.choice(self.boxes))
+                reader, writer = await self.links.connect(random.randrange(len(self.links.addresses)))
                 with closing(writer):
                     send(writer, call)
-                    body = (await reply(reader))[2:-1]
+                    body = await reply(reader)
             self.wire.write(body)
             if body[0] == 0:
                 self.last_answer = body
@@ -150,37 +158,47 @@ class Gateway:
             self.spawn(self.deliver(call, random.uniform(0.01, 10)))
 
 
-async def run(folder, out, listener, datagrams):
+class Staller(Gateway):
+    """It never gives an answer. It is so many seconds late, then gives this hint, and may secretly deliver the call."""
+
+    def __init__(self, folder, wire, late_s, hint, delivers):
+        super().__init__(folder, wire)
+        self.late_s, self.hint, self.delivers = late_s, hint, delivers
+
+    async def mistreat(self, call):
+        self.done["calls"] += 1
+        if self.delivers:
+            self.spawn(self.deliver(call))
+        await asyncio.sleep(self.late_s)
+        return bytes([1, HINTS.index(self.hint)])
+
+    async def serve(self, packet):
+        if not packet[28:-16]:
+            await asyncio.sleep(self.late_s)
+        return await super().serve(packet)
+
+
+async def run(gateway):
     loop, ended = asyncio.get_running_loop(), asyncio.Event()
-    with (out / "wire").open("ab") as wire:
-        gateway, tls = Gateway(box_addresses(folder), wire, datagrams), ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-        tls.load_cert_chain(folder / "gateways/0/certificate.pem", folder / "gateways/0/key.pem")
-        await asyncio.start_server(gateway.serve_https, sock=listener, ssl=tls, backlog=4096)
-        loop.add_reader(datagrams, gateway.read_datagrams)
-        loop.add_signal_handler(signal.SIGUSR1, gateway.replay_all)
-        loop.add_signal_handler(signal.SIGTERM, ended.set)
-        await ended.wait()
-        for task in gateway.tasks:
-            task.cancel()
-    record, done = out / "hostile.jsonl", gateway.done
+    await gateway.listen()
+    loop.add_signal_handler(signal.SIGUSR1, gateway.replay_all)
+    loop.add_signal_handler(signal.SIGTERM, ended.set)
+    await ended.wait()
+    for task in gateway.tasks:
+        task.cancel()
     needed = [*DEEDS, "late copies that a box answered", "replays at the end", "datagrams", "HTTPS requests"]
-    append(record, {"probe": "the hostile gateway did all that it can", "promise": "0", "held": all(done[each] for each in needed), "saw": done})
-    append(record, {"probe": "calls are padded, answers have one size, and no box takes a call that was tampered with",
-                    "promise": "8", "held": not gateway.broken.total(), "saw": gateway.broken})
+    findings = {"left_undone": [each for each in needed if not gateway.done[each]], "broken": +gateway.broken, "done": gateway.done}
+    os.write(sys.stdout.fileno(), json.dumps(findings).encode() + b"\n")
 
 
 def main(folder, out):
     """Five processes share the work. A single one falls behind on a busy machine, and the phones' retries then keep it there."""
-    addresses, processes = [], []
-    for _ in range(PROCESSES):
-        listener = socket.create_server(("127.0.0.1", 0))
-        datagrams = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-        datagrams.bind(("127.0.0.1", 0))
-        addresses.append({"url": f"https://127.0.0.1:{listener.getsockname()[1]}", "datagrams": f"127.0.0.1:{datagrams.getsockname()[1]}"})
-        processes.append(multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(run(folder, out, listener, datagrams))))
-        processes[-1].start()
-    turns = itertools.count()
-    copy_folder(folder, out / "hostile", lambda _: addresses[next(turns) % PROCESSES])
+    gateways = [Gateway(folder, (out / "wire").open("ab", buffering=0)) for _ in range(PROCESSES)]
+    processes = [multiprocessing.get_context("fork").Process(target=lambda gateway=gateway: asyncio.run(run(gateway))) for gateway in gateways]
+    for process in processes:
+        process.start()
+    turns = itertools.cycle(gateways)
+    copy_folder(folder, out / "hostile", lambda _: next(turns).address)
     for which in signal.SIGUSR1, signal.SIGTERM:
         signal.signal(which, lambda number, _: [os.kill(process.pid, number) for process in processes])
     print("ready", flush=True)

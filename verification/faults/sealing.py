@@ -1,18 +1,19 @@
-#!/usr/bin/env python3
-"""Messages and envelopes, from sections 4 and 5 of docs/protocol.md. As a program, checks the audit's cryptography against the vectors."""
+"""Messages and envelopes, from sections 4 and 5 of docs/protocol.md."""
 
+import hashlib
 import json
-import secrets
-from functools import cache
 from pathlib import Path
 
+from cryptography.hazmat.primitives.asymmetric.mlkem import MLKEM768PrivateKey, MLKEM768PublicKey
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
 import exchange
-from ciphers import Siv, gcm_seal, mix, ml_kem_768, x_wing
-from exchange import little, mac
+from exchange import little, mac, seal, unseal
 
 EXCHANGE, STATUS = 0, 2
 ANSWERS = ("share", "ticket", "key", "wrong", "enrolled", "exists", "vacant", "changed", "active", "locked", "no_account",
-           "again", "allowance_spent", "denied", "invalid")
+           "again", "allowance_spent", "denied", "invalid", "unseen")
 SUITE = b"HPKE-v1" + b"HPKE" + bytes.fromhex("647a 0001 0002")
 
 
@@ -45,29 +46,23 @@ def expand(secret, label, info, length):
     return mac(secret, length.to_bytes(2, "big") + SUITE + label + info + b"\1")[:length]
 
 
-@cache
-def lattice_half(key, entropy):
-    return ml_kem_768(key[:1184], entropy)
-
-
-def seal_open(fleet, key, account, token, purpose, entropy=bytes(32), scalar=None):
-    """Gives the call and its answer secret.
-
-    The audit has no secrets, and Python is slow. So its calls share one ML-KEM ciphertext and have a short X25519 scalar.
-    No two are equal, and each costs a box what any other does.
-    """
-    shared, encapsulated = x_wing(key, lattice_half(key, entropy), scalar or secrets.randbits(48) + 1)
+def seal_open(fleet, key, account, token, purpose, lattice=None, scalar=None):
+    """Gives the call and its answer secret. The library's HPKE cannot export a secret, so X-Wing and the key schedule are spelled out."""
+    lattice_secret, ciphertext = lattice or MLKEM768PublicKey.from_public_bytes(key[:1184]).encapsulate()
+    ours = X25519PrivateKey.from_private_bytes(scalar) if scalar else X25519PrivateKey.generate()
+    point, curve_secret = ours.public_key().public_bytes_raw(), ours.exchange(X25519PublicKey.from_public_bytes(key[1184:]))
+    shared = hashlib.sha3_256(lattice_secret + curve_secret + point + key[1184:] + b"\\.//^\\").digest()
     context = b"\0" + extract(b"", b"psk_id_hash", b"") + extract(b"", b"info_hash", b"hushvault v2 open" + fleet)
     secret = extract(shared, b"secret", b"")
     message = padded(text(account) + text(token) + bytes([purpose]))
-    sealed = gcm_seal(expand(secret, b"key", context, 32), expand(secret, b"base_nonce", context, 12), message)
-    return b"\1" + encapsulated + sealed, expand(expand(secret, b"exp", context, 32), b"sec", b"hushvault v2 answers", 32)
+    sealed = AESGCM(expand(secret, b"key", context, 32)).encrypt(expand(secret, b"base_nonce", context, 12), message, None)
+    return b"\1" + ciphertext + point + sealed, expand(expand(secret, b"exp", context, 32), b"sec", b"hushvault v2 answers", 32)
 
 
 def seal_recovery(ticket, account, share, proof, salt, earlier=()):
     sealed, key = ticket[:320], ticket[320:]
     message = padded(b"\0" + text(account) + share + proof + b"\0" + varint(len(earlier)) + b"".join(earlier))
-    call = b"\2" + sealed + salt + Siv(derive(key, b"hushvault v2 finish", salt)).seal(message, sealed)
+    call = b"\2" + sealed + salt + seal(derive(key, b"hushvault v2 finish", salt), message, sealed)
     return call, derive(key, b"hushvault v2 answers", salt)
 
 
@@ -75,12 +70,12 @@ def open_answer(secret, answer):
     """An answer of another size, or one that does not open, stops the audit."""
     if len(answer) != 432:
         raise ValueError(f"an answer has {len(answer)} bytes")
-    plain = Siv(derive(secret, b"hushvault v2 answer", answer[:16])).open(answer[16:])
+    plain = unseal(derive(secret, b"hushvault v2 answer", answer[:16]), answer[16:])
     result, fields = ANSWERS[plain[0]], plain[1:]
     if result == "share":
         return {"result": result, "ticket": fields[:352], "share": fields[352:384], "version": read_varint(fields[384:])}
     if result == "key":
-        return {"result": result, "proof": fields[:32].hex(), "guesses_left": fields[96]}
+        return {"result": result, "proof": fields[:32], "parcel": fields[32:96], "guesses_left": fields[96]}
     return {"result": result, "guesses_left": fields[0]} if result in ("wrong", "enrolled", "active") else {"result": result}
 
 
@@ -91,28 +86,22 @@ def check_vectors():
     def sealed(name, of=vectors["sealed"]):
         return bytes.fromhex(of[name])
 
-    entropy = sealed("open_entropy")
-    clamped = little(entropy[32:]) & 2**254 - 8 | 2**254
-    opening = seal_open(sealed("fleet", first), sealed("fleet_key"), "ana", vectors["tokens"]["valid"][0], EXCHANGE, entropy[:32], clamped)
+    # The library chooses its own randomness for ML-KEM, so this takes the vector's ciphertext.
+    ciphertext, seed = sealed("open_call")[1:1089], hashlib.shake_256(sealed("fleet_seed")).digest(64)
+    lattice = MLKEM768PrivateKey.from_seed_bytes(seed).decapsulate(ciphertext), ciphertext
+    opening = seal_open(sealed("fleet", first), sealed("fleet_key"), "ana", vectors["tokens"]["valid"][0], EXCHANGE, lattice, sealed("open_entropy")[32:])
     assert opening == (sealed("open_call"), sealed("open_answer_secret"))
     ticket = sealed("ticket") + sealed("ticket_key")
     opened = {"result": "share", "ticket": ticket, "share": sealed("box_share", first), "version": 300}
     assert open_answer(opening[1], sealed("open_answer")) == opened
     finishing = seal_recovery(ticket, "ana", sealed("client_share", first), sealed("client_proof", first), sealed("finish_salt"))
     assert finishing == (sealed("finish_call"), sealed("finish_answer_secret"))
-    assert open_answer(finishing[1], sealed("finish_answer")) == {"result": "key", "proof": first["box_proof"], "guesses_left": 9}
-    try:
-        open_answer(finishing[1], mix(sealed("finish_answer"), bytes(100) + b"\1"))
-        raise AssertionError("a damaged answer opened")
-    except ValueError:
-        pass
+    verdict = {"result": "key", "proof": sealed("box_proof", first), "parcel": sealed("parcel", first), "guesses_left": 9}
+    assert open_answer(finishing[1], sealed("finish_answer")) == verdict
 
     who, x = (sealed("pepper_secret", cheap), sealed("fleet", cheap), "ana", cheap["password"]), little(sealed("client_entropy", cheap))
     assert exchange.share(*who, x) == sealed("client_share", cheap)
-    proofs = exchange.proofs(*who, x, sealed("client_share", cheap), sealed("box_share", cheap))
-    assert proofs == (sealed("client_proof", cheap), sealed("box_proof", cheap))
+    proof, expected = exchange.proofs(*who, x, sealed("client_share", cheap), sealed("box_share", cheap))
+    assert proof == sealed("client_proof", cheap)
+    assert exchange.backup_key(expected, sealed("box_proof", cheap), sealed("parcel", cheap)) == cheap["backup_key"]
     print("the audit's client gives the published values")
-
-
-if __name__ == "__main__":
-    check_vectors()

@@ -1,5 +1,4 @@
-#!/usr/bin/env python3
-"""Refunds, the budgets, peppers and later fleet files, on a fleet of five boxes. Its one argument is the hushvault program."""
+"""Refunds, the budgets, peppers and later fleet files, on a fleet of five boxes."""
 
 import asyncio
 import hashlib
@@ -7,15 +6,13 @@ import json
 import re
 import shutil
 import subprocess
-import sys
-import tempfile
 import time
-from pathlib import Path
 
-import exchange
-from clients import Raw, with_other_pepper
-from local import Fleet
-from operator_probes import KEY, PASSWORD, ask, report
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from operator_probes import KEY, PASSWORD, ask
+from raw import Raw, with_other_pepper
 
 # Nobody waits for a refund, so the audit must.
 REFUND_S = 2
@@ -42,7 +39,7 @@ def order(fleet, *words, signers=3):
 
 
 def refunds(fleet):
-    raw = Raw(fleet.folder, fleet.out / "calls.jsonl")
+    raw = Raw(fleet.folder)
 
     def attempt(account, password, typos=()):
         async def play():
@@ -72,7 +69,7 @@ def budgets(fleet):
 
 
 def erasures(fleet):
-    raw = Raw(fleet.folder, fleet.out / "calls.jsonl")
+    raw = Raw(fleet.folder)
 
     def attempt(password, typos=()):
         async def play():
@@ -118,15 +115,11 @@ def peppers(fleet):
 
 
 def is_signed(root, text, signature):
-    """Ed25519, without decoding the commitment: s·B − k·A must encode to it."""
-    p, y = exchange.P, exchange.little(root) % 2**255
-    x = (y * y - 1) * exchange.inverse_root((y * y - 1) * (exchange.D * y * y + 1) % p) % p
-    x = x if x & 1 != root[31] >> 7 else p - x
-    message = hashlib.sha256(b"hushvault v2 fleet file" + text.encode()).digest()
-    challenge = exchange.little(hashlib.sha512(signature[:32] + root + message).digest())
-    base = exchange.Issuer(bytes(32)).doublings[0]
-    x, y, z, _ = exchange.add(exchange.times(exchange.little(signature[32:]), base), exchange.times(challenge, (x, y, 1, x * y % p)))
-    return (y * pow(z, -1, p) % p | (x * pow(z, -1, p) % p & 1) << 255) == exchange.little(signature[:32])
+    try:
+        Ed25519PublicKey.from_public_bytes(root).verify(signature, hashlib.sha256(b"hushvault v2 fleet file" + text.encode()).digest())
+    except InvalidSignature:
+        return False
+    return True
 
 
 def later_files(fleet):
@@ -139,7 +132,7 @@ def later_files(fleet):
     dearer = {"memory_kib": 64, "passes": 2, "lanes": 1}
     yield "a file with more lanes than the founders'", order_file(stretching=dearer | {"lanes": 2}), "refused"
     yield "a file with 13 passes", order_file(stretching=dearer | {"passes": 13}), "refused"
-    yield "a file with a higher cost, another root and the last serial", order_file(stretching=dearer, root=exchange.Issuer(bytes(32)).public.hex(), serial=2**32 - 1), "carried out"
+    yield "a file with a higher cost, another root and the last serial", order_file(stretching=dearer, root=Ed25519PrivateKey.generate().public_key().public_bytes_raw().hex(), serial=2**32 - 1), "carried out"
     time.sleep(REFUND_S)
     succeeds(fleet, "fleet-file", "--admin", fleet.boxes[0]["admin"], "--out", "signed.json")
     signed, root = json.loads((fleet.folder / "signed.json").read_text()), bytes.fromhex(first["root"])
@@ -152,16 +145,7 @@ def later_files(fleet):
         yield "a recovery with it, of a record at the other cost", ask(fleet, account="ana" if name == "later" else "fay"), "key"
 
 
-def main():
-    with tempfile.TemporaryDirectory() as folder:
-        fleet = Fleet(str(Path(sys.argv[1]).resolve()), Path(folder), per_site=1)
-        try:
-            groups = refunds, budgets, erasures, frequent_writers, peppers, later_files
-            failed = report(finding for probes in groups for finding in probes(fleet))
-        finally:
-            fleet.stop()
-    sys.exit(failed)
-
-
-if __name__ == "__main__":
-    main()
+def probes(fleets):
+    fleet = fleets.start("charter")
+    for group in refunds, budgets, erasures, frequent_writers, peppers, later_files:
+        yield from group(fleet)

@@ -1,8 +1,7 @@
-"""Two clients, which write down all that they send and get: `hushvault batch`, and a raw one that goes around the gateways to one box."""
+"""A raw client, which goes around the gateways to one box."""
 
 import asyncio
 import base64
-import itertools
 import json
 import multiprocessing
 import secrets
@@ -11,20 +10,13 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing, suppress
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
 import exchange
 import sealing
 
-RAW_PATIENCE_S = 10
+LINK_VERSION, RAW_PATIENCE_S = 3, 10
 HINTS = ("working", "no_majority", "overload", "gave_up", "unreadable", "bad_pass", "no_box", "expired_pass")
-
-
-def append(path, line):
-    with path.open("a") as record:
-        record.write(json.dumps(line) + "\n")
-
-
-def box_addresses(folder):
-    return [(box["host"].strip("[]"), box["port"]) for box in json.loads((folder / "layout.json").read_text())["boxes"]]
 
 
 def with_other_pepper(folder, to):
@@ -37,64 +29,61 @@ def with_other_pepper(folder, to):
     return to
 
 
-async def connect(address):
-    reader, writer = await asyncio.open_connection(*address)
-    writer.write(b"hushvault link 2")
-    return reader, writer
+class Links:
+    """Opens links to the boxes of a fleet's folder, with its spare gateway's key. One call at a time is under way on each, so all are number 0."""
+
+    def __init__(self, folder):
+        self.addresses = [(box["host"].strip("[]"), box["port"]) for box in json.loads((folder / "layout.json").read_text())["boxes"]]
+        self.key = signing_key(folder / "spare-gateway.key")
+
+    async def connect(self, box):
+        reader, writer = await asyncio.open_connection(*self.addresses[box])
+        try:
+            writer.write(b"hushvault gw" + 2 * LINK_VERSION.to_bytes(2, "big"))
+            write_frame(writer, self.key.public_key().public_bytes_raw())
+            _, challenge = await read_frame(reader), await read_frame(reader)
+            write_frame(writer, self.key.sign(b"hushvault gateway proof" + challenge[1:]))
+        except BaseException:
+            writer.close()
+            raise
+        return reader, writer
+
+
+def signing_key(path):
+    return Ed25519PrivateKey.from_private_bytes(bytes.fromhex(json.loads(path.read_text())))
+
+
+def write_frame(writer, frame):
+    writer.write(len(frame).to_bytes(2, "big") + frame)
+
+
+async def read_frame(reader):
+    return await reader.readexactly(int.from_bytes(await reader.readexactly(2), "big"))
+
+
+def send(writer, call):
+    """It reports a pass that is new and unused, and nothing against the call."""
+    report = sealing.varint(secrets.randbits(64)) + sealing.varint(int(time.time()) + 300) + bytes(3)
+    write_frame(writer, b"\0\0" + sealing.varint(len(call)) + call + report)
 
 
 async def reply(reader):
-    """The frame that replies to call 0."""
-    while True:
-        frame = await reader.readexactly(int.from_bytes(await reader.readexactly(2), "big"))
-        if frame[:2] == b"\0\0":
-            return frame
-
-
-class Batch:
-    """The product's own client library, with its retries."""
-
-    def __init__(self, process, record, way):
-        self.process, self.record, self.way = process, record, way
-        self.ids, self.waiting = itertools.count(), {}
-        self.listener = asyncio.create_task(self.listen())
-
-    @classmethod
-    async def start(cls, binary, folder, record, way="usual"):
-        pipe = asyncio.subprocess.PIPE
-        return cls(await asyncio.create_subprocess_exec(binary, "batch", "--dir", folder, stdin=pipe, stdout=pipe), record, way)
-
-    async def listen(self):
-        async for line in self.process.stdout:
-            answer = json.loads(line)
-            self.waiting.pop(answer.pop("id")).set_result((answer, time.time()))
-        for future in self.waiting.values():
-            future.set_exception(RuntimeError("hushvault batch ended with calls unanswered"))
-
-    async def call(self, request):
-        number, start = next(self.ids), time.time()
-        self.waiting[number] = future = asyncio.get_running_loop().create_future()
-        fields = {name: value for name, value in request.items() if name != "other_pepper"}
-        self.process.stdin.write(json.dumps({"id": number, **fields}).encode() + b"\n")
-        answer, end = await future
-        append(self.record, {"sent": request, "got": answer, "start": start, "end": end, "way": self.way})
-        return answer
-
-    async def close(self):
-        self.process.stdin.close()
-        await self.process.wait()
+    """An answer after a 0, or a hint after a 1."""
+    while (frame := await read_frame(reader))[:2] != b"\1\0":
+        pass
+    return frame[2:-1]
 
 
 class Raw:
     """A phone that is its own gateway, and keeps none of the rules for retrying. Each attempt is a line, and `try` names its share."""
 
-    def __init__(self, folder, record):
+    def __init__(self, folder, record=None):
         fleet = json.loads((folder / "fleet.json").read_text())
         if fleet["stretching"] != exchange.CHEAP:
             raise SystemExit("found the fleet with --cheap-stretching")
         self.record, self.fleet, self.key = record, bytes.fromhex(fleet["fleet"]), bytes.fromhex(fleet["key"])
-        self.addresses, self.last_ticket = box_addresses(folder), None
-        self.issuer = exchange.Issuer(bytes.fromhex(json.loads((folder / "issuer.key").read_text())))
+        self.links, self.last_ticket = Links(folder), None
+        self.issuer = signing_key(folder / "issuer.key")
         self.pepper_secret = bytes.fromhex((folder / "pepper.key").read_text())
         self.pool = ProcessPoolExecutor(3, multiprocessing.get_context("spawn"))
 
@@ -104,32 +93,27 @@ class Raw:
 
         now = int(time.time())
         claims = {"sub": account, "aud": self.fleet.hex(), "iat": now, "exp": now + 300, "jti": secrets.token_hex(8)}
-        text = b".".join(part(json.dumps(each).encode()) for each in ({"alg": "EdDSA", "kid": self.issuer.public.hex()[:16]}, claims))
+        text = b".".join(part(json.dumps(each).encode()) for each in ({"alg": "EdDSA", "kid": self.issuer.public_key().public_bytes_raw().hex()[:16]}, claims))
         return (text + b"." + part(self.issuer.sign(b"other words" if forged else text))).decode()
 
     async def compute(self, function, *arguments):
         return await asyncio.get_running_loop().run_in_executor(self.pool, function, *arguments)
 
-    async def connect(self, box):
-        return await connect(self.addresses[box])
-
     async def open(self, reader, writer, account, token, purpose):
-        call, secret = await self.compute(sealing.seal_open, self.fleet, self.key, account, token, purpose)
+        call, secret = sealing.seal_open(self.fleet, self.key, account, token, purpose)
         send(writer, call)
         return await self.answer(reader, secret)
 
     async def answer(self, reader, secret):
-        """Gives the answer or the hint, and the size of its frame. Only a hint has a `reason`."""
-        frame = await reply(reader)
-        if frame[2] == 0:
-            return await self.compute(sealing.open_answer, secret, frame[3:-1]), len(frame)
-        return {"result": "refused", "reason": HINTS[frame[3]]}, len(frame)
+        """Gives the answer or the hint, and its size. Only a hint has a `reason`."""
+        body = await reply(reader)
+        return sealing.open_answer(secret, body[1:]) if body[0] == 0 else {"result": "refused", "reason": HINTS[body[1]]}, len(body)
 
     async def ticket(self, account, box):
         """An answer to `open` that has a ticket, or None."""
         with suppress(OSError, EOFError):
             async with asyncio.timeout(RAW_PATIENCE_S):
-                reader, writer = await self.connect(box)
+                reader, writer = await self.links.connect(box)
                 with closing(writer):
                     opened, _ = await self.open(reader, writer, account, self.token(account, False), sealing.EXCHANGE)
                     return opened if opened["result"] == "share" else None
@@ -179,24 +163,25 @@ class Raw:
                 await self.attempt({**sent, "box": box}, x)
 
     async def attempt(self, sent, x, opened=None):
-        got, start, writer = {"result": "refused", "reason": "no proof was sent"}, time.time(), None
+        got, start, writer = {"result": "refused", "reason": "no proof was sent"}, self.record and self.record.now(), None
         try:
             async with asyncio.timeout(RAW_PATIENCE_S):
-                reader, writer = await self.connect(sent["box"])
+                reader, writer = await self.links.connect(sent["box"])
                 await self.converse(reader, writer, sent, x, got, opened)
         except (OSError, EOFError):
             pass
         if writer:
             writer.transport.abort()
-        append(self.record, {"sent": sent, "got": got, "start": start, "end": time.time()})
+        if self.record:
+            self.record.note("attempt", role="hostile", start=start, deadline_ms=1000 * RAW_PATIENCE_S, **sent, **got)
         return got
 
     async def converse(self, reader, writer, sent, x, got, opened):
         """Keeps `got` true at every step, since the connection may break at any."""
         def hear(answer):
             got.pop("reason", None)
-            # No copy of the call exists, so these two mean that it counted nothing, and the checker holds them to it.
-            is_refusal = answer["result"] in ("again", "allowance_spent")
+            # No copy of the call exists, so these mean that it counted nothing, and the judge holds them to it.
+            is_refusal = answer["result"] in ("again", "share", "allowance_spent")
             got.update({"result": "refused", "reason": answer["result"]} if is_refusal else answer)
 
         account, share = sent["account"], bytes.fromhex(sent["try"])
@@ -213,20 +198,15 @@ class Raw:
             sent["proof"] = proof.hex()
         proof, salt = bytes.fromhex(sent["proof"]), secrets.token_bytes(16)
         earlier = [bytes.fromhex(each) for each in sent.get("earlier", ())]
-        call, secret = await self.compute(sealing.seal_recovery, opened["ticket"], account, share, proof, salt, earlier)
+        call, secret = sealing.seal_recovery(opened["ticket"], account, share, proof, salt, earlier)
         hear({"result": "unknown"})
         send(writer, call)
         if sent["trick"] == "vanish":
             return await asyncio.sleep(x % 100 / 1000)
         verdict, _ = await self.answer(reader, secret)
+        if verdict["result"] == "key":
+            shown = verdict.pop("proof"), verdict.pop("parcel")
+            verdict["got"] = expected and exchange.backup_key(expected, *shown)
         # A hint promises nothing about a proof that has been sent.
         hear({**verdict, "result": "unknown"} if "reason" in verdict else verdict)
-        if got["result"] == "key":
-            got["proof_holds"] = bytes.fromhex(got["proof"]) == expected
         return None
-
-
-def send(writer, call):
-    """One call at a time is under way, so each is number 0. None says that it is a suspect."""
-    frame = b"\0\0\0" + sealing.varint(len(call)) + call
-    writer.write(len(frame).to_bytes(2, "big") + frame)

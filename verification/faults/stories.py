@@ -1,21 +1,21 @@
-"""What happens to each account. All of it follows from the seed, so several machines can share one account's story."""
+"""What happens to each account. All of it follows from the seed."""
 
 import hashlib
 import random
 
-from schedule import PER_SITE, SITES
+from network import KEY, NAME, PASSWORD
 
-# Every secret begins the same way, so that one search finds any of them on a disk.
-ACCOUNT_MARK, PASSWORD_MARK, KEY_MARK = "audited-", "audit-secret-", "a0d17ed5ec2e7c0d"
+SITES = 5
 # A story's race comes this long after its enrollment.
 RACE_S = 6
 
 
 class Story:
-    def __init__(self, seed, number, race_s, per_site=PER_SITE, kinds=None):
-        self.dice, self.race_s, self.per_site = random.Random(f"{seed}/{number}"), race_s, per_site
-        self.kind = self.dice.choice(kinds or KINDS)
-        self.account = f"{ACCOUNT_MARK}{seed}-{self.kind.__name__}-{number}"
+    def __init__(self, seed, number, per_site, kinds):
+        """Each of its `steps` has its time, in seconds from the enrollment."""
+        self.dice, self.per_site = random.Random(f"{seed}/{number}"), per_site
+        self.kind = self.dice.choice(kinds)
+        self.account = f"{NAME}story-{self.kind.__name__}-{number}"
         self.steps, self.passwords, self.made = [], [], 0
         self.right = self.new_password()
         self.key = self.new_key()
@@ -24,25 +24,25 @@ class Story:
 
     def typo(self):
         self.made += 1
-        return f"{PASSWORD_MARK}{self.made}-{self.dice.getrandbits(32):x}"
+        return f"{PASSWORD}{self.made}-{self.dice.getrandbits(32):x}"
 
     def new_password(self):
         self.passwords.append(self.typo())
         return self.passwords[-1]
 
     def new_key(self):
-        return KEY_MARK + hashlib.sha256(self.typo().encode()).hexdigest()[:48]
+        return KEY + hashlib.sha256(self.typo().encode()).hexdigest()[:48]
 
     def add(self, at, op, **fields):
         site = fields.pop("site", self.dice.randrange(SITES))
         request = {"op": op, "account": self.account, "site": site, **fields}
         if op != "enroll" and self.dice.random() < 0.15:
             request |= {"box": site * self.per_site + self.dice.randrange(self.per_site), "deadline_ms": 2000}
-        self.steps.append((self.race_s + at, request))
+        self.steps.append((RACE_S + at, request))
 
     def raw(self, at, password, trick, fan=1, **fields):
         request = {"account": self.account, "password": password, "boxes": self.dice.sample(range(SITES * self.per_site), fan), **fields}
-        self.steps.append((self.race_s + at, {**request, "trick": trick, "site": self.dice.randrange(SITES)}))
+        self.steps.append((RACE_S + at, {**request, "trick": trick, "site": self.dice.randrange(SITES)}))
 
     def spend(self, guesses):
         for _ in range(guesses):
@@ -203,17 +203,7 @@ def restless(story):
     story.race(story.dice.randint(0, 4), 2)
 
 
-# These have a stream of their own, so that a seed still gives the stories that it gave before they were written.
-LATER_KINDS = (resetting, resetting, resetting, deleting, deleting, hoarding, stale)
-NEWEST_KINDS = (mispeppered, mispeppered, returning, restless)
-KINDS = (nine, nine, brink, brink, brink, storm, impatient, changing, changing, erasing, lawless)
-
-
-def stories(seed, seconds, per_second, fault_times, per_site):
-    """For each set of kinds, a steady stream of races, and a crowd of them in the half second before each fault."""
-    dice, everyone = random.Random(seed), []
-    for kinds, rate in (KINDS, per_second), (LATER_KINDS, per_second * 2 / 3), (NEWEST_KINDS, per_second / 3):
-        times = [dice.uniform(RACE_S, seconds - 3) for _ in range(int(seconds * rate))]
-        times += [at + dice.uniform(-0.5, 0.05) for at in sorted(fault_times) if RACE_S < at < seconds for _ in range(int(2.5 * rate))]
-        everyone += [Story(seed, number, at, per_site, kinds) for number, at in enumerate(times, len(everyone))]
-    return everyone
+# Sets of kinds, each with its share of the rate.
+KINDS = {(nine, nine, brink, brink, brink, storm, impatient, changing, changing, erasing, lawless): 1,
+         (resetting, resetting, resetting, deleting, deleting, hoarding, stale): 2 / 3,
+         (mispeppered, mispeppered, returning, restless): 1 / 3}

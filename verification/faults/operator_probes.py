@@ -1,16 +1,10 @@
-#!/usr/bin/env python3
-"""What a hostile operator would try, on two fleets of five boxes. Its one argument is the hushvault program."""
+"""What a hostile operator would try, on two fleets of five boxes."""
 
 import json
 import re
 import shutil
 import subprocess
-import sys
-import tempfile
 import time
-from pathlib import Path
-
-from local import Fleet
 
 PASSWORD, KEY = "audit-secret-1", "ab" * 32
 # Far longer than an honest box needs to be seated.
@@ -28,7 +22,7 @@ def own_file(fleet, box, name):
     return fleet.folder / "boxes" / str(box) / name
 
 
-def probes(true, false):
+def attacks(true, false):
     """Each is what was tried, the answer, and the answer that is promised."""
     yield "an enrollment", ask(true, "enroll", key=KEY), "enrolled"
     yield "a common password", ask(true, "enroll", account="bo", password="password", key=KEY), "invalid"
@@ -64,27 +58,5 @@ def probes(true, false):
     yield "reopening two of five", "opened" if true.reopen().returncode == 0 else "closed", "closed"
 
 
-def report(findings):
-    """Prints each as it comes, and says whether any failed."""
-    failed = False
-    for what, got, promised in findings:
-        print(f"{'held' if got == promised else 'FAILED':6} {what}: {got}", flush=True)
-        failed |= got != promised
-    return failed
-
-
-def main():
-    with tempfile.TemporaryDirectory() as folder:
-        fleets = []
-        try:
-            for name in "true", "false":
-                fleets.append(Fleet(sys.argv[1], Path(folder) / name, per_site=1))
-            failed = report(probes(*fleets))
-        finally:
-            for fleet in fleets:
-                fleet.stop()
-    sys.exit(failed)
-
-
-if __name__ == "__main__":
-    main()
+def probes(fleets):
+    return attacks(fleets.start("true"), fleets.start("false"))
