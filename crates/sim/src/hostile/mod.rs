@@ -109,7 +109,7 @@ impl Lie {
             Self::WithholdJob => &[0.002, 0.02],
             Self::DropFrame | Self::DelayFrame | Self::MisdirectFrame => &[0.01, 0.05, 0.3],
             Self::SilenceLeader => &[1.0],
-            Self::DelayOutcome | Self::SwapOutcomes => &[0.5],
+            Self::DelayOutcome | Self::SwapOutcomes | Self::SwapResults => &[0.5],
             _ => &[0.02, 0.1, 0.5],
         }
     }
