@@ -13,15 +13,16 @@ A full box served its queue in order, and refused after 200 ms. So every call wa
 | 100 ms | sends the call to a second site |
 | a refusal | The gateway tries up to five more boxes. The phone returns after 0.1 s, and nine more times in 10 s. |
 
-Each of those is work that serves nobody. Once a gateway is late, its phones all turn to HTTPS, which makes it later.
+In one traced run of the old design, 600,000 answers came with 1.6 million copies, 670,000 opens that boxes shed, and 370,000 TCP connections. Each of those is work that serves nobody. Once a gateway is late, its phones all turn to HTTPS, which makes it later.
 
 ## Design
 
 1. **No standing queue.** A rank that has had to refuse serves its newest call first, and refuses after 20 ms.
 2. **Refuse at the gateway.** A congestion window sends boxes a quarter more than they serve. A shed `open` goes to a second box only if that has room.
-3. **A gateway watches its own lag,** by the kernel's timestamps on its datagrams.
-4. **Say for how long.** A phone then makes about four attempts in 10 s, not ten.
+3. **A gateway watches its own lag,** by the kernel's timestamps, and refuses opens from the front of its backlog. [Our first way failed](bugs/refusals-took-all-of-a-gateway.md).
+4. **Say for how long.** A phone then makes three or four attempts in 10 s, not ten.
 5. **Those who return say so,** and get the room that new people leave. A gateway cannot know that of a call which another refused.
+6. **Only new opens leave a crowded site,** and an `open` that will be slow is acknowledged. At first all calls left whenever a box said `full`. Two in five then crossed between sites that were equally busy, and were late enough to be hedged.
 
 The libraries of 0.1.0 reject a reply with a byte more. A new version of the packet would have cut new apps off from old gateways. So a phone asks for the wait by the first two bytes of its call id.
 An old phone draws those once in 65,536 calls, and then takes that call's refusals for silence.

@@ -169,7 +169,7 @@ groups:
           runbook: docs/runbook.md#gateways
 
       - alert: GatewayFailingCalls
-        expr: sum by (instance) (rate(hushvault_gateway_events_total{event=~"overload|gave_up|no_box"}[5m]))
+        expr: sum by (instance) (rate(hushvault_gateway_events_total{event=~"overload|shed|gave_up|no_box"}[5m]))
           > 1 + 0.05 * sum by (instance) (rate(hushvault_gateway_events_total{event="answered"}[5m]))
           + sum by (instance) (rate(hushvault_gateway_events_total{event="forwarded_suspect"}[5m]))
         for: 5m

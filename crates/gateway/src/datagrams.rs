@@ -2,13 +2,13 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
-use std::time::UNIX_EPOCH;
+use std::time::{Instant, UNIX_EPOCH};
 
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 
 use crate::hub::{Hub, Way, unix_s};
-use crate::policy::{Caller, Source};
+use crate::policy::{Caller, Lag, Source};
 
 /// For each socket and direction. Linux cuts it to `net.core.rmem_max` and `wmem_max`.
 const KERNEL_BUFFER: usize = 16 << 20;
@@ -62,11 +62,11 @@ impl Ports {
 }
 
 /// One thread's room for a batch.
-pub struct Reader(Vec<u8>);
+pub struct Reader(Vec<u8>, Lag);
 
 impl Reader {
     pub fn new() -> Self {
-        Self(vec![0; BATCH_SIZE * JOINED])
+        Self(vec![0; BATCH_SIZE * JOINED], Lag::default())
     }
 
     /// Hands one batch to the policy, and says whether more may be waiting.
@@ -77,9 +77,10 @@ impl Reader {
             std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
         let mut metas = [RecvMeta::default(); BATCH_SIZE];
         let count = (state.recv(socket.into(), &mut buffers, &mut metas)).unwrap_or(0);
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let waited = |meta: &RecvMeta| now.saturating_sub(meta.timestamp.unwrap_or(now));
         // Only a full batch has a last one, and leaves any behind.
-        let arrived = metas[BATCH_SIZE - 1].timestamp;
-        let lag = arrived.and_then(|arrived| (UNIX_EPOCH + arrived).elapsed().ok());
+        let is_behind = self.1.note(waited(&metas[BATCH_SIZE - 1]), Instant::now());
         let (passes, unix_s) = (hub.passes.get(), unix_s());
         let mut packets = Vec::with_capacity(count);
         for (meta, buffer) in metas[..count].iter().zip(&buffers) {
@@ -93,10 +94,12 @@ impl Reader {
                     source: Source::Datagram(meta.addr),
                     way: Way::Datagram(path),
                 };
-                packets.push((passes.check_datagram(datagram, unix_s), caller));
+                let shed = is_behind.then(|| self.1.shed(datagram, waited(meta)));
+                let check = || passes.check_datagram(datagram, unix_s);
+                packets.push((shed.flatten().unwrap_or_else(check), caller));
             }
         }
-        hub.receive(packets, Some(lag.unwrap_or_default()));
+        hub.receive(packets);
         count == BATCH_SIZE
     }
 }

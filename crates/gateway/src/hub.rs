@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
 use hushvault_edge::packet::ReplyExt;
 use tokio::sync::oneshot;
@@ -50,16 +50,9 @@ impl Hub {
         )
     }
 
-    /// Hands packets to the policy, and sends the replies that are due at once. Datagrams come with their socket's lag.
-    pub fn receive<'a>(
-        &self,
-        packets: impl IntoIterator<Item = (Checked<'a>, Caller<Way>)>,
-        lag: Option<Duration>,
-    ) {
+    /// Hands packets to the policy, and sends the replies that are due at once.
+    pub fn receive<'a>(&self, packets: impl IntoIterator<Item = (Checked<'a>, Caller<Way>)>) {
         let (mut policy, now) = self.policy();
-        if let Some(lag) = lag {
-            policy.note_lag(lag, now);
-        }
         packets
             .into_iter()
             .for_each(|(checked, caller)| policy.receive(checked, caller, now));

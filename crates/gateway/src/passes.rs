@@ -16,6 +16,8 @@ const MAX_PASS_S: u64 = MAX_LIFETIME.as_secs() + 300;
 
 pub enum Checked<'a> {
     Junk,
+    /// There was no time to look. A call's last piece has its id, and is told so.
+    Shed(Option<CallId>),
     BadPass(CallId),
     ExpiredPass(CallId),
     Probe(Label),
@@ -99,7 +101,7 @@ mod tests {
             Checked::BadPass(_) => "bad",
             Checked::ExpiredPass(_) => "expired",
             Checked::Probe(_) => "good",
-            Checked::Junk | Checked::Piece(_) => panic!("it is a probe"),
+            Checked::Junk | Checked::Shed(_) | Checked::Piece(_) => panic!("it is a probe"),
         }
     }
 

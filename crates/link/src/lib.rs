@@ -116,7 +116,9 @@ pub struct State {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Room {
     Everyone,
-    /// Calls with nothing against them are waiting too long, or being refused.
+    /// Opens with nothing against them are waiting too long, or being refused.
+    Crowded,
+    /// So are finishes, or the logs are behind.
     Full,
     /// The box is about to stop. It still answers, but new calls belong elsewhere.
     Leaving,

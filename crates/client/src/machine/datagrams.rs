@@ -221,6 +221,12 @@ impl Datagrams {
                 };
             }
             Heard::Setback(setback) if is_current => self.set_back(setback, turn),
+            // In an overload a refusal may come after the phone has moved on, and it is all that stops the copies.
+            Heard::Setback(setback @ Setback::Overloaded(Some(_)))
+                if is_silent && self.visit.sends > 0 =>
+            {
+                self.set_back(setback, turn)
+            }
             Heard::Ready | Heard::Working | Heard::Setback(_) => {}
         }
     }

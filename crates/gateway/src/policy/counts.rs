@@ -11,6 +11,7 @@ pub const CALL_SECONDS: [f64; 11] = [0.005, 0.02, 0.05, 0.1, 0.125, 0.15, 0.2, 0
 pub enum Event {
     // Packets.
     Junk,
+    Shed,
     BadPass,
     ExpiredPass,
     Probe,

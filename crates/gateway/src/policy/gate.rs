@@ -1,4 +1,4 @@
-//! Where calls wait, and are refused, when the boxes or this gateway are short of time. Here that costs least.
+//! Where calls wait, and are refused, when the boxes are short of time. Here that costs least.
 //!
 //! The gate is a congestion window over the calls that it has let through. It stands open until a box refuses one. Then
 //! each refusal narrows it by a call, and each answer widens it by part of one. So the boxes get a little more than they
@@ -18,8 +18,6 @@ pub struct Gate {
     inside: u32,
     window: f64,
     narrow_until: Instant,
-    /// For how long the datagrams that are being read have waited in their socket.
-    pub lag: Duration,
     /// What those who are refused are told.
     wait: Duration,
     /// Since `revised`, and half as much for each period before.
@@ -36,7 +34,6 @@ impl Gate {
             inside: 0,
             window: 0.0,
             narrow_until: now,
-            lag: Duration::ZERO,
             wait: SHORTEST_TOLD,
             answered: 0.0,
             refused: 0.0,
@@ -46,7 +43,7 @@ impl Gate {
 
     /// Says whether the call may go on at once. Otherwise it waits.
     pub fn enter(&mut self, label: Label, rank: Rank, freshness: Freshness, now: Instant) -> bool {
-        let is_free = self.waiting.is_empty() && self.has_room(now) && keeps_up(self.lag, rank);
+        let is_free = self.waiting.is_empty() && self.has_room(now);
         match is_free {
             true => self.inside += 1,
             false => self.waiting.push(now - self.epoch, rank, freshness, label),
@@ -59,8 +56,7 @@ impl Gate {
         if self.waiting.is_empty() || !self.has_room(now) {
             return None;
         }
-        let wanted = |rank| keeps_up(self.lag, rank);
-        let (_, label) = self.waiting.pop(now - self.epoch, wanted)?;
+        let (_, label) = self.waiting.pop(now - self.epoch, |_| true)?;
         self.inside += 1;
         Some(label)
     }
@@ -85,9 +81,8 @@ impl Gate {
     /// No box had time for a call that is still inside.
     pub fn note_refusal(&mut self, now: Instant) {
         let inside = f64::from(self.inside);
-        let is_narrow = now < self.narrow_until;
         // Room that was not used has not been tested.
-        let tested = if is_narrow {
+        let tested = if self.is_narrow(now) {
             self.window.min(2.0 * inside)
         } else {
             inside
@@ -95,6 +90,15 @@ impl Gate {
         self.window = (tested - 1.0).max(LEAST_WINDOW);
         self.narrow_until = now + NARROW_KEPT;
         self.refused += 1.0;
+    }
+
+    /// A call was refused before it came here.
+    pub fn note_shed(&mut self) {
+        self.refused += 1.0;
+    }
+
+    pub fn is_narrow(&self, now: Instant) -> bool {
+        now < self.narrow_until
     }
 
     /// For how long a phone that is refused should stay away.
@@ -107,7 +111,7 @@ impl Gate {
     pub fn tick(&mut self, now: Instant) {
         if now - self.revised >= WAIT_PERIOD {
             let wanted = TOLD_FOR_EACH.mul_f64(self.refused / (self.answered + 1.0));
-            let longest = LONGEST_TOLD.min(self.wait + 3 * WAIT_PERIOD);
+            let longest = LONGEST_TOLD.min(self.wait + 5 * WAIT_PERIOD);
             self.wait = wanted.clamp(SHORTEST_TOLD, longest);
             (self.answered, self.refused) = (self.answered / 2.0, self.refused / 2.0);
             self.revised = now;
@@ -115,11 +119,6 @@ impl Gate {
     }
 
     fn has_room(&self, now: Instant) -> bool {
-        now >= self.narrow_until || f64::from(self.inside) < self.window
+        !self.is_narrow(now) || f64::from(self.inside) < self.window
     }
-}
-
-/// A gateway that falls behind its sockets begins nothing new until it has caught up.
-fn keeps_up(lag: Duration, rank: Rank) -> bool {
-    lag < if rank == Rank::Deferred { LAG / 2 } else { LAG }
 }

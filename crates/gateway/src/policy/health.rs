@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use hushvault_link::queue::Rank;
 use hushvault_link::{self as link, MAX_UNDER_WAY, Room, State, ToBox};
 use hushvault_protocol::wire::{Hint, Reply};
 
@@ -134,7 +135,7 @@ impl Health {
     }
 
     /// What a call would lose by going to this box. `farthest` is the distance of the fleet's farthest one.
-    pub fn price(&self, near: bool, farthest: Duration, now: Instant) -> Duration {
+    pub fn price(&self, near: bool, farthest: Duration, rank: Rank, now: Instant) -> Duration {
         let (distance, owing) = (self.distance(), OWING.max(OWING_TRIPS * farthest));
         let steps = (distance.div_duration_f64(DISTANCE_STEP).round() as u32).max(u32::from(!near));
         let overdue = if self.awaits_pong {
@@ -145,11 +146,17 @@ impl Health {
         let load_percent = self.state.map_or(0, |state| state.load_percent);
         let fill_per_s = FILL_PER_S * (f64::from(LOAD_AIMED_AT) - f64::from(load_percent));
         let fill = fill_per_s * LOAD_WINDOW.as_secs_f64();
+        let lack_of_room = match self.room() {
+            Some(Room::Everyone) => Duration::ZERO,
+            // A `finish` goes first there, and a deferred call is no reason to crowd another site.
+            Some(Room::Crowded) if rank != Rank::Opening => PRICE_OF_CROWDED,
+            _ => PRICE_OF_FULL.max(farthest + DISTANCE_STEP),
+        };
         DISTANCE_STEP * steps
             // A queue counts twice: it is seen late, and has grown since.
             + 2 * self.queue.max(overdue).saturating_sub(PING_NOISE)
             + PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32
-            + PRICE_OF_FULL.max(farthest + DISTANCE_STEP) * u32::from(self.room() != Some(Room::Everyone))
+            + lack_of_room
             + PRICE_OF_OWING * u32::from(self.owes_since.is_some_and(|since| now - since > owing))
     }
 

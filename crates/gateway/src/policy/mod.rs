@@ -7,6 +7,7 @@ mod counts;
 mod floods;
 mod gate;
 mod health;
+mod lag;
 mod replies;
 mod routing;
 mod suspects;
@@ -31,6 +32,7 @@ pub use self::budget::Budget;
 use self::counts::CALL_SECONDS;
 pub use self::counts::{Counts, Event, Snapshot};
 use self::gate::Gate;
+pub use self::lag::Lag;
 use self::routing::Boxes;
 pub use self::routing::Seat;
 use self::suspects::{Standing, Suspects};
@@ -109,6 +111,7 @@ struct UnderWay<W> {
     standing: Standing,
     report: Report,
     rank: Rank,
+    is_finish: bool,
     /// The gate has let it through.
     is_inside: bool,
     callers: Vec<Caller<W>>,
@@ -176,6 +179,13 @@ impl<W: WayBack> Policy<W> {
         self.release(now);
         match checked {
             Checked::Junk => self.counts.add(Event::Junk),
+            Checked::Shed(told) => {
+                self.counts.add(Event::Shed);
+                if let Some(id) = told {
+                    self.gate.note_shed();
+                    self.deliver([caller], id, &Reply::Hint(Hint::Overload));
+                }
+            }
             Checked::BadPass(id) => {
                 self.counts.add(Event::BadPass);
                 self.refuse_cheaply(Some(caller), id, Hint::BadPass, now);
@@ -195,12 +205,6 @@ impl<W: WayBack> Policy<W> {
     /// What a new call would hear: `Working` if it would be served.
     pub fn outlook(&mut self, only_box: Option<Seat>, now: Instant) -> Hint {
         self.choose(only_box, now).err().unwrap_or(Hint::Working)
-    }
-
-    /// For how long the datagrams that are received next have waited to be read.
-    pub fn note_lag(&mut self, lag: Duration, now: Instant) {
-        self.gate.lag = lag;
-        self.release(now);
     }
 
     pub fn last_possible_site(&self) -> usize {
@@ -344,6 +348,7 @@ impl<W: WayBack> Policy<W> {
                 standing,
                 report,
                 rank,
+                is_finish,
                 is_inside: false,
                 callers,
                 since: now,
@@ -379,8 +384,8 @@ impl<W: WayBack> Policy<W> {
         let call = self.under_way.get_mut(label);
         let call = call.expect("a call that no box has had ends only at the gate");
         call.is_inside = call.rank != Rank::Finishing;
-        let is_suspect = call.standing.suspect;
-        let seat = match self.boxes.choose(label.only_box, now) {
+        let (is_suspect, rank) = (call.standing.suspect, call.rank);
+        let seat = match self.boxes.choose(label.only_box, rank, now) {
             Ok(seat) => seat,
             Err(hint) => return self.end(label, Reply::Hint(hint), now),
         };
@@ -390,19 +395,34 @@ impl<W: WayBack> Policy<W> {
             Event::Forwarded
         });
         self.retries.earn(RETRY_SHARE);
-        self.boxes.count_call();
-        self.send(label, self.counter_or(label, seat, false, now), now);
+        self.boxes.count_call(rank);
+        let seat = self.counter_or(label, seat, false, now);
+        // An `open` that will not be answered in a moment is acknowledged, or its phone would turn to HTTPS and hedge.
+        let is_quick = self.boxes.is_near(seat)
+            && self.boxes.room(seat) == Some(Room::Everyone)
+            && !self.gate.is_narrow(now);
+        let call = &self.under_way[label];
+        if !is_quick && !call.is_finish && !is_suspect {
+            let first = call.callers.first();
+            (self.deliveries).extend(first.and_then(|it| it.acknowledgement(label.id)));
+        }
+        self.send(label, seat, now);
     }
 
     /// Calls that meet at one box cost less. So a call goes to a box that counts its pass only if it has been shed, or
     /// if even the cheapest is full.
     fn counter_or(&self, label: &Label, cheapest: Seat, was_shed: bool, now: Instant) -> Seat {
-        let is_full = self.boxes.room(cheapest) == Some(Room::Full);
+        let is_full = matches!(self.boxes.room(cheapest), Some(Room::Crowded | Room::Full));
         if label.only_box.is_some() || !(was_shed || is_full) {
             return cheapest;
         }
-        let UnderWay { report, tried, .. } = &self.under_way[label];
-        (self.boxes.counter(report.pass, tried, now)).unwrap_or(cheapest)
+        let UnderWay {
+            report,
+            tried,
+            rank,
+            ..
+        } = &self.under_way[label];
+        (self.boxes.counter(report.pass, tried, *rank, now)).unwrap_or(cheapest)
     }
 
     fn choose(&mut self, only_box: Option<Seat>, now: Instant) -> Result<Seat, Hint> {
@@ -412,7 +432,7 @@ impl<W: WayBack> Policy<W> {
         if self.under_way.len() >= MAX_UNDER_WAY {
             return Err(Hint::Overload);
         }
-        self.boxes.choose(only_box, now)
+        self.boxes.choose(only_box, Rank::Opening, now)
     }
 
     fn send(&mut self, label: &Label, seat: Seat, now: Instant) {

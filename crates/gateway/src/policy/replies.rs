@@ -153,7 +153,7 @@ impl<W: WayBack> Policy<W> {
         if label.only_box.is_some() || tried.len() == MAX_BOXES_TRIED {
             return false;
         }
-        let Ok(seat) = self.boxes.cheapest(&tried, now) else {
+        let Ok(seat) = self.boxes.cheapest(&tried, rank, now) else {
             return false;
         };
         let seat = self.counter_or(label, seat, was_shed, now);

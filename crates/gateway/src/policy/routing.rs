@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use hushvault_link::Room;
+use hushvault_link::queue::Rank;
 use hushvault_protocol::wire::Hint;
 
 use super::health::Health;
@@ -18,8 +19,8 @@ pub struct Boxes {
     first_far: usize,
     /// `None` while there is no link.
     links: Vec<Option<Health>>,
-    /// The last choice, how many more calls it stands for, and its room at the time.
-    run: (Seat, u8, Option<Room>),
+    /// For each rank: the last choice, how many more calls it stands for, and its room at the time.
+    runs: [(Seat, u8, Option<Room>); 3],
 }
 
 impl Boxes {
@@ -29,7 +30,7 @@ impl Boxes {
             site,
             first_far,
             links: (0..count).map(|_| None).collect(),
-            run: (0, 0, None),
+            runs: Default::default(),
         }
     }
 
@@ -68,7 +69,7 @@ impl Boxes {
     }
 
     /// The box for a new call. It stays the same until [`Self::count_call`] has ended its run.
-    pub fn choose(&mut self, only: Option<Seat>, now: Instant) -> Result<Seat, Hint> {
+    pub fn choose(&mut self, only: Option<Seat>, rank: Rank, now: Instant) -> Result<Seat, Hint> {
         if let Some(seat) = only {
             let takes_calls = self.get(seat).is_some_and(Health::takes_calls);
             return if takes_calls {
@@ -77,22 +78,23 @@ impl Boxes {
                 Err(why_not(self.room(seat)))
             };
         }
-        let (seat, left, room) = self.run;
+        let (seat, left, room) = self.runs[rank as usize];
         if left == 0 || self.room(seat) != room || !self.get(seat).is_some_and(Health::takes_calls)
         {
-            let seat = self.cheapest(&[], now)?;
-            self.run = (seat, RUN, self.room(seat));
+            let seat = self.cheapest(&[], rank, now)?;
+            self.runs[rank as usize] = (seat, RUN, self.room(seat));
         }
-        Ok(self.run.0)
+        Ok(self.runs[rank as usize].0)
     }
 
-    pub fn count_call(&mut self) {
-        self.run.1 = self.run.1.saturating_sub(1);
+    pub fn count_call(&mut self, rank: Rank) {
+        let (_, left, _) = &mut self.runs[rank as usize];
+        *left = left.saturating_sub(1);
     }
 
     /// The cheapest of the boxes that count this pass's use. Each site has one, the same at every gateway: that with the
     /// highest lot (rendezvous hashing). So a box that goes away moves only its own passes.
-    pub fn counter(&self, pass: u64, except: &[Seat], now: Instant) -> Option<Seat> {
+    pub fn counter(&self, pass: u64, except: &[Seat], rank: Rank, now: Instant) -> Option<Seat> {
         let mut counters = BTreeMap::new();
         for seat in self.seats() {
             if let Some(health) = self.get(seat).filter(|health| health.takes_calls()) {
@@ -101,21 +103,26 @@ impl Boxes {
             }
         }
         let fits = |seat| counters.values().any(|it| it.1 == seat) && !except.contains(&seat);
-        self.cheapest_of(fits, now).ok()
+        self.cheapest_of(fits, rank, now).ok()
     }
 
-    pub fn cheapest(&self, except: &[Seat], now: Instant) -> Result<Seat, Hint> {
-        self.cheapest_of(|seat| !except.contains(&seat), now)
+    pub fn cheapest(&self, except: &[Seat], rank: Rank, now: Instant) -> Result<Seat, Hint> {
+        self.cheapest_of(|seat| !except.contains(&seat), rank, now)
     }
 
-    fn cheapest_of(&self, fits: impl Fn(Seat) -> bool, now: Instant) -> Result<Seat, Hint> {
+    fn cheapest_of(
+        &self,
+        fits: impl Fn(Seat) -> bool,
+        rank: Rank,
+        now: Instant,
+    ) -> Result<Seat, Hint> {
         let others = || self.seats().filter(|seat| fits(*seat));
         let distances = self.links.iter().flatten().map(Health::distance);
         let farthest = distances.max().unwrap_or_default().min(LONGEST_DISTANCE);
         let priced = others().filter_map(|seat| {
             let health = self.get(seat).filter(|health| health.takes_calls())?;
             Some((
-                health.price(self.is_near(seat), farthest, now),
+                health.price(self.is_near(seat), farthest, rank, now),
                 self.turn(seat),
                 seat,
             ))
@@ -149,7 +156,7 @@ impl Boxes {
 
     /// Sends the pings that are due. Gives the boxes that have just fallen silent.
     pub fn tick(&mut self, now: Instant) -> Vec<Seat> {
-        self.run.1 = 0;
+        self.runs = Default::default();
         // Sites fail whole. Finding that out one box after another would take nine times as long.
         let in_doubt = |health: &&Health| !health.silent && health.lateness(now) >= DOUBT;
         let doubted: Vec<_> = self

@@ -58,6 +58,8 @@ pub const LOAD_WINDOW: Duration = ms(16);
 pub const PRICE_OF_EXCESS: Duration = Duration::from_micros(400);
 /// For a box that is full or leaving. Where sites are farther apart, it is a step more than the way to any.
 pub const PRICE_OF_FULL: Duration = ms(100);
+/// For a crowded box, to a call that is better off there than in another site.
+pub const PRICE_OF_CROWDED: Duration = ms(10);
 /// For a box that answers pings, but has owed replies for this long and served no call. It is more than the way to any site.
 pub const PRICE_OF_OWING: Duration = ms(500);
 pub const OWING: Duration = ms(1000);
@@ -86,13 +88,15 @@ pub const LEAST_WINDOW: f64 = 8.0;
 pub const NARROW_KEPT: Duration = ms(300);
 /// In an overload a call waits at the gate for this long at most.
 pub const GATE_WAIT: Duration = ms(10);
-/// When datagrams have waited this long to be read, the gateway is short of CPU.
-pub const LAG: Duration = ms(4);
+/// A gateway that has been behind its sockets for `LAG_BORNE` refuses opens that have waited for `LAG`, but for one in so many.
+pub const LAG: Duration = ms(12);
+pub const LAG_BORNE: Duration = ms(30);
+pub const ONE_SERVED_IN: u64 = 8;
 /// A refused phone is told to wait this long for each who is refused beside one who is served, within these bounds.
 /// The longest leaves it three attempts in ten seconds.
 pub const TOLD_FOR_EACH: Duration = ms(1500);
 pub const SHORTEST_TOLD: Duration = ms(100);
-pub const LONGEST_TOLD: Duration = ms(3000);
+pub const LONGEST_TOLD: Duration = ms(5000);
 pub const WAIT_PERIOD: Duration = ms(100);
 
 // Suspects.

@@ -116,16 +116,13 @@ impl Visitor {
             self.slot.renew(label.pass);
         }
         let (way, reply) = oneshot::channel();
-        self.hub.receive(
-            [(
-                checked,
-                Caller {
-                    source: self.source,
-                    way: Way::Request(way),
-                },
-            )],
-            None,
-        );
+        self.hub.receive([(
+            checked,
+            Caller {
+                source: self.source,
+                way: Way::Request(way),
+            },
+        )]);
         drop(body);
         if is_call && reply.is_empty() {
             self.hub.wake_pump();

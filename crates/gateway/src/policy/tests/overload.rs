@@ -87,15 +87,48 @@ fn calls_that_name_a_full_box_do_not_narrow_the_gate_for_the_others() {
 }
 
 #[test]
-fn a_gateway_that_is_behind_its_socket_finishes_what_is_begun_and_refuses_the_rest() {
+fn at_a_crowded_site_only_new_opens_go_elsewhere_and_are_acknowledged() {
     let mut world = World::new();
-    world.policy.note_lag(LAG, world.now);
-    assert_eq!(world.ask(finish(1)), (answer(), 90));
-    assert_eq!(world.ask(open(2)).0, REFUSED);
-    let (reply, ms) = world.ask(open(3));
-    assert!(reply == REFUSED && ms <= 15);
-    world.send(open(4));
-    world.policy.note_lag(Duration::ZERO, world.now);
-    assert_eq!(world.first_reply(4, world.now), (answer(), 90));
-    assert_eq!(world.calls(0..45), 2);
+    world.set_room(0..9, Room::Crowded);
+    for call in [finish(1), returning(2)] {
+        assert_eq!(world.ask(call), (answer(), 90));
+    }
+    world.acknowledged.clear();
+    assert_eq!(world.ask(open(3)), (answer(), 170));
+    assert_eq!(world.acknowledged.len(), 1);
+}
+
+/// Of a thousand such calls that have waited so long: how many are served, and how many are told that they are not.
+fn fates(call: fn(u64) -> Call, ms: u64) -> (usize, usize) {
+    let lag = Lag::default();
+    let fate = |id| {
+        lag.shed(
+            &Call { id, ..call(id) }.packets().pop().unwrap(),
+            Duration::from_millis(ms),
+        )
+    };
+    let fates = Vec::from_iter((0..1000).map(fate));
+    let told = fates
+        .iter()
+        .filter(|it| matches!(it, Some(Checked::Shed(Some(_)))));
+    (fates.iter().filter(|it| it.is_none()).count(), told.count())
+}
+
+/// See `journal/bugs/refusals-took-all-of-a-gateway.md`.
+#[test]
+fn a_gateway_that_is_behind_finishes_what_is_begun_and_never_does_nothing_but_refuse() {
+    assert_eq!([fates(open, 10), fates(finish, 500)], [(1000, 0); 2]);
+    assert_eq!(fates(returning, 10), (0, 1000));
+    for ms in [20, 5000] {
+        let (served, told) = fates(open, ms);
+        assert!((60..200).contains(&served) && served + told == 1000);
+    }
+}
+
+#[test]
+fn a_gateway_is_behind_only_while_its_socket_stays_late() {
+    let (mut lag, start, ms) = (Lag::default(), Instant::now(), Duration::from_millis);
+    let reads = [(0, 500), (20, 0), (100, 20), (170, 20), (180, 0), (600, 0)];
+    let behind = reads.map(|(at, waited)| lag.note(ms(waited), start + ms(at)));
+    assert_eq!(behind, [false, false, false, true, true, false]);
 }

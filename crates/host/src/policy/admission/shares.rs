@@ -130,13 +130,18 @@ impl<T> Shares<T> {
 
     /// What to tell a gateway, so that it sends elsewhere before this box has to refuse.
     pub fn room(&self, now: Duration, gateway: GatewayNumber) -> Room {
-        let is_behind = |queue: &Queue<T>| {
-            wait(queue, now) > FULL_WAIT || queue.is_overloaded(now, Rank::Opening)
+        let is_behind = |rank| {
+            let queue = self.queues.get(&gateway);
+            queue.is_some_and(|it| {
+                it.wait(now, rank) > Some(FULL_WAIT) || it.is_overloaded(now, rank)
+            })
         };
         if !self.pressure.serving {
             Room::NoMajority
-        } else if self.queues.get(&gateway).is_some_and(is_behind) || self.pressure.backlog >= 1.0 {
+        } else if is_behind(Rank::Finishing) || self.pressure.backlog >= 1.0 {
             Room::Full
+        } else if is_behind(Rank::Opening) {
+            Room::Crowded
         } else {
             Room::Everyone
         }
@@ -302,7 +307,7 @@ mod tests {
         let served = waits(&mut shares, rates).map(|waits| (waits.len() + 5) / 10);
         assert_eq!(served, [600, 600, 800]);
         let rooms = [0, 1, 2].map(|gateway| shares.room(now, gateway));
-        assert_eq!(rooms, [Room::Everyone, Room::Everyone, Room::Full]);
+        assert_eq!(rooms, [Room::Everyone, Room::Everyone, Room::Crowded]);
         assert!(std::iter::from_fn(|| shares.pop(now)).count() <= MAX_WAITING);
         assert!(shares.is_empty());
     }
@@ -421,7 +426,7 @@ mod tests {
         let (mut shares, call) = (serving(), (7, Duration::ZERO));
         shares.push(Duration::ZERO, 0, Priority::of(Opening), call);
         assert_eq!(shares.room(FULL_WAIT, 0), Room::Everyone);
-        assert_eq!(shares.room(LONGEST_WAIT, 0), Room::Full);
+        assert_eq!(shares.room(LONGEST_WAIT, 0), Room::Crowded);
         assert_eq!(shares.take_overdue(LONGEST_WAIT), []);
         assert_eq!(shares.take_overdue(2 * LONGEST_WAIT), [(Opening, call)]);
         assert_eq!(shares.room(3 * LONGEST_WAIT, 0), Room::Everyone);
