@@ -213,7 +213,9 @@ impl Honest {
             Some(_) if !early.is_zero() => early.max(ROUND),
             _ => early,
         });
-        caller.cast = self.lean.as_ref().map(Lean::cast).unwrap_or_default();
+        caller.cast = (self.lean.as_ref())
+            .map(|lean| lean.cast(self.present.receiver_count()))
+            .unwrap_or_default();
         let runtime = (self.lean.as_ref()).map_or(runtime, |it| it.runtime(caller.cast.thread));
         let errand = match errand {
             Errand::Recover(()) => Errand::Recover(self.recovery(&mut caller)),

@@ -25,15 +25,17 @@ use super::driver::{Clients, Driver, clients};
 use super::lock;
 use super::people::Person;
 use super::schedule::WARM_UP_S;
-use super::workload::Phase;
+use super::workload::{Phase, Way};
 use crate::folder::AccountService;
 use crate::machine;
 
 /// One person in this many has a real phone all the same. It is prime, so that each thread gets its share.
 const REAL_ONE_IN: usize = 101;
-/// Calls a second for each thread. A busier thread wakes less often for each, but needs room for retries.
-const CALLS_PER_THREAD: f64 = 4000.0;
-/// Waking for each arrival, reply and timer would cost more than the work. This adds about 2 ms to a wait.
+/// A busier thread wakes less often for each call. So further ones join in only for so many calls a second,
+const CALLS_PER_THREAD: f64 = 3000.0;
+/// or for so many people who wait. In an outage or an overload each of those costs several times as much.
+const PEOPLE_PER_THREAD: usize = 500;
+/// Waking for each arrival, reply and timer would cost more than the work. This adds a few ms to a wait.
 pub const ROUND: Duration = Duration::from_micros(700);
 /// The most calls that are prepared, which is about 6 GB. Later ones do their own work.
 const MOST_PREPARED: usize = 2_000_000;
@@ -49,6 +51,8 @@ pub struct Cast {
 
 pub struct Lean {
     threads: Vec<(Handle, Clients)>,
+    /// How many of them the workload's rate needs.
+    fewest_threads: usize,
     arrivals: AtomicUsize,
     credentials: HashMap<AccountId, Mutex<Vec<Credentials>>>,
 }
@@ -74,9 +78,13 @@ impl Lean {
             (capsules.left() * Capsules::BYTES_EACH + bytes) >> 20
         );
 
-        let most = workload.phases.iter().map(Phase::tries).fold(0.0, f64::max);
-        let count = ((most / CALLS_PER_THREAD).ceil() as usize).clamp(1, machine::cores());
-        let runtimes = (0..count)
+        let work = |phase: &Phase| match phase.way {
+            Way::Any => phase.tries(),
+            // Nothing makes a handshake cheaper.
+            Way::Https => 3.0 * phase.tries(),
+        };
+        let most = workload.phases.iter().map(work).fold(0.0, f64::max);
+        let runtimes = (0..machine::cores())
             .map(|_| in_rounds())
             .collect::<Result<Vec<_>>>()?;
         let thread = |runtime: &Runtime| {
@@ -89,17 +97,19 @@ impl Lean {
         };
         let lean = Self {
             threads: runtimes.iter().map(thread).collect::<Result<_>>()?,
+            fewest_threads: (most / CALLS_PER_THREAD).ceil() as usize,
             arrivals: 1.into(),
             credentials,
         };
         Ok((lean, runtimes))
     }
 
-    /// For the next person who arrives.
-    pub fn cast(&self) -> Cast {
+    /// For the next person who arrives, while so many others are there.
+    pub fn cast(&self, present: usize) -> Cast {
+        let needed = self.fewest_threads.max(1 + present / PEOPLE_PER_THREAD);
         let nth = self.arrivals.fetch_add(1, Ordering::Relaxed);
         Cast {
-            thread: nth % self.threads.len(),
+            thread: nth % needed.min(self.threads.len()),
             is_lean: !nth.is_multiple_of(REAL_ONE_IN),
         }
     }
