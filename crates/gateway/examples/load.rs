@@ -171,7 +171,9 @@ struct Port(UdpSocket, UdpSocketState);
 impl Port {
     fn new() -> Self {
         let socket = UdpSocket::bind("0.0.0.0:0").unwrap();
-        let state = UdpSocketState::new((&socket).into()).unwrap();
+        // A socket with a state of its own would get two replies joined into one, which no phone's does.
+        let other = UdpSocket::bind("0.0.0.0:0").unwrap();
+        let state = UdpSocketState::new((&other).into()).unwrap();
         state
             .set_recv_buffer_size((&socket).into(), 4 << 20)
             .unwrap();

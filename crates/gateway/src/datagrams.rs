@@ -15,7 +15,7 @@ const KERNEL_BUFFER: usize = 16 << 20;
 /// The kernel may join the datagrams of one sender, up to this size.
 const JOINED: usize = 1 << 16;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct ReturnPath {
     socket: usize,
     phone: SocketAddr,
@@ -49,15 +49,33 @@ impl Ports {
 
     /// A reply that cannot be sent is lost like any other, and the phone asks again.
     pub fn send(&self, path: ReturnPath, contents: &[u8]) {
+        let _ = self.transmit(path, contents, None);
+    }
+
+    /// Two datagrams in one pass through the kernel, if the network card can split them.
+    pub fn send_twice(&self, path: ReturnPath, mut contents: Vec<u8>) {
+        let (length, (_, state)) = (contents.len(), &self.0[path.socket]);
+        contents.extend_from_within(..);
+        if state.max_gso_segments() < 2 || self.transmit(path, &contents, Some(length)).is_err() {
+            (contents.chunks(length)).for_each(|one| self.send(path, one));
+        }
+    }
+
+    fn transmit(
+        &self,
+        path: ReturnPath,
+        contents: &[u8],
+        segment_size: Option<usize>,
+    ) -> io::Result<()> {
         let (socket, state) = &self.0[path.socket];
         let transmit = Transmit {
             destination: path.phone,
             ecn: None,
             contents,
-            segment_size: None,
+            segment_size,
             src_ip: path.asked,
         };
-        let _ = state.try_send(socket.into(), &transmit);
+        state.try_send(socket.into(), &transmit)
     }
 }
 
@@ -101,5 +119,34 @@ impl Reader {
         }
         hub.receive(packets);
         count == BATCH_SIZE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_reply_that_is_sent_twice_arrives_as_two_datagrams() {
+        let loopback = SocketAddr::from(([127, 0, 0, 1], 0));
+        let (ports, phone) = (
+            Ports::bind(loopback, 1).unwrap(),
+            UdpSocket::bind(loopback).unwrap(),
+        );
+        (phone.set_read_timeout(Some(Duration::from_secs(10)))).unwrap();
+        let path = ReturnPath {
+            socket: 0,
+            phone: phone.local_addr().unwrap(),
+            asked: None,
+        };
+        ports.send_twice(path, b"answer".into());
+        ports.send(path, b"end");
+        for expected in ["answer", "answer", "end"] {
+            let mut room = [0; 64];
+            let length = phone.recv(&mut room).unwrap();
+            assert_eq!(&room[..length], expected.as_bytes());
+        }
     }
 }

@@ -62,9 +62,12 @@ impl Hub {
     }
 
     pub fn deliver(&self, deliveries: Vec<Delivery<Way>>) {
-        for delivery in deliveries {
+        let mut deliveries = deliveries.into_iter().peekable();
+        while let Some(delivery) = deliveries.next() {
             let bytes = delivery.reply.encode_with_wait(delivery.id, delivery.wait);
+            let twin = deliveries.next_if(|next| are_twins(&delivery, next));
             match delivery.way {
+                Way::Datagram(path) if twin.is_some() => self.ports.send_twice(path, bytes),
                 Way::Datagram(path) => self.ports.send(path, &bytes),
                 // The phone may have gone.
                 Way::Request(request) => drop(request.send(bytes)),
@@ -81,6 +84,12 @@ impl Hub {
     pub fn begin_round(&self) {
         self.woken.store(false, Ordering::SeqCst);
     }
+}
+
+/// A phone sends two copies of a call, and each earns the same datagram.
+fn are_twins(one: &Delivery<Way>, other: &Delivery<Way>) -> bool {
+    matches!((&one.way, &other.way), (Way::Datagram(a), Way::Datagram(b)) if a == b)
+        && (one.id, &one.reply, one.wait) == (other.id, &other.reply, other.wait)
 }
 
 impl WayBack for Way {

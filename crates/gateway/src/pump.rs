@@ -2,6 +2,7 @@
 //!
 //! Waking a thread costs more than forwarding a call. So one thread does everything, in rounds that are at
 //! least [`ROUND`] apart, and its assistants sleep until a round brings more than it should take alone.
+//! On one core it has none.
 
 use std::io;
 use std::os::fd::AsRawFd;
@@ -19,12 +20,14 @@ use crate::links::Link;
 use crate::policy::{Delivery, Seat};
 
 /// The longest that a call or a reply is held for the sake of a batch. After a quiet spell nothing is held.
-const ROUND: Duration = Duration::from_micros(500);
+const ROUND: Duration = Duration::from_millis(1);
 /// How old our look at the links may be when boxes are judged, and how long that may be put off for a newer one.
 const FRESH: Duration = Duration::from_millis(10);
 const PUT_OFF: Duration = Duration::from_millis(500);
 /// The most replies that the pump sends itself in one round, and that it gives to an assistant at a time.
-const SHARE: usize = 48;
+const SHARE: usize = 192;
+/// The most batches of datagrams that it reads itself in one round, shared among the sockets. Each gets at least one.
+const BATCHES: usize = 8;
 
 /// Links have their seats as tokens, and the datagram sockets come after this one.
 pub const WAKER: Token = Token(256);
@@ -41,7 +44,9 @@ pub struct Pump {
     poll: Poll,
     links: Vec<Option<Link>>,
     dialled: mpsc::Receiver<(Seat, Link)>,
-    /// One for each datagram socket.
+    /// By datagram socket: more may be waiting there.
+    unread: Vec<bool>,
+    /// One for each datagram socket, if there are several.
     assistants: Vec<mpsc::SyncSender<Job>>,
     next_assistant: usize,
     reader: Reader,
@@ -57,7 +62,7 @@ impl Pump {
         hub: Arc<Hub>,
         poll: Poll,
     ) -> io::Result<mpsc::Sender<(Seat, Link)>> {
-        let mut assistants = Vec::new();
+        let (mut assistants, sockets) = (Vec::new(), hub.ports.sockets().count());
         for (index, socket) in hub.ports.sockets().enumerate() {
             let token = Token(FIRST_SOCKET + index);
             poll.registry().register(
@@ -65,11 +70,13 @@ impl Pump {
                 token,
                 Interest::READABLE,
             )?;
-            let ((jobs, inbox), hub) = (mpsc::sync_channel(64), hub.clone());
-            thread::Builder::new()
-                .name("assistant".into())
-                .spawn(move || assist(&hub, index, &inbox))?;
-            assistants.push(jobs);
+            if sockets > 1 {
+                let ((jobs, inbox), hub) = (mpsc::sync_channel(16), hub.clone());
+                thread::Builder::new()
+                    .name("assistant".into())
+                    .spawn(move || assist(&hub, index, &inbox))?;
+                assistants.push(jobs);
+            }
         }
         let (dialler, dialled) = mpsc::channel();
         let pump = Self {
@@ -77,6 +84,7 @@ impl Pump {
             poll,
             links: config.boxes.iter().map(|_| None).collect(),
             dialled,
+            unread: vec![false; sockets],
             assistants,
             next_assistant: 0,
             reader: Reader::new(),
@@ -102,7 +110,11 @@ impl Pump {
             self.hub.begin_round();
             let broken = self.read(&events, began);
             due = self.decide_and_write(broken, began);
-            thread::sleep(ROUND.saturating_sub(began.elapsed()));
+            if self.unread.contains(&true) {
+                due = began;
+            } else {
+                thread::sleep(ROUND.saturating_sub(began.elapsed()));
+            }
         }
     }
 
@@ -111,15 +123,13 @@ impl Pump {
         let mut closed = Vec::new();
         for event in events {
             if let Some(index) = event.token().0.checked_sub(FIRST_SOCKET) {
-                if self.reader.read(&self.hub, index) {
-                    // If its inbox is full, the next datagram brings us here again.
-                    let _ = self.assistants[index].try_send(Job::Drain);
-                }
+                self.unread[index] = true;
             } else if let Some(Some(link)) = self.links.get_mut(event.token().0) {
                 link.readable |= event.is_readable() || event.is_error();
                 closed.extend(event.is_read_closed().then_some(event.token().0));
             }
         }
+        self.read_datagrams();
         let mut broken = Vec::new();
         for (seat, link) in each(&mut self.links).filter(|(_, link)| link.readable) {
             let result = link.read(&mut self.scratch, closed.contains(&seat.into()), now);
@@ -129,6 +139,16 @@ impl Pump {
             }
         }
         broken
+    }
+
+    fn read_datagrams(&mut self) {
+        let batches = BATCHES.div_ceil(self.unread.len().max(1));
+        for (index, unread) in self.unread.iter_mut().enumerate() {
+            *unread = *unread && (0..batches).all(|_| self.reader.read(&self.hub, index));
+            if *unread && let Some(assistant) = self.assistants.get(index) {
+                *unread = assistant.try_send(Job::Drain).is_err();
+            }
+        }
     }
 
     /// Gives the time by which the next round is due.

@@ -380,6 +380,25 @@ async fn a_gateway_is_not_ready_with_an_expired_certificate_until_that_is_renewe
     until(async || rig.admin("/ready").await.unwrap().0 == 200).await;
 }
 
+/// The socket says only once that it has something, and the burst is more than a round reads.
+#[tokio::test]
+async fn the_end_of_a_burst_is_read_on_one_core_or_several() {
+    let mut rig = Rig::start().await;
+    for workers in [1, 2] {
+        rig.restart(|config| config.workers = Some(workers));
+        until(async || rig.admin("/ready").await.is_some_and(|page| page.0 == 200)).await;
+        let (phone, gateway) = (rig.phone().await, Pid::from_child(&rig.process.0));
+        kill_process(gateway, Signal::STOP).unwrap();
+        for _ in 0..300 {
+            phone.send(b"junk").await.unwrap();
+        }
+        let probe = pack(7, 1, |packer, _| packer.whole(&[]));
+        phone.send(&probe).await.unwrap();
+        kill_process(gateway, Signal::CONT).unwrap();
+        assert!(matches!(hear(&phone).await, Reply::Hint(_)));
+    }
+}
+
 #[tokio::test]
 async fn a_gateway_says_that_its_site_does_not_exist_or_that_it_reaches_no_box() {
     let mut rig = Rig::start().await;
