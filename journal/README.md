@@ -61,7 +61,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 ## Speed, floods and size
 
 - [A box's threads and links](box-threads.md)
-- [A gateway's threads](gateway-threads.md): one pump, in rounds
+- [A gateway's threads](gateway-threads.md): one pump, in rounds; and [a cheaper gateway](a-cheaper-gateway.md)
 - [Which box gets a call](gateway-routing.md), and when a box counts as dead
 - [Floods at a gateway](gateway-floods.md): a million passes, each used seldom
 - [A starved gateway](a-starved-gateway.md): what a flood costs it, and sending phones elsewhere
@@ -126,6 +126,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [A fleet on one machine](local-fleet.md)
 - [The load generator](load-generator.md), and [the same through gateways](load-through-gateways.md)
 - [A lean generator](a-lean-generator.md), and the command that finds the limit
+- [Release 0.1.0 under the harder workloads](baseline-of-0.1.0.md): the baseline
 - [The soak](soak.md), and what it found
 - [Memory that stayed after a fault](memory-after-faults.md)
 - [The history checker](history-checker.md)

@@ -20,6 +20,7 @@ use crate::links::Link;
 use crate::policy::{Delivery, Seat};
 
 /// The longest that a call or a reply is held for the sake of a batch. After a quiet spell nothing is held.
+/// A try passes four times. See `journal/a-cheaper-gateway.md`.
 const ROUND: Duration = Duration::from_millis(1);
 /// How old our look at the links may be when boxes are judged, and how long that may be put off for a newer one.
 const FRESH: Duration = Duration::from_millis(10);
