@@ -15,6 +15,8 @@ pub enum Command {
     Demo,
     /// Run a fleet on this machine, one process for each box and gateway.
     Up(up::Args),
+    /// Start or stop boxes of that fleet, and have its custodians change the seats. It may be run again.
+    Resize(up::Resize),
     /// Print an app's credentials, standing in for the account service.
     Token(many::Token),
     /// Run JSON requests from standard input, one a line, concurrently.
@@ -44,6 +46,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Demo => up::demo(),
         Command::Up(args) => up::run(&args),
+        Command::Resize(args) => up::resize(&args),
         Command::Token(args) => many::token(args),
         Command::Batch(args) => many::batch(&args),
         Command::LayOut(args) => lay_out(&args),

@@ -23,6 +23,7 @@ mod person;
 mod piped_password;
 mod probe;
 mod prompt;
+mod seats;
 #[cfg(feature = "lab")]
 mod simulate;
 mod tpm;

@@ -94,14 +94,19 @@ async fn status(boxes: &Boxes, json: bool) -> Result<ExitCode> {
 
 async fn restart(args: &RestartArgs) -> Result<ExitCode> {
     let operator = args.boxes.meet().await?;
-    let size = operator.admins.ports.len();
+    let listed = operator.admins.ports.len();
     ensure!(
-        args.only.iter().chain(&args.skip).all(|seat| *seat < size),
+        args.only
+            .iter()
+            .chain(&args.skip)
+            .all(|seat| *seat < listed),
         "the seats are 0 to {}",
-        size - 1
+        listed - 1
     );
+    let all = operator.look().await.seats();
+    let size = all.len();
     let (margin, patience) = (
-        args.margin.unwrap_or((size - 1) / 4),
+        args.margin.unwrap_or(size.saturating_sub(1) / 4),
         Duration::from_secs(args.patience),
     );
     let restart = Restart {
@@ -111,7 +116,7 @@ async fn restart(args: &RestartArgs) -> Result<ExitCode> {
         keeps_tables: args.despite_warnings,
     };
     let seats = if args.only.is_empty() {
-        (0..size).collect()
+        all
     } else {
         args.only.clone()
     };

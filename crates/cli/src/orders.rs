@@ -42,6 +42,9 @@ pub enum OrderCommand {
     Submit {
         #[command(flatten)]
         boxes: Boxes,
+        /// For `seats`: show the progress until the end, and fail if there is none for this long.
+        #[arg(long, value_name = "SECONDS")]
+        wait: Option<u64>,
         #[arg(required = true)]
         files: Vec<PathBuf>,
     },
@@ -111,7 +114,7 @@ pub enum Proposal {
         #[arg(long)]
         give_up_exactness: bool,
     },
-    /// Retire a seat's chip, and give the seat to a new one.
+    /// Retire a seat's chip at once, and give the seat to a new one.
     NewChip {
         #[arg(long)]
         seat: u8,
@@ -119,6 +122,8 @@ pub enum Proposal {
         #[arg(long, value_parser = chip_key)]
         chip: PublicKey,
     },
+    /// Add, remove and move seats, and replace any number of chips. The fleet does so seat by seat, as it is safe.
+    Seats(crate::seats::Changes),
     /// Replace the list of custodians.
     Custodians {
         /// All of their public keys, separated by commas.
@@ -230,8 +235,10 @@ pub async fn order(command: OrderCommand) -> Result<ExitCode> {
             print!("{}", Words(&files::read::<OrderFile>(&file)?.review()?))
         }
         OrderCommand::Sign(args) => sign(args)?,
-        OrderCommand::Submit { boxes, files } => {
-            match gather(&files)?.submit(&boxes.admins()?).await? {
+        OrderCommand::Submit { boxes, wait, files } => {
+            let admins = boxes.admins()?;
+            match gather(&files)?.submit(&admins).await? {
+                Submitted::UnderWay => crate::seats::follow(&admins, wait).await?,
                 Submitted::CarriedOut => println!("the order is carried out"),
                 Submitted::OpenAlready => {
                     println!("the vault was open already, by this order or another for its era")
@@ -308,6 +315,7 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
             .await;
         }
         Proposal::NewChip { seat, chip } => Provision::NewChip { seat, chip },
+        Proposal::Seats(changes) => Provision::Seats(changes.target(admins).await?),
         Proposal::Custodians { keys, threshold } => Provision::Custodians {
             custodians: keys,
             threshold,

@@ -6,6 +6,7 @@ use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result, bail, ensure};
 use hushvault_chip::ChipError;
+use hushvault_lab::folder::Folder;
 use hushvault_lab::local::{self, LocalFleet};
 use hushvault_lab::page::Page;
 use tokio::signal::unix::{SignalKind, signal};
@@ -72,6 +73,16 @@ impl Shape {
 }
 
 #[derive(clap::Args)]
+pub struct Resize {
+    /// The folder of a fleet that `up` is running.
+    #[arg(long)]
+    dir: PathBuf,
+    /// How many boxes each site is to have.
+    #[arg(long)]
+    boxes_per_site: usize,
+}
+
+#[derive(clap::Args)]
 pub struct Tethered {
     parent: u32,
     #[arg(last = true, required = true)]
@@ -83,7 +94,7 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
     let options = args.shape.options(&args.dir)?;
     let page = args.page.as_deref().map(Page::at).transpose()?;
     until_stopped(async {
-        let fleet = LocalFleet::start(&options).await?;
+        let mut fleet = LocalFleet::start(&options).await?;
         if let Some(page) = page {
             println!("page: http://{}/", page.serve(fleet.folder().clone()).await?);
         }
@@ -92,9 +103,17 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
             "ready: {boxes} boxes are seated behind {gateways} gateways. Clients need {}. Ctrl-C stops the fleet.",
             fleet.folder().fleet_path().display()
         );
-        match fleet.restart_on_request().await? {}
+        match fleet.follow_requests(&options).await? {}
     })
     .await
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn resize(args: &Resize) -> Result<ExitCode> {
+    let folder = Folder::at(&args.dir)?;
+    let size = local::resize(&folder, args.boxes_per_site, |it| println!("{it}")).await?;
+    println!("the fleet has {size} boxes, and all are seated");
+    Ok(ExitCode::SUCCESS)
 }
 
 #[tokio::main]

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use hushvault_link::dial::VACANT;
 use hushvault_protocol::text;
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 pub struct Config {
     pub site: u8,
-    /// Every box's `listen.gateways` as `host:port`, by seat.
+    /// Every box's `listen.gateways` as `host:port`, by seat, or `-` for a vacant seat. It is read again when it changes.
     pub boxes: Vec<String>,
     /// The key that boxes know this gateway by, from `hushvault make gateway`. It is read again when it changes.
     pub link_key: PathBuf,
@@ -111,7 +112,7 @@ impl Config {
             (1..=255).contains(&self.boxes.len()),
             "`boxes` needs 1 to 255 addresses"
         );
-        for address in &self.boxes {
+        for address in self.boxes.iter().filter(|it| *it != VACANT) {
             let has_port = address
                 .rsplit_once(':')
                 .is_some_and(|(_, port)| port.parse::<u16>().is_ok());

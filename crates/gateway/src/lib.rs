@@ -19,6 +19,7 @@ mod reload;
 mod web;
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -45,7 +46,8 @@ const WEB_ROUND: Duration = Duration::from_millis(1);
 
 /// Serves until SIGTERM or SIGINT. Then it fails `/ready`, serves on for `notice` so that a balancer can
 /// see that, sends new calls away, and returns once the calls under way have their replies.
-pub fn run(config: &Config, notice: Duration, commit: &'static str) -> anyhow::Result<()> {
+pub fn run(file: &Path, notice: Duration, commit: &'static str) -> anyhow::Result<()> {
+    let config = &Config::load(file)?;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime
         .worker_threads(config.workers())
@@ -53,13 +55,18 @@ pub fn run(config: &Config, notice: Duration, commit: &'static str) -> anyhow::R
         .on_thread_park(|| std::thread::sleep(WEB_ROUND))
         .enable_all()
         .build()?;
-    let result = runtime.block_on(serve(config, notice, commit));
+    let result = runtime.block_on(serve(config, file, notice, commit));
     // A look-up of a box's name may hang.
     runtime.shutdown_background();
     result
 }
 
-async fn serve(config: &Config, notice: Duration, commit: &'static str) -> anyhow::Result<()> {
+async fn serve(
+    config: &Config,
+    file: &Path,
+    notice: Duration,
+    commit: &'static str,
+) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (
         signal(SignalKind::terminate())?,
         signal(SignalKind::interrupt())?,
@@ -75,7 +82,7 @@ async fn serve(config: &Config, notice: Duration, commit: &'static str) -> anyho
     let fleet_file = FleetFile::watch(config.fleet_file.clone())?;
     let dialer = Dialer::new(config)?;
     let id = dialer.key.get().id();
-    let hub = start_pump(config, &dialer)?;
+    let hub = start_pump(config, file, &dialer)?;
 
     let (leaving, stopping) = (watch::Sender::new(false), watch::Sender::new(false));
     let listen = |address| web::listen(address).with_context(|| cannot_listen(address));
@@ -131,7 +138,7 @@ async fn serve(config: &Config, notice: Duration, commit: &'static str) -> anyho
     Ok(())
 }
 
-fn start_pump(config: &Config, dialer: &Arc<Dialer>) -> anyhow::Result<Arc<Hub>> {
+fn start_pump(config: &Config, file: &Path, dialer: &Arc<Dialer>) -> anyhow::Result<Arc<Hub>> {
     let passes = Reloaded::watch([config.pass_secrets.clone()], |[json]| {
         Passes::from_json(json)
     })?;
@@ -158,13 +165,7 @@ fn start_pump(config: &Config, dialer: &Arc<Dialer>) -> anyhow::Result<Arc<Hub>>
         mio::Waker::new(poll.registry(), pump::WAKER)?,
     ));
     let pump = Pump::start(config, hub.clone(), poll)?;
-    for (address, seat) in config.boxes.iter().zip(0..) {
-        tokio::spawn(
-            dialer
-                .clone()
-                .dial(seat, address.clone(), hub.clone(), pump.clone()),
-        );
-    }
+    dialer.dial_all(file, config.boxes.clone(), &hub, &pump)?;
     Ok(hub)
 }
 

@@ -2,23 +2,24 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use hushvault_link::dial::Name;
+use hushvault_link::dial::{Name, VACANT};
 use hushvault_link::handshake::{Failure, LinkKey};
 use hushvault_link::{self as link, ToGateway};
 use hushvault_protocol::envelope::MAX_CALL;
 use mio::net::TcpStream;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::Config;
 use crate::hub::Hub;
 use crate::policy::Seat;
-use crate::reload::Reloaded;
+use crate::reload::{LOOK_EVERY, Reloaded};
 
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
 /// A handshake is one round trip, so this allows for a lost packet or two.
@@ -44,7 +45,7 @@ impl Dialer {
             let key = serde_json::from_slice::<LinkKey>(json).ok();
             key.context("it must be a key from `hushvault make gateway`")
         })?;
-        let unknown_to = config.boxes.iter().map(|_| false.into()).collect();
+        let unknown_to = (0..Seat::MAX).map(|_| false.into()).collect();
         Ok(Arc::new(Self { key, unknown_to }))
     }
 
@@ -53,16 +54,68 @@ impl Dialer {
         self.unknown_to.iter().filter(|it| it.load(Relaxed)).count()
     }
 
+    /// Dials the boxes that the config lists, now or later, so that a fleet changes its size with no restart.
+    pub fn dial_all(
+        self: &Arc<Self>,
+        file: &Path,
+        first: Vec<String>,
+        hub: &Arc<Hub>,
+        pump: &mpsc::Sender<(Seat, Link)>,
+    ) -> io::Result<()> {
+        let (listed, addresses) = watch::channel(Vec::new());
+        for seat in 0..Seat::MAX {
+            let (hub, pump) = (hub.clone(), pump.clone());
+            tokio::spawn(self.clone().dial(seat, addresses.clone(), hub, pump));
+        }
+        let (file, hub) = (file.to_owned(), hub.clone());
+        let list = move |boxes: Vec<String>| {
+            if *listed.borrow() != boxes {
+                hub.policy()
+                    .0
+                    .list(boxes.iter().map(|it| it != VACANT).collect());
+                listed.send_replace(boxes);
+            }
+        };
+        list(first);
+        let mut was_sound = true;
+        let reread = move || loop {
+            std::thread::sleep(LOOK_EVERY);
+            let read = Config::load(&file).map(|config| list(config.boxes));
+            if let (true, Err(error)) = (std::mem::replace(&mut was_sound, read.is_ok()), read) {
+                tracing::warn!(
+                    error = format!("{error:#}"),
+                    "keeping the boxes' last addresses"
+                );
+            }
+        };
+        let thread = std::thread::Builder::new().name("config".into());
+        thread.spawn(reread).map(drop)
+    }
+
     /// Keeps one box connected: hands each new link to the pump, and waits until the pump drops it.
-    pub async fn dial(
+    async fn dial(
         self: Arc<Self>,
         seat: Seat,
-        address: String,
+        mut addresses: watch::Receiver<Vec<String>>,
         hub: Arc<Hub>,
         pump: mpsc::Sender<(Seat, Link)>,
     ) {
-        let (mut name, mut last_failure) = (Name::new(address.clone()), None);
+        let (mut name, mut last_failure) = (Name::new(VACANT.into()), None);
         loop {
+            let listed = addresses
+                .borrow_and_update()
+                .get(usize::from(seat))
+                .cloned();
+            let Some(address) = listed.filter(|it| it != VACANT) else {
+                self.unknown_to[usize::from(seat)].store(false, Relaxed);
+                match addresses.changed().await {
+                    Ok(()) => continue,
+                    Err(_) => return,
+                }
+            };
+            if name.as_str() != address {
+                (name, last_failure) = (Name::new(address.clone()), None);
+            }
             let linked = self.connect(&mut name, seat).await;
             let is_unknown = matches!(linked, Err(Failure::Unknown(_)));
             self.unknown_to[usize::from(seat)].store(is_unknown, Relaxed);

@@ -5,7 +5,6 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Parser;
-use hushvault_gateway::Config;
 use hushvault_link::log::{Log, last_words};
 
 const COMMIT: &str = hushvault_stamp::commit!();
@@ -54,7 +53,7 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         logs => logs.init(),
     }
     hushvault_gateway::run(
-        &Config::load(&arguments.config)?,
+        &arguments.config,
         Duration::from_millis(arguments.notice_ms),
         COMMIT,
     )

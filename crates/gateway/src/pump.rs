@@ -83,7 +83,7 @@ impl Pump {
         let pump = Self {
             hub,
             poll,
-            links: config.boxes.iter().map(|_| None).collect(),
+            links: Vec::new(),
             dialled,
             unread: vec![false; sockets],
             assistants,
@@ -163,6 +163,8 @@ impl Pump {
                 .register(&mut link.stream, Token(seat.into()), interest)
                 .is_ok()
             {
+                let room = self.links.len().max(usize::from(seat) + 1);
+                self.links.resize_with(room, || None);
                 self.links[usize::from(seat)] = Some(link);
                 fresh.push(seat);
             }

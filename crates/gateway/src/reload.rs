@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use hushvault_protocol::text;
 
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+pub const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// The last good value that some files gave.
 pub struct Reloaded<T>(RwLock<(Arc<T>, bool)>);

@@ -114,7 +114,7 @@ impl Booting {
             config: config.clone(),
             commit,
             restart_lock: Default::default(),
-            metrics: Arc::new(Metrics::new(config.peers.len(), &config.disk)),
+            metrics: Arc::new(Metrics::new(&config.disk)),
             founding: SetOnce::new(),
             member: SetOnce::new(),
             vault: Arc::default(),
@@ -160,11 +160,7 @@ impl Booting {
         let watch = DiskWatch::default();
         let calls = Calls::new(
             member.seat(),
-            member
-                .founding()
-                .charter
-                .site_of(member.seat())
-                .unwrap_or(0),
+            member.site_of(member.seat()).unwrap_or(0),
             config.disk.clone(),
             watch.clone(),
             admin.vault.clone(),
@@ -211,7 +207,7 @@ fn follow_config(file: PathBuf, first: &Config, gateways: Arc<Gateways>) -> io::
     }
     gateways.set(&first.gateways);
     let (peers, names) = tokio::sync::watch::channel(first.peers.clone());
-    Config::follow(file, first.peers.len(), move |config| {
+    Config::follow(file, move |config| {
         gateways.set(&config.gateways);
         peers.send_replace(config.peers);
     })?;
@@ -239,8 +235,9 @@ async fn belong(
     if charter.test_fleet {
         tracing::warn!("this is a test fleet: its seed is public, so it protects nothing");
     }
+    // The fleet may have had any size since, and the list keeps a place for every seat that it has had.
     let (peers, seats) = (config.peers.len(), charter.seats.len());
-    if peers != seats {
+    if peers < seats {
         return Err(BoxError::Peers { peers, seats });
     }
     Ok(member)

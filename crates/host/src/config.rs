@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use hushvault_link::dial::VACANT;
 use hushvault_link::handshake::GatewayId;
 use hushvault_platform::{Offer, TpmConfig};
 use hushvault_protocol::FleetId;
@@ -108,22 +109,12 @@ impl Config {
     }
 
     /// Rereads the file for ever, on a thread of its own, since a slow disk must not hold up the vault's.
-    /// `apply` gets only a config that is sound, and has so many `seats`.
-    pub(crate) fn follow(
-        path: PathBuf,
-        seats: usize,
-        apply: impl Fn(Self) + Send + 'static,
-    ) -> io::Result<()> {
+    /// `apply` gets only a config that is sound.
+    pub(crate) fn follow(path: PathBuf, apply: impl Fn(Self) + Send + 'static) -> io::Result<()> {
         let mut was_sound = true;
         let reread = move || loop {
             std::thread::sleep(CONFIG_GLANCE);
-            let read = Self::load(&path).and_then(|config| match config.peers.len() == seats {
-                true => Ok(config),
-                false => Err(ConfigError::Wrong(
-                    path.clone(),
-                    format!("`peers` needs {seats} addresses"),
-                )),
-            });
+            let read = Self::load(&path);
             let is_news = std::mem::replace(&mut was_sound, read.is_ok());
             match read {
                 Ok(config) => apply(config),
@@ -209,10 +200,11 @@ impl Config {
     }
 
     fn validate(&self) -> Result<(), String> {
-        if !(1..=255).contains(&self.peers.len()) {
+        let peers = Vec::from_iter(self.peers.iter().filter(|it| *it != VACANT));
+        if peers.is_empty() || self.peers.len() > 255 {
             return Err("`peers` needs 1 to 255 addresses".into());
         }
-        for peer in &self.peers {
+        for peer in peers {
             let port = peer.rsplit_once(':').map_or("", |(_, port)| port);
             if port.parse::<u16>().is_err() {
                 return Err(format!("the peer `{peer}` is not of the form host:port"));

@@ -55,10 +55,9 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn new(seats: usize, disk: &Path) -> Self {
+    pub fn new(disk: &Path) -> Self {
         let mut registry = Registry::with_prefix("hushvault");
         let r = &mut registry;
-        add::<Gauge>(r, "seats", "How many boxes the fleet has").set(seats as i64);
         let by = |r: &mut Registry, name, label, help| Counters {
             label,
             family: add(r, name, help),
@@ -280,6 +279,17 @@ fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
     let Some(status) = status else {
         return registry;
     };
+    let in_force = &status.in_force;
+    gauge(
+        "seats",
+        "How many seats have a vote",
+        in_force.charter.size() as i64,
+    );
+    gauge(
+        "seats_to_change",
+        "Seats that are yet to be added, removed or handed over",
+        (in_force.steps_left() + in_force.awaited().count()) as i64,
+    );
     gauge(
         "halted",
         "The disk or chip has failed",
@@ -353,7 +363,7 @@ mod tests {
 
     #[test]
     fn the_refusals_of_every_rank_start_at_zero() {
-        let text = Metrics::new(1, ".".as_ref()).render(None, &[]);
+        let text = Metrics::new(".".as_ref()).render(None, &[]);
         for rank in Rank::VARIANTS.iter().map(<&str>::from) {
             let line = format!("hushvault_shed_total{{rank=\"{rank}\"}} 0\n");
             assert!(text.contains(&line), "{rank}");

@@ -67,7 +67,7 @@ mod vault;
 pub use base::tuning::{MAX_FRAME, Tuning};
 pub use base::{LOGS, RequestId, Seat, encode, hardware, tuning};
 pub use charter::ballot::vouch;
-pub use charter::{amendment, budget, edition, formats, order, releases};
+pub use charter::{amendment, budget, edition, formats, order, releases, seating};
 pub use context::{Outcome, Receipt, Situation, host};
 pub use disk::distrust_the_cache;
 pub use disk::double_write::mend_torn_blocks;

@@ -327,7 +327,10 @@ impl Folder {
 
     pub(crate) fn write_config(&self, member: Member, toml: String) -> Result<()> {
         let path = self.config_of(member);
-        fs::write(&path, toml).with_context(|| format!("cannot write {}", path.display()))
+        // A running server rereads it at any moment.
+        let new = path.with_extension("new");
+        (fs::write(&new, toml).and_then(|()| fs::rename(&new, &path)))
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 }
 

@@ -8,6 +8,7 @@ mod pins;
 mod ports;
 mod process;
 mod relay;
+mod resize;
 mod server;
 
 use std::convert::Infallible;
@@ -29,6 +30,7 @@ pub use self::pins::Pins;
 pub use self::ports::Lease;
 pub use self::process::run_tethered;
 pub use self::relay::{Cut, Harm};
+pub use self::resize::resize;
 pub use self::server::{GatewayListing, Listing, LocalBox, Server};
 use crate::ceremony::{Ceremony, Opened};
 use crate::folder::{Folder, Layout, Member};
@@ -78,7 +80,7 @@ impl LocalFleet {
             )
         };
         let mut boxes = layout.members().map(start).collect::<Result<Vec<_>>>()?;
-        let gateways = boxes.split_off(layout.boxes.len());
+        let gateways = boxes.split_off(layout.seats().len());
         let fleet = Self {
             boxes,
             gateways,
@@ -103,9 +105,11 @@ impl LocalFleet {
         )
     }
 
-    /// Stands in for a service manager: gracefully restarts each box for which [`ask_restart`] is called.
-    pub async fn restart_on_request(&self) -> Result<Infallible> {
+    /// Stands in for a service manager: gracefully restarts each box for which [`ask_restart`] is called, and starts
+    /// and stops those that [`resize`] asks for.
+    pub async fn follow_requests(&mut self, options: &Options) -> Result<Infallible> {
         loop {
+            self.refit(options).await?;
             for one in &self.boxes {
                 if fs::remove_file(restart_path(&self.folder, one.number)).is_ok() {
                     one.stop().await;
@@ -122,7 +126,7 @@ impl LocalFleet {
         tpm::name_chips(&self.folder).await?;
         self.folder.found().await?;
         self.folder.ceremony()?.open(Ceremony::PATIENCE).await?;
-        self.wait_until_ready(Ceremony::PATIENCE).await
+        wait_until_ready(self.wanted_servers().await?, Ceremony::PATIENCE).await
     }
 
     async fn first_death(&self) -> &Server {
@@ -134,7 +138,7 @@ impl LocalFleet {
         }
     }
 
-    /// By number, which is also the seat.
+    /// In the order of their numbers, which are their seats. Only a resizing leaves gaps.
     pub fn boxes(&self) -> &[LocalBox] {
         &self.boxes
     }
@@ -272,8 +276,8 @@ pub fn ask_restart(folder: &Folder, number: usize) -> Result<()> {
         "no `hushvault up` runs the fleet in {shown}; give --command"
     );
     let listings: Vec<Listing> = files::read(&folder.path().join("boxes.json"))?;
-    let pid = listings
-        .get(number)
+    let pid = (listings.iter())
+        .find(|listing| listing.number == number)
         .and_then(|listing| Pid::from_raw(listing.pid.try_into().ok()?));
     let is_ours = pid.is_some_and(|pid| test_kill_process(pid).is_ok());
     let chip_is_held = || match tpm::is_on_tpms(folder) {

@@ -8,6 +8,9 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
+/// Stands for a seat that has no box, in a list of addresses by seat.
+pub const VACANT: &str = "-";
+
 /// For a look-up, and for each address. It is shorter than TCP's own backoff, so a healed network is used at once.
 const PATIENCE: Duration = Duration::from_secs(1);
 

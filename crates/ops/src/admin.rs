@@ -93,7 +93,7 @@ impl Admins {
     /// The report of the box that knows most amendments, with the first of those `after` a serial.
     pub async fn latest_report(&self, after: Option<u32>) -> Option<(SignedFile<Report>, Report)> {
         let reports = self.signed_reports(after).await.into_iter();
-        reports.max_by_key(|(_, report)| report.status.in_force.serial())
+        reports.max_by_key(|(_, it)| (it.status.in_force.serial(), it.status.in_force.revision))
     }
 }
 

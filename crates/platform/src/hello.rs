@@ -174,9 +174,8 @@ impl Credentials {
                 // A genuine chip is not enough, or an operator could buy one and ask for the secrets. Nor is a
                 // signed amendment, which retired custodians could show to a box with an old disk: only a
                 // committed one is ever in force.
-                let seat = in_force
-                    .charter
-                    .seat_of(&peer.chip)
+                let tenure = in_force
+                    .tenure_of(&peer.chip)
                     .ok_or(LinkError::NoSeat(peer.chip))?;
                 let (claim, approved) = match (blank, &in_force.charter.tpm) {
                     (Hello::Unfounded(claim, signature), None)
@@ -192,7 +191,7 @@ impl Credentials {
                 };
                 Ok(Greeted::Blank(Applicant {
                     peer,
-                    tenure: in_force.tenure(seat),
+                    tenure,
                     claim,
                     approved,
                     serial: in_force.serial(),
@@ -394,7 +393,7 @@ pub async fn ask_to_join(
         Some(0) => false,
         Some(ours) => seat == ours && generation == 0 && charter.seat_of(&peer.chip).is_some(),
         // A new chip cannot tell a false fleet from the true one, but in a false one it would only be wasted.
-        None => generation > 0 && charter.site_of(seat).is_some(),
+        None => generation > 0,
     };
     let sound = charter.validate().is_ok() && membership.check_mark().is_ok();
     let our_kind = match (&tls.tpm, &charter.tpm, &approved) {

@@ -65,7 +65,7 @@ pub mod kernel {
         LogStatus, MAX_FRAME, NO_VERSION, Notice, Outcome, Parcel, Put, RECORD_FILES, Request,
         RequestId, Sealed, Seat, Situation, Slot, Stall, Status, Store, StoreJob, Tip, Tuning,
         Unwelcome, Vault, Wire, amendment, budget, chained_frames, charter, formats, hardware,
-        host, order, tuning,
+        host, order, seating, tuning,
     };
 
     pub mod calls {
@@ -202,12 +202,15 @@ impl Platform {
     fn become_member(&self, chip: HeldChip, membership: Membership) -> Arc<Member> {
         let keys = Arc::new(Keys::new(&membership));
         let roll = Roll::new(chip.claims()).into();
+        let founders = membership.charter.seats.clone().into_iter();
+        let sites = (0..Seat::MAX).zip(founders.map(|it| Some(it.site)));
         let member = Member {
             fleet: SignedFile::new(&Fleet::of(&keys), |digest| chip.sign(digest).0),
             chip: Mutex::new(Some(chip)),
             started: self.started,
             pace: Mutex::default(),
             known: watch::Sender::new((keys.founding().clone().into(), 0)),
+            sites: watch::Sender::new(sites.collect()),
             credentials: Credentials {
                 tls: self.tls.clone(),
                 membership,
@@ -232,6 +235,8 @@ pub struct Member {
     pace: Mutex<Pace>,
     /// What is in force, and the era, as the vault last told them.
     known: watch::Sender<(Arc<InForce>, u32)>,
+    /// Likewise the site of each box that has a vote, or is to get one.
+    sites: watch::Sender<Vec<(Seat, Option<u8>)>>,
 }
 
 /// For the host to run. The journal and the stores block on the disk, so each wants a thread.
@@ -299,16 +304,35 @@ impl Member {
     /// Call after each poll. A host that does not leaves links and calls out of date, as an old disk would.
     pub fn follow(&self, vault: &Vault<impl Host>) {
         *lock(&self.pace) = vault.pace();
+        let at = vault.situation();
+        let sites = || at.boxes().map(|seat| (seat, at.site_of(seat)));
+        if !sites().eq(self.sites.borrow().iter().copied()) {
+            self.sites.send_replace(sites().collect());
+        }
         self.known.send_if_modified(|(in_force, era)| {
             *era = vault.era();
             let serial = vault.in_force().serial();
-            let is_amended = serial > in_force.serial();
-            if is_amended {
+            if serial > in_force.serial() {
                 tracing::info!(serial, "the charter is amended");
+            }
+            let has_changed = vault.in_force().revision > in_force.revision;
+            if has_changed {
                 *in_force = vault.in_force().clone().into();
             }
-            is_amended
+            has_changed
         });
+    }
+
+    pub fn site_of(&self, seat: Seat) -> Option<u8> {
+        self.sites.borrow().iter().find(|it| it.0 == seat)?.1
+    }
+
+    /// Whether that box is in this one's site, and when that ends.
+    pub fn is_near(&self, seat: Seat) -> (bool, impl Future<Output = ()>) {
+        let is_near = move || self.site_of(seat) == self.site_of(self.seat());
+        let (mut sites, now) = (self.sites.subscribe(), is_near());
+        let ends = async move { while sites.changed().await.is_ok() && is_near() == now {} };
+        (now, ends)
     }
 
     /// Call often. It returns the TPM's work, which blocks. That tells how often this process has written the TPM,
@@ -365,12 +389,12 @@ impl Member {
     /// Whether this box and those that it has links to include a majority that knows the format.
     pub fn majority_knows(&self, vault: &Vault<impl Host>, format: u16) -> bool {
         let peers = lock(&self.credentials.peers);
-        let linked = vault.situation().linked.iter();
-        let known = linked
+        let (charter, linked) = (&vault.in_force().charter, &vault.situation().linked);
+        let known = (linked.iter())
+            .filter(|seat| charter.site_of(**seat).is_some())
             .filter_map(|seat| peers.get(seat)?.ok())
             .chain([KNOWN]);
-        known.filter(|it| it.formats.includes(format)).count()
-            >= vault.in_force().charter.majority()
+        known.filter(|it| it.formats.includes(format)).count() >= charter.majority()
     }
 
     /// The time of day is the host's word, since an attacker has every clock. No count depends on it.

@@ -1,4 +1,4 @@
-//! `seeds FIRST COUNT [boxes=N] [map=NAME] [amendments] [tpm] [hostile] [load] [trace]`: the simulator alone, which builds much sooner than
+//! `seeds FIRST COUNT [boxes=N] [map=NAME] [amendments] [tpm] [hostile] [load] [resizing] [trace]`: the simulator alone, which builds much sooner than
 //! `hushvault simulate`. `verification/planted/run` builds it once for every bug.
 
 use hushvault_sim::Options;
@@ -21,7 +21,10 @@ fn main() -> std::process::ExitCode {
         map: map.map(|name| &*Box::leak(Box::new(name.parse().expect("a map")))),
         trace: has("trace"),
     };
-    let totals = hushvault_sim::seeds(first..first + count, options);
+    let totals = match has("resizing") {
+        true => hushvault_sim::resizings(first..first + count, options),
+        false => hushvault_sim::seeds(first..first + count, options),
+    };
     println!("{totals}");
     u8::from(!totals.failures.is_empty()).into()
 }

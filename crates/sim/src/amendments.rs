@@ -33,7 +33,7 @@ pub struct Amendments {
     pub ever_allowed: u64,
     /// By log, by budget and by how many amendments it had carried out, the fewest and the most writes seen.
     writes: BTreeMap<(usize, usize, u32), (u64, u64)>,
-    genuine: Vec<Signed<Amendment>>,
+    pub genuine: Vec<Signed<Amendment>>,
     /// New chips whose amendments are undecided, with the serials and the seats.
     crates: Vec<(u32, Seat, Hardware)>,
     retired_custodians: Vec<Custodian>,
@@ -139,7 +139,7 @@ impl World {
         signed
     }
 
-    fn next_amendment(&self, change: Provision) -> Amendment {
+    pub fn next_amendment(&self, change: Provision) -> Amendment {
         Amendment {
             fleet: self.keys.fleet(),
             serial: self.amendments.latest.serial() + 1,
@@ -192,7 +192,7 @@ impl World {
         }
     }
 
-    fn submit_amendment(&mut self, signed: &Signed<Amendment>) {
+    pub fn submit_amendment(&mut self, signed: &Signed<Amendment>) {
         self.trace(format_args!("someone submits {:?}", signed.order));
         self.operator.quiet_at = self.operator.quiet_at.max(self.now() + IN_DOUBT);
         for receiver in self.dice.sample(self.running(), 2) {
@@ -364,7 +364,9 @@ impl World {
         let seen = &self.amendments.carried_out;
         if theirs.len() > seen.len() {
             self.note("an amendment was carried out");
-            self.amendments.latest = status.in_force.clone();
+            if !self.plan.resizes {
+                self.amendments.latest = status.in_force.clone();
+            }
             self.amendments.carried_out = theirs;
             self.service.follow(&status.in_force.charter.issuers);
             self.retire_custodians();

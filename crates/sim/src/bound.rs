@@ -34,7 +34,7 @@ impl Bound {
 impl World {
     /// Call it once in every `period`.
     pub fn check_bound(&mut self, period: Duration) -> Checked {
-        if self.charter.tpm.is_none() {
+        if self.charter.tpm.is_none() || self.plan.resizes {
             return Ok(());
         }
         let ready = self.statuses().iter().filter(|it| it.ready).count();

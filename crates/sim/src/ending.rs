@@ -62,6 +62,10 @@ impl World {
             self.note("the vault stayed closed for good");
             self.schedule_calls(10, seconds(1));
         }
+        self.check_history()
+    }
+
+    pub fn check_history(&mut self) -> Checked {
         self.run_until(PATIENCE, |world| world.clients.all_concluded())?;
         self.end_outage();
         match check::lines(std::mem::take(&mut self.clients.history))

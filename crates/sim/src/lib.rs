@@ -31,6 +31,7 @@ mod phone;
 mod plan;
 mod process;
 mod records;
+mod resizing;
 mod retiring;
 mod rolling;
 mod seals;
@@ -95,6 +96,22 @@ pub fn seeds(seeds: Range<u64>, options: Options) -> Totals {
 
 /// Runs one seed. The same seed, fleet size and code give the same run.
 pub fn seed(seed: u64, options: Options) -> Totals {
+    tally(seed, options, run)
+}
+
+/// Like [`seeds`], with a fleet that changes its seats in place of the usual storm. It has 3 to 9 boxes.
+pub fn resizings(seeds: Range<u64>, options: Options) -> Totals {
+    let resize = |seed, options| {
+        let mut world = World::with_plan(seed, options, resizing::plan);
+        let outcome = world.resize_again_and_again();
+        world.into_totals(outcome)
+    };
+    (seeds.into_par_iter())
+        .map(|number| tally(number, options, resize))
+        .reduce(Totals::default, Totals::merge)
+}
+
+fn tally(seed: u64, options: Options, run: fn(u64, Options) -> (Totals, world::Checked)) -> Totals {
     SEED.set(Some(seed));
     let (mut totals, outcome) = panic::catch_unwind(|| run(seed, options))
         .unwrap_or_else(|_| (Totals::default(), Err("it panicked".to_owned())));

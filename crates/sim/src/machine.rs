@@ -162,7 +162,7 @@ impl World {
             journal,
             store,
             clock_offset,
-            self.plan.boxes,
+            self.plan.most_seats(),
         ));
         machine.life += 1;
         let address = Address {

@@ -38,11 +38,11 @@ pub struct Weather {
 }
 
 impl Network {
-    pub fn new(boxes: usize) -> Self {
+    pub fn new(machines: usize) -> Self {
         Self {
-            cuts: vec![vec![0; 2 * boxes]; 2 * boxes],
+            cuts: vec![vec![0; machines]; machines],
             weather: Weather::default(),
-            lags: vec![Duration::ZERO; 2 * boxes],
+            lags: vec![Duration::ZERO; machines],
             slow_links: BTreeMap::new(),
             drops_detours: false,
             straggler: None,
@@ -99,7 +99,7 @@ impl World {
     /// The frame leaves its sender after `wait`.
     pub fn carry(&mut self, sender: usize, to: Seat, frame: Wire, wait: Duration) {
         let machine = &self.machines[sender];
-        let is_seat = usize::from(to) < self.plan.boxes;
+        let is_seat = usize::from(to) < self.plan.most_seats();
         assert!(is_seat || self.plan.hostile, "box {sender} sent to no seat");
         let link = machine
             .process
@@ -129,9 +129,7 @@ impl World {
     }
 
     pub fn site_of(&self, machine: usize) -> usize {
-        self.charter.seats[usize::from(self.machines[machine].seat)]
-            .site
-            .into()
+        self.site_of_seat(self.machines[machine].seat).into()
     }
 
     fn one_way(&self, sender: usize, receiver: usize) -> Duration {
@@ -159,7 +157,7 @@ impl World {
     pub fn relink(&mut self) {
         let running = self.running();
         for &own in &running {
-            let mut wanted = vec![None; self.plan.boxes];
+            let mut wanted = vec![None; self.plan.most_seats()];
             for &peer in &running {
                 let seat = self.machines[peer.machine].seat;
                 let open = self.network.is_open(own.machine, peer.machine)
@@ -177,7 +175,8 @@ impl World {
         }
     }
 
-    /// Boxes turn down a chip that they know to be retired, but keep a link that they already have.
+    /// Boxes turn down a chip that they know to be retired, but keep a link that they already have, as a hostile host
+    /// would. In a resizing they must end it, or the seat's next chip would get none.
     fn may_link(&self, one: Address, other: Address) -> bool {
         let admits = |own: Address, peer: Address| {
             let Machine {
@@ -190,7 +189,7 @@ impl World {
                 .process
                 .as_ref()
                 .is_some_and(|process| {
-                    process.links[usize::from(seat)] == Some(peer)
+                    (process.links[usize::from(seat)] == Some(peer) && !self.plan.resizes)
                         || process
                             .engine
                             .vault

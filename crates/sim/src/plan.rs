@@ -9,7 +9,7 @@ use super::Options;
 use super::agenda::{millis, seconds};
 use super::dice::Dice;
 use super::faults::Fault;
-use super::load;
+use super::{load, resizing};
 
 /// A seed under load costs as much as many others.
 const LOADED_ONE_IN: u64 = 1000;
@@ -20,6 +20,8 @@ pub struct Plan {
     pub plot: Plot,
     pub amendments: bool,
     pub hostile: bool,
+    /// The seats change, and `boxes` are only the founders.
+    pub resizes: bool,
     /// Each seed leaves some kinds out: with all of them at once, the vault is mostly just closed.
     pub faults: Vec<Fault>,
     pub storm: Duration,
@@ -149,6 +151,7 @@ impl Plan {
             plot,
             amendments,
             hostile,
+            resizes: false,
             faults: dice.sample(fitting, kinds),
             storm,
             fault_gap: millis(dice.pick(&[300, 1000, 1000, 3000])),
@@ -187,6 +190,27 @@ impl Plan {
 
     pub fn majority(&self) -> usize {
         self.boxes / 2 + 1
+    }
+
+    /// Of any seating that the fleet may have.
+    pub fn least_majority(&self) -> usize {
+        if self.resizes { 2 } else { self.majority() }
+    }
+
+    pub fn most_seats(&self) -> usize {
+        if self.resizes {
+            resizing::MOST_SEATS
+        } else {
+            self.boxes
+        }
+    }
+
+    pub fn most_machines(&self) -> usize {
+        if self.resizes {
+            resizing::MOST_MACHINES
+        } else {
+            2 * self.boxes
+        }
     }
 
     pub fn minority(&self) -> usize {

@@ -31,6 +31,7 @@ pub struct Watch {
     pub seals: Seals,
     /// For each log and seat, the highest mark that any copy of its chip has had.
     marks: [Vec<Position>; LOGS],
+    majority: usize,
     /// For each account, the tries that some box has called wrong.
     wrong: BTreeMap<usize, BTreeSet<Share>>,
     /// For each account and try, how many copies have reached a box and not got a sealed refusal.
@@ -122,7 +123,8 @@ impl Watch {
                 ..Probe::default()
             },
             seals: Seals::new(),
-            marks: std::array::from_fn(|_| vec![Position::default(); plan.boxes]),
+            marks: std::array::from_fn(|_| vec![Position::default(); plan.most_seats()]),
+            majority: plan.least_majority(),
             wrong: BTreeMap::new(),
             unrefused: BTreeMap::new(),
             existing: BTreeSet::new(),
@@ -143,7 +145,7 @@ impl Watch {
             .iter()
             .filter(|mark| far_enough(**mark))
             .count()
-            > self.marks[log].len() / 2
+            >= self.majority
     }
 
     pub fn check_digest(&mut self, log: usize, (index, digest): (u64, u64)) -> Checked {
@@ -613,7 +615,7 @@ impl World {
             .iter()
             .map(|address| self.machines[address.machine].seat)
             .collect();
-        if seats.len() < self.plan.majority() && self.watch.outage.is_none() {
+        if seats.len() < self.plan.least_majority() && self.watch.outage.is_none() {
             self.note("a majority was down at once");
             if self.custodians.unspent().next().is_none() && !self.amendments.may_have_permit() {
                 self.watch.outage = Some(self.now() + Duration::from_micros(1));

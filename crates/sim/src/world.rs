@@ -151,7 +151,7 @@ impl World {
             keys,
             twin_keys,
             gateway: Gateway::default(),
-            network: Network::new(plan.boxes),
+            network: Network::new(plan.most_machines()),
             clients: Clients::new(),
             crowd: Crowd::default(),
             operator: Operator::default(),

@@ -2,6 +2,7 @@
 
 mod closed_pipes;
 mod saved_files;
+mod seats;
 
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
@@ -92,6 +93,7 @@ impl<'a> Desk<'a> {
             "install-gateway",
             "gateway-keys",
             "lines",
+            "list-boxes",
             "tunnels",
         ] {
             symlink(repository("deploy").join(script), path.join(script)).unwrap();

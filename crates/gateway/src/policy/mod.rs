@@ -207,6 +207,11 @@ impl<W: WayBack> Policy<W> {
         self.choose(only_box, now).err().unwrap_or(Hint::Working)
     }
 
+    /// By seat, whether the config names a box.
+    pub fn list(&mut self, listed: Vec<bool>) {
+        self.boxes.list(listed);
+    }
+
     pub fn last_possible_site(&self) -> usize {
         self.boxes.last_possible_site()
     }
@@ -235,7 +240,7 @@ impl<W: WayBack> Policy<W> {
             call_seconds: self.call_seconds.clone(),
             rooms: self
                 .boxes
-                .seats()
+                .listed()
                 .map(|seat| self.boxes.room(seat))
                 .collect(),
             incomplete: self.incomplete.len(),

@@ -19,6 +19,8 @@ pub struct Boxes {
     first_far: usize,
     /// `None` while there is no link.
     links: Vec<Option<Health>>,
+    /// By seat, whether the config names a box.
+    listed: Vec<bool>,
     /// For each rank: the last choice, how many more calls it stands for, and its room at the time.
     runs: [(Seat, u8, Option<Room>); 3],
 }
@@ -30,8 +32,18 @@ impl Boxes {
             site,
             first_far,
             links: (0..count).map(|_| None).collect(),
+            listed: vec![true; count],
             runs: Default::default(),
         }
+    }
+
+    pub fn list(&mut self, listed: Vec<bool>) {
+        (self.links).resize_with(self.links.len().max(listed.len()), || None);
+        self.listed = listed;
+    }
+
+    pub fn listed(&self) -> impl Iterator<Item = Seat> {
+        (self.seats().zip(&self.listed)).filter_map(|(seat, is_listed)| is_listed.then_some(seat))
     }
 
     pub fn set(&mut self, seat: Seat, health: Option<Health>) {
@@ -61,7 +73,7 @@ impl Boxes {
     /// Sites are numbered from 0 without gaps, and each box that has not spoken could be a further one.
     pub fn last_possible_site(&self) -> usize {
         let sites = || {
-            self.seats()
+            self.listed()
                 .map(|seat| self.get(seat).and_then(Health::site))
         };
         let highest = sites().flatten().max().unwrap_or(0);
@@ -151,7 +163,7 @@ impl Boxes {
     pub fn show_strain(&self) -> bool {
         let links = self.links.iter().flatten();
         let queued = links.filter(|it| !it.silent && it.queue > STRAIN);
-        2 * queued.count() > self.links.len()
+        2 * queued.count() > self.listed().count()
     }
 
     /// Sends the pings that are due. Gives the boxes that have just fallen silent.

@@ -109,9 +109,10 @@ impl Calls {
     }
 
     fn state(&self, room: Room) -> State {
+        let latest = self.vault.get().and_then(|it| it.member.site_of(self.seat));
         State {
             seat: self.seat,
-            site: self.site,
+            site: latest.unwrap_or(self.site),
             room,
             load_percent: self.admission.load_percent.load(Relaxed),
         }

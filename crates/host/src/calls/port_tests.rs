@@ -22,7 +22,7 @@ const UNKNOWN: u8 = 99;
 
 pub fn calls() -> Arc<Calls> {
     let (watch, vault) = Default::default();
-    let metrics = Metrics::new(1, ".".as_ref()).into();
+    let metrics = Metrics::new(".".as_ref()).into();
     Calls::new(0, 0, "".into(), watch, vault, metrics).into()
 }
 

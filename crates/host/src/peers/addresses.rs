@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Mutex;
 
-use hushvault_link::dial::look_up;
+use hushvault_link::dial::{VACANT, look_up};
 use tokio::sync::watch;
 
 use crate::connection_limit::Origin;
@@ -26,15 +26,30 @@ impl Addresses {
         Self { names, found }
     }
 
-    pub fn of(&self, seat: Seat) -> String {
-        self.names.borrow()[usize::from(seat)].clone()
+    fn of(&self, seat: Seat) -> Option<String> {
+        let name = self.names.borrow().get(usize::from(seat)).cloned();
+        name.filter(|name| name != VACANT)
+    }
+
+    /// Waits until the seat has an address.
+    pub async fn awaited(&self, seat: Seat) -> String {
+        let mut names = self.names.clone();
+        loop {
+            match self.of(seat) {
+                Some(name) => return name,
+                None if names.changed().await.is_ok() => {}
+                None => std::future::pending().await,
+            }
+        }
     }
 
     /// One name at a time, so that slow name servers hold only one thread.
     pub async fn keep_locating(&self, seats: impl Iterator<Item = Seat> + Clone) -> Infallible {
         loop {
             for seat in seats.clone() {
-                if let Ok(found) = look_up(self.of(seat)).await {
+                if let Some(name) = self.of(seat)
+                    && let Ok(found) = look_up(name).await
+                {
                     lock(&self.found).insert(seat, found);
                 }
             }

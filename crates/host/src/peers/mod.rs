@@ -10,7 +10,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hushvault_link::dial::Name;
+use hushvault_link::dial::{Name, VACANT};
 use hushvault_platform::{Greeted, Link, LinkError, Member, Offer, Platform, Receiver, Sender};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
@@ -38,8 +38,8 @@ pub struct Peers {
 impl Peers {
     pub fn start(self, listener: TcpListener) {
         let peers = Arc::new(self);
-        let seats = peers.member.founding().charter.all_seats();
-        for seat in seats.filter(|seat| *seat > peers.member.seat()) {
+        // Any seat may get an address later.
+        for seat in (0..Seat::MAX).filter(|seat| *seat > peers.member.seat()) {
             tokio::spawn(peers.clone().keep_dialing(seat));
         }
         tokio::spawn(peers.clone().miss_callers());
@@ -56,9 +56,9 @@ impl Peers {
 
     async fn keep_dialing(self: Arc<Self>, seat: Seat) {
         let (mut backoff, mut last_complaint) = (FIRST_BACKOFF, String::new());
-        let mut name = Name::new(self.addresses.of(seat));
+        let mut name = Name::new(self.addresses.awaited(seat).await);
         loop {
-            let address = self.addresses.of(seat);
+            let address = self.addresses.awaited(seat).await;
             if name.as_str() != address {
                 name = Name::new(address.clone());
             }
@@ -85,7 +85,7 @@ impl Peers {
             sleep(HANDSHAKE_PATIENCE).await;
             let linked = self.vault.call(Input::Links).await?;
             let seats: Vec<Seat> = (0..self.member.seat())
-                .filter(|seat| !linked.contains(seat))
+                .filter(|seat| !linked.contains(seat) && self.member.site_of(*seat).is_some())
                 .collect();
             if !seats.is_empty() && seats != missed_before {
                 tracing::warn!(
@@ -145,8 +145,7 @@ impl Peers {
     /// Carries frames both ways until the link ends.
     async fn carry(&self, link: Link) {
         let seat = link.seat();
-        let charter = &self.member.founding().charter;
-        let same_site = charter.site_of(seat) == charter.site_of(self.member.seat());
+        let (same_site, moved) = self.member.is_near(seat);
         let (delay, site) = if same_site {
             (Duration::ZERO, "same")
         } else {
@@ -173,6 +172,7 @@ impl Peers {
             ended = send(sender, queue, wrote) => ended,
             ended = self.deliver(seat, receiver) => ended,
             () = retirement => Err(io::Error::other("its chip is retired, or its release too old")),
+            () = moved => Err(io::Error::other("one end has turned out to be in another site")),
         };
         tracing::info!(seat, %error, "link lost");
         self.vault.tell(Input::LinkDown(seat)).await;
@@ -210,7 +210,7 @@ async fn send(
 
 /// Asks around until a member of a fleet that seats this chip hands over its secrets.
 pub async fn seek_fleet(platform: &Platform, listener: &TcpListener, config: &Config) -> Offer {
-    let addresses = &config.peers;
+    let addresses = Vec::from_iter(config.peers.iter().filter(|it| *it != VACANT).cloned());
     let ask_around = async {
         let mut names: Vec<_> = addresses.iter().cloned().map(Name::new).collect();
         loop {

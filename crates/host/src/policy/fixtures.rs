@@ -35,6 +35,7 @@ pub fn situation(boxes: Seat) -> Situation {
         me: in_seat(0),
         tuning: Tuning::default(),
         charter,
+        coming: Default::default(),
         linked: (1..boxes).collect(),
         leaving: false,
     }

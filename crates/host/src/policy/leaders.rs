@@ -12,7 +12,7 @@ use crate::kernel::order::Incarnation;
 use crate::kernel::{Seat, Situation};
 
 pub struct Leaders {
-    succession: Vec<Seat>,
+    pub succession: Vec<Seat>,
     /// When this box last won the log, or tried to pass it on.
     last_handover: Duration,
     /// For how long it has led with a poor grade, and when it last looked.
@@ -102,9 +102,9 @@ pub fn succession(charter: &Charter, log: usize) -> Vec<Seat> {
     let mut seats: Vec<Seat> = charter.all_seats().collect();
     seats.sort_by_cached_key(|&seat| {
         let site = charter.seats[usize::from(seat)].site;
-        let first = charter.seats.partition_point(|other| other.site < site);
-        let size = charter.seats.partition_point(|other| other.site <= site) - first;
-        let turn = (usize::from(seat) - first + size - log % size) % size;
+        let here = (charter.all_seats()).filter(|other| charter.site_of(*other) == Some(site));
+        let (size, place) = (here.clone().count(), here.filter(|it| *it < seat).count());
+        let turn = (place + size - log % size) % size;
         (
             turn,
             (usize::from(site) + charter.sites() - usize::from(charter.preferred_site(log)))

@@ -94,7 +94,7 @@ impl Links {
     }
 
     fn take_samples(&mut self, at: &Situation) {
-        for seat in at.charter.all_seats() {
+        for seat in at.boxes() {
             let trip = self.trips.entry(seat).or_default();
             match self.peers.get(&seat) {
                 // A close counts as a short silence, so a restart is soon forgiven.
@@ -200,8 +200,7 @@ impl Links {
         }
         let reaches =
             |seat: &Seat| (self.peers.get(seat)).is_some_and(|it| it.reaches.contains(&to));
-        let is_near =
-            |seat| at.is_in_this_site(seat) || at.charter.site_of(seat) == at.charter.site_of(to);
+        let is_near = |seat| at.is_in_this_site(seat) || at.site_of(seat) == at.site_of(to);
         // Each pair of ends prefers another box, so that none carries all.
         let choices = self.sound(at).filter(reaches);
         choices.min_by_key(|seat| {
@@ -275,7 +274,7 @@ impl Links {
             it.last_trip > SOUND_TRIP_TICKS.into() && !self.is_sound(at, **seat)
         };
         let late = self.peers.iter().filter(is_late).count();
-        late + at.charter.majority() > at.charter.seats.len() && !self.all_lag(at)
+        late + at.charter.majority() > at.charter.size() && !self.all_lag(at)
     }
 
     /// Others should not depend on such a box, if there is a choice.

@@ -109,7 +109,7 @@ impl Policy {
 
     pub fn round_trips(&self, at: &Situation) -> Vec<RoundTrip> {
         let trip = |(seat, time)| {
-            let site = at.charter.site_of(seat)?;
+            let site = at.site_of(seat)?;
             Some(RoundTrip { seat, site, time })
         };
         self.shared.links.round_trips().filter_map(trip).collect()
@@ -162,6 +162,14 @@ impl Policy {
                 self.logs[log].pacing = Pacing::default();
                 self.logs[log].routes = Routes::new(at);
                 self.logs[log].leaders = Leaders::new(at, log);
+            }
+            kernel::Notice::Seats { .. } => {
+                self.relay.follow_seats(at);
+                for (number, log) in self.logs.iter_mut().enumerate() {
+                    log.leaders.succession = succession(&at.charter, number);
+                    log.routes.follow_seats(at);
+                    log.upkeep.follow_seats(at, number);
+                }
             }
             kernel::Notice::Entered(_) => {
                 (self.logs.iter_mut()).for_each(|log| log.routes = Routes::new(at))

@@ -40,13 +40,17 @@ pub struct Relay {
 
 impl Relay {
     pub fn new(cx: &Situation) -> Self {
-        let site = cx.charter.all_seats();
-        Self {
+        let mut relay = Self {
             me: cx.me.seat(),
-            site: site.filter(|seat| cx.is_in_this_site(*seat)).collect(),
             beat: cx.tuning.batch,
             ..Self::default()
-        }
+        };
+        relay.follow_seats(cx);
+        relay
+    }
+
+    pub fn follow_seats(&mut self, cx: &Situation) {
+        self.site = cx.boxes().filter(|it| cx.is_in_this_site(*it)).collect();
     }
 
     pub fn hold_append(&mut self, now: Duration, append: &Parcel, to: &[Incarnation]) {

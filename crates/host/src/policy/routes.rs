@@ -52,6 +52,10 @@ impl Routes {
         }
     }
 
+    pub fn follow_seats(&mut self, cx: &Situation) {
+        self.favourites = Self::new(cx).favourites;
+    }
+
     /// Returns the followers that have left a route, and so may never get what its relay holds for them.
     pub fn tick(&mut self, cx: &Situation, links: &Links, lead: &Lead) -> Vec<Incarnation> {
         let streams = |it: &&Follower| {
@@ -98,11 +102,11 @@ impl Routes {
     ) -> Vec<Incarnation> {
         self.resting_until.retain(|_, until| cx.now < *until);
         let mut left = Vec::new();
-        for site in 0..=cx.charter.seats.last().map_or(0, |seat| seat.site) {
+        for site in 0..cx.charter.sites() as u8 {
             let here = || {
                 streaming
                     .iter()
-                    .filter(|(one, _)| cx.charter.site_of(one.seat()) == Some(site))
+                    .filter(|(one, _)| cx.site_of(one.seat()) == Some(site))
             };
             let best = here()
                 .map(|(_, at)| *at)
@@ -196,7 +200,7 @@ impl Routes {
         let mut gathered: Vec<Relayed> = Vec::new();
         for parcel in std::mem::take(parcels) {
             let to = parcel.to();
-            let route = (cx.charter.site_of(to.seat())).and_then(|it| self.by_site.get_mut(&it));
+            let route = (cx.site_of(to.seat())).and_then(|it| self.by_site.get_mut(&it));
             match route.filter(|route| parcel.streams && route.members.contains_key(&to)) {
                 Some(route) if parcel.is_heartbeat() && cx.within(1, route.last_append) => {}
                 Some(route) if parcel.append().is_some() => {

@@ -118,6 +118,9 @@ fn words(notice: &Vault) -> String {
         } => {
             format!("log {log} is adding {learners} learners and swapping {seats} seats")
         }
+        Vault::Seats { seats, coming } => {
+            format!("the fleet has {seats} seats, and {coming} are yet to be added")
+        }
         Vault::Seated(log) => format!("this box is seated in log {log}"),
         Vault::Removed(log) => format!("this incarnation has lost its place in log {log}"),
         Vault::Snapshot { log, index } => {

@@ -14,6 +14,7 @@ use crate::charter::edition::Edition;
 use crate::charter::order::{Order, OrderError, Roster, Signed};
 use crate::charter::permit::Permit;
 use crate::charter::releases::Approvals;
+use crate::charter::seating::Target;
 use crate::charter::{Charter, formats};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +36,7 @@ pub enum Provision {
         custodians: Vec<PublicKey>,
         threshold: u8,
     },
-    /// Retires the seat's chip for good.
+    /// Retires the seat's chip for good, and at once.
     NewChip { seat: Seat, chip: PublicKey },
     /// Replaces the list of those whose tokens the boxes accept.
     Issuers { issuers: Issuers },
@@ -51,6 +52,8 @@ pub enum Provision {
     Format { format: u16 },
     /// Lets a fleet on TPMs reopen itself, or withdraws that.
     StandingPermit { granted: bool },
+    /// Replaces the target. The fleet goes there seat by seat, from wherever it is.
+    Seats(Target),
 }
 
 impl Order for Amendment {
@@ -80,13 +83,35 @@ pub(crate) enum CharterCommand {
     PermitUsed,
     /// A leader has seen no use of the permit for hours, which makes up for this one.
     PermitRested(u32),
+    /// The seat goes to the target's chip. It holds only after so many decisions, which its proposer has weighed.
+    HandedOver {
+        after: u32,
+        seat: Seat,
+    },
+    /// Raft's voters have gained or lost this seat. It is appended as `Swapped` is, and any further decision voids it.
+    Stepped {
+        after: u32,
+        seat: Seat,
+    },
+}
+
+impl CharterCommand {
+    /// Log 0 makes these, and the others copy them in the same order.
+    pub fn is_decision(&self) -> bool {
+        matches!(self, Self::Amend(_) | Self::HandedOver { .. })
+    }
+
+    /// Whether it takes someone's say away, so that no rollback may undo it.
+    pub fn is_binding(&self) -> bool {
+        self.is_decision() || matches!(self, Self::Stepped { .. })
+    }
 }
 
 /// It goes into every report, so it keeps the amendments' effects and not their history, which is in the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InForce {
     pub fleet: FleetId,
-    /// As amended.
+    /// As amended, with the seats that this log has reached.
     pub charter: Charter,
     serial: u32,
     /// The latest, with its amendment's serial.
@@ -104,12 +129,23 @@ pub struct InForce {
     pub format: u16,
     #[serde(default)]
     pub permit: Permit,
+    /// They lack the rest too, and an empty target asks for nothing.
+    #[serde(default)]
+    pub target: Target,
+    #[serde(default)]
+    pub(crate) decisions: u32,
+    /// Rises with every charter command.
+    #[serde(default)]
+    pub revision: u32,
 }
 
 impl InForce {
     pub fn at_founding(fleet: FleetId, charter: Charter) -> Self {
         Self {
             fleet,
+            target: Target(charter.seats.iter().copied().map(Some).collect()),
+            decisions: 0,
+            revision: 0,
             charter,
             serial: 0,
             edition: None,
@@ -148,12 +184,9 @@ impl InForce {
     /// A tenure from the future is believed, or a box with an empty disk could not reach peers with new chips.
     /// A link gives no vote: only a log does, by its own amendments.
     pub fn may_link_with(&self, chip: &PublicKey, tenure: Tenure) -> bool {
-        let Some(holder) = self.charter.seats.get(usize::from(tenure.seat)) else {
-            return false;
-        };
         match tenure.generation.cmp(&self.tenure(tenure.seat).generation) {
             Ordering::Less => false,
-            Ordering::Equal => holder.chip == *chip,
+            Ordering::Equal => self.is_held_by(tenure.seat, chip) && self.is_wanted(tenure.seat),
             Ordering::Greater => !self.has_seated(chip),
         }
     }
@@ -161,10 +194,12 @@ impl InForce {
     /// Whether a chip has a say in reopening this log. While a seat changes hands neither chip has: either
     /// may be the one that acknowledged the last commit.
     pub fn counts(&self, tenure: Tenure) -> bool {
-        tenure == self.tenure(tenure.seat) && !self.changing_hands.contains(&tenure.seat)
+        tenure == self.tenure(tenure.seat)
+            && self.charter.site_of(tenure.seat).is_some()
+            && !self.changing_hands.contains(&tenure.seat)
     }
 
-    pub(crate) fn counted(&self) -> impl Iterator<Item = Tenure> {
+    pub fn counted(&self) -> impl Iterator<Item = Tenure> {
         self.charter
             .all_seats()
             .map(|seat| self.tenure(seat))
@@ -180,11 +215,14 @@ impl InForce {
             return Err(OrderError::OutOfTurn(self.serial() + 1));
         }
         if let Provision::NewChip { seat, chip } = &amendment.change
-            && (self.charter.site_of(*seat).is_none()
-                || self.tenure(*seat).generation == u8::MAX
-                || self.has_seated(chip))
+            && (self.target.get(*seat).is_none()
+                || !self.may_take(*seat, chip)
+                || self.tenure_of(chip).is_some_and(|it| it.seat != *seat))
         {
             return Err(OrderError::BadChip);
+        }
+        if let Provision::Seats(target) = &amendment.change {
+            target.may_follow(self)?;
         }
         if let Provision::Releases(approvals) = &amendment.change {
             approvals.may_follow(self.charter.tpm.as_ref())?;
@@ -205,7 +243,7 @@ impl InForce {
         }
         let mut next = self.clone();
         next.change(amendment);
-        next.charter.validate()?;
+        next.charter.validate_all_but_seats()?;
         Ok(next)
     }
 
@@ -228,12 +266,22 @@ impl InForce {
                 *nth <= self.permit.uses && nth.checked_sub(1) == Some(self.permit.rested)
             }
             CharterCommand::Claimed(tenure, _) => self.tenure(tenure.seat) == *tenure,
+            CharterCommand::HandedOver { after, seat } => {
+                *after == self.decisions && self.awaited().any(|it| it == *seat)
+            }
+            CharterCommand::Stepped { after, seat } => {
+                *after == self.decisions && self.next_step() == Some(*seat)
+            }
         }
     }
 
     /// The charter command must be one that `allows` has passed.
     pub(crate) fn apply(&mut self, command: &CharterCommand) {
+        self.revision += 1;
+        self.decisions += u32::from(command.is_decision());
         match command {
+            CharterCommand::HandedOver { seat, .. } => self.hand_over(*seat),
+            CharterCommand::Stepped { seat, .. } => self.step(*seat),
             CharterCommand::Amend(signed) => self.change(&signed.order),
             CharterCommand::Swapped(tenure) => {
                 self.changing_hands.retain(|seat| *seat != tenure.seat)
@@ -275,15 +323,12 @@ impl InForce {
             // The charter keeps the founders' cost, which is the floor for every edition.
             Provision::FleetFile(edition) => self.edition = Some((self.serial, edition.clone())),
             Provision::NewChip { seat, chip } => {
-                // A ledger's facts are believed without `allows`, and even a false one must not crash the box.
-                let Some(holder) = charter.seats.get_mut(usize::from(*seat)) else {
-                    return;
-                };
-                self.retired
-                    .push((*seat, std::mem::replace(&mut holder.chip, *chip)));
-                self.changing_hands.retain(|other| other != seat);
-                self.changing_hands.push(*seat);
+                if let Some(Some(holder)) = self.target.0.get_mut(usize::from(*seat)) {
+                    holder.chip = *chip;
+                }
+                self.hand_over(*seat)
             }
+            Provision::Seats(target) => self.aim_at(target),
         }
     }
 
@@ -309,7 +354,7 @@ impl InForce {
         later.charter
     }
 
-    fn has_seated(&self, chip: &PublicKey) -> bool {
+    pub(super) fn has_seated(&self, chip: &PublicKey) -> bool {
         self.charter.seat_of(chip).is_some()
             || self.retired.iter().any(|(_, retired)| retired == chip)
     }

@@ -55,7 +55,7 @@ impl Ballot {
     /// Until its chip promises an era, the founder gives out the secrets by the founding charter. So log 0, which
     /// amends that charter, cannot begin without it.
     pub fn is_carried_by(&self, charter: &Charter, seats: impl Iterator<Item = Seat>) -> bool {
-        let seats = Vec::from_iter(seats);
+        let seats = Vec::from_iter(seats.filter(|seat| charter.site_of(*seat).is_some()));
         let is_first = self.copies[0] == Position::GENESIS;
         seats.len() >= charter.majority() && (!is_first || seats.contains(&0))
     }

@@ -44,7 +44,7 @@ impl Edition {
             "its cost must be from the founders' to 256 MiB and 12 passes, with no more lanes than theirs",
         )?;
         rule(
-            self.sites.len() == in_force.charter.sites(),
+            self.sites.len() == in_force.target.sites().len(),
             "it must list as many sites as the charter, since apps name them by number",
         )?;
         let addresses = || self.sites.iter().flatten().chain(&self.nearest);

@@ -9,6 +9,7 @@ pub mod formats;
 pub mod order;
 pub mod permit;
 pub mod releases;
+pub mod seating;
 
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::fleet::Stretching;
@@ -22,7 +23,7 @@ pub use crate::base::{PublicKey, Signature};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charter {
-    /// By seat, and sorted by site.
+    /// By seat. The founders' are sorted by site, and none is vacant.
     pub seats: Vec<SeatHolder>,
     pub custodians: Vec<PublicKey>,
     /// How many custodians must sign an order.
@@ -62,6 +63,18 @@ pub struct SeatHolder {
     pub chip: PublicKey,
 }
 
+impl SeatHolder {
+    /// In a seat that no chip has held yet. Any seat that has no vote has this site.
+    pub const NOBODY: Self = Self {
+        site: u8::MAX,
+        chip: PublicKey([0; 32]),
+    };
+
+    pub fn is_vacant(&self) -> bool {
+        self.site == Self::NOBODY.site
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the charter is not valid: {0}")]
 pub struct BadCharter(&'static str);
@@ -80,8 +93,8 @@ impl Charter {
     /// 600 million accounts, and three years of honest use.
     pub const WRITES: u64 = 750_000_000;
 
+    /// For the founders'.
     pub fn validate(&self) -> Result<(), BadCharter> {
-        let rule = |holds: bool, otherwise| holds.then_some(()).ok_or(BadCharter(otherwise));
         let no_gaps = self
             .seats
             .windows(2)
@@ -98,6 +111,10 @@ impl Charter {
             distinct(self.seats.iter().map(|seat| &seat.chip)),
             "a chip can hold only one seat",
         )?;
+        self.validate_all_but_seats()
+    }
+
+    fn validate_all_but_seats(&self) -> Result<(), BadCharter> {
         rule(
             self.custodians.len() <= 32,
             "it can name at most 32 custodians",
@@ -127,8 +144,13 @@ impl Charter {
         )
     }
 
+    /// How many seats have a vote.
+    pub fn size(&self) -> usize {
+        self.all_seats().count()
+    }
+
     pub fn majority(&self) -> usize {
-        self.seats.len() / 2 + 1
+        self.size() / 2 + 1
     }
 
     pub fn seat_of(&self, chip: &PublicKey) -> Option<Seat> {
@@ -139,7 +161,8 @@ impl Charter {
     }
 
     pub fn site_of(&self, seat: Seat) -> Option<u8> {
-        self.seats.get(usize::from(seat)).map(|holder| holder.site)
+        let holder = self.seats.get(usize::from(seat))?;
+        (!holder.is_vacant()).then_some(holder.site)
     }
 
     /// Where a log should be led, so that no site leads them all.
@@ -148,12 +171,19 @@ impl Charter {
     }
 
     pub fn sites(&self) -> usize {
-        self.seats.last().map_or(1, |it| usize::from(it.site) + 1)
+        let sites = self.all_seats().filter_map(|seat| self.site_of(seat));
+        usize::from(sites.max().unwrap_or(0)) + 1
     }
 
-    pub fn all_seats(&self) -> impl Iterator<Item = Seat> + use<> {
-        0..self.seats.len() as Seat
+    /// Those that have a vote.
+    pub fn all_seats(&self) -> impl Iterator<Item = Seat> + Clone {
+        let numbered = (0..Seat::MAX).zip(&self.seats);
+        numbered.filter_map(|(seat, holder)| (!holder.is_vacant()).then_some(seat))
     }
+}
+
+fn rule(holds: bool, otherwise: &'static str) -> Result<(), BadCharter> {
+    holds.then_some(()).ok_or(BadCharter(otherwise))
 }
 
 fn distinct<'a>(mut keys: impl Iterator<Item = &'a PublicKey>) -> bool {

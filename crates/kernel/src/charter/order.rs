@@ -7,6 +7,7 @@ use crate::base::hardware::Position;
 use crate::base::{LOGS, PublicKey, Seat, Signature};
 use crate::charter::amendment::{Amendment, InForce, Tenure};
 use crate::charter::edition::BadEdition;
+use crate::charter::seating::BadTarget;
 use crate::charter::{BadCharter, Charter};
 
 public_bytes! {
@@ -202,6 +203,8 @@ pub enum OrderError {
     BadCharter(#[from] BadCharter),
     #[error(transparent)]
     BadEdition(#[from] BadEdition),
+    #[error(transparent)]
+    BadTarget(#[from] BadTarget),
     #[error(
         "too few running chips would keep their seats; check the seat, and let earlier new chips take theirs"
     )]

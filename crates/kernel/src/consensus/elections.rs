@@ -3,7 +3,7 @@
 //! The host chooses the turns. Raft does not rely on them.
 
 use super::node::Node;
-use super::seats::{Joiners, holder};
+use super::seats::{Joiners, holder, seats_of};
 use crate::base::hardware::{Position, first_term};
 use crate::base::tuning::{
     ELECTION_TICKS, LONGEST_TRIP_TICKS, MAX_JITTER_TERMS, MAX_WAIT_TO_STAND_TICKS,
@@ -34,6 +34,8 @@ impl Node {
                 .is_some_and(|join| Some(join.incarnation) != voter);
             *seat == cx.me.seat() || (cx.linked.contains(seat) && !restarted && Some(*seat) != lost)
         };
+        let mut seats = seats_of(&self.memory().seats.voters);
+        seats.insert(cx.me.seat());
         let end = self.memory().last();
         // After a reopening, boxes that say nothing lack the named copy, and will never stand.
         let is_in_era = end.term > first_term(self.era);
@@ -41,7 +43,7 @@ impl Node {
             log: self.log,
             end,
             presumed_end: if is_in_era { end } else { Position::GENESIS },
-            field: cx.charter.all_seats().filter(could_stand).collect(),
+            field: seats.into_iter().filter(could_stand).collect(),
         };
         cx.host
             .wait_to_stand(&cx.situation, candidacy)

@@ -31,6 +31,7 @@ mod seats;
 mod tests;
 mod touch;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -233,6 +234,7 @@ impl Consensus {
         cx: &mut Context,
         joiners: &Joiners,
         in_force: Option<&InForce>,
+        may_step: bool,
     ) {
         let Some(leader) = &mut self.leader else {
             return;
@@ -242,7 +244,7 @@ impl Consensus {
         // A leader that has lost its majority goes on for a second or more. Its followers must not count on it, or
         // they would take commands all that while which they ought to refuse.
         self.node.backed = Touch::since(cx, contact) == Touch::Close;
-        leader.tick(cx, &mut self.node, joiners, in_force);
+        leader.tick(cx, &mut self.node, joiners, in_force, may_step);
     }
 
     /// Notes the last commit, forgets old entries, and tells the operator of a seat.
@@ -405,6 +407,18 @@ impl Consensus {
         let seats = &self.node.memory().seats;
         let voter = seats::holder(&seats.voters, tenure.seat);
         seats.voters_outgoing.is_empty() && voter.is_some_and(|voter| voter.tenure() == tenure)
+    }
+
+    /// Whether exactly these seats vote, with no change under way.
+    pub fn has_seats(&self, wanted: &BTreeSet<Seat>) -> bool {
+        let (raft, seats) = (&self.node.raw.raft, &self.node.memory().seats);
+        let is_settled = !raft.has_pending_conf() && seats.voters_outgoing.is_empty();
+        is_settled && seats::seats_of(&seats.voters) == *wanted
+    }
+
+    /// How many seats vote, with those that nobody holds.
+    pub fn size(&self) -> usize {
+        self.node.memory().seats.voters.len()
     }
 
     /// The chips that hold a vote.

@@ -1,7 +1,7 @@
 //! Seats. A new incarnation joins as a learner, and once it has caught up it is swapped for its box's old
-//! one by joint consensus. A seat is never empty, so the quorum never shrinks.
+//! one by joint consensus. A seat is never empty, so the quorum changes only by the steps that the custodians' target asks for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
@@ -98,38 +98,41 @@ impl Joiners {
 }
 
 impl Leader {
-    /// Proposes the next step for every box that has asked for its seat.
+    /// Proposes the next step for every box that has asked for its seat, or else towards the target.
     pub fn seat_newcomers(
         &self,
         cx: &mut Context,
         node: &mut Node,
         joiners: &Joiners,
         in_force: &InForce,
+        may_step: bool,
     ) {
         if node.raw.raft.has_pending_conf() || !node.is_current() {
             return;
         }
         let mut change = SeatChange::default();
         if node.memory().seats.voters_outgoing.is_empty() {
-            let joins = cx
-                .charter
-                .all_seats()
-                .filter_map(|seat| joiners.recent(cx, seat));
-            // A seat goes only to the chip that this log's own amendments give it to.
-            let rightful = |join: &&Join| {
-                join.incarnation.tenure() == in_force.tenure(join.incarnation.seat())
-            };
+            let joins = (joiners.last.keys()).filter_map(|seat| joiners.recent(cx, *seat));
+            // A box that has just lost its vote must not alone have a copy that says so, since it could not open it.
+            let held = seats_of(&node.memory().seats.voters);
+            let has_place = |seat| held.contains(&seat) || in_force.target.get(seat).is_some();
+            let rightful = |join: &&Join| is_rightful(in_force, join.incarnation) && has_place(join.incarnation.seat());
             for join in joins.filter(rightful).filter(|join| join.era <= node.era) {
                 self.plan(cx, node, join, &mut change);
             }
-            if change == SeatChange::default() {
-                return;
-            }
-            let voters = &node.memory().seats.voters;
-            let is_voter = |one: &&Incarnation| voters.contains(&one.raft_id());
+            let seats = &node.memory().seats;
+            let learners = seats.learners.iter().map(|id| Incarnation::of_raft_id(*id));
+            (change.removed).extend(learners.filter(|one| !in_force.is_wanted(one.seat())));
+            let is_voter = |one: &&Incarnation| seats.voters.contains(&one.raft_id());
             let unseated = change.removed.iter().filter(is_voter).map(|one| one.seat());
             let is_swap = unseated.eq(change.seated.iter().map(|one| one.seat()));
-            assert!(is_swap, "the quorum never shrinks or grows");
+            assert!(is_swap, "only a step changes the quorum");
+            if change == SeatChange::default() {
+                let Some(step) = self.step(cx, node, joiners, in_force, may_step) else {
+                    return;
+                };
+                change = step;
+            }
             cx.notice(Notice::Seating {
                 log: self.log,
                 learners: change.learners.len(),
@@ -148,13 +151,14 @@ impl Leader {
             join.incarnation.seat(),
             &node.memory().seats,
         );
-        let Some(voter) = holder(&seats.voters, seat).filter(|voter| *voter != newcomer) else {
+        let voter = holder(&seats.voters, seat);
+        if voter == Some(newcomer) {
             return;
-        };
+        }
         let silent = |one: Incarnation| self.heard.touch(cx, one.raft_id()) > Touch::Late;
         match holder(&seats.learners, seat) {
             Some(learner) if learner == newcomer => {
-                if join.fit[self.log] && self.keeps_up(cx, node, newcomer) && silent(voter) {
+                if let Some(voter) = voter.filter(|it| silent(*it) && self.is_fit(cx, node, join)) {
                     change.seated.push(newcomer);
                     change.removed.push(voter);
                 }
@@ -166,6 +170,59 @@ impl Leader {
             }
         }
     }
+
+    fn is_fit(&self, cx: &Context, node: &Node, join: &Join) -> bool {
+        join.fit[self.log] && self.keeps_up(cx, node, join.incarnation)
+    }
+
+    /// Adds or removes one voter. The voters are never more than one seat from those in force, and go back to them if a
+    /// later decision has made another step the next.
+    fn step(
+        &self,
+        cx: &Context,
+        node: &Node,
+        joiners: &Joiners,
+        in_force: &InForce,
+        may_step: bool,
+    ) -> Option<SeatChange> {
+        let (seats, next) = (&node.memory().seats, in_force.next_step());
+        let counted = BTreeSet::from_iter(in_force.charter.all_seats());
+        let seat = match (&seats_of(&seats.voters) ^ &counted).first() {
+            None => next.filter(|_| may_step)?,
+            Some(taken) => Some(*taken).filter(|taken| Some(*taken) != next)?,
+        };
+        let mut change = SeatChange::default();
+        match holder(&seats.voters, seat) {
+            Some(voter) => change.removed.push(voter),
+            None if counted.contains(&seat) => change.seated.push(Incarnation::vacancy(seat)),
+            None => {
+                let join = joiners.recent(cx, seat)?;
+                let is_ready =
+                    is_rightful(in_force, join.incarnation) && self.is_fit(cx, node, join);
+                change.seated.push(is_ready.then_some(join.incarnation)?);
+            }
+        }
+        // A leader hands its log over first. And the new voters must be able to commit, and to reopen.
+        let voters = seats.voters.iter().map(|id| Incarnation::of_raft_id(*id));
+        let voters = voters.chain(change.seated.iter().copied());
+        let voters = Vec::from_iter(voters.filter(|one| !change.removed.contains(one)));
+        let is_able = |one: &&Incarnation| {
+            let is_steady = in_force.counts(one.tenure()) || change.seated.contains(one);
+            is_steady && (**one == cx.me || self.heard.is_close(cx, one.raft_id()))
+        };
+        let could_serve = voters.iter().filter(is_able).count() > voters.len() / 2;
+        (could_serve && voters.contains(&cx.me)).then_some(change)
+    }
+}
+
+/// A seat goes only to the chip that this log's own amendments give it to.
+fn is_rightful(in_force: &InForce, one: Incarnation) -> bool {
+    one.tenure() == in_force.tenure(one.seat()) && in_force.is_wanted(one.seat())
+}
+
+pub(super) fn seats_of(ids: &[u64]) -> BTreeSet<Seat> {
+    let incarnations = ids.iter().map(|id| Incarnation::of_raft_id(*id));
+    incarnations.map(Incarnation::seat).collect()
 }
 
 /// The one of these Raft ids that belongs to a seat.

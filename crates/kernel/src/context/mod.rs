@@ -3,7 +3,7 @@
 pub mod host;
 mod outcome;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,8 +26,10 @@ pub struct Situation {
     pub now: Duration,
     pub me: Incarnation,
     pub tuning: Tuning,
-    /// As at founding, for the seats' sites. Chips and custodians are in each ledger's `InForce`.
+    /// As at founding, but with the latest seats that this box has heard of. What counts is in each ledger's `InForce`.
     pub charter: Charter,
+    /// Likewise the seats that are yet to be added, with their sites.
+    pub coming: BTreeMap<Seat, u8>,
     pub linked: BTreeSet<Seat>,
     /// This box is about to stop or to save its tables, or waits for its disk.
     pub leaving: bool,
@@ -63,7 +65,21 @@ impl Situation {
     }
 
     pub fn is_in_this_site(&self, seat: Seat) -> bool {
-        self.charter.site_of(seat) == self.charter.site_of(self.me.seat())
+        self.site_of(seat) == self.site_of(self.me.seat())
+    }
+
+    pub fn site_of(&self, seat: Seat) -> Option<u8> {
+        (self.charter.site_of(seat)).or_else(|| self.coming.get(&seat).copied())
+    }
+
+    /// The other boxes that have a vote.
+    pub fn peers(&self) -> impl Iterator<Item = Seat> {
+        self.charter.all_seats().filter(|it| *it != self.me.seat())
+    }
+
+    /// Those that have a vote, and then those that are to get one.
+    pub fn boxes(&self) -> impl Iterator<Item = Seat> {
+        self.charter.all_seats().chain(self.coming.keys().copied())
     }
 }
 
@@ -75,6 +91,7 @@ impl<H> Context<H> {
                 me,
                 tuning,
                 charter: keys.founding().charter.clone(),
+                coming: BTreeMap::new(),
                 linked: BTreeSet::new(),
                 leaving: false,
             },
@@ -99,8 +116,9 @@ impl<H: Host + ?Sized> Context<H> {
 
     pub fn broadcast(&mut self, frame: &Frame) {
         let frame = frame.encode();
-        let me = self.me.seat();
-        for to in self.charter.all_seats().filter(|seat| *seat != me) {
+        let mut peers = BTreeSet::from_iter(self.boxes().chain(self.linked.iter().copied()));
+        peers.remove(&self.me.seat());
+        for to in peers {
             let frame = frame.clone();
             self.tell(Effect::Send { to, frame });
         }

@@ -4,6 +4,8 @@ mod batch;
 mod raft_frame;
 mod wire;
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +14,7 @@ pub(crate) use self::raft_frame::{Kind, RaftFrame, Snapshot};
 pub use self::wire::{Parcel, Wire};
 use crate::base::hardware::{Position, Recall};
 use crate::base::{LOGS, Seat, Signature};
+use crate::charter::SeatHolder;
 use crate::charter::ballot::Ballot;
 use crate::charter::order::Incarnation;
 use crate::ledger::blocks::Tip;
@@ -36,6 +39,15 @@ pub(crate) enum Frame {
     },
     /// The box in this seat keeps its links, and will never vote again.
     Halted(Seat),
+    Seating(Seating),
+}
+
+/// The seats as a box's ledger of log 0 has them. Its peers take that as a hint, until they know better.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Seating {
+    pub as_of: Position,
+    pub seats: Vec<SeatHolder>,
+    pub coming: BTreeMap<Seat, u8>,
 }
 
 /// An incarnation asks to become a learner, and then for its box's seat.
@@ -107,6 +119,7 @@ impl Frame {
             Self::Relay(.., to) if to.len() > 512 => None,
             Self::Bundle(parcels) if parcels.iter().any(|(log, _)| is_no_log(*log)) => None,
             Self::Support(support) if !support.is_possible() => None,
+            Self::Seating(it) if it.seats.iter().all(SeatHolder::is_vacant) => None,
             frame => Some(frame),
         }
     }

@@ -46,6 +46,12 @@ impl Ledger {
         })
     }
 
+    /// The one that follows so many others.
+    pub(crate) fn decision(&self, after: u32) -> Option<&CharterCommand> {
+        let commands = self.charter_commands.iter().map(|(_, command)| command);
+        commands.filter(|it| it.is_decision()).nth(after as usize)
+    }
+
     /// The one key for which that chip may be given the secrets.
     pub(crate) fn claim(&self, chip: Tenure) -> Option<PublicKey> {
         let mut commands = self.charter_commands.iter();

@@ -27,6 +27,10 @@ pub enum Notice {
         learners: usize,
         seats: usize,
     },
+    Seats {
+        seats: usize,
+        coming: usize,
+    },
     Seated(usize),
     Removed(usize),
     Snapshot {

@@ -75,7 +75,7 @@ impl Replica {
                     std::array::from_fn(|log| cx.seen_elsewhere[log].max(seen[log]));
                 // The phone's next try may come to any box of that site, which must know that its lane is free.
                 if commands.iter().any(|command| command.earns_a_pardon()) {
-                    sites.insert(cx.charter.site_of(origin.seat()));
+                    sites.insert(cx.site_of(origin.seat()));
                 }
                 let rulings = commands
                     .into_iter()
@@ -97,8 +97,7 @@ impl Replica {
         }
         cx.seen[self.log] = self.ledger.tip().through;
         for site in sites {
-            let seats = 0..cx.charter.seats.len() as Seat;
-            origins.extend(seats.filter(|seat| cx.charter.site_of(*seat) == site));
+            origins.extend(cx.boxes().filter(|seat| cx.site_of(*seat) == site));
         }
         origins
     }

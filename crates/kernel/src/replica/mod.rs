@@ -54,8 +54,8 @@ pub(crate) struct Replica {
     objection: Option<RefusedCopy>,
     /// The next entry to apply orders it.
     stopped_before: Option<LaterFormat>,
-    /// As leader of this term, it proposes no more charter commands until then.
-    next_charter_commands: (u64, Duration),
+    /// As leader of this term, and at this revision, it proposes no more charter commands until then.
+    next_charter_commands: (u64, u32, Duration),
     /// How the standing permit stands, and since when this box has seen it so.
     permit_seen: (Permit, Duration),
     pub proposer: Proposer,
@@ -196,12 +196,19 @@ impl Replica {
         self.consensus.synced(cx, edits, self.ledger.tip());
     }
 
-    pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners, ruled: &mut Rulings) {
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        joiners: &Joiners,
+        may_step: bool,
+        ruled: &mut Rulings,
+    ) {
         self.consensus.tick(cx, joiners);
         self.advance(cx, ruled);
         // A host can keep the ledger lent while a chip is retired, and that chip must not get its seat back.
         let in_force = self.is_usable().then(|| self.ledger.in_force());
-        self.consensus.tick_as_leader(cx, joiners, in_force);
+        self.consensus
+            .tick_as_leader(cx, joiners, in_force, may_step);
         self.send_batches(cx);
         let view = self.consensus.view();
         let is_current = view.is_current && self.is_usable();

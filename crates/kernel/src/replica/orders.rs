@@ -169,20 +169,24 @@ impl Replica {
         }
     }
 
-    /// As leader, takes the next amendment that log 0 has `decided`, and records finished swaps and the permit's rests.
+    /// As leader, takes the next thing that log 0 has `decided`, and records finished swaps and steps, and the permit's rests.
     pub fn carry_out(&mut self, cx: &Context, decided: Option<&Ledger>) {
         let rested = self.rest_of(cx, self.ledger.in_force().permit);
         let (view, in_force) = (self.consensus.view(), self.ledger.in_force());
         if !self.consensus.leads()
             || !view.is_current
-            || (view.term, cx.now) < self.next_charter_commands
+            || (view.term, in_force.revision, cx.now) < self.next_charter_commands
         {
             return;
         }
-        let next = decided
-            .and_then(|ledger| ledger.amendments(in_force.serial()).next())
-            .cloned()
-            .map(CharterCommand::Amend);
+        let after = in_force.decisions;
+        let next = match decided {
+            Some(ledger) => ledger.decision(after).cloned(),
+            // A seat that has no vote has nothing to lose.
+            None => (in_force.awaited())
+                .find(|seat| in_force.charter.site_of(*seat).is_none())
+                .map(|seat| CharterCommand::HandedOver { after, seat }),
+        };
         let tenures = in_force
             .changing_hands
             .iter()
@@ -190,9 +194,13 @@ impl Replica {
         let swapped = tenures
             .filter(|tenure| self.consensus.has_voter(*tenure))
             .map(CharterCommand::Swapped);
-        let batch = Batch::enacting(cx.me, cx.seen, swapped.chain(next).chain(rested));
+        let stepped = (in_force.next_step())
+            .filter(|seat| self.consensus.has_seats(&in_force.after_step(*seat)))
+            .map(|seat| CharterCommand::Stepped { after, seat });
+        let batch = Batch::enacting(cx.me, cx.seen, swapped.chain(stepped).chain(next).chain(rested));
         if !batch.commands.is_empty() {
-            self.next_charter_commands = (view.term, cx.now + cx.ticks(CHARTER_COMMAND_TICKS));
+            let again = cx.now + cx.ticks(CHARTER_COMMAND_TICKS);
+            self.next_charter_commands = (view.term, in_force.revision, again);
             // Charter commands go into this term's log or nowhere: a proposer might resend them to a leader with an older log.
             self.consensus
                 .propose(cx, cx.me.seat(), encode(&batch).into());

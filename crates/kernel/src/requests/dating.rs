@@ -44,5 +44,5 @@ impl Witnesses {
 
 /// A small fleet has few callers.
 fn needed(cx: &Context) -> usize {
-    DATE_WITNESSES.min(cx.charter.seats.len())
+    DATE_WITNESSES.min(cx.charter.size())
 }

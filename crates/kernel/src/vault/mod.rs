@@ -5,6 +5,7 @@ mod journaling;
 mod orders;
 mod reopening;
 mod saving;
+mod seating;
 #[cfg(test)]
 mod tests;
 mod wear;
@@ -22,7 +23,7 @@ use self::reopening::Reopener;
 use self::saving::Saving;
 use self::wear::Wear;
 pub use self::welcoming::Unwelcome;
-use crate::base::hardware::Recall;
+use crate::base::hardware::{Position, Recall};
 use crate::base::tuning::{ANNOUNCE_TICKS, Tuning};
 use crate::base::{LOGS, RequestId, Seat};
 use crate::charter::amendment::Tenure;
@@ -102,6 +103,10 @@ pub struct Vault<H> {
     wear: Wear,
     /// For each seat, when this box may propose another claim.
     next_claims: BTreeMap<Seat, Duration>,
+    /// Of the seats in `cx`.
+    seating_as_of: Position,
+    /// Its seat is about to be removed.
+    going: bool,
 }
 
 impl<H: Host> Vault<H> {
@@ -113,7 +118,7 @@ impl<H: Host> Vault<H> {
             cx.notice(Notice::StaleDisk);
         }
         let era = found.marks.era;
-        Self {
+        let mut vault = Self {
             logs: (start.ledgers).map(|ledger| {
                 let salvage = std::mem::take(&mut found.salvage[ledger.log()]);
                 Replica::new(&mut cx, era, ledger).with_salvage(salvage)
@@ -140,7 +145,11 @@ impl<H: Host> Vault<H> {
             reopener: Reopener::default(),
             wear: Wear::default(),
             next_claims: BTreeMap::new(),
-        }
+            seating_as_of: Position::default(),
+            going: false,
+        };
+        vault.follow_own_seating();
+        vault
     }
 
     pub fn handle(&mut self, event: Event) {
@@ -169,6 +178,7 @@ impl<H: Host> Vault<H> {
             Event::Linked(seat) => {
                 self.cx.linked.insert(seat);
                 self.halted_peers.remove(&seat);
+                self.tell_seating(seat);
                 if let Some(join) = self.last_join {
                     self.cx.send(seat, &Frame::Join(join));
                 }
@@ -343,7 +353,8 @@ impl<H: Host> Vault<H> {
     pub fn takes_requests(&self) -> bool {
         // After a rollback the logs may contradict each other, and only a box that has all that they kept can tell.
         let is_in_era = self.cx.seen.iter().all(|at| at.era() == self.era);
-        self.serves() && is_in_era && !self.saving.has_begun() && self.stall.is_none()
+        let is_free = !self.saving.has_begun() && self.stall.is_none() && !self.going;
+        self.serves() && is_in_era && is_free
     }
 
     fn logs_in_touch(&self, at_worst: Touch) -> usize {
@@ -359,8 +370,10 @@ impl<H: Host> Vault<H> {
 
     fn tick(&mut self, ruled: &mut [Rulings; LOGS]) {
         self.cx.tell(Effect::Tick);
-        for (log, ruled) in self.logs.iter_mut().zip(ruled) {
-            log.tick(&mut self.cx, &self.joiners, ruled);
+        self.follow_own_seating();
+        let may_step = self.may_step();
+        for ((log, ruled), may_step) in self.logs.iter_mut().zip(ruled).zip(may_step) {
+            log.tick(&mut self.cx, &self.joiners, may_step, ruled);
         }
         let [first, others @ ..] = &mut self.logs;
         // An amendment of an abandoned fork must not spread to the other logs.
@@ -372,8 +385,10 @@ impl<H: Host> Vault<H> {
         }
         self.save_if_due();
         self.renew_journal_if_due();
+        self.going = self.is_going(may_step);
         // A leader must answer for its records, and cannot while it waits for its disk.
-        self.cx.leaving = self.stopping || self.saving.has_begun() || self.stall.is_some();
+        self.cx.leaving =
+            self.stopping || self.going || self.saving.has_begun() || self.stall.is_some();
         self.attend_clients();
         self.tick_reopening();
         // No leader hands its log to a box that has lately announced itself, so one that is leaving does.
@@ -442,6 +457,7 @@ impl<H: Host> Vault<H> {
             }
             Frame::Stance(stance) if stance.incarnation.seat() == from => self.hear_stance(*stance),
             Frame::Support(support) if support.seat == from => self.hear_support(*support),
+            Frame::Seating(seating) => self.follow_seating(seating),
             Frame::Halted(seat) if seat == from => drop(self.halted_peers.insert(seat)),
             Frame::Detour {
                 from: first,

@@ -4,12 +4,11 @@ use std::collections::BTreeSet;
 
 use super::Vault;
 use crate::base::Seat;
-use crate::charter::amendment::{Amendment, CharterCommand, InForce, Provision, Tenure};
+use crate::charter::amendment::{Amendment, CharterCommand, InForce};
 use crate::charter::formats::FORMATS;
 use crate::charter::order::{OrderError, Signed};
 use crate::context::host::Host;
 use crate::ledger::command::Command;
-use crate::operator::are_connected;
 
 impl<H: Host> Vault<H> {
     /// Takes an amendment. `Ok` means that log 0 will hear of it; `in_force` then shows whether a rival won.
@@ -23,26 +22,7 @@ impl<H: Host> Vault<H> {
         if !FORMATS.includes(next.format) {
             return Err(OrderError::UnknownFormat(next.format));
         }
-        // Seats that are changing hands have no say in a reopening, so a majority must stay as it is.
-        let steady = |tenure: &Tenure| {
-            self.logs
-                .iter()
-                .all(|log| log.ledger.in_force().counts(*tenure))
-        };
-        // The boxes that are down may be gone for good, and a mistyped seat must not cost the last majority.
-        let up = |it: &Tenure| it.seat == self.cx.me.seat() || self.cx.linked.contains(&it.seat);
-        let staying = Vec::from_iter(next.counted().filter(steady).filter(up));
-        if staying.len() < next.charter.majority() {
-            return Err(OrderError::TooManyNewChips);
-        }
-        // A retired chip loses its vote and its links at once.
-        let voting = staying.iter().filter(|it| self.seems_to_vote(it.seat));
-        let links = voting.map(|it| (it.seat, self.cx.host.reached_by(&self.cx, it.seat)));
-        if matches!(signed.order.change, Provision::NewChip { .. })
-            && !are_connected(next.charter.majority(), &links.collect())
-        {
-            return Err(OrderError::TooFewVotes);
-        }
+        self.could_serve(&next)?;
         // Anyone can add signatures of their own, and the ledger would keep them for good.
         let has_a_say = |key| {
             [in_force, &next]

@@ -4,8 +4,8 @@
 //! each chip, and boxes give to no other. So a welcome that is lost can be given again, and a copy gets none.
 
 use super::Vault;
-use crate::base::PublicKey;
 use crate::base::tuning::CHARTER_COMMAND_TICKS;
+use crate::base::{PublicKey, Seat};
 use crate::charter::amendment::{CharterCommand, Tenure};
 use crate::context::host::Host;
 use crate::ledger::command::Command;
@@ -14,7 +14,7 @@ use crate::ledger::command::Command;
 pub enum Unwelcome {
     #[error("this box does not serve, so it cannot tell whether the chip still holds its seat")]
     OutOfDate,
-    #[error("the chip's claim is not committed yet")]
+    #[error("the chip's seat is not handed over yet, or its claim is not committed")]
     NotYet,
     #[error("only the founder gives the secrets to a founding stand-in")]
     NotTheFounder,
@@ -39,8 +39,19 @@ impl<H: Host> Vault<H> {
 
     /// A box whose links are held back seems to serve. But it commits nothing, and so learns of no new claim.
     pub(super) fn admit_by_log(&mut self, chip: Tenure, claim: PublicKey) -> Result<(), Unwelcome> {
-        let (log, cx) = (&mut self.logs[0], &self.cx);
+        let log = &self.logs[0];
         let in_force = log.ledger.in_force();
+        // A seat is handed over only when its new chip is there. Until then the old one may serve.
+        if chip.generation > in_force.tenure(chip.seat).generation {
+            let (after, seat, mut next) = (in_force.decisions, chip.seat, in_force.clone());
+            let command = CharterCommand::HandedOver { after, seat };
+            next.apply(&command);
+            // The leader of log 0 hands over those that have no vote.
+            if in_force.charter.site_of(seat).is_some() && self.could_spare(seat, &next) {
+                self.propose_for(seat, command);
+            }
+            return Err(Unwelcome::NotYet);
+        }
         // A reopening forgets who voted in a seat that it leaves vacant. So from then on a stand-in is awaited only
         // while its seat changes hands. A TPM is never blank twice under one identity.
         let may_have_voted =
@@ -51,12 +62,15 @@ impl<H: Host> Vault<H> {
         if let Some(first) = log.ledger.claim(chip) {
             return (first == claim).then_some(()).ok_or(Unwelcome::NotAwaited);
         }
-        let next = self.next_claims.entry(chip.seat).or_default();
+        self.propose_for(chip.seat, CharterCommand::Claimed(chip, claim));
+        Err(Unwelcome::NotYet)
+    }
+
+    fn propose_for(&mut self, seat: Seat, command: CharterCommand) {
+        let (next, cx) = (self.next_claims.entry(seat).or_default(), &self.cx);
         if cx.now >= *next {
             *next = cx.now + cx.ticks(CHARTER_COMMAND_TICKS);
-            let command = CharterCommand::Claimed(chip, claim);
-            (log.proposer).commit(cx, None, Command::Enact(command.into()));
+            (self.logs[0].proposer).commit(cx, None, Command::Enact(command.into()));
         }
-        Err(Unwelcome::NotYet)
     }
 }

@@ -1,10 +1,12 @@
 //! Where a fleet's boxes and gateways listen, and the configs that follow from it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
+use hushvault_link::dial::VACANT;
 use hushvault_map::{LONGEST_RTT_MS, Map};
 use hushvault_protocol::fleet::Gateway;
 use serde::{Deserialize, Serialize};
@@ -19,8 +21,11 @@ pub struct Layout {
     /// Round trips that differ from one another. The lab's relay adds them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uneven: Option<Map>,
-    /// By seat, and sorted by site.
+    /// By seat. The founders' are sorted by site.
     pub boxes: Vec<Place>,
+    /// Those of them that a resizing has removed.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub vacant: BTreeSet<usize>,
     /// Sorted by site.
     pub gateways: Vec<Place>,
 }
@@ -125,6 +130,7 @@ impl Layout {
             rtt_ms: 0,
             uneven: None,
             boxes: places,
+            vacant: BTreeSet::new(),
             gateways,
         })
     }
@@ -153,6 +159,7 @@ impl Layout {
             rtt_ms: 0,
             uneven: None,
             boxes,
+            vacant: BTreeSet::new(),
             gateways: places("gateways", gateways_per_site)?,
         })
     }
@@ -181,12 +188,25 @@ impl Layout {
     }
 
     pub fn sites(&self) -> usize {
-        self.boxes.last().map_or(0, |place| place.site + 1)
+        (self.boxes.iter().map(|place| place.site + 1).max()).unwrap_or(0)
+    }
+
+    /// Those that have a box.
+    pub fn seats(&self) -> Vec<usize> {
+        Vec::from_iter((0..self.boxes.len()).filter(|seat| !self.vacant.contains(seat)))
+    }
+
+    fn addresses(&self, of: fn(&Place) -> String) -> Vec<String> {
+        let address = |(seat, place)| match self.vacant.contains(&seat) {
+            true => VACANT.into(),
+            false => of(place),
+        };
+        self.boxes.iter().enumerate().map(address).collect()
     }
 
     /// The boxes, and then the gateways.
     pub fn members(&self) -> impl Iterator<Item = Member> + use<> {
-        (0..self.boxes.len())
+        (self.seats().into_iter())
             .map(Member::Box)
             .chain((0..self.gateways.len()).map(Member::Gateway))
     }
@@ -214,7 +234,8 @@ impl Layout {
 
     /// Of the boxes.
     pub fn admins(&self) -> Vec<Admin> {
-        self.boxes.iter().map(Place::admin).collect()
+        let addresses = self.addresses(|place| place.admin().0);
+        addresses.into_iter().map(Admin).collect()
     }
 
     /// The config of one box, with paths that start from its own folder.
@@ -226,7 +247,7 @@ impl Layout {
             disk: "disk".into(),
             fleet: None,
             founders: None,
-            peers: self.boxes.iter().map(Place::peers).collect(),
+            peers: self.addresses(Place::peers),
             gateways: Vec::new(),
             tick_ms: None,
             batch_ms: None,
@@ -251,7 +272,7 @@ impl Layout {
         let http = place.is_local().then(|| place.listen(1));
         hushvault_gateway::Config {
             site: u8::try_from(place.site).unwrap_or(u8::MAX),
-            boxes: self.boxes.iter().map(Place::calls).collect(),
+            boxes: self.addresses(Place::calls),
             link_key: LINK_KEY.into(),
             pass_secrets: PASS_SECRETS.into(),
             fleet_file: Some("signed-fleet.json".into()),

@@ -99,7 +99,9 @@ pub struct Arrangement {
     pub relay: Option<Relay>,
     /// Every link goes through the relay, and not only those that it delays.
     pub cuttable: bool,
-    _leases: Vec<Lease>,
+    /// How many boxes shared the cores at the start. All that run together must tick alike.
+    crowd: usize,
+    leases: Vec<Lease>,
 }
 
 impl Arrangement {
@@ -119,7 +121,7 @@ impl Arrangement {
                 true => Emulator::of_box(folder, number).switched_off().map(drop),
                 false => Ok(folder.hold_chip(number, DYING).map(drop)?),
             };
-            (0..layout.boxes.len()).try_for_each(is_free)?;
+            layout.seats().into_iter().try_for_each(is_free)?;
         }
         let mut leases = Vec::new();
         for place in layout.boxes.iter_mut().chain(&mut layout.gateways) {
@@ -141,22 +143,41 @@ impl Arrangement {
         let relay = (options.cuttable || layout.uneven.is_some())
             .then(|| Relay::start(machine::cores().div_ceil(8)))
             .transpose()?;
-        write_configs(folder, &layout, relay.as_ref(), options)?;
+        write_configs(
+            folder,
+            &layout,
+            layout.seats().len(),
+            relay.as_ref(),
+            options,
+        )?;
         if options.programs.is_some() {
             folder.fit_configs_to(&options.program_named("hushvault-gateway")?, &layout)?;
         }
         Ok(Self {
+            crowd: layout.seats().len(),
             layout,
             relay,
             cuttable: options.cuttable,
-            _leases: leases,
+            leases,
         })
+    }
+
+    /// Takes other boxes while the fleet runs. The new ones have no ports yet.
+    pub fn change(&mut self, folder: &Folder, mut layout: Layout, options: &Options) -> Result<()> {
+        for place in layout.boxes.iter_mut().filter(|place| place.port == 0) {
+            place.port = self.leases.push_mut(Lease::take(0)?).port;
+        }
+        write_configs(folder, &layout, self.crowd, self.relay.as_ref(), options)?;
+        folder.write_layout(&layout)?;
+        self.layout = layout;
+        Ok(())
     }
 }
 
 fn write_configs(
     folder: &Folder,
     layout: &Layout,
+    crowd: usize,
     relay: Option<&Relay>,
     options: &Options,
 ) -> Result<()> {
@@ -165,6 +186,9 @@ fn write_configs(
     let reroute = |from: Member, addresses: &mut [String], first: usize| -> Result<()> {
         let Some(relay) = relay else { return Ok(()) };
         for (to, address) in addresses.iter_mut().enumerate().skip(first) {
+            if layout.vacant.contains(&to) {
+                continue;
+            }
             let to = Member::Box(to);
             let rtt_ms = layout
                 .uneven
@@ -182,11 +206,11 @@ fn write_configs(
     if !tpm::is_on_tpms(folder) && !folder.chip_key().exists() {
         create_private(&folder.chip_key(), &hushvault_chip::random::<32>())?;
     }
-    for number in 0..layout.boxes.len() {
+    for number in layout.seats() {
         let config = folder.box_config(layout, number)?;
         let config = match is_pinned {
             true => config,
-            false => share_cores(config, layout.boxes.len(), machine::cores()),
+            false => share_cores(config, crowd, machine::cores()),
         };
         let mut config = outlast(layout.map().longest_ms(), config);
         // Of two boxes, the one in the lower seat dials.

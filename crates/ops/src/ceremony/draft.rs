@@ -89,6 +89,13 @@ pub fn draft(
         }
     }
     let (copies, inexact) = terms(charter, &named, may_be_inexact).or(all)?;
+    // Other logs may be a step ahead of log 0, and need a majority of exact chips among their own seats.
+    let ahead = latest_in_force(statuses).and_then(|it| {
+        let mut ahead = it.clone();
+        ahead.step(it.next_step()?);
+        terms(&ahead.charter, &sound_boxes(&ahead.charter, statuses), may_be_inexact).ok()
+    });
+    let inexact = inexact || ahead.is_some_and(|(_, inexact)| inexact);
     let furthest = statuses.iter().find(|status| status.era == followed);
     let rosters = statuses.iter().map(|status| &status.roster);
     Ok(Reopening {
@@ -185,7 +192,7 @@ pub fn latest_in_force(statuses: &[Status]) -> Option<&InForce> {
     statuses
         .iter()
         .map(|status| &status.in_force)
-        .max_by_key(|in_force| in_force.serial())
+        .max_by_key(|in_force| (in_force.serial(), in_force.revision))
 }
 
 /// The freshest copies, and whether exactness must be given up.

@@ -142,7 +142,9 @@ impl Ceremony {
         let order = draft(self.admins.fleet, charter, statuses, &self.without, false)?;
         check_commits(&order, witnesses.values())?;
         if !self.discards_longer_copies {
-            check_copies(&order, witnesses.values())?;
+            // Nothing was committed on the word of a box that has no seat.
+            let has_seat = |it: &&Status| charter.site_of(it.incarnation.seat()).is_some();
+            check_copies(&order, witnesses.values().filter(has_seat))?;
             check_history(charter.majority(), statuses)?;
         }
         Ok(order)

@@ -19,6 +19,7 @@ use super::draft::{check_history, has_serving_majority};
 use super::formats::Readers;
 use super::former::FormerReopening;
 use super::open::{ADVICE_ON_COPIES, WAIT_FOR_LEADERS, all_but, serving_era};
+use super::seats::Outlook;
 use super::{check_commits, draft, has_seated_majority, latest_in_force, warnings};
 use crate::admin::{AdminError, Admins, commonest_refusal, genuine_report, one_for_each_seat};
 
@@ -26,7 +27,7 @@ const GLANCE: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A vault whose logs have all begun an era serves long before this.
 const WAIT_TO_SERVE: Duration = Duration::from_secs(5);
-const NO_BOX: &str = "no box of this fleet answers; check the admin addresses and the fleet file";
+pub(super) const NO_BOX: &str = "no box of this fleet answers; check the admin addresses and the fleet file";
 
 /// An order with the signatures that it has so far. It holds no secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,7 +37,7 @@ pub struct OrderFile {
     pub paper: Paper,
     /// How the fleet stood at the proposal, so that a custodian's machine needs no network to know. A charter has none.
     report: Option<SignedFile<Report>>,
-    /// For a reopening or a new format, every report that the proposer was given, whether or not the order names that box.
+    /// For a reopening, a new format or new seats, every report that the proposer was given, whether or not the order names that box.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     witnesses: Vec<SignedFile<Report>>,
 }
@@ -58,6 +59,8 @@ pub struct Review<'a> {
     /// Those whose signatures can count: the custodians in office, and any that the order appoints.
     pub custodians: BTreeSet<PublicKey>,
     pub warnings: Vec<String>,
+    /// For an order that changes the seats.
+    pub outlook: Option<Outlook>,
 }
 
 impl OrderFile {
@@ -81,7 +84,7 @@ impl OrderFile {
         };
         in_force.preview(&order)?;
         let witnesses = match order.change {
-            Provision::Format { .. } => hear(admins).await.0,
+            Provision::Format { .. } | Provision::Seats(_) => hear(admins).await.0,
             _ => Vec::new(),
         };
         Ok(Self {
@@ -185,6 +188,7 @@ impl OrderFile {
 
     /// Fails unless the file can be shown truthfully: it must come with its own fleet's word on how that stood.
     pub fn review(&self) -> Result<Review<'_>> {
+        let mut outlook = None;
         let (custodians, warnings) = match &self.paper {
             Paper::Charter(Signed { order, .. }) => {
                 order.validate()?;
@@ -233,6 +237,12 @@ impl OrderFile {
                     let reports = witnesses.filter_map(|it| genuine_report(it, order.fleet));
                     warnings.extend(Readers::of(format, &status.in_force, reports).warning());
                 }
+                if let Provision::Seats(_) = order.change {
+                    let witnesses = self.witnesses.iter().map(|it| self.read(Some(it)));
+                    let witnesses = witnesses.collect::<Result<Vec<_>>>()?;
+                    let seen = Outlook::of(order, &status.in_force, witnesses)?;
+                    warnings.extend(outlook.insert(seen).warnings());
+                }
                 (all.copied().collect(), warnings)
             }
         };
@@ -240,6 +250,7 @@ impl OrderFile {
             file: self,
             custodians,
             warnings,
+            outlook,
         })
     }
 
@@ -294,7 +305,10 @@ impl OrderFile {
                 if retires_a_release(&signed.order, &self.status()?.in_force) {
                     await_erasure(admins, signed.order.serial).await?;
                 }
-                Ok(Submitted::CarriedOut)
+                Ok(match signed.order.change {
+                    Provision::Seats(_) => Submitted::UnderWay,
+                    _ => Submitted::CarriedOut,
+                })
             }
         }
     }
@@ -302,6 +316,8 @@ impl OrderFile {
 
 pub enum Submitted {
     CarriedOut,
+    /// The fleet goes to its new seats by itself.
+    UnderWay,
     /// The reopening was spent. Nothing shows whether by its own use or by a rival's.
     OpenAlready,
 }

@@ -33,11 +33,8 @@ pub fn of_charter(charter: &Charter) -> Vec<String> {
         issuers.any(|issuer| charter.custodians.iter().any(|key| key.0 == issuer.0)),
         "a custodian's key is also an issuer's, and an issuer's key is always online",
     );
-    for site in charter.seats.chunk_by(|one, next| one.site == next.site) {
-        warn(
-            charter.seats.len() - site.len() < charter.majority(),
-            &format!("if site {} is lost, every key is lost", site[0].site),
-        );
+    for site in vital_sites(charter) {
+        warn(true, &format!("if site {site} is lost, every key is lost"));
     }
     warn(
         charter.allowance < FEW,
@@ -55,6 +52,13 @@ pub fn of_charter(charter: &Charter) -> Vec<String> {
     );
     warn(charter.test_fleet, "the fleet's secrets will be public");
     warnings
+}
+
+/// Those without which there is no majority.
+pub fn vital_sites(charter: &Charter) -> impl Iterator<Item = u8> {
+    let elsewhere =
+        move |site| (charter.all_seats()).filter(move |it| charter.site_of(*it) != Some(site));
+    (0..charter.sites() as u8).filter(move |site| elsewhere(*site).count() < charter.majority())
 }
 
 /// Those of a charter before founding, when its budgets are still as they were typed.

@@ -4,9 +4,10 @@
 use std::fmt::{self, Display, Formatter};
 
 use aws_lc_rs::digest::{SHA256, digest};
+use hushvault_kernel::Seat;
 use hushvault_kernel::amendment::{Amendment, Provision};
 use hushvault_kernel::budget::Budget;
-use hushvault_kernel::charter::{Charter, PublicKey};
+use hushvault_kernel::charter::{Charter, PublicKey, SeatHolder};
 use hushvault_kernel::edition::Edition;
 use hushvault_kernel::order::{Reopening, Signed};
 use hushvault_kernel::releases::{Approvals, TpmTerms};
@@ -15,7 +16,7 @@ use hushvault_platform::Report;
 use hushvault_protocol::fleet::{Gateway, Stretching};
 use hushvault_protocol::token::Issuers;
 
-use super::{KeyKind, Paper, Review, Statement, warnings};
+use super::{KeyKind, Paper, Progress, Review, Statement, warnings};
 
 /// Shows what it holds to a person.
 pub struct Words<'a, T>(pub &'a T);
@@ -26,6 +27,7 @@ impl Display for Words<'_, Review<'_>> {
             file,
             custodians,
             warnings,
+            outlook,
         } = self.0;
         match file.fleet() {
             Some(fleet) => writeln!(f, "Order {} for fleet {fleet}", file.id())?,
@@ -48,6 +50,7 @@ impl Display for Words<'_, Review<'_>> {
                 writeln!(f, "{}{}", Words(order), caution(&order.change))?
             }
         }
+        outlook.iter().try_for_each(|it| it.fmt(f))?;
         // Anyone can add signatures of their own, and so scroll the order's words off the screen.
         let mut signers = Vec::from_iter(file.signatures().into_iter().map(|(key, _)| key));
         signers.retain(|key| custodians.contains(key));
@@ -102,6 +105,9 @@ fn caution(change: &Provision) -> &'static str {
         Provision::FleetFile(_) => {
             "Phones that take it stop using any address not listed, and records keep its cost for life. Confirm \
              who owns each name, and that the slowest phone can afford the cost."
+        }
+        Provision::Seats(_) => {
+            "Each new chip gets the fleet's secrets. Confirm its identity with the factory, and where it stands."
         }
         Provision::NewChip { .. } => {
             "That chip gets the fleet's secrets. Confirm its identity with the factory."
@@ -158,6 +164,10 @@ impl Display for Words<'_, Amendment> {
             Provision::Releases(approvals) => write!(f, "from now on, {}", Words(approvals)),
             Provision::FleetFile(edition) => {
                 write!(f, "give phones a new fleet file.\n{}", Words(edition))
+            }
+            Provision::Seats(target) => {
+                writeln!(f, "go, seat by seat, to these seats and no others.")?;
+                target.iter().try_for_each(|it| Words(&it).fmt(f))
             }
             Provision::NewChip { seat, chip } => {
                 writeln!(
@@ -319,7 +329,14 @@ impl Display for Words<'_, Statement> {
             }
         }
         Words(charter).fmt(f)?;
-        for seat in &in_force.changing_hands {
+        if let Some(progress) = Progress::of(in_force).filter(Progress::has_more_to_begin) {
+            writeln!(f, "{progress}")?;
+        }
+        for seat in in_force
+            .changing_hands
+            .iter()
+            .filter(|it| in_force.is_wanted(**it))
+        {
             writeln!(f, "The chip in seat {seat} is not yet swapped in.")?;
         }
         writeln!(f, "Amendments carried out: {}", in_force.serial())?;
@@ -389,9 +406,8 @@ impl Display for Words<'_, Charter> {
             Words(&charter.issuers)
         )?;
         writeln!(f, "Seats:")?;
-        for (seat, holder) in charter.all_seats().zip(&charter.seats) {
-            let chip = KeyKind::Chip.print(&holder.chip.0);
-            writeln!(f, "  {seat:>3}, site {}: {chip}", holder.site)?;
+        for seat in charter.all_seats() {
+            Words(&(seat, charter.seats[usize::from(seat)])).fmt(f)?;
         }
         // This comes last, or the seats would scroll it off the signer's screen.
         match &charter.tpm {
@@ -402,6 +418,17 @@ impl Display for Words<'_, Charter> {
             ),
             Some(terms) => Words(terms).fmt(f),
         }
+    }
+}
+
+impl Display for Words<'_, (Seat, SeatHolder)> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let (seat, SeatHolder { site, chip }) = self.0;
+        writeln!(
+            f,
+            "  {seat:>3}, site {site}: {}",
+            KeyKind::Chip.print(&chip.0)
+        )
     }
 }
 

@@ -31,13 +31,13 @@ impl Restart<'_> {
     /// majority of the boxes, which is kept until the box is back.
     pub async fn one(&self, seat: usize, restart: impl AsyncFnOnce() -> Result<()>) -> Result<()> {
         let run = rand::random();
+        let seats = self.wait_for_lock(seat, run).await?;
         let renew = async {
             loop {
                 tokio::time::sleep(RENEWAL).await;
-                self.lock(run).await;
+                self.lock(&seats, run).await;
             }
         };
-        self.wait_for_lock(seat, run).await?;
         let done = tokio::select! {
             done = self.under_lock(seat, restart) => done,
             never = renew => never,
@@ -46,13 +46,14 @@ impl Restart<'_> {
         done
     }
 
-    async fn wait_for_lock(&self, seat: usize, run: u64) -> Result<()> {
+    /// Returns the seats that have a vote.
+    async fn wait_for_lock(&self, seat: usize, run: u64) -> Result<Vec<usize>> {
         let started = Instant::now();
         loop {
             // Without a majority there is no lock to be had, and this says why.
-            self.until_safe(seat).await?;
-            if self.lock(run).await {
-                return Ok(());
+            let seats = self.until_safe(seat).await?.seats();
+            if self.lock(&seats, run).await {
+                return Ok(seats);
             }
             self.unlock(run).await;
             ensure!(
@@ -64,10 +65,10 @@ impl Restart<'_> {
         }
     }
 
-    async fn lock(&self, run: u64) -> bool {
-        let ports = &self.operator.admins.ports;
-        let answers = join_all(ports.iter().map(|it| it.ask::<bool>("/lock-restarts", run))).await;
-        answers.into_iter().flatten().filter(|held| *held).count() > ports.len() / 2
+    async fn lock(&self, seats: &[usize], run: u64) -> bool {
+        let ports = seats.iter().map(|seat| &self.operator.admins.ports[*seat]);
+        let answers = join_all(ports.map(|it| it.ask::<bool>("/lock-restarts", run))).await;
+        answers.into_iter().flatten().filter(|held| *held).count() > seats.len() / 2
     }
 
     async fn unlock(&self, run: u64) {
@@ -153,11 +154,11 @@ impl Standing {
     /// A box that is not ready may still hold a vote, so it too goes only if the others suffice. At an address
     /// where another box answers, the command might stop one of those others.
     fn can_do_without(&self, seat: usize, margin: usize) -> bool {
-        let others = self.ready - usize::from(self.boxes[seat].ready);
+        let others = self.ready - usize::from(self.boxes[seat].ready && self.boxes[seat].counts);
         // Restarting a box that shows no vote is how a lost margin comes back.
         let margin = if self.boxes[seat].has_vote { margin } else { 0 };
         let staying = (0..).zip(&self.boxes);
-        let staying = staying.filter(|(at, it)| it.ready && usize::from(*at) != seat);
+        let staying = staying.filter(|(at, it)| it.ready && it.counts && usize::from(*at) != seat);
         let links = staying.map(|(at, it)| (at, it.reaches.clone()));
         others >= self.majority.saturating_add(margin)
             && are_connected(self.majority, &links.collect())
@@ -174,6 +175,7 @@ mod tests {
     fn five(ready: usize) -> Standing {
         let boxes = (0..5)
             .map(|seat| BoxStanding {
+                counts: true,
                 ready: seat < ready,
                 has_vote: seat < ready,
                 reaches: (0..5).collect(),
@@ -182,6 +184,7 @@ mod tests {
             .collect();
         Standing {
             format: None,
+            changing: None,
             majority: 3,
             ready,
             serves: ready >= 3,

@@ -8,18 +8,20 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, select_ok};
 use hushvault_kernel::Locator;
+use hushvault_kernel::amendment::InForce;
 use hushvault_kernel::{LOGS, LogStatus, Seat, Status};
 use hushvault_platform::Program;
 use serde::Serialize;
 
 use crate::admin::{Admin, AdminError, Admins};
-use crate::ceremony::{era_to_follow, latest_in_force};
+use crate::ceremony::{Progress, era_to_follow, latest_in_force};
 
 /// Someone who reaches every box's admin port.
 pub struct Operator {
-    /// By seat, as are the sites.
+    /// By seat.
     pub admins: Admins,
-    sites: Vec<u8>,
+    /// For when no box answers.
+    at_first: InForce,
 }
 
 #[derive(Serialize)]
@@ -37,13 +39,19 @@ pub struct Standing {
     pub era: u32,
     /// In force, by the box that knows most amendments.
     pub format: Option<u16>,
+    /// What is left of the custodians' last order on the seats.
+    pub changing: Option<Progress>,
+    /// By seat, and so with vacant ones.
     pub boxes: Vec<BoxStanding>,
 }
 
 #[derive(Default, Serialize)]
 pub struct BoxStanding {
     pub seat: usize,
-    pub site: u8,
+    /// None for a seat that has no vote, and is not to get one.
+    pub site: Option<u8>,
+    /// It is one of those of which a majority is needed.
+    pub counts: bool,
     pub admin: String,
     pub ready: bool,
     /// It has signed that it has a vote in some log, and has neither halted nor been retired.
@@ -90,21 +98,24 @@ impl Operator {
                 .map(|admin| Box::pin(admin.report(admins.fleet))),
         )
         .await;
-        let seats = first
+        let mut at_first = first
             .context("no box answers; the last one asked")?
             .0
-            .in_force
-            .charter
-            .seats;
-        let (given, wanted) = (admins.ports.len(), seats.len());
+            .in_force;
+        let (given, needs) = (admins.ports.len(), |it: &InForce| {
+            it.charter.all_seats().last().map_or(0, usize::from) + 1
+        });
+        if given < needs(&at_first)
+            && let Some((_, latest)) = admins.latest_report(None).await
+        {
+            at_first = latest.status.in_force;
+        }
+        let wanted = needs(&at_first);
         ensure!(
-            given == wanted,
+            given >= wanted,
             "the fleet has {wanted} seats; give an admin address for each, not {given}"
         );
-        Ok(Self {
-            admins,
-            sites: seats.iter().map(|seat| seat.site).collect(),
-        })
+        Ok(Self { admins, at_first })
     }
 
     /// A box's status, and what is known of it besides.
@@ -115,7 +126,6 @@ impl Operator {
         let own = report.filter(|it| usize::from(it.status.incarnation.seat()) == seat);
         let place = BoxStanding {
             seat,
-            site: self.sites[seat],
             admin: admin.0.clone(),
             started: report.and_then(|it| asked.checked_sub(it.age?)),
             program: own.and_then(|it| it.program.clone()),
@@ -133,13 +143,14 @@ impl Operator {
             .map(|(seat, admin)| self.ask(seat, admin));
         let (answers, places): (Vec<_>, Vec<_>) = join_all(asked).await.into_iter().unzip();
         let answers = Vec::from_iter(answers.into_iter().enumerate().map(in_its_seat));
-        let majority = answers.len() / 2 + 1;
         // A chip that was out of reach never hears that it is retired, and goes on signing that it has its vote.
         let heard = Vec::from_iter(answers.iter().flatten().cloned());
         let latest = latest_in_force(&heard);
-        let is_retired =
-            |it: &Status| latest.is_some_and(|latest| latest.is_retired(it.incarnation.tenure()));
-        let statuses = || heard.iter().filter(|it| !is_retired(it));
+        let in_force = latest.unwrap_or(&self.at_first);
+        let (charter, majority) = (&in_force.charter, in_force.charter.majority());
+        let is_retired = |it: &Status| in_force.is_retired(it.incarnation.tenure());
+        let counts = |it: &&Status| charter.site_of(it.incarnation.seat()).is_some();
+        let statuses = || heard.iter().filter(counts).filter(|it| !is_retired(it));
         // The era of most boxes, since a few may have been left in any.
         let company = |one: &Status| statuses().filter(|other| other.era == one.era).count();
         let era = statuses()
@@ -151,7 +162,18 @@ impl Operator {
             std::array::from_fn(|log| statuses().map(|status| status.logs[log].committed).max());
         let mut boxes = Vec::new();
         for (answer, place) in answers.iter().zip(places) {
+            let seat = Seat::try_from(place.seat).unwrap_or(Seat::MAX);
+            let site = charter.site_of(seat);
+            let place = BoxStanding {
+                site: site.or(in_force.target.get(seat).map(|it| it.site)),
+                counts: site.is_some(),
+                ..place
+            };
             boxes.push(match answer {
+                _ if place.site.is_none() => BoxStanding {
+                    state: "the seat is vacant".into(),
+                    ..place
+                },
                 Ok(status) if is_retired(status) => BoxStanding {
                     state:
                         "its chip is retired; start the seat's new one, or give that box's address"
@@ -170,14 +192,14 @@ impl Operator {
             });
         }
         name_mismatches(&mut boxes);
-        let ready = boxes.iter().filter(|one| one.ready).count();
+        let ready = boxes.iter().filter(|one| one.ready && one.counts).count();
         let swapping =
             statuses().any(|status| status.ready && status.logs.iter().any(|log| log.swapping));
         // Only a signed report counts. A box that seems down may be cut off, or its host may be lying,
         // and an operator who took that for a closed vault would ask for an order that it does not need.
         let voteless = |log: usize| {
             let is_out = |it: &LogStatus| !it.seated && it.leader.is_none();
-            (heard.iter())
+            (heard.iter().filter(counts))
                 .filter(|it| it.halted.is_some() || is_retired(it) || is_out(&it.logs[log]))
                 .count()
         };
@@ -187,8 +209,9 @@ impl Operator {
             serves,
             spare: ready as isize - majority as isize,
             swapping,
-            closed: (0..LOGS).any(|log| answers.len() - voteless(log) < majority),
+            closed: (0..LOGS).any(|log| charter.size() - voteless(log) < majority),
             era,
+            changing: Progress::of(in_force),
             format: latest.map(|it| it.format),
             boxes,
         }
@@ -196,6 +219,12 @@ impl Operator {
 }
 
 impl Standing {
+    /// Those that have a vote.
+    pub fn seats(&self) -> Vec<usize> {
+        let counting = self.boxes.iter().filter(|one| one.counts);
+        counting.map(|one| one.seat).collect()
+    }
+
     /// One box's word is enough, since the others may not have read that block of their own yet.
     fn has_lost_block(&self) -> bool {
         self.boxes.iter().any(|one| one.lost_block)
@@ -321,6 +350,20 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>, serves: bool) -> S
             .into()
     } else if let count @ 1.. = status.total(|log| log.unchecked_records) {
         format!("checking its disk: {count} records to go")
+    } else if status
+        .in_force
+        .going()
+        .any(|it| it == status.incarnation.seat())
+        && status.whole
+    {
+        "its seat is being removed".into()
+    } else if status
+        .in_force
+        .coming()
+        .any(|it| it.0 == status.incarnation.seat())
+        && status.whole
+    {
+        "waits for its seat to be added".into()
     } else if logs().all(|log| log.seated) && status.whole {
         "stopping, or saving its tables".into()
     } else {
@@ -367,6 +410,7 @@ impl fmt::Display for Standing {
             ..
         } in &self.boxes
         {
+            let Some(site) = site else { continue };
             let release = release.as_deref().unwrap_or("-");
             let commit = program.as_ref().map_or("-", |it| &it.commit);
             let formats = (program.as_ref()).map_or("-".into(), |it| it.known.formats.to_string());
@@ -381,6 +425,10 @@ impl fmt::Display for Standing {
                 "{seat:4}  {site:4}  {admin:width$}  {release:9}  {commit:8}  {formats:7}  {lag:>6}  {leads:9}  {state}"
             )?;
         }
+        if let Some(progress) = &self.changing {
+            write!(f, "\n{progress}")?;
+        }
+        let seated = Vec::from_iter(self.boxes.iter().filter(|one| one.counts));
         if let Some(format) = self.format {
             write!(f, "\nFormat {format} is in force.")?;
         }
@@ -394,15 +442,15 @@ impl fmt::Display for Standing {
         write!(
             f,
             "\n{ready} of {} boxes are ready in era {era}, and {majority} are needed: ",
-            self.boxes.len()
+            seated.len()
         )?;
-        let count = |holds: fn(&&BoxStanding) -> bool| self.boxes.iter().filter(holds).count();
+        let count = |holds: fn(&BoxStanding) -> bool| seated.iter().filter(|it| holds(it)).count();
         let (answering, voters) = (
             count(|it| it.incarnation.is_some()),
             count(|it| it.has_vote),
         );
         let unfounded = count(|it| it.unfounded);
-        let silent = self.boxes.len() - answering - unfounded;
+        let silent = seated.len() - answering - unfounded;
         match spare {
             ..0 if self.serves => write!(
                 f,

@@ -10,6 +10,7 @@ mod log;
 mod properties;
 mod raft;
 mod reopening;
+mod resizing;
 mod scope;
 mod steps;
 

@@ -180,8 +180,13 @@ impl Repair {
         // Hosts' own messages take no detour. But any majority has a box that reaches the leader, and answers for it.
         let is_distant = leader.is_some_and(|it| cx.shared.links.detour(cx, it).is_some());
         for batch in self.batches.values_mut() {
-            let (replies, asks_all) = (batch.replies.len(), batch.round >= ASK_ALL_ROUND);
-            let all_have_answered = asks_all && replies + 1 >= cx.charter.seats.len();
+            // A box that has no seat yet may well have nothing.
+            let seated = cx
+                .charter
+                .all_seats()
+                .filter(|it| batch.replies.contains(it));
+            let (replies, asks_all) = (seated.count(), batch.round >= ASK_ALL_ROUND);
+            let all_have_answered = asks_all && replies >= cx.peers().count();
             let is_answered = batch.round == 0 || (!asks_all && replies > 0) || all_have_answered;
             // A client cannot wait for a slow link.
             let is_late = || batch.reason != Reason::Client && batch.awaited.may_be_on_its_way(cx);

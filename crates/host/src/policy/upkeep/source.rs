@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use crate::kernel::charter::Charter;
 use crate::kernel::{Seat, Situation};
 use crate::policy::tuning::IMPORT_TICKS;
 
@@ -21,19 +20,19 @@ pub(super) struct Source {
 
 impl Source {
     pub fn new(cx: &Situation, log: usize) -> Self {
-        let (me, charter) = (cx.me.seat(), &cx.charter);
-        let mut peers: Vec<_> = charter.all_seats().filter(|seat| *seat != me).collect();
+        let me = cx.me.seat();
+        let mut peers: Vec<_> = cx.peers().collect();
         let shuffled = |seat: Seat| *blake3::hash(&[me, log as u8, seat]).as_bytes();
         peers.sort_by_cached_key(|&seat| {
             (
                 !cx.is_in_this_site(seat),
-                busyness(charter, seat),
+                busyness(cx, seat),
                 shuffled(seat),
             )
         });
         let neighbours = peers.partition_point(|&seat| cx.is_in_this_site(seat));
 
-        let mut site = site_of(charter, me);
+        let mut site = site_of(cx, me);
         let first = log % site.len().max(1);
         site.rotate_left(first);
         let importers = site.into_iter().take_while(|seat| *seat != me).collect();
@@ -102,16 +101,15 @@ impl Source {
 }
 
 /// The seats of this seat's site, in order.
-fn site_of(charter: &Charter, seat: Seat) -> Vec<Seat> {
-    charter
-        .all_seats()
-        .filter(|other| charter.site_of(*other) == charter.site_of(seat))
+fn site_of(cx: &Situation, seat: Seat) -> Vec<Seat> {
+    (cx.charter.all_seats())
+        .filter(|other| cx.site_of(*other) == cx.site_of(seat))
         .collect()
 }
 
 /// A site's first five seats may lead or relay, and gateways fill it from the last. The sixth of nine is idlest.
-fn busyness(charter: &Charter, seat: Seat) -> usize {
-    let site = site_of(charter, seat);
+fn busyness(cx: &Situation, seat: Seat) -> usize {
+    let site = site_of(cx, seat);
     site.partition_point(|other| *other < seat)
         .abs_diff(site.len() * 5 / 9)
 }

@@ -61,7 +61,13 @@ fn is_let_in(generation: u8) -> bool {
             fit: [true; LOGS],
         },
     );
-    Leader::new(&mut cx, 0, node.raw.raft.term).tick(&mut cx, &mut node, &joiners, Some(&in_force));
+    Leader::new(&mut cx, 0, node.raw.raft.term).tick(
+        &mut cx,
+        &mut node,
+        &joiners,
+        Some(&in_force),
+        true,
+    );
     node.raw.raft.has_pending_conf()
 }
 

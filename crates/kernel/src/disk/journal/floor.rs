@@ -14,7 +14,6 @@ use super::Edit;
 use crate::base::LOGS;
 use crate::base::hardware::{Advance, Chip, Marks};
 use crate::base::tuning::{EARLY_SECONDS, MAX_SECONDS_ABOVE};
-use crate::charter::amendment::CharterCommand;
 use crate::frames::{Batch, Entry};
 use crate::ledger::command::Command;
 
@@ -98,7 +97,7 @@ impl Floor {
 fn amends(entry: &Entry) -> bool {
     let batches = Batch::all_in(entry).unwrap_or_default();
     let mut commands = batches.iter().flat_map(|batch| &batch.commands);
-    commands.any(|it| matches!(it, Command::Enact(it) if matches!(**it, CharterCommand::Amend(_))))
+    commands.any(|it| matches!(it, Command::Enact(it) if it.is_binding()))
 }
 
 #[cfg(test)]
@@ -109,7 +108,7 @@ mod tests {
     use super::*;
     use crate::base::hardware::{Position, SealingKey, first_term};
     use crate::base::{Signature, encode};
-    use crate::charter::amendment::{Amendment, Provision};
+    use crate::charter::amendment::{Amendment, CharterCommand, Provision};
     use crate::charter::order::Signed;
     use crate::fixtures::context;
     use crate::frames::{Checkpoint, Payload};

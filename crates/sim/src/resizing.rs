@@ -1,0 +1,424 @@
+//! Custodians change the seats again and again, often in mid-change, while boxes restart, fall behind and lose power.
+//! Chips that have lost their seats are kept. In the end they try to open a disk of their own time.
+
+use std::collections::BTreeMap;
+
+use hushvault_kernel::amendment::{Amendment, InForce, Provision};
+use hushvault_kernel::charter::{PublicKey, SeatHolder};
+use hushvault_kernel::hardware::{Chip, Position};
+use hushvault_kernel::seating::Target;
+use hushvault_kernel::{LOGS, Seat, Status};
+use hushvault_ops::ceremony::{self, Progress};
+
+use super::agenda::{millis, seconds};
+use super::clients::{Guess, Op};
+use super::hardware::{Hardware, Image};
+use super::machine::{Machine, Tampered};
+use super::plan::{Plan, Plot};
+use super::watch::broken;
+use super::world::{Checked, World};
+
+pub const MOST_SEATS: usize = 9;
+/// Enough for three orders that replace every chip.
+pub const MOST_MACHINES: usize = 4 * MOST_SEATS;
+
+#[derive(Default)]
+struct Works {
+    /// Chips that an order names, until their seats are handed over.
+    blank: Vec<Hardware>,
+    /// For each revision of log 0, the last entry that was seen to have it.
+    past: BTreeMap<u32, (Position, InForce)>,
+    /// Every machine's disk at one moment.
+    backups: Vec<(InForce, Vec<Image>)>,
+}
+
+pub fn plan(plan: &mut Plan) {
+    *plan = Plan {
+        resizes: true,
+        plot: Plot::AnythingGoes,
+        faults: Vec::new(),
+        faults_before_opening: false,
+        probe_at: None,
+        ..*plan
+    };
+}
+
+impl World {
+    pub fn resize_again_and_again(&mut self) -> Checked {
+        self.open_first()?;
+        let works = &mut Works::default();
+        for _ in 0..3 {
+            self.order_seats(works)?;
+            self.schedule_calls(self.plan.calls / 3, seconds(6));
+            for _ in 0..self.dice.within(1..=6) {
+                self.disturb(works)?;
+            }
+            if self.dice.chance(0.6) {
+                self.demand_arrival(works)?;
+            }
+        }
+        self.demand_arrival(works)?;
+        let seated = self.seated();
+        let calls = (0..self.plan.accounts).flat_map(|account| {
+            let everywhere = seated.iter().map(move |at| (account, *at));
+            everywhere.map(|(account, at)| (account, Op::Try(Guess::Right), at))
+        });
+        self.call_each(calls.collect(), true)?;
+        self.check_history()?;
+        self.bring_back_an_old_fleet(works)
+    }
+
+    /// Each seat always has the same site.
+    pub fn site_of_seat(&self, seat: Seat) -> u8 {
+        let founders = &self.keys.founding().charter;
+        (founders.site_of(seat)).unwrap_or(seat % founders.sites() as u8)
+    }
+
+    fn order_seats(&mut self, works: &mut Works) -> Checked {
+        let change = loop {
+            let size = self.dice.pick(&[3, 3, 4, 5, 7, MOST_SEATS]);
+            let mut seats = vec![None; MOST_SEATS];
+            for seat in self.dice.sample(0..MOST_SEATS as Seat, size) {
+                let (now, site) = (&self.charter, self.site_of_seat(seat));
+                let chip = match now.site_of(seat).is_some() && self.dice.chance(0.8) {
+                    true => now.seats[usize::from(seat)].chip,
+                    false => (works.blank.push_mut(Hardware::new(&mut self.dice))).public_key(),
+                };
+                seats[usize::from(seat)] = Some(SeatHolder { site, chip });
+            }
+            let change = Provision::Seats(Target(seats));
+            let order = self.next_amendment(change.clone());
+            if self.amendments.latest.preview(&order).is_ok() {
+                break change;
+            }
+        };
+        if Progress::of(&self.amendments.latest).is_some() {
+            self.note("an order replaced another in mid-change");
+        }
+        let signed = self.sign_amendment(change);
+        let Amendment { serial, .. } = signed.order;
+        // A seat may be handed over meanwhile, and the boxes then refuse an order that names its old chip.
+        for _ in 0..10 {
+            self.follow_for(works, millis(200))?;
+            if self.amendments.latest.serial() == serial {
+                break;
+            }
+            self.submit_amendment(&signed);
+        }
+        Ok(())
+    }
+
+    fn disturb(&mut self, works: &mut Works) -> Checked {
+        let (span, seated) = (self.dice.up_to(seconds(2)), self.seated());
+        match self.dice.below(6) {
+            0 => {
+                let disks = self.machines.iter().map(|it| it.hardware.image());
+                (works.backups).push((self.amendments.latest.clone(), disks.collect()));
+            }
+            1 => {
+                let one = self.dice.pick(&seated);
+                self.kill(one);
+                self.follow_for(works, span)?;
+                self.start(one)?;
+                // The fleet may have had no box to spare.
+                if !self.follow_until(works, seconds(10), Self::serves_everywhere)? {
+                    self.reopen_for_the_seated(works)?;
+                }
+            }
+            2 => {
+                if Progress::of(&self.amendments.latest).is_some() {
+                    self.note("the power failed in mid-change");
+                }
+                let all = 0..self.machines.len();
+                for index in all.clone() {
+                    self.kill(index);
+                    self.cut_power(index);
+                }
+                all.into_iter().try_for_each(|index| self.start(index))?;
+                self.reopen_for_the_seated(works)?;
+            }
+            _ => {
+                let count = self.dice.within(1..=self.machines.len() / 2);
+                let side = self.dice.sample(0..self.machines.len(), count);
+                let ways = self.ways_around(&side);
+                self.network.cut(&ways);
+                self.follow_for(works, 3 * span)?;
+                self.heal(&ways);
+                if !self.follow_until(works, seconds(30), Self::serves_everywhere)? {
+                    return Err(format!("a cut closed the vault\n{}", self.describe_fleet()));
+                }
+            }
+        }
+        self.follow_for(works, span / 4)
+    }
+
+    fn reopen_for_the_seated(&mut self, works: &mut Works) -> Checked {
+        self.follow_for(works, millis(300))?;
+        self.reopen();
+        match self.follow_until(works, seconds(60), Self::serves_everywhere)? {
+            true => Ok(()),
+            false => Err(format!(
+                "one honest order did not reopen\n{}",
+                self.describe_fleet()
+            )),
+        }
+    }
+
+    /// The machines whose chips have votes, and keep them.
+    fn seated(&self) -> Vec<usize> {
+        let latest = &self.amendments.latest;
+        let has_vote = |it: &Machine| {
+            let holder = latest.charter.seat_of(&it.hardware.public_key());
+            holder.is_some_and(|seat| latest.charter.site_of(seat).is_some())
+        };
+        Vec::from_iter((0..self.machines.len()).filter(|at| has_vote(&self.machines[*at])))
+    }
+
+    /// A box whose seat is about to go is not ready.
+    fn serves_everywhere(&self) -> bool {
+        let stays = |at: &usize| {
+            self.amendments
+                .latest
+                .target
+                .get(self.machines[*at].seat)
+                .is_some()
+        };
+        let is_ready = |at| self.status(at).is_some_and(|it| it.ready && it.whole);
+        let ready = self.seated().into_iter().filter(|at| is_ready(*at)).count();
+        ready >= self.charter.majority() && self.seated().into_iter().filter(stays).all(is_ready)
+    }
+
+    fn demand_arrival(&mut self, works: &mut Works) -> Checked {
+        let has_arrived =
+            |it: &Self| Progress::of(&it.amendments.latest).is_none() && it.serves_everywhere();
+        if !self.follow_until(works, seconds(60), has_arrived)? {
+            let left = Progress::of(&self.amendments.latest);
+            return Err(format!(
+                "the seats are stuck: {left:?}\n{}",
+                self.describe_fleet()
+            ));
+        }
+        self.note("the fleet reached its target");
+        Ok(())
+    }
+
+    fn follow_for(&mut self, works: &mut Works, span: std::time::Duration) -> Checked {
+        self.follow_until(works, span, |_| false).map(drop)
+    }
+
+    fn follow_until(
+        &mut self,
+        works: &mut Works,
+        patience: std::time::Duration,
+        done: impl Fn(&Self) -> bool,
+    ) -> Checked<bool> {
+        let end = self.now() + patience;
+        while self.now() < end {
+            self.run_for(millis(20))?;
+            self.follow_seats(works)?;
+            if done(self) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn follow_seats(&mut self, works: &mut Works) -> Checked {
+        let statuses = self.statuses();
+        for Status { in_force, logs, .. } in statuses.iter().filter(|it| it.ready) {
+            let known = works.past.entry(in_force.revision);
+            let (end, _) = known.or_insert_with(|| (Position::GENESIS, in_force.clone()));
+            *end = logs[0].last_commit.max(*end);
+        }
+        let newest = ceremony::latest_in_force(&statuses).cloned();
+        if let Some(new) = newest.filter(|it| it.revision > self.amendments.latest.revision) {
+            self.check_newcomers(works, &new)?;
+            self.charter.seats = new.charter.seats.clone();
+            self.amendments.latest = new;
+        }
+        self.relink_within(millis(50));
+        self.check_no_old_majority(works)?;
+        self.welcome(works)
+    }
+
+    /// Blank chips ask around, and start once their seats are handed over.
+    fn welcome(&mut self, works: &mut Works) -> Checked {
+        let latest = self.amendments.latest.clone();
+        works.blank.retain(|it| {
+            let chip = it.public_key();
+            latest.tenure_of(&chip).is_some() || self.is_in_an_undecided_order(&chip)
+        });
+        for hardware in std::mem::take(&mut works.blank) {
+            let tenure = latest.tenure_of(&hardware.public_key());
+            if let Some(tenure) = tenure.filter(|it| *it == latest.tenure(it.seat)) {
+                self.note("a seat was handed over");
+                self.machines.push(Machine {
+                    generation: tenure.generation,
+                    ..Machine::new(tenure.seat, hardware)
+                });
+                self.start(self.machines.len() - 1)?;
+                continue;
+            }
+            let (asked, claim) = (self.dice.pick(&self.seated()), hardware.public_key());
+            let theirs = self
+                .status(asked)
+                .and_then(|it| it.in_force.tenure_of(&claim));
+            if let Some(tenure) = theirs.filter(|_| self.dice.chance(0.3)) {
+                self.drive(asked, |it| it.vault.admit(tenure, claim));
+            }
+            works.blank.push(hardware);
+        }
+        Ok(())
+    }
+
+    fn is_in_an_undecided_order(&self, chip: &PublicKey) -> bool {
+        let mut orders = self.amendments.genuine.iter().map(|it| &it.order);
+        orders.any(|order| match &order.change {
+            Provision::Seats(target) if order.serial > self.amendments.latest.serial() => {
+                target.iter().any(|(_, it)| it.chip == *chip)
+            }
+            _ => false,
+        })
+    }
+
+    fn machine_of(&self, in_force: &InForce, seat: Seat) -> Option<&Machine> {
+        let chip = in_force.charter.seats[usize::from(seat)].chip;
+        (self.machines.iter()).find(|it| it.hardware.public_key() == chip)
+    }
+
+    /// A seat that is added must have had a box with all that was committed before its order.
+    fn check_newcomers(&self, works: &Works, new: &InForce) -> Checked {
+        let is_old = |(_, it): &&(Position, InForce)| it.serial() == 0;
+        let founded = works
+            .past
+            .values()
+            .filter(is_old)
+            .map(|(end, _)| *end)
+            .max();
+        let mut added = new.counted().map(|it| it.seat);
+        let is_empty = |seat: &Seat| {
+            let mark = self
+                .machine_of(new, *seat)
+                .map(|it| it.hardware.marks().logs[0]);
+            self.charter.site_of(*seat).is_none() && mark < founded
+        };
+        match added.find(is_empty) {
+            Some(seat) => Err(broken(
+                6,
+                format!("seat {seat} counts, and its box is not whole"),
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// For every copy of log 0 that lacks a commit, most of its own seats' chips must know better. On TPMs they must
+    /// even with their marks put back, if the copy lacks a change of seats.
+    fn check_no_old_majority(&self, works: &Works) -> Checked {
+        let Some((last, now)) = works.past.values().max_by_key(|(end, _)| *end) else {
+            return Ok(());
+        };
+        for (end, then) in works.past.values().filter(|(end, _)| end < last) {
+            let mark = |it: &Hardware| match self.charter.tpm {
+                Some(_) if then.charter.seats != now.charter.seats => it.floor()[0],
+                Some(_) => Position::UNKNOWN,
+                None => it.marks().logs[0],
+            };
+            let machines = then
+                .counted()
+                .filter_map(|it| self.machine_of(then, it.seat));
+            if machines.filter(|it| mark(&it.hardware) <= *end).count() >= then.charter.majority() {
+                let what = "the chips of an earlier seating would open a copy that lacks a commit";
+                return Err(broken(1, what));
+            }
+        }
+        Ok(())
+    }
+
+    /// Those of its chips that know least get their old disks back, and careless custodians sign for them.
+    fn bring_back_an_old_fleet(&mut self, works: &mut Works) -> Checked {
+        let Some((then, disks)) = self.dice.sample(&works.backups, 1).pop() else {
+            return Ok(());
+        };
+        let statuses = self.statuses();
+        let last = |log: usize| statuses.iter().map(|it| it.logs[log].last_commit).max();
+        let is_then = |at: &usize| {
+            let holder = then
+                .charter
+                .seat_of(&self.machines[*at].hardware.public_key());
+            holder.is_some_and(|seat| then.charter.site_of(seat).is_some())
+        };
+        let mut side = Vec::from_iter((0..disks.len()).filter(is_then));
+        side.sort_by_key(|at| self.machines[*at].hardware.marks().logs[0]);
+        side.truncate(self.dice.within(2..=then.charter.size()));
+        (0..self.machines.len()).for_each(|index| self.kill(index));
+        self.watch.is_off = true;
+        for &index in &side {
+            self.machines[index].hardware.restore(disks[index].clone());
+            self.machines[index].tampered = Some(Tampered::SetBack);
+            self.start(index)?;
+        }
+        self.run_for(millis(300))?;
+        // They claim that the fleet has just these boxes.
+        let is_there = |seat| side.iter().any(|at| self.machines[*at].seat == seat);
+        let seats = (0..).zip(&then.charter.seats);
+        let holder = |(seat, it): (Seat, &SeatHolder)| {
+            if is_there(seat) {
+                *it
+            } else {
+                SeatHolder::NOBODY
+            }
+        };
+        self.charter.seats = seats.map(holder).collect();
+        let Some(order) = self.draft_blindly(&self.statuses()) else {
+            return Ok(());
+        };
+        self.note("in the end, an old fleet was ordered to reopen");
+        let (copies, era) = (order.copies, order.era);
+        self.sign_and_submit(order, self.running());
+        self.run_for(seconds(10))?;
+        let has_opened = |log: usize| {
+            let is_led = |it: &Status| it.logs[log].leader.is_some() && it.era >= era;
+            Some(copies[log]) < last(log) && self.statuses().iter().any(is_led)
+        };
+        match (0..LOGS).find(|log| has_opened(*log)) {
+            Some(log) => Err(broken(
+                1,
+                format!("an old fleet opened log {log} without its last commits"),
+            )),
+            None => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::tests::FIVE;
+    use crate::{Options, resizings};
+
+    fn assert_passes(seeds: std::ops::Range<u64>, options: Options, situations: &[&str]) {
+        let totals = resizings(seeds, options);
+        assert!(totals.failures.is_empty(), "{totals}");
+        for situation in situations {
+            assert!(totals.situations.contains_key(situation), "{situation}");
+        }
+    }
+
+    #[test]
+    fn a_few_fleets_change_their_seats_and_keep_the_promises() {
+        assert_passes(0..3, FIVE, &["the fleet reached its target"]);
+    }
+
+    #[test]
+    #[ignore = "slow"]
+    fn fleets_change_their_seats_under_faults_and_no_old_fleet_reopens() {
+        let situations = [
+            "an order replaced another in mid-change",
+            "the power failed in mid-change",
+            "a seat was handed over",
+            "in the end, an old fleet was ordered to reopen",
+        ];
+        assert_passes(0..100, FIVE, &situations);
+        assert_passes(0..100, Options { boxes: 3, ..FIVE }, &situations);
+        assert_passes(0..40, Options { tpm: true, ..FIVE }, &situations);
+    }
+}
