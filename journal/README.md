@@ -46,6 +46,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Reopening: freeze first, then choose](freeze-then-choose.md): one signing, stranded boxes, and the standing permit
 - [Amendments](amendments.md), and whose chip counts
 - [Hosts that lie to the ceremonies](lying-hosts.md): eras one at a time, signed reports, and the fleet file
+- [Changing the seats](changing-the-seats.md), one step at a time, which log 0 decides
 - [Ceremonies that survive a typo](ceremonies.md), a hostile folder and years of amendments
 - [Custodians' keys in OpenSSH](openssh-keys.md)
 - [The stand-in chip's file](stand-in-chip.md)

@@ -288,7 +288,7 @@ fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
     gauge(
         "seats_to_change",
         "Seats that are yet to be added, removed or handed over",
-        (in_force.steps_left() + in_force.awaited().count()) as i64,
+        (in_force.coming().count() + in_force.going().count() + in_force.awaited().count()) as i64,
     );
     gauge(
         "halted",

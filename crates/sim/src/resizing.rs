@@ -155,6 +155,12 @@ impl World {
     fn reopen_for_the_seated(&mut self, works: &mut Works) -> Checked {
         self.follow_for(works, millis(300))?;
         self.reopen();
+        // Only a copy shows which chips count, and so whether enough of them are exact.
+        if self.charter.tpm.is_some()
+            && !self.follow_until(works, seconds(10), Self::serves_everywhere)?
+        {
+            self.reopen();
+        }
         match self.follow_until(works, seconds(60), Self::serves_everywhere)? {
             true => Ok(()),
             false => Err(format!(
@@ -295,11 +301,10 @@ impl World {
             .filter(is_old)
             .map(|(end, _)| *end)
             .max();
-        let mut added = new.counted().map(|it| it.seat);
+        let mut added = new.charter.all_seats();
         let is_empty = |seat: &Seat| {
-            let mark = self
-                .machine_of(new, *seat)
-                .map(|it| it.hardware.marks().logs[0]);
+            let boxes = self.machines.iter().filter(|it| it.seat == *seat);
+            let mark = boxes.map(|it| it.hardware.marks().logs[0]).max();
             self.charter.site_of(*seat).is_none() && mark < founded
         };
         match added.find(is_empty) {

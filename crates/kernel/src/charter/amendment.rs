@@ -14,7 +14,7 @@ use crate::charter::edition::Edition;
 use crate::charter::order::{Order, OrderError, Roster, Signed};
 use crate::charter::permit::Permit;
 use crate::charter::releases::Approvals;
-use crate::charter::seating::Target;
+use crate::charter::seating::{Step, Target};
 use crate::charter::{Charter, formats};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,22 +88,27 @@ pub(crate) enum CharterCommand {
         after: u32,
         seat: Seat,
     },
-    /// Raft's voters have gained or lost this seat. It is appended as `Swapped` is, and any further decision voids it.
-    Stepped {
+    /// This seat is the next to be added or removed, whatever is ordered later. It too holds only after so many decisions.
+    StepBegun {
         after: u32,
         seat: Seat,
     },
+    /// Raft's voters have taken the step with this number. It is appended as `Swapped` is.
+    Stepped(u32),
 }
 
 impl CharterCommand {
     /// Log 0 makes these, and the others copy them in the same order.
     pub fn is_decision(&self) -> bool {
-        matches!(self, Self::Amend(_) | Self::HandedOver { .. })
+        matches!(
+            self,
+            Self::Amend(_) | Self::HandedOver { .. } | Self::StepBegun { .. }
+        )
     }
 
     /// Whether it takes someone's say away, so that no rollback may undo it.
     pub fn is_binding(&self) -> bool {
-        self.is_decision() || matches!(self, Self::Stepped { .. })
+        self.is_decision() || matches!(self, Self::Stepped(_))
     }
 }
 
@@ -132,6 +137,7 @@ pub struct InForce {
     /// They lack the rest too, and an empty target asks for nothing.
     #[serde(default)]
     pub target: Target,
+    pub stepping: Option<Step>,
     #[serde(default)]
     pub(crate) decisions: u32,
     /// Rises with every charter command.
@@ -144,6 +150,7 @@ impl InForce {
         Self {
             fleet,
             target: Target(charter.seats.iter().copied().map(Some).collect()),
+            stepping: None,
             decisions: 0,
             revision: 0,
             charter,
@@ -269,9 +276,12 @@ impl InForce {
             CharterCommand::HandedOver { after, seat } => {
                 *after == self.decisions && self.awaited().any(|it| it == *seat)
             }
-            CharterCommand::Stepped { after, seat } => {
-                *after == self.decisions && self.next_step() == Some(*seat)
+            CharterCommand::StepBegun { after, seat } => {
+                *after == self.decisions
+                    && self.stepping.is_none()
+                    && self.next_step() == Some(*seat)
             }
+            CharterCommand::Stepped(number) => self.stepping.is_some_and(|it| it.number == *number),
         }
     }
 
@@ -281,7 +291,8 @@ impl InForce {
         self.decisions += u32::from(command.is_decision());
         match command {
             CharterCommand::HandedOver { seat, .. } => self.hand_over(*seat),
-            CharterCommand::Stepped { seat, .. } => self.step(*seat),
+            CharterCommand::StepBegun { seat, .. } => self.begin_step(*seat),
+            CharterCommand::Stepped(_) => self.end_step(),
             CharterCommand::Amend(signed) => self.change(&signed.order),
             CharterCommand::Swapped(tenure) => {
                 self.changing_hands.retain(|seat| *seat != tenure.seat)

@@ -1,12 +1,12 @@
 //! The *target*: the seats, sites and chips that the custodians last ordered, and how a log gets there.
 //!
-//! A seat is *handed over* to its new chip when log 0 says so, and the other logs copy that as they do an amendment. So
-//! all five agree on the chips. Each log then adds and removes seats by itself, one *step* at a time: Raft changes its
-//! voters first, and the step is recorded afterwards. The seats in force in any copy are thus within one of the voters,
-//! and a majority of the one overlaps every majority of the other. `docs/proofs.md` has the argument.
+//! Log 0 decides when a seat is *handed over* to its new chip, and when a *step* begins, which adds or removes one seat.
+//! The other logs copy that as they do an amendment. In each log Raft then changes its voters, and the step is recorded
+//! afterwards. The seats in force in any copy are thus within one of the voters, and a majority of the one overlaps every
+//! majority of the other. `docs/proofs.md` has the argument.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,15 @@ use crate::base::{PublicKey, Seat};
 /// By seat. A seat that it leaves out has no vote.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Target(pub Vec<Option<SeatHolder>>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    /// Of the decision that began it.
+    pub number: u32,
+    pub seat: Seat,
+    /// None if the seat is removed.
+    pub site: Option<u8>,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadTarget {
@@ -53,7 +62,7 @@ impl Target {
         sites
     }
 
-    /// This must not depend on the steps that a log has taken, since every log has to decide alike.
+    /// This must not depend on whether a log has finished its step, since every log has to decide alike.
     pub(super) fn may_follow(&self, in_force: &InForce) -> Result<(), BadTarget> {
         let (size, sites) = (self.iter().count(), self.sites());
         if size == 0 || self.0.len() > Seat::MAX.into() {
@@ -93,7 +102,9 @@ impl InForce {
     /// Whether the seat's chip belongs in the fleet: it has a vote, or is to get one.
     pub fn is_wanted(&self, seat: Seat) -> bool {
         let is_named = |it: SeatHolder| self.is_held_by(seat, &it.chip);
-        self.charter.site_of(seat).is_some() || self.target.get(seat).is_some_and(is_named)
+        self.charter.site_of(seat).is_some()
+            || self.stepping.is_some_and(|it| it.seat == seat)
+            || self.target.get(seat).is_some_and(is_named)
     }
 
     /// The seats that are yet to be handed over to the chips that the target names.
@@ -114,7 +125,13 @@ impl InForce {
 
     /// The seats that this log has yet to add, with their sites.
     pub fn coming(&self) -> impl Iterator<Item = (Seat, u8)> {
-        let sites = self.target.iter().map(|(seat, it)| (seat, it.site));
+        let begun = self.stepping.and_then(|it| Some((it.seat, it.site?)));
+        let withdrawn = begun.filter(|(seat, _)| self.target.get(*seat).is_none());
+        let sites = self
+            .target
+            .iter()
+            .map(|(seat, it)| (seat, it.site))
+            .chain(withdrawn);
         sites.filter(|(seat, _)| self.charter.site_of(*seat).is_none())
     }
 
@@ -125,16 +142,14 @@ impl InForce {
         self.charter.all_seats().filter(is_left_out)
     }
 
-    pub fn steps_left(&self) -> usize {
-        self.coming().count() + self.going().count()
-    }
-
     /// The seat that this log adds or removes next. It removes one only while it has more than the target, and it keeps
     /// the sites level.
     pub fn next_step(&self) -> Option<Seat> {
         let seats = || self.charter.seats.iter();
         let size = |site: Option<u8>| seats().filter(|it| Some(it.site) == site).count();
-        if self.going().count() > self.coming().count() {
+        if let Some(step) = self.stepping {
+            Some(step.seat)
+        } else if self.going().count() > self.coming().count() {
             (self.going()).min_by_key(|seat| Reverse(size(self.charter.site_of(*seat))))
         } else {
             let smallest = self.coming().min_by_key(|(_, site)| size(Some(*site)));
@@ -142,21 +157,28 @@ impl InForce {
         }
     }
 
-    /// The seats after that step.
-    pub(crate) fn after_step(&self, seat: Seat) -> BTreeSet<Seat> {
-        &BTreeSet::from_iter(self.charter.all_seats()) ^ &[seat].into()
-    }
-
     /// Only a machine that is carried to another site moves at once.
     pub(super) fn aim_at(&mut self, target: &Target) {
         let seats = &mut self.charter.seats;
         seats.resize(seats.len().max(target.0.len()), SeatHolder::NOBODY);
-        for (now, new) in seats.iter_mut().zip(&target.0) {
-            if let Some(new) = new.filter(|new| new.chip == now.chip && !now.is_vacant()) {
-                *now = new;
+        for (seat, new) in target.iter() {
+            if self.is_held_by(seat, &new.chip) {
+                self.relocate(seat, new.site);
             }
         }
         self.target = target.clone();
+    }
+
+    /// It comes to the same before and after a step.
+    fn relocate(&mut self, seat: Seat, to: u8) {
+        let holder = self.charter.seats.get_mut(usize::from(seat));
+        holder
+            .into_iter()
+            .filter(|it| !it.is_vacant())
+            .for_each(|it| it.site = to);
+        let step = self.stepping.as_mut().filter(|it| it.seat == seat);
+        step.into_iter()
+            .for_each(|it| it.site = it.site.and(Some(to)));
     }
 
     /// Retires the seat's chip for the target's.
@@ -168,17 +190,31 @@ impl InForce {
         };
         self.retired.push((seat, holder.chip));
         holder.chip = new.chip;
-        if !holder.is_vacant() {
-            holder.site = new.site;
-        }
+        self.relocate(seat, new.site);
         self.changing_hands.retain(|other| *other != seat);
         self.changing_hands.push(seat);
     }
 
-    pub fn step(&mut self, seat: Seat) {
-        let site = self.target.get(seat).unwrap_or(SeatHolder::NOBODY).site;
-        if let Some(holder) = self.charter.seats.get_mut(usize::from(seat)) {
-            holder.site = site;
+    pub(super) fn begin_step(&mut self, seat: Seat) {
+        let (number, site) = (self.decisions, self.target.get(seat).map(|it| it.site));
+        self.stepping = Some(Step { number, seat, site });
+    }
+
+    pub(super) fn end_step(&mut self) {
+        if let Some(Step { seat, site, .. }) = self.stepping.take()
+            && let Some(holder) = self.charter.seats.get_mut(usize::from(seat))
+        {
+            holder.site = site.unwrap_or(SeatHolder::NOBODY.site);
         }
+    }
+
+    /// What would be in force after the next step.
+    pub fn stepped(&self) -> Option<Self> {
+        let mut next = self.clone();
+        if self.stepping.is_none() {
+            next.begin_step(self.next_step()?);
+        }
+        next.end_step();
+        Some(next)
     }
 }

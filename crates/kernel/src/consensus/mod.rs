@@ -416,11 +416,6 @@ impl Consensus {
         is_settled && seats::seats_of(&seats.voters) == *wanted
     }
 
-    /// How many seats vote, with those that nobody holds.
-    pub fn size(&self) -> usize {
-        self.node.memory().seats.voters.len()
-    }
-
     /// The chips that hold a vote.
     pub fn voters(&self) -> impl Iterator<Item = Tenure> {
         let voters = self.node.memory().seats.voters.iter();

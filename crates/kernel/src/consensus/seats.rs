@@ -12,8 +12,9 @@ use super::node::Node;
 use super::touch::Touch;
 use crate::base::tuning::JOIN_MEMORY_TICKS;
 use crate::base::{Seat, encode};
-use crate::charter::amendment::InForce;
+use crate::charter::amendment::{InForce, Tenure};
 use crate::charter::order::Incarnation;
+use crate::charter::seating::Step;
 use crate::context::Context;
 use crate::frames::Join;
 use crate::operator::Notice;
@@ -85,6 +86,12 @@ impl Joiners {
         (self.last.keys()).filter_map(|seat| Some((*seat, self.recent(cx, *seat)?.era)))
     }
 
+    /// Whether that chip's box has caught up with every log.
+    pub fn is_fit(&self, cx: &Context, chip: Tenure) -> bool {
+        let join = self.recent(cx, chip.seat);
+        join.is_some_and(|it| it.incarnation.tenure() == chip && it.fit == [true; _])
+    }
+
     pub fn last_heard(&self, seat: Seat) -> Option<Duration> {
         self.last.get(&seat).map(|(_, at)| *at)
     }
@@ -115,8 +122,10 @@ impl Leader {
             let joins = (joiners.last.keys()).filter_map(|seat| joiners.recent(cx, *seat));
             // A box that has just lost its vote must not alone have a copy that says so, since it could not open it.
             let held = seats_of(&node.memory().seats.voters);
-            let has_place = |seat| held.contains(&seat) || in_force.target.get(seat).is_some();
-            let rightful = |join: &&Join| is_rightful(in_force, join.incarnation) && has_place(join.incarnation.seat());
+            let has_place = |seat| held.contains(&seat) || in_force.charter.site_of(seat).is_none();
+            let rightful = |join: &&Join| {
+                is_rightful(in_force, join.incarnation) && has_place(join.incarnation.seat())
+            };
             for join in joins.filter(rightful).filter(|join| join.era <= node.era) {
                 self.plan(cx, node, join, &mut change);
             }
@@ -128,7 +137,8 @@ impl Leader {
             let is_swap = unseated.eq(change.seated.iter().map(|one| one.seat()));
             assert!(is_swap, "only a step changes the quorum");
             if change == SeatChange::default() {
-                let Some(step) = self.step(cx, node, joiners, in_force, may_step) else {
+                let step = self.step(cx, node, joiners, in_force);
+                let Some(step) = step.filter(|_| may_step) else {
                     return;
                 };
                 change = step;
@@ -175,32 +185,27 @@ impl Leader {
         join.fit[self.log] && self.keeps_up(cx, node, join.incarnation)
     }
 
-    /// Adds or removes one voter. The voters are never more than one seat from those in force, and go back to them if a
-    /// later decision has made another step the next.
+    /// Adds or removes the one voter whose step this log has begun.
     fn step(
         &self,
         cx: &Context,
         node: &Node,
         joiners: &Joiners,
         in_force: &InForce,
-        may_step: bool,
     ) -> Option<SeatChange> {
-        let (seats, next) = (&node.memory().seats, in_force.next_step());
-        let counted = BTreeSet::from_iter(in_force.charter.all_seats());
-        let seat = match (&seats_of(&seats.voters) ^ &counted).first() {
-            None => next.filter(|_| may_step)?,
-            Some(taken) => Some(*taken).filter(|taken| Some(*taken) != next)?,
-        };
+        let (seats, Step { seat, site, .. }) = (&node.memory().seats, in_force.stepping?);
+        let join = joiners
+            .recent(cx, seat)
+            .filter(|it| is_rightful(in_force, it.incarnation));
         let mut change = SeatChange::default();
-        match holder(&seats.voters, seat) {
-            Some(voter) => change.removed.push(voter),
-            None if counted.contains(&seat) => change.seated.push(Incarnation::vacancy(seat)),
-            None => {
-                let join = joiners.recent(cx, seat)?;
-                let is_ready =
-                    is_rightful(in_force, join.incarnation) && self.is_fit(cx, node, join);
-                change.seated.push(is_ready.then_some(join.incarnation)?);
+        match (holder(&seats.voters, seat), site, join) {
+            (Some(voter), None, _) => change.removed.push(voter),
+            (None, Some(_), Some(join)) if self.is_fit(cx, node, join) => {
+                change.seated.push(join.incarnation)
             }
+            // It was whole when the step began, and has been lost since.
+            (None, Some(_), None) => change.seated.push(Incarnation::vacancy(seat)),
+            _ => return None,
         }
         // A leader hands its log over first. And the new voters must be able to commit, and to reopen.
         let voters = seats.voters.iter().map(|id| Incarnation::of_raft_id(*id));

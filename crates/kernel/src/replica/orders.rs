@@ -9,11 +9,11 @@ use crate::charter::amendment::{CharterCommand, InForce};
 use crate::charter::ballot::Ballot;
 use crate::charter::order::{Incarnation, Order, OrderError, OrderId};
 use crate::charter::permit::Permit;
+use crate::charter::seating::Step;
 use crate::consensus::opening::{Opening, counted};
 use crate::context::{Context, Situation};
 use crate::disk::journal::LogCopy;
 use crate::frames::Batch;
-use crate::ledger::Ledger;
 use crate::ledger::command::Command;
 use crate::operator::{Notice, RefusedCopy};
 
@@ -169,8 +169,8 @@ impl Replica {
         }
     }
 
-    /// As leader, takes the next thing that log 0 has `decided`, and records finished swaps and steps, and the permit's rests.
-    pub fn carry_out(&mut self, cx: &Context, decided: Option<&Ledger>) {
+    /// As leader, takes what is `decided` next, and records finished swaps and steps, and the permit's rests.
+    pub fn carry_out(&mut self, cx: &Context, decided: Option<CharterCommand>) {
         let rested = self.rest_of(cx, self.ledger.in_force().permit);
         let (view, in_force) = (self.consensus.view(), self.ledger.in_force());
         if !self.consensus.leads()
@@ -179,14 +179,6 @@ impl Replica {
         {
             return;
         }
-        let after = in_force.decisions;
-        let next = match decided {
-            Some(ledger) => ledger.decision(after).cloned(),
-            // A seat that has no vote has nothing to lose.
-            None => (in_force.awaited())
-                .find(|seat| in_force.charter.site_of(*seat).is_none())
-                .map(|seat| CharterCommand::HandedOver { after, seat }),
-        };
         let tenures = in_force
             .changing_hands
             .iter()
@@ -194,10 +186,19 @@ impl Replica {
         let swapped = tenures
             .filter(|tenure| self.consensus.has_voter(*tenure))
             .map(CharterCommand::Swapped);
-        let stepped = (in_force.next_step())
-            .filter(|seat| self.consensus.has_seats(&in_force.after_step(*seat)))
-            .map(|seat| CharterCommand::Stepped { after, seat });
-        let batch = Batch::enacting(cx.me, cx.seen, swapped.chain(stepped).chain(next).chain(rested));
+        let is_taken = |_: &Step| {
+            let next = in_force
+                .stepped()
+                .map(|it| it.charter.all_seats().collect());
+            next.is_some_and(|seats| self.consensus.has_seats(&seats))
+        };
+        let stepped =
+            (in_force.stepping.filter(is_taken)).map(|it| CharterCommand::Stepped(it.number));
+        let batch = Batch::enacting(
+            cx.me,
+            cx.seen,
+            swapped.chain(stepped).chain(decided).chain(rested),
+        );
         if !batch.commands.is_empty() {
             let again = cx.now + cx.ticks(CHARTER_COMMAND_TICKS);
             self.next_charter_commands = (view.term, in_force.revision, again);

@@ -371,21 +371,25 @@ impl<H: Host> Vault<H> {
     fn tick(&mut self, ruled: &mut [Rulings; LOGS]) {
         self.cx.tell(Effect::Tick);
         self.follow_own_seating();
-        let may_step = self.may_step();
-        for ((log, ruled), may_step) in self.logs.iter_mut().zip(ruled).zip(may_step) {
+        // Links end by log 0, so it takes each step last.
+        let are_ahead = self.others_have_stepped();
+        for (number, (log, ruled)) in self.logs.iter_mut().zip(ruled).enumerate() {
+            let may_step = number > 0 || are_ahead;
             log.tick(&mut self.cx, &self.joiners, may_step, ruled);
         }
-        let [first, others @ ..] = &mut self.logs;
         // An amendment of an abandoned fork must not spread to the other logs.
-        if first.agrees() {
-            first.carry_out(&self.cx, None);
-            others
-                .iter_mut()
-                .for_each(|log| log.carry_out(&self.cx, Some(&first.ledger)));
+        if self.logs[0].agrees() {
+            let decision = self.next_decision();
+            let [first, others @ ..] = &mut self.logs;
+            first.carry_out(&self.cx, decision);
+            for log in others {
+                let next = first.ledger.decision(log.ledger.in_force().decisions);
+                log.carry_out(&self.cx, next.cloned());
+            }
         }
         self.save_if_due();
         self.renew_journal_if_due();
-        self.going = self.is_going(may_step);
+        self.going = self.is_going();
         // A leader must answer for its records, and cannot while it waits for its disk.
         self.cx.leaving =
             self.stopping || self.going || self.saving.has_begun() || self.stall.is_some();

@@ -3,13 +3,12 @@
 use std::collections::BTreeSet;
 
 use super::Vault;
-use crate::base::{LOGS, Seat};
-use crate::charter::amendment::{InForce, Tenure};
+use crate::base::Seat;
+use crate::charter::amendment::{CharterCommand, InForce};
 use crate::charter::order::OrderError;
 use crate::context::host::Host;
 use crate::frames::{Frame, Seating};
 use crate::operator::{Notice, are_connected};
-use crate::replica::Replica;
 
 impl<H: Host> Vault<H> {
     fn in_each_log(&self) -> impl Iterator<Item = &InForce> {
@@ -47,30 +46,39 @@ impl<H: Host> Vault<H> {
         }
     }
 
-    /// Which logs may begin their next step. Links end by log 0, so it goes last, and the others wait for it.
-    pub(super) fn may_step(&self) -> [bool; LOGS] {
+    /// Whether the other logs have taken every step that log 0 has begun.
+    pub(super) fn others_have_stepped(&self) -> bool {
         let first = self.in_force();
-        let left = first.steps_left();
-        std::array::from_fn(|log| {
-            let mut others = self.in_each_log().skip(1);
-            match (log, self.logs[log].ledger.in_force()) {
-                (0, _) => others.all(|it| it.target == first.target && it.steps_left() < left),
-                (_, own) => own.target == first.target && own.steps_left() >= left,
-            }
-        })
+        let begun = first.stepping.map_or(first.decisions, |it| it.number);
+        (self.in_each_log().skip(1)).all(|it| it.decisions >= begun && it.stepping.is_none())
     }
 
-    /// Its seat has been removed, or is the next to be and can be spared.
-    pub(super) fn is_going(&self, may_step: [bool; LOGS]) -> bool {
-        let me = self.cx.me.seat();
-        let is_due = |it: &InForce| {
-            let others = it.counted().filter(|it| it.seat != me && self.votes(it.seat));
-            it.next_step() == Some(me) && 2 * others.count() >= it.charter.size()
+    /// What the leader of log 0 decides by itself.
+    pub(super) fn next_decision(&self) -> Option<CharterCommand> {
+        let (now, after) = (self.in_force(), self.in_force().decisions);
+        // A seat that has no vote has nothing to lose.
+        let is_vacant = |seat: &Seat| now.charter.site_of(*seat).is_none();
+        let is_idle = |seat: &Seat| now.stepping.is_none_or(|it| it.seat != *seat);
+        if let Some(seat) = now.awaited().filter(is_vacant).find(is_idle) {
+            return Some(CharterCommand::HandedOver { after, seat });
+        }
+        let seat = now.next_step().filter(|_| now.stepping.is_none())?;
+        let is_safe = match is_vacant(&seat) {
+            true => self.joiners.is_fit(&self.cx, now.tenure(seat)),
+            false => {
+                let others = now
+                    .counted()
+                    .filter(|it| it.seat != seat && self.votes(it.seat));
+                2 * others.count() >= now.charter.size()
+            }
         };
-        (self.in_each_log().zip(may_step)).any(|(it, may_step)| {
-            let has_gone = it.charter.site_of(me).is_none();
-            it.target.get(me).is_none() && (has_gone || may_step && is_due(it))
-        })
+        (is_safe && self.others_have_stepped()).then_some(CharterCommand::StepBegun { after, seat })
+    }
+
+    /// Its seat is being removed.
+    pub(super) fn is_going(&self) -> bool {
+        let (me, now) = (self.cx.me.seat(), self.in_force());
+        (now.stepping).is_some_and(|it| it.seat == me && it.site.is_none())
     }
 
     /// Whether the vault would serve, and could be reopened, with the chips that `next` keeps.
@@ -83,31 +91,22 @@ impl<H: Host> Vault<H> {
         if staying.len() < next.charter.majority() {
             return Err(OrderError::TooManyNewChips);
         }
-        // A retired chip loses its vote and its links at once.
+        if next.retired.len() == self.in_force().retired.len() {
+            return Ok(());
+        }
+        // A retired chip loses its vote and its links at once. Other logs may be a step ahead, and need more votes.
         let voting = staying.into_iter().filter(|seat| self.seems_to_vote(*seat));
         let links = voting.map(|seat| (seat, self.cx.host.reached_by(&self.cx, seat)));
-        let now = self.in_force();
-        let retires = next.retired.len() > now.retired.len();
-        if retires && !are_connected(next.charter.majority(), &links.collect()) {
-            return Err(OrderError::TooFewVotes);
-        }
-        // So does one whose seat is withdrawn. Another log may be a step ahead, and count on it.
-        let stays = |it: &Tenure| !next.is_retired(*it) && next.is_wanted(it.seat);
-        let goes_on = |log: &Replica| {
-            let (staying, going): (Vec<_>, Vec<_>) = log.consensus.voters().partition(stays);
-            let voting = staying.iter().filter(|it| self.votes(it.seat));
-            going.is_empty() || voting.count() > log.consensus.size() / 2
-        };
-        let is_harmless = !retires && next.target == now.target;
-        (is_harmless || self.logs.iter().all(goes_on))
-            .then_some(())
-            .ok_or(OrderError::TooFewVotes)
+        let is_adding = next.stepping.is_some_and(|it| it.site.is_some());
+        let needed = (next.charter.size() + usize::from(is_adding)) / 2 + 1;
+        let serves = are_connected(needed, &links.collect());
+        serves.then_some(()).ok_or(OrderError::TooFewVotes)
     }
 
     /// A seat whose box has no vote costs nothing. One that has goes only while nothing else is changing.
     pub(super) fn could_spare(&self, seat: Seat, next: &InForce) -> bool {
         let is_still =
-            |it: &InForce| it.steps_left() == 0 && it.counted().count() == it.charter.size();
+            |it: &InForce| it.next_step().is_none() && it.counted().count() == it.charter.size();
         self.could_serve(next).is_ok() && (!self.votes(seat) || self.in_each_log().all(is_still))
     }
 

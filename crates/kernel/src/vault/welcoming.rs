@@ -46,8 +46,7 @@ impl<H: Host> Vault<H> {
             let (after, seat, mut next) = (in_force.decisions, chip.seat, in_force.clone());
             let command = CharterCommand::HandedOver { after, seat };
             next.apply(&command);
-            // The leader of log 0 hands over those that have no vote.
-            if in_force.charter.site_of(seat).is_some() && self.could_spare(seat, &next) {
+            if self.could_spare(seat, &next) {
                 self.propose_for(seat, command);
             }
             return Err(Unwelcome::NotYet);

@@ -79,7 +79,9 @@ pub fn draft(
     let followed = era_to_follow(charter.majority(), statuses);
     named.retain(|seat, status| status.era <= followed && !without.contains(seat));
     let all = terms(charter, &named, may_be_inexact);
-    // A copy may have shown that some chips have no say. Their boxes cannot lead, so their copies are no use either.
+    // Some chips have no say, by the ledgers or by a copy. Their boxes cannot lead, so their copies are no use either.
+    let latest = latest_in_force(statuses);
+    named.retain(|seat, _| latest.is_none_or(|it| !it.changing_hands.contains(seat)));
     for log in 0..LOGS {
         let objections = statuses
             .iter()
@@ -89,13 +91,16 @@ pub fn draft(
         }
     }
     let (copies, inexact) = terms(charter, &named, may_be_inexact).or(all)?;
-    // Other logs may be a step ahead of log 0, and need a majority of exact chips among their own seats.
-    let ahead = latest_in_force(statuses).and_then(|it| {
-        let mut ahead = it.clone();
-        ahead.step(it.next_step()?);
-        terms(&ahead.charter, &sound_boxes(&ahead.charter, statuses), may_be_inexact).ok()
-    });
-    let inexact = inexact || ahead.is_some_and(|(_, inexact)| inexact);
+    // A log that is a step ahead of log 0 needs a majority of exact chips among its own seats.
+    let ahead = latest
+        .filter(|it| it.stepping.is_some())
+        .and_then(InForce::stepped);
+    let has_too_few = |it: &InForce| {
+        let mut counted = sound_boxes(&it.charter, statuses);
+        counted.retain(|seat, _| !it.changing_hands.contains(seat));
+        terms(&it.charter, &counted, may_be_inexact).is_ok_and(|(_, inexact)| inexact)
+    };
+    let inexact = inexact || ahead.iter().any(has_too_few);
     let furthest = statuses.iter().find(|status| status.era == followed);
     let rosters = statuses.iter().map(|status| &status.roster);
     Ok(Reopening {

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
+use hushvault_kernel::amendment::InForce;
 use hushvault_kernel::charter::Charter;
 use hushvault_kernel::order::{Incarnation, Reopening, SignedOrder};
 use hushvault_kernel::{LOGS, Seat, Status};
@@ -142,8 +143,14 @@ impl Ceremony {
         let order = draft(self.admins.fleet, charter, statuses, &self.without, false)?;
         check_commits(&order, witnesses.values())?;
         if !self.discards_longer_copies {
-            // Nothing was committed on the word of a box that has no seat.
-            let has_seat = |it: &&Status| charter.site_of(it.incarnation.seat()).is_some();
+            // Nothing was committed on the word of a box that has yet to get its seat, or has given it up.
+            let latest = latest_in_force(statuses);
+            let has_seat = |it: &&Status| {
+                let chip = it.incarnation.tenure();
+                let is_new =
+                    |it: &InForce| it.changing_hands.contains(&chip.seat) && !it.is_retired(chip);
+                charter.site_of(chip.seat).is_some() && !latest.is_some_and(is_new)
+            };
             check_copies(&order, witnesses.values().filter(has_seat))?;
             check_history(charter.majority(), statuses)?;
         }

@@ -27,7 +27,8 @@ const GLANCE: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A vault whose logs have all begun an era serves long before this.
 const WAIT_TO_SERVE: Duration = Duration::from_secs(5);
-pub(super) const NO_BOX: &str = "no box of this fleet answers; check the admin addresses and the fleet file";
+pub(super) const NO_BOX: &str =
+    "no box of this fleet answers; check the admin addresses and the fleet file";
 
 /// An order with the signatures that it has so far. It holds no secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]

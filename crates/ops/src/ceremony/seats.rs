@@ -162,9 +162,7 @@ impl Outlook {
                 "the fleet survives the loss of {now} boxes now, and then of only {then}"
             ));
         }
-        let mut on_the_way = self.after.clone();
-        while let Some(seat) = on_the_way.next_step() {
-            on_the_way.step(seat);
+        for on_the_way in std::iter::successors(self.after.stepped(), InForce::stepped) {
             let is_new = |site: &u8| !vital_sites(&self.before.charter).any(|it| it == *site);
             if let Some(site) = vital_sites(&on_the_way.charter).find(is_new) {
                 warnings.push(format!(

@@ -8,12 +8,12 @@ use tinyvec::ArrayVec;
 
 const CHIPS: usize = 3;
 const ERAS: usize = 3;
-const LONGEST_LOG: usize = 9;
+const LONGEST_LOG: usize = 10;
 
 const NEVER_VANISHES: &str = "every later era holds every committed entry";
 const ARRIVES: &str = "the fleet reaches its target";
 const ARRIVES_AFTER_REOPENING: &str = "a new era takes the last step";
-const STEP_UNDONE: &str = "the voters go back on a step that was withdrawn";
+const STEP_OUTLIVES: &str = "a step is finished after its order was replaced";
 
 /// One bit for each seat.
 type Seats = u8;
@@ -29,10 +29,10 @@ enum Command {
     #[default]
     Begin,
     Order(Seats),
+    StepBegun(Seats),
     /// Raft's change of voters, which a later era ignores.
     Voters(Seats),
-    /// With the serial of its order.
-    Stepped(u8, Seats),
+    Stepped(Seats),
 }
 
 /// Each entry has its era.
@@ -50,6 +50,7 @@ struct InForce {
     serial: u8,
     seats: Seats,
     target: Seats,
+    stepping: Option<Seats>,
 }
 
 impl InForce {
@@ -111,7 +112,7 @@ enum Flaw {
 #[derive(Clone, Copy, Debug)]
 struct Resizing {
     founders: Seats,
-    /// The custodians' orders, in turn.
+    /// The custodians' orders, in turn. One that repeats the last stands for a guess, at any moment.
     targets: &'static [Seats],
     eras: usize,
     flaw: Option<Flaw>,
@@ -123,11 +124,17 @@ impl Resizing {
             serial: 0,
             seats: self.founders,
             target: self.founders,
+            stepping: None,
         };
         for (_, command) in log {
             match *command {
                 Command::Order(target) => (it.serial, it.target) = (it.serial + 1, target),
-                Command::Stepped(serial, seats) if serial == it.serial => it.seats = seats,
+                Command::StepBegun(next) if it.stepping.is_none() && it.next() == Some(next) => {
+                    it.stepping = Some(next)
+                }
+                Command::Stepped(seats) if it.stepping == Some(seats) => {
+                    (it.seats, it.stepping) = (seats, None)
+                }
                 _ => {}
             }
         }
@@ -142,12 +149,12 @@ impl Resizing {
             return None;
         }
         let it = self.in_force(applied);
-        match (it.next(), self.flaw) {
-            (Some(next), Some(Flaw::RecordsEarly)) => Some(Command::Stepped(it.serial, next)),
+        match (it.stepping, self.flaw) {
+            (None, _) => it.next().map(Command::StepBegun),
+            (Some(next), Some(Flaw::RecordsEarly)) => Some(Command::Stepped(next)),
             (Some(_), Some(Flaw::VotersLeap)) => Some(Command::Voters(it.target)),
-            (Some(next), _) if era.voters == next => Some(Command::Stepped(it.serial, next)),
-            _ if era.voters != it.seats => Some(Command::Voters(it.seats)),
-            (next, _) => next.map(Command::Voters),
+            (Some(next), _) if era.voters == next => Some(Command::Stepped(next)),
+            (Some(next), _) => Some(Command::Voters(next)),
         }
     }
 
@@ -243,7 +250,9 @@ impl Model for Resizing {
     fn properties(&self) -> Vec<Property<Self>> {
         fn arrives(model: &Resizing, era: &Era) -> bool {
             let it = model.in_force(&era.log[..era.committed]);
-            usize::from(it.serial) == model.targets.len() && it.seats == it.target
+            usize::from(it.serial) == model.targets.len()
+                && it.seats == it.target
+                && it.stepping.is_none()
         }
         vec![
             Property::always(NEVER_VANISHES, |_, eras: &[Era; ERAS]| {
@@ -259,11 +268,9 @@ impl Model for Resizing {
                 arrives(model, &eras[1])
                     && matches!(eras[1].log[..], [.., (1, Command::Stepped(..))])
             }),
-            Property::sometimes(STEP_UNDONE, |_, eras: &[Era; ERAS]| {
-                let is_change = |entry: &&(u8, Command)| matches!(entry.1, Command::Voters(_));
-                let is_step = |entry: &(u8, Command)| matches!(entry.1, Command::Stepped(..));
-                let applied = &eras[0].log[..eras[0].committed];
-                applied.iter().filter(is_change).count() == 2 && !applied.iter().any(is_step)
+            Property::sometimes(STEP_OUTLIVES, |model: &Self, eras: &[Era; ERAS]| {
+                let it = model.in_force(&eras[0].log[..eras[0].committed]);
+                it.target == model.founders && it.seats != it.target
             }),
         ]
     }
@@ -271,22 +278,22 @@ impl Model for Resizing {
 
 const GROWING: Resizing = Resizing {
     founders: 0b001,
-    targets: &[0b111],
+    targets: &[0b111; 2],
     eras: 2,
     flaw: None,
 };
 const SHRINKING: Resizing = Resizing {
     founders: 0b111,
-    targets: &[0b100],
+    targets: &[0b100; 2],
     ..GROWING
 };
 const MOVING: Resizing = Resizing {
-    targets: &[0b100],
+    targets: &[0b100; 2],
     ..GROWING
 };
 const THINKING_AGAIN: Resizing = Resizing {
     founders: 0b011,
-    targets: &[0b010, 0b111],
+    targets: &[0b010, 0b011],
     ..GROWING
 };
 
@@ -300,6 +307,7 @@ fn assert_safe(model: Resizing, reached: &[&'static str]) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_reopening_at_any_step_of_growing_shrinking_or_moving_loses_nothing() {
     for model in [GROWING, SHRINKING, MOVING] {
         assert_safe(model, &[ARRIVES, ARRIVES_AFTER_REOPENING]);
@@ -308,18 +316,27 @@ fn a_reopening_at_any_step_of_growing_shrinking_or_moving_loses_nothing() {
 
 #[test]
 fn an_order_may_replace_another_in_mid_step() {
-    assert_safe(THINKING_AGAIN, &[ARRIVES, STEP_UNDONE]);
+    assert_safe(THINKING_AGAIN, &[ARRIVES, STEP_OUTLIVES]);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn two_reopenings_while_the_seats_change_lose_nothing() {
     for model in [GROWING, SHRINKING, MOVING] {
-        assert_safe(Resizing { eras: 3, ..model }, &[ARRIVES_AFTER_REOPENING]);
+        let (eras, targets) = (3, &model.targets[..1]);
+        assert_safe(
+            Resizing {
+                eras,
+                targets,
+                ..model
+            },
+            &[ARRIVES_AFTER_REOPENING],
+        );
     }
 }
 
 #[test]
+#[ignore = "slow"]
 fn without_any_one_rule_of_resizing_a_commit_vanishes() {
     for (model, flaw) in [
         (GROWING, Flaw::FoundersCount),

@@ -187,15 +187,18 @@ const SIGN: &str = "mkdir -p signed && for who in 0 2 4; do cp order.json signed
 async fn the_runbook_leaves_one_data_centre_for_another() {
     let (_turn, dir) = (turn(10).await, TempDir::new().unwrap());
     let mut fleet = Running::new(dir.path(), 1);
-    let (desk, folder) = (Desk::at(dir.path()), Folder::at(dir.path()).unwrap());
+    let (home, folder) = (dir.path().join("desk"), Folder::at(dir.path()).unwrap());
+    fs::create_dir(&home).unwrap();
+    let desk = Desk::at(&home);
+    stdout_of(desk.run("ln -s ../fleet.json ../factory.key ../custodians ."));
     let machines = ["a", "b", "c", "d", "e", "f1", "f2"].map(|it| desk.machine(it));
     let gateway = desk.machine("g/etc/hushvault-gateway").join("gateway.toml");
     let shipped = repository("deploy/five-sites");
-    for to in [&dir.path().join("gateway.toml"), &gateway] {
+    for to in [&home.join("gateway.toml"), &gateway] {
         fs::copy(shipped.join("gateway.toml"), to).unwrap();
     }
-    fs::copy(shipped.join("config.toml"), dir.path().join("config.toml")).unwrap();
-    stdout_of(desk.run("echo g > gateways; printf 'a b c d e\\r\\nf1 f2' > hosts"));
+    fs::copy(shipped.join("config.toml"), home.join("config.toml")).unwrap();
+    stdout_of(desk.run("echo g > gateways && printf 'a b c d e\\r\\nf1 f2' > hosts"));
     let follow = |words: &str| {
         let admins = Vec::from_iter(folder.layout().unwrap().admins().into_iter().map(|it| it.0));
         let variables = format!("ADMINS={} OLD=0 NEW='5:0:f1 6:0:f2'", admins.join(","));
@@ -231,7 +234,7 @@ async fn the_runbook_leaves_one_data_centre_for_another() {
     ask_up(&|layout| layout.boxes.resize(7, place.clone()));
     stdout_of(desk.run(SIGN));
     fleet.cut_power();
-    stdout_of(fleet.run("order submit --dir . signed/0 signed/2 signed/4"));
+    stdout_of(fleet.run("order submit --dir . desk/signed/0 desk/signed/2 desk/signed/4"));
     fleet.cut_power();
     let submitted = under_load(dir.path(), &mut fleet.enrolled, || follow("--wait"));
     assert_says(&submitted, "the order is carried out");
