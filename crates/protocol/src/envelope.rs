@@ -261,7 +261,7 @@ impl Unsealer {
     }
 }
 
-/// A ticket ends with its [`Envelope::mark`], in the clear. With another mark it does not open.
+/// A ticket ends with one byte in the clear. With another it does not open.
 fn ticket_label(mark: u8) -> Vec<u8> {
     [TICKETS, &[mark]].concat()
 }

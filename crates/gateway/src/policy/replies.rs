@@ -171,6 +171,12 @@ impl<W: WayBack> Policy<W> {
         true
     }
 
+    fn could_move(&self, label: &Label, call: &UnderWay<W>, now: Instant) -> bool {
+        label.only_box.is_none()
+            && call.tried.len() < MAX_BOXES_TRIED
+            && self.boxes.cheapest(&call.tried, call.rank, now).is_ok()
+    }
+
     pub(super) fn take(&mut self, label: &Label) -> Option<UnderWay<W>> {
         let call = self.under_way.remove(label)?;
         self.labels.remove(&call.number);
@@ -186,6 +192,10 @@ impl<W: WayBack> Policy<W> {
         };
         self.call_seconds.observe((now - call.since).as_secs_f64());
         match reply {
+            // That was one box's word, and there was no retry to spare for the others.
+            Reply::Hint(Hint::NoMajority) if self.could_move(label, &call, now) => {
+                self.end_with_hint(call.callers, label.id, Hint::Overload)
+            }
             // A hint is not kept: the next copy of the call may fare better.
             Reply::Hint(hint) => self.end_with_hint(call.callers, label.id, hint),
             Reply::Answer(ref answer) => {

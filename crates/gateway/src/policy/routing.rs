@@ -139,7 +139,14 @@ impl Boxes {
                 seat,
             ))
         });
-        let best_room = || others().filter_map(|seat| self.room(seat)).min();
+        // A box that was short of time and has fallen silent is probably only late.
+        let last_word = |seat| self.get(seat)?.state.map(|state| state.room);
+        let was_busy = |seat| last_word(seat).filter(|it| matches!(it, Room::Crowded | Room::Full));
+        let best_room = || {
+            others()
+                .filter_map(|seat| self.room(seat).or(was_busy(seat)))
+                .min()
+        };
         priced
             .min()
             .map(|(.., seat)| seat)

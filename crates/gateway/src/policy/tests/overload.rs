@@ -98,6 +98,21 @@ fn at_a_crowded_site_only_new_opens_go_elsewhere_and_are_acknowledged() {
     assert_eq!(world.acknowledged.len(), 1);
 }
 
+/// See `journal/bugs/no-majority-in-an-overload.md`.
+#[test]
+fn nobody_hears_of_no_majority_because_one_box_catches_up_while_the_others_are_busy() {
+    let mut world = World::new();
+    world.policy.retries = Budget::new(0.0, 0.0, world.now);
+    world.boxes[8].hint = Some(Hint::NoMajority);
+    assert_eq!(world.ask(finish(1)).0, REFUSED);
+
+    world.set_room(0..45, Room::Crowded);
+    world.set_room(8..9, Room::NoMajority);
+    world.change(0..45, |fake| fake.frozen = fake.room == Room::Crowded);
+    world.wait(1500);
+    assert_eq!(world.ask(finish(2)).0, REFUSED);
+}
+
 /// Of a thousand such calls that have waited so long: how many are served, and how many are told that they are not.
 fn fates(call: fn(u64) -> Call, ms: u64) -> (usize, usize) {
     let lag = Lag::default();
