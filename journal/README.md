@@ -46,8 +46,10 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Using Raft](raft.md), and [keeping it in one folder](consensus-in-one-folder.md)
 - [The ledger is a list of facts](ledger-as-facts.md)
 - [A reopening names positions](reopening-by-position.md)
+- [Reopening: freeze first, then choose](freeze-then-choose.md): one signing, stranded boxes, and the standing permit
 - [Amendments](amendments.md), and whose chip counts
 - [Hosts that lie to the ceremonies](lying-hosts.md): eras one at a time, signed reports, and the fleet file
+- [Changing the seats](changing-the-seats.md), one step at a time, which log 0 decides
 - [Ceremonies that survive a typo](ceremonies.md), a hostile folder and years of amendments
 - [Custodians' keys in OpenSSH](openssh-keys.md)
 - [The stand-in chip's file](stand-in-chip.md)
@@ -63,7 +65,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 ## Speed, floods and size
 
 - [A box's threads and links](box-threads.md)
-- [A gateway's threads](gateway-threads.md): one pump, in rounds
+- [A gateway's threads](gateway-threads.md): one pump, in rounds; and [a cheaper gateway](a-cheaper-gateway.md)
 - [Which box gets a call](gateway-routing.md), and when a box counts as dead
 - [Floods at a gateway](gateway-floods.md): a million passes, each used seldom
 - [A starved gateway](a-starved-gateway.md): what a flood costs it, and sending phones elsewhere
@@ -128,6 +130,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [A fleet on one machine](local-fleet.md)
 - [The load generator](load-generator.md), and [the same through gateways](load-through-gateways.md)
 - [A lean generator](a-lean-generator.md), and the command that finds the limit
+- [Release 0.1.0 under the harder workloads](baseline-of-0.1.0.md): the baseline
 - [The soak](soak.md), and what it found
 - [Memory that stayed after a fault](memory-after-faults.md)
 - [The history checker](history-checker.md)
@@ -152,6 +155,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [The audit of peppers, hedges and budgets](third-audit.md), and the finding that it left open
 - [The audit after the kernel was split off](fourth-audit.md): the same runs, a gateway that stalls, and one check that still fails
 - [The check of the promises, after the fixes](check-of-promises.md): every run, and scenes with the faults behind the known bugs
+- [Fewer tools, and a quick test command](fewer-tools.md): one runner, one judge and one preloaded library
 - [The procedures, walked](procedures-walked.md) as they are written, and cut short
 - [What the fixes cost](what-the-fixes-cost.md)
 - [A reset that other writes overtake](overtaken-resets.md): a bound that it did not need, and a check that still fails

@@ -131,6 +131,14 @@ groups:
           summary: A box has computed a wrong result, and may have counted right passwords as wrong.
           runbook: docs/runbook.md#a-box-that-computes-wrongly
 
+      # A box that has just started may not know its latest entries yet. Each use shows for eight hours.
+      - alert: VaultReopenedItself
+        expr: max(hushvault_permit_uses_owed and on (instance) hushvault_ready == 1) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: A majority restarted, and the vault reopened under the standing permit. Find out why.
+          runbook: docs/tpm.md#the-standing-permit
+
       - alert: TpmWearingFast
         expr: increase(hushvault_tpm_writes_total[1d]) > 274
         labels: {severity: ticket}
@@ -168,7 +176,7 @@ groups:
           runbook: docs/runbook.md#gateways
 
       - alert: GatewayFailingCalls
-        expr: sum by (instance) (rate(hushvault_gateway_events_total{event=~"overload|gave_up|no_box"}[5m]))
+        expr: sum by (instance) (rate(hushvault_gateway_events_total{event=~"overload|shed|gave_up|no_box"}[5m]))
           > 1 + 0.05 * sum by (instance) (rate(hushvault_gateway_events_total{event="answered"}[5m]))
           + sum by (instance) (rate(hushvault_gateway_events_total{event="forwarded_suspect"}[5m]))
         for: 5m

@@ -199,8 +199,7 @@ mod tests {
         let mut fleet = Fleet::default();
         // A proposal ends with its batch, whose length is two bytes here.
         let is_proposal = |frame: &Bytes| {
-            frame.len() > 128
-                && postcard::from_bytes(&frame[4..]) == Ok(frame.len() - 6)
+            frame.len() > 128 && postcard::from_bytes(&frame[4..]) == Ok(frame.len() - 6)
         };
         let proposals: Vec<_> = honest
             .sent

@@ -2,20 +2,20 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
-use std::time::UNIX_EPOCH;
+use std::time::{Instant, UNIX_EPOCH};
 
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 
 use crate::hub::{Hub, Way, unix_s};
-use crate::policy::{Caller, Source};
+use crate::policy::{Caller, Lag, Source};
 
 /// For each socket and direction. Linux cuts it to `net.core.rmem_max` and `wmem_max`.
 const KERNEL_BUFFER: usize = 16 << 20;
 /// The kernel may join the datagrams of one sender, up to this size.
 const JOINED: usize = 1 << 16;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct ReturnPath {
     socket: usize,
     phone: SocketAddr,
@@ -49,24 +49,42 @@ impl Ports {
 
     /// A reply that cannot be sent is lost like any other, and the phone asks again.
     pub fn send(&self, path: ReturnPath, contents: &[u8]) {
+        let _ = self.transmit(path, contents, None);
+    }
+
+    /// Two datagrams in one pass through the kernel, if the network card can split them.
+    pub fn send_twice(&self, path: ReturnPath, mut contents: Vec<u8>) {
+        let (length, (_, state)) = (contents.len(), &self.0[path.socket]);
+        contents.extend_from_within(..);
+        if state.max_gso_segments() < 2 || self.transmit(path, &contents, Some(length)).is_err() {
+            (contents.chunks(length)).for_each(|one| self.send(path, one));
+        }
+    }
+
+    fn transmit(
+        &self,
+        path: ReturnPath,
+        contents: &[u8],
+        segment_size: Option<usize>,
+    ) -> io::Result<()> {
         let (socket, state) = &self.0[path.socket];
         let transmit = Transmit {
             destination: path.phone,
             ecn: None,
             contents,
-            segment_size: None,
+            segment_size,
             src_ip: path.asked,
         };
-        let _ = state.try_send(socket.into(), &transmit);
+        state.try_send(socket.into(), &transmit)
     }
 }
 
 /// One thread's room for a batch.
-pub struct Reader(Vec<u8>);
+pub struct Reader(Vec<u8>, Lag);
 
 impl Reader {
     pub fn new() -> Self {
-        Self(vec![0; BATCH_SIZE * JOINED])
+        Self(vec![0; BATCH_SIZE * JOINED], Lag::default())
     }
 
     /// Hands one batch to the policy, and says whether more may be waiting.
@@ -77,9 +95,10 @@ impl Reader {
             std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
         let mut metas = [RecvMeta::default(); BATCH_SIZE];
         let count = (state.recv(socket.into(), &mut buffers, &mut metas)).unwrap_or(0);
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let waited = |meta: &RecvMeta| now.saturating_sub(meta.timestamp.unwrap_or(now));
         // Only a full batch has a last one, and leaves any behind.
-        let arrived = metas[BATCH_SIZE - 1].timestamp;
-        let lag = arrived.and_then(|arrived| (UNIX_EPOCH + arrived).elapsed().ok());
+        let is_behind = self.1.note(waited(&metas[BATCH_SIZE - 1]), Instant::now());
         let (passes, unix_s) = (hub.passes.get(), unix_s());
         let mut packets = Vec::with_capacity(count);
         for (meta, buffer) in metas[..count].iter().zip(&buffers) {
@@ -93,10 +112,41 @@ impl Reader {
                     source: Source::Datagram(meta.addr),
                     way: Way::Datagram(path),
                 };
-                packets.push((passes.check_datagram(datagram, unix_s), caller));
+                let shed = is_behind.then(|| self.1.shed(datagram, waited(meta)));
+                let check = || passes.check_datagram(datagram, unix_s);
+                packets.push((shed.flatten().unwrap_or_else(check), caller));
             }
         }
-        hub.receive(packets, Some(lag.unwrap_or_default()));
+        hub.receive(packets);
         count == BATCH_SIZE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_reply_that_is_sent_twice_arrives_as_two_datagrams() {
+        let loopback = SocketAddr::from(([127, 0, 0, 1], 0));
+        let (ports, phone) = (
+            Ports::bind(loopback, 1).unwrap(),
+            UdpSocket::bind(loopback).unwrap(),
+        );
+        (phone.set_read_timeout(Some(Duration::from_secs(10)))).unwrap();
+        let path = ReturnPath {
+            socket: 0,
+            phone: phone.local_addr().unwrap(),
+            asked: None,
+        };
+        ports.send_twice(path, b"answer".into());
+        ports.send(path, b"end");
+        for expected in ["answer", "answer", "end"] {
+            let mut room = [0; 64];
+            let length = phone.recv(&mut room).unwrap();
+            assert_eq!(&room[..length], expected.as_bytes());
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
 use hushvault_edge::packet::ReplyExt;
 use tokio::sync::oneshot;
@@ -50,16 +50,9 @@ impl Hub {
         )
     }
 
-    /// Hands packets to the policy, and sends the replies that are due at once. Datagrams come with their socket's lag.
-    pub fn receive<'a>(
-        &self,
-        packets: impl IntoIterator<Item = (Checked<'a>, Caller<Way>)>,
-        lag: Option<Duration>,
-    ) {
+    /// Hands packets to the policy, and sends the replies that are due at once.
+    pub fn receive<'a>(&self, packets: impl IntoIterator<Item = (Checked<'a>, Caller<Way>)>) {
         let (mut policy, now) = self.policy();
-        if let Some(lag) = lag {
-            policy.note_lag(lag, now);
-        }
         packets
             .into_iter()
             .for_each(|(checked, caller)| policy.receive(checked, caller, now));
@@ -69,9 +62,12 @@ impl Hub {
     }
 
     pub fn deliver(&self, deliveries: Vec<Delivery<Way>>) {
-        for delivery in deliveries {
+        let mut deliveries = deliveries.into_iter().peekable();
+        while let Some(delivery) = deliveries.next() {
             let bytes = delivery.reply.encode_with_wait(delivery.id, delivery.wait);
+            let twin = deliveries.next_if(|next| are_twins(&delivery, next));
             match delivery.way {
+                Way::Datagram(path) if twin.is_some() => self.ports.send_twice(path, bytes),
                 Way::Datagram(path) => self.ports.send(path, &bytes),
                 // The phone may have gone.
                 Way::Request(request) => drop(request.send(bytes)),
@@ -88,6 +84,12 @@ impl Hub {
     pub fn begin_round(&self) {
         self.woken.store(false, Ordering::SeqCst);
     }
+}
+
+/// A phone sends two copies of a call, and each earns the same datagram.
+fn are_twins(one: &Delivery<Way>, other: &Delivery<Way>) -> bool {
+    matches!((&one.way, &other.way), (Way::Datagram(a), Way::Datagram(b)) if a == b)
+        && (one.id, &one.reply, one.wait) == (other.id, &other.reply, other.wait)
 }
 
 impl WayBack for Way {

@@ -6,24 +6,26 @@
 mod custodian;
 mod draft;
 mod formats;
+mod former;
 mod found;
 mod key_file;
 mod names;
 mod open;
 mod papers;
+mod seats;
 mod vouch;
 mod warnings;
 mod words;
 
 pub use custodian::{Custodian, sign};
 pub use draft::{
-    StaysClosed, check_commits, draft, era_to_follow, failed_openers, has_seated_majority,
-    latest_in_force,
+    StaysClosed, check_commits, draft, era_to_follow, has_seated_majority, latest_in_force,
 };
 pub use found::{charter, found};
 pub use key_file::KeyFile;
 pub use names::KeyKind;
 pub use open::{Ceremony, Opened};
 pub use papers::{OrderFile, Paper, Review, Submitted};
+pub use seats::{Progress, Reseating, await_seats};
 pub use vouch::{Statement, vouch_for};
 pub use words::Words;

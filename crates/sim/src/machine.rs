@@ -159,7 +159,7 @@ impl World {
             store,
             shelf,
             clock_offset,
-            self.plan.boxes,
+            self.plan.most_seats(),
         ));
         machine.life += 1;
         let address = Address {

@@ -31,6 +31,7 @@ pub struct Watch {
     pub seals: Seals,
     /// For each log and seat, the highest mark that any copy of its chip has had.
     marks: [Vec<Position>; LOGS],
+    majority: usize,
     /// For each account, the tries that some box has called wrong.
     wrong: BTreeMap<usize, BTreeSet<Share>>,
     /// For each account and try, how many copies have reached a box and not got a sealed refusal.
@@ -122,7 +123,8 @@ impl Watch {
                 ..Probe::default()
             },
             seals: Seals::new(),
-            marks: std::array::from_fn(|_| vec![Position::default(); plan.boxes]),
+            marks: std::array::from_fn(|_| vec![Position::default(); plan.most_seats()]),
+            majority: plan.least_majority(),
             wrong: BTreeMap::new(),
             unrefused: BTreeMap::new(),
             existing: BTreeSet::new(),
@@ -143,7 +145,7 @@ impl Watch {
             .iter()
             .filter(|mark| far_enough(**mark))
             .count()
-            > self.marks[log].len() / 2
+            >= self.majority
     }
 
     pub fn check_digest(&mut self, log: usize, (index, digest): (u64, u64)) -> Checked {
@@ -156,6 +158,9 @@ impl Watch {
         Ok(())
     }
 }
+
+/// Each takes an era, and no seed lasts for so many after its last order.
+const MOST_BALLOTS: u32 = 20;
 
 impl World {
     pub fn record_marks(&mut self, index: usize) {
@@ -539,7 +544,7 @@ impl World {
                 continue;
             };
             self.follow_commits(&status)?;
-            if status.marks.era > self.custodians.highest_era() {
+            if status.marks.era > self.custodians.highest_era() + MOST_BALLOTS {
                 return Err(broken(
                     5,
                     "a chip has leapt to an era that no later order can follow",
@@ -565,6 +570,7 @@ impl World {
             }
             if status.ready {
                 process.ready_in = Some(status.era);
+                self.custodians.served_era = status.era.max(self.custodians.served_era);
             }
             if status.ready
                 && status.whole
@@ -602,16 +608,18 @@ impl World {
         Ok(())
     }
 
-    /// Once fewer than a majority of the seats have a running box, only an order can bring service back.
+    /// Once fewer than a majority of the seats have a running box, only an order or the permit can bring service back.
     pub fn begin_outage_if_due(&mut self) {
         let seats: BTreeSet<_> = self
             .running()
             .iter()
             .map(|address| self.machines[address.machine].seat)
             .collect();
-        if seats.len() < self.plan.majority() && self.watch.outage.is_none() {
+        if seats.len() < self.plan.least_majority() && self.watch.outage.is_none() {
             self.note("a majority was down at once");
-            self.watch.outage = Some(self.now() + Duration::from_micros(1));
+            if self.custodians.unspent().next().is_none() && !self.amendments.may_have_permit() {
+                self.watch.outage = Some(self.now() + Duration::from_micros(1));
+            }
         }
     }
 

@@ -120,6 +120,7 @@ impl Fill {
         }];
         journal
             .run(JournalJob(Job::Write {
+                empty_entry_seconds: 1,
                 era: 0,
                 edits,
                 next_segment: Vec::new(),

@@ -120,6 +120,9 @@ fn words(notice: &Vault) -> String {
         } => {
             format!("log {log} is adding {learners} learners and swapping {seats} seats")
         }
+        Vault::Seats { seats, coming } => {
+            format!("the fleet has {seats} seats, and {coming} are yet to be added")
+        }
         Vault::Seated(log) => format!("this box is seated in log {log}"),
         Vault::Removed(log) => format!("this incarnation has lost its place in log {log}"),
         Vault::Snapshot { log, index } => {
@@ -127,12 +130,12 @@ fn words(notice: &Vault) -> String {
         }
         Vault::Truncated(log) => format!("a new leader replaced the uncommitted tail of log {log}"),
         Vault::Rotated => "the journal began a new segment".into(),
-        Vault::Accepted(era) => format!("this chip accepted the order for era {era}"),
+        Vault::Accepted(era) => format!("this chip accepted the ballot for era {era}"),
         Vault::RefusedOrder(why) => format!("this chip refused an order: {why}"),
         Vault::Entered(era) => format!("this box is now in era {era}"),
         Vault::Opened(log) => format!("log {log} opens from this box's copy"),
         Vault::CopyGone(log) => format!(
-            "this disk no longer holds the copy of log {log} that the order names; draft a new order"
+            "this disk no longer holds the copy of log {log} that the ballot names; the boxes will try another"
         ),
     }
 }

@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use crate::base::{PublicKey, Seat};
 use crate::charter::edition::Edition;
 use crate::charter::order::{Order, OrderError, Roster, Signed};
+use crate::charter::permit::Permit;
 use crate::charter::releases::Approvals;
+use crate::charter::seating::{Step, Target};
 use crate::charter::{Charter, formats};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +36,7 @@ pub enum Provision {
         custodians: Vec<PublicKey>,
         threshold: u8,
     },
-    /// Retires the seat's chip for good.
+    /// Retires the seat's chip for good, and at once.
     NewChip { seat: Seat, chip: PublicKey },
     /// Replaces the list of those whose tokens the boxes accept.
     Issuers { issuers: Issuers },
@@ -48,6 +50,10 @@ pub enum Provision {
     WriteBudget { writes: u64 },
     /// Switches on the next format, for good. Releases that do not know that format must still decode this.
     Format { format: u16 },
+    /// Lets a fleet on TPMs reopen itself, or withdraws that.
+    StandingPermit { granted: bool },
+    /// Replaces the target. The fleet goes there seat by seat, from wherever it is.
+    Seats(Target),
 }
 
 impl Order for Amendment {
@@ -73,13 +79,44 @@ pub(crate) enum CharterCommand {
     ReopenedInexactly(u32),
     /// This blank chip has asked for the secrets with this key. It changes nothing, and only a tenure's first counts.
     Claimed(Tenure, PublicKey),
+    /// This era began under the standing permit.
+    PermitUsed,
+    /// A leader has seen no use of the permit for hours, which makes up for this one.
+    PermitRested(u32),
+    /// The seat goes to the target's chip. It holds only after so many decisions, which its proposer has weighed.
+    HandedOver {
+        after: u32,
+        seat: Seat,
+    },
+    /// This seat is the next to be added or removed, whatever is ordered later. It too holds only after so many decisions.
+    StepBegun {
+        after: u32,
+        seat: Seat,
+    },
+    /// Raft's voters have taken the step with this number. It is appended as `Swapped` is.
+    Stepped(u32),
+}
+
+impl CharterCommand {
+    /// Log 0 makes these, and the others copy them in the same order.
+    pub fn is_decision(&self) -> bool {
+        matches!(
+            self,
+            Self::Amend(_) | Self::HandedOver { .. } | Self::StepBegun { .. }
+        )
+    }
+
+    /// Whether it takes someone's say away, so that no rollback may undo it.
+    pub fn is_binding(&self) -> bool {
+        self.is_decision() || matches!(self, Self::Stepped(_))
+    }
 }
 
 /// It goes into every report, so it keeps the amendments' effects and not their history, which is in the ledger.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InForce {
     pub fleet: FleetId,
-    /// As amended.
+    /// As amended, with the seats that this log has reached.
     pub charter: Charter,
     serial: u32,
     /// The latest, with its amendment's serial.
@@ -95,12 +132,27 @@ pub struct InForce {
     /// The reports in the order files of release 0.1.0 lack it.
     #[serde(default = "formats::at_founding")]
     pub format: u16,
+    #[serde(default)]
+    pub permit: Permit,
+    /// They lack the rest too, and an empty target asks for nothing.
+    #[serde(default)]
+    pub target: Target,
+    pub stepping: Option<Step>,
+    #[serde(default)]
+    pub(crate) decisions: u32,
+    /// Rises with every charter command.
+    #[serde(default)]
+    pub revision: u32,
 }
 
 impl InForce {
     pub fn at_founding(fleet: FleetId, charter: Charter) -> Self {
         Self {
             fleet,
+            target: Target(charter.seats.iter().copied().map(Some).collect()),
+            stepping: None,
+            decisions: 0,
+            revision: 0,
             charter,
             serial: 0,
             edition: None,
@@ -109,6 +161,7 @@ impl InForce {
             retired: Vec::new(),
             changing_hands: Vec::new(),
             format: formats::at_founding(),
+            permit: Permit::default(),
         }
     }
 
@@ -138,12 +191,9 @@ impl InForce {
     /// A tenure from the future is believed, or a box with an empty disk could not reach peers with new chips.
     /// A link gives no vote: only a log does, by its own amendments.
     pub fn may_link_with(&self, chip: &PublicKey, tenure: Tenure) -> bool {
-        let Some(holder) = self.charter.seats.get(usize::from(tenure.seat)) else {
-            return false;
-        };
         match tenure.generation.cmp(&self.tenure(tenure.seat).generation) {
             Ordering::Less => false,
-            Ordering::Equal => holder.chip == *chip,
+            Ordering::Equal => self.is_held_by(tenure.seat, chip) && self.is_wanted(tenure.seat),
             Ordering::Greater => !self.has_seated(chip),
         }
     }
@@ -151,10 +201,12 @@ impl InForce {
     /// Whether a chip has a say in reopening this log. While a seat changes hands neither chip has: either
     /// may be the one that acknowledged the last commit.
     pub fn counts(&self, tenure: Tenure) -> bool {
-        tenure == self.tenure(tenure.seat) && !self.changing_hands.contains(&tenure.seat)
+        tenure == self.tenure(tenure.seat)
+            && self.charter.site_of(tenure.seat).is_some()
+            && !self.changing_hands.contains(&tenure.seat)
     }
 
-    pub(crate) fn counted(&self) -> impl Iterator<Item = Tenure> {
+    pub fn counted(&self) -> impl Iterator<Item = Tenure> {
         self.charter
             .all_seats()
             .map(|seat| self.tenure(seat))
@@ -170,17 +222,25 @@ impl InForce {
             return Err(OrderError::OutOfTurn(self.serial() + 1));
         }
         if let Provision::NewChip { seat, chip } = &amendment.change
-            && (self.charter.site_of(*seat).is_none()
-                || self.tenure(*seat).generation == u8::MAX
-                || self.has_seated(chip))
+            && (self.target.get(*seat).is_none()
+                || !self.may_take(*seat, chip)
+                || self.tenure_of(chip).is_some_and(|it| it.seat != *seat))
         {
             return Err(OrderError::BadChip);
+        }
+        if let Provision::Seats(target) = &amendment.change {
+            target.may_follow(self)?;
         }
         if let Provision::Releases(approvals) = &amendment.change {
             approvals.may_follow(self.charter.tpm.as_ref())?;
         }
         if let Provision::FleetFile(edition) = &amendment.change {
             edition.may_follow(self)?;
+        }
+        if matches!(amendment.change, Provision::StandingPermit { .. })
+            && self.charter.tpm.is_none()
+        {
+            return Err(OrderError::PermitNeedsTpms);
         }
         // Whether this release knows the format must not matter here, where every box has to decide alike.
         if let Provision::Format { format } = amendment.change
@@ -190,7 +250,7 @@ impl InForce {
         }
         let mut next = self.clone();
         next.change(amendment);
-        next.charter.validate()?;
+        next.charter.validate_all_but_seats()?;
         Ok(next)
     }
 
@@ -208,18 +268,37 @@ impl InForce {
             CharterCommand::Swapped(tenure) => {
                 self.changing_hands.contains(&tenure.seat) && self.tenure(tenure.seat) == *tenure
             }
-            CharterCommand::ReopenedInexactly(_) => true,
+            CharterCommand::ReopenedInexactly(_) | CharterCommand::PermitUsed => true,
+            CharterCommand::PermitRested(nth) => {
+                *nth <= self.permit.uses && nth.checked_sub(1) == Some(self.permit.rested)
+            }
             CharterCommand::Claimed(tenure, _) => self.tenure(tenure.seat) == *tenure,
+            CharterCommand::HandedOver { after, seat } => {
+                *after == self.decisions && self.awaited().any(|it| it == *seat)
+            }
+            CharterCommand::StepBegun { after, seat } => {
+                *after == self.decisions
+                    && self.stepping.is_none()
+                    && self.next_step() == Some(*seat)
+            }
+            CharterCommand::Stepped(number) => self.stepping.is_some_and(|it| it.number == *number),
         }
     }
 
     /// The charter command must be one that `allows` has passed.
     pub(crate) fn apply(&mut self, command: &CharterCommand) {
+        self.revision += 1;
+        self.decisions += u32::from(command.is_decision());
         match command {
+            CharterCommand::HandedOver { seat, .. } => self.hand_over(*seat),
+            CharterCommand::StepBegun { seat, .. } => self.begin_step(*seat),
+            CharterCommand::Stepped(_) => self.end_step(),
             CharterCommand::Amend(signed) => self.change(&signed.order),
             CharterCommand::Swapped(tenure) => {
                 self.changing_hands.retain(|seat| *seat != tenure.seat)
             }
+            CharterCommand::PermitUsed => self.permit.uses = self.permit.uses.saturating_add(1),
+            CharterCommand::PermitRested(nth) => self.permit.rested = *nth,
             CharterCommand::ReopenedInexactly(_) | CharterCommand::Claimed(..) => {}
         }
     }
@@ -235,6 +314,7 @@ impl InForce {
                 charter.deletions = charter.deletions.saturating_add(*deletions)
             }
             Provision::WriteBudget { writes } => charter.writes = *writes,
+            Provision::StandingPermit { granted } => self.permit.is_granted = *granted,
             Provision::Format { format } => self.format = *format,
             Provision::Custodians {
                 custodians,
@@ -254,15 +334,12 @@ impl InForce {
             // The charter keeps the founders' cost, which is the floor for every edition.
             Provision::FleetFile(edition) => self.edition = Some((self.serial, edition.clone())),
             Provision::NewChip { seat, chip } => {
-                // A ledger's facts are believed without `allows`, and even a false one must not crash the box.
-                let Some(holder) = charter.seats.get_mut(usize::from(*seat)) else {
-                    return;
-                };
-                self.retired
-                    .push((*seat, std::mem::replace(&mut holder.chip, *chip)));
-                self.changing_hands.retain(|other| other != seat);
-                self.changing_hands.push(*seat);
+                if let Some(Some(holder)) = self.target.0.get_mut(usize::from(*seat)) {
+                    holder.chip = *chip;
+                }
+                self.hand_over(*seat)
             }
+            Provision::Seats(target) => self.aim_at(target),
         }
     }
 
@@ -288,7 +365,7 @@ impl InForce {
         later.charter
     }
 
-    fn has_seated(&self, chip: &PublicKey) -> bool {
+    pub(super) fn has_seated(&self, chip: &PublicKey) -> bool {
         self.charter.seat_of(chip).is_some()
             || self.retired.iter().any(|(_, retired)| retired == chip)
     }

@@ -47,6 +47,7 @@ impl Leader {
         node: &mut Node,
         joiners: &Joiners,
         in_force: Option<&InForce>,
+        may_step: bool,
     ) {
         self.heard.forget_the_removed(node);
         self.count_the_saved(cx, node);
@@ -57,7 +58,7 @@ impl Leader {
         self.heard.bear_with_silence(cx, node);
         self.take_pace(cx, node, joiners);
         if let Some(in_force) = in_force.filter(|_| node.raw.raft.lead_transferee.is_none()) {
-            self.seat_newcomers(cx, node, joiners, in_force);
+            self.seat_newcomers(cx, node, joiners, in_force, may_step);
         }
     }
 
@@ -82,7 +83,9 @@ impl Leader {
         let is_due = cx.now >= self.last_empty_entry + cx.tuning.between_empty_entries();
         // Whenever Raft drops this proposal, it drops all others too.
         if cx.charter.tpm.is_some() && is_due && node.raw.propose(Vec::new(), Vec::new()).is_ok() {
-            self.last_empty_entry = cx.now;
+            // Wakings that are a little late must not add up.
+            let period = cx.tuning.between_empty_entries();
+            self.last_empty_entry = (self.last_empty_entry + period).max(cx.now - period / 10);
         }
     }
 

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `commit` | what counts as committed |
 //! | `node` | nothing is acknowledged before it is synced; how a log begins from a copy |
-//! | `opening` | when the custodians' order has a majority |
+//! | `opening` | when a ballot for a new era has a majority |
 //! | `seats` | a new incarnation takes its box's seat by joint consensus |
 //! | `elections` | who may stand in a new era |
 //! | `leader` | `keep_time` bounds a rollback on TPMs |
@@ -31,6 +31,7 @@ mod seats;
 mod tests;
 mod touch;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -117,7 +118,7 @@ impl Consensus {
         (self.leader, self.contact) = (None, None);
     }
 
-    /// Begins an era from a copy, which is the one that the custodians `named` or an older one.
+    /// Begins an era from a copy, which is the one that the ballot `named` or an older one.
     pub fn open(&mut self, cx: &mut Context, copy: LogCopy, opening: &Opening, named: bool) {
         self.node.open(cx, copy, opening, named);
     }
@@ -235,6 +236,7 @@ impl Consensus {
         cx: &mut Context,
         joiners: &Joiners,
         in_force: Option<&InForce>,
+        may_step: bool,
     ) {
         let Some(leader) = &mut self.leader else {
             return;
@@ -244,7 +246,7 @@ impl Consensus {
         // A leader that has lost its majority goes on for a second or more. Its followers must not count on it, or
         // they would take commands all that while which they ought to refuse.
         self.node.backed = Touch::since(cx, contact) == Touch::Close;
-        leader.tick(cx, &mut self.node, joiners, in_force);
+        leader.tick(cx, &mut self.node, joiners, in_force, may_step);
     }
 
     /// Notes the last commit, forgets old entries, and tells the operator of a seat.
@@ -266,7 +268,7 @@ impl Consensus {
 
     pub fn cut_entries(&mut self, cx: &Context, is_open: bool) {
         if let Some(leader) = &mut self.leader {
-            // The logs of a closed vault must stand still, or they would outdate every order to reopen it.
+            // The time of a closed vault is no service, and must not wear its TPMs.
             if is_open || leader.inbox.wake_at(cx).is_some() {
                 leader.keep_time(cx, &mut self.node);
             }
@@ -401,6 +403,13 @@ impl Consensus {
         let seats = &self.node.memory().seats;
         let voter = seats::holder(&seats.voters, tenure.seat);
         seats.voters_outgoing.is_empty() && voter.is_some_and(|voter| voter.tenure() == tenure)
+    }
+
+    /// Whether exactly these seats vote, with no change under way.
+    pub fn has_seats(&self, wanted: &BTreeSet<Seat>) -> bool {
+        let (raft, seats) = (&self.node.raw.raft, &self.node.memory().seats);
+        let is_settled = !raft.has_pending_conf() && seats.voters_outgoing.is_empty();
+        is_settled && seats::seats_of(&seats.voters) == *wanted
     }
 
     /// The chips that hold a vote.

@@ -1,7 +1,7 @@
 //! Seats. A new incarnation joins as a learner, and once it has caught up it is swapped for its box's old
-//! one by joint consensus. A seat is never empty, so the quorum never shrinks.
+//! one by joint consensus. A seat is never empty, so the quorum changes only by the steps that the custodians' target asks for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
@@ -12,8 +12,9 @@ use super::node::Node;
 use super::touch::Touch;
 use crate::base::tuning::JOIN_MEMORY_TICKS;
 use crate::base::{Seat, encode};
-use crate::charter::amendment::InForce;
+use crate::charter::amendment::{InForce, Tenure};
 use crate::charter::order::Incarnation;
+use crate::charter::seating::Step;
 use crate::context::Context;
 use crate::frames::Join;
 use crate::operator::Notice;
@@ -80,6 +81,17 @@ impl Joiners {
         self.last.values().filter(is_recent).count() + 1 >= cx.charter.majority()
     }
 
+    /// Of the boxes that have lately asked.
+    pub fn eras(&self, cx: &Context) -> impl Iterator<Item = (Seat, u32)> {
+        (self.last.keys()).filter_map(|seat| Some((*seat, self.recent(cx, *seat)?.era)))
+    }
+
+    /// Whether that chip's box has caught up with every log.
+    pub fn is_fit(&self, cx: &Context, chip: Tenure) -> bool {
+        let join = self.recent(cx, chip.seat);
+        join.is_some_and(|it| it.incarnation.tenure() == chip && it.fit == [true; _])
+    }
+
     pub fn last_heard(&self, seat: Seat) -> Option<Duration> {
         self.last.get(&seat).map(|(_, at)| *at)
     }
@@ -93,38 +105,44 @@ impl Joiners {
 }
 
 impl Leader {
-    /// Proposes the next step for every box that has asked for its seat.
+    /// Proposes the next step for every box that has asked for its seat, or else towards the target.
     pub fn seat_newcomers(
         &self,
         cx: &mut Context,
         node: &mut Node,
         joiners: &Joiners,
         in_force: &InForce,
+        may_step: bool,
     ) {
         if node.raw.raft.has_pending_conf() || !node.is_current() {
             return;
         }
         let mut change = SeatChange::default();
         if node.memory().seats.voters_outgoing.is_empty() {
-            let joins = cx
-                .charter
-                .all_seats()
-                .filter_map(|seat| joiners.recent(cx, seat));
-            // A seat goes only to the chip that this log's own amendments give it to.
+            let joins = (joiners.last.keys()).filter_map(|seat| joiners.recent(cx, *seat));
+            // A box that has just lost its vote must not alone have a copy that says so, since it could not open it.
+            let held = seats_of(&node.memory().seats.voters);
+            let has_place = |seat| held.contains(&seat) || in_force.charter.site_of(seat).is_none();
             let rightful = |join: &&Join| {
-                join.incarnation.tenure() == in_force.tenure(join.incarnation.seat())
+                is_rightful(in_force, join.incarnation) && has_place(join.incarnation.seat())
             };
             for join in joins.filter(rightful).filter(|join| join.era <= node.era) {
                 self.plan(cx, node, join, &mut change);
             }
-            if change == SeatChange::default() {
-                return;
-            }
-            let voters = &node.memory().seats.voters;
-            let is_voter = |one: &&Incarnation| voters.contains(&one.raft_id());
+            let seats = &node.memory().seats;
+            let learners = seats.learners.iter().map(|id| Incarnation::of_raft_id(*id));
+            (change.removed).extend(learners.filter(|one| !in_force.is_wanted(one.seat())));
+            let is_voter = |one: &&Incarnation| seats.voters.contains(&one.raft_id());
             let unseated = change.removed.iter().filter(is_voter).map(|one| one.seat());
             let is_swap = unseated.eq(change.seated.iter().map(|one| one.seat()));
-            assert!(is_swap, "the quorum never shrinks or grows");
+            assert!(is_swap, "only a step changes the quorum");
+            if change == SeatChange::default() {
+                let step = self.step(cx, node, joiners, in_force);
+                let Some(step) = step.filter(|_| may_step) else {
+                    return;
+                };
+                change = step;
+            }
             cx.notice(Notice::Seating {
                 log: self.log,
                 learners: change.learners.len(),
@@ -143,13 +161,14 @@ impl Leader {
             join.incarnation.seat(),
             &node.memory().seats,
         );
-        let Some(voter) = holder(&seats.voters, seat).filter(|voter| *voter != newcomer) else {
+        let voter = holder(&seats.voters, seat);
+        if voter == Some(newcomer) {
             return;
-        };
+        }
         let silent = |one: Incarnation| self.heard.touch(cx, one.raft_id()) > Touch::Late;
         match holder(&seats.learners, seat) {
             Some(learner) if learner == newcomer => {
-                if join.fit[self.log] && self.keeps_up(cx, node, newcomer) && silent(voter) {
+                if let Some(voter) = voter.filter(|it| silent(*it) && self.is_fit(cx, node, join)) {
                     change.seated.push(newcomer);
                     change.removed.push(voter);
                 }
@@ -161,6 +180,54 @@ impl Leader {
             }
         }
     }
+
+    fn is_fit(&self, cx: &Context, node: &Node, join: &Join) -> bool {
+        join.fit[self.log] && self.keeps_up(cx, node, join.incarnation)
+    }
+
+    /// Adds or removes the one voter whose step this log has begun.
+    fn step(
+        &self,
+        cx: &Context,
+        node: &Node,
+        joiners: &Joiners,
+        in_force: &InForce,
+    ) -> Option<SeatChange> {
+        let (seats, Step { seat, site, .. }) = (&node.memory().seats, in_force.stepping?);
+        let join = joiners
+            .recent(cx, seat)
+            .filter(|it| is_rightful(in_force, it.incarnation));
+        let mut change = SeatChange::default();
+        match (holder(&seats.voters, seat), site, join) {
+            (Some(voter), None, _) => change.removed.push(voter),
+            (None, Some(_), Some(join)) if self.is_fit(cx, node, join) => {
+                change.seated.push(join.incarnation)
+            }
+            // It was whole when the step began, and has been lost since.
+            (None, Some(_), None) => change.seated.push(Incarnation::vacancy(seat)),
+            _ => return None,
+        }
+        // A leader hands its log over first. And the new voters must be able to commit, and to reopen.
+        let voters = seats.voters.iter().map(|id| Incarnation::of_raft_id(*id));
+        let voters = voters.chain(change.seated.iter().copied());
+        let voters = Vec::from_iter(voters.filter(|one| !change.removed.contains(one)));
+        let is_able = |one: &&Incarnation| {
+            let is_steady = in_force.counts(one.tenure()) || change.seated.contains(one);
+            is_steady && (**one == cx.me || self.heard.is_close(cx, one.raft_id()))
+        };
+        let could_serve = voters.iter().filter(is_able).count() > voters.len() / 2;
+        (could_serve && voters.contains(&cx.me)).then_some(change)
+    }
+}
+
+/// A seat goes only to the chip that this log's own amendments give it to.
+fn is_rightful(in_force: &InForce, one: Incarnation) -> bool {
+    one.tenure() == in_force.tenure(one.seat()) && in_force.is_wanted(one.seat())
+}
+
+pub(super) fn seats_of(ids: &[u64]) -> BTreeSet<Seat> {
+    let incarnations = ids.iter().map(|id| Incarnation::of_raft_id(*id));
+    incarnations.map(Incarnation::seat).collect()
 }
 
 /// The one of these Raft ids that belongs to a seat.

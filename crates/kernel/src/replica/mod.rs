@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::orders::OwnCopy;
 pub(crate) use self::orders::Reopened;
 use self::proposer::Proposer;
 pub(crate) use self::proposer::Rulings;
@@ -16,6 +17,7 @@ use crate::base::tuning::MAX_SWEEP_STEPS;
 use crate::base::{LOGS, Seat};
 use crate::charter::budget::Budget;
 use crate::charter::formats::LaterFormat;
+use crate::charter::permit::Permit;
 use crate::consensus::{Consensus, Joiners, Touch};
 use crate::context::Context;
 use crate::context::host::Effect;
@@ -51,12 +53,14 @@ pub(crate) struct Replica {
     log: usize,
     pub consensus: Consensus,
     pending: Option<PendingRestore>,
-    older_copy: Option<Box<Reopened>>,
+    pub own_copy: OwnCopy,
     objection: Option<RefusedCopy>,
     /// The next entry to apply orders it.
     stopped_before: Option<LaterFormat>,
-    /// As leader of this term, it proposes no more charter commands until then.
-    next_charter_commands: (u64, Duration),
+    /// As leader of this term, and at this revision, it proposes no more charter commands until then.
+    next_charter_commands: (u64, u32, Duration),
+    /// How the standing permit stands, and since when this box has seen it so.
+    permit_seen: (Permit, Duration),
     pub proposer: Proposer,
     /// The term whose leader the proposer has been sending to.
     proposer_term: u64,
@@ -79,10 +83,11 @@ impl Replica {
             log,
             consensus: Consensus::new(cx, log, era),
             pending: None,
-            older_copy: None,
+            own_copy: OwnCopy::Done,
             objection: None,
             stopped_before: None,
             next_charter_commands: Default::default(),
+            permit_seen: (Permit::default(), cx.now),
             proposer: Proposer::default(),
             proposer_term: 0,
             storage,
@@ -95,7 +100,7 @@ impl Replica {
     pub fn enter(&mut self, cx: &Context, era: u32) {
         self.consensus.enter(cx, era);
         self.proposer.forget();
-        (self.pending, self.older_copy) = (None, None);
+        (self.pending, self.own_copy) = (None, OwnCopy::Awaited(cx.now));
     }
 
     pub fn open(&mut self, reopened: Reopened) {
@@ -130,7 +135,6 @@ impl Replica {
     }
 
     fn receive_raft(&mut self, cx: &mut Context, sender: Seat, frame: RaftFrame) {
-        self.open_older_copy(cx, frame.order);
         let Kind::Snapshot(snapshot) = &frame.kind else {
             return self.consensus.receive(cx, sender, frame);
         };
@@ -214,12 +218,19 @@ impl Replica {
         self.consensus.synced(cx, edits, self.ledger.tip());
     }
 
-    pub fn tick(&mut self, cx: &mut Context, joiners: &Joiners, ruled: &mut Rulings) {
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        joiners: &Joiners,
+        may_step: bool,
+        ruled: &mut Rulings,
+    ) {
         self.consensus.tick(cx, joiners);
         self.advance(cx, ruled);
         // A host can keep the ledger waiting for its disk while a chip is retired, and that chip must not get its seat back.
         let in_force = self.is_usable().then(|| self.ledger.in_force());
-        self.consensus.tick_as_leader(cx, joiners, in_force);
+        self.consensus
+            .tick_as_leader(cx, joiners, in_force, may_step);
         self.send_batches(cx);
         let view = self.consensus.view();
         if view.is_current && self.is_usable() && self.pending.is_none() {
@@ -230,7 +241,9 @@ impl Replica {
         let files = self.files();
         cx.host.tick_files(&cx.situation, files);
         self.consensus.end_tick(cx);
-        self.objection.take_if(|_| view.has_this_era);
+        if view.has_this_era {
+            (self.objection, self.own_copy) = (None, OwnCopy::Done);
+        }
     }
 
     pub fn poll(&mut self, cx: &mut Context, is_open: bool, ruled: &mut Rulings) {
@@ -313,6 +326,18 @@ impl Replica {
         self.pending.is_none() && self.storage.lost_bytes == 0 && cx.host.repairs(self.log).is_whole
     }
 
+    /// If damage took the only blocks that its `copy` stands on, the next ballot must name another.
+    pub fn openable(&self, copy: Position) -> Position {
+        match &self.pending {
+            Some(own @ PendingRestore::Copy(_))
+                if own.tip().through.index > self.ledger.through() =>
+            {
+                Position::GENESIS
+            }
+            _ => copy,
+        }
+    }
+
     pub fn status(&self, cx: &Context, now: Duration, copy: Position) -> LogStatus {
         let (view, totals) = (self.consensus.view(), self.ledger.standing.totals);
         let (repairs, tip) = (cx.host.repairs(self.log), self.ledger.tip());
@@ -325,9 +350,6 @@ impl Replica {
         let replayed = self.ledger.chain.names().filter(|it| it.cut.index > kept);
         let segments = store.segments(Partition::ALL);
         let segments = BTreeMap::from_iter(segments.iter().map(|it| (it.name(), it.summary())));
-        // If damage took the only blocks that this copy stands on, the next order must name another copy.
-        let is_copy = matches!(self.pending, Some(PendingRestore::Copy(_)));
-        let baseless = is_copy && lacks_blocks;
         LogStatus {
             seated: self.is_seated(cx),
             swapping: view.swapping,
@@ -337,7 +359,7 @@ impl Replica {
             term: view.term,
             committed: view.committed,
             applied: view.applied.index,
-            copy: if baseless { Position::GENESIS } else { copy },
+            copy: self.openable(copy),
             last_commit: tip.through.max(view.applied),
             missing_records: repairs.missing,
             unavailable_records: repairs.unavailable,

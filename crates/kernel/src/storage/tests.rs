@@ -467,7 +467,7 @@ fn a_lap_of_tallies_and_a_restart() {
         copy.ledger.store.memory_bytes(),
         copy.files().keeps_chain_after(),
     );
-    let replayed = copy.files().blocks().filter(|it| it.cut.index > kept);
+    let replayed = copy.ledger.chain.names().filter(|it| it.cut.index > kept);
     let replayed = replayed.map(|it| it.size).sum::<u64>();
     let start = Instant::now();
     copy.restart();

@@ -1,11 +1,13 @@
 //! The vault: one box's five logs, its era and its journal. Events go in and effects come out.
 
 mod canvass;
-mod following;
 mod journaling;
 mod orders;
+mod reopening;
+mod seating;
 #[cfg(test)]
 mod tests;
+mod wear;
 mod welcoming;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,15 +17,15 @@ use std::time::Duration;
 use hushvault_protocol::pace::Pace;
 use hushvault_protocol::wire::Hint;
 
-use self::canvass::Canvass;
-use self::following::Following;
 use self::journaling::Journaling;
+use self::reopening::Reopener;
+use self::wear::Wear;
 pub use self::welcoming::Unwelcome;
-use crate::base::hardware::Recall;
+use crate::base::hardware::{Position, Recall};
 use crate::base::tuning::{ANNOUNCE_TICKS, Tuning};
 use crate::base::{LOGS, RequestId, Seat};
 use crate::charter::amendment::Tenure;
-use crate::charter::order::{Incarnation, OrderError, Roster};
+use crate::charter::order::{Incarnation, Roster};
 use crate::consensus::{Joiners, Reach, Touch};
 use crate::context::host::{Effect, Host};
 use crate::context::{Context, Decision, Situation};
@@ -78,7 +80,7 @@ pub struct Vault<H> {
     cx: Context<H>,
     clock: Box<dyn Fn() -> Duration>,
     era: u32,
-    /// It has taken an order or heard from Raft since it started. Until then it has no new entry to write.
+    /// It has promised an era or heard from Raft since it started. Until then it has no new entry to write.
     has_joined: bool,
     logs: Logs,
     requests: Requests,
@@ -97,11 +99,14 @@ pub struct Vault<H> {
     stall: Option<Stall>,
     stopping: bool,
     journal: Journaling,
-    canvass: Canvass,
-    refused_order: Option<OrderError>,
-    following: Following,
+    reopener: Reopener,
+    wear: Wear,
     /// For each seat, when this box may propose another claim.
     next_claims: BTreeMap<Seat, Duration>,
+    /// Of the seats in `cx`.
+    seating_as_of: Position,
+    /// Its seat is about to be removed.
+    going: bool,
 }
 
 impl<H: Host> Vault<H> {
@@ -113,7 +118,7 @@ impl<H: Host> Vault<H> {
             cx.notice(Notice::StaleDisk);
         }
         let era = found.marks.era;
-        Self {
+        let mut vault = Self {
             logs: (start.ledgers).map(|ledger| {
                 let salvage = std::mem::take(&mut found.salvage[ledger.log()]);
                 let mut log = Replica::new(&mut cx, era, ledger, &start.shelf);
@@ -138,11 +143,14 @@ impl<H: Host> Vault<H> {
             stall: None,
             stopping: false,
             journal: Journaling::new(found, now),
-            canvass: Canvass::default(),
-            refused_order: None,
-            following: Following::default(),
+            reopener: Reopener::default(),
+            wear: Wear::default(),
             next_claims: BTreeMap::new(),
-        }
+            seating_as_of: Position::default(),
+            going: false,
+        };
+        vault.follow_own_seating();
+        vault
     }
 
     pub fn handle(&mut self, event: Event) {
@@ -171,6 +179,7 @@ impl<H: Host> Vault<H> {
             Event::Linked(seat) => {
                 self.cx.linked.insert(seat);
                 self.halted_peers.remove(&seat);
+                self.tell_seating(seat);
                 if let Some(join) = self.last_join {
                     self.cx.send(seat, &Frame::Join(join));
                 }
@@ -209,6 +218,7 @@ impl<H: Host> Vault<H> {
             }
             let own = self.cx.host.release(&self.cx.situation);
             self.receive_parcels(self.cx.me.seat(), own);
+            self.open_what_has_carried();
             // An operator could cut the five leaders off from each other alone, while all other boxes serve.
             let is_open = self.serves() || !self.joiners.make_a_majority_with_us(&self.cx);
             for (log, ruled) in self.logs.iter_mut().zip(&mut ruled) {
@@ -320,7 +330,7 @@ impl<H: Host> Vault<H> {
             marks: self.journal.found.marks,
             recall,
             inexact_reopenings: BTreeSet::from_iter(inexact_eras).len(),
-            refused_order: self.refused_order.map(|error| error.to_string()),
+            refused_order: self.reopener.refusal.map(|error| error.to_string()),
             in_force: self.in_force().clone(),
             roster: Roster::of(self.in_force(), &self.cx.keys.roster_key()),
             logs: std::array::from_fn(|at| {
@@ -344,7 +354,7 @@ impl<H: Host> Vault<H> {
     pub fn takes_requests(&self) -> bool {
         // After a rollback the logs may contradict each other, and only a box that has all that they kept can tell.
         let is_in_era = self.cx.seen.iter().all(|at| at.era() == self.era);
-        self.serves() && is_in_era && self.stall().is_none()
+        self.serves() && is_in_era && self.stall().is_none() && !self.going
     }
 
     fn stall(&self) -> Option<Stall> {
@@ -365,24 +375,31 @@ impl<H: Host> Vault<H> {
 
     fn tick(&mut self, ruled: &mut [Rulings; LOGS]) {
         self.cx.tell(Effect::Tick);
-        for (log, ruled) in self.logs.iter_mut().zip(ruled) {
-            log.tick(&mut self.cx, &self.joiners, ruled);
+        self.follow_own_seating();
+        // Links end by log 0, so it takes each step last.
+        let are_ahead = self.others_have_stepped();
+        for (number, (log, ruled)) in self.logs.iter_mut().zip(ruled).enumerate() {
+            let may_step = number > 0 || are_ahead;
+            log.tick(&mut self.cx, &self.joiners, may_step, ruled);
         }
-        let [first, others @ ..] = &mut self.logs;
         // An amendment of an abandoned fork must not spread to the other logs.
-        if first.agrees() {
-            first.carry_out(&self.cx, None);
-            others
-                .iter_mut()
-                .for_each(|log| log.carry_out(&self.cx, Some(&first.ledger)));
+        if self.logs[0].agrees() {
+            let decision = self.next_decision();
+            let [first, others @ ..] = &mut self.logs;
+            first.carry_out(&self.cx, decision);
+            for log in others {
+                let next = first.ledger.decision(log.ledger.in_force().decisions);
+                log.carry_out(&self.cx, next.cloned());
+            }
         }
         self.renew_journal_if_due();
+        self.going = self.is_going();
         // A leader must lend its blocks, and cannot while it waits for its disk.
-        self.cx.leaving = self.stopping || self.stall().is_some();
+        self.cx.leaving = self.stopping || self.going || self.stall().is_some();
         self.attend_clients();
+        self.tick_reopening();
         // No leader hands its log to a box that has lately announced itself, so one that is leaving does.
         if !self.cx.leaving && self.logs_in_touch(Touch::Interrupted) == LOGS && self.is_seated() {
-            self.following.serves_in(&self.cx, self.era);
             self.last_join = None;
             return;
         }
@@ -394,7 +411,6 @@ impl<H: Host> Vault<H> {
         if self.last_join.replace(join) != Some(join) || self.cx.now >= self.next_announcement {
             self.next_announcement = self.cx.now + self.cx.ticks(ANNOUNCE_TICKS);
             self.cx.broadcast(&Frame::Join(join));
-            self.following.announce(&mut self.cx);
         }
     }
 
@@ -431,7 +447,9 @@ impl<H: Host> Vault<H> {
                     }
                     // Raft speaks in an era only after a majority of chips has accepted it.
                     self.enter(raft.era);
-                    if self.would_displace_own_copy(log.into(), raft) {
+                    if self.would_displace_own_copy(log.into(), raft)
+                        || self.rests_its_tpm(log.into())
+                    {
                         return;
                     }
                 }
@@ -449,13 +467,9 @@ impl<H: Host> Vault<H> {
             Frame::Join(join) if join.incarnation.seat() == from => {
                 self.joiners.heard(&self.cx, join)
             }
-            Frame::Willing(order, seat) if seat == from => {
-                self.canvass.heard(&self.cx, from, order)
-            }
-            Frame::Accepted(order, seat, signature) if seat == from => {
-                self.canvass.heard(&self.cx, from, order);
-                self.count_acceptance(order, from, signature)
-            }
+            Frame::Stance(stance) if stance.incarnation.seat() == from => self.hear_stance(*stance),
+            Frame::Support(support) if support.seat == from => self.hear_support(*support),
+            Frame::Seating(seating) => self.follow_seating(seating),
             Frame::Halted(seat) if seat == from => drop(self.halted_peers.insert(seat)),
             Frame::Detour {
                 from: first,
@@ -476,8 +490,8 @@ impl<H: Host> Vault<H> {
                 Some(frame) => self.receive(from, frame),
             },
             Frame::Join(_)
-            | Frame::Willing(..)
-            | Frame::Accepted(..)
+            | Frame::Stance(_)
+            | Frame::Support(_)
             | Frame::Halted(_)
             | Frame::Host => {}
         }
@@ -486,24 +500,6 @@ impl<H: Host> Vault<H> {
     fn receive_parcels(&mut self, from: Seat, parcels: Vec<Parcel>) {
         for Parcel { log, frame, .. } in parcels {
             self.receive(from, Frame::Log(log, LogFrame::Raft(frame)));
-        }
-    }
-
-    /// An incarnation enters an era at most once, so it never forgets a vote that it gave there.
-    fn enter(&mut self, era: u32) {
-        self.has_joined = true;
-        if era > self.era {
-            self.era = era;
-            self.journal.enter(self.cx.now);
-            self.following.forget_before(era);
-            self.logs
-                .iter_mut()
-                .for_each(|log| log.enter(&self.cx, era));
-            self.requests.dismiss(&mut self.cx);
-            // Both have acted on what a rollback may have undone.
-            self.closing = Closing::default();
-            self.forgetting.begin_anew();
-            self.cx.notice(Notice::Entered(era));
         }
     }
 

@@ -1,41 +1,16 @@
-//! How the custodians' orders come into a vault.
+//! How the custodians' amendments come into a vault.
 
 use std::collections::BTreeSet;
 
 use super::Vault;
-use crate::base::{Seat, Signature};
-use crate::charter::amendment::{Amendment, CharterCommand, InForce, Provision, Tenure};
+use crate::base::Seat;
+use crate::charter::amendment::{Amendment, CharterCommand, InForce};
 use crate::charter::formats::FORMATS;
-use crate::charter::order::{OrderError, OrderId, Signed, SignedOrder};
+use crate::charter::order::{OrderError, Signed};
 use crate::context::host::Host;
 use crate::ledger::command::Command;
-use crate::operator::are_connected;
 
 impl<H: Host> Vault<H> {
-    /// Takes an order. `Ok` means that it is well signed; `status` then shows what came of it.
-    pub fn submit(&mut self, signed: SignedOrder) -> Result<(), OrderError> {
-        // Accepting is only a promise. Whoever opens a log checks the order again, against its copy.
-        signed.verify(self.in_force(), &self.cx.keys.roster_key())?;
-        if self.serves() {
-            signed.check_office(self.in_force())?;
-        }
-        // Incarnations are random, so no order that was signed before this start can name this one.
-        if !signed.order.incarnations.contains(&self.cx.me) {
-            return Err(OrderError::NotNamed);
-        }
-        if self.cx.keys.would_skip_eras(&signed.order) {
-            return Err(OrderError::SkipsEras);
-        }
-        // A rival, or another log's leader, can bring this box into the era before its chip hears of the order.
-        self.follow(signed.clone());
-        if signed.order.era <= self.era {
-            return Err(OrderError::OldEra(self.era));
-        }
-        self.canvass.begin(signed);
-        self.refused_order = None;
-        Ok(())
-    }
-
     /// Takes an amendment. `Ok` means that log 0 will hear of it; `in_force` then shows whether a rival won.
     pub fn amend(&mut self, mut signed: Signed<Amendment>) -> Result<(), OrderError> {
         if !self.serves() {
@@ -47,26 +22,7 @@ impl<H: Host> Vault<H> {
         if !FORMATS.includes(next.format) {
             return Err(OrderError::UnknownFormat(next.format));
         }
-        // Seats that are changing hands have no say in a reopening, so a majority must stay as it is.
-        let steady = |tenure: &Tenure| {
-            self.logs
-                .iter()
-                .all(|log| log.ledger.in_force().counts(*tenure))
-        };
-        // The boxes that are down may be gone for good, and a mistyped seat must not cost the last majority.
-        let up = |it: &Tenure| it.seat == self.cx.me.seat() || self.cx.linked.contains(&it.seat);
-        let staying = Vec::from_iter(next.counted().filter(steady).filter(up));
-        if staying.len() < next.charter.majority() {
-            return Err(OrderError::TooManyNewChips);
-        }
-        // A retired chip loses its vote and its links at once.
-        let voting = staying.iter().filter(|it| self.seems_to_vote(it.seat));
-        let links = voting.map(|it| (it.seat, self.cx.host.reached_by(&self.cx, it.seat)));
-        if matches!(signed.order.change, Provision::NewChip { .. })
-            && !are_connected(next.charter.majority(), &links.collect())
-        {
-            return Err(OrderError::TooFewVotes);
-        }
+        self.could_serve(&next)?;
         // Anyone can add signatures of their own, and the ledger would keep them for good.
         let has_a_say = |key| {
             [in_force, &next]
@@ -104,18 +60,5 @@ impl<H: Host> Vault<H> {
     /// Those that log 0 has carried out after this serial, the oldest first.
     pub fn amendments(&self, after: u32) -> impl Iterator<Item = &Signed<Amendment>> {
         self.logs[0].ledger.amendments(after)
-    }
-
-    /// Counts others' acceptances of an order, whatever this chip makes of it.
-    pub(super) fn follow(&mut self, signed: SignedOrder) {
-        if signed.order.era >= self.era {
-            self.following.follow(&self.cx, signed);
-        }
-    }
-
-    pub(super) fn count_acceptance(&mut self, order: OrderId, seat: Seat, signature: Signature) {
-        if let Some(era) = self.following.count(&self.cx, order, seat, signature) {
-            self.enter(era);
-        }
     }
 }

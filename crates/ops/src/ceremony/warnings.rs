@@ -33,11 +33,8 @@ pub fn of_charter(charter: &Charter) -> Vec<String> {
         issuers.any(|issuer| charter.custodians.iter().any(|key| key.0 == issuer.0)),
         "a custodian's key is also an issuer's, and an issuer's key is always online",
     );
-    for site in charter.seats.chunk_by(|one, next| one.site == next.site) {
-        warn(
-            charter.seats.len() - site.len() < charter.majority(),
-            &format!("if site {} is lost, every key is lost", site[0].site),
-        );
+    for site in vital_sites(charter) {
+        warn(true, &format!("if site {site} is lost, every key is lost"));
     }
     warn(
         charter.allowance < FEW,
@@ -55,6 +52,13 @@ pub fn of_charter(charter: &Charter) -> Vec<String> {
     );
     warn(charter.test_fleet, "the fleet's secrets will be public");
     warnings
+}
+
+/// Those without which there is no majority.
+pub fn vital_sites(charter: &Charter) -> impl Iterator<Item = u8> {
+    let elsewhere =
+        move |site| (charter.all_seats()).filter(move |it| charter.site_of(*it) != Some(site));
+    (0..charter.sites() as u8).filter(move |site| elsewhere(*site).count() < charter.majority())
 }
 
 /// Those of a charter before founding, when its budgets are still as they were typed.
@@ -111,20 +115,14 @@ pub fn of_amendment(amendment: &Amendment, now: &Status) -> Vec<String> {
     warnings
 }
 
-/// Nobody can tell a true incarnation, term or proof by reading it, so each must come from a box's report.
+/// Nobody can tell a true term or proof by reading it, so each must come from a box's report.
 pub fn of_reopening(order: &Reopening, witnesses: &[Status]) -> Vec<String> {
     let is_reported = |shows: &dyn Fn(&Status) -> bool| witnesses.iter().any(shows);
-    let has_copy = |(log, copy): (usize, &_)| {
-        is_reported(&|it| {
-            it.logs[log].copy == *copy && order.incarnations.contains(&it.incarnation)
-        })
-    };
-    let runs = |one: &_| is_reported(&|it| it.incarnation == *one);
+    let has_copy = |(log, copy): (usize, &_)| is_reported(&|it| it.logs[log].copy == *copy);
     let follows =
         |it: &Status| it.era.checked_add(1) == Some(order.era) && it.era_proof == order.previous;
     let gave_roster = |it: &Status| order.roster.as_ref() == Some(&it.roster);
     [
-        (order.incarnations.iter().all(runs), "running boxes"),
         (order.copies.iter().enumerate().all(has_copy), "copies"),
         (is_reported(&follows), "era"),
         (is_reported(&gave_roster), "list of custodians"),

@@ -4,17 +4,19 @@
 use std::fmt::{self, Display, Formatter};
 
 use aws_lc_rs::digest::{SHA256, digest};
+use hushvault_kernel::Seat;
 use hushvault_kernel::amendment::{Amendment, Provision};
 use hushvault_kernel::budget::Budget;
-use hushvault_kernel::charter::{Charter, PublicKey};
+use hushvault_kernel::charter::{Charter, PublicKey, SeatHolder};
 use hushvault_kernel::edition::Edition;
 use hushvault_kernel::order::{Reopening, Signed};
 use hushvault_kernel::releases::{Approvals, TpmTerms};
+use hushvault_kernel::tuning::{PERMIT_REST, PERMIT_USES_IN_A_ROW};
 use hushvault_platform::Report;
 use hushvault_protocol::fleet::{Gateway, Stretching};
 use hushvault_protocol::token::Issuers;
 
-use super::{KeyKind, Paper, Review, Statement, warnings};
+use super::{KeyKind, Paper, Progress, Review, Statement, warnings};
 
 /// Shows what it holds to a person.
 pub struct Words<'a, T>(pub &'a T);
@@ -25,6 +27,7 @@ impl Display for Words<'_, Review<'_>> {
             file,
             custodians,
             warnings,
+            outlook,
         } = self.0;
         match file.fleet() {
             Some(fleet) => writeln!(f, "Order {} for fleet {fleet}", file.id())?,
@@ -42,10 +45,12 @@ impl Display for Words<'_, Review<'_>> {
                 Words(order)
             )?,
             Paper::Reopening(Signed { order, .. }) => Words(order).fmt(f)?,
+            Paper::Former(Signed { order, .. }) => Words(&order.terms()).fmt(f)?,
             Paper::Amendment(Signed { order, .. }) => {
                 writeln!(f, "{}{}", Words(order), caution(&order.change))?
             }
         }
+        outlook.iter().try_for_each(|it| it.fmt(f))?;
         // Anyone can add signatures of their own, and so scroll the order's words off the screen.
         let mut signers = Vec::from_iter(file.signatures().into_iter().map(|(key, _)| key));
         signers.retain(|key| custodians.contains(key));
@@ -81,6 +86,12 @@ fn caution(change: &Provision) -> &'static str {
         Provision::Format { .. } => {
             "No box can then go back to a release that does not know it. Check that the new release has served well."
         }
+        Provision::StandingPermit { granted: true } => {
+            "It undoes nothing. But nobody will have to ask why the fleet stopped, so see that someone looks into each alert."
+        }
+        Provision::StandingPermit { granted: false } => {
+            "A closed vault will then wait for the custodians, at any hour."
+        }
         Provision::Custodians { .. } => {
             "Anyone not listed loses their say for good. Confirm each key with its owner. Every new custodian must sign \
              too, and as many of this list as it needs."
@@ -94,6 +105,9 @@ fn caution(change: &Provision) -> &'static str {
         Provision::FleetFile(_) => {
             "Phones that take it stop using any address not listed, and records keep its cost for life. Confirm \
              who owns each name, and that the slowest phone can afford the cost."
+        }
+        Provision::Seats(_) => {
+            "Each new chip gets the fleet's secrets. Confirm its identity with the factory, and where it stands."
         }
         Provision::NewChip { .. } => {
             "That chip gets the fleet's secrets. Confirm its identity with the factory."
@@ -138,9 +152,22 @@ impl Display for Words<'_, Amendment> {
             Provision::Format { format } => {
                 writeln!(f, "switch the fleet to format {format}, for good.")
             }
+            Provision::StandingPermit { granted: true } => writeln!(
+                f,
+                "let the vault reopen itself whenever a majority of its chips are exact: {PERMIT_USES_IN_A_ROW} times in \
+                 a row, and once more for every {} hours without.",
+                PERMIT_REST.as_secs() / 3600
+            ),
+            Provision::StandingPermit { granted: false } => {
+                writeln!(f, "withdraw the standing permit.")
+            }
             Provision::Releases(approvals) => write!(f, "from now on, {}", Words(approvals)),
             Provision::FleetFile(edition) => {
                 write!(f, "give phones a new fleet file.\n{}", Words(edition))
+            }
+            Provision::Seats(target) => {
+                writeln!(f, "go, seat by seat, to these seats and no others.")?;
+                target.iter().try_for_each(|it| Words(&it).fmt(f))
             }
             Provision::NewChip { seat, chip } => {
                 writeln!(
@@ -209,8 +236,8 @@ impl Display for Words<'_, Reopening> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Reopening {
             era,
-            incarnations,
             copies,
+            without,
             inexact,
             successions,
             roster,
@@ -229,16 +256,17 @@ impl Display for Words<'_, Reopening> {
                 roster.serial
             )?;
         }
-        let seats: Vec<_> = incarnations.iter().map(|one| one.seat()).collect();
         writeln!(
             f,
-            "Reopen the vault in era {era}, with the {} boxes in seats {seats:?}.",
-            seats.len()
+            "Reopen the vault once, in era {era} or later, whatever boxes restart meanwhile."
         )?;
+        if !without.is_empty() {
+            writeln!(f, "Leave out the boxes in seats {without:?}.")?;
+        }
         for (log, copy) in copies.iter().enumerate() {
             writeln!(
                 f,
-                "  log {log} goes on from entry {}, written in era {}",
+                "  log {log} goes on from entry {}, written in era {}, or from a later one",
                 copy.index,
                 copy.era()
             )?;
@@ -289,9 +317,26 @@ impl Display for Words<'_, Statement> {
         if charter.tpm.is_some() {
             let count = status.inexact_reopenings;
             writeln!(f, "Reopenings that gave up exactness: {count}")?;
+            let permit = in_force.permit;
+            writeln!(f, "Reopenings under the standing permit: {}", permit.uses)?;
+            match permit.is_granted {
+                true => writeln!(
+                    f,
+                    "That permit is in force, for {} more in a row.",
+                    permit.left()
+                )?,
+                false => writeln!(f, "No such permit is in force.")?,
+            }
         }
         Words(charter).fmt(f)?;
-        for seat in &in_force.changing_hands {
+        if let Some(progress) = Progress::of(in_force).filter(Progress::has_more_to_begin) {
+            writeln!(f, "{progress}")?;
+        }
+        for seat in in_force
+            .changing_hands
+            .iter()
+            .filter(|it| in_force.is_wanted(**it))
+        {
             writeln!(f, "The chip in seat {seat} is not yet swapped in.")?;
         }
         writeln!(f, "Amendments carried out: {}", in_force.serial())?;
@@ -361,9 +406,8 @@ impl Display for Words<'_, Charter> {
             Words(&charter.issuers)
         )?;
         writeln!(f, "Seats:")?;
-        for (seat, holder) in charter.all_seats().zip(&charter.seats) {
-            let chip = KeyKind::Chip.print(&holder.chip.0);
-            writeln!(f, "  {seat:>3}, site {}: {chip}", holder.site)?;
+        for seat in charter.all_seats() {
+            Words(&(seat, charter.seats[usize::from(seat)])).fmt(f)?;
         }
         // This comes last, or the seats would scroll it off the signer's screen.
         match &charter.tpm {
@@ -374,6 +418,17 @@ impl Display for Words<'_, Charter> {
             ),
             Some(terms) => Words(terms).fmt(f),
         }
+    }
+}
+
+impl Display for Words<'_, (Seat, SeatHolder)> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let (seat, SeatHolder { site, chip }) = self.0;
+        writeln!(
+            f,
+            "  {seat:>3}, site {site}: {}",
+            KeyKind::Chip.print(&chip.0)
+        )
     }
 }
 

@@ -48,6 +48,11 @@ impl Repair {
         errands.filter(|it| it.denials.len() >= peers).count() as u64
     }
 
+    /// The seats have changed, so the denials count no more.
+    pub fn ask_anew(&mut self) {
+        self.errands.values_mut().for_each(|it| it.denials.clear());
+    }
+
     /// Finds the gaps. Returns whether a segment has newly proved damaged. `spare` are the files on this disk.
     pub fn review(&mut self, cx: &mut Context, files: &Files, spare: &[Name]) -> bool {
         let (mut before, mut count) = (std::mem::take(&mut self.errands), 0);
@@ -147,9 +152,11 @@ impl Repair {
         if source.leaves_to_a_neighbour(cx, from, bytes, self.waiting_since) {
             return errand.asking.start_over(cx.now + cx.tuning.tick);
         }
-        errand.denials.extend(names.is_empty().then_some(from));
+        // A box that has no seat yet may well have nothing.
+        let is_seated = cx.charter.all_seats().any(|it| it == from);
+        (errand.denials).extend((names.is_empty() && is_seated).then_some(from));
         (errand.offer, errand.offered_by) = (names, Some(from));
-        errand.was_cut_short = is_early || is_ahead;
+        errand.was_cut_short = is_early || is_ahead || !is_seated;
     }
 
     /// Call it once the ledger has taken the survey, and the gaps have been reviewed.

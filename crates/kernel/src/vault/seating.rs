@@ -1,0 +1,120 @@
+//! How a box follows a change of seats, and when it lets one go ahead. No count rests on this, only the service.
+
+use std::collections::BTreeSet;
+
+use super::Vault;
+use crate::base::Seat;
+use crate::charter::amendment::{CharterCommand, InForce};
+use crate::charter::order::OrderError;
+use crate::context::host::Host;
+use crate::frames::{Frame, Seating};
+use crate::operator::{Notice, are_connected};
+
+impl<H: Host> Vault<H> {
+    fn in_each_log(&self) -> impl Iterator<Item = &InForce> {
+        self.logs.iter().map(|log| log.ledger.in_force())
+    }
+
+    fn own_seating(&self) -> Seating {
+        Seating {
+            as_of: self.logs[0].ledger.tip().through,
+            seats: self.in_force().charter.seats.clone(),
+            coming: self.in_force().coming().collect(),
+        }
+    }
+
+    pub(super) fn follow_own_seating(&mut self) {
+        self.follow_seating(self.own_seating());
+    }
+
+    pub(super) fn follow_seating(&mut self, new: Seating) {
+        if new.as_of < self.seating_as_of {
+            return;
+        }
+        self.seating_as_of = new.as_of;
+        if (&new.seats, &new.coming) != (&self.cx.charter.seats, &self.cx.coming) {
+            (self.cx.charter.seats, self.cx.coming) = (new.seats, new.coming);
+            let (seats, coming) = (self.cx.charter.size(), self.cx.coming.len());
+            self.cx.notice(Notice::Seats { seats, coming });
+        }
+    }
+
+    /// A box with an old or empty disk would not know its neighbours, or even its own site.
+    pub(super) fn tell_seating(&mut self, to: Seat) {
+        if self.in_force().target != self.cx.keys.founding().target {
+            self.cx.send(to, &Frame::Seating(self.own_seating()));
+        }
+    }
+
+    /// Whether the other logs have taken every step that log 0 has begun.
+    pub(super) fn others_have_stepped(&self) -> bool {
+        let first = self.in_force();
+        let begun = first.stepping.map_or(first.decisions, |it| it.number);
+        (self.in_each_log().skip(1)).all(|it| it.decisions >= begun && it.stepping.is_none())
+    }
+
+    /// What the leader of log 0 decides by itself.
+    pub(super) fn next_decision(&self) -> Option<CharterCommand> {
+        let (now, after) = (self.in_force(), self.in_force().decisions);
+        // A seat that has no vote has nothing to lose.
+        let is_vacant = |seat: &Seat| now.charter.site_of(*seat).is_none();
+        let is_idle = |seat: &Seat| now.stepping.is_none_or(|it| it.seat != *seat);
+        if let Some(seat) = now.awaited().filter(is_vacant).find(is_idle) {
+            return Some(CharterCommand::HandedOver { after, seat });
+        }
+        let seat = now.next_step().filter(|_| now.stepping.is_none())?;
+        let is_safe = match is_vacant(&seat) {
+            true => self.joiners.is_fit(&self.cx, now.tenure(seat)),
+            false => {
+                let others = now
+                    .counted()
+                    .filter(|it| it.seat != seat && self.votes(it.seat));
+                2 * others.count() >= now.charter.size()
+            }
+        };
+        (is_safe && self.others_have_stepped()).then_some(CharterCommand::StepBegun { after, seat })
+    }
+
+    /// Its seat is being removed.
+    pub(super) fn is_going(&self) -> bool {
+        let (me, now) = (self.cx.me.seat(), self.in_force());
+        (now.stepping).is_some_and(|it| it.seat == me && it.site.is_none())
+    }
+
+    /// Whether the vault would serve, and could be reopened, with the chips that `next` keeps.
+    pub(super) fn could_serve(&self, next: &InForce) -> Result<(), OrderError> {
+        // Seats that are changing hands have no say in a reopening, so a majority must stay as it is.
+        let steady = |it: &_| self.in_each_log().all(|log| log.counts(*it));
+        let staying = next.counted().filter(steady).map(|it| it.seat);
+        // The boxes that are down may be gone for good, and a mistyped seat must not cost the last majority.
+        let staying = BTreeSet::from_iter(staying.filter(|seat| self.is_up(*seat)));
+        if staying.len() < next.charter.majority() {
+            return Err(OrderError::TooManyNewChips);
+        }
+        if next.retired.len() == self.in_force().retired.len() {
+            return Ok(());
+        }
+        // A retired chip loses its vote and its links at once. Other logs may be a step ahead, and need more votes.
+        let voting = staying.into_iter().filter(|seat| self.seems_to_vote(*seat));
+        let links = voting.map(|seat| (seat, self.cx.host.reached_by(&self.cx, seat)));
+        let is_adding = next.stepping.is_some_and(|it| it.site.is_some());
+        let needed = (next.charter.size() + usize::from(is_adding)) / 2 + 1;
+        let serves = are_connected(needed, &links.collect());
+        serves.then_some(()).ok_or(OrderError::TooFewVotes)
+    }
+
+    /// A seat whose box has no vote costs nothing. One that has goes only while nothing else is changing.
+    pub(super) fn could_spare(&self, seat: Seat, next: &InForce) -> bool {
+        let is_still =
+            |it: &InForce| it.next_step().is_none() && it.counted().count() == it.charter.size();
+        self.could_serve(next).is_ok() && (!self.votes(seat) || self.in_each_log().all(is_still))
+    }
+
+    fn votes(&self, seat: Seat) -> bool {
+        self.is_up(seat) && self.seems_to_vote(seat)
+    }
+
+    fn is_up(&self, seat: Seat) -> bool {
+        seat == self.cx.me.seat() || self.cx.linked.contains(&seat)
+    }
+}
