@@ -80,13 +80,16 @@ impl Loot {
                 Envelope::Finish(envelope) => {
                     // A ticket's key comes from its contents, of whatever length.
                     let open = |len| {
-                        unsealer.finish(envelope, |all: &[[u8; 9]; TICKET_ROOM / 9]| {
-                            let contents = &all.as_flattened()[..len];
-                            TicketKey::new(blake3::keyed_hash(&ticket_keys, contents).into())
-                        })
+                        unsealer.finish(
+                            envelope,
+                            |all: &([[u8; 32]; 8], [u8; TICKET_ROOM % 32])| {
+                                let contents = &postcard::to_stdvec(all).unwrap()[..len];
+                                TicketKey::new(blake3::keyed_hash(&ticket_keys, contents).into())
+                            },
+                        )
                     };
                     let (ticket, finish) = (0..=TICKET_ROOM).find_map(open).unwrap();
-                    self.tickets.extend(ticket.as_flattened());
+                    self.tickets.extend(postcard::to_stdvec(&ticket).unwrap());
                     let finish = finish.message.unwrap();
                     if let Finish::Enroll(enroll) = &finish {
                         self.pepper_check = enroll.record.pepper_check;
