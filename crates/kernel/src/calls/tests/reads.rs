@@ -39,6 +39,8 @@ impl Aged {
             };
             home.assume(Command::Tally(tally), keys);
         }
+        // The last entry may have made a young segment, and a fold comes only with a later cut.
+        home.begin_next_entry();
         home.shed_everything(&mut disk, keys);
         Self { scene, home, disk }
     }

@@ -69,7 +69,6 @@ impl Ledger {
 
     /// Merges every row into segments, and lets a window of entries pass, so that memory has none.
     pub(crate) fn shed_everything(&mut self, disk: &mut MemoryDisk, keys: &Keys) {
-        self.begin_next_entry();
         self.cut(Cut {
             folds: true,
             ..Cut::EVERYTHING
