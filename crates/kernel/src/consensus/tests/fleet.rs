@@ -101,8 +101,9 @@ impl Fleet {
             number: 0,
             seen: cx.seen,
             stamps: Default::default(),
-            heads: Default::default(),
             commands: vec![],
+            // No command takes them.
+            heads: postcard::from_bytes(&encode(&vec![0_u8; shape.entry_bytes])).unwrap(),
         });
         let (links, proposed) = Default::default();
         let mut fleet = Self {
