@@ -32,4 +32,7 @@ The price is that a box which dies in the instant of its step gets a seat all th
 - The ceremony counted the exact marks of chips that were not yet swapped in, and so never gave up exactness where it had to.
 - With two reopenings and an order that replaces another, the model was stopped at 2.4 GB. That case has one reopening.
 
+**Planted bugs,** in 30 seeds on TPMs. A step above the floor was caught by 30, and a seat that counts too soon by 2. A step that is recorded before the voters change, and a target that counts at once, were caught by 18 and 11,
+but only because service ended. The commits that those two lose are shown by the model alone.
+
 **Cost.** Each step takes a few commits in each log, and on TPMs two advances in each. From 5 boxes to 15 took 5.2 s, and back 5.7 s, with no accounts, a debug build and sites 20 ms apart: one run of the first design, on three cores.

@@ -145,7 +145,8 @@ impl World {
                 self.follow_for(works, 3 * span)?;
                 self.heal(&ways);
                 if !self.follow_until(works, seconds(30), Self::serves_everywhere)? {
-                    return Err(format!("a cut closed the vault\n{}", self.describe_fleet()));
+                    let what = broken(5, "the boxes are up and connected again, and do not serve");
+                    return Err(format!("{what}\n{}", self.describe_fleet()));
                 }
             }
         }
