@@ -58,8 +58,8 @@ export type Heard = {
   kind: "probe" | "open" | "finish";
   message: Uint8Array;
   ticket?: Uint8Array;
-  /** The packet's call id, and then its box. */
-  label?: Uint8Array;
+  /** What is not random in a packet's head: how a call's id begins, and its box. */
+  label?: [string, number];
 };
 /** One stretch. `password` and `stretched` are the client's own buffers, to see whether it wipes them. */
 type Run = { text: string; from: number; until?: number; password: Uint8Array; stretched: Uint8Array };
@@ -205,7 +205,8 @@ export class FakeFleet {
     fetch: async (url, { body }) => {
       const [site, packet] = [Number(/site(\d+)/.exec(url)?.[1]), body as Uint8Array];
       const { secret, ...call } = await unsealCall(packet.subarray(28, -16));
-      const heard = { site, at: this.now, label: packet.subarray(17, 26), ...call };
+      const mark = call.kind === "probe" ? "" : String.fromCharCode(...packet.subarray(17, 19));
+      const heard: Heard = { site, at: this.now, label: [mark, packet[25]!], ...call };
       this.heard.push(heard);
       const reply = await this.scripts[site]!(heard, bytesToHex(packet.subarray(17, 25)));
       if (reply === "reset") throw new TypeError("fetch failed");

@@ -65,7 +65,7 @@ test("a phone that is told to wait tells the app at once, stays away that long, 
   assert.deepEqual(told, [["overload", 0]]);
   const gaps = fleet.heard.slice(1).map(({ at }, before) => at - fleet.heard[before]!.at);
   assert.ok(gaps.length >= 3 && gaps.slice(1).every((gap) => gap >= 3000 && gap <= 4501), gaps.join());
-  const labels = fleet.heard.map(({ label }) => [Buffer.from(label!).toString("latin1", 0, 2), label![8]]);
+  const labels = fleet.heard.map(({ label }) => label);
   assert.deepEqual(labels, [["wt", 255], ...gaps.map(() => ["wt", 254])]);
 });
 
