@@ -64,7 +64,7 @@ fn only_consensus_names_the_raft_crate() {
 /// reaching a file, a socket, a thread, a clock or the environment.
 #[test]
 fn the_kernel_uses_no_part_of_std_that_reaches_outside() {
-    let allowed = "array cmp collections hint io iter mem ops sync time";
+    let allowed = "array borrow cmp collections hint io iter mem ops sync time";
     for (path, code) in sources("src") {
         for used in code.split("std::").skip(1).map(word) {
             assert!(allowed.split(' ').any(|it| it == used), "{path}: {used}");
