@@ -29,3 +29,4 @@ One guess was wrong: that `denied` never comes to a phone with good credentials.
 ## The tests
 
 No test was shortened. Those over about 6 s got `#[ignore = "slow"]`, but for one or two in each area, and CI runs them all.
+`cargo test --workspace` then took 4 min 6 s after the build, in one run on two cores of a busy machine. The fleets took 144 s of that, since they run five boxes to a core.
