@@ -33,7 +33,7 @@ Only the chosen one was built. The others were weighed by argument.
 - **Every second ballot is lean:** it names the oldest copies that a majority and the order allow. So a host that shows a long copy and never opens it costs one attempt, if the custodians were not shown that copy.
 - **Renewal** closes the stranded bug.
 
-The model has the promise as a step of its own, and four new planted bugs, each of which gives a counterexample. Its scopes for one signing, rival ballots and renewal have 2.3, 1.1 and about 0.5 million states. It has one log, so that an order is spent only by all five rests on the proof and the simulator.
+The model has the promise as a step of its own, and four new planted bugs, each of which gives a counterexample. Its scopes for one signing, rival ballots and renewal have 2.3, 1.1 and 1.7 million states. It has one log, so that an order is spent only by all five rests on the proof and the simulator.
 
 ## What it costs
 
@@ -48,4 +48,4 @@ The kernel grew, since drafting moved into it, and the tool shrank by less than 
 
 - The first rule let a box promise on any recent word of willingness. One host could then replay old words, strand its own box, and have the fleet renew, for ever. Now only words for that very era count.
 - The tool first checked a late witness against a fresh draft, which includes that witness's own copy and so always passes. It now checks against the boxes that the signers were shown.
-- The simulator rolled one log back by signing for an older copy. Boxes now choose the fresher one, and three seeds of 150 failed for want of a rollback. It now forges the ballot, which also tests the chips against a drafter that lies.
+- The simulator rolled one log back by signing for an older copy. Boxes now choose the fresher one, and three seeds of 150 failed for want of a rollback. It now forges the ballot, which also tests the chips against a drafter that lies. At first it did so before a majority had promised, so the others went on to a later era with no rollback.

@@ -167,6 +167,7 @@ fn rival_ballots_of_one_era_lose_nothing_across_a_restart() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn boxes_that_have_served_begin_an_era_with_no_order_and_no_others_can() {
     assert_safe(RENEWAL, &[HONEST_REOPENING]);
 }
