@@ -35,5 +35,17 @@ Fewer than one recovery in a thousand failed.
 
 ## The storm
 
-At a sixth and at a sixteenth of its rate, 98 to 99.5% of recoveries failed in each of three runs. **Those runs do not count,** since the generator was 13 to 19 s behind, by [a fault of its own](a-lean-generator.md#what-went-wrong).
-By arithmetic, three boxes serve at most 5,500 a second, and a sixth is 12,500.
+This ran on six cores of a busy machine with AVX-512, with 150,000 aged accounts. Each of the three boxes that stay had a core, the gateways shared one, and the load had two. Figures are for the phase `storm`, three runs each. No recovery failed.
+
+| share of the storm's rate | a fiftieth | a twenty-fifth |
+|---|---|---|
+| calls served a second | 1,545, 1,545, 1,544 | 3,064, 3,066, 3,065 |
+| recoveries: p50, ms | 109, 104, 107 | 174, 161, 158 |
+| recoveries: p99 of the worst 10 s | 459, 452, 456 | 614, 467, 479 |
+| wrong passwords: the same | 775, 769, 772 | 890, 775, 785 |
+| enrollments: the same | 544, 540, 539 | 707, 547, 557 |
+| µs a call at boxes | 650, 597, 635 | 552, 500, 486 |
+| the generator's lag at p99, ms | 6, 4, 6 | 50, 7, 8 |
+
+**The target's load for each core, a sixth, has no valid run.** By arithmetic three boxes serve at most 5,500 tries a second, and a sixth is 12,500.
+On the quiet machine, 98 to 99.5% of recoveries failed at a sixth and at a sixteenth. But the generator was 13 to 19 s behind, by [a fault of its own](a-lean-generator.md#what-went-wrong), and those runs were not repeated after the fix.
