@@ -25,6 +25,24 @@ The news came a commit late, so [a burst got through](bugs/a-burst-of-opens.md),
 And only the token tells of an account with many sign-ins. So a box still counts tokens and accounts after decryption, in the same table.
 A byte of the pass that is derived from the account would show that earlier, but would let eavesdroppers link a person's sign-ins.
 
+## Both designs on the same floods
+
+Honest p99 in ms, one run each. No honest call failed in any.
+
+| | calm | flood |
+|---|---|---|
+| `flood-after-calm.toml` on a quiet AMD EPYC, five boxes of one core: gossip | 115 | 145 |
+| counting in one place | 117 | 156 |
+
+The generator reached 19,000 hostile calls a second, which is 5.3 times the honest ones and not the ten that it was asked for.
+
+| `admission-attacks.toml` at half its rates, on four cores of a busy machine | calm | junk | replay | flood | own, direct | insider | tokenless |
+|---|---|---|---|---|---|---|---|
+| release 0.1.0 | 102 | 104 | 101 | 105 | 99 | 106 | 103 |
+| now, with a stolen key for the direct attacks | 102 | 102 | 118 | 108 | 100 | 105 | 102 |
+
+Neither of these filled the boxes. Floods that do have been run only against the scheduler, in its tests. What the followers gain was not measured again.
+
 ## What it costs
 
 - Sites do not know of each other's counts. A set of passes takes up to five times as many calls to sink, and an overheard call looks new once in each site.

@@ -28,3 +28,23 @@ The libraries of 0.1.0 reject a reply with a byte more. A new version of the pac
 An old phone draws those once in 65,536 calls, and then takes that call's refusals for silence.
 
 A probe could have told the wait more cheaply than a call. But phones also probe while the person types, and to find the nearest site, and a refusal would mislead both.
+
+## Figures
+
+**The targets are not met.** They were 95% of the best rate at up to three times the limit, a median under 300 ms at 1.4 times, and calm two seconds afterwards.
+Each row is one run of `workloads/surge.toml` with lean phones, and none had a violation. The parts of the design were not measured apart. In parentheses is the median wait in ms, or a dash if most failed.
+
+| tries served a second | the limit | 1.4 times | 3 times | 2 to 6 s after, median |
+|---|---|---|---|---|
+| **A quiet AMD EPYC.** Three boxes of one core, before | 5,535 (99) | 6,504 (172) | 2,067 (-) † | 10,900 † |
+| the first version, without point 6 | 5,516 (109) | 6,740 (334) | 4,279 (-) † | 7,290 † |
+| Three gateways on one core, before | 9,738 (112) | 8,227 (3,310) | 3,619 (-) † | 9,930 † |
+| the first version | 3,435 (-) | 0 † | 0 † | 12,200 † |
+| **Four cores of a busy machine, as it is now.** Five boxes on one core, without vectors | 1,392 (109) | 1,631 (734) | 1,444 (-) | 490 |
+| One gateway with a fifth of a core, in one site | 1,518 (72) | 1,936 (85) | 1,362 (-) | 84 |
+
+† The generator was a second or more behind, so the row shows little of the fleet. It falls over the same cliff, once its phones turn to HTTPS.
+
+With five boxes on one core, finishes were still shed and sent again, and most calls crossed between sites. We did not trace that.
+
+By arithmetic, 95% is out of reach where gateways are the narrow part. At three times the limit two people are refused for each who is served, about three times each. A refusal would have to cost a hundredth of a try, and one datagram costs more.
