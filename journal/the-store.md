@@ -13,6 +13,7 @@ A restart, a late box, a rebuild, a repair and the conversion from 0.1.0 all use
 | **A damaged segment is never merged.** Later changes pile up above it, and its pages are fetched by name. | The first design merged it, and wrote a *hole* for the lost range. Holes needed a filler, a rule for how new that must be, and the inputs kept anyway. They also gave one name two layouts. We built them (see [segments](segments.md)) and took them out. |
 | **A box that rebuilds merges its own changes at once,** over nothing. | To drop them and fetch later needs a rule for when a voter may acknowledge, and a chain that never expires until 23 boxes have merged it. This way a box keeps all that it acknowledges. |
 | **Partitions are halved as a log grows,** from 1 to 1,024. The halves share their parent's files until they fold. | With 1,024 from the start, a fleet of 5,000 accounts would have 5,000 files on each box after one sweep. |
+| **They are halved too while a lap is shorter than the window.** | By accounts alone, a fleet of a million at peak had 30 frozen tables in each partition, and searched them all for each tally. With no merges at all, that took applying from 2.6 to over 8.7 µs a try. |
 | **A block is a file,** from one cut to the next. A flush writes the open block again, under a new name. | Appending needs padding, a way to find the next block after damage, and a second kind of fetch. Rows in the snapshot itself would put records under the journal's key, which never rotates. |
 | **A rotten chain is written again from memory.** | Fetching the block fails when every box has lost it, though all 45 still know what it held. The old store had a state, a flag and a runbook page for that. |
 | **A box that is too far behind loads a new ledger** beside its old one, with the code of a start. | Jumping in place leaves it with no usable ledger if its peer dies halfway. |
@@ -31,7 +32,16 @@ A restart, a late box, a rebuild, a repair and the conversion from 0.1.0 all use
 
 ## Figures
 
-FIGURES
+One run of `bench/rebuild --sites 1,1,1 --accounts 8000000 --records 8000000 --mistyped 0.9`, on four cores of a busy machine:
+
+| | measured | |
+|---|---|---|
+| disk for an account | 214 B | with at most one typo; [238 B](segments.md#figures) with up to five |
+| from a kill until ready, with an empty page cache | 1.0 s | the old store took 2.8 s with 4 million accounts |
+| a wiped box's rebuild, over 80 ms | 127 MB/s | both lenders led logs, and so lent 62 MB/s each |
+
+The rest is arithmetic. At peak each log changes about 1.5 MB a second, of which two thirds are rows. That is 29 cuts a second on a box, each of which writes 2.7 MB of young segment, and a 32nd of an old one of 46 MB.
+So merges write 120 MB a second with a billion accounts, and 200 with three.
 
 ## What is still weak
 

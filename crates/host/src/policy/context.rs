@@ -7,7 +7,7 @@ use super::messages::{LogMessage, Message};
 use super::tuning::BUSY_STORE_JOBS;
 use super::upkeep::store::{Job, Task};
 use super::words::Notice;
-use crate::kernel::{JournalJob, Outcome, RequestId, Seat, Situation, StoreJob, Wire};
+use crate::kernel::{JournalJob, LOGS, Outcome, RequestId, Seat, Situation, StoreJob, Wire};
 
 /// What the engine leaves for the box to carry out.
 pub enum Effect {
@@ -37,6 +37,8 @@ pub struct Shared {
     pub duty: Duty,
     /// Store jobs that are not yet done.
     pub store_backlog: usize,
+    /// For each log, the peer of each request for pages that is on its way.
+    pub lenders: [Vec<Seat>; LOGS],
     pub links: Links,
 }
 

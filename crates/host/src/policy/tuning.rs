@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use hushvault_protocol::GUESSES;
 
-use crate::kernel::LOGS;
 use crate::kernel::segments::PAGE;
 pub use crate::kernel::tuning::{APPENDS_IN_FLIGHT, LONGEST_TRIP_TICKS, MAX_FRAME};
 use crate::kernel::tuning::{OUTCOME_TICKS, Tuning};
@@ -96,8 +95,10 @@ pub const LATE_REPLY_TICKS: u32 = 2000;
 pub const IMPORT_TICKS: u32 = 200;
 /// It waits this much longer for each neighbour that comes before it, so that only one imports.
 pub const IMPORT_STAGGER_TICKS: u32 = 25;
-/// Files that one log fetches at once, each with one request on its way. Those of all five logs fit in one link's queue.
-pub const TRANSFERS: usize = 6;
+/// Files that one log fetches at once, each with one request on its way. Five logs' fill a round trip of 100 ms at 250 MB/s.
+pub const TRANSFERS: usize = 10;
+/// The replies to so many requests fit in one link's queue.
+pub const REQUESTS_PER_PEER: usize = 28;
 /// In one reply, so that it fits in a frame.
 pub const MAX_LENT_PAGES: u64 = 512;
 /// In one offer, for a box that goes on from its own chain.
@@ -176,9 +177,9 @@ const _: () = {
     assert!(RELAY_SLOW_ENTRIES < LAG_ENTRIES && RELAY_REST_TICKS < RELAY_LONG_REST_TICKS);
     assert!(LAGGARDS_IN_TURN * APPENDS_IN_TURN < APPENDS_IN_FLIGHT);
 
-    // A lender gives all that is asked for. It fits in a frame, and five logs' batches fit in a link's queue.
+    // A lender gives all that is asked for. It fits in a frame, and a box's requests fit in a link's queue.
     assert!(usual.chunk_pages <= MAX_LENT_PAGES && MAX_LENT_PAGES as usize * PAGE <= MAX_FRAME / 2);
-    assert!(LOGS * TRANSFERS * usual.chunk_pages as usize * PAGE < LINK_QUEUE_BYTES);
+    assert!(REQUESTS_PER_PEER * usual.chunk_pages as usize * PAGE < LINK_QUEUE_BYTES);
     assert!(REPLY_TICKS < IMPORT_TICKS);
 
     // Nobody is hostile for using all ten guesses, and asking for the status before.

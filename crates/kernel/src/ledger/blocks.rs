@@ -106,8 +106,11 @@ impl Ledger {
     pub(crate) fn end_entry(&mut self) {
         let (bytes, open, progress) = (self.note_changes(), &mut self.open, &mut self.progress);
         let accounts = self.standing.totals.enrollments;
-        open.cuts
-            .extend(progress.schedule.count(&self.sizes, bytes));
+        open.cuts.extend(
+            progress
+                .schedule
+                .count(&self.sizes, bytes, self.tip.through.index),
+        );
         open.cuts
             .extend(progress.schedule.split(&self.sizes, accounts));
         self.open.restates.charter |= self.has_just_enacted();

@@ -416,6 +416,18 @@ fn a_segment_that_lacks_a_record_is_a_gap_through_its_folds_and_gives_way_only_t
     }
 }
 
+#[test]
+fn a_small_busy_log_gets_partitions_until_a_lap_outlasts_the_window() {
+    let mut copy = Copy::of_scale(10, 64);
+    copy.serve(100);
+    assert_eq!(copy.files().size().1, 2, "its accounts need no more");
+    for _ in 0..200 {
+        copy.apply(40, false);
+        copy.work();
+    }
+    assert_eq!((copy.files().size().1, copy.check()), (16, vec![]));
+}
+
 /// The journal would drop the entries in between, and a log that opened from it could never fill the gap.
 #[test]
 fn a_ledger_that_is_behind_its_log_makes_no_checkpoint() {

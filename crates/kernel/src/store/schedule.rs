@@ -22,6 +22,8 @@ pub(crate) struct Schedule {
     bytes: u64,
     /// Those cuts go round the partitions. One round is a *lap*.
     cuts: u64,
+    /// The index at which this lap began, and whether the last was shorter than the window.
+    lap: (u64, bool),
     /// The steps of all sweeps. A *sweep* folds every partition, however quiet the fleet is.
     pub steps: u64,
     /// The indexes at which the last sweep began, and the present one.
@@ -41,13 +43,16 @@ impl Schedule {
         (self.bytes, self.cuts) = (sizes.cut_bytes, 0);
     }
 
-    pub fn count(&mut self, sizes: &Sizes, bytes: usize) -> Option<Cut> {
+    pub fn count(&mut self, sizes: &Sizes, bytes: usize, index: u64) -> Option<Cut> {
         self.bytes += bytes as u64;
         if self.bytes < sizes.cut_bytes {
             return None;
         }
         let (lap, number) = (self.cuts >> self.bits, self.cuts % (1 << self.bits));
         (self.bytes, self.cuts) = (0, self.cuts + 1);
+        if number == 0 {
+            self.lap = (index, lap > 0 && index < self.lap.0 + sizes.window);
+        }
         // Folds are staggered, so that the disk's load is even.
         self.cut(number, (lap + number).is_multiple_of(sizes.cuts_per_fold))
     }
@@ -65,8 +70,10 @@ impl Schedule {
             .filter(|_| (step + 1).is_multiple_of(each))
     }
 
+    /// A short lap leaves each partition several frozen tables, and every command would search them all.
     pub fn split(&mut self, sizes: &Sizes, accounts: u64) -> Option<Cut> {
-        (accounts > sizes.accounts << self.bits && self.bits < sizes.most_bits).then(|| {
+        let is_due = std::mem::take(&mut self.lap.1) || accounts > sizes.accounts << self.bits;
+        (is_due && self.bits < sizes.most_bits).then(|| {
             (self.bits, self.cuts) = (self.bits + 1, self.cuts * 2);
             Cut::EVERYTHING
         })

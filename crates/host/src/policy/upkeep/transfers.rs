@@ -14,7 +14,7 @@ use crate::kernel::segments::{Name, PAGE};
 use crate::kernel::{Seat, Survey};
 use crate::policy::context::Context;
 use crate::policy::messages::{LogMessage, Pages};
-use crate::policy::tuning::REPLY_TICKS;
+use crate::policy::tuning::{REPLY_TICKS, REQUESTS_PER_PEER};
 
 #[derive(Default)]
 pub(super) struct Transfers {
@@ -104,13 +104,23 @@ impl Transfers {
                 denied_by: None,
             });
         }
+        let asked = self
+            .all
+            .values()
+            .filter(|it| matches!(it.state, State::Asked(..)));
+        cx.shared.lenders[source.log] = asked.filter_map(|it| it.peer).collect();
         for (name, transfer) in &mut self.all {
             if let (State::Due(at), Some(peer)) = (&transfer.state, transfer.peer)
                 && let Some(Range { start, end }) = transfer.wanted.front().cloned()
                 && *at <= cx.now
                 && self.throttle.is_open(cx)
                 && !cx.store_is_busy()
+                && (cx.shared.lenders.iter().flatten())
+                    .filter(|it| **it == peer)
+                    .count()
+                    < REQUESTS_PER_PEER
             {
+                cx.shared.lenders[source.log].push(peer);
                 let (file, first, count) = (name.to_string(), start, end - start);
                 let awaited = Awaited::new(cx, peer, count * PAGE as u64);
                 transfer.state = State::Asked(cx.now + cx.ticks(REPLY_TICKS), awaited);
