@@ -224,7 +224,7 @@ impl Read {
                 ledger.begin_batch(batch.seen, batch.stamps);
                 let mut heads = batch.heads.iter();
                 (batch.commands.into_iter())
-                    .for_each(|it| drop(ledger.rule_on(it, &mut heads, keys)));
+                    .for_each(|it| _ = ledger.rule_on(it, &mut heads, keys));
             }
         }
         replayed.spill_changes(scratch)?;
