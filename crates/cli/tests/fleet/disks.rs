@@ -366,7 +366,7 @@ async fn the_scrub_repairs_pages_that_nobody_has_asked_for() {
     })
     .await;
     let (_, path) = &old_segments(one)[3];
-    let sound = fs::read(&rig.boxes()[0].disk().join(path.file_name().unwrap())).unwrap();
+    let sound = fs::read(rig.boxes()[0].disk().join(path.file_name().unwrap())).unwrap();
     let file = File::options().write(true).open(path).unwrap();
     file.write_all_at(b"damage", 5 * PAGE as u64).unwrap();
     eventually("the damage is gone", async || {
