@@ -9,7 +9,7 @@ use hushvault_box::policy::{LogMessage, Message, Want};
 use hushvault_check::history::Got;
 use hushvault_kernel::hardware::Disk;
 use hushvault_kernel::segments::{Name, PAGE, Partition};
-use hushvault_kernel::{Event, LOGS, Seat, Status, StoreWorker, Wire};
+use hushvault_kernel::{Event, LOGS, Seat, Status, StoreWorker, Tuning, Wire};
 use hushvault_twin::inside;
 
 use super::agenda::{millis, seconds};
@@ -115,8 +115,41 @@ impl World {
                 self.offer_a_snapshot_before_the_copy_opens(delay)
             }
             6 => self.stall_the_holders(),
+            _ if self.plan.block_facts <= 16 => self.call_a_box_that_lacks_segments(),
             _ => Ok(()),
         }
+    }
+
+    /// Its accounts are then in old segments, and not in memory.
+    fn enroll_and_age(&mut self) -> Checked<Vec<usize>> {
+        let accounts = self.enroll_some()?;
+        for sweep in [seconds(1), Tuning::default().sweep] {
+            self.plan.tuning.sweep = sweep;
+            (self.all_boxes().into_iter()).try_for_each(|index| self.restart(index))?;
+            // The files that the last sweep has replaced go too.
+            self.run_for(seconds(15))?;
+        }
+        Ok(accounts)
+    }
+
+    /// A reopening seats it at once, and no peer lends it anything. It must not take its accounts for absent.
+    fn call_a_box_that_lacks_segments(&mut self) -> Checked {
+        let (accounts, all) = (self.enroll_and_age()?, self.all_boxes());
+        self.note("in the end, a box without its segments was called");
+        self.cut_all_power();
+        self.edit_disk(all[0], |it| {
+            it.retain(|name, _| !name.starts_with("segment"))
+        });
+        let usual = std::mem::replace(&mut self.plan.tuning.rebuild_bytes_per_s, 100);
+        self.start_and_order()?;
+        self.run_for(seconds(5))?;
+        for account in accounts.iter().cycle().take(20) {
+            self.call_alone(*account, Op::Status, Manner::only_at(all[0]))?;
+        }
+        self.plan.tuning.rebuild_bytes_per_s = usual;
+        self.cut_all_power();
+        self.start_and_order()?;
+        self.demand_keys(&accounts)
     }
 
     /// One box misses some enrollments, and a power cut takes a minority's disks. So a majority lacks the records,

@@ -24,6 +24,8 @@ pub(super) struct Leader {
     /// How far each voter's store holds the ledger, by Raft id.
     pub saved: BTreeMap<u64, u64>,
     pub snapshots_sent: BTreeMap<u64, Duration>,
+    /// For each follower that is catching up, the index of the first snapshot that it was offered.
+    pub first_snapshots: BTreeMap<u64, u64>,
 }
 
 impl Leader {
@@ -38,6 +40,7 @@ impl Leader {
             heard: Heard::new(cx),
             saved: BTreeMap::new(),
             snapshots_sent: BTreeMap::new(),
+            first_snapshots: BTreeMap::new(),
         }
     }
 
@@ -51,6 +54,7 @@ impl Leader {
     ) {
         self.heard.forget_the_removed(node);
         self.count_the_saved(cx, node);
+        self.keep_what_follows_snapshots(cx, node);
         self.retry_snapshots(cx, node);
         if Touch::since(cx, self.heard.presumed) != Touch::Close {
             node.doubt_the_silent();

@@ -52,6 +52,8 @@ pub(super) struct Node {
     pub saved: Option<Checkpoint>,
     /// A majority's stores hold the ledger through this index. Later entries may be the only way to their blocks.
     pub widely_saved: u64,
+    /// As leader, it keeps the later entries for followers that are catching up.
+    pub kept_after: u64,
     /// The snapshot that Raft is restoring.
     restoring: Option<Checkpoint>,
     /// For the journal, and how many there have been in all.
@@ -100,6 +102,7 @@ impl Node {
             fed_by: None,
             saved: None,
             widely_saved: 0,
+            kept_after: u64::MAX,
             restoring: None,
             edits,
             edits_made: 0,
@@ -188,8 +191,13 @@ impl Node {
     /// Forgets old entries, but for so many bytes of them.
     pub fn trim(&mut self, bytes: usize) {
         let saved = self.saved_index();
+        let awaited = if self.leads() {
+            self.kept_after
+        } else {
+            u64::MAX
+        };
         let memory = self.raw.mut_store();
-        memory.trim(saved.min(self.widely_saved), bytes);
+        memory.trim(saved.min(self.widely_saved).min(awaited), bytes);
         // A choked node hears nobody, so it would never learn that the other stores had caught up.
         memory.trim(saved, MAX_KEPT_BYTES);
     }

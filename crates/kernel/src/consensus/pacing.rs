@@ -5,6 +5,7 @@ use raft::{Progress, ProgressState, SnapshotStatus};
 use super::leader::Leader;
 use super::node::Node;
 use super::seats::Joiners;
+use super::touch::Touch;
 use crate::base::tuning::{GAP_TICKS, SNAPSHOT_TICKS};
 use crate::charter::order::Incarnation;
 use crate::context::Context;
@@ -44,6 +45,24 @@ impl Leader {
                 (None, _) => {}
             }
         }
+    }
+
+    /// Fetching a snapshot's blocks takes several round trips. If the next entries had gone by then, the follower would
+    /// need another snapshot, and might never catch up.
+    pub fn keep_what_follows_snapshots(&mut self, cx: &Context, node: &mut Node) {
+        let (mut before, mut least) = (std::mem::take(&mut self.first_snapshots), u64::MAX);
+        for (id, progress) in node.raw.raft.prs().iter() {
+            let offered =
+                (progress.state == ProgressState::Snapshot).then_some(progress.pending_snapshot);
+            if let Some(first) = before.remove(id).or(offered)
+                && progress.matched < first.max(node.widely_saved)
+                && self.heard.touch(cx, *id) <= Touch::Out
+            {
+                self.first_snapshots.insert(*id, first);
+                least = least.min(first.max(progress.matched));
+            }
+        }
+        node.kept_after = least;
     }
 
     /// Raft sends a follower nothing more until it hears what became of its snapshot.

@@ -1,5 +1,5 @@
 use hushvault_box::policy::Pages;
-use hushvault_kernel::{Stall, Tuning};
+use hushvault_kernel::Stall;
 use hushvault_ops::ceremony::draft;
 
 use super::*;
@@ -240,19 +240,6 @@ fn after_a_failed_sync_a_box_does_not_vouch_for_what_is_only_in_the_cache() {
     in_calm_fleets(2048, World::restart_after_a_failed_sync);
 }
 
-/// Its accounts are then in old segments, and not in memory.
-fn enroll_and_age(world: &mut World) -> Checked<Vec<usize>> {
-    let accounts = world.enroll_some()?;
-    world.plan.tuning.sweep = seconds(1);
-    (0..5).try_for_each(|index| world.restart(index))?;
-    world.run_for(seconds(10))?;
-    world.plan.tuning.sweep = Tuning::default().sweep;
-    (0..5).try_for_each(|index| world.restart(index))?;
-    // The files that those replace go too.
-    world.run_for(seconds(15))?;
-    Ok(accounts)
-}
-
 fn stop_box_0_with_damage(world: &mut World) {
     world.kill(0);
     world.edit_disk(0, spoil_old_segments);
@@ -273,7 +260,7 @@ fn borrow_a_page(world: &mut World, lender: usize, asker: Seat, log: usize) {
 #[test]
 fn a_peer_that_is_too_busy_to_lend_a_page_does_not_count_as_lacking_it() {
     in_calm_fleets(1, |world| {
-        enroll_and_age(world)?;
+        world.enroll_and_age()?;
         // What a peer lends is limited in proportion, so a few requests leave it busy for a while.
         world.plan.tuning.rebuild_bytes_per_s = 40_000;
         (1..5).try_for_each(|peer| world.restart(peer))?;
@@ -326,7 +313,7 @@ fn a_sole_lender_does_not_hold_back_while_its_log_waits_for_the_borrowers() {
 #[test]
 fn a_box_that_lacks_a_page_is_not_whole_while_an_absent_box_might_have_it() {
     in_calm_fleets(1, |world| {
-        enroll_and_age(world)?;
+        world.enroll_and_age()?;
         stop_box_0_with_damage(world);
         world.kill(4);
         for peer in 1..4 {
@@ -351,7 +338,7 @@ fn a_box_that_lacks_a_page_is_not_whole_while_an_absent_box_might_have_it() {
 #[ignore = "slow"]
 fn a_box_with_a_damaged_segment_takes_no_seat_while_its_peers_are_slow_to_lend() {
     in_calm_fleets(1, |world| {
-        enroll_and_age(world)?;
+        world.enroll_and_age()?;
         stop_box_0_with_damage(world);
         (1..5).for_each(|peer| world.process(peer).store_stalls = true);
         world.start(0)?;
@@ -370,7 +357,7 @@ fn a_box_with_a_damaged_segment_takes_no_seat_while_its_peers_are_slow_to_lend()
 #[ignore = "slow"]
 fn boxes_mend_each_other_page_by_page() {
     in_calm_fleets(1, |world| {
-        let accounts = enroll_and_age(world)?;
+        let accounts = world.enroll_and_age()?;
         for index in 0..5 {
             world.process(index).holes.are_excused = true;
             world.edit_disk(index, |image| {
@@ -412,7 +399,7 @@ fn a_chain_that_rots_on_every_running_box_is_written_again_before_the_power_fail
 #[ignore = "slow"]
 fn a_bare_majority_serves_while_two_of_its_three_boxes_rebuild() {
     in_calm_fleets(1, |world| {
-        let accounts = enroll_and_age(world)?;
+        let accounts = world.enroll_and_age()?;
         world.cut_all_power();
         (3..5).for_each(|index| world.machines[index].retired = true);
         (1..3).for_each(|index| {
@@ -438,7 +425,7 @@ fn a_bare_majority_serves_while_two_of_its_three_boxes_rebuild() {
 #[ignore = "slow"]
 fn a_record_that_only_an_absent_box_has_stops_nothing_and_is_reported_until_that_box_is_back() {
     in_calm_fleets(1, |world| {
-        let accounts = enroll_and_age(world)?;
+        let accounts = world.enroll_and_age()?;
         (0..5).for_each(|index| world.kill(index));
         (0..3).for_each(|index| world.edit_disk(index, spoil_old_segments));
         world.machines[3..]
@@ -468,7 +455,7 @@ fn a_record_that_only_an_absent_box_has_stops_nothing_and_is_reported_until_that
 #[ignore = "slow"]
 fn a_record_that_is_gone_everywhere_keeps_no_box_from_its_seat_and_is_reported_for_good() {
     in_calm_fleets(1, |world| {
-        enroll_and_age(world)?;
+        world.enroll_and_age()?;
         (0..5).for_each(|index| world.kill(index));
         (0..5).for_each(|index| world.edit_disk(index, spoil_old_segments));
         world.start_and_order()?;
@@ -497,7 +484,7 @@ fn a_record_that_is_gone_everywhere_keeps_no_box_from_its_seat_and_is_reported_f
 #[ignore = "slow"]
 fn an_account_whose_page_is_gone_everywhere_is_refused_and_never_enrolled_anew() {
     in_calm_fleets(1, |world| {
-        let account = enroll_and_age(world)?[0];
+        let account = world.enroll_and_age()?[0];
         (0..5).for_each(|index| world.kill(index));
         (0..5).for_each(|index| world.edit_disk(index, spoil_old_segments));
         world.start_and_order()?;
@@ -521,7 +508,7 @@ fn an_account_whose_page_is_gone_everywhere_is_refused_and_never_enrolled_anew()
 fn a_box_that_meets_damage_is_not_whole_until_it_has_read_every_record_again() {
     for (idle, client_meets_it) in [(0, true), (8, false), (14, false)] {
         in_calm_fleets(1, |world| {
-            let accounts = enroll_and_age(world)?;
+            let accounts = world.enroll_and_age()?;
             world.run_for(seconds(1 + idle))?;
             let log = world.keys.hash(&account_id(accounts[0])).home();
             world.process(0).holes.are_excused = true;
@@ -594,7 +581,7 @@ fn nor_does_it_if_a_peer_is_too_busy_to_lend() {
 
 fn catch_up_past_erased_records(busy: Option<usize>) {
     in_calm_fleets(1, |world| {
-        let accounts = enroll_and_age(world)?;
+        let accounts = world.enroll_and_age()?;
         world.kill(0);
         world.empty_disk(0);
         world.start(0)?;

@@ -27,7 +27,11 @@ impl Asking {
             source.put_last(peer);
         }
         if self.turn.is_none() {
-            let Some(peer) = source.linked(cx).find(|it| !self.tried.contains(it)) else {
+            let Some(peer) = source
+                .linked(cx)
+                .into_iter()
+                .find(|it| !self.tried.contains(it))
+            else {
                 self.tried.clear();
                 return false;
             };

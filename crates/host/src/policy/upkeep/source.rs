@@ -3,9 +3,11 @@
 //! When a whole site has lost its disks, one of its boxes *imports* each log from another site, and the rest copy
 //! from their neighbours. So the wide area carries the data once.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::kernel::{Seat, Situation};
+use crate::policy::context::Context;
 use crate::policy::tuning::{IMPORT_STAGGER_TICKS, IMPORT_TICKS};
 
 pub(super) struct Source {
@@ -40,8 +42,18 @@ impl Source {
         }
     }
 
-    pub fn linked(&self, cx: &Situation) -> impl Iterator<Item = Seat> {
-        (self.peers.iter().copied()).filter(|seat| cx.linked.contains(seat))
+    /// Those whose links are far slower than most come after all others.
+    pub fn linked(&self, cx: &Context) -> Vec<Seat> {
+        let trips = BTreeMap::from_iter(cx.shared.links.round_trips());
+        let mut times = Vec::from_iter(trips.values());
+        times.sort_unstable();
+        let usual = times
+            .get(times.len().saturating_sub(1) / 2)
+            .map(|it| **it * 2 + cx.tuning.tick);
+        let mut linked = self.peers.clone();
+        linked.retain(|seat| cx.linked.contains(seat));
+        linked.sort_by_key(|seat| trips.get(seat).copied() > usual);
+        linked
     }
 
     pub fn put_last(&mut self, seat: Seat) {
@@ -54,9 +66,9 @@ impl Source {
     }
 
     /// The next that is as near, which may be the same.
-    pub fn after_busy(&self, cx: &Situation, busy: Seat) -> Seat {
+    pub fn after_busy(&self, cx: &Context, busy: Seat) -> Seat {
         let is_as_near = |it: &Seat| cx.is_in_this_site(*it) == cx.is_in_this_site(busy);
-        let rivals = || self.linked(cx).filter(is_as_near);
+        let rivals = || self.linked(cx).into_iter().filter(is_as_near);
         let mut later = rivals()
             .skip_while(|it| *it != busy)
             .skip(1)

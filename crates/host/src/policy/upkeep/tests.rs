@@ -130,7 +130,7 @@ fn a_peer_that_is_silent_or_never_done_has_one_turn_and_is_then_asked_last() {
             assert!(is_silent || !asking.answered(&cx, 23, true));
             cx.now += cx.tuning.tick;
         }
-        assert_eq!(source.linked(&cx).last(), Some(23));
+        assert_eq!(source.linked(&shared.at(&cx)).last(), Some(&23));
     }
 }
 
