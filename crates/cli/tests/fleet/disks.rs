@@ -365,6 +365,12 @@ async fn the_scrub_repairs_pages_that_nobody_has_asked_for() {
             == 5
     })
     .await;
+    eventually("the merges are over", async || {
+        let before = files_named(one, "segment-");
+        tokio::time::sleep(Duration::from_secs(11)).await;
+        files_named(one, "segment-") == before
+    })
+    .await;
     let (_, path) = &old_segments(one)[3];
     let sound = fs::read(rig.boxes()[0].disk().join(path.file_name().unwrap())).unwrap();
     let file = File::options().write(true).open(path).unwrap();
@@ -382,7 +388,7 @@ async fn an_erased_record_leaves_every_file_once_the_fleet_has_swept() {
     rig.people().enroll(0..1);
     // A wrong guess would keep its blocks for the 20 minutes in which it may be refunded.
     let deleted = rig.people().ask_one(with(status(0), "op", "delete"));
-    assert_eq!(deleted["result"], "deleted");
+    assert_eq!(deleted["result"], "locked");
     let erased = rig.boxes()[2]
         .status()
         .await
