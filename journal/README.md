@@ -76,6 +76,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Their runs](runs-of-sealed-calls.md), beside the first version
 - [CPU for each try](cpu-per-try.md): what helped, what did not, and the miss
 - [A quarter less CPU for a try](a-quarter-less-cpu.md): cheaper cryptography with the same bytes, and what aws-lc does not gain
+- [Calls in rounds](calls-in-rounds.md): what batches gain, with vectors and without, and the two targets that they miss
 - [Curve arithmetic in vectors](curves-in-vectors.md): half the cryptography for a lone call, a quarter in eights, and its safeguards
 - [Sending each entry once to a site](relays.md)
 - [A common beat](a-common-beat.md), and half a site at a time
