@@ -69,6 +69,13 @@ In seeds 0 to 299, 300 read segments, 257 forgot rows and 136 voided commands.
 | `forget-unsettled`, `forget-sets-no-floor` | 1 each |
 | `failed-read-is-an-absence` | none, and 3 of the first 120 |
 
+A window must outlast a commit. With syncs of 600 ms, one of 16 entries voids every tally, so the tests of slow disks use the usual one, which is 12 s of a busy log.
+
+## What a follower pays
+
+Not measured fairly. `consensus::tests::cost` merges nothing, so its frozen tables pile up, and a lookup that misses asks each of them. With seven tries in 15 wrong, on a busy machine, it took 2.6 µs a try in its first round and 8.7 in its second, against 1.5 to 1.8 for the old store.
+Those lookups were 70% of the profile, and the lanes and charges 5%. A real log at peak has about 65 frozen tables in its window, by arithmetic: one or none for each partition of a large fleet, but dozens in a small one.
+
 ## Wrong guesses
 
 - A box that is behind a ticket's stamp reads the disk. We planted the opposite as a bug, and 200 seeds did not catch it. It seems harmless, since that head is true after the box's own stamp. The check stays, because the proof is shorter with it.

@@ -148,11 +148,15 @@ pub mod tests {
 
     /// Five sites 80 ms apart, with each log at home, and nothing wrong yet.
     pub fn calm(seed: u64, boxes: usize) -> World {
+        calm_with(seed, boxes, |_| {})
+    }
+
+    fn calm_with(seed: u64, boxes: usize, change: fn(&mut crate::plan::Plan)) -> World {
         let options = Options {
             boxes,
             ..crate::tests::FIVE
         };
-        let mut world = World::new(seed, options);
+        let mut world = World::with_plan(seed, options, change);
         (world.plan.latency, world.plan.hostility) = (millis(40), 0.0);
         world.plan.faults_before_opening = false;
         world.open_first().unwrap();
@@ -224,7 +228,9 @@ pub mod tests {
         patience: Duration,
         ail_all: impl Fn(&mut World, &[usize]),
     ) {
-        let (mut world, everyone) = (calm(0, boxes), Vec::from_iter(0..boxes));
+        // A tiny window is shorter than these commits, and would void every head. The usual one outlasts any request.
+        let mut world = calm_with(0, boxes, |plan| plan.block_facts = 2048);
+        let everyone = Vec::from_iter(0..boxes);
         world.run_for(seconds(5)).unwrap();
         let before = leaders(&world);
         ail_all(&mut world, &everyone);

@@ -45,6 +45,8 @@ impl Loot {
         rig.people().mistype(victim(), 9);
         (0..5).for_each(|number| rig.people().recover(victim(), 9, Some(number)));
 
+        crate::disks::age(rig).await;
+
         let mut loot = Self::default();
         let recordings = tap.recordings();
         loot.raw
