@@ -28,6 +28,8 @@ A restart, a late box, a rebuild, a repair and the conversion from 0.1.0 all use
 - **"The newest chain can vouch for any older block."** A box that died while it fetched a peer's chain came back with nothing, since that chain had forgotten the terms of its own. The simulator's power cuts found it.
 - **"Two sweeps of terms are enough."** Not for a box whose merges were late, with sweeps of four seconds.
 - **"Syncing each file at a start is cheap."** It takes 0.5 ms, which is 15 s for 30,000. A start with many now syncs the volume once.
+- **"A follower restores a snapshot within a round trip."** It now fetches blocks first, and it asked peers on lagging links. The leader had dropped the next entries by then, so it needed snapshot after snapshot. A leader now keeps those entries, and slow peers are asked last.
+- **"A peer need offer only the segments that it stands on."** An independent audit left each page on one box only. Boxes that had lost a file's first page stood on an older file, and never offered the other pages. They now offer all that nothing sound has replaced.
 - A filter's pages were sealed without its length. Two boxes may seal filters of different lengths under one name, and a spliced one would have hidden a tally. Found by reasoning; a test has it now.
 
 ## Figures

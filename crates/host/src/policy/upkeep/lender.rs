@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::Task;
 use super::throttle::Throttle;
+use super::{Task, Tidy};
 use crate::kernel::segments::{Name, Partition};
 use crate::kernel::{Files, Gap, Seat, Situation};
 use crate::policy::context::Context;
@@ -44,7 +44,13 @@ impl Lender {
         (self.waits_at).is_some_and(|(_, since)| !cx.within(ticks, since))
     }
 
-    pub fn offer(&self, cx: &mut Context, mut files: Files, asker: Seat, want: Want) {
+    pub fn offer(
+        &self,
+        cx: &mut Context,
+        (mut files, tidy): (Files, &Tidy),
+        asker: Seat,
+        want: Want,
+    ) {
         let (names, is_early) = match want {
             Want::Blocks { after, goal } => blocks(&mut files, after, goal),
             Want::Segments {
@@ -56,14 +62,11 @@ impl Lender {
                     return;
                 };
                 let reaches = files.cut_through(Gap { partition, through });
-                (
-                    files
-                        .segments(partition)
-                        .iter()
-                        .map(|it| it.name())
-                        .collect(),
-                    !reaches,
-                )
+                let is_of_it = |it: &Name| it.partition.is_some_and(|it| it.contains(partition));
+                // The asker begins with the last.
+                let mut names = Vec::from_iter(tidy.remnants().filter(is_of_it));
+                names.extend(files.segments(partition).iter().map(|it| it.name()));
+                (names, !reaches)
             }
         };
         let files = names.iter().map(Name::to_string).collect();

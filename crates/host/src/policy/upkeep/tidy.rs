@@ -26,6 +26,12 @@ impl Tidy {
         }
     }
 
+    /// Spare segments that nothing sound has replaced. They are damaged, and may have the last copy of some page.
+    pub fn remnants(&self) -> impl Iterator<Item = Name> {
+        let spare = self.spare.iter().flatten().copied();
+        spare.filter(|it| !self.needless.contains(it))
+    }
+
     /// Until the files in use have been checked, those that they replace are kept.
     pub fn listed(&mut self, cx: &mut Context, files: &mut Files, names: Vec<Name>, trusts: bool) {
         let ticks = TIDY_TICKS + (names.len() / FILES_PER_TIDY_TICK) as u32;
