@@ -489,7 +489,12 @@ test("a write that may yet arrive does not vouch for the password of an earlier 
   const phone = new Phone();
   await phone.doubt(change, "hold");
   phone.vault.store("oak-leaf-74", KEY);
-  assert.equal(await resumeBehindALiveReset(phone, change), "unknown maybe_changed");
+  await phone.doubt((account) => account.resetPassword(KEY, "medlar-row-9"), "hold", isFinish);
+  assert.match(await phone.ask(change, () => "silence"), /^unknown/);
+  const storedReceipt = phone.receipt;
+  assert.equal(await resumeAnew(phone), "unknown maybe_changed");
+  phone.restart({ storedReceipt });
+  assert.deepEqual([await phone.ask(change), phone.vault.guessesLeft], ["refused maybe_changed", 10]);
 });
 
 test("a damaged receipt is invalid", async () => {

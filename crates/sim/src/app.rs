@@ -62,8 +62,8 @@ struct Phone {
     is_cleared: bool,
     /// It has heard `wrong` from a recall, whose count is the present one and not that which the try left.
     recalled_wrong: bool,
-    /// The passwords that it has heard to be wrong.
-    typos: BTreeSet<u32>,
+    /// The passwords that it has heard to be wrong, and how many calls had been made by then.
+    typos: BTreeMap<u32, usize>,
 }
 
 #[derive(Default)]
@@ -149,6 +149,13 @@ impl World {
         let own = &mut self.apps.phones[phone];
         own.state = State::Calling { call, again: false };
         (own.is_cleared, own.recalled_wrong) = (false, false);
+        // A write that began after a verdict, and has been acknowledged, has put that verdict out of date.
+        own.typos.retain(|_, since| {
+            !self.clients.calls[*since..].iter().any(|it| {
+                let has_written = matches!(it.result, Some(Got::Changed | Got::Erased));
+                it.account == account && matches!(it.op, Op::Owner(..)) && has_written
+            })
+        });
         self.agenda
             .after(Duration::ZERO, Happening::App(phone, AppEvent::Start));
     }
@@ -186,7 +193,7 @@ impl World {
             proved: None,
             is_cleared: false,
             recalled_wrong: false,
-            typos: BTreeSet::new(),
+            typos: BTreeMap::new(),
         };
         self.apps.phones.push(phone);
         self.apps.phones.len() - 1
@@ -452,10 +459,12 @@ impl World {
         let (got, guesses_left, key) = match outcome {
             // A second reset would be another call.
             Outcome::Unknown { .. } if matches!(op, Op::Reset(_)) => (Got::Unknown, None, None),
-            // So would any request after this, which the person is told not to repeat.
+            // So would these, after this. An erasure is never made anew.
             Outcome::Unknown {
                 reason: Obstacle::MaybeChanged,
-            } => (Got::Unknown, None, None),
+            } if matches!(op, Op::Enroll | Op::Owner(_, Deed::Change(_))) => {
+                (Got::Unknown, None, None)
+            }
             Outcome::Unknown { .. }
                 if !in_two_tries && self.dice.chance(if again { 0.3 } else { 0.8 }) =>
             {
@@ -490,10 +499,12 @@ impl World {
             }
             // It sent no proof, and repeats an earlier try's verdict. The history holds it to having had no effect.
             Outcome::Wrong { .. } if !progress.in_doubt => {
-                if !self.apps.phones[index].typos.contains(&password) {
+                if !self.apps.phones[index].typos.contains_key(&password) {
                     return Err(broken(
                         7,
-                        format!("the client called call {call} wrong, and never tried it"),
+                        format!(
+                            "the client called call {call} wrong, and never tried it on this record"
+                        ),
                     ));
                 }
                 (Got::Refused, None, None)
@@ -510,7 +521,7 @@ impl World {
         };
         self.apps.phones[index]
             .typos
-            .extend((got == Got::Wrong).then_some(password));
+            .extend((got == Got::Wrong).then_some((password, self.clients.calls.len())));
         self.apps.phones[index].state = if got == Got::Unknown {
             State::GivenUp
         } else {

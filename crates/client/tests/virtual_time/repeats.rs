@@ -664,6 +664,45 @@ fn a_write_that_may_yet_arrive_does_not_hide_an_earlier_one_that_has() {
 }
 
 #[test]
+fn a_change_that_may_yet_arrive_is_still_in_doubt_after_word_of_an_earlier_one() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, replace());
+    hold_back_and_restart(&mut world, change());
+    assert!(is_unknown(&resume(&mut world), Obstacle::MaybeChanged));
+    assert_eq!(key_of(world.recover(PASSWORD)), [6; 32]);
+    world.acknowledge();
+    world.restart(Stretching::CHEAP);
+    assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
+    assert_eq!(key_of(world.recover(PASSWORD)), [6; 32]);
+}
+
+#[test]
+fn a_new_key_that_arrives_after_a_try_was_refused_is_reported() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, reset());
+    let (password, key) = (typed(NEW), BackupKey::new([6; 32]));
+    let held = hold_back_and_restart(&mut world, AppRequest::ReplaceKey { password, key });
+    assert!(is_refused(&world.recover(PASSWORD), Obstacle::MaybeChanged));
+    world.vault.serve(&held);
+    let (current, new) = (typed(NEW), typed("medlar-row-9"));
+    let outcome = world.call(AppRequest::ChangePassword { current, new });
+    assert!(is_refused(&outcome, Obstacle::EarlierChange), "{outcome}");
+    assert_eq!(key_of(world.recover(NEW)), [6; 32]);
+}
+
+#[test]
+fn an_erasure_that_came_last_is_the_result_of_the_writes_before_it() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, replace());
+    lose_the_answer(&mut world, change());
+    let password = typed(NEW);
+    lose_the_answer(&mut world, AppRequest::Erase { password });
+    world.restart(Stretching::CHEAP);
+    assert_eq!(resume(&mut world).name(), "erased");
+    assert_eq!(world.session.receipt(), None);
+}
+
+#[test]
 fn a_repeat_does_not_end_the_receipt_of_a_later_write_that_may_yet_arrive() {
     let (mut world, reason) = (World::usual(), Obstacle::MaybeChanged);
     lose_the_answer(&mut world, replace());
