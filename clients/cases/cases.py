@@ -56,6 +56,32 @@ def a_password_that_was_called_wrong_costs_no_second_guess_until_the_record_chan
 
 
 @case
+def a_typo_is_the_same_guess_from_another_keypad_and_with_a_space(stage):
+    stage.enroll()
+    for typo in ("8302917", "۸۳۰۲۹۱۷", "8302917 "):
+        stage.expect("wrong 9", "recover", typo)
+
+
+@case
+def a_gateway_that_asks_for_a_wait_in_place_of_an_answer_costs_no_guess(stage):
+    stage.enroll()
+    relay = stage.relay()
+    stage.new_phone(relay.file, deadline_ms=SHORT_MS)
+    for outcome, *request in [("wrong 9", "recover", TYPO), *WRITES]:
+        # The box has acted, and the gateway says `overload`, for 100 ms.
+        relay.tamper = lambda answer: answer[:9] + bytes([1, 2, 5])
+        relay.answered.clear()
+        while not relay.answered.is_set():
+            said = stage.phone.ask(*request)
+        same(said, "unknown overload")
+        relay.tamper = lambda answer: answer
+        while (said := stage.phone.ask(*request)).startswith("unknown no_answer"):
+            pass
+        same(said, outcome)
+    same(stage.fleet.rust("enroll", stage.name, password=PASSWORD, key=stage.key), "enrolled 9")
+
+
+@case
 def the_tenth_guess_locks_the_account(stage):
     stage.enroll()
     for left in range(9, 0, -1):

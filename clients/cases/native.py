@@ -5,6 +5,7 @@ import json
 import os
 import socket
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cases import NEW_KEY, NEW_PASSWORD, TYPO, lose, same
@@ -166,6 +167,22 @@ def a_folder_keeps_the_receipt_until_the_outcome_is_acknowledged(stage):
     stage.expect("ok", "acknowledge")
     same(os.listdir(folder), [])
     stage.expect_guesses_left(10)
+
+
+@case
+def an_acknowledgement_during_a_call_is_not_for_that_call(stage):
+    folder, relay = stage.enter_context(tempfile.TemporaryDirectory()), stage.relay()
+    stage.enroll()
+    stage.expect("ok", "folder", folder)
+    stage.callback(stage.phone.ask, "folder", "")
+    stage.new_phone(relay.file, stored="unsaved")
+    relay.tamper = lambda answer: (time.sleep(1), answer)[1]
+    stage.expect("ok", "start", "change_password", PASSWORD, NEW_PASSWORD)
+    assert relay.answered.wait(PATIENCE_S)
+    stage.expect("ok", "acknowledge")
+    stage.expect("ok", "join")
+    stage.new_phone(stored="unsaved")
+    stage.expect("refused earlier_change", "recover", PASSWORD)
 
 
 @case

@@ -48,6 +48,11 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [An eleventh write in doubt drops the first from the receipt](an-eleventh-write-in-doubt.md)
 - [A password that had just been called wrong cost a second guess](a-retyped-typo-costs-again.md)
 - [A preparation that heard `locked` ended a doubt](a-preparation-ends-a-doubt.md)
+- [An acknowledgement waited for a call, and dropped its receipt](an-acknowledgement-waits-for-a-call.md)
+- [A receipt that could not be removed had every try refused](a-receipt-that-will-not-go.md)
+- [A typo from another keypad was another guess](another-keypad-is-another-guess.md)
+- [TypeScript refused a fleet file with only `nearest`](a-file-with-only-nearest.md)
+- [With two writes in doubt, a person who has no key may lose a guess](a-bookmark-names-one-write.md) \*
 - [A new process can spend a guess that the old one would have saved](a-new-process-forgets.md) \*
 - [Kotlin reported a cancelled call as refused although it took effect](kotlin-cancel-says-refused.md)
 - [A call that was cancelled before it began got the result of the one before](cancel-revives-a-receipt.md)

@@ -7,6 +7,7 @@ import { Exchange, type Proved } from "./protocol/exchange.js";
 import type { Owner } from "./protocol/fleet.js";
 import type { Aim, Write } from "./protocol/messages.js";
 import type { Secrets } from "./protocol/password.js";
+import type { Spelling } from "./protocol/spelling.js";
 import type { Opened } from "./tickets.js";
 
 export type Try = {
@@ -45,6 +46,11 @@ export class Attempt {
     if (deed.kind !== "try") return deed.kind;
     if (deed.aim.kind === "change") return deed.onlyFrom === undefined ? "key" : "password";
     return deed.aim.kind === "erase" ? "erase" : "recover";
+  }
+
+  /** That of the record which a try was made for. A new password is always folded. */
+  get spelling(): Spelling {
+    return this.deed.kind === "try" ? this.deed.password.spelling : "folded";
   }
 
   /** What a try or a reset is recalled by. */

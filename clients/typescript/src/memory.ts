@@ -3,24 +3,37 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import type { Attempt } from "./attempt.js";
 import { names } from "./bookmark.js";
+import type { Spelling } from "./protocol/spelling.js";
 
 /** Far more than a person makes on one screen. The bookmark still covers a write that is dropped. */
 const MOST_DOUBTS = 100;
 const MOST_REFUNDS = 9;
 
 /** Hashes of a request, and of each of its passwords. */
-export type Intent = { whole: string; current: string; next: string };
+export type Intent = { whole: Spelt; current: Spelt; next: string };
+type Spelt = Record<Spelling, string>;
+
+/** Each entry is under the spelling of the record that it tried, or one text could hear the verdict on another. */
+class BySpelling<T> extends Map<string, T> {
+  find({ folded, nfkc }: Spelt): T | undefined {
+    return this.get(folded) ?? this.get(nfkc);
+  }
+
+  forget({ folded, nfkc }: Spelt): void {
+    for (const key of [folded, nfkc]) this.delete(key);
+  }
+}
 
 export class Memory {
   /** The attempts in doubt, by their whole intent. The same request takes its own up again, at no second guess. */
-  readonly doubts = new Map<string, { intent: Intent; attempt: Attempt }>();
+  readonly doubts = new BySpelling<{ intent: Intent; attempt: Attempt }>();
   /** The tries that the app has heard to be wrong, by their password, with the versions that they were sent against. */
-  readonly typos = new Map<string, { name: Uint8Array; first: number; last: number }>();
+  readonly typos = new BySpelling<{ name: Uint8Array; first: number; last: number }>();
   /** The wrong tries since the last right one. The next right try names them, which refunds the fleet's allowance. */
   unrefunded: Uint8Array[] = [];
 
   keep(intent: Intent, attempt: Attempt): void {
-    const [oldest] = this.doubts.set(intent.whole, { intent, attempt }).keys();
+    const [oldest] = this.doubts.set(intent.whole[attempt.spelling], { intent, attempt }).keys();
     if (this.doubts.size > MOST_DOUBTS) this.doubts.delete(oldest!);
   }
 
@@ -34,8 +47,12 @@ export class Memory {
       this.unrefunded.push(name);
     const { intent, attempt } = this.doubtOf({ name }) ?? {};
     if (!intent || !attempt?.sent) return;
-    this.doubts.delete(intent.whole);
+    this.doubts.delete(intent.whole[attempt.spelling]);
     if (!isOutdated)
-      this.typos.set(intent.current, { name, first: attempt.sent.first, last: attempt.sent.last });
+      this.typos.set(intent.current[attempt.spelling], {
+        name,
+        first: attempt.sent.first,
+        last: attempt.sent.last,
+      });
   }
 }

@@ -48,7 +48,7 @@ export const OBSTACLES = {
     "the script that stretches passwords did not run; check the network, and that browser-worker.js is served",
   cancelled: "the app cancelled the call",
   maybe_changed:
-    "the record has changed, perhaps by an earlier request from this device; its password and key may be any that were sent since the last confirmed change",
+    "an earlier request from this device may have changed the record; its password and key may be the old ones, or any that were sent since the last confirmed change",
   not_saved:
     "the receipt could not be saved, so the change was not sent; give the account a place for receipts that it can write to",
 } as const;

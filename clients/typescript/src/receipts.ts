@@ -107,7 +107,8 @@ export class Receipts {
     if (text) this.store?.add(text);
     const old = [...this.#known].filter((it) => it !== text);
     this.#known = new Set(text ? [text] : []);
-    for (const it of old) succeeds(() => this.store?.remove(it));
+    // One that will not go stays known. If it were read again, it would have every try refused.
+    for (const it of old) if (!succeeds(() => this.store?.remove(it))) this.#known.add(it);
   }
 }
 

@@ -10,7 +10,7 @@ import { isSameCost } from "./protocol/fleet.js";
 import { EMPTY, Secrets, jobFor, termsShown, type Terms } from "./protocol/password.js";
 import type { Pepper } from "./protocol/pepper.js";
 import { join } from "./protocol/primitives.js";
-import { normalised } from "./protocol/spelling.js";
+import { normalised, type Spelling } from "./protocol/spelling.js";
 import type { Session } from "./session.js";
 import type { Field, Typing } from "./typing.js";
 
@@ -25,15 +25,14 @@ export type Request = {
   withKey?(passwords: Passwords, key: Uint8Array, version: number): Attempt;
 };
 
-/**
- * It has no terms in it, since the very write that is repeated may have given the record others. It goes by the
- * spelling that tells more texts apart, or one text could hear the verdict on another.
- */
+/** It goes by the text, since the very write that is repeated may have given the record other terms. */
 export function intentOf({ name, current = "", next = "", key }: Request, pepper?: Pepper): Intent {
   const hash = (...parts: unknown[]) => bytesToHex(sha256(join(JSON.stringify(parts))));
-  const hashOf = (password: string) => hash(pepper?.check, normalised(password, "nfkc"));
-  const passwords = { current: hashOf(current), next: hashOf(next) };
-  return { ...passwords, whole: hash(name, passwords, key) };
+  const hashOf = (text: string, spelling: Spelling) =>
+    hash(pepper?.check, spelling, normalised(text, spelling));
+  const [folded, nfkc, fresh] = [hashOf(current, "folded"), hashOf(current, "nfkc"), hashOf(next, "folded")];
+  const whole = { folded: hash(name, folded, fresh, key), nfkc: hash(name, nfkc, fresh, key) };
+  return { whole, current: { folded, nfkc }, next: fresh };
 }
 
 export class Passwords {

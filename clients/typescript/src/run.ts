@@ -39,7 +39,7 @@ export class Run {
   }
 
   get #inDoubt(): Attempt | undefined {
-    return this.session.memory.doubts.get(this.#intent.whole)?.attempt;
+    return this.session.memory.doubts.find(this.#intent.whole)?.attempt;
   }
 
   async toItsEnd(): Promise<Outcome> {
@@ -63,10 +63,10 @@ export class Run {
       await receipts.save({ ...it, isLatest: false }, this.call);
     // An older ticket could pass it off as earlier than a reset that ended before it, whose password would then stay.
     if (resets) tickets.drop();
-    const typo = !this.#isRepeat && memory.typos.get(this.#intent.current);
+    const typo = !this.#isRepeat && memory.typos.find(this.#intent.current);
     if (!typo) return undefined;
     const { fate, present } = await this.#askAbout(typo.name);
-    if (present > typo.first) memory.typos.delete(this.#intent.current);
+    if (present > typo.first) memory.typos.forget(this.#intent.current);
     if (fate.kind !== "wrong" || present > typo.last) return undefined;
     return this.session.wasWrong(typo.name, fate.guessesLeft, present > typo.first);
   }
@@ -76,7 +76,7 @@ export class Run {
     for (let attempt = this.#inDoubt; ;) {
       attempt ??= request.attempt(await passwords.stretchWhileOpening());
       const ending = await this.#settle(attempt);
-      this.session.memory.doubts.delete(this.#intent.whole);
+      this.session.memory.doubts.forget(this.#intent.whole);
       this.session.receipts.strike(attempt.name);
       if (ending.result === "dead") {
         [attempt, this.#isRepeat] = [undefined, false];
@@ -113,7 +113,7 @@ export class Run {
       if (deed.kind === "enroll" && answer.kind === "vacant" && answer.version > deed.version) {
         // Every copy so far names an earlier version, and versions only rise.
         [deed.version, attempt.sent, this.#isRepeat] = [answer.version, undefined, false];
-        this.session.memory.doubts.delete(this.#intent.whole);
+        this.session.memory.doubts.forget(this.#intent.whole);
         continue;
       }
       const ending = await this.#read(attempt, sent, answer);
@@ -305,7 +305,8 @@ export class Run {
     const { fate } = await this.#askAbout(it.name);
     const present = (this.#cleared = this.session.tickets.highestVersion);
     const verdict = verdictOn(it, fate.kind === "changed", present);
-    const hasThisPassword = keepsThePassword(it) || memory.doubtOf(it)?.intent.next === this.#intent.current;
+    const hasThisPassword =
+      keepsThePassword(it) || memory.doubtOf(it)?.intent.next === this.#intent.current.folded;
     if (verdict === "unchanged" || (verdict === "in_force" && hasThisPassword)) return;
     receipts.tell(verdict === "in_force" ? Infinity : present);
     if (verdict === "overtaken") throw new Stop(verdict);

@@ -225,3 +225,13 @@ test("a full receipt of version 4 stands also for the write that it dropped", as
     ["refused maybe_changed", "key 10"],
   );
 });
+
+test("a receipt that cannot be removed refuses one try, and not all", async () => {
+  const phone = new Phone();
+  const keepReceiptsIn = Object.assign(newStorage(), { removeItem: () => assert.fail("read-only") });
+  phone.restart({ keepReceiptsIn });
+  await phone.doubt(change, "lose");
+  phone.restart({ keepReceiptsIn });
+  for (const expected of ["refused earlier_change", "key 10", "key 10"])
+    assert.equal(await phone.ask(recover(NEW)), expected);
+});

@@ -7,6 +7,7 @@ import { Secrets, jobFor } from "../src/protocol/password.js";
 import { Pepper } from "../src/protocol/pepper.js";
 import { SPELLINGS, type Spelling } from "../src/protocol/spelling.js";
 import { COST, FakeFleet, OWNER, PEPPER, fakeStretch } from "./fake-fleet.js";
+import { Phone, isFinish } from "./troubled-phone.js";
 import { Vault } from "./vault.js";
 
 const [PERSIAN, ASCII] = ["۸۳۰۲۹۱۷", "8302917"];
@@ -102,5 +103,17 @@ test("only an unprepared password that folding changes is stretched twice", asyn
       fleet.runs.map((run) => run.text),
       stretched,
     );
+  }
+});
+
+test("a typo from another keypad is the same guess only where it is the same password", async () => {
+  for (const isLost of [false, true]) {
+    for (const spelling of SPELLINGS) {
+      const phone = new Phone();
+      store(phone.vault, spelling, spelling === "nfkc" ? PERSIAN : "plum-tree-41");
+      if (isLost) await phone.doubt((it) => it.recover(ASCII), "lose", isFinish);
+      else assert.equal(await phone.ask((it) => it.recover(ASCII)), "wrong 9");
+      assert.equal(await phone.ask((it) => it.recover(PERSIAN)), spelling === "nfkc" ? "key 9" : "wrong 9");
+    }
   }
 });

@@ -171,6 +171,8 @@ test("a fleet file with no key, of another version or of a test fleet is refused
     sites,
   };
   assert.ok(parseFleet(JSON.stringify(file)));
+  const nearest = { url: "https://vault.example" };
+  assert.equal(parseFleet(JSON.stringify({ ...file, sites: [], nearest })).nearest, nearest.url);
   const flaws = [
     { key: "" },
     { version: 3 },

@@ -269,8 +269,15 @@ impl Args {
             }
         };
         if let Some(folder) = self.receipt_folder() {
-            // A folder that cannot be read must not keep anyone from their key. It cannot be saved to either.
-            account.keep_receipts_in(folder).ok();
+            // A home that this user cannot enter holds no receipt of theirs, and must not keep them from their key.
+            if let Err(error) = account.keep_receipts_in(&folder)
+                && folder.symlink_metadata().is_ok()
+            {
+                anyhow::bail!(
+                    "cannot read {}: {error}. A receipt in it may spare you a guess, so mend it, or name another folder with --receipts",
+                    folder.display()
+                );
+            }
             account.on_receipt(|receipt| {
                 eprintln!("If this is interrupted, run it again. On another machine, add --after {receipt}")
             });
@@ -449,8 +456,10 @@ impl Args {
         }
         let code = exit_code(outcome);
         // Only now may the receipt go. Had the run been killed before this, the person would not know the result.
-        if let Some(mut account) = ended.account {
-            account.acknowledge();
+        if ended.account.is_some_and(|mut it| !it.acknowledge()) {
+            eprintln!(
+                "A settled receipt cannot be removed, so the next run may be refused for it. Name another folder with --receipts."
+            );
         }
         Ok(code.into())
     }

@@ -97,7 +97,7 @@ pub enum Obstacle {
     )]
     EarlierChange,
     #[error(
-        "the record has changed, perhaps by an earlier request from this device; its password and key may be any that were sent since the last confirmed change"
+        "an earlier request from this device may have changed the record; its password and key may be the old ones, or any that were sent since the last confirmed change"
     )]
     MaybeChanged,
     #[error(

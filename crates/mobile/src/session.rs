@@ -19,6 +19,8 @@ pub struct RawSession {
     account: Mutex<rust::Account>,
     /// Tells a preparation that the person was quicker.
     wanted: Notify,
+    /// Each call holds a copy from when it is made until it ends, unless it only looks.
+    calls: Arc<()>,
     watch: Watch,
     typing: Typing,
 }
@@ -146,6 +148,7 @@ impl RawSession {
             typing: account.typing(),
             account: Mutex::new(account),
             wanted: Notify::new(),
+            calls: Arc::default(),
         })
     }
 
@@ -187,6 +190,7 @@ impl RawSession {
         request: RawRequest,
         cancellation: Option<Arc<RawCancellation>>,
     ) -> MayPanic<Option<Outcome>> {
+        let _running = (!matches!(request, RawRequest::Status)).then(|| self.calls.clone());
         let call = async { request.make(&mut *self.turn().await).await };
         Ok(tokio::select! {
             biased;
@@ -208,8 +212,11 @@ impl RawSession {
         self.watch.receipt()
     }
 
+    /// A call that is running has done this for the one before it, and the person cannot have seen its own outcome.
     pub async fn acknowledge(&self) {
-        self.turn().await.acknowledge();
+        if Arc::strong_count(&self.calls) == 1 {
+            self.turn().await.acknowledge();
+        }
     }
 }
 

@@ -89,7 +89,7 @@ export function parseFleet(text: string, { allowTestFleets = false } = {}): Flee
       throw new Error("it does not say whether it has a pepper");
     if (![stretching, least_stretching].every(isValidCost))
       throw new Error("its stretching is not a cost that Argon2id allows");
-    if (sites.flat().length === 0) throw new Error("it lists no gateway");
+    if (sites.flat().length === 0 && !nearest) throw new Error("it lists no gateway");
     return {
       id: hexToBytes(fleet),
       root: root ? hexToBytes(root) : undefined,

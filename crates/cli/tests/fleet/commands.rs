@@ -37,9 +37,7 @@ impl Phone {
         }
     }
 
-    /// Checks the result and the exit code, and returns the whole answer.
-    #[track_caller]
-    fn expect(&self, arguments: &[&str], password: &str, result: &str, code: i32) -> Value {
+    fn run(&self, arguments: &[&str], password: &str) -> std::process::Output {
         let mut command = hushvault(arguments.iter().copied());
         command
             .args(["--account", &self.account])
@@ -48,10 +46,16 @@ impl Phone {
         command
             .args(["--json", "--password-stdin", "--fleet"])
             .arg(&self.fleet);
-        let output = run(
+        run(
             command.args(["--deadline-ms", &self.deadline_ms.to_string()]),
             password,
-        );
+        )
+    }
+
+    /// Checks the result and the exit code, and returns the whole answer.
+    #[track_caller]
+    fn expect(&self, arguments: &[&str], password: &str, result: &str, code: i32) -> Value {
+        let output = self.run(arguments, password);
         let answer: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
         assert_eq!(
             (answer["result"].as_str(), output.status.code()),
@@ -236,6 +240,35 @@ async fn the_receipt_of_a_run_that_sent_no_change_does_not_give_the_result_of_th
                 .contains("earlier request")
         );
     }
+}
+
+/// Root ignores permissions, so a link to itself stands for what cannot be read, and a folder for what cannot be removed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_folder_of_receipts_that_cannot_be_read_or_tidied_is_named() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..1);
+    let deaf = going_deaf(&rig);
+    let [file, folder, aside] =
+        ["key", "hushvault/receipts", "aside"].map(|it| deaf.state.path().join(it));
+    std::fs::write(&file, key(0)).unwrap();
+    let reset = ["reset-password", "--key-file", file.to_str().unwrap()];
+    let lost = deaf.expect(&reset, "quince-hedge-7", "unknown", 15);
+    let same = Phone {
+        state: deaf.state,
+        ..Phone::of(&rig, 0)
+    };
+    let recover = || {
+        let output = same.run(&["recover"], &password(0));
+        let has_advice = String::from_utf8_lossy(&output.stderr).contains("--receipts");
+        (output.status.code().unwrap(), has_advice)
+    };
+    let receipt = folder.join(lost["receipt"].as_str().unwrap());
+    std::fs::remove_file(&receipt).unwrap();
+    std::fs::create_dir(&receipt).unwrap();
+    let untidied = recover();
+    std::fs::rename(&folder, aside).unwrap();
+    std::os::unix::fs::symlink(&folder, &folder).unwrap();
+    assert_eq!([untidied, recover()], [(14, true), (1, true)]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

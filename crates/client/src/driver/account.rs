@@ -106,11 +106,13 @@ impl Account {
 
     /// Says that the person has seen the latest outcome, so the folder need not keep a receipt that it has settled. The
     /// next call does this too. Until then a new account takes that write to be in doubt, which costs no guess.
-    pub fn acknowledge(&mut self) {
+    ///
+    /// Gives false if the folder has kept such a receipt all the same.
+    pub fn acknowledge(&mut self) -> bool {
         self.hear_of_cancels(false);
         self.session.outcome_arrived(true);
-        self.receipts.tidy(self.receipt());
         self.show_doubts(None);
+        self.receipts.tidy(self.receipt())
     }
 
     /// Learns the outcome of the write that a receipt is for. It takes no password, and costs no guess.

@@ -53,13 +53,14 @@ impl Receipts {
         Ok(())
     }
 
-    /// If this fails the older receipt stays, which is safe: it only doubts more.
-    pub fn tidy(&self, receipt: Option<String>) {
-        if let Some(folder) = &mut self.lock().folder
-            && folder.known != receipt.as_slice()
-        {
-            folder.replace(receipt.as_deref()).ok();
-        }
+    /// Gives false if an older receipt stays, which is safe: it only doubts more.
+    pub fn tidy(&self, receipt: Option<String>) -> bool {
+        (self.lock().folder.as_mut()).is_none_or(|folder| {
+            if folder.known != receipt.as_slice() {
+                folder.replace(receipt.as_deref()).ok();
+            }
+            (folder.known.iter()).all(|it| Some(it) == receipt.as_ref())
+        })
     }
 
     fn lock(&self) -> MutexGuard<'_, Places> {
@@ -95,11 +96,13 @@ impl Folder {
             #[cfg(unix)]
             File::open(&self.path)?.sync_all()?;
         }
-        let old = std::mem::replace(&mut self.known, Vec::from_iter(receipt.map(String::from)));
-        for old in old.iter().filter(|old| Some(old.as_str()) != receipt) {
-            // Another process may have removed it. One that stays is only read again.
-            fs::remove_file(self.path.join(old)).ok();
-        }
+        // One that will not go stays known. If it were read again, it would have every try refused.
+        self.known.retain(|old| {
+            Some(old.as_str()) != receipt
+                && fs::remove_file(self.path.join(old))
+                    .is_err_and(|it| it.kind() != ErrorKind::NotFound)
+        });
+        self.known.extend(receipt.map(String::from));
         Ok(())
     }
 }

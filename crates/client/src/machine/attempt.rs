@@ -7,6 +7,7 @@ use hushvault_protocol::exchange::{Binding, Share};
 use hushvault_protocol::wire::{self, Aim, Enroll, Finish, Reset};
 
 use super::bookmark::Write;
+use crate::Spelling;
 use crate::password::Terms;
 
 /// A false box gets one uncounted guess for each share that it has answered, so a call answers no more.
@@ -62,6 +63,14 @@ impl Attempt {
         match &self.deed {
             Deed::Try { typed, .. } => Some(typed.share()),
             _ => None,
+        }
+    }
+
+    /// That of the record which a try was made for. A new password is always folded.
+    pub fn spelling(&self) -> Spelling {
+        match &self.deed {
+            Deed::Try { terms, .. } => terms.spelling,
+            _ => Spelling::Folded,
         }
     }
 

@@ -9,6 +9,7 @@ use hushvault_protocol::wire::MAX_EARLIER;
 use super::attempt::Attempt;
 use super::bookmark::{Bookmark, Write};
 use super::operation::Intent;
+use crate::Spelling;
 
 /// Far more than a person makes on one screen. The bookmark still covers a write that is dropped.
 const MOST_DOUBTS: usize = 100;
@@ -38,6 +39,7 @@ pub struct Typo {
     pub share: Share,
     pub first: Version,
     pub last: Version,
+    spelling: Spelling,
 }
 
 impl Memory {
@@ -105,7 +107,9 @@ impl Memory {
     }
 
     pub fn take_up(&mut self, intent: &Intent) -> Option<Attempt> {
-        let same = self.doubts.extract_if(.., |it| it.intent.is(intent));
+        let same = self
+            .doubts
+            .extract_if(.., |it| it.intent.is(intent, it.attempt.spelling()));
         same.last().map(|it| it.attempt)
     }
 
@@ -133,14 +137,26 @@ impl Memory {
         if let Some(doubt) = doubts.find(|it| it.attempt.share() == Some(share)) {
             doubt.is_settled = true;
             let Attempt { first, last, .. } = doubt.attempt;
-            let typo = (doubt.intent.clone(), Typo { share, first, last });
+            let spelling = doubt.attempt.spelling();
+            let typo = (
+                doubt.intent.clone(),
+                Typo {
+                    share,
+                    first,
+                    last,
+                    spelling,
+                },
+            );
             self.typos.extend((!is_outdated).then_some(typo));
         }
     }
 
     /// The latest wrong try with this request's current password.
     pub fn typo(&self, intent: &Intent) -> Option<Typo> {
-        let same = self.typos.iter().rfind(|(it, _)| it.tries_as(intent));
+        let same = self
+            .typos
+            .iter()
+            .rfind(|(it, typo)| it.tries_as(intent, typo.spelling));
         same.map(|(_, typo)| *typo)
     }
 

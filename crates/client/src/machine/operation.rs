@@ -92,25 +92,29 @@ pub enum Goal {
 
 /// Tells whether two requests have the same goal, passwords and key. It is as secret as the passwords.
 ///
-/// It goes by their text, since a change in doubt may itself have given the record other terms. And it goes by
-/// the spelling that tells more texts apart, or one text could hear the verdict on another.
+/// It goes by their text, since a change in doubt may itself have given the record other terms. Which texts are the
+/// same depends on the spelling of the record that was tried, or one text could hear the verdict on another.
 #[derive(Clone)]
 pub struct Intent {
-    current: Zeroizing<[u8; 32]>,
-    new: Zeroizing<[u8; 32]>,
-    whole: Zeroizing<[u8; 32]>,
+    /// In each spelling.
+    current: [Hash; 2],
+    new: Hash,
+    /// Of the goal and the key.
+    rest: Hash,
 }
+
+type Hash = Zeroizing<[u8; 32]>;
 
 impl Intent {
     fn new(
         goal: Goal,
-        passwords: [&Option<Secret>; 2],
+        [current, new]: [&Option<Secret>; 2],
         key: &Option<BackupKey>,
         pepper_check: Option<PepperCheck>,
     ) -> Self {
-        let [current, new] = passwords.map(|password| {
-            let text: Zeroizing<[u8; 32]> = Zeroizing::new(match password {
-                Some(Secret::Typed(typed)) => Sha256::digest(typed.spelt(Spelling::Nfkc)).into(),
+        let hash_of = |password: &Option<Secret>, spelling| {
+            let text: Hash = Zeroizing::new(match password {
+                Some(Secret::Typed(typed)) => Sha256::digest(typed.spelt(spelling)).into(),
                 Some(Secret::Stretched(stretched)) => {
                     Sha256::digest(stretched.wrap(&BackupKey::new([0; 32])).expose()).into()
                 }
@@ -118,31 +122,34 @@ impl Intent {
             });
             let mut hash = Sha256::new().chain_update(&text[..]);
             pepper_check.iter().for_each(|check| hash.update(check.0));
-            Zeroizing::new(<[u8; 32]>::from(hash.finalize()))
-        });
-        let mut hash = Sha256::new().chain_update([goal as u8]);
-        [&current, &new].iter().for_each(|it| hash.update(&it[..]));
-        key.iter().for_each(|key| hash.update(key.expose()));
-        let whole = Zeroizing::new(hash.finalize().into());
+            Hash::new(hash.finalize().into())
+        };
+        let mut rest = Sha256::new().chain_update([goal as u8]);
+        key.iter().for_each(|key| rest.update(key.expose()));
         Self {
-            current,
-            new,
-            whole,
+            current: [Spelling::Nfkc, Spelling::Folded].map(|it| hash_of(current, it)),
+            new: hash_of(new, Spelling::Folded),
+            rest: Hash::new(rest.finalize().into()),
         }
     }
 
-    pub fn is(&self, other: &Self) -> bool {
-        self.whole.ct_eq(&*other.whole).into()
+    fn current(&self, spelling: Spelling) -> &[u8; 32] {
+        &self.current[usize::from(spelling == Spelling::Folded)]
+    }
+
+    pub fn is(&self, other: &Self, spelling: Spelling) -> bool {
+        let is_same = self.rest.ct_eq(&*other.rest) & self.new.ct_eq(&*other.new);
+        bool::from(is_same) & self.tries_as(other, spelling)
     }
 
     /// Whether this one's new password is the other's current one.
     pub fn leads_to(&self, other: &Self) -> bool {
-        self.new.ct_eq(&*other.current).into()
+        self.new.ct_eq(other.current(Spelling::Folded)).into()
     }
 
     /// Whether both have the same current password.
-    pub fn tries_as(&self, other: &Self) -> bool {
-        self.current.ct_eq(&*other.current).into()
+    pub fn tries_as(&self, other: &Self, spelling: Spelling) -> bool {
+        self.current(spelling).ct_eq(other.current(spelling)).into()
     }
 }
 

@@ -163,3 +163,29 @@ fn a_preparation_that_hears_locked_leaves_the_tenth_try_in_doubt() {
     world.conduct = Box::new(|_, _| Vec::new());
     assert_eq!(world.recover("typo").name(), "unknown");
 }
+
+/// See journal/bugs/a-bookmark-names-one-write.md.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_person_with_no_key_learns_which_of_two_changes_in_doubt_took_effect() {
+    let typo = AppRequest::Erase {
+        password: typed("typo"),
+    };
+    let is_told = |later: AppRequest| {
+        let mut world = World::usual();
+        let held = hold_back_and_restart(&mut world, change());
+        match later {
+            AppRequest::Erase { .. } => assert_eq!(world.call(later).name(), "wrong"),
+            _ => drop(hold_back_and_restart(&mut world, later)),
+        }
+        world.vault.serve(&held);
+        let outcome = world.recover(PASSWORD);
+        assert_eq!(outcome.name(), "refused");
+        !is_refused(&outcome, Obstacle::MaybeChanged)
+    };
+    assert_eq!(
+        [change_to("medlar-row-9"), typo].map(is_told),
+        [true; 2],
+        "known issue: the bookmark has lost the first one's name"
+    );
+}

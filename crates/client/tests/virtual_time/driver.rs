@@ -494,6 +494,22 @@ async fn a_folder_keeps_the_receipt_until_the_person_has_seen_the_outcome() {
     assert!(network.vault.lock().unwrap().wrong.is_empty());
 }
 
+/// See journal/bugs/a-receipt-that-will-not-go.md. Root ignores permissions, so a folder stands for such a file.
+#[tokio::test(start_paused = true)]
+async fn a_receipt_that_cannot_be_removed_refuses_one_try_and_not_all() {
+    let (_, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
+    let folder = tempfile::tempdir().unwrap();
+    let outcome = change(&mut network.process(folder.path())).await;
+    assert_eq!(outcome.name(), "changed");
+    let receipt = folder.path().read_dir().unwrap().next().unwrap().unwrap();
+    std::fs::remove_file(receipt.path()).unwrap();
+    std::fs::create_dir(receipt.path()).unwrap();
+    let mut account = network.process(folder.path());
+    for expected in ["refused", "key", "key"] {
+        assert_eq!(account.recover(Password::new(NEXT)).await.name(), expected);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_process_removes_no_receipt_that_it_has_not_read() {
     let (_, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());

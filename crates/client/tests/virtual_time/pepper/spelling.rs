@@ -6,6 +6,7 @@ use hushvault_client::{BackupKey, Password, Spelling, Stretched, Stretching};
 use hushvault_edge::password::NewRecordExt;
 use hushvault_protocol::wire::NewRecord;
 
+use crate::repeats::lose_the_answer;
 use crate::requests::key_of;
 use crate::vault::{FLEET, KEY, PASSWORD, binding, pepper};
 use crate::world::{World, honest, is_finish, ms, typed};
@@ -199,5 +200,25 @@ fn what_cannot_be_spelt_as_the_record_is_never_tried() {
             expected
         );
         assert_eq!(world.vault.tries.is_empty(), expected != "key");
+    }
+}
+
+/// See journal/bugs/another-keypad-is-another-guess.md.
+#[test]
+fn a_typo_from_another_keypad_is_the_same_guess_only_where_it_is_the_same_password() {
+    for is_lost in [false, true] {
+        for (spelling, enrolled, expected) in [
+            (Spelling::Folded, PASSWORD, "wrong"),
+            (Spelling::Nfkc, PERSIAN, "key"),
+        ] {
+            let (mut world, password) = (world_with(spelling, enrolled), typed(ASCII));
+            match is_lost {
+                true => lose_the_answer(&mut world, AppRequest::Recover { password }),
+                false => assert_eq!(world.recover(ASCII).name(), "wrong"),
+            }
+            world.conduct = honest();
+            assert_eq!(world.recover(PERSIAN).name(), expected);
+            assert_eq!(world.vault.guesses_left(), 9);
+        }
     }
 }
