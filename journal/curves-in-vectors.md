@@ -20,4 +20,14 @@ All of the crate and `protocol`'s batches were read against RFCs 7748, 8032 and 
 
 To look for a branch, a tracer stepped through X25519, `Y`, `Z` and `V` at three sizes. Secrets of zeros and random ones ran the same 2,245,949 instructions in the same
 order, and no instruction of `vector.rs` takes an address from data. So we presume that the processor's clock gives way when all of its multipliers switch, as in Hertzbleed.
-No caller can make `y`, `w0` and the blind zero, and the blind keeps a right guesser from choosing the point. The test is unchanged, and may notice this again.
+No caller can make `y`, `w0` and the blind zero, and the blind keeps a right guesser from choosing the point. The test is unchanged.
+
+It does notice this again, so it was then run on the library too (`timing 300000 library`), on the same busy Zen 5. These are all the runs, with the differences that it noticed:
+
+| | runs | secrets of zeros, or any | right, or wrong |
+|---|---|---|---|
+| vectors | 4 | in every run: `Y` 0.6 to 2.1 ns faster, or `Z` and `V` 2.1 to 4.1 ns | never; \|t\| ≤ 2.5 |
+| the library | 2 | in one: `Y` 0.9 ns faster | never; \|t\| ≤ 1.5 |
+
+The library shows the same sign and size, and its longer calls hide more. So the effect is taken to be the processor's, and the vector code stays on. **On this processor the example fails,** with either path, and the cause is inferred.
+`HUSHVAULT_NO_VECTORS` keeps a box to the library.

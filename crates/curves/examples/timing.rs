@@ -1,6 +1,7 @@
 //! Looks for a time that depends on a secret in the vector code, by Welch's t between two classes of inputs.
 //!
 //! It fails if it notices a difference, or misses a planted one. The argument is the number of samples for each test.
+//! With `library` after that, it times the library in the same way.
 //! The simulator's example of this name times a whole box, on the path that a box would choose.
 
 #[path = "../../sim/src/timing/statistics.rs"]
@@ -56,7 +57,8 @@ fn main() -> ExitCode {
         println!("SKIPPED: this processor has no AVX-512 IFMA.");
         return ExitCode::SUCCESS;
     };
-    let path = Checked::new(Some(vectors));
+    let is_control = std::env::args().nth(2).is_some_and(|it| it == "library");
+    let path = Checked::new((!is_control).then_some(vectors));
     let points = [false; 8].map(|it| MontgomeryPoint::mul_base(&scalar(it)).0);
     let mut leaks = is_noticed(
         "X25519: a key of zeros, or any",
