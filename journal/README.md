@@ -131,6 +131,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [A fleet on one machine](local-fleet.md)
 - [The load generator](load-generator.md), and [the same through gateways](load-through-gateways.md)
 - [A lean generator](a-lean-generator.md), and the command that finds the limit
+- [The figures that release 0.1.0 gave](figures-of-0.1.0.md), and its targets
 - [Release 0.1.0 under the harder workloads](baseline-of-0.1.0.md): the baseline
 - [The soak](soak.md), and what it found
 - [Memory that stayed after a fault](memory-after-faults.md)

@@ -75,7 +75,7 @@ One thread saves 7%, but its p99 is worse and it would hold a box to one core. I
 the kernel 31%, of which about two fifths was switching and waking threads. All of libc was 8%, which bounds what any allocator could save. Nothing else of ours had 1.5%.
 
 So a quarter needs fewer multiplications or fewer wake-ups, which means another protocol or a longer beat. **The target stays missed**, and
-[on 45 machines](../docs/performance.md#cpu), with LTO on both sides, the code costs more than it did.
+[on 45 machines](figures-of-0.1.0.md#cpu), with LTO on both sides, the code costs more than it did.
 
 ## Not done
 

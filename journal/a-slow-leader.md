@@ -22,7 +22,7 @@ now keeps one empty batch under way in a slow lane of its own site.
 | p99 in the worst 10 s, ms | calm | before | by commit time | and the empty batch |
 |---|---|---|---|---|
 | 15 boxes on one machine, a fiftieth of peak, one run each | 178 | 402 | 370 | 268 |
-| 45 machines, at peak | 214 to 227 | 422 | | see [performance.md](../docs/performance.md#slow-and-dead-machines) |
+| 45 machines, at peak | 214 to 227 | 422 | | see [performance.md](figures-of-0.1.0.md#slow-and-dead-machines) |
 
 **What is left.** On 45 machines p99 was 396 ms in each of the fault's first two seconds, and then 297, which is calm and one more round trip. The worst 10 s are set by
 those two seconds, in which tries that were already under way wait for the slow leader. An enrollment or a tally has only its home log to go to, and stays slow throughout.

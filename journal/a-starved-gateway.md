@@ -1,7 +1,7 @@
 # A starved gateway
 
 **Problem.** In [crowded.toml](../workloads/crowded.toml)'s flood on 45 machines, p99 was 513 ms against a target of about 345. The busiest site's gateways had run out
-of cores, and the network's tunnels took 1.7 of their 4 in proportion to the packets. [performance.md](../docs/performance.md#slow-and-dead-machines) has the runs on 45 machines since.
+of cores, and the network's tunnels took 1.7 of their 4 in proportion to the packets. [performance.md](figures-of-0.1.0.md#slow-and-dead-machines) has the runs on 45 machines since.
 
 ## What we found
 

@@ -46,7 +46,7 @@ that were not yet tallied.
 
 ## On 45 machines
 
-At peak, with prepared phones on a real good link. One run each, on the same machines; [docs/performance.md](../docs/performance.md#slow-and-dead-machines) has a later one.
+At peak, with prepared phones on a real good link. One run each, on the same machines; [docs/performance.md](figures-of-0.1.0.md#slow-and-dead-machines) has a later one.
 
 | p99 in the worst 10 s, ms | calm | a slow gateway | the site paused | killed | gateway µs a try, in calm |
 |---|---|---|---|---|---|

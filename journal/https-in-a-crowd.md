@@ -25,7 +25,7 @@ several, and both versions failed calls in some. Each cell is µs a try, prepare
 | 1,800; 4, the newer two on a slower machine, and the third under `perf` | 664, 804 | | 649, 621 | 650, 671 |
 
 **So on one machine a try costs about 0.79 of what it did.** On 45, where each packet also crosses a tunnel and the old gateways were overfull, it cost 0.53 to 0.61,
-and [p99 fell from over 3 s](../docs/performance.md#slow-and-dead-machines) to 246 ms prepared and 760 cold. The gateway accepts half as many connections. Loopback shows little of
+and [p99 fell from over 3 s](figures-of-0.1.0.md#slow-and-dead-machines) to 246 ms prepared and 760 cold. The gateway accepts half as many connections. Loopback shows little of
 the saving in packets (12% of all segments, the boxes' included), since the emulated link delays the phone's program and not its kernel.
 What is left is mostly glibc's `malloc` (13 to 17%), switching threads, TCP and the key exchange. Another allocator is the next thing to try. One was
 [turned down](memory-after-faults.md) for its memory, and our one attempt to time it here was lost in the noise.

@@ -67,7 +67,7 @@ sixth to twelfth seconds afterwards. Each refused phone goes on trying for 10 s,
 A gateway sent a box 4,000 calls a second before it used the next, whatever the box's size. With 45 boxes of one core the median box was then 31% busy and the busiest 88%.
 A box now tells its load, and a gateway sends it 80 calls a second for each percent under 75. So calls still meet at few boxes, which saves CPU, and spread before a queue forms.
 Choosing the less loaded of two was not built: it spreads light traffic over all boxes, which had cost 27% more CPU.
-On 45 boxes of one core, [the most tries a second within 240 ms](../docs/performance.md#the-limit) went from under 40,000 to 66,000, with all of this round's changes together.
+On 45 boxes of one core, [the most tries a second within 240 ms](figures-of-0.1.0.md#the-limit) went from under 40,000 to 66,000, with all of this round's changes together.
 [Each remaining part of the price](the-price-in-parts.md) was taken out later.
 
 ## A second look

@@ -29,7 +29,7 @@ an importer, but that needs frames and can fail in more ways than a fixed order.
 
 With 12 boxes in three sites on one busy machine, a wiped site of four fetched 6.0 million records, and 1.5 million of them from other sites. That is one
 copy. At a setting of 20 MB/s it fetched its 430 MB and was seated in 25 s. That machine could say nothing about p99.
-[docs/scale.md](../docs/scale.md#rebuild) has the later figures.
+[docs/scale.md](figures-of-0.1.0.md#rebuild) has the later figures.
 
 ## A ledger larger than the disks
 
@@ -41,7 +41,7 @@ A field of the charter would have done too, but would have changed every fleet's
 
 ## On 45 machines
 
-[One run](../docs/scale.md#on-45-machines) at `f11f4ac`, with a ledger of 600 million and 80 million records. The worst 10 s were 304 ms while
+[One run](figures-of-0.1.0.md#on-45-machines) at `f11f4ac`, with a ledger of 600 million and 80 million records. The worst 10 s were 304 ms while
 a site rebuilt, and 289 while it was merely away, and traffic between sites rose only from 14 to 26 MB a second. **Our estimate of the time was wrong.** We gave the
 workload 450 s for the rebuild, and after 500 it had three quarters of the ledger, all of them placeholders, at about 12 MB a second a box. So the run says little about the pace. We did not find out what held it back, or how much the second site's
 restart cost it. The next run needs a longer last phase.
