@@ -8,12 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use super::chain::{Block, Restates};
 use super::charter_commands::Enacted;
+use super::head::HeadRules;
 use super::history::Tip;
 use super::lanes::LaneChange;
 use super::{Ledger, Standing};
 use crate::base::encode;
 use crate::base::hardware::Position;
-use crate::segments::{Name, Partition, Plain, Row, Segment};
+use crate::segments::{Heads, Name, Partition, Plain, Record, Row, Segment};
 use crate::store::{Cut, Schedule};
 
 /// All that a block has but rows.
@@ -261,7 +262,12 @@ impl Ledger {
         }
         notes.lanes.iter().for_each(|it| self.lanes.learn(it));
         self.store.changes = Plain::with_room_for(rows.len());
-        while let Some(row) = Row::take(&mut rows) {
+        while let Some(mut row) = Row::take(&mut rows) {
+            if row.record == Record::MISSING
+                && let Some(own) = self.store.get(row.key)
+            {
+                row = HeadRules.mend(own, row);
+            }
             self.store.put(row);
             if row.key.is_an_accounts_own() {
                 self.absorbed_row(row.key.account(), row);

@@ -6,7 +6,7 @@ use zeroize::Zeroizing;
 
 use super::Ledger;
 use super::budgets::Budgets;
-use super::head::{Fact, Head};
+use super::head::{Fact, Head, HeadRules};
 use super::record::Record;
 use super::rulings::NoRecord;
 use super::stamps::Stamp;
@@ -14,7 +14,7 @@ use crate::base::encode;
 use crate::base::hardware::{Position, first_term};
 use crate::base::tuning::MAX_UNCLOSED;
 use crate::keys::{AccountHash, TryId};
-use crate::segments::{self, Key, Row};
+use crate::segments::{self, Heads, Key, Row};
 use crate::store::Stored;
 
 /// A record in force, on its way to a call.
@@ -124,7 +124,7 @@ impl Ledger {
         older
             .into_iter()
             .chain(latest)
-            .reduce(|old, new| new.over(old))
+            .reduce(|old, new| HeadRules.mend(old, new).over(old))
     }
 
     /// The record in force. `head` must have come from `stored` just now.

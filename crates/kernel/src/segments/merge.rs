@@ -6,7 +6,7 @@
 use std::io;
 
 use super::page::{Rows, Span};
-use super::row::{Key, Row, RowBuf};
+use super::row::{Key, Record, Row, RowBuf};
 use super::{Partition, Scan, Unreadable};
 use crate::base::hardware::Disk;
 
@@ -16,6 +16,16 @@ pub(crate) trait Heads {
     fn can_follow(&self, older: &[u8], newer: &[u8]) -> bool;
     /// Such an account needs none of its further rows.
     fn is_closed(&self, head: &[u8]) -> bool;
+    /// Whether both name the same version of the record.
+    fn share_a_record(&self, older: &[u8], newer: &[u8]) -> bool;
+
+    /// A record that was missing on the box that wrote the newer row must not replace a good copy.
+    fn mend<'a>(&self, older: Row, mut newer: Row<'a>) -> Row<'a> {
+        if newer.record == Record::MISSING && self.share_a_record(older.head, newer.head) {
+            newer.record = Record::AsBefore;
+        }
+        newer
+    }
 }
 
 #[derive(Debug)]
@@ -115,7 +125,7 @@ impl<H: Heads> Merge<'_, H> {
             let key = older.key.displaced();
             (self.displaced).get_or_insert_with(|| Row { key, ..older }.into());
         }
-        newer.over(older)
+        self.heads.mend(older, newer).over(older)
     }
 
     fn keeps(&mut self, row: &Row) -> bool {

@@ -84,7 +84,7 @@ pub struct Name {
     pub epoch: u32,
     /// A block's bytes, or the pages that a segment's keys are spread over. So files of one name can mend each other.
     pub size: u64,
-    /// An old segment has rows whose records are `Record::MISSING`. Any that has none is to be preferred.
+    /// The segment has rows whose records are `Record::MISSING`. Any that has none is to be preferred.
     pub lacks_records: bool,
 }
 

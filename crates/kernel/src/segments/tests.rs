@@ -34,6 +34,10 @@ impl Heads for Counting {
     fn is_closed(&self, head: &[u8]) -> bool {
         head.first() == Some(&CLOSED)
     }
+
+    fn share_a_record(&self, _: &[u8], _: &[u8]) -> bool {
+        false
+    }
 }
 
 fn dice(seed: u64) -> SmallRng {

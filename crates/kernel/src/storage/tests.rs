@@ -29,6 +29,10 @@ impl Heads for Counters {
     fn is_closed(&self, _: &[u8]) -> bool {
         false
     }
+
+    fn share_a_record(&self, _: &[u8], _: &[u8]) -> bool {
+        false
+    }
 }
 
 /// One box's copy of log 0.
@@ -414,6 +418,20 @@ fn a_segment_that_lacks_a_record_is_a_gap_through_its_folds_and_gives_way_only_t
         copy.restart();
         assert_eq!(copy.check(), []);
     }
+}
+
+#[test]
+fn segments_do_not_pile_up_beneath_one_that_lacks_a_record_for_good() {
+    let mut copy = Copy::new(11);
+    copy.ledger.begin_entry(Position { term: 2, index: 2 });
+    let lost = Row::new(Key::of(account(400)), &[0; 4], Record::MISSING);
+    copy.ledger.store.put(lost);
+    copy.ledger.end_entry();
+    copy.serve(1500);
+    let gaps = copy.files().gaps();
+    assert_eq!((gaps.len(), copy.check()), (1, vec![]));
+    let stack = copy.files().segments(gaps[0].partition);
+    assert!(stack.len() <= 2, "{} segments", stack.len());
 }
 
 #[test]

@@ -93,6 +93,8 @@ impl Merging {
                 Ok(())
             })?;
         } else {
+            name.lacks_records = rows.iter().any(|row| row.record == Record::MISSING)
+                || self.beneath.iter().any(|it| it.name().lacks_records);
             bytes += rows.iter().map(|row| row.bytes() as u64).sum::<u64>();
             bytes += (self.beneath.iter().map(|it| share(it, partition))).sum::<u64>();
         }

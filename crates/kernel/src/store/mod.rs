@@ -167,11 +167,11 @@ impl Store {
         for part in self.parts[parts].iter_mut().filter(|it| it.after < at) {
             part.frozen.push_back(Frozen {
                 bytes: part.table.bytes(),
+                folds: folds || part.table.lacks_records,
                 table: std::mem::take(&mut part.table).into(),
                 after: std::mem::replace(&mut part.after, at),
                 cut: at,
                 epoch,
-                folds,
             });
         }
     }

@@ -16,7 +16,7 @@ use crate::segments::{Name, Segment};
 #[derive(Clone, Default)]
 pub(super) struct Stack(Arc<[Arc<Segment>]>);
 
-/// What a segment is worth. It gives way only to segments that are worth as much, and never to damaged ones.
+/// What a segment is worth. Until it is folded, it gives way only to segments that are worth as much, and never to damaged ones.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Worth {
     Damaged,
@@ -86,11 +86,14 @@ impl Stack {
         all.sort_by_key(|it| (Reverse(it.name().cut), it.name().after));
         for at in (0..all.len()).rev() {
             let others = all[..at].iter().chain(&all[at + 1..]);
-            if cover(
-                others,
-                Worth::of(&all[at]).max(Worth::Sound),
-                range(&all[at]),
-            ) {
+            // Otherwise each fold would leave one behind, for as long as a record is missing on every box.
+            let name = all[at].name();
+            let folded_it = |it: &Arc<Segment>| it.name().is_old() && it.name().cut > name.cut;
+            let worth = match !name.is_old() && others.clone().any(folded_it) {
+                true => Worth::Sound,
+                false => Worth::of(&all[at]).max(Worth::Sound),
+            };
+            if cover(others, worth, range(&all[at])) {
                 all.remove(at);
             }
         }

@@ -10,6 +10,8 @@ pub(super) struct Table {
     rows: Plain,
     /// Where each key's latest begins.
     offsets: HashTable<u32>,
+    /// It is then folded, since the old segment may have them.
+    pub lacks_records: bool,
 }
 
 fn row_at(rows: &Plain, offset: u32) -> Row<'_> {
@@ -24,6 +26,7 @@ impl Table {
 
     pub fn put(&mut self, row: Row) {
         let offset = u32::try_from(self.bytes()).expect("a lap is far shorter");
+        self.lacks_records |= row.record == Record::MISSING;
         let older = self.get(row.key).filter(|_| row.record == Record::AsBefore);
         match older.map(|older| RowBuf::from(row.over(older))) {
             Some(both) => self.rows.push(&both.row()),

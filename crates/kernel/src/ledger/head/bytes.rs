@@ -93,7 +93,6 @@ pub(crate) struct HeadRules;
 
 impl Heads for HeadRules {
     fn can_follow(&self, older: &[u8], newer: &[u8]) -> bool {
-        let parse = |bytes| Head::from_bytes(AccountHash::unused(0), Stamp::default(), bytes);
         let (Some(older), Some(newer)) = (parse(older), parse(newer)) else {
             return false;
         };
@@ -106,4 +105,13 @@ impl Heads for HeadRules {
     fn is_closed(&self, head: &[u8]) -> bool {
         head == [IS_CLOSED]
     }
+
+    fn share_a_record(&self, older: &[u8], newer: &[u8]) -> bool {
+        let version = |bytes| parse(bytes)?.record;
+        version(older).is_some_and(|it| Some(it) == version(newer))
+    }
+}
+
+fn parse(bytes: &[u8]) -> Option<Head> {
+    Head::from_bytes(AccountHash::unused(0), Stamp::default(), bytes)
 }

@@ -6,6 +6,7 @@ mod deletion;
 mod erasure;
 mod forgetting;
 mod heads;
+mod missing;
 mod rule;
 
 use std::sync::Arc;

@@ -1,0 +1,64 @@
+//! A record that was not in its slot when a peer converted its disk.
+
+use super::*;
+use crate::base::hardware::Position;
+use crate::fixtures::MemoryDisk;
+use crate::ledger::chain::Block;
+use crate::ledger::head::HeadRules;
+use crate::ledger::origin::Origin;
+use crate::segments::{self, Key, Row};
+use crate::store::Cut;
+
+impl Ledgers {
+    /// The first block of that peer, which stopped one entry later than this box.
+    fn block_without_the_record(&self, peer: &Self, disk: &mut MemoryDisk) -> Block {
+        let (after, mut tip) = (self.home().tip().through, self.home().tip().clone());
+        let index = after.index + 1;
+        tip.advance(Position { index, ..after });
+        let mut converted = Ledger::new(&self.keys, self.account.home());
+        let head = peer.home().head_of(self.account).to_bytes();
+        let row = Row::new(Key::of(self.account), &head, segments::Record::MISSING);
+        converted.store.put(row);
+        let name = Origin::new(&self.keys, converted.log(), tip.through, 1)
+            .write_block_after(disk, &self.keys, &mut converted, (after, tip))
+            .unwrap();
+        Block::open(disk, &self.keys, name).unwrap()
+    }
+
+    fn has_the_record(&self, disk: &MemoryDisk) -> bool {
+        let stored = self.home().read(disk, self.account, None);
+        let head = self.home().head_from(&stored).unwrap();
+        self.home().found(&head, &stored).is_some()
+    }
+}
+
+#[test]
+fn a_box_that_catches_up_by_such_a_block_keeps_its_own_copy_unless_that_is_outdated() {
+    for (is_shed, is_outdated) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (mut own, mut peer) = (Ledgers::new(), Ledgers::new());
+        let (home, disk) = (own.account.home(), &mut MemoryDisk::default());
+        if is_shed {
+            own.logs[home].shed_everything(disk, &own.keys);
+        }
+        peer.guess(0, 0);
+        assert!(!is_outdated || peer.change(1));
+        let block = own.block_without_the_record(&peer, disk);
+        assert!(own.logs[home].absorb(block));
+        assert_eq!(own.has_the_record(disk), !is_outdated);
+        own.logs[home].shed_everything(disk, &own.keys);
+        assert_eq!(own.has_the_record(disk), !is_outdated);
+        assert_eq!(own.home().store.gaps().is_empty(), !is_outdated);
+    }
+}
+
+/// Otherwise its box would call itself whole, and peers would take it for a good copy.
+#[test]
+fn a_young_segment_says_that_it_lacks_the_record() {
+    let (own, disk) = (Ledgers::new(), &mut MemoryDisk::default());
+    own.block_without_the_record(&own, disk);
+    let mut wiped = Ledger::load(own.account.home(), disk, &own.keys);
+    wiped.cut(Cut::EVERYTHING);
+    let merging = wiped.store.backlog(Some(u64::MAX)).1.unwrap();
+    let young = merging.run(disk, &own.keys, &HeadRules).unwrap().unwrap();
+    assert!(!young.name().is_old() && young.name().lacks_records);
+}
