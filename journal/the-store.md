@@ -41,6 +41,18 @@ One run of `bench/rebuild --sites 1,1,1 --accounts 8000000 --records 8000000 --m
 | disk for an account | 214 B | with at most one typo; [238 B](segments.md#figures) with up to five |
 | from a kill until ready, with an empty page cache | 1.0 s | the old store took 2.8 s with 4 million accounts |
 | a wiped box's rebuild, over 80 ms | 127 MB/s | both lenders led logs, and so lent 62 MB/s each |
+| the same, with ten files at once and eight lenders (`--sites 4,4,1`, 6 million) | 132 and 138 MB/s | all nine boxes shared four cores, on a machine with five times as much work as cores. The time includes the start |
+
+`cargo test --release -p hushvault-kernel --lib -- a_lap_of --ignored --nocapture` takes one log of 1,024 partitions through two laps of tallies, on a disk in memory. One run each, on that machine:
+
+| | at first | passing over merged rows, and with hashes in the tables' index |
+|---|---|---|
+| applying a row | 777 ns | 619 ns |
+| flushing and merging it, in the first two laps | 730 ns | 610 ns |
+| rows in memory | 133 MB | 133 MB |
+| a restart, which replays 258 MB | 3.7 s | 2.4 s |
+
+The two changes were not timed apart, and the second row shows how much is noise.
 
 The rest is arithmetic. At peak each log changes about 1.5 MB a second, of which two thirds are rows. That is 29 cuts a second on a box, each of which writes 2.7 MB of young segment, and a 32nd of an old one of 46 MB.
 So merges write 120 MB a second with a billion accounts, and 200 with three.

@@ -261,14 +261,17 @@ impl Ledger {
             self.charter_commands.push(enacted);
         }
         notes.lanes.iter().for_each(|it| self.lanes.learn(it));
-        self.store.changes = Plain::with_room_for(rows.len());
+        self.store.changes = Plain::default();
+        if notes.cuts.is_empty() {
+            self.store.changes.extend(rows);
+        }
         while let Some(mut row) = Row::take(&mut rows) {
             if row.record == Record::MISSING
                 && let Some(own) = self.store.get(row.key)
             {
                 row = HeadRules.mend(own, row);
             }
-            self.store.put(row);
+            self.store.learn(row, self.tip.through);
             if row.key.is_an_accounts_own() {
                 self.absorbed_row(row.key.account(), row);
             }

@@ -45,12 +45,7 @@ impl Ledger {
                 .iter()
                 .filter(|it| notes.tip.includes(it.cut) == Some(true));
             let own = own.filter(|it| it.cut.index >= needed || !is_hasty);
-            let complete = ledger.replay(
-                disk,
-                keys,
-                &Vec::from_iter(own.copied()),
-                notes.needs_chain_after,
-            );
+            let complete = ledger.replay(disk, keys, &Vec::from_iter(own.copied()), &notes);
             found_damage |= ledger.found_damage;
             if complete == Some(notes.tip.through) {
                 return Self {
@@ -78,14 +73,14 @@ impl Ledger {
         disk: &impl Disk,
         keys: &Keys,
         blocks: &[Name],
-        needed: u64,
+        last: &Notes,
     ) -> Option<Position> {
         let (mut complete, mut bytes) = (None, 0);
         let versions = blocks.chunk_by(|a, b| a.after == b.after && a.cut > a.after);
         let within_reach = versions.rev().take_while(|versions| {
             let longest = versions[versions.len() - 1];
             bytes = longest.size.saturating_add(bytes);
-            bytes <= MAX_REPLAYED_BYTES || longest.cut.index >= needed
+            bytes <= MAX_REPLAYED_BYTES || longest.cut.index >= last.needs_chain_after
         });
         for versions in Vec::from_iter(within_reach).into_iter().rev() {
             let mut longest_first = versions.iter().rev();
@@ -96,6 +91,7 @@ impl Ledger {
             if block.name.after > self.tip.through {
                 self.skip_to(block);
             } else {
+                (self.store).pass_over_merged(block.name.cut, last.tip.through.index);
                 self.absorb(block);
             }
             self.store.shed(self.through());

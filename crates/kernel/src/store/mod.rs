@@ -143,6 +143,29 @@ impl Store {
         self.parts[number].table.put(row);
     }
 
+    /// For a row of a block that ends at `cut`.
+    pub fn learn(&mut self, row: Row, cut: Position) {
+        let number = Partition::of(row.key, self.bits()).number();
+        if self.parts[number].after < cut {
+            self.parts[number].table.put(row);
+        }
+    }
+
+    /// Before a start replays a block that ends at `cut`, on its way to the index `last`. It is spared the rows that it
+    /// would shed by then, which are half of all.
+    pub fn pass_over_merged(&mut self, cut: Position, last: u64) {
+        let stacks = self.shelf.read(self.log);
+        for (part, stack) in self.parts.iter_mut().zip(&stacks.by_partition) {
+            let is_empty = part.frozen.is_empty() && part.table.bytes() == 0;
+            if is_empty
+                && cut.index + self.window <= last
+                && stack.covers(Worth::Sound, FIRST, cut.index)
+            {
+                part.after = part.after.max(cut);
+            }
+        }
+    }
+
     /// Whether [`Self::get`] knows of every change to this account's rows after that index. If so, what was true then
     /// is true now, once memory is laid over it. Boxes differ in this, so no ruling may rest on it.
     pub fn has_every_change_after(&self, account: AccountHash, index: u64) -> bool {

@@ -1,6 +1,7 @@
-//! The rows that one partition has changed between two cuts: a memtable. It takes 5 to 10 bytes more than each row.
+//! The rows that one partition has changed between two cuts: a memtable. It takes 10 to 20 bytes more than each row.
 
 use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
 
 use crate::segments::{Key, Partition, Plain, Record, Row, RowBuf};
 
@@ -8,8 +9,8 @@ use crate::segments::{Key, Partition, Plain, Record, Row, RowBuf};
 pub(super) struct Table {
     /// In the order of their changes.
     rows: Plain,
-    /// Where each key's latest begins.
-    offsets: HashTable<u32>,
+    /// Where each key's latest begins, after half of its hash. With that, growing reads no row.
+    offsets: HashTable<(u32, u32)>,
     /// It is then folded, since the old segment may have them.
     pub lacks_records: bool,
 }
@@ -18,24 +19,39 @@ fn row_at(rows: &Plain, offset: u32) -> Row<'_> {
     Row::take(&mut &rows.text()[offset as usize..]).expect("a row begins there")
 }
 
+fn half(key: Key) -> u32 {
+    (key.spread() >> 32) as u32
+}
+
+fn hash(half: u32) -> u64 {
+    u64::from(half) << 32 | u64::from(half)
+}
+
 impl Table {
     pub fn get(&self, key: Key) -> Option<Row<'_>> {
-        let is_it = |at: &u32| row_at(&self.rows, *at).key == key;
-        Some(row_at(&self.rows, *self.offsets.find(key.spread(), is_it)?))
+        let own = half(key);
+        let is_it = |(half, at): &(u32, u32)| *half == own && row_at(&self.rows, *at).key == key;
+        Some(row_at(&self.rows, self.offsets.find(hash(own), is_it)?.1))
     }
 
     pub fn put(&mut self, row: Row) {
-        let offset = u32::try_from(self.bytes()).expect("a lap is far shorter");
-        self.lacks_records |= row.record == Record::MISSING;
-        let older = self.get(row.key).filter(|_| row.record == Record::AsBefore);
-        match older.map(|older| RowBuf::from(row.over(older))) {
-            Some(both) => self.rows.push(&both.row()),
-            None => self.rows.push(&row),
+        let (own, offset) = (
+            half(row.key),
+            u32::try_from(self.bytes()).expect("a lap is far shorter"),
+        );
+        let is_it =
+            |(half, at): &(u32, u32)| *half == own && row_at(&self.rows, *at).key == row.key;
+        let entry = self
+            .offsets
+            .entry(hash(own), is_it, |(half, _)| hash(*half));
+        match &entry {
+            Entry::Occupied(older) if row.record == Record::AsBefore => {
+                let both = RowBuf::from(row.over(row_at(&self.rows, older.get().1)));
+                self.rows.push(&both.row())
+            }
+            _ => self.rows.push(&row),
         }
-        let key_at = |at: &u32| row_at(&self.rows, *at).key;
-        let is_it = |at: &u32| key_at(at) == row.key;
-        let entry = (self.offsets).entry(row.key.spread(), is_it, |at| key_at(at).spread());
-        entry.insert(offset);
+        entry.insert((own, offset));
     }
 
     pub fn bytes(&self) -> usize {
@@ -44,7 +60,7 @@ impl Table {
 
     pub fn sorted(&self, partition: Partition) -> Vec<Row<'_>> {
         let (keys, rows) = (partition.keys(), self.offsets.iter());
-        let rows = rows.map(|at| row_at(&self.rows, *at));
+        let rows = rows.map(|(_, at)| row_at(&self.rows, *at));
         let mut rows = Vec::from_iter(rows.filter(|row| keys.contains(&row.key)));
         rows.sort_unstable_by_key(|row| row.key);
         rows
