@@ -188,18 +188,13 @@ impl World {
     pub fn take_try(&mut self, machine: usize, person: u64) {
         let accounts = &self.crowd.accounts;
         let (account, proof) = &accounts[person as usize % accounts.len()];
-        let account = *account;
+        let (account, id) = (*account, TryId(person.to_le_bytes()));
         let trying = Trying {
-            attempt: Attempt::new(
-                &self.keys,
-                (account, 1, TryId(person.to_le_bytes())),
-                proof,
-                proof,
-            ),
+            attempt: Attempt::new(&self.keys, (account, 1, id), proof, proof),
             successor: None,
             earlier: Vec::new(),
         };
-        let read = self.process(machine).shelf.look_up(account, None);
+        let read = self.process(machine).shelf.look_up(account, Some(id));
         let Ok(stored) = read.finish(&self.machines[machine].hardware) else {
             return;
         };
