@@ -73,27 +73,25 @@ impl World {
 
     /// Seat 0 lost its disk before the first opening had committed. The fleet holds nothing, and no order can open it.
     pub fn must_be_founded_again(&self) -> bool {
-        let order = ceremony::draft(
-            self.keys.fleet(),
-            &self.charter,
-            &self.statuses(),
-            &[].into(),
-            true,
-        );
+        let order = self.draft_honestly();
         matches!(order, Err(StaysClosed::NoFounder))
             && self.machines[0].is_unsound()
             && (self.clients.calls.iter()).all(|it| it.result != Some(Got::Enrolled))
     }
 
-    /// An honest ceremony. Returns whether it could draft an order.
-    pub fn reopen(&mut self) -> bool {
-        match ceremony::draft(
+    pub fn draft_honestly(&self) -> Result<Reopening, StaysClosed> {
+        ceremony::draft(
             self.keys.fleet(),
             &self.charter,
             &self.statuses(),
             &[].into(),
             true,
-        ) {
+        )
+    }
+
+    /// An honest ceremony. Returns whether it could draft an order.
+    pub fn reopen(&mut self) -> bool {
+        match self.draft_honestly() {
             Ok(order) => {
                 // With marks that were put back, such an order would break promises, as its signers are told.
                 if order.inexact {

@@ -254,6 +254,7 @@ impl World {
                 self.reach(Moment::Order, index);
             }
             Input::Order(order) => {
+                self.note_order_at_a_box();
                 let outcome = self.drive(index, |it| it.vault.submit(*order));
                 self.trace(format_args!("box {index} takes an order: {outcome:?}"));
                 self.reach(Moment::Order, index);

@@ -159,7 +159,10 @@ impl World {
         // Only a copy shows which chips count, and so whether enough of them are exact.
         if self.charter.tpm.is_some()
             && !self.follow_until(works, seconds(10), Self::serves_everywhere)?
+            && !self.custodians.unspent().any(|it| it.order.inexact)
+            && self.draft_honestly().is_ok_and(|it| it.inexact)
         {
+            self.note("an exact order was not enough");
             self.reopen();
         }
         match self.follow_until(works, seconds(60), Self::serves_everywhere)? {
@@ -318,14 +321,15 @@ impl World {
     }
 
     /// For every copy of log 0 that lacks a commit, most of its own seats' chips must know better. On TPMs they must
-    /// even with their marks put back, if the copy lacks a change of seats.
+    /// even with their marks put back, if the copy lacks an amendment, a handover or either end of a step.
     fn check_no_old_majority(&self, works: &Works) -> Checked {
         let Some((last, now)) = works.past.values().max_by_key(|(end, _)| *end) else {
             return Ok(());
         };
+        let binding = |it: &InForce| (it.serial(), it.stepping, it.charter.seats.clone());
         for (end, then) in works.past.values().filter(|(end, _)| end < last) {
             let mark = |it: &Hardware| match self.charter.tpm {
-                Some(_) if then.charter.seats != now.charter.seats => it.floor()[0],
+                Some(_) if binding(then) != binding(now) => it.floor()[0],
                 Some(_) => Position::UNKNOWN,
                 None => it.marks().logs[0],
             };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hushvault_kernel::calls::Ending;
 use hushvault_kernel::hardware::{Chip, Position};
-use hushvault_kernel::order::Incarnation;
+use hushvault_kernel::order::{Incarnation, Order, SignedOrder};
 use hushvault_kernel::{LOGS, Seat, Status};
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::exchange::Share;
@@ -49,6 +49,9 @@ pub struct Watch {
     requests: BTreeMap<usize, Arrival>,
     digests: BTreeMap<(usize, u64), u64>,
     leaders: BTreeMap<(usize, u64), Seat>,
+    /// The highest that any chip has reached.
+    era: u32,
+    has_skipped_an_era: bool,
     /// Since when the vault has been closed for certain.
     pub outage: Option<Duration>,
     /// A rollback has broken the promises that it watches.
@@ -135,6 +138,8 @@ impl Watch {
             requests: BTreeMap::new(),
             digests: BTreeMap::new(),
             leaders: BTreeMap::new(),
+            era: 0,
+            has_skipped_an_era: false,
             outage: None,
             is_off: false,
         }
@@ -165,6 +170,9 @@ const MOST_BALLOTS: u32 = 20;
 impl World {
     pub fn record_marks(&mut self, index: usize) {
         let (machine, watch) = (&self.machines[index], &mut self.watch);
+        let era = machine.hardware.marks().era;
+        watch.has_skipped_an_era |= era > self.custodians.highest_era().max(watch.era + 1);
+        watch.era = era.max(watch.era);
         for (marks, mark) in watch.marks.iter_mut().zip(machine.hardware.marks().logs) {
             let highest = &mut marks[usize::from(machine.seat)];
             *highest = mark.max(*highest);
@@ -544,7 +552,8 @@ impl World {
                 continue;
             };
             self.follow_commits(&status)?;
-            if status.marks.era > self.custodians.highest_era() + MOST_BALLOTS {
+            let last = self.custodians.highest_era() + MOST_BALLOTS;
+            if self.watch.has_skipped_an_era || status.marks.era > last {
                 return Err(broken(
                     5,
                     "a chip has leapt to an era that no later order can follow",
@@ -617,9 +626,17 @@ impl World {
             .collect();
         if seats.len() < self.plan.least_majority() && self.watch.outage.is_none() {
             self.note("a majority was down at once");
-            if self.custodians.unspent().next().is_none() && !self.amendments.may_have_permit() {
+            if !self.amendments.may_have_permit() {
                 self.watch.outage = Some(self.now() + Duration::from_micros(1));
             }
+        }
+    }
+
+    /// A box that has restarted promises no era until it is handed an order. It may then follow any that is good.
+    pub fn note_order_at_a_box(&mut self) {
+        let is_genuine = |it: &SignedOrder| !self.amendments.usurped.contains(&it.order.digest());
+        if self.custodians.unspent().any(is_genuine) {
+            self.end_outage();
         }
     }
 
