@@ -40,7 +40,7 @@ The model has the promise as a step of its own, and four new planted bugs, each 
 **An order no longer names processes, so stand-ins cannot tell a replay.** Machines that were all copied while the vault was closed, chips included, are byte for byte a fleet that lost power before `submit`. One signing must open the second, so it opens the first, as often as they are put back.
 Before, each time took a new signing. Whoever can copy a stand-in can also boot any program on it and take the secrets, so we accepted that. Disks alone gain nothing, and nor do TPMs. Requiring one surviving process as a witness was weighed: it fails at a power cut, and 22 paused boxes would still buy 22 replays.
 
-An order that was not needed stays good until the next reopening of any kind. A power cut after all five logs have begun the era, and before anyone is served, still takes a second signing; that is about an election long.
+An order that was not needed stays good until the vault has opened in its era or a later one, unless it [gives up exactness](bugs/inexact-order-is-kept.md). A power cut after all five logs have begun the era, and before anyone is served, still takes a second signing; that is about an election long.
 
 The kernel grew, since drafting moved into it, and the tool shrank by less than the review hoped. Most of its drafting guards against restored stand-ins, and that had to stay.
 

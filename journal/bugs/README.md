@@ -106,6 +106,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 
 - [On TPMs, every reopening could be a rollback](tpm-rollback-gives-guesses.md)
 - [An order that gives up exactness can undo 25 minutes](giving-up-exactness.md) \*
+- [Such an order could be kept for a later day](inexact-order-is-kept.md)
 - [One start without `chip.marks` destroyed a vault on TPMs](one-start-without-marks-loses-all.md)
 - [A TPM's "not now" halted its box](tpm-busy-halts-the-fleet.md)
 - [The last write wore a TPM out in nine and a half years](tpm-wears-out-early.md)
@@ -150,6 +151,8 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [A retired box that keeps running keeps its links](retired-box-keeps-its-links.md)
 - [An order that came late stranded boxes](stale-order-strands-boxes.md)
 - [A box that had just resumed dropped a reopening's order](resumed-box-drops-the-order.md)
+- [Chips that had no say were counted as exact, and every order failed](uncounted-chips-seem-exact.md)
+- [Boxes whose seats were removed stopped a reopening](removed-boxes-stop-a-reopening.md)
 - [Rival orders could leave the vault closed](rival-orders.md)
 - [A stranded box does not come back by itself](stranded-box-needs-an-order.md)
 - [An order that read normally aborted boxes](order-with-a-zero-incarnation.md)

@@ -151,7 +151,9 @@ pub enum OrderError {
     NewKeyUnsigned,
     #[error("no box of this fleet gave the order's list of custodians; draft a new one")]
     ForgedRoster,
-    #[error("the order has opened the vault once, or another has since; draft a new one")]
+    #[error(
+        "the order has opened the vault once, or another has, or the vault has gone on without it; draft a new one"
+    )]
     Spent,
     #[error("the boxes chose an older copy or era than the order allows")]
     TooOld,
@@ -223,8 +225,12 @@ impl Order for Reopening {
 
 impl Reopening {
     /// A box serves only once every log has a commit of its era. So after it has, no chips accept copies that fail this.
+    ///
+    /// The vault may also serve again in an earlier era. An order that gives up exactness must not be kept for a later
+    /// day, so it lapses once every log has outgrown what the custodians were shown.
     pub fn is_spent_by(&self, logs: &[Position; LOGS]) -> bool {
-        logs.iter().all(|end| end.era() >= self.era)
+        let mut ends = logs.iter().zip(&self.copies);
+        ends.all(|(end, shown)| end.era() >= self.era || (self.inexact && end > shown))
     }
 
     /// Whether it covers a ballot for this era and these copies.

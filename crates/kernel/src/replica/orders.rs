@@ -104,8 +104,8 @@ impl Replica {
                 self.objection = Some(objection(error, order));
                 return cx.notice(Notice::RefusedOrder(error));
             }
-            // This box cannot lead. If no other has the copy, the next order must do without it.
-            if !in_force.counts(cx.me.tenure()) {
+            // Such a box cannot lead, and its acceptance is no help. If this ballot fails, the next order must allow for that.
+            if (ballot.incarnations.iter()).any(|it| !in_force.counts(it.tenure())) {
                 self.objection = Some(objection(OrderError::Uncounted, None));
             }
         }

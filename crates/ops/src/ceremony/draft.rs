@@ -152,30 +152,35 @@ pub(super) fn check_copies<'a>(
     }
 }
 
-/// A majority of chips acknowledges each commit, so one that a `majority` has not heard of shows that they were put back.
+/// A majority of chips acknowledges each commit, so one that a majority has not heard of shows that they were put back.
 /// They may have served since, in a history that compares lower than the one which they left.
-pub(super) fn check_history(majority: usize, statuses: &[Status]) -> Result<(), StaysClosed> {
+pub(super) fn check_history(charter: &Charter, statuses: &[Status]) -> Result<(), StaysClosed> {
     let behind = (0..LOGS).map(|log| {
         let terms = statuses.iter().map(|it| it.logs[log].last_commit.term);
         let latest = terms.max().unwrap_or_default();
-        reopened_seats(statuses, log, |marks| marks.logs[log].term < latest)
+        reopened_seats(charter, statuses, log, |marks| {
+            marks.logs[log].term < latest
+        })
     });
     let most = behind.max_by_key(Vec::len).unwrap_or_default();
-    match most.len() < majority {
+    match most.len() < charter.majority() {
         true => Ok(()),
         false => Err(StaysClosed::OtherHistory(most)),
     }
 }
 
 /// The seats with such marks that have acknowledged something in that log since a reopening, which alone can fork it.
+/// A box whose seat was removed has rightly heard of nothing since.
 pub(super) fn reopened_seats(
+    charter: &Charter,
     statuses: &[Status],
     log: usize,
     are_such: impl Fn(&Marks) -> bool,
 ) -> Vec<Seat> {
     let is_reopened = |at: Position| at != Position::UNKNOWN && at.era() > 1;
     let counts = |it: &&Status| is_reopened(it.marks.logs[log]) && are_such(&it.marks);
-    let counted = statuses.iter().filter(counts);
+    let has_seat = |it: &&Status| charter.site_of(it.incarnation.seat()).is_some();
+    let counted = statuses.iter().filter(counts).filter(has_seat);
     Vec::from_iter(BTreeSet::from_iter(counted.map(|it| it.incarnation.seat())))
 }
 
@@ -469,7 +474,7 @@ mod tests {
             logs: [Position::UNKNOWN; LOGS],
         };
         let order = drafted(&statuses, false).unwrap();
-        let warning = crate::ceremony::warnings::of_history(&order, 3, &statuses);
+        let warning = crate::ceremony::warnings::of_history(&order, &five_seats(), &statuses);
         assert_eq!(warning, None);
     }
 
@@ -531,13 +536,33 @@ mod tests {
                 (status.logs[1].copy, status.logs[1].last_commit) = (at, at);
             }
             let order = drafted(&statuses, false).unwrap();
-            let warning = crate::ceremony::warnings::of_history(&order, 3, &statuses);
-            (check_history(3, &statuses).is_err(), warning.is_some())
+            let warning = crate::ceremony::warnings::of_history(&order, &five_seats(), &statuses);
+            (
+                check_history(&five_seats(), &statuses).is_err(),
+                warning.is_some(),
+            )
         };
         assert_eq!(in_terms([(2, 1), (2, 1), (2, 1), (2, 7)]), (true, true));
         assert_eq!(in_terms([(2, 1), (2, 1), (2, 7), (2, 7)]), (false, false));
         assert_eq!(in_terms([(2, 1), (2, 1), (3, 1), (3, 1)]), (false, true));
         assert_eq!(in_terms([(1, 1), (1, 1), (1, 1), (2, 1)]), (false, false));
+    }
+
+    #[test]
+    fn boxes_whose_seats_were_removed_are_no_sign_of_another_history() {
+        let statuses = Vec::from_iter((0..8).map(|seat| {
+            let (mut status, era) = (waiting(seat, 5, 5), if seat < 5 { 3 } else { 2 });
+            let at = Position {
+                term: u64::from(era) << 32,
+                index: 5,
+            };
+            (status.marks.era, status.marks.logs[1]) = (era, at);
+            (status.logs[1].copy, status.logs[1].last_commit) = (at, at);
+            status
+        }));
+        let order = drafted(&statuses, false).unwrap();
+        let warning = crate::ceremony::warnings::of_history(&order, &five_seats(), &statuses);
+        assert_eq!(warning, None);
     }
 
     #[test]

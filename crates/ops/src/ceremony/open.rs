@@ -114,7 +114,7 @@ impl Ceremony {
                         self.follow_up(&first.order, &mut order, &witnesses)?;
                     }
                     let heard = Vec::from_iter(witnesses.values().cloned());
-                    let history = warnings::of_history(&order, charter.majority(), &scene.up);
+                    let history = warnings::of_history(&order, charter, &scene.up);
                     for warning in warnings::of_tails(&order, &heard).iter().chain(&history) {
                         eprintln!("Warning: {warning}.");
                     }
@@ -152,7 +152,7 @@ impl Ceremony {
                 charter.site_of(chip.seat).is_some() && !latest.is_some_and(is_new)
             };
             check_copies(&order, witnesses.values().filter(has_seat))?;
-            check_history(charter.majority(), statuses)?;
+            check_history(charter, statuses)?;
         }
         Ok(order)
     }

@@ -206,7 +206,7 @@ impl OrderFile {
                 check_commits(order, witnesses.iter().chain([&status]))?;
                 let mut warnings = warnings::of_reopening(order, &witnesses);
                 warnings.extend(warnings::of_tails(order, &witnesses));
-                warnings.extend(warnings::of_history(order, charter.majority(), &witnesses));
+                warnings.extend(warnings::of_history(order, &charter, &witnesses));
                 warnings.extend(warnings::of_successions(order, &status.in_force));
                 warnings.extend(warnings::of_inexactness(order));
                 (charter.custodians.into_iter().collect(), warnings)
@@ -438,8 +438,8 @@ fn check_latecomers(
         }
     }
     check_commits(&grown, heard)?;
-    if check_history(charter.majority(), shown).is_ok() {
-        check_history(charter.majority(), heard)?;
+    if check_history(charter, shown).is_ok() {
+        check_history(charter, heard)?;
     }
     Ok(())
 }

@@ -136,10 +136,14 @@ pub fn of_reopening(order: &Reopening, witnesses: &[Status]) -> Vec<String> {
 }
 
 /// A few boxes that only missed a reopening report the same as those that serve beside an abandoned, later era.
-pub fn of_history(order: &Reopening, majority: usize, witnesses: &[Status]) -> Option<String> {
-    let missed = |log| reopened_seats(witnesses, log, |it| it.era < order.copies[log].era());
+pub fn of_history(order: &Reopening, charter: &Charter, witnesses: &[Status]) -> Option<String> {
+    let missed = |log| {
+        reopened_seats(charter, witnesses, log, |it| {
+            it.era < order.copies[log].era()
+        })
+    };
     let missed = (0..LOGS).map(missed).find(|seats| !seats.is_empty());
-    let why = check_history(majority, witnesses).err();
+    let why = check_history(charter, witnesses).err();
     (why.or(missed.map(StaysClosed::OtherHistory))).map(|why| why.to_string())
 }
 

@@ -300,3 +300,29 @@ fn a_copy_opens_only_on_the_true_acceptances_of_a_majority() {
         Some(expected)
     );
 }
+
+/// Otherwise the ceremony would count that chip among the exact ones, and draft the same vain order for ever.
+#[test]
+fn a_box_with_the_named_copy_reports_that_another_in_the_ballot_has_no_say() {
+    let objects = |generation| {
+        let mut cx = context(3);
+        let [_, ledger, ..] = Ledger::for_each_log(&cx.keys);
+        let base = Checkpoint {
+            at: Position::GENESIS,
+            tip: ledger.tip().clone(),
+        };
+        let mut ballot = ballot(&cx, [base.at; LOGS]);
+        ballot.warrant = crate::charter::ballot::Warrant::Served;
+        ballot.incarnations[2] = incarnation(2, generation, 0);
+        let (entries, named) = (Vec::new(), true);
+        let reopened = Reopened {
+            copy: LogCopy { base, entries },
+            ballot,
+            named,
+        };
+        let mut log = Replica::new(&mut cx, 1, ledger, &Default::default());
+        log.judge_copy(&mut cx, reopened.into());
+        (log.status(&cx, cx.now, Position::GENESIS).objection).is_some()
+    };
+    assert_eq!([0, 1].map(objects), [false, true]);
+}

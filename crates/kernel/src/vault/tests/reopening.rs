@@ -233,6 +233,17 @@ fn an_opener_takes_an_order_until_every_log_has_begun_an_era_since_and_never_for
 }
 
 #[test]
+fn an_order_that_gives_up_exactness_lapses_once_every_log_has_outgrown_it() {
+    let mut order = order(&context(3), [OLDER; LOGS]).order;
+    assert_eq!(order.allows(1, &[NAMED; LOGS]), Ok(()));
+    order.inexact = true;
+    let mut copies = [NAMED; LOGS];
+    assert_eq!(order.allows(1, &copies), Err(OrderError::Spent));
+    copies[2] = OLDER;
+    assert_eq!(order.allows(1, &copies), Ok(()));
+}
+
+#[test]
 fn the_standing_permit_opens_three_times_in_a_row_and_only_by_the_copys_own_charter() {
     let mut cx = context(3);
     let mut ballot = ballot(&cx, [NAMED; LOGS]);

@@ -1,6 +1,9 @@
 //! Turning back a machine's files, its marks among them, after a power cut with no warning. `docs/tpm.md` states the bound that is shown here.
 
+use std::time::Duration;
+
 use hushvault_kernel::tuning::MAX_SECONDS_ABOVE;
+use hushvault_lab::ceremony::{OrderFile, Paper};
 
 use super::*;
 
@@ -107,6 +110,50 @@ async fn an_operator_who_waits_beyond_the_bound_undoes_nothing() {
     old.put_back(&rig).await;
     assert!(force_reopening(&rig).await < 3);
     assert_closed(&people);
+}
+
+/// The operator cuts a box off and has two lose power, so that the vault seems to need such an order. It comes back without.
+#[tokio::test]
+async fn an_order_that_gives_up_exactness_cannot_be_kept_for_a_later_day() {
+    let rig = hurried().await;
+    let (people, boxes) = (rig.people(), rig.boxes());
+    (0..3).for_each(|number| rig.cut(number).unwrap());
+    black_out(&rig, &boxes[..2]);
+    boxes[..2].iter().for_each(|one| one.restart().unwrap());
+    let shown = &rig.layout().admins()[..3];
+    statuses(shown).await;
+    let shown = Vec::from_iter(shown.iter().map(|it| it.0.to_string())).join(",");
+    let propose = format!("order propose --admins {shown} --fleet fleet.json --out kept");
+    say(&rig, &format!("{propose} {GIVING_UP}"));
+    let file: OrderFile = hushvault_lab::files::read(&rig.folder().path().join("kept")).unwrap();
+    let Paper::Reopening(draft) = file.paper else {
+        panic!("a reopening was proposed")
+    };
+    assert!(draft.order.inexact);
+    let kept = sign(draft.order, &rig.folder().custodians().unwrap());
+    let that_day = Machines::copy(&rig);
+    (0..3).for_each(|number| rig.heal(number).unwrap());
+    rig.all_seated().await;
+    let_time_pass(&boxes[0], MAX_EMPTY_ENTRIES + 1).await;
+
+    // Now the next advance is 23 minutes away.
+    for number in 0..5 {
+        reconfigure(&rig, number, |tpm| tpm.rollback_ms = None);
+        rig.all_seated().await;
+    }
+    people.enroll(0..1);
+    (0..5).for_each(|number| people.recover(0..1, 10, Some(number)));
+    let later = Machines::copy(&rig);
+    people.lock(0);
+    for machines in [&that_day, &later] {
+        machines.put_back(&rig).await;
+        for admin in &rig.layout().admins() {
+            admin.order(&kept).await.ok();
+        }
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        assert_closed(&people);
+    }
+    stdout_of(order(&rig, GIVING_UP, &FOUNDERS));
 }
 
 /// A start believes marks that were put back. But they die before the box has a vote.
