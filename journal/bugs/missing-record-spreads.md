@@ -8,8 +8,11 @@ Only old segments said in their names that they lacked records. So a box with th
 
 **Fix.** The mark gives way to an older row whose head names the same version of the record: in memory, in a call and in a merge. A table that has a mark is folded at its next cut, and a young segment that has one says so.
 
-A box that is too far behind to learn from that block still takes its peer's segments in place of its own. A partition is also fetched whole, so boxes that each lack a different record of it never mend one another; calls go to a box that has the record.
+**Still open.** A box that stopped over 64 old blocks earlier cannot learn from that block, and loads a new ledger. That cannot tell whether the box's own segments are of its history, so the peer's replace them. The same run then lost the same 15 keys.
+It takes a record that is damaged on every box that is up to date, so a stop with every box ready rules it out.
+
+A partition is also fetched whole. So if every box lacks a different record of it, none is mended, and `fleet status` wrongly says that some are on no box. Calls go to a box that has the record.
 
 **Cost.** One comparison for each row that is stored or merged over another. Not measured. No format changed.
 
-**Test.** Those in `ledger/tests/missing.rs`.
+**Test.** Those in `ledger/tests/missing.rs`. The last is expected to fail.

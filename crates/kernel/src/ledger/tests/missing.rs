@@ -62,3 +62,29 @@ fn a_young_segment_says_that_it_lacks_the_record() {
     let young = merging.run(disk, &own.keys, &HeadRules).unwrap().unwrap();
     assert!(!young.name().is_old() && young.name().lacks_records);
 }
+
+/// See journal/bugs/missing-record-spreads.md.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_box_that_is_too_far_behind_for_that_block_keeps_its_own_copy_too() {
+    let (mut own, disk) = (Ledgers::new(), &mut MemoryDisk::default());
+    let (home, keys) = (own.account.home(), own.keys.clone());
+    let head = own.home().head_of(own.account).to_bytes();
+    own.logs[home].shed_everything(disk, &keys);
+    assert!(own.has_the_record(disk));
+
+    let (term, index) = (own.home().tip().through.term + 1, 100_000);
+    let peer = Origin::new(&keys, home, Position { term, index }, 1);
+    let row = Row::new(Key::of(own.account), &head, segments::Record::MISSING);
+    peer.write_partition(disk, &keys, segments::Partition::ALL, &[row])
+        .unwrap();
+    peer.write_block(disk, &keys, &mut Ledger::new(&keys, home))
+        .unwrap();
+    own.logs[home] = Ledger::load(home, disk, &keys);
+    own.logs[home].begin_next_entry();
+    own.logs[home].shed_everything(disk, &keys);
+    assert!(
+        own.has_the_record(disk),
+        "known issue: it stands on its peer's segment alone"
+    );
+}
