@@ -4,7 +4,7 @@ An independent review, which read only the promises, the documents and `--help`,
 [check of the promises](../verification/promises/README.md), [further scenes](../verification/faults/README.md) with the faults behind the known bugs, and [the older audit](fewer-tools.md).
 Every run is below, and no limit, timing or workload was changed. All shared one machine of 32 cores with much other work. *Load* is its load average, from the least to the most that was seen.
 
-The findings and the first tables end at 9932876. [The later runs](#the-later-runs) are of 23c7c7d, 5277056, c8f0508, e3c3a5a, 4eab6a9, 66d9075, 025ebe6, 3b6fd01, 58af114 and ce35fd4.
+The findings and the first tables end at 9932876. [The later runs](#the-later-runs) are of 23c7c7d, 5277056, c8f0508, e3c3a5a, 4eab6a9, 66d9075, 025ebe6, 3b6fd01, 58af114 and ce35fd4. [The last](#after-the-new-store) follow 0.1.0.
 
 ## What they found
 
@@ -261,7 +261,36 @@ The five are on one account, whose story had a wrong try due at the crash. That 
 That answer was then taken out, which is the last change to a box. On that code another independent review ran `rough.py` and `local.py` unchanged, with the same seeds and real disks, at a load of about 20. **Both passed, with no violation.**
 So did `promises` on 45 boxes (seed 975145, 86,353 calls) and on 15 (975115, 80,661), and `faults` on 15 (975215, 101,715), at a load of 11 to 121. After that only a message of `order submit` changed.
 
+## After the new store
+
+Since 0.1.0 came folded passwords, bookmarks, shut lanes, gateway keys, batched calls, ballots, resizing and a new store. An independent review, which wrote none of it, ran the frozen check unchanged and added
+[eight scenes](../verification/faults/README.md). It read the source only to learn why sweeps were slower than it had set them, and to explain the one failure.
+Up to three runs shared six cores, on real disks. Every run is here, in the order of its start. *Stalls* are the tool's own, during which no call is owed service.
+
+| commit | tool and scenes | boxes | seed | load | stalls | calls | result |
+|---|---|---|---|---|---|---|---|
+| 78fd9ea | `promises` | 15 | 1208115 | 140–240 | 0 | 85,343 | passed |
+| 78fd9ea | `faults`: `gateway_keys resizing many_chips world_map` | 5 | 1208201 | 205–240 | 1 | 42,582 | passed |
+| 78fd9ea | `faults`, first draft: `lost_pages ragged_pages merges unsynced_blocks torn_writes` | 5 | 1208202 | 135–240 | 5 | 107,816 | **failed:** 1,140 unserved, from `ragged_pages` on. Two faults missed their aim |
+| 78fd9ea | `faults`: `merges unsynced_blocks torn_writes lost_pages` | 5 | 1208203 | 135–235 | 5 | 71,767 | passed |
+| 78fd9ea | `promises` | 45 | 1208145 | 125–235 | 82 | 113,816 | passed |
+| 78fd9ea | `faults`: `ragged_pages`, second draft | 5 | 1208204 | 145–180 | 1 | 23,936 | passed, and so missed the bug |
+| 78fd9ea | `faults`: `ragged_pages`, third draft | 5 | 1208205 | 125–160 | 0 | 24,560 | passed, and so missed the bug |
+| 78fd9ea | `faults`: `ragged_pages` | 5 | 1208206 | 60–175 | 3 | 33,563 | **failed:** 3,466 unserved, and a box that could not serve alone |
+| c4669fa | `faults`: `ragged_pages`, after the fix | 5 | 1208206 | 60–85 | 0 | 24,135 | passed |
+
+**No run showed an eleventh guess, a lost guess or a false answer.** Each judge noticed every kind of lie that it was told.
+
+1. **Both failures are [one bug](bugs/last-copy-never-offered.md), now mended.** The machine was not the cause: other accounts were served in 0.2 s meanwhile, and the boxes logged that nobody had the pages, though each was on some disk.
+   In the first, a later scene then wiped a majority of the disks, since every box said that it was ready.
+2. **That bug needs two generations of a segment on the disks,** and boxes that stand on each. The first draft met that by luck. The scene now waits for a fold, and chooses who loses the first page.
+   The mend's author first checked it with an earlier draft, which passes without it too.
+3. **`sweep_s = 5` does not give a sweep in 5 s.** A sweep is 2,048 committed steps, and took about 30 s. So the first draft's lost page cost no account, and one power cut met no block file.
+   The scenes now set 1, wait until a fault has met a write, and spoil a page in each of a log's segments.
+4. **`torn_writes` aimed at files that are gone,** `records` and `ledger`. It now tears segments and block files, with sweeps on so that those are written. No limit of it changed.
+5. **A power cut finds little to lose.** In seed 1208203, 19 of 21 boxes that lost power lost or tore one or two writes.
+
 ## Not covered
 
-The tools in the repository do not cover writes that were never synced, a TPM's power cut with no warning, spent budgets under faults, amendments of custodians, issuers and releases, hostile hosts, renewals, or clients other than Rust's.
+The tools in the repository do not cover the migration from 0.1.0, which [has its own](../verification/released/README.md), a log of many partitions, a TPM's power cut with no warning, spent budgets under faults, amendments of custodians, issuers and releases, hostile hosts, renewals, or clients other than Rust's.
 [A list](../docs/other-promises.md) names the project's own test for each promise that has no check here.

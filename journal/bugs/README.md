@@ -8,6 +8,7 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [Two leaders committed different entries at one index](stale-voters.md)
 - [News of a commit outlived a rollback](commit-of-an-earlier-era.md)
 - [A box gave up on records, and then said that it had them](gives-up-records.md)
+- [A page's last copy was never offered](last-copy-never-offered.md)
 - [One host's word that a record was superseded kept it off other boxes](superseded-lie.md)
 - [A box took its seat after reading only its newest records](ready-with-holes.md)
 - [A box with an emptied disk was ready before its journal had caught up](ready-before-its-journal.md)

@@ -35,6 +35,10 @@ class MoreFleet(Fleet):
         (draft := self.config(server).with_suffix(".new")).write_text(change(self.config(server).read_text()))
         draft.rename(self.config(server))
 
+    def set_sweep(self, box, seconds):
+        """From its next start. None is the default."""
+        self.rewrite(box, lambda text: f"sweep_s = {seconds}\n" * bool(seconds) + re.sub(r"(?m)^sweep_s.*\n", "", text))
+
     @contextlib.contextmanager
     def ailing(self, kind, servers, excused=True):
         """Notes a fault. Servers that it excuses are healthy again only once they have said that they are ready."""
@@ -59,6 +63,12 @@ class MoreFleet(Fleet):
         """Those whose disk's fault has met a write or a sync."""
         return [box for box in boxes if struct.unpack_from("q", self.host(box).read_bytes(), 8 * SETTINGS.index("strikes"))[0]]
 
+    async def strike(self, boxes):
+        """Waits for the first of those, for up to 30 s."""
+        for _ in range(1500):
+            if not self.struck(boxes):
+                await asyncio.sleep(0.02)
+
     @contextlib.contextmanager
     def hosts(self, kind, servers, excused=False, **settings):
         with self.ailing(kind, servers, excused):
@@ -77,12 +87,12 @@ class MoreFleet(Fleet):
                 self.record.note("error", what=f"the fault `{fault}` met no write to `{files}*`")
         self.set_hosts(boxes, files="")
 
-    async def cut_power(self, boxes, rng):
-        """In a second these boxes die, and what they had not synced is lost, reordered or torn."""
+    async def cut_power(self, boxes, rng, when=lambda: asyncio.sleep(1)):
+        """In a second, or `when` told, these boxes die, and what they had not synced is lost, reordered or torn."""
         for box in boxes:
             shutil.rmtree(unsynced := self.host(box).with_name("unsynced")), unsynced.mkdir()
         self.set_hosts(boxes, notes_writes=1)
-        await asyncio.sleep(1)
+        await when()
         self.kill(boxes), self.fault("power_cut", boxes)
         for box in boxes:
             self.set_hosts([box], notes_writes=0, power_was_cut=rng.randrange(1, 2**31))
@@ -115,6 +125,21 @@ class MoreFleet(Fleet):
             yield
             self.firewall()
         await link.communicate(b"\n")
+
+    @contextlib.asynccontextmanager
+    async def far(self, rtt_ms):
+        """Links between these sites take their round trips, where those are above the 80 ms that they have. Nobody is unhealthy for that."""
+        link = await asyncio.create_subprocess_exec(sys.executable, late.__file__, "far", stdin=PIPE, stdout=PIPE)
+        await link.stdout.readline()
+        lines = []
+        for rtt in {rtt for row in rtt_ms for rtt in row if rtt > 80}:
+            rules = network.rules(self.servers, slow=[(a, b) for a in self.servers for b in self.servers if rtt_ms[a.site][b.site] == rtt])
+            lines += [f"{match} ip dscp set {round((rtt - 80) / 2000 / late.STEP)} meta mark set 2\n" for match in re.findall(r"(?m)^(.*) meta mark set 1$", rules)]
+        with self.ailing("far", self.servers, excused=False):
+            self.nft(f"table ip far {{\nchain leaving {{\ntype route hook output priority 1;\n{''.join(lines)}}}\n}}\n")
+            yield
+            self.nft("delete table ip far\n")
+        await asyncio.sleep(0.2), await link.communicate(b"\n")
 
     @contextlib.contextmanager
     def deaf_phones(self):
@@ -149,10 +174,10 @@ class MoreFleet(Fleet):
         self.record.expect("commands", code == 0, f"`{' '.join(map(str, words[:2]))}` should succeed, and gave {code}: {said}")
         return said
 
-    async def signed(self, *terms):
+    async def signed(self, *terms, way=()):
         """An order with these terms, signed by three custodians."""
         order = self.root / f"order-{self.record.now()}.json"
-        await self.must("order", "propose", "--dir", self.dir, "--out", order, "--despite-warnings", *terms, limit=125)
+        await self.must("order", "propose", *(way or ("--dir", self.dir)), "--out", order, "--despite-warnings", *terms, limit=125)
         for custodian in range(3):
             await self.must("order", "sign", "--yes", "--fleet", self.dir / "fleet.json", "--key", self.dir / f"custodians/{custodian}.key", order)
         return order

@@ -8,6 +8,7 @@ from scenes import GRACE, Scenes, both_ways
 from traffic import WRITES, WRONG, Account
 
 LONG = 15   # seconds: a call that begins in the first five of a fault meets its deadline inside it
+SWEEP_S = 1   # as often as boxes can. A sweep then takes about 10 s, since its steps are committed
 
 
 class MoreScenes(Scenes):
@@ -15,6 +16,7 @@ class MoreScenes(Scenes):
             "lost_answers repeated_commands torn_writes dead_name_server".split()
     ON_TPMS = "kill_leaders majority_restarts power_cut old_files".split()
     EXTRA = Scenes.ORDER + Scenes.EXTRA
+    sweeps_often = False
 
     async def enrolled(self, role, count):
         accounts = [Account(self.traffic, role, self.rng) for _ in range(count)]
@@ -24,6 +26,14 @@ class MoreScenes(Scenes):
     async def each(self, accounts, work):
         for i in range(0, len(accounts), 200):
             await asyncio.gather(*map(work, accounts[i:i + 200]))
+
+    async def sweep_often(self):
+        """Boxes restart with a short sweep, a minority at a time, unless they have one."""
+        for i in range(0, 0 if self.sweeps_often else len(self.boxes), self.spare):
+            for box in (some := self.boxes[i:i + self.spare]):
+                self.fleet.set_sweep(box, SWEEP_S)
+            self.fleet.kill(some), await self.fleet.settle()
+        self.sweeps_often = True
 
     async def hand_over(self, keepers, accounts):
         """All boxes but the keepers lose their disks, a minority at a time. Then these accounts' keys can only have come from the keepers."""
@@ -149,12 +159,10 @@ class MoreScenes(Scenes):
     async def torn_writes(self):
         """The power fails everywhere, and spoils the blocks that each box is writing to one kind of file."""
         fleet = self.fleet
-        for files in "journal", "records", "ledger":
+        await self.sweep_often()
+        for files in "journal", "segment", "block":
             with fleet.disks("tear", self.boxes, files):
-                for _ in range(300):
-                    if not fleet.struck(self.boxes):
-                        await sleep(0.1)
-                await sleep(1), fleet.kill(self.boxes)
+                await fleet.strike(self.boxes), await sleep(1), fleet.kill(self.boxes)
             await fleet.start(self.boxes), await fleet.reopen(), await fleet.settle(), await sleep(GRACE + 2)
 
     # Orders.

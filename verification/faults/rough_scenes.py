@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import re
 import time
 from asyncio import sleep
 from collections.abc import Coroutine
@@ -11,8 +10,8 @@ from typing import Any
 
 import flood
 from cast import Cast, batch_for
+from fleet_scenes import FleetScenes
 from hostile import Staller, copy_folder
-from more_scenes import MoreScenes
 from scenes import GRACE, both_ways
 from stories import RACE_S
 from traffic import RIGHT, WRONG, Account
@@ -26,12 +25,12 @@ STALLS = {"acknowledging": (0, "working", False), "withholding": (0, "working", 
 ROUGH = ["overlaps", "rolling_restart", "sent_twice", "islands", "bad_disks", "stalling", "flooded_owners", "flood_and_faults", "lost_writes", "rollback"]
 
 
-class RoughScenes(MoreScenes):
-    EXTRA = MoreScenes.ORDER + MoreScenes.EXTRA
+class RoughScenes(FleetScenes):
+    EXTRA = FleetScenes.ORDER + FleetScenes.EXTRA
     ORDER = ROUGH
     rate: float
     cast: Cast
-    sweeps_often = False
+    has_rolled = False
 
     async def play(self, number: int, name: str) -> None:
         if number == 0:
@@ -43,7 +42,7 @@ class RoughScenes(MoreScenes):
     async def last(self) -> None:
         await self.traffic.end()
         await self.cast.end()
-        if self.sweeps_often:
+        if self.has_rolled:
             self.record.expect("effort", any(any(path.stat().st_size > 8192 for path in Path(box.disk).glob("segment-*")) for box in self.boxes), "boxes wrote rows to segments while they ran")
         await super().last()
 
@@ -125,13 +124,13 @@ class RoughScenes(MoreScenes):
         self.cast.crowd(self.rng, RACE_S + 0.5)
         await sleep(RACE_S + 0.5)
         for box in self.boxes:
-            fleet.rewrite(box, lambda text: f"sweep_s = {SWEEP_S}\n" + re.sub(r"(?m)^sweep_s.*\n", "", text))
+            fleet.set_sweep(box, SWEEP_S)
             process, began = box.process, self.record.now()
             await fleet.terminate(box)
             took = self.record.now() - began
             self.record.expect("commands", process.returncode == 0 and took < 5, f"SIGTERM ends {box.name} within 5 s with 0: {process.returncode}, {took:.1f} s")
             await fleet.settle()
-        self.sweeps_often = True
+        self.has_rolled = True
 
     async def sent_twice(self) -> None:
         """All that makes phones and gateways send a call twice."""
