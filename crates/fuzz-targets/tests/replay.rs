@@ -10,12 +10,12 @@ fn every_target_takes_its_seeds_and_turns_down_noise() {
         let seeds = target.seeds();
         let taken = seeds.iter().filter(|seed| target.run(seed)).count();
         let needed = match name {
-            // Every frame that has an entry and no base. The others hold what every box has, or only note a commit.
-            "journal" => seeds
-                .iter()
-                .filter(|seed| matches!(seed[..], [1, _, _, 0, 1..=u8::MAX, ..]))
-                .count()
-                .max(25),
+            // The frames with no entry hold what every box has, or only note a commit.
+            "journal" => {
+                let has_entry = |seed: &&Vec<u8>| matches!(seed[..], [1, _, _, 0, 1..=u8::MAX, ..]);
+                assert!(seeds.iter().filter(has_entry).all(|seed| target.run(seed)));
+                25
+            }
             // Some frames make no sense out of turn.
             "frame" => seeds.len() / 2 + 1,
             _ => seeds.len(),

@@ -6,10 +6,8 @@ use std::process::Command;
 #[test]
 fn built_alone_it_has_no_other_crate_of_ours_and_no_feature_for_tests() {
     let mut tree = Command::new(env!("CARGO"));
-    tree.args(
-        "tree --offline -p hushvault-box -e normal,no-proc-macro --prefix none --format".split(' '),
-    )
-    .arg("{p} [{f}]");
+    tree.args("tree --offline -p hushvault-box -e normal --prefix none --format".split(' '))
+        .arg("{p} [{f}]");
     let output = tree.output().unwrap();
     assert!(output.status.success(), "{output:?}");
     let tree = String::from_utf8(output.stdout).unwrap();
@@ -17,7 +15,7 @@ fn built_alone_it_has_no_other_crate_of_ours_and_no_feature_for_tests() {
         let name = line.split(' ').next().unwrap();
         assert!(
             [
-                "box", "chip", "curves", "kernel", "link", "platform", "protocol"
+                "box", "chip", "curves", "kernel", "link", "platform", "protocol", "stamp"
             ]
             .map(|it| format!("hushvault-{it}"))
             .contains(&name.into()),

@@ -224,13 +224,11 @@ pub mod tests {
 
     /// Where all boxes are as bad, no other leader would do better.
     fn assert_no_election(
-        boxes: usize,
+        mut world: World,
         patience: Duration,
         ail_all: impl Fn(&mut World, &[usize]),
     ) {
-        // A tiny window is shorter than these commits, and would void every head. The usual one outlasts any request.
-        let mut world = calm_with(0, boxes, |plan| plan.block_facts = 2048);
-        let everyone = Vec::from_iter(0..boxes);
+        let everyone = Vec::from_iter(0..world.plan.boxes);
         world.run_for(seconds(5)).unwrap();
         let before = leaders(&world);
         ail_all(&mut world, &everyone);
@@ -238,9 +236,9 @@ pub mod tests {
         assert_eq!(leaders(&world), before);
     }
 
-    fn assert_no_election_with_syncs_of(time: Duration) {
+    fn assert_no_election_with_syncs_of(time: Duration, change: fn(&mut crate::plan::Plan)) {
         for boxes in [5, 15] {
-            assert_no_election(boxes, PATIENCE, |world, _| {
+            assert_no_election(calm_with(0, boxes, change), PATIENCE, |world, _| {
                 (world.machines.iter_mut()).for_each(|it| it.sync_time = time);
             });
         }
@@ -248,13 +246,14 @@ pub mod tests {
 
     #[test]
     fn slow_syncs_on_every_box_cause_no_election() {
-        assert_no_election_with_syncs_of(millis(400));
+        assert_no_election_with_syncs_of(millis(400), |_| {});
     }
 
     /// An entry may wait for the sync before its own, and so for more than a second.
     #[test]
     fn a_leader_keeps_its_log_if_every_disk_is_as_slow_as_its_own() {
-        assert_no_election_with_syncs_of(millis(600));
+        // A tiny window is shorter than these commits, and would void every head. The usual one outlasts any request.
+        assert_no_election_with_syncs_of(millis(600), |plan| plan.block_facts = 2048);
     }
 
     #[test]
@@ -284,13 +283,13 @@ pub mod tests {
     #[test]
     fn a_fleet_whose_links_are_all_late_keeps_its_leaders_and_serves() {
         let slow_down = |world: &mut World, all: &[_]| world.slow_down(all, millis(250)).unwrap();
-        assert_no_election(5, seconds(10), slow_down);
+        assert_no_election(calm(0, 5), seconds(10), slow_down);
     }
 
     /// Round trips among three boxes take 260 ms, and from them to the other two 350.
     #[test]
     fn a_leader_keeps_its_log_if_others_links_are_hardly_better() {
-        assert_no_election(5, seconds(10), |world, _| {
+        assert_no_election(calm(0, 5), seconds(10), |world, _| {
             world.network.lags[..3].fill(millis(90));
             world.network.lags[3..].fill(millis(180));
         });

@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 
+use hushvault_kernel::LOGS;
 use hushvault_kernel::segments::{Name, PAGE};
 use hushvault_lab::local::{LocalBox, LocalFleet, Options};
 use serde_json::{Value, json};
@@ -50,6 +51,15 @@ fn segments(one: &LocalBox) -> Vec<(String, Vec<u8>)> {
     filled
         .map(|(name, it)| (name, fs::read(it).unwrap()))
         .collect()
+}
+
+/// Its newest old segment.
+fn first_partition(one: &LocalBox, log: u8) -> Option<Vec<u8>> {
+    let files = crate::disks::files_named(one, "segment-").into_iter();
+    let names = files.filter_map(|it| Name::parse(it.file_name()?.to_str()?));
+    let is_first = |it: &Name| it.partition.is_some_and(|it| it.number() == 0);
+    let old = names.filter(|it| it.log == log && it.is_old() && is_first(it));
+    fs::read(one.disk().join(old.max_by_key(|it| it.cut)?.to_string())).ok()
 }
 
 #[tokio::test]
@@ -129,6 +139,36 @@ async fn a_rebuild_survives_an_interruption_and_damage_at_its_source() {
     rebuilt.restart().unwrap();
     fleet.wait_until_ready(PATIENCE).await.unwrap();
     assert!(sound.len() == 15 && segments(rebuilt) == sound);
+    for log in 0..LOGS as u8 {
+        eventually("it has the first partition as its peers do", async || {
+            let own = first_partition(rebuilt, log);
+            own.is_some() && own == first_partition(first, log)
+        })
+        .await;
+    }
+}
+
+/// Opening a segment reads its first page and its last, so only the scrub finds this.
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_box_is_ready_only_once_it_has_mended_a_page_in_the_middle_of_each_segment() {
+    let _turn = turn(3).await;
+    let dir = filled(1_800_000);
+    let fleet = LocalFleet::start(&Options::new(PROGRAM, dir.path().join("fleet")))
+        .await
+        .unwrap();
+    let one = &fleet.boxes()[2];
+    let sound = segments(one);
+    one.kill();
+    for (name, bytes) in &sound {
+        let file = fs::File::options().write(true).open(one.disk().join(name));
+        let middle = bytes.len() as u64 / 2;
+        file.unwrap().write_all_at(b"damage", middle).unwrap();
+    }
+    one.restart().unwrap();
+    fleet.wait_until_ready(PATIENCE).await.unwrap();
+    one.pause();
+    assert!(sound.len() == 15 && segments(one) == sound);
 }
 
 #[tokio::test]

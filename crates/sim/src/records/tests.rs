@@ -528,6 +528,36 @@ fn a_box_that_meets_damage_is_not_whole_until_it_has_read_every_record_again() {
     }
 }
 
+/// Without the mark, a start reads only a sample of a large log, and a repair that was cut short would look whole.
+#[test]
+#[ignore = "slow"]
+fn a_disk_is_marked_as_in_doubt_through_a_power_cut_until_it_is_mended() {
+    in_calm_fleets(1, |world| {
+        let marks = |world: &World| {
+            let files = world.machines[0].hardware.image().into_keys();
+            files.filter(|it| it.starts_with("doubt-")).count()
+        };
+        world.enroll_and_age()?;
+        assert_eq!(marks(world), 0);
+        stop_box_0_with_damage(world);
+        (1..5).for_each(|peer| world.process(peer).store_stalls = true);
+        for _ in 0..2 {
+            world.start(0)?;
+            world.run_for(seconds(3))?;
+            let damaged = (0..LOGS).filter(|log| !world.lacking(0, *log).is_empty());
+            let damaged = damaged.count();
+            world.kill(0);
+            world.machines[0].hardware.cut_power(&mut world.dice);
+            assert!(damaged > 0 && marks(world) == damaged);
+        }
+        (1..5).for_each(|peer| world.process(peer).store_stalls = false);
+        world.start(0)?;
+        world.demand("the marks stay", |world| marks(world) == 0)?;
+        assert!(lacks_nothing(world, 0));
+        Ok(())
+    });
+}
+
 fn lock(world: &mut World, accounts: &[usize], at: usize) -> Checked {
     let wrong = |it: &usize| (*it, Op::Try(Guess::Wrong), at);
     (0..10).try_for_each(|_| world.call_each(accounts.iter().map(wrong).collect(), true))

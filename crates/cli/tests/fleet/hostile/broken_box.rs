@@ -4,6 +4,7 @@
 
 use std::collections::HashSet;
 use std::fs;
+use std::path::PathBuf;
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use hushvault_client::pepper::{Pepper, PepperCheck, PepperSecret, check};
@@ -11,6 +12,7 @@ use hushvault_client::{Password, Stretched, Stretching};
 use hushvault_kernel::charter::Charter;
 use hushvault_kernel::keys::{Keys, Membership};
 use hushvault_kernel::segments::{Name, PAGE};
+use hushvault_lab::local::LocalBox;
 use hushvault_protocol::FleetId;
 use hushvault_protocol::envelope::{Envelope, TICKET_ROOM, TicketKey, Unsealer};
 use hushvault_protocol::exchange::WrappedKey;
@@ -45,6 +47,8 @@ impl Loot {
         rig.people().mistype(victim(), 9);
         (0..5).for_each(|number| rig.people().recover(victim(), 9, Some(number)));
 
+        // Ageing puts the rows into segments, and drops the journals and blocks that had them.
+        let mut files = Vec::from_iter(rig.boxes().iter().flat_map(read_files));
         crate::disks::age(rig).await;
 
         let mut loot = Self::default();
@@ -57,9 +61,9 @@ impl Loot {
             loot.raw.extend(membership.seed.expose());
             loot.raw.extend(sealing_key.expose());
             loot.open_calls(&membership, calls_in(&recordings, place.calls()));
-            for path in crate::disks::files(one) {
-                let file = fs::read(&path).unwrap();
-                if let Some(name) = Name::parse(&path.file_name().unwrap().to_string_lossy()) {
+            files.extend(read_files(one));
+            for (name, file) in files.drain(..) {
+                if let Some(name) = name {
                     loot.open_rows(&membership, name, &file);
                 }
                 loot.raw.extend(file);
@@ -154,6 +158,15 @@ impl Loot {
         );
         found
     }
+}
+
+fn read_files(one: &LocalBox) -> Vec<(Option<Name>, Vec<u8>)> {
+    let read = |path: PathBuf| {
+        let name = Name::parse(&path.file_name().unwrap().to_string_lossy());
+        // A running box may have just removed it.
+        (name, fs::read(path).unwrap_or_default())
+    };
+    crate::disks::files(one).into_iter().map(read).collect()
 }
 
 fn derive(purpose: &str, membership: &Membership) -> [u8; 32] {

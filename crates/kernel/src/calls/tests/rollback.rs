@@ -58,6 +58,10 @@ struct OneBox {
 impl OneBox {
     /// Opens the era on empty logs. As on a TPM, the marks have been put back and the era has not.
     fn opened_in(era: u32) -> Self {
+        Self::tuned(era, Tuning::default())
+    }
+
+    fn tuned(era: u32, tuning: Tuning) -> Self {
         let key = PublicKey(signer().verifying_key().to_bytes());
         let mut charter = context(1).situation.charter;
         (charter.seats[0].chip, charter.custodians) = (key, vec![key]);
@@ -80,7 +84,7 @@ impl OneBox {
             tenure,
             entropy: [era as u8; 32],
             clock: Box::new(move || hands.get()),
-            tuning: Tuning::default(),
+            tuning,
             found,
             ledgers: Ledger::for_each_log(&keys),
             shelf: shelf.clone(),

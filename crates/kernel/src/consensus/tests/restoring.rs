@@ -108,6 +108,45 @@ fn only_the_first_snapshot_of_a_start_or_an_era_stands_for_any_length_of_time() 
     assert_eq!(skipped(&mut log, 2, 8000, 30), None);
 }
 
+/// Relays reorder appends, so one may come after a snapshot that includes it. No peer lends this box anything.
+#[test]
+fn a_box_applies_an_entry_that_it_acknowledged_while_a_snapshot_waited_and_no_rival() {
+    for (committed_term, is_applied) in [(2, true), (3, false)] {
+        let (mut cx, mut log) = empty();
+        hear(&mut cx, &mut log, 2, snapshot(false));
+        let [mut leaders, ..] = Ledger::for_each_log(&cx.keys);
+        let step = |ledger: &mut Ledger, term, index| {
+            ledger.begin_entry(Position { term, index });
+            ledger.end_entry();
+        };
+        for ledger in [&mut leaders, &mut log.ledger] {
+            (ledger.through() + 1..=AT.index).for_each(|index| step(ledger, AT.term, index));
+        }
+        let (term, index) = (2, AT.index + 1);
+        step(&mut leaders, committed_term, index);
+        let mut offered = snapshot(true);
+        if let Kind::Snapshot(snapshot) = &mut offered {
+            let tip = leaders.tip().clone();
+            let at = tip.through;
+            snapshot.checkpoint = Checkpoint { at, tip };
+        }
+        hear(&mut cx, &mut log, committed_term, offered);
+
+        let (at, payload) = (
+            Position { term, index },
+            Payload::Batches(Default::default()),
+        );
+        let mut append = frame(&cx, term, Kind::Append(vec![Entry { at, payload }]));
+        if let LogFrame::Raft(append) = &mut append {
+            append.at = AT;
+        }
+        log.receive(&mut cx, 1, append);
+        log.poll(&mut cx, true, &mut Default::default());
+        assert_eq!(log.consensus.view().last_index, index);
+        assert_eq!(log.ledger.through() == index, is_applied);
+    }
+}
+
 #[test]
 fn a_box_keeps_what_a_majority_has_yet_to_store_but_never_chokes_on_it() {
     let (mut cx, mut log) = empty();
