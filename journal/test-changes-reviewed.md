@@ -197,3 +197,36 @@ assertions. An independent check found it as strict. The gap was [closed later](
 
 The new tour holds its faults for less long than the old one, and brings no site back from old disks. So the old one is back, byte for byte, as `long-tour.toml`.
 It has run once on this version, with 45 boxes on one machine at a fiftieth of peak: no honest call failed, and there was no violation in 533,187 calls.
+
+## The new store, and its neighbours
+
+Reviewed by someone who wrote none of these changes. The restorations in the last column have had no second reader.
+
+| change | was the old test wrong? | as strict? | done about it |
+|---|---|---|---|
+| `gives-up-records`: a snapshot waits for its chain, no longer for every record | No. The design changed. | **In part.** A box may acknowledge entries, and vote in a reopening, while it lacks older segments. It must report them, and the seat and `/ready` need the same denials. The test fails with the planted bug. | The bug's file says so. |
+| `ready-with-holes` | No. | The test fails with the planted bug. But its segments have one page, which opening reads anyway. **Above 256 MB a log the demand is given up:** a start reads a sample, unless it finds a mark of doubt. Neither had a test. | A fleet test damages a middle page of 15 segments. A story tests the mark, and fails without it. No test reaches the sample. |
+| `88ce55e2`: a rebuild's comparison leaves out each log's first partition | Yes: an era folds it, so its name changes. | **No.** A quarter of the rows went unchecked. | Its newest old segment must equal a peer's. |
+| `disks.rs`: an erased slot is blank at once, became no old file after a sweep | No. The design changed, as the threat model says. | **No.** It deletes where it locked, and reads only names. The kernel's `a_quiet_box_keeps…` still searched files named `records`, and so asserted nothing of the store. | That test decrypts every block and page, and must find the record before and not after. A second does so for a lockout. |
+| `disks.rs`: the scrub, damage under a running box, a start from segments | No. | Yes. They age the fleet first, or memory would answer. | Nothing. |
+| `a84bd308`, `upkeep.rs`: no bar on restarts for a lost block | No. Memory now writes the block again. | Yes. The box is not whole until then, which bars restarts as before. Counts must outlast a power cut. | Nothing. |
+| `small.rs` | | Unchanged. | Nothing. |
+| `20c2f2d5`, `broken_box.rs`: the fleet is aged before the break-in | Yes: the rows were in no file yet. | **No.** Ageing drops the blocks and journals that had the victim. | The attacker takes the files from both before and after. |
+| `20c2f2d5`: four tests of `assert_no_election` get the usual window | For syncs of 600 ms, yes: a window of tests alone is shorter than their commits, and founding always sets the usual one. | Same limits, seed and demands. But three had their setting changed for no cause. | Those three have it back, and pass. |
+| `67d7b41d`: the stories of lost records | No. | Yes, and the check still reads every page. But lost records are counted by partition, so the count need not be exact. A deletion no longer ends the report, since the count is lost with the record. | Nothing. The runbook says both. |
+| The kernel's tests of salvage were deleted, and salvage then came back in `653ce818` | No. | **No.** With the use of an entry that came while a snapshot waited taken out, the four stories that we tried passed. | A kernel test, for that entry and for a rival. |
+| The tests of saved tables, slots and the double write, and five planted bugs of those, of forks and of orphans | Their mechanisms are gone. | Yes, by the names of their successors and some reading: starts, forks and missing files in `storage/tests.rs`, power cuts in `segments/tests/hostile.rs`, and `orphans.rs`. The bytes that an account takes in memory no longer apply. | Nothing. |
+| The tests of closed lanes, and their planted bug | Lanes forget now. | Yes: every lane still declines a locked account. A lockout that a rollback undoes at home alone no longer stays locked; the model demands that only what home lost comes back. | Nothing. |
+| `fb0ffe40`, `764e0a52` | Yes, in a set-up: its last entry left nothing to fold. | Yes. No assertion changed. | Nothing. |
+| `that_releases_files_stay…`, for the test of the marker | No. | Yes. The marker is among the old files that must stay byte for byte. Those disks must now open nothing, since they are older than the chips. | Nothing. |
+| `54ce4f9b`: the frame of an older gateway | Yes: its greeting turns it away, and a test of the port covers unshared versions. | Yes. | Nothing. |
+| `54ce4f9b`: the fuzzer's journal frames | Yes: half was an accident of the seeds. | Nearly. It compared counts, so one frame could stand in for another. | Each frame with an entry must be taken. |
+| `program.rs` allows `curves`, and ignores proc-macros | For `curves`, yes. | **No.** A macro writes code into the box. | Macros count again, and `stamp` is named. |
+| `504f9a73`: the rehearsal enrolls before it picks its start | Yes. | Yes. The load and the demand of no failure are the same. | Nothing. |
+| `060a27a5`: the fake fleet compares no random id | Yes. | Yes. Its mark and its box are still compared. | Nothing. |
+| `8a62d669`: the kernel may use `std::borrow` | | Yes. It reaches nothing outside. | Nothing. |
+| `2ac59e6a`: `must_be_founded_again` | Yes: seat 0's chip is then ahead of every copy, and must refuse. | Yes. It needs that very refusal, a harmed seat 0, and no acknowledged enrollment. | The guide to founding named only a lost chip, and now names the disk. |
+
+A script then looked for every test that a bug's file names. Those that were renamed or replaced are mended there.
+Five bugs have lost some or all of their tests with their mechanism: `saving-stampede`, `torn-block`, `news-names-the-wrong-key`, `partly-done-hides-the-password` and `submit-misleads`.
+Two lost a test when reopening changed, and have no direct successor: `detours-speak-for-any-seat`, whose fix is still in the code, and `reopening-drafted-to-fail`.

@@ -26,9 +26,11 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [Moving a box left its chip behind](moved-box-leaves-its-chip.md)
 - [After a rollback of some logs, accounts answered no try](uneven-rollback.md)
 - [A tenth wrong guess stayed off the count](tenth-guess-untallied.md)
+- [A lane read one row for ever, and a wrong try stayed off the count](forgetting-never-ends.md)
 - [A quiet box kept erased records in its journal](journal-keeps-erased-records.md)
 - [A right guess could make a box multiply the identity](right-guess-multiplies-the-identity.md)
 - [A box's `y` came from entropy alone](y-from-entropy-alone.md)
+- [Empty batches used up the live check's turn](empty-batches-escape-the-sample.md)
 - [A repair heard `changed`, and the record kept its wrong pepper](repair-counts-before-a-reset.md)
 - [A try under another account's old ticket heard `locked`](borrowed-ticket-hears-locked.md)
 

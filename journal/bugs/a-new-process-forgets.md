@@ -52,10 +52,10 @@ Asking the two questions in turn is no better: whichever comes first costs a gue
 **Review.** An independent review found three flaws in the reset's fix, and mended each, with a test that failed before.
 
 - *News of a reset dropped a later change that was still in doubt,* since a reset may be sent once more under the version that it made. The change then arrived, and the old password cost a guess.
-  Test: `news_of_a_reset_leaves_a_change_of_the_version_that_it_made_in_doubt`, and its twin in TypeScript.
+  Test: `hearing_of_a_reset_leaves_a_change_of_the_version_that_it_made_in_doubt`, and its twin in TypeScript.
 - *A new reset could hear an old one's `changed`.* The app had been told that the first went through, another device changed the password, and the person reset it to the same one again. Nothing was written, and that password cost a guess.
   Such a request now ends once as `unknown`, for an earlier change, and is then new. TypeScript's story 410 had shown this, and its kind of story is back. Test: `a_reset_that_the_app_has_heard_of_does_not_answer_for_a_later_one`, and its twin.
-- *Admission counted a reset's recall among the token's opens,* and not among its recalls. Test: the kernel's `no_recall_uses_up_the_open_that_follows_it`.
+- *Admission counted a reset's recall among the token's opens,* and not among its recalls. Test: the host's `ten_tries_that_each_follow_a_recall_and_a_status_are_not_hostile`.
 
 After that, 8,000 stories passed in Rust, and 900 of each kind in TypeScript. By reading, a recall tells a token's holder only the version, unless he has the reset's random id.
 The review accepts the argument for the change. That for the typo holds only for this protocol, as it now says.

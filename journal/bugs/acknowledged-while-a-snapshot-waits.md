@@ -11,4 +11,4 @@ Salvaging each append while a snapshot waits would have been a second special ca
 
 **Cost.** The entries that are not yet applied are parsed once for each 2 MB of a peer's blocks that name a record, where it was once for each snapshot. A box that rebuilds has no such entries.
 
-**Test.** `a_box_stores_the_record_of_an_entry_that_it_acknowledged_while_a_snapshot_waited`, in the kernel. It fails without the fix.
+**Test.** In [the new store](../the-store.md) a box applies its own entries on its way to a snapshot: `a_box_applies_an_entry_that_it_acknowledged_while_a_snapshot_waited_and_no_rival`, in the kernel.

@@ -34,19 +34,21 @@ The review below has release builds, and [an idle machine](../what-the-fixes-cos
 By arithmetic a million tokens so make 200,000 such calls a second, where they made nine times as many. That is more than the fleet has been shown to serve, and is [the flood that looks like people](fresh-token-flood.md).
 People now [go before a fixed set within their rank](fixed-tokens-starve-owners.md), also while gateways have no standing.
 
-**Test.** In `crates/host/src/policy/admission/`: `one_call_outranks_people_at_no_more_boxes_than_a_phone_would_try`, which now lets no box hear of another's copy, and
-`no_flood_of_another_rank_shuts_out_a_gateway_without_standing_or_an_owners_last_guess`. Also `all_tickets_of_a_token_designate_the_same_boxes` in the kernel, and the gateway's
-`when_all_boxes_are_full_a_call_goes_to_its_designated_ones_and_to_any_if_those_are_down` and `a_call_that_a_box_has_shed_goes_on_to_a_designated_one`.
+**Test.** In `crates/host/src/policy/admission/`: `a_hedge_keeps_its_rank_and_further_copies_sink_under_any_pass`, `a_gateway_that_carries_a_flood_of_copies_still_serves_its_people` and
+`no_flood_of_another_kind_shuts_out_a_flooded_account_a_hedge_or_an_owners_last_guess`. Also the gateway's
+`when_all_boxes_are_full_a_sites_gateways_take_a_pass_to_one_box_and_to_another_if_that_is_down` and `a_call_that_a_box_has_shed_goes_on_to_one_that_counts_its_pass`.
 
 **Review.** An independent review ran release builds alternately, on 15 boxes and a machine with a load of 90 to 240. With the boxes on one core and the flood of copies, 42 and 3 of 100 people got no key before the fix.
 After it one got none, in four runs, but the last took 7 to 10 s. With two cores and a fiftieth of `flood.toml` the median wait was longer in every pair of runs: 450 to 580 ms against 230 to 530, and 730 against 530 on a busier machine. The p99 was between 5% shorter and 60% longer.
 Nobody failed, except 2 of 10,842 in the run in which the boxes got the least CPU, whose median was 1.6 s. Refusals are worse than waits, so the fix stays. Those runs came before or amid the mending of two flaws in it.
 
-- The eight turns for `common` went to the very copies that cost gateways their standing, and left people's opens a tenth of the box. Strangers' turns now grow with those of `common`: `gateways_without_standing_keep_up_with_the_copies_that_are_served`.
+- The eight turns for `common` went to the very copies that cost gateways their standing, and left people's opens a tenth of the box. Strangers' turns now grow with those of `common`.
 - The names of accounts and calls pushed tokens out of the table. Of a million tokens' replays in a cycle, 11% kept the best rank for good, against 0.5% without those names. The table is now 32 MiB, twice as large, and 0.01% do: `a_million_tokens_in_a_cycle_sink`.
 
 By reading, the mark depends on no password, and tells a gateway nothing that the pass does not.
 
 An independent tester then compared `4d1ed8c` and `5277056` on 15 boxes with two cores. Under 16,000 copies a second, 35 of 60 bystanders got no key before, and none after. Under a fiftieth of `flood.toml` nobody failed, and the median wait was 471 ms against 380.
 At 3.5% of it, which fills those boxes, 63, 43 and 0 of 28,000 failed against 0, 0 and 3, most often on accounts with many tokens: [a new bug](copies-starve-flooded-owners.md), since mended.
-The tester also noted that `nothing_from_a_stranger_comes_before_a_proven_links_open` now holds only at designated boxes. That is the cost above.
+The tester also noted that a proven link's open now comes before a stranger's calls only at designated boxes. That is the cost above.
+
+**Since.** Gateways now [prove a key](../gateway-keys.md), so strangers and standing have gone, with their tests.

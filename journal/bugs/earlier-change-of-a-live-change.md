@@ -9,5 +9,5 @@ The guide then has the app ask for the new password, and that cost a guess. It c
 
 **Cost.** Apps have one more obstacle to handle. The fix brought [another bug](partly-done-hides-the-password.md), whose fix replaced `PartlyDone`.
 
-**Test.** `a_change_that_may_yet_arrive_is_not_reported_as_one_that_may_have` in `crates/client/tests/virtual_time/repeats.rs`, and its twin in TypeScript.
+**Test.** `a_change_that_may_yet_arrive_is_still_in_doubt_after_word_of_an_earlier_one` in `crates/client/tests/virtual_time/repeats.rs`, and its twin in TypeScript.
 `a_write_that_may_yet_arrive_does_not_hide_an_earlier_one_that_has` and its twin now demand the new obstacle, and the random stories learn from it as they did from the old one.

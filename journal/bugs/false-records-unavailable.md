@@ -10,4 +10,4 @@ It began as a lead in an earlier review, and a developer reproduced it.
 **Cost.** While its leader is silent, a lying host can keep that line out of a box's log. It changes nothing else: the box still counts the records in `unavailable_records`, asks for them, and raises `TooFewCopies` after two minutes.
 That count can still be above zero for a moment while a box catches up.
 
-**Test.** The simulator's `nor_does_it_if_its_leader_is_too_busy_to_call_them_superseded`. We did not see this cause on real boxes, and there may be others.
+**Test.** The simulator's `nor_does_it_if_a_peer_is_too_busy_to_lend`. We did not see this cause on real boxes, and there may be others.

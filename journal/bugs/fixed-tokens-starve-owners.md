@@ -19,9 +19,9 @@ In an honest overload, those who signed in last are favoured. A flood of `floode
 **What is left.** An order has a third of its rank's turns, so people beyond that share still compete with the flood. A pass tells only its minute, and the account service must give all credentials one lifetime.
 Someone who signed in before the flood did, and has made as many calls as its tokens, looks like one of them: see [the argument](fresh-token-flood.md). Signing in again ends that.
 
-**Test.** In `crates/host/src/policy/admission/queue.rs`: `no_fixed_set_of_tokens_starves_whoever_has_signed_in_since`, `bursts_and_copies_do_not_starve_a_first_try_however_old_its_sign_in`,
-`a_flood_of_the_best_ranks_leaves_turns_for_opens_flooded_accounts_and_last_guesses` and `a_stranger_who_lies_about_his_passes_does_not_starve_a_gateway`.
-Also `a_new_pass_does_not_make_an_old_token_fresh`, and the gateway's `a_box_is_told_how_new_a_pass_is_and_how_much_it_has_been_used`.
+**Test.** In `crates/host/src/policy/admission/shares.rs`: `no_fixed_set_of_tokens_starves_whoever_has_signed_in_since`, `bursts_and_copies_do_not_starve_a_first_try_however_old_its_sign_in`,
+`a_flood_of_the_best_ranks_leaves_turns_for_opens_flooded_accounts_and_last_guesses` and `a_thief_who_lies_about_his_passes_does_not_starve_a_gateway_in_any_rank`.
+Also `a_new_pass_does_not_make_a_used_token_fresh`, and the gateway's `a_box_is_told_how_new_a_pass_is_and_how_much_it_has_been_used`.
 
 Two floods ran on 15 boxes that shared one core, once each, with release builds on a machine with a load of 160 to 250. In the first, 2,400 accounts with five tokens each sent every `finish` to its five designated boxes, 24,000 a second.
 In the second, 1,600 tokens each sent six opens to every box, 6,000 a second. Each cell has how many of 30 got no key, and the median wait.
@@ -38,4 +38,6 @@ On that machine a 125th of `flood.toml` ran on five boxes, before and after at o
 At a fiftieth, on 15 boxes that the machine starved, the audit found 589 violations before and 267 after. The generator fell seconds behind in both, and 18,216 of its calls failed before and 21,981 after.
 
 **Review.** An independent tester found that the fix had brought a bug. Strangers at 250 addresses claimed the newest passes, and so starved 45 gateways that shared an address and had no standing yet: 546 and 644 of 1,000 right passwords got no key, where none had failed before.
-A box now believes only a proven link about its passes: `only_a_proven_link_is_believed_about_its_passes`. A liar who has valid tokens [can earn that](a-proven-link-lies.md).
+A box now believes only a proven link about its passes. A liar who has valid tokens [can earn that](a-proven-link-lies.md).
+
+**Since.** Gateways now [prove a key](../gateway-keys.md), so strangers and standing have gone, with their tests.

@@ -16,7 +16,7 @@ That misses a ledger which ends in an older term's entry that a later term commi
 
 **Cost.** Two bytes for each account: 1.4 GB after ten years, which makes 47.7 GB by arithmetic. Eight bytes for each term that writes. The disk, the saved tables and the links changed their formats.
 
-**Test.** `a_record_opens_on_no_other_fork_even_if_that_parted_within_its_era` and `a_ledger_that_outran_the_copy_of_a_deposed_leader_is_seen_to_be_a_fork`. The first replaces a test that demanded the flaw.
+**Test.** `no_file_of_an_abandoned_fork_is_used_whether_it_is_offered_or_found_at_a_start` and `a_ledger_that_outran_the_copy_of_a_deposed_leader_is_seen_to_be_a_fork`. An earlier test had demanded the flaw.
 
 **Review.** An independent review found no false halt and no record that fails to open. By reading, every record is written through the one function that notes its term, and salvage seals with the ledger's own term.
 `a_ledger_that_only_lags_is_no_fork_by_however_many_eras` now compares every two prefixes of a history. The case of figure 8 is no further breach. It takes an order that gives up exactness, the box answers nothing,

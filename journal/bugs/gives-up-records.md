@@ -16,7 +16,7 @@ uncommitted tail replaces may be on no disk until that tail commits.
 | asks for its seat | a majority without itself, asked after it caught up |
 | is `whole`, and passes `/ready` | every other box, asked after it caught up |
 
-At every step the record stays in `missing_records` and `unavailable_records`, raises `TooFewCopies`, and is asked for again each second (`upkeep/unavailable.rs`).
+At every step the record stays in `missing_records` and `unavailable_records`, raises `TooFewCopies`, and is asked for again each second.
 Only the box's own ledger ends that. The kernel names the leader and decides `whole`. The list itself is the host's, since a host that lied about it could as well empty its disk.
 `ready` in `/status` and in the metrics still means that the box serves, so a reopening does not wait for `whole`. `fleet status` and `fleet restart` count only whole boxes.
 
@@ -31,7 +31,9 @@ It found two flaws nearby, in [a running box that meets damage](ready-with-holes
 Under many changes of keys, boxes that had taken a snapshot sometimes logged `records_unavailable` although no key was lost.
 A snapshot names records that have been replaced since. The box asked for them again as soon as it had the snapshot, before the entries that replace them had come, and logged the first answers.
 Now it logs nothing while its leader calls them superseded, or if its own ledger drops them meanwhile. It still counts them and asks for them.
-The test is `a_box_that_is_catching_up_does_not_report_superseded_records_as_unavailable`. It shows that cause in the simulator, and the logs of those earlier runs were not checked against it.
+The test is `a_box_that_is_catching_up_does_not_report_erased_records_as_unavailable`. It shows that cause in the simulator, and the logs of those earlier runs were not checked against it.
 [A busy leader was a second cause](false-records-unavailable.md).
 
-The planted bug `gives-up-records` was caught by only 1 seed of 500. Some seeds now end with a leader whose store stalls while a box rebuilds, and `a_box_acknowledges_no_snapshot_without_its_records_until_its_leader_has_denied_them` tells that story alone.
+The planted bug `gives-up-records` was caught by only 1 seed of 500. Some seeds now end with a leader whose store stalls while a box rebuilds, and `a_box_acknowledges_no_snapshot_without_its_chain` tells that story alone.
+
+**Since.** In [the new store](../the-store.md) a box acknowledges a snapshot once it has the chain, and may still lack older segments, which it reports. The seat and `/ready` need the same denials as before.

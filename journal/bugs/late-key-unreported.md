@@ -9,4 +9,4 @@ An independent tester found it in TypeScript and Kotlin, while attacking [the fi
 
 **Cost.** If another device then writes, one try is refused as overtaken, at no guess, as it is after a resumption.
 
-**Test.** `a_new_key_that_arrives_after_the_news_of_a_try_is_reported` in `crates/client/tests/virtual_time/repeats.rs`, and its twin in TypeScript.
+**Test.** `a_new_key_that_arrives_after_a_try_was_refused_is_reported` in `crates/client/tests/virtual_time/repeats.rs`, and its twin in TypeScript.

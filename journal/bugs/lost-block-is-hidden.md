@@ -9,8 +9,8 @@ An independent tester of the operator's tools found it.
 
 **Cost.** An upgrade of such a fleet needs that option, and so does one in which a host lies about a lost block. `--json` has the new field `lost_block`. The block itself comes back only from an old image.
 
-**Test.** `a_ledger_block_that_is_on_no_box_is_shown_and_no_command_is_run_unasked`.
+**Test.** In [the new store](../the-store.md) a box writes a lost block again from memory, and is not whole until then, so the bar on restarts has gone with its two tests. See `blocks_that_rot_on_every_running_box_are_written_again_and_outlast_a_power_cut`.
 
 **Review.** An independent tester crashed the one box that knew of the block, while `fleet restart` was waiting, and the command then ran. So a run now ends as soon as it hears of a lost block, which the same test demands.
 A run that begins while no box knows of the block cannot tell.
-A second tester found that the command also ran while a box was away, since the block did not yet count as lost. A third crashed the box that lacked it. So a run ends as soon as any box lacks a block, even one that a peer would soon supply: `no_disk_is_emptied_while_a_box_lacks_a_block`.
+A second tester found that the command also ran while a box was away, since the block did not yet count as lost. A third crashed the box that lacked it. So a run ends as soon as any box lacks a block, even one that a peer would soon supply.

@@ -17,3 +17,5 @@ No test noticed if an erasure kept the news, if the time was the first call's, o
 
 **Review.** A second independent tester found no way to lose a key, in 416 random stories. It found [a false alarm](own-change-seems-anothers.md) and [the limit of ten writes](an-eleventh-write-in-doubt.md).
 It judged the changed tests no weaker, but three faults that it planted in the flag survived them. Its three tests for those are now in TypeScript, and `a_new_key_is_news_once_though_a_new_password_follows_it` in Rust.
+
+**Since.** [One bookmark](../one-bookmark.md) has replaced the news, and the tests of the news have gone with it.

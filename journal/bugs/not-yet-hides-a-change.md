@@ -12,4 +12,4 @@ News of any write now leaves the newer entries alone, as that of a reset did: a 
 
 **Test.** `a_write_that_may_yet_arrive_does_not_hide_an_earlier_one_that_has` and the next in `crates/client/tests/virtual_time/repeats.rs`, and their twins in TypeScript.
 
-`news_of_a_reset_leaves_a_change_of_the_version_that_it_made_in_doubt` and its twin had this very `NotYet` in their setup. Their `resume` now gets no answer, and what they demand after it is unchanged.
+`hearing_of_a_reset_leaves_a_change_of_the_version_that_it_made_in_doubt` and its twin had this very `NotYet` in their setup. Their `resume` now gets no answer, and what they demand after it is unchanged.

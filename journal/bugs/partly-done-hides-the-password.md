@@ -24,5 +24,5 @@ An entry that took effect leaves the receipt only with that news. `PartlyDone` i
 **Cost.** Apps must read `news`. Receipts are version 4, with 8 more bytes in each entry, and show when a write was made. A call that hears of an earlier change waits for one commit for each other entry, nine at most, which was not measured.
 Until [the bookmark](../one-bookmark.md) replaced the news, the guide listed what the library still cannot know.
 
-**Test.** `an_app_is_not_sent_to_the_password_that_a_partly_done_receipt_has_replaced` and the next four in `crates/client/tests/virtual_time/repeats.rs`, and their twins in TypeScript. The two tests that demanded `PartlyDone` now demand `EarlierChange` and the right news.
+**Test.** [One bookmark](../one-bookmark.md) has replaced the news, and the tests of the news have gone with it. Nearest is `the_password_that_a_change_in_doubt_has_replaced_is_not_tried_but_the_new_one_is`, in `crates/client/tests/virtual_time/repeats.rs`.
 The random stories of both clients learn of their own writes only from results and news. Whenever no receipt is left, they also demand that the app has the true password, and no false key.

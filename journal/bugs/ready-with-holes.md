@@ -21,3 +21,6 @@ The test is `a_box_that_meets_damage_is_not_whole_until_it_has_read_every_record
 
 Damage that nothing has read yet stays unknown until the scrub comes to it, within about a day. No fix exists: a disk that changes in silence differs from a sound one only in what a read returns, and it can change just after any read.
 Until then that disk is one of the 22 that may be lost. It causes no wrong answer, since a record is opened at every use.
+
+**Since.** In [the new store](../the-store.md) a start reads up to 256 MB of each log, and only a sample of a larger one, unless a mark on the disk says that a repair was under way. No test reaches the sample.
+The mark has `a_disk_is_marked_as_in_doubt_through_a_power_cut_until_it_is_mended`, and the reading `a_box_is_ready_only_once_it_has_mended_a_page_in_the_middle_of_each_segment`.

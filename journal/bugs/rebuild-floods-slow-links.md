@@ -19,7 +19,7 @@ One that keeps its link open and echoes nothing can do so for 40 s.
 A rebuild still fills a link that is slower than `rebuild_mb_s`. A batch that three peers in a row do not supply is still asked of everyone, and each that has it sends one copy.
 Below about 3 Mbit/s for each box that rebuilds, replies can outlast the wait, and copies are asked for again.
 
-**Test.** `records_that_may_be_queued_on_a_slow_link_are_not_asked_for_again` and `blocks_that_may_be_queued_on_a_slow_link_are_not_asked_for_again`, in `crates/host/src/policy/upkeep/`.
+**Test.** `a_reply_that_may_be_queued_on_a_slow_link_is_waited_for`, in `crates/host/src/policy/upkeep/`.
 
 **Review.** An independent tester paused, killed, cut off and hung a rebuild's source, and no call failed. But a peer that had halted before it was linked got the whole wait, so a rebuild took 22 s where it had taken 5.
 A peer that has never reported is now not waited for, which the second test demands.

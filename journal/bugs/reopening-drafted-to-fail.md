@@ -9,4 +9,4 @@ An independent tester of the operator's tools found it.
 
 **Cost.** None.
 
-**Test.** `a_seat_that_is_changing_hands_is_left_out_unless_the_order_needs_it` and `a_chip_with_no_marks_is_no_witness_of_another_history`.
+**Test.** `a_chip_with_no_marks_is_no_witness_of_another_history`. The test of a seat that changes hands went when reopening changed to promises first.

@@ -10,4 +10,4 @@ Another order was proposed during an election, and stranded two boxes. An indepe
 
 **Cost.** A proposal takes one more look at the boxes, which lasts 2 s if one is silent. A host that claims to lead can put it off by 10 s.
 
-**Test.** `a_reopening_is_drafted_only_once_the_leaders_have_missed_their_majority`, `no_reopening_is_drafted_for_a_vault_that_is_only_between_leaders` and `an_order_that_a_log_has_outgrown_is_said_to_have_lapsed`.
+**Test.** `no_reopening_is_drafted_for_a_vault_that_is_only_between_leaders`. Orders no longer lapse, so `an_order_that_is_drafted_while_four_logs_elect_is_carried_out` has replaced two others.

@@ -14,4 +14,4 @@ That count is in the token's entry, so a cycle gains nothing by being forgotten.
 And an eavesdropper whose copies arrive *before* the phone's own sends the same bytes, so no box can tell which is the original. A box must lower copies, or one overheard call could fill it.
 Whoever can outrun a phone on its own path is part of the network, which is trusted for availability.
 
-**Test.** In `crates/host/src/policy/admission/caller.rs`: `replays_of_a_typo_leave_the_next_try_its_rank`, `replays_of_all_of_a_tokens_calls_leave_each_of_its_first_six_its_rank` and `a_token_has_only_so_many_copies_at_its_rank_however_new_they_look`.
+**Test.** In `crates/host/src/policy/admission/uses.rs`: `replays_of_all_of_a_tokens_calls_leave_each_next_one_its_rank_and_never_blame_its_sender` and `a_hedge_keeps_its_rank_and_further_copies_sink_under_any_pass`.

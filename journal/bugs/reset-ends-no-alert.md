@@ -7,4 +7,4 @@
 **Fix.** The runbook now says that the alert ends when the record is back or its account is deleted, and that a deletion gives up the last chance of an old disk image.
 The vault is right to refuse. If a reset could replace a record that boxes call lost, hosts that hid a record, and one token, could overwrite anyone's key.
 
-**Test.** `of_all_calls_only_a_deletion_ends_the_report_of_a_record_that_is_gone_everywhere`, in the simulator, pins what the runbook now says. The fault was in the text, so it passes on the old code too.
+**Test.** In [the new store](../the-store.md) no call ends the alert, not even a deletion, since the count is lost with the record: `an_account_whose_page_is_gone_everywhere_is_refused_and_never_enrolled_anew`.

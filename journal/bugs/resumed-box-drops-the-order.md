@@ -13,9 +13,10 @@ Nothing was lost, and a second order opened the vault. An independent tester of 
 The tester's script now opens the vault with one order.
 
 **Review.** A second tester found that the fix had brought a bug. If the vault closed within those 5 s, a box kept a lapsed order for good, and did not follow the next, which has the same era.
-It now follows both: `an_order_that_has_lapsed_does_not_hide_the_next_of_its_era_and_one_that_has_carried_stays`.
+It now follows both.
 That tester's script then opened the vault in 4 of 4 runs, against 0 of 2. One more run failed in its set-up, since its first order did not lapse.
 
-A third tester found that a losing order could then displace the one that was carrying, which kept the vault closed in 3 of 4 runs. A box now [counts for each of them](rival-orders.md):
-`of_two_orders_for_one_era_a_box_follows_the_one_that_carries_though_the_other_came_last`.
+A third tester found that a losing order could then displace the one that was carrying, which kept the vault closed in 3 of 4 runs. A box now [counts for each of them](rival-orders.md).
 A fourth tester reran all three scripts, and the vault opened every time.
+
+**Since.** Boxes follow ballots now, and the tests of those two have gone. See `a_box_follows_only_the_first_ballot_that_names_it`.

@@ -12,7 +12,7 @@ It keeps 16 orders, and then forgets the one with the fewest acceptances. That o
 **Cost.** None. As in any election, rivals can still split the chips so that none has a majority, and a chip waits only for the last order that it was given.
 No order has then carried. Submitting one again opens the vault if no chip has accepted the other, and otherwise the next order does.
 
-**Test.** `a_box_whose_chip_accepted_a_losing_order_follows_the_winner` and `of_three_orders_for_one_era_a_box_follows_the_first_if_that_carries`, in `crates/kernel/src/vault/tests.rs`, and the two after them.
+**Test.** `a_box_reads_the_named_copy_or_its_older_one_though_its_own_chip_refused_the_ballot` and `a_box_follows_only_the_first_ballot_that_names_it`, in `crates/kernel/src/vault/tests/reopening.rs`, and the model's `rival_ballots_of_one_era_lose_nothing_across_a_restart`.
 
 **Review.** A second independent tester showed both ways on processes: the vault opened in 8 of 8 runs, against 0 of 6 before. With three `order submit` at once it opened in 12 of 12.
 With rivals, replays, kills and cuts mixed, 69 of 96 rounds opened at once. The others that were examined had no order with a majority, or had lost the only copy's box, and all opened at the next try. Twenty replayed orders once pushed the live one out, until it was posted again.

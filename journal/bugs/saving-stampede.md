@@ -11,6 +11,6 @@ whose boxes may still seem to serve when they wake.
 
 **Cost.** A missed turn delays a saving by a round, which is 80 minutes on 45 boxes. A restart in that time replays more of the ledger.
 
-**Test.** `a_box_that_misses_its_turn_to_save_waits_for_its_turn_in_a_later_round`, in `crates/kernel/src/vault/tests.rs`.
+**Test.** None. In [the new store](../the-store.md) no box saves tables.
 
 **Review.** An independent review read the turns, and watched five boxes on processes begin to save over 24 s after an outage. It found no flaw.

@@ -11,7 +11,7 @@ A flush writes them first, so a block still vouches for its records.
 
 **Cost.** None was measured. With fast disks the writes are as before, or fewer.
 
-**Test.** `records_wait_for_a_slow_write_and_then_share_the_next` in `crates/sim/src/records/tests.rs`, and `held_records_cost_no_sync_and_reach_the_disk_with_a_flush_unless_they_are_overwritten` in `double_write.rs`.
+**Test.** `a_slow_disk_builds_no_queue_of_jobs` in `crates/sim/src/records/tests.rs`.
 The tester's script now has no failure, and no wait over 0.6 s. With syncs of 400 ms it had 464 failures of 800, and has none.
 
 **Review.** A second tester made 407,000 calls with syncs of 200 to 800 ms, through 16 power cuts of the fleet, wipes and damage. No key was lost, no erased record stayed, and no queue grew.

@@ -26,7 +26,7 @@ The ledger file grows by 9 bytes for each enrollment or change, which is 5.4 GB 
 Each such write costs a hash of its record. A start parses its journal's entries, and holds their records until it has caught up. Speed was not measured. The disk and the links are now version 3.
 
 **Test.** In `crates/sim/src/records/tests.rs`, `in_a_reopening_a_snapshot_does_not_displace_the_journal` forces the order in three ways, and the two `records_that_are_only_in_the_journals_…` have the boxes with no order.
-In the kernel, `of_the_records_that_it_never_applied_a_box_stores_the_one_that_won_and_no_other`. The planted bug is `snapshot-displaces-journal`.
+The planted bug is `snapshot-displaces-journal`.
 
 **Review.** An independent review read `commit_what_precedes` against Raft's rules. It commits only an entry whose term matches that of a committed one at or after it, and snapshots of earlier eras never reach it.
 Ignoring a snapshot is as safe as losing it. It found no flaw.

@@ -14,7 +14,7 @@ The way back is a new chip, whose order does not lapse under traffic. `order pro
 
 **Cost.** A reopening takes one more round trip between sites, and each box that accepts must have links to a majority. Links are now version 2. Not measured.
 
-**Test.** `a_chip_accepts_an_order_only_while_a_majority_are_willing_to`, `an_order_that_comes_late_strands_no_box_that_was_cut_off`, and the tests of each way back beside it.
+**Test.** `a_chip_promises_only_while_a_majority_are_willing`, `an_order_that_comes_late_strands_no_box_that_was_cut_off`, and the tests of each way back beside it.
 
 **Review.** An independent review read the pre-vote for detours, rival orders and lost frames, and found no flaw: `Willing` goes round cut links, is repeated, and the chip checks again as it accepts.
 But no fleet in a test now has a minority accept, so two tests no longer reached the opener's count of acceptances. `a_copy_opens_only_on_the_true_acceptances_of_a_majority` does, and the test of a stale minority now checks why each restored chip refused.

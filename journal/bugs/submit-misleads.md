@@ -9,6 +9,8 @@
 
 **Cost.** One more round of reports.
 
-**Test.** `a_reopening_may_be_submitted_again_before_its_first_commit`, `an_order_whose_majority_has_restarted_blames_no_other_box`. The first shows the bug only if it submits before the first election ends, as it did when tried. It passes either way with the fix.
+**Test.** `a_reopening_may_be_submitted_again_before_its_first_commit`. It shows the bug only if it submits before the first election ends, as it did when tried. It passes either way with the fix.
 
 **Review.** An independent review read the new branch and found no fault: the check of commits still comes before the order is sent, and success still takes a ready majority in its era.
+
+**Since.** An order now outlasts restarts, so the second advice has gone with its test: `one_signing_reopens_the_vault_though_the_power_fails_at_every_step`.

@@ -12,6 +12,6 @@ and no such word counts there, or in a repair. One that nobody has is [unavailab
 **Cost.** A snapshot that names a record which has since been replaced takes four more round trips, or 1.2 s more if some box does not answer. That is by reading, and was not measured.
 A lie costs the box a few bytes for each slot, and a second request.
 
-**Test.** `a_record_that_a_peer_calls_superseded_is_fetched_all_the_same`, in `crates/sim/src/records/tests.rs`. The planted bug is `superseded-lie`.
+**Test.** `a_file_that_a_peer_denies_is_fetched_all_the_same`, in `crates/sim/src/records/tests.rs`. In [the new store](../the-store.md) no peer can call anything superseded, so the planted bug has gone.
 
 **Review.** An independent review read every use of the word, and of replies that come unasked, and found none that drops a record. It ran the simulator's test, and no lying host on processes.

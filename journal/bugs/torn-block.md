@@ -29,3 +29,5 @@ So the simulator also copies a machine before some of its syncs, and cuts the co
 **Review.** An independent review read the double write against stale and forged spares, and found no harm: an old spare brings back bytes that are checked like any others, and one that cannot be read or written out stops the start with an error that names the spares.
 Four minutes of power cuts on processes, which tore and reordered unsynced sectors, lost none of 25,348 accounts. It found that the simulator had grown weaker: a dying box's store job got 12 operations where it had 8,
 but with small blocks the double write's reads used them up before the write in place. Reads no longer count.
+
+**Since.** In [the new store](../the-store.md) no sound page is written again, so the double write has gone, with its tests and its planted bug. `block-not-synced` takes that one's place.
