@@ -9,7 +9,7 @@ Only old segments said in their names that they lacked records. So a box with th
 **Fix.** The mark gives way to an older row whose head names the same version of the record: in memory, in a call and in a merge. A table that has a mark is folded at its next cut, and a young segment that has one says so.
 
 **Still open.** A box that stopped over 64 old blocks earlier cannot learn from that block, and loads a new ledger. That cannot tell whether the box's own segments are of its history, so the peer's replace them. The same run then lost the same 15 keys.
-It takes a record that is damaged on every box that is up to date, so a stop with every box ready rules it out.
+It takes a record that is damaged on every box that is up to date, so a stop with every box ready rules it out. The box now keeps its own file for as long as the peer's lacks a record. So those keys are no longer destroyed, but nothing serves them yet.
 
 A partition is also fetched whole. So if every box lacks a different record of it, none is mended, and `fleet status` wrongly says that some are on no box. Calls go to a box that has the record.
 

@@ -211,7 +211,12 @@ impl Files<'_> {
         let is_needless = |name: &Name| match name.partition {
             _ if self.storage.is_loading || self.stands_on(name) => false,
             Some(partition) => {
-                partition.bits() <= store.bits() && store.covers(Worth::Sound, name, u64::MAX)
+                // An old segment may have the last copy of a record that its successor lacks.
+                let worth = match name.is_old() {
+                    true => Worth::by_name(name),
+                    false => Worth::Sound,
+                };
+                partition.bits() <= store.bits() && store.covers(worth, name, u64::MAX)
             }
             None => {
                 name.cut.index < self.storage.flushed_through

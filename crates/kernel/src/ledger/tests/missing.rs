@@ -1,12 +1,13 @@
 //! A record that was not in its slot when a peer converted its disk.
 
 use super::*;
-use crate::base::hardware::Position;
+use crate::base::hardware::{Disk, Position};
 use crate::fixtures::MemoryDisk;
 use crate::ledger::chain::Block;
 use crate::ledger::head::HeadRules;
 use crate::ledger::origin::Origin;
 use crate::segments::{self, Key, Row};
+use crate::storage::{Files, Storage};
 use crate::store::Cut;
 
 impl Ledgers {
@@ -63,11 +64,9 @@ fn a_young_segment_says_that_it_lacks_the_record() {
     assert!(!young.name().is_old() && young.name().lacks_records);
 }
 
-/// See journal/bugs/missing-record-spreads.md.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_box_that_is_too_far_behind_for_that_block_keeps_its_own_copy_too() {
-    let (mut own, disk) = (Ledgers::new(), &mut MemoryDisk::default());
+/// A box that has the record, and has then loaded the ledger of a peer which is far ahead and lacks it.
+fn reloaded(disk: &mut MemoryDisk) -> Ledgers {
+    let mut own = Ledgers::new();
     let (home, keys) = (own.account.home(), own.keys.clone());
     let head = own.home().head_of(own.account).to_bytes();
     own.logs[home].shed_everything(disk, &keys);
@@ -83,6 +82,34 @@ fn a_box_that_is_too_far_behind_for_that_block_keeps_its_own_copy_too() {
     own.logs[home] = Ledger::load(home, disk, &keys);
     own.logs[home].begin_next_entry();
     own.logs[home].shed_everything(disk, &keys);
+    own
+}
+
+#[test]
+fn a_box_that_is_too_far_behind_for_that_block_keeps_the_file_with_its_own_copy() {
+    let disk = &mut MemoryDisk::default();
+    let mut own = reloaded(disk);
+    let names = disk.list().unwrap();
+    let names = names.iter().filter_map(|it| segments::Name::parse(it));
+    let whole = Vec::from_iter(
+        names.filter(|it| it.partition.is_some() && it.is_old() && !it.lacks_records),
+    );
+    let files = Files {
+        storage: &mut Storage::default(),
+        ledger: &mut own.logs[own.account.home()],
+        goal: None,
+        awaits_a_commit: false,
+    };
+    assert!(!whole.is_empty());
+    assert_eq!(files.needless(whole.into_iter()), []);
+}
+
+/// See journal/bugs/missing-record-spreads.md.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_box_that_is_too_far_behind_for_that_block_keeps_its_own_copy_too() {
+    let disk = &mut MemoryDisk::default();
+    let own = reloaded(disk);
     assert!(
         own.has_the_record(disk),
         "known issue: it stands on its peer's segment alone"
