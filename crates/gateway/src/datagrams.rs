@@ -112,9 +112,11 @@ impl Reader {
                     source: Source::Datagram(meta.addr),
                     way: Way::Datagram(path),
                 };
-                let shed = is_behind.then(|| self.1.shed(datagram, waited(meta)));
-                let check = || passes.check_datagram(datagram, unix_s);
-                packets.push((shed.flatten().unwrap_or_else(check), caller));
+                let mut checked = passes.check_datagram(datagram, unix_s);
+                if is_behind {
+                    checked = Lag::mark(checked, waited(meta));
+                }
+                packets.push((checked, caller));
             }
         }
         hub.receive(packets);

@@ -108,7 +108,7 @@ pub struct State {
     pub seat: u8,
     pub site: u8,
     pub room: Room,
-    /// How much of its cores' time the box has used lately.
+    /// How much of its cores' time the box has used lately. It is 100 if any gateway's calls are behind.
     pub load_percent: u8,
 }
 

@@ -66,6 +66,12 @@ impl Health {
         self.under_way < MAX_UNDER_WAY && self.room().is_some_and(|room| room != Room::NoMajority)
     }
 
+    /// Its [`Room`] does not tell. That is of our own share, which is idle while we send nothing.
+    pub fn has_time_to_lend(&self) -> bool {
+        self.state
+            .is_some_and(|state| state.load_percent < NO_TIME_TO_LEND)
+    }
+
     pub fn distance(&self) -> Duration {
         self.distance.unwrap_or_default()
     }
@@ -157,6 +163,7 @@ impl Health {
             + 2 * self.queue.max(overdue).saturating_sub(PING_NOISE)
             + PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32
             + lack_of_room
+            + PRICE_OF_INTRUDING * u32::from(!near && !self.has_time_to_lend())
             + PRICE_OF_OWING * u32::from(self.owes_since.is_some_and(|since| now - since > owing))
     }
 

@@ -158,7 +158,7 @@ impl<W: WayBack> Policy<W> {
         };
         let seat = self.counter_or(label, seat, was_shed, now);
         // Only a `finish` is worth a place in a second queue.
-        let has_room = rank == Rank::Opening && self.boxes.room(seat) == Some(Room::Everyone);
+        let has_room = rank == Rank::Opening && self.boxes.has_room(seat);
         if was_shed && !has_room && rank != Rank::Finishing {
             return false;
         }

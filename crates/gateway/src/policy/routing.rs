@@ -62,6 +62,12 @@ impl Boxes {
         self.get(seat)?.room()
     }
 
+    /// Whether a call would be served there at once, and at nobody's cost.
+    pub fn has_room(&self, seat: Seat) -> bool {
+        self.room(seat) == Some(Room::Everyone)
+            && (self.is_near(seat) || self.get(seat).is_some_and(Health::has_time_to_lend))
+    }
+
     pub fn seats(&self) -> impl Iterator<Item = Seat> + use<> {
         0..self.links.len() as Seat
     }

@@ -60,6 +60,10 @@ pub const PRICE_OF_EXCESS: Duration = Duration::from_micros(400);
 pub const PRICE_OF_FULL: Duration = ms(100);
 /// For a crowded box, to a call that is better off there than in another site.
 pub const PRICE_OF_CROWDED: Duration = ms(10);
+/// For a box in another site whose load is this high. It would serve our calls only in place of its own site's, whose
+/// finishes would then be refused, and come here.
+pub const PRICE_OF_INTRUDING: Duration = ms(250);
+pub const NO_TIME_TO_LEND: u8 = 90;
 /// For a box that answers pings, but has owed replies for this long and served no call. It is more than the way to any site.
 pub const PRICE_OF_OWING: Duration = ms(500);
 pub const OWING: Duration = ms(1000);
@@ -88,10 +92,13 @@ pub const LEAST_WINDOW: f64 = 8.0;
 pub const NARROW_KEPT: Duration = ms(300);
 /// In an overload a call waits at the gate for this long at most.
 pub const GATE_WAIT: Duration = ms(10);
-/// A gateway that has been behind its sockets for `LAG_BORNE` refuses opens that have waited for `LAG`, but for one in so many.
+/// A gateway that has been behind its sockets for `LAG_BORNE` takes opens that have waited for `LAG` as late.
 pub const LAG: Duration = ms(12);
 pub const LAG_BORNE: Duration = ms(30);
-pub const ONE_SERVED_IN: u64 = 8;
+/// A late `open` waits this long for a turn. It is two packets, so of a crowd of them one in eight gets one.
+pub const LATE_WAIT: Duration = ms(4);
+pub const LATE_TURNS_OF_A_PACKET: f64 = 1.0 / 16.0;
+pub const LATE_TURNS_SAVED: f64 = 16.0;
 /// A refused phone is told to wait this long for each who is refused beside one who is served, within these bounds.
 /// The longest leaves it three attempts in ten seconds.
 pub const TOLD_FOR_EACH: Duration = ms(1500);

@@ -30,7 +30,8 @@ pub struct Admission {
     epoch: Instant,
     has_work: Notify,
     pub gateways: Arc<Gateways>,
-    pub load_percent: AtomicU8,
+    cpu_percent: AtomicU8,
+    is_saturated: AtomicBool,
     pub leaving: AtomicBool,
     metrics: Arc<Metrics>,
 }
@@ -43,7 +44,8 @@ impl Admission {
             epoch: Instant::now(),
             has_work: Notify::new(),
             gateways: Arc::default(),
-            load_percent: 0.into(),
+            cpu_percent: 0.into(),
+            is_saturated: false.into(),
             leaving: false.into(),
             metrics,
         }
@@ -112,7 +114,15 @@ impl Admission {
             sleep(LOAD_SPAN).await;
             let busy = (process::cpu_time() - used_before).div_duration_f32(began.elapsed());
             let percent = 100.0 * busy / cores as f32;
-            self.load_percent.store(percent as u8, Relaxed);
+            self.cpu_percent.store(percent as u8, Relaxed);
+        }
+    }
+
+    /// A box may be saturated with cores to spare: by one thread, by its logs, or by others on its machine.
+    pub fn load_percent(&self) -> u8 {
+        match self.is_saturated.load(Relaxed) {
+            true => 100,
+            false => self.cpu_percent.load(Relaxed),
         }
     }
 
@@ -122,6 +132,7 @@ impl Admission {
             false => Room::Everyone,
         };
         let now = self.now();
+        self.is_saturated.store(queue.is_saturated(now), Relaxed);
         self.gateways.tell(|it| queue.room(now, it).max(at_best));
     }
 

@@ -117,7 +117,7 @@ impl Calls {
             seat: self.seat,
             site: latest.unwrap_or(self.site),
             room,
-            load_percent: self.admission.load_percent.load(Relaxed),
+            load_percent: self.admission.load_percent(),
         }
     }
 

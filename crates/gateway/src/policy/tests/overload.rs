@@ -115,29 +115,100 @@ fn nobody_hears_of_no_majority_because_one_box_catches_up_while_the_others_are_b
 
 /// Of a thousand such calls that have waited so long: how many are served, and how many are told that they are not.
 fn fates(call: fn(u64) -> Call, ms: u64) -> (usize, usize) {
-    let lag = Lag::default();
-    let fate = |id| {
-        lag.shed(
-            &Call { id, ..call(id) }.packets().pop().unwrap(),
-            Duration::from_millis(ms),
-        )
-    };
-    let fates = Vec::from_iter((0..1000).map(fate));
-    let told = fates
-        .iter()
-        .filter(|it| matches!(it, Some(Checked::Shed(Some(_)))));
-    (fates.iter().filter(|it| it.is_none()).count(), told.count())
+    let mut world = World::new();
+    world.lag = Duration::from_millis(ms);
+    offer(&mut world, 0..1000, call);
+    world.wait(200);
+    let replies = world.replies();
+    let count = |reply| replies.iter().filter(|it| **it == reply).count();
+    (count(answer()), count(REFUSED))
 }
 
 /// See `journal/bugs/refusals-took-all-of-a-gateway.md`.
 #[test]
 fn a_gateway_that_is_behind_finishes_what_is_begun_and_never_does_nothing_but_refuse() {
     assert_eq!([fates(open, 10), fates(finish, 500)], [(1000, 0); 2]);
-    assert_eq!(fates(returning, 10), (0, 1000));
+    let saved = LATE_TURNS_SAVED as usize;
+    assert_eq!(fates(returning, 10), (saved, 1000 - saved));
     for ms in [20, 5000] {
         let (served, told) = fates(open, ms);
         assert!((60..200).contains(&served) && served + told == 1000);
     }
+}
+
+/// How many of a thousand people are served in a second, by a gateway that reads everything late. Ten of the flood's
+/// calls come with each.
+fn served_beside(flood: impl Fn(&mut World, u64)) -> usize {
+    let mut world = World::new();
+    world.lag = 2 * LAG;
+    for ms in 0..2000 {
+        (10 * ms..10 * ms + 10).for_each(|number| flood(&mut world, number));
+        if ms >= 1000 {
+            world.send(open(ms));
+        }
+        world.wait(1);
+    }
+    world.wait(200);
+    let heard = world.heard.iter();
+    (heard.filter(|(phone, reply, _)| *phone < 2000 && *reply == answer())).count()
+}
+
+const FLOODER: u64 = 1 << 20;
+
+/// See `journal/bugs/junk-made-a-gateway-refuse-everyone.md`.
+#[test]
+fn junk_that_makes_a_gateway_late_turns_nobody_away() {
+    let served = served_beside(|world, number| {
+        let call = open(FLOODER + number);
+        for mut packet in call.packets() {
+            *packet.last_mut().unwrap() ^= 1;
+            world.send_packet(call, &packet);
+        }
+    });
+    assert_eq!(served, 1000);
+}
+
+#[test]
+fn valid_passes_that_make_a_gateway_late_are_refused_before_people_once_they_are_used() {
+    let ports: [fn(u64) -> u64; 2] = [|_| FLOODER, |number| FLOODER + number];
+    for port in ports {
+        let served = served_beside(|world, id| {
+            let (call, source) = (open(FLOODER + id % 5000), address(port(id)));
+            world.send(Call { id, source, ..call });
+        });
+        assert!(served > 900, "{served}");
+    }
+}
+
+#[test]
+fn a_late_copy_of_an_open_that_a_box_has_is_not_refused() {
+    let mut world = World::new();
+    world.send(open(1));
+    world.lag = 2 * LAG;
+    assert_eq!(world.ask(open(1)), (answer(), 90));
+}
+
+/// See `journal/bugs/busy-sites-traded-their-calls.md`.
+#[test]
+fn no_call_leaves_a_full_site_for_one_that_has_no_time_to_lend() {
+    let mut world = World::new();
+    world.change(0..45, |fake| fake.load_percent = 100);
+    world.set_room(0..45, Room::Everyone);
+    world.set_room(0..9, Room::Full);
+    for call in [open(1), finish(2), returning(3)] {
+        assert_eq!(world.ask(call), (answer(), 90));
+    }
+    world.change(0..9, |fake| fake.hint = Some(Hint::Overload));
+    assert_eq!((world.ask(open(4)).0, world.calls(9..45)), (REFUSED, 0));
+    assert_eq!(world.ask(finish(5)).0, answer());
+
+    world.change(36..45, |fake| fake.load_percent = 80);
+    world.set_room(36..45, Room::Everyone);
+    assert_eq!(world.ask(open(6)), (answer(), 170));
+    world.change(36..45, |fake| fake.load_percent = 100);
+    world.set_room(36..45, Room::Everyone);
+    world.set_room(0..9, Room::NoMajority);
+    assert_eq!(world.ask(open(7)), (answer(), 170));
 }
 
 #[test]

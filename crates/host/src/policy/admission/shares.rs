@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use hushvault_link::Room;
 use hushvault_link::queue::{LONGEST_WAIT, Queue};
+use strum::VariantArray;
 
 use super::{Priority, Rank};
 use crate::policy::tuning::{
@@ -128,14 +129,16 @@ impl<T> Shares<T> {
         waits.max().unwrap_or_default()
     }
 
+    /// Whether one more call would be served only in place of another.
+    pub fn is_saturated(&self, now: Duration) -> bool {
+        let is_behind = |queue| Rank::VARIANTS.iter().any(|it| is_behind(queue, now, *it));
+        self.queues.values().any(is_behind)
+    }
+
     /// What to tell a gateway, so that it sends elsewhere before this box has to refuse.
     pub fn room(&self, now: Duration, gateway: GatewayNumber) -> Room {
-        let is_behind = |rank| {
-            let queue = self.queues.get(&gateway);
-            queue.is_some_and(|it| {
-                it.wait(now, rank) > Some(FULL_WAIT) || it.is_overloaded(now, rank)
-            })
-        };
+        let queue = self.queues.get(&gateway);
+        let is_behind = |rank| queue.is_some_and(|it| is_behind(it, now, rank));
         if !self.pressure.serving {
             Room::NoMajority
         } else if is_behind(Rank::Finishing) || self.pressure.backlog >= 1.0 {
@@ -148,6 +151,10 @@ impl<T> Shares<T> {
     }
 }
 
+fn is_behind<T>(queue: &Queue<T>, now: Duration, rank: Rank) -> bool {
+    queue.wait(now, rank) > Some(FULL_WAIT) || queue.is_overloaded(now, rank)
+}
+
 fn wait<T>(queue: &Queue<T>, now: Duration) -> Duration {
     let [finishes, opens] = [Rank::Finishing, Rank::Opening].map(|rank| queue.wait(now, rank));
     finishes.max(opens).unwrap_or_default()
@@ -156,7 +163,6 @@ fn wait<T>(queue: &Queue<T>, now: Duration) -> Duration {
 #[cfg(test)]
 mod tests {
     use hushvault_link::Freshness;
-    use strum::VariantArray;
 
     use super::Rank::*;
     use super::*;
@@ -427,6 +433,8 @@ mod tests {
         shares.push(Duration::ZERO, 0, Priority::of(Opening), call);
         assert_eq!(shares.room(FULL_WAIT, 0), Room::Everyone);
         assert_eq!(shares.room(LONGEST_WAIT, 0), Room::Crowded);
+        assert_eq!(shares.room(LONGEST_WAIT, 1), Room::Everyone);
+        assert!(shares.is_saturated(LONGEST_WAIT) && !shares.is_saturated(FULL_WAIT));
         assert_eq!(shares.take_overdue(LONGEST_WAIT), []);
         assert_eq!(shares.take_overdue(2 * LONGEST_WAIT), [(Opening, call)]);
         assert_eq!(shares.room(3 * LONGEST_WAIT, 0), Room::Everyone);
