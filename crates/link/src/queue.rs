@@ -29,14 +29,16 @@ pub enum Rank {
     /// A `finish`. Refusing one would waste what its `open` has cost.
     Finishing,
     Opening,
+    /// Either, if its sender has made more calls than most people need.
+    Repeated,
     /// Either, if its sender is over budget. Also an `open` that returns after a refusal, or that crowd would keep
     /// newcomers waiting long after an overload.
     Deferred,
 }
 
-/// Opens get one turn in so many, however many finishes wait, and deferred calls likewise.
+/// Opens get one turn in so many, however many finishes wait, and each of the lower ranks likewise.
 const OPENS_TURN: usize = 4;
-const DEFERRED_TURN: usize = 20;
+const LOWER_TURN: usize = 20;
 /// A call that has waited this long is refused. By then its phone is about to send it elsewhere.
 pub const LONGEST_WAIT: Duration = Duration::from_millis(200);
 /// For this long after a refusal, a rank is overloaded.
@@ -48,7 +50,7 @@ const IN_TURN: usize = 2;
 pub struct Queue<T> {
     lines: [Line<T>; Rank::COUNT],
     short_wait: Duration,
-    /// Counts up to [`DEFERRED_TURN`].
+    /// Counts up to [`LOWER_TURN`].
     pops: usize,
 }
 
@@ -114,13 +116,14 @@ impl<T> Queue<T> {
     pub fn pop(&mut self, now: Duration, wanted: impl Fn(Rank) -> bool) -> Option<(Rank, T)> {
         let first = match self.pops {
             1 => Rank::Deferred,
+            2 => Rank::Repeated,
             pops if pops.is_multiple_of(OPENS_TURN) => Rank::Opening,
             _ => Rank::Finishing,
         };
         let ranks = [first].into_iter().chain(Rank::VARIANTS.iter().copied());
         let call = (ranks.filter(|rank| wanted(*rank)))
             .find_map(|rank| Some((rank, self.lines[rank as usize].pop(now)?)))?;
-        self.pops = (self.pops + 1) % DEFERRED_TURN;
+        self.pops = (self.pops + 1) % LOWER_TURN;
         Some(call)
     }
 

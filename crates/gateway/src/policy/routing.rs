@@ -6,6 +6,7 @@ use std::time::Instant;
 use hushvault_link::Room;
 use hushvault_link::queue::Rank;
 use hushvault_protocol::wire::Hint;
+use strum::EnumCount;
 
 use super::health::Health;
 use super::tuning::*;
@@ -22,7 +23,7 @@ pub struct Boxes {
     /// By seat, whether the config names a box.
     listed: Vec<bool>,
     /// For each rank: the last choice, how many more calls it stands for, and its room at the time.
-    runs: [(Seat, u8, Option<Room>); 3],
+    runs: [(Seat, u8, Option<Room>); Rank::COUNT],
 }
 
 impl Boxes {

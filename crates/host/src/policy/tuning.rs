@@ -134,10 +134,14 @@ pub const SCRUB_PASS_TICKS: u32 = 500;
 
 // Admission.
 
-/// A pass or a token with more calls than this is deferred. Ten tries that each have their own `open` take 20.
+/// A pass or a token with more calls than this is repeated. A person needs it for an `open` and a few tries.
+pub const USUAL_CALLS: u8 = 6;
+/// With more than this it is deferred. Ten tries that each have their own `open` take 20.
 pub const BUDGET_CALLS: u8 = 22;
 /// With more than this it is hostile. Ten tries that each follow a recall and a status take 40.
 pub const HOSTILE_CALLS: u8 = 44;
+/// So is a token with more finishes than this, each of which is work for all boxes.
+pub const HOSTILE_FINISHES: u8 = 12;
 /// A call of which one box has had this many copies is being replayed.
 pub const HOSTILE_COPIES: u8 = 3;
 /// An account with this many tokens is being flooded. A person signs in on a device or two.
@@ -184,5 +188,6 @@ const _: () = {
 
     // Nobody is hostile for using all ten guesses, and asking for the status before.
     assert!(2 * GUESSES < BUDGET_CALLS && 4 * GUESSES < HOSTILE_CALLS);
+    assert!(GUESSES < HOSTILE_FINISHES);
     assert!(FULL_WAIT.as_micros() < hushvault_link::queue::LONGEST_WAIT.as_micros());
 };

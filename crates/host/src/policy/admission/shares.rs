@@ -181,7 +181,7 @@ mod tests {
     }
 
     fn last_guesses() -> Calls {
-        calls(Finishing, 1000, 20)
+        calls(Repeated, 1000, 20)
     }
 
     /// Nothing tells the flood's calls from the owners'.
@@ -294,6 +294,24 @@ mod tests {
             (last_guesses(), 50),
         ];
         assert_eq!(offer(rates)[2..], [50, 50]);
+    }
+
+    /// See `journal/bugs/used-tokens-ranked-as-people.md`.
+    #[test]
+    fn a_flood_of_used_tokens_leaves_the_box_to_people() {
+        let flood = calls(Repeated, 2000, 7);
+        let rates = [(new(Opening), 900), (new(Finishing), 900), (flood, 50_000)];
+        assert_eq!(offer(rates), [900, 900, 200]);
+    }
+
+    #[test]
+    fn last_guesses_are_finished_in_a_crowd_of_opens() {
+        let rates = [
+            (new(Opening), 20_000),
+            (new(Deferred), 20_000),
+            (last_guesses(), 90),
+        ];
+        assert_eq!(offer(rates)[2], 90);
     }
 
     #[test]

@@ -11,11 +11,12 @@ use super::counts::{Counts, Name};
 use crate::kernel::calls::Caller;
 use crate::policy::tuning::{
     BUDGET_CALLS, COUNTED_CALLS, COUNTED_SENDERS, FLOODED_TOKENS, HOSTILE_CALLS, HOSTILE_COPIES,
+    HOSTILE_FINISHES, USUAL_CALLS,
 };
 
 pub struct Uses {
     namer: RandomState,
-    /// The different calls of each pass and token, and the tokens of each account.
+    /// The different calls of each pass and token, the finishes of each token, and the tokens of each account.
     senders: Counts,
     /// The deliveries of each call that were not refused.
     calls: Counts,
@@ -32,8 +33,8 @@ pub struct Priority {
     pub blame: Blame,
     is_open: bool,
     is_copy: bool,
-    /// What a refusal takes back: the delivery, unless it was over budget, and the token's charge.
-    charged: (Option<Name>, Option<Name>),
+    /// What a refusal takes back: the delivery, unless it had sunk, and the token's charges.
+    charged: (Option<Name>, [Option<Name>; 2]),
 }
 
 impl Priority {
@@ -45,18 +46,30 @@ impl Priority {
             blame: Blame::Nobody,
             is_open: rank != Rank::Finishing,
             is_copy: false,
-            charged: (None, None),
+            charged: (None, [None; _]),
         }
     }
 
     fn judge(&mut self, sender: Name, calls: u8) {
         self.freshness.calls = self.freshness.calls.max(calls);
+        if calls > USUAL_CALLS {
+            self.sink(Rank::Repeated);
+        }
         if calls > BUDGET_CALLS {
-            (self.rank, self.charged.0) = (Rank::Deferred, None);
+            self.sink(Rank::Deferred);
         }
         if calls > HOSTILE_CALLS {
-            (self.hostile_sender, self.blame) = (Some(sender as u8), Blame::Sender);
+            self.condemn(sender);
         }
+    }
+
+    fn sink(&mut self, rank: Rank) {
+        (self.rank, self.charged.0) = (self.rank.max(rank), None);
+    }
+
+    fn condemn(&mut self, sender: Name) {
+        self.sink(Rank::Deferred);
+        (self.hostile_sender, self.blame) = (Some(sender as u8), Blame::Sender);
     }
 }
 
@@ -86,13 +99,13 @@ impl Uses {
             hostile_sender: report.is_suspect.then_some(pass as u8),
             is_open: matches!(envelope, Envelope::Open(_)),
             is_copy: copies > 0,
-            charged: (Some(call), None),
+            charged: (Some(call), [None; _]),
             ..Priority::of(report.rank(envelope))
         };
         // The first copy keeps its rank, since it may be a phone's hedge.
         priority.freshness.calls = (report.freshness.calls).max(calls.saturating_add(copies));
         if copies > 1 {
-            (priority.rank, priority.charged.0) = (Rank::Deferred, None);
+            priority.sink(Rank::Deferred);
         }
         if copies >= HOSTILE_COPIES {
             (priority.hostile_sender, priority.blame) = (Some(pass as u8), Blame::Copy);
@@ -107,11 +120,11 @@ impl Uses {
         let (token, account) = (self.name(caller.token), self.name(caller.account));
         let is_charged = !priority.is_copy;
         let before = self.senders.add(now, token, is_charged.into());
-        priority.charged.1 = is_charged.then_some(token);
+        priority.charged.1[0] = is_charged.then_some(token);
         priority.judge(token, before.unwrap_or(0).saturating_add(is_charged.into()));
         // Anyone can hoard tickets, and this box has long forgotten their tokens.
         if caller.expired {
-            (priority.rank, priority.charged.0) = (Rank::Deferred, None);
+            priority.sink(Rank::Deferred);
         }
         if priority.is_open {
             let tokens = match before {
@@ -121,6 +134,13 @@ impl Uses {
             if tokens >= FLOODED_TOKENS {
                 priority.rank = Rank::Deferred;
             }
+        } else {
+            let finishes = self.name((caller.token, "finishes"));
+            let before = self.senders.add(now, finishes, is_charged.into());
+            priority.charged.1[1] = is_charged.then_some(finishes);
+            if before.unwrap_or(0).saturating_add(is_charged.into()) > HOSTILE_FINISHES {
+                priority.condemn(token);
+            }
         }
     }
 
@@ -128,9 +148,11 @@ impl Uses {
     ///
     /// A call that had sunk already stays counted, or a box too busy to serve replays would never blame them.
     pub fn unserved(&self, now: Duration, priority: &Priority) {
-        if let (Some(call), token) = priority.charged {
+        if let (Some(call), charges) = priority.charged {
             self.calls.add(now, call, -1);
-            token.map(|token| self.senders.add(now, token, -1));
+            for name in charges.into_iter().flatten() {
+                self.senders.add(now, name, -1);
+            }
         }
     }
 
@@ -146,7 +168,7 @@ impl Uses {
 
 #[cfg(test)]
 mod tests {
-    use super::Rank::{Deferred, Finishing, Opening};
+    use super::Rank::{Deferred, Finishing, Opening, Repeated};
     use super::*;
 
     const NOW: Duration = Duration::from_secs(1);
@@ -211,7 +233,8 @@ mod tests {
         let burst = Vec::from_iter((0..270).map(|id| open(1, id).sealed_at(NOW, &uses)));
         assert!((0..200).all(|id| usize::from(burst[id].freshness.calls) == id + 1));
         let count = |is: fn(&Priority) -> bool| burst.iter().filter(|it| is(it)).count();
-        assert_eq!(count(|it| it.rank == Opening), 22);
+        assert_eq!(count(|it| it.rank == Opening), 6);
+        assert_eq!(count(|it| it.rank < Deferred), 22);
         assert_eq!(count(|it| it.hostile_sender.is_none()), 44);
         assert_eq!(finish(1, 0).opened(&uses).blame, Blame::Sender);
         let owner = |call| Call { account: 1, ..call }.opened(&uses);
@@ -228,17 +251,48 @@ mod tests {
             ..open(1, pass)
         };
         let calls = Vec::from_iter((0..45).map(|pass| call(pass).opened(&uses)));
-        assert_eq!([21, 22].map(|at| calls[at].rank), [Opening, Deferred]);
+        assert_eq!(
+            [5, 6, 21, 22].map(|at| calls[at].rank),
+            [Opening, Repeated, Repeated, Deferred]
+        );
         assert!(calls[44].hostile_sender.is_some());
+    }
+
+    /// See `journal/bugs/used-tokens-ranked-as-people.md`.
+    #[test]
+    fn a_token_sinks_at_its_seventh_finish_and_is_hostile_at_its_thirteenth_under_any_passes() {
+        let passes: [fn(u64) -> u64; 2] = [|_| 1, |id| id];
+        for pass in passes {
+            let uses = Uses::default();
+            let call = |id| Call {
+                pass: pass(id),
+                ..finish(1, id)
+            };
+            let calls = Vec::from_iter((0..13).map(|id| call(id).opened(&uses)));
+            assert_eq!(
+                [5, 6, 11].map(|at| calls[at].rank),
+                [Finishing, Repeated, Repeated]
+            );
+            assert_eq!(
+                [11, 12].map(|at| calls[at].hostile_sender.is_some()),
+                [false, true]
+            );
+            assert_eq!(calls[12].blame, Blame::Sender);
+        }
     }
 
     /// The command line opens anew for each try, and so does an app that is closed between them.
     #[test]
-    fn ten_tries_that_each_have_their_own_open_keep_their_rank() {
+    fn ten_tries_that_each_have_their_own_open_stay_above_the_deferred() {
         let uses = Uses::default();
         for id in 0..10 {
             let ranks = [open(1, id), finish(1, id)].map(|call| call.opened(&uses).rank);
-            assert_eq!(ranks, [Opening, Finishing]);
+            let due = if id < 3 {
+                [Opening, Finishing]
+            } else {
+                [Repeated; 2]
+            };
+            assert_eq!(ranks, due);
         }
     }
 
@@ -263,6 +317,7 @@ mod tests {
         let calls = Vec::from_iter((0..10).flat_map(|id| [open(1, id), finish(1, id)]));
         for (before, next) in calls.iter().enumerate() {
             let next = next.opened(&uses);
+            assert_eq!(next.rank < Repeated, before < 6);
             assert!(next.rank < Deferred && usize::from(next.freshness.calls) == before + 1);
             for replay in calls[..=before].iter().cycle().take(1000) {
                 assert_ne!(replay.opened(&uses).blame, Blame::Sender);
@@ -343,18 +398,20 @@ mod tests {
     #[test]
     fn a_caller_who_is_refused_again_and_again_loses_no_rank() {
         let uses = Uses::default();
-        for _ in 0..1000 {
-            let priority = open(1, 0).opened(&uses);
-            assert_eq!((priority.rank, priority.freshness.calls), (Opening, 1));
-            uses.unserved(NOW, &priority);
+        for (call, rank) in [(open(1, 0), Opening), (finish(2, 0), Finishing)] {
+            for _ in 0..1000 {
+                let priority = call.opened(&uses);
+                assert_eq!((priority.rank, priority.freshness.calls), (rank, 1));
+                uses.unserved(NOW, &priority);
+            }
         }
     }
 
     /// Each of these refusals costs the gateway a turn, so an honest one must be told to stop.
     #[test]
-    fn a_box_that_is_too_busy_for_deferred_calls_still_blames_their_copies() {
+    fn a_box_that_is_too_busy_for_sunk_calls_still_blames_their_copies() {
         let (uses, expired) = (Uses::default(), true);
-        (1..24).for_each(|id| _ = open(3, id).opened(&uses));
+        (1..8).for_each(|id| _ = open(3, id).opened(&uses));
         let expired = Call {
             expired,
             ..finish(2, 0)
@@ -362,7 +419,7 @@ mod tests {
         for replayed in [open(1, 0), expired, open(3, 0)] {
             let blames = [(); 4].map(|()| {
                 let priority = replayed.opened(&uses);
-                if priority.rank == Deferred {
+                if priority.rank >= Repeated {
                     uses.unserved(NOW, &priority);
                 }
                 priority.blame
