@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Instant, UNIX_EPOCH};
 
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
@@ -99,6 +100,7 @@ impl Reader {
         let waited = |meta: &RecvMeta| now.saturating_sub(meta.timestamp.unwrap_or(now));
         // Only a full batch has a last one, and leaves any behind.
         let is_behind = self.1.note(waited(&metas[BATCH_SIZE - 1]), Instant::now());
+        hub.was_behind.fetch_or(is_behind, Relaxed);
         let (passes, unix_s) = (hub.passes.get(), unix_s());
         let mut packets = Vec::with_capacity(count);
         for (meta, buffer) in metas[..count].iter().zip(&buffers) {
