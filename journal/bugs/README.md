@@ -208,6 +208,9 @@ A star marks one that is open, in whole or in part; the [README](../../README.md
 - [Strangers at a box's port can turn out a new gateway](strangers-turn-out-a-new-gateway.md)
 - [Ten thousand passes take a gateway's connections](passes-take-all-connections.md)
 - [Refusals took all of a gateway's time](refusals-took-all-of-a-gateway.md)
+- [A late gateway refuses without regard to passes](a-late-gateway-refuses-blindly.md) \*
+- [Busy sites traded their calls](busy-sites-traded-their-calls.md)
+- [Much used tokens ranked as people](used-tokens-ranked-as-people.md)
 - [Apps were told of no majority in an overload](no-majority-in-an-overload.md)
 - [A flood with a fresh token for every call](fresh-token-flood.md) \*
 

@@ -2,7 +2,6 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Instant, UNIX_EPOCH};
 
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
@@ -100,8 +99,11 @@ impl Reader {
         let waited = |meta: &RecvMeta| now.saturating_sub(meta.timestamp.unwrap_or(now));
         // Only a full batch has a last one, and leaves any behind.
         let is_behind = self.1.note(waited(&metas[BATCH_SIZE - 1]), Instant::now());
-        hub.was_behind.fetch_or(is_behind, Relaxed);
         let (passes, unix_s) = (hub.passes.get(), unix_s());
+        if is_behind && count > 0 {
+            let first = &buffers[0][..metas[0].stride.min(metas[0].len)];
+            self.1.sample(&passes.check_datagram(first, unix_s));
+        }
         let mut packets = Vec::with_capacity(count);
         for (meta, buffer) in metas[..count].iter().zip(&buffers) {
             let path = ReturnPath {
@@ -114,11 +116,9 @@ impl Reader {
                     source: Source::Datagram(meta.addr),
                     way: Way::Datagram(path),
                 };
-                let mut checked = passes.check_datagram(datagram, unix_s);
-                if is_behind {
-                    checked = Lag::mark(checked, waited(meta));
-                }
-                packets.push((checked, caller));
+                let shed = is_behind.then(|| self.1.shed(datagram, waited(meta)));
+                let check = || passes.check_datagram(datagram, unix_s);
+                packets.push((shed.flatten().unwrap_or_else(check), caller));
             }
         }
         hub.receive(packets);

@@ -20,8 +20,6 @@ pub enum Way {
 pub struct Hub {
     pub passes: Arc<Reloaded<Passes>>,
     pub ports: Ports,
-    /// Datagrams have been read late since this was last cleared.
-    pub was_behind: AtomicBool,
     policy: Mutex<Policy<Way>>,
     waker: mio::Waker,
     /// The pump has been woken and has not yet begun its round, so waking it again would be a wasted call.
@@ -38,7 +36,6 @@ impl Hub {
         Self {
             passes,
             ports,
-            was_behind: AtomicBool::new(false),
             policy: Mutex::new(policy),
             waker,
             woken: AtomicBool::new(false),

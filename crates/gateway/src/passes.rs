@@ -16,13 +16,13 @@ const MAX_PASS_S: u64 = MAX_LIFETIME.as_secs() + 300;
 
 pub enum Checked<'a> {
     Junk,
+    /// There was no time to look. A call's last piece has its id, and is told so.
+    Shed(Option<CallId>),
     BadPass(CallId),
     ExpiredPass(CallId),
     Probe(Label),
     /// All of a call, or a part. It is not empty, and its MAC is right.
     Piece(Packet<'a>),
-    /// The same, from the front of a backlog.
-    Late(Packet<'a>),
 }
 
 pub struct Passes(Vec<PassSecret>);
@@ -101,7 +101,7 @@ mod tests {
             Checked::BadPass(_) => "bad",
             Checked::ExpiredPass(_) => "expired",
             Checked::Probe(_) => "good",
-            Checked::Junk | Checked::Piece(_) | Checked::Late(_) => panic!("it is a probe"),
+            Checked::Junk | Checked::Shed(_) | Checked::Piece(_) => panic!("it is a probe"),
         }
     }
 

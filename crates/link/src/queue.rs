@@ -1,5 +1,5 @@
-//! The scheduler: which waiting call is served next, and which is refused. A gateway has a [`Queue`] for when boxes
-//! are short of time and one for when it is, and a box has one for each gateway.
+//! The scheduler: which waiting call is served next, and which is refused. A gateway has one [`Queue`], and a box has
+//! one for each gateway.
 //!
 //! The [`Rank`]s are served best first, but each has some turns whatever outranks it. A flood can fill any rank, and
 //! first come, first served would then refuse people in proportion. So within a rank three orders take turns, and
@@ -138,13 +138,6 @@ impl<T> Queue<T> {
             };
             self.wait(now, rank) > Some(longest)
         })?;
-        self.refuse_oldest(now, rank)
-    }
-
-    /// The same, whether or not its rank is overloaded yet.
-    pub fn pop_older(&mut self, now: Duration, longest: Duration) -> Option<(Rank, T)> {
-        let mut ranks = Rank::VARIANTS.iter().copied();
-        let rank = ranks.find(|&rank| self.wait(now, rank) > Some(longest))?;
         self.refuse_oldest(now, rank)
     }
 

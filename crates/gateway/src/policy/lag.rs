@@ -1,16 +1,13 @@
-//! What a gateway that is short of CPU does with its sockets' backlog.
+//! What a gateway that is short of CPU does with its sockets' backlog. It is decided before any MAC is checked.
 //!
 //! A phone that hears nothing for 30 ms turns to HTTPS as well, which costs more than its whole try. So the backlog is
-//! kept shorter than that, by refusing the opens at its front (a controlled delay). Those are still checked and
-//! ranked, or any junk that made the gateway late would have it refuse everyone.
+//! kept shorter than that, by refusing the opens at its front (a controlled delay).
 
+use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use hushvault_edge::packet::Label;
-use hushvault_link::Freshness;
-use hushvault_link::queue::{Queue, Rank};
+use hushvault_edge::packet::Packet;
 
-use super::Budget;
 use super::tuning::*;
 use crate::passes::Checked;
 
@@ -19,6 +16,8 @@ pub struct Lag {
     /// Since when every batch has been full and late. One stall is no overload.
     late_since: Option<Instant>,
     shedding_until: Option<Instant>,
+    lots: RandomState,
+    junk_share: f64,
 }
 
 impl Lag {
@@ -33,54 +32,22 @@ impl Lag {
         self.shedding_until > Some(now)
     }
 
-    /// For a gateway that is behind.
-    pub fn mark(checked: Checked, waited: Duration) -> Checked {
-        let longest = |has_returned| if has_returned { LAG / 2 } else { LAG };
-        match checked {
-            Checked::Piece(it) if waited > longest(it.has_returned) => Checked::Late(it),
-            _ => checked,
-        }
-    }
-}
-
-/// The opens that were read late. Every packet earns them part of a turn, so refusals never take all the time, and
-/// a flood brings the turns for the people whom it makes late.
-pub struct Latecomers {
-    epoch: Instant,
-    waiting: Queue<Label>,
-    turns: Budget,
-}
-
-impl Latecomers {
-    pub fn new(now: Instant) -> Self {
-        Self {
-            epoch: now,
-            waiting: Queue::new(LATE_WAIT),
-            turns: Budget::new(0.0, LATE_TURNS_SAVED, now),
-        }
+    /// Takes one datagram of each batch. Refusing junk costs more than checking it, and would turn people away with it.
+    pub fn sample(&mut self, checked: &Checked) {
+        let is_junk = !matches!(checked, Checked::Piece(_) | Checked::Probe(_));
+        self.junk_share += (f64::from(is_junk) - self.junk_share) / LAG_SAMPLES;
     }
 
-    /// Those who return earn nothing. They are the first to be late, and the most in an overload.
-    pub fn note(&mut self, checked: &Checked) {
-        if !matches!(checked, Checked::Piece(it) | Checked::Late(it) if it.has_returned) {
-            self.turns.earn(LATE_TURNS_OF_A_PACKET);
-        }
-    }
-
-    pub fn push(&mut self, label: Label, rank: Rank, freshness: Freshness, now: Instant) {
-        self.waiting.push(now - self.epoch, rank, freshness, label);
-    }
-
-    /// A call that may go on now.
-    pub fn pop(&mut self, now: Instant) -> Option<Label> {
-        if self.waiting.is_empty() || !self.turns.spend(now) {
-            return None;
-        }
-        Some(self.waiting.pop(now - self.epoch, |_| true)?.1)
-    }
-
-    /// A call that must be refused.
-    pub fn pop_overdue(&mut self, now: Instant) -> Option<Label> {
-        Some(self.waiting.pop_older(now - self.epoch, LATE_WAIT)?.1)
+    /// For a gateway that is behind: what to do with a datagram, unless it is to be served. Only an `open` has
+    /// several pieces.
+    pub fn shed(&self, datagram: &[u8], waited: Duration) -> Option<Checked<'static>> {
+        let packet = Packet::decode(datagram).filter(|_| self.junk_share < LAG_JUNK_SHARE)?;
+        // Some are served whatever else comes, or refusals alone could take all the time.
+        let lot = self.lots.hash_one(packet.label.id);
+        let is_lucky = lot.is_multiple_of(ONE_SERVED_IN) && !packet.has_returned;
+        let longest = if packet.has_returned { LAG / 2 } else { LAG };
+        // Silence would cost more than a refusal: the phone would send dozens of copies.
+        let told = (packet.index + 1 == packet.count).then_some(packet.label.id);
+        (waited > longest && packet.count > 1 && !is_lucky).then_some(Checked::Shed(told))
     }
 }

@@ -33,7 +33,6 @@ use self::counts::CALL_SECONDS;
 pub use self::counts::{Counts, Event, Snapshot};
 use self::gate::Gate;
 pub use self::lag::Lag;
-use self::lag::Latecomers;
 use self::routing::Boxes;
 pub use self::routing::Seat;
 use self::suspects::{Standing, Suspects};
@@ -101,7 +100,6 @@ struct Incomplete<W> {
     pieces: [Vec<u8>; MAX_PIECES as usize],
     count: u8,
     has_returned: bool,
-    is_late: bool,
     standing: Standing,
     callers: Vec<Caller<W>>,
 }
@@ -114,8 +112,6 @@ struct UnderWay<W> {
     report: Report,
     rank: Rank,
     is_finish: bool,
-    /// It is an `open` that was read late, and has had no turn yet.
-    is_late: bool,
     /// The gate has let it through.
     is_inside: bool,
     callers: Vec<Caller<W>>,
@@ -137,7 +133,6 @@ pub struct Policy<W> {
     strained_until: Instant,
     next_number: u64,
     retries: Budget,
-    latecomers: Latecomers,
     gate: Gate,
     refusals_told: Budget,
     ticked: Instant,
@@ -163,7 +158,6 @@ impl<W: WayBack> Policy<W> {
             strained_until: now,
             next_number: 0,
             retries: Budget::new(RETRIES_PER_S, RETRIES_SAVED, now),
-            latecomers: Latecomers::new(now),
             gate: Gate::new(now),
             refusals_told: Budget::new(REFUSALS_TOLD_PER_S, REFUSALS_TOLD_PER_S, now),
             ticked: now,
@@ -182,10 +176,16 @@ impl<W: WayBack> Policy<W> {
 
     /// Takes one datagram, or the body of one request. A packet earns at most one reply and one acknowledgement.
     pub fn receive(&mut self, checked: Checked, caller: Caller<W>, now: Instant) {
-        self.latecomers.note(&checked);
         self.release(now);
         match checked {
             Checked::Junk => self.counts.add(Event::Junk),
+            Checked::Shed(told) => {
+                self.counts.add(Event::Shed);
+                if let Some(id) = told {
+                    self.gate.note_shed();
+                    self.deliver([caller], id, &Reply::Hint(Hint::Overload));
+                }
+            }
             Checked::BadPass(id) => {
                 self.counts.add(Event::BadPass);
                 self.refuse_cheaply(Some(caller), id, Hint::BadPass, now);
@@ -198,8 +198,7 @@ impl<W: WayBack> Policy<W> {
                 self.counts.add(Event::Probe);
                 self.answer_probe(label, caller, now);
             }
-            Checked::Piece(packet) => self.receive_piece(&packet, false, caller, now),
-            Checked::Late(packet) => self.receive_piece(&packet, true, caller, now),
+            Checked::Piece(packet) => self.receive_piece(&packet, caller, now),
         }
     }
 
@@ -250,7 +249,7 @@ impl<W: WayBack> Policy<W> {
         }
     }
 
-    fn receive_piece(&mut self, packet: &Packet, is_late: bool, caller: Caller<W>, now: Instant) {
+    fn receive_piece(&mut self, packet: &Packet, caller: Caller<W>, now: Instant) {
         let (label, source) = (packet.label, caller.source);
         // The last piece stands for its copy, so a copy earns one reply however many pieces it has.
         let caller = (packet.index + 1 == packet.count).then_some(caller);
@@ -294,7 +293,6 @@ impl<W: WayBack> Policy<W> {
             pieces: Default::default(),
             count: packet.count,
             has_returned: packet.has_returned,
-            is_late,
             standing,
             callers,
         };
@@ -309,7 +307,6 @@ impl<W: WayBack> Policy<W> {
         let Incomplete {
             pieces,
             has_returned,
-            is_late,
             standing,
             callers,
             ..
@@ -357,7 +354,6 @@ impl<W: WayBack> Policy<W> {
                 report,
                 rank,
                 is_finish,
-                is_late: is_late && !is_finish,
                 is_inside: false,
                 callers,
                 since: now,
@@ -372,39 +368,21 @@ impl<W: WayBack> Policy<W> {
     }
 
     fn enter_gate(&mut self, label: &Label, now: Instant) {
-        let call = self
-            .under_way
-            .get_mut(label)
-            .expect("it has only been held");
-        let (rank, freshness) = (call.rank, call.report.freshness);
-        if std::mem::take(&mut call.is_late) {
-            self.latecomers.push(*label, rank, freshness, now);
-        } else if rank == Rank::Finishing || self.gate.enter(*label, rank, freshness, now) {
+        let UnderWay { rank, report, .. } = self.under_way[label];
+        if rank == Rank::Finishing || self.gate.enter(*label, rank, report.freshness, now) {
             self.send_first(label, now);
         }
     }
 
     /// Sends on the calls that the gate has room for, and refuses those that have waited too long.
     fn work_gate(&mut self, now: Instant) {
-        while let Some(label) = self.latecomers.pop(now) {
-            self.enter_gate(&label, now);
-        }
-        while let Some(label) = self.latecomers.pop_overdue(now) {
-            self.counts.add(Event::Shed);
-            self.gate.note_shed();
-            self.turn_away(&label, now);
-        }
         while let Some(label) = self.gate.pop(now) {
             self.send_first(&label, now);
         }
         while let Some(label) = self.gate.pop_overdue(now) {
-            self.turn_away(&label, now);
+            self.suspects.shed(&label, now);
+            self.end(&label, Reply::Hint(Hint::Overload), now);
         }
-    }
-
-    fn turn_away(&mut self, label: &Label, now: Instant) {
-        self.suspects.shed(label, now);
-        self.end(label, Reply::Hint(Hint::Overload), now);
     }
 
     fn send_first(&mut self, label: &Label, now: Instant) {

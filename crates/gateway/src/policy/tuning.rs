@@ -92,13 +92,13 @@ pub const LEAST_WINDOW: f64 = 8.0;
 pub const NARROW_KEPT: Duration = ms(300);
 /// In an overload a call waits at the gate for this long at most.
 pub const GATE_WAIT: Duration = ms(10);
-/// A gateway that has been behind its sockets for `LAG_BORNE` takes opens that have waited for `LAG` as late.
+/// A gateway that has been behind its sockets for `LAG_BORNE` refuses opens that have waited for `LAG`, but for one in so many.
 pub const LAG: Duration = ms(12);
 pub const LAG_BORNE: Duration = ms(30);
-/// A late `open` waits this long for a turn. It is two packets, so of a crowd of them one in eight gets one.
-pub const LATE_WAIT: Duration = ms(4);
-pub const LATE_TURNS_OF_A_PACKET: f64 = 1.0 / 16.0;
-pub const LATE_TURNS_SAVED: f64 = 16.0;
+pub const ONE_SERVED_IN: u64 = 8;
+/// It refuses none unchecked while this share is junk, of about so many samples.
+pub const LAG_JUNK_SHARE: f64 = 0.25;
+pub const LAG_SAMPLES: f64 = 32.0;
 /// A refused phone is told to wait this long for each who is refused beside one who is served, within these bounds.
 /// The longest leaves it three attempts in ten seconds.
 pub const TOLD_FOR_EACH: Duration = ms(1500);

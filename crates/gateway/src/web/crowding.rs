@@ -5,7 +5,6 @@
 //! stall of the machine turns nearly nobody away.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
@@ -43,14 +42,12 @@ impl Crowding {
     }
 
     /// Waits for the next look, and takes it. It waits for a thread like any connection.
-    ///
-    /// Late datagrams count too. Their phones turn to HTTPS, and those handshakes would keep the datagrams late.
-    pub async fn look(&mut self, datagrams_were_late: &AtomicBool) {
+    pub async fn look(&mut self) {
         let Some(due) = self.next_look else {
             return std::future::pending().await;
         };
         sleep_until(due).await;
-        let is_late = datagrams_were_late.swap(false, Relaxed) || due.elapsed() > LOOK_EVERY;
+        let is_late = due.elapsed() > LOOK_EVERY;
         self.percent = if is_late || self.connections.are_scarce() {
             (self.percent + RISE_PERCENT).min(MOST_PERCENT)
         } else {
@@ -82,7 +79,7 @@ mod tests {
         for _ in 0..looks {
             crowding.turns_away();
             tokio::time::advance(LOOK_EVERY + Duration::from_millis(late_ms)).await;
-            crowding.look(&false.into()).await;
+            crowding.look().await;
         }
         (0..100_000).filter(|_| crowding.turns_away()).count() / 1000
     }
@@ -96,16 +93,6 @@ mod tests {
         tokio::time::advance(Duration::from_secs(1)).await;
         assert!((0..200).all(|_| !crowding.turns_away()));
         assert_eq!(after(80, 0, crowding).await, 0);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn late_datagrams_turn_handshakes_away_though_those_do_not_wait() {
-        let mut crowding = Crowding::new(Connections::new(8));
-        for _ in 0..30 {
-            crowding.turns_away();
-            crowding.look(&true.into()).await;
-        }
-        assert!((72..78).contains(&after(0, 0, &mut crowding).await));
     }
 
     #[tokio::test(start_paused = true)]

@@ -107,7 +107,7 @@ impl Door {
         loop {
             let stream = tokio::select! {
                 stream = accept(&listener) => stream,
-                () = crowding.look(&self.hub.was_behind) => continue,
+                () = crowding.look() => continue,
                 _ = self.stopping.changed() => return,
             };
             // A proxy has done the handshakes already, and its connection carries many phones.

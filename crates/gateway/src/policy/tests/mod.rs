@@ -43,8 +43,6 @@ struct World {
     policy: Policy<u64>,
     passes: Passes,
     now: Instant,
-    /// For how long each datagram has waited to be read.
-    lag: Duration,
     boxes: Vec<FakeBox>,
     /// To which phone, and when.
     heard: VecDeque<(u64, Reply, Instant)>,
@@ -153,7 +151,6 @@ impl World {
             policy,
             passes,
             now,
-            lag: Duration::ZERO,
             boxes: vec![idle; 45],
             heard: VecDeque::new(),
             acknowledged: Vec::new(),
@@ -196,7 +193,7 @@ impl World {
             _ => self.passes.check_body(packet, 0),
         };
         self.policy.receive(
-            Lag::mark(checked, self.lag),
+            checked,
             Caller {
                 source: call.source,
                 way: call.phone,
