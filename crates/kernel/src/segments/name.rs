@@ -1,6 +1,6 @@
 //! What a file of the store is called. The name says all that is in it, and its key is derived from the name.
 
-use std::fmt;
+use core::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
