@@ -30,6 +30,7 @@ A restart, a late box, a rebuild, a repair and the conversion from 0.1.0 all use
 - **"Syncing each file at a start is cheap."** It takes 0.5 ms, which is 15 s for 30,000. A start with many now syncs the volume once.
 - **"A follower restores a snapshot within a round trip."** It now fetches blocks first, and it asked peers on lagging links. The leader had dropped the next entries by then, so it needed snapshot after snapshot. A leader now keeps those entries, and slow peers are asked last.
 - **"A peer need offer only the segments that it stands on."** An independent audit left each page on one box only. Boxes that had lost a file's first page stood on an older file, and never offered the other pages. They now offer all that nothing sound has replaced.
+- A box that was rebuilding went on asking for a partition that had just been split, and took the empty answers for denials. A test of the old store found it, once partitions split by load.
 - A filter's pages were sealed without its length. Two boxes may seal filters of different lengths under one name, and a spliced one would have hidden a tally. Found by reasoning; a test has it now.
 
 ## Figures
