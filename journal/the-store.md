@@ -33,6 +33,9 @@ A restart, a late box, a rebuild, a repair and the conversion from 0.1.0 all use
 - A box that was rebuilding went on asking for a partition that had just been split, and took the empty answers for denials. A test of the old store found it, once partitions split by load.
 - A filter's pages were sealed without its length. Two boxes may seal filters of different lengths under one name, and a spliced one would have hidden a tally. Found by reasoning; a test has it now.
 
+Two planted bugs went with the old store. No peer is asked whether a record is superseded. And a snapshot that displaces a box's own journal was caught in none of 500 seeds, since its blocks now carry the records.
+The two tests of records that are only in journals fail without salvage.
+
 ## Figures
 
 One run of `bench/rebuild --sites 1,1,1 --accounts 8000000 --records 8000000 --mistyped 0.9`, on four cores of a busy machine:
