@@ -39,7 +39,7 @@ pub struct Config {
 #[serde(deny_unknown_fields)]
 pub struct Listen {
     // It serves browsers, and phones whose datagrams are blocked. That gain was not measured. A try by HTTPS costs
-    // gateways 493 to 532 µs of CPU, and one by datagram 163 to 194 (docs/performance.md). It has no default, since it
+    // gateways 493 to 532 µs of CPU, and one by datagram 163 to 194 (journal/figures-of-0.1.0.md). It has no default, since it
     // needs an address and `tls`. Set it on every real gateway that has no proxy. See journal/https-in-a-crowd.md.
     pub https: Option<SocketAddr>,
     /// Plain HTTP, for a proxy that has ended TLS.

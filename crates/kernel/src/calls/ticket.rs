@@ -97,9 +97,8 @@ impl Ticket {
             self.head = TicketHead::default();
             contents = Zeroizing::new(encode(&self));
         }
-        // A token's finishes all have the same designated boxes, however many tickets it opens.
-        let (key, mark) = (keys.ticket_key(&contents), self.token.0[5]);
-        keys.envelopes.issue(&self, key, check, mark).into()
+        let key = keys.ticket_key(&contents);
+        keys.envelopes.issue(&self, key, check, 0).into()
     }
 
     pub fn open(keys: &Keys, envelope: FinishEnvelope) -> Option<(Self, Unsealed<Finish>)> {
