@@ -43,4 +43,12 @@ Five boxes on one such core served only 760 to 1,090 a second when 3,500 to 10,0
 | the table for a million tokens | The bound is the same, and the product's table grew. The test no longer counts tokens and accounts, which have another table. |
 | the gate's fake box, of 10 ms | It replaces no demand of 0.1.0, and shows nothing of a box that answers at once. |
 
-No flood of real processes was completed, with or without a stolen key, so there is no new comparison with 0.1.0.
+## Floods
+
+One run of `workloads/admission-attacks.toml` at half its rates, on four cores of a busy machine, with the boxes as they are now and the gateway that lost. No honest call failed. The direct attacks had a stolen key.
+
+| | calm | junk | replay | flood | own, direct | insider | tokenless |
+|---|---|---|---|---|---|---|---|
+| honest p99, ms | 104 | 142 | 262 | 118 | 122 | 120 | 114 |
+
+The replay **misses** the target of 50 ms more, and we did not trace it. Our run of 0.1.0 did not end in its time, so there is no new comparison.

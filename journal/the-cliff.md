@@ -45,6 +45,6 @@ Each row is one run of `workloads/surge.toml` with lean phones, and none had a v
 
 † The generator was a second or more behind, so the row shows little of the fleet. It falls over the same cliff, once its phones turn to HTTPS.
 
-With five boxes on one core, finishes were still shed and sent again, and most calls crossed between sites. We did not trace that.
+With five boxes on one core, finishes were still shed and sent again, and most calls crossed between sites. [A review](starving-people.md) found one cause, and has later figures.
 
 By arithmetic, 95% is out of reach where gateways are the narrow part. At three times the limit two people are refused for each who is served, about three times each. A refusal would have to cost a hundredth of a try, and one datagram costs more.
