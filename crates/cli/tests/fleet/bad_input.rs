@@ -359,6 +359,8 @@ async fn a_wrong_config_is_explained_and_the_right_one_still_works() {
     assert_fails(&start(), "another process holds the chip");
 
     rig.boxes()[0].kill();
+    // A longer list is no mistake, since seats can be added.
+    let first_peer = format!("\"{}\", ", rig.layout().boxes[0].peers());
     let wrongs = [
         (
             "guesses = 11\n".to_owned() + &right,
@@ -369,10 +371,7 @@ async fn a_wrong_config_is_explained_and_the_right_one_still_works() {
             "token_keys = \"mine.json\"\n".to_owned() + &right,
             "unknown field `token_keys`",
         ),
-        (
-            right.replace("peers = [", "peers = [\"127.0.0.1:1\", "),
-            "5 seats",
-        ),
+        (right.replace(&first_peer, ""), "5 seats"),
     ];
     for (wrong, words) in wrongs {
         fs::write(&path, wrong).unwrap();

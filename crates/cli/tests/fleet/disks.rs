@@ -1,5 +1,6 @@
 //! No disk is believed: whatever is done to one, its box repairs it or stops.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -44,8 +45,7 @@ pub fn empty_the_chain_of_log_0(one: &LocalBox) {
 
 /// Each log's newest old segment.
 pub fn old_segments(one: &LocalBox) -> Vec<(Name, PathBuf)> {
-    let named = |path: PathBuf| Some((Name::parse(path.file_name()?.to_str()?)?, path));
-    let old = Vec::from_iter(files_named(one, "segment-").into_iter().filter_map(named));
+    let old = segments(one);
     let newest = |log| {
         let own = old.iter().filter(|(it, _)| it.log == log && it.is_old());
         own.max_by_key(|(it, _)| it.cut).cloned()
@@ -77,9 +77,25 @@ pub async fn age(rig: &Rig) {
     restart_all("").await;
     // A box would mend itself from those.
     eventually("the segments before the last are gone", async || {
-        (rig.boxes().iter()).all(|one| files_named(one, "segment-").len() == 5)
+        rig.boxes().iter().all(|one| {
+            let all = segments(one);
+            let partitions = BTreeSet::from_iter(all.iter().map(|(it, _)| (it.log, it.partition)));
+            let depths = all
+                .iter()
+                .map(|(it, _)| (it.log, it.partition.unwrap().bits()));
+            let expected: usize = BTreeSet::from_iter(depths.clone())
+                .iter()
+                .map(|(_, bits)| 1 << bits)
+                .sum();
+            BTreeSet::from_iter(depths).len() == 5 && [all.len(), partitions.len()] == [expected; 2]
+        })
     })
     .await;
+}
+
+pub fn segments(one: &LocalBox) -> Vec<(Name, PathBuf)> {
+    let named = |path: PathBuf| Some((Name::parse(path.file_name()?.to_str()?)?, path));
+    Vec::from_iter(files_named(one, "segment-").into_iter().filter_map(named))
 }
 
 fn flip_bits(one: &LocalBox) {

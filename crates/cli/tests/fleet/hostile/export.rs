@@ -16,9 +16,9 @@ use crate::custodians::{FOUNDERS, order, swap_hardware};
 async fn fill_copies_no_secret_out_of_a_chip_that_has_joined_but_never_served() {
     let rig = Rig::on_files().await;
     let (folder, last) = (rig.folder(), &rig.boxes()[4]);
-    // With one peer too many, a replacement chip gets the secrets and exits while still in era 0.
+    // With one peer too few, a replacement chip gets the secrets and exits while still in era 0.
     let mut config = Config::load(&folder.config(4)).unwrap();
-    config.peers.push(config.peers[0].clone());
+    config.peers.pop();
     fs::write(folder.config(4), config.to_toml().unwrap()).unwrap();
     let identity = swap_hardware(&rig, 4).await;
     stdout_of(order(

@@ -1,6 +1,7 @@
 //! A rollback forks the logs. Whatever the abandoned fork left on the disks must then be worth nothing.
 
 use hushvault_kernel::charter::Charter;
+use hushvault_kernel::segments::Name;
 
 use super::*;
 use crate::chips::Copied;
@@ -120,17 +121,24 @@ async fn a_record_of_an_abandoned_fork_does_not_pass_for_one_of_the_same_version
     people.ask_one(abandoned(enroll(1)));
     assert_eq!(people.ask_one(abandoned(recover(1))), key_answer(1, 10));
     crate::disks::age(&rig).await;
-    let records = crate::disks::old_segments(one).into_iter();
-    let records = Vec::from_iter(records.map(|(_, file)| (std::fs::read(&file).unwrap(), file)));
+    let records = crate::disks::segments(one).into_iter();
+    let records =
+        Vec::from_iter(records.map(|(name, file)| (name, std::fs::read(&file).unwrap(), file)));
 
     roll_back_and_reopen(&rig, &old).await;
     people.enroll(1..2);
     people.recover(1..2, 10, Some(4));
     crate::disks::age(&rig).await;
     // Under their own names, and under those that the box stands on.
-    for ((bytes, file), (_, own)) in records.into_iter().zip(crate::disks::old_segments(one)) {
-        std::fs::write(file, &bytes).unwrap();
-        std::fs::write(own, bytes).unwrap();
+    let own = crate::disks::segments(one);
+    for (name, bytes, file) in records {
+        let is_within = |it: &Name| {
+            it.log == name.log && name.partition.unwrap().contains(it.partition.unwrap())
+        };
+        let own = own.iter().filter(|(it, _)| is_within(it));
+        for file in own.map(|(_, file)| file).chain([&file]) {
+            std::fs::write(file, &bytes).unwrap();
+        }
     }
     assert_eq!(people.ask_one(abandoned(recover(1)))["result"], "wrong");
     people.recover(1..2, 9, Some(4));
