@@ -7,15 +7,15 @@ use hushvault_platform::{Applicant, Member, Offer, Welcome};
 use crate::kernel::calls::{Call, Reading, Step};
 use crate::kernel::host::{Lead, Pace};
 use crate::kernel::{
-    Files, JournalDone, JournalJob, Outcome, Parcel, Request, Situation, Store, StoreJob, Tip,
-    Vault, Wire,
+    Files, JournalDone, JournalJob, Outcome, Parcel, Request, Situation, StoreJob, StoreWorker,
+    Survey, Vault, Wire,
 };
 use crate::policy::Policy;
 
 fn honest_use_compiles(cx: &Situation, wire: Wire, parcel: Parcel, files: Files) {
     tracing::info!(now = ?cx.now, size = wire.size(), to = %parcel.to());
     Wire::bundle(Vec::from_iter(parcel.readdressed(cx.me)));
-    postcard::to_allocvec(&files.goal().map(|goal| goal.head));
+    postcard::to_allocvec(&files.goal());
 }
 
 /// `policy/beat.rs` is given a `Situation`. The rest of the host holds the others.
@@ -24,7 +24,7 @@ fn logging_the_seed(cx: &Situation, vault: &Vault<Policy>, member: &Member, offe
     let _ = &vault.cx; // E0616 field `cx` of struct
     member.keys(); // E0624 method `keys` is private
     let _ = &member.credentials; // E0616 field `credentials` of struct `Member` is private
-    let _ = &offer.membership; // E0616 field `membership` of struct `Offer` is private
+    let _ = &offer.membership; // E0616 field `membership` of struct
     format!("{vault:?}"); // E0277 doesn't implement
     format!("{member:?}"); // E0277 doesn't implement
     format!("{offer:?}"); // E0277 doesn't implement
@@ -37,8 +37,8 @@ fn diverting_a_welcome(welcome: Welcome, applicant: Applicant) {
     format!("{welcome:?}"); // E0277 doesn't implement
 }
 
-fn borrowing_the_keys(files: Files, store: Store<()>, call: Call, reading: Reading) {
-    let _ = files.keys; // E0616 field `keys` of struct `Files` is private
+fn borrowing_the_keys(files: Files, store: StoreWorker<()>, call: Call, reading: Reading) {
+    let _ = files.ledger; // E0616 field `ledger` of struct `Files` is private
     let _ = store.keys; // E0616 field `keys` of struct
     let _ = call.line; // E0616 field `line` of struct
     let _ = reading.line; // E0616 field `line` of struct
@@ -111,7 +111,8 @@ fn conjuring_the_keys(wire: Wire) {
 
 /// A pardon can be decoded only as part of a command, and a command only from a frame.
 fn decoding_a_pardon_from_zeros() {
-    Request::new(zeros(), zeros()); // E0277 Operation: serde::de::DeserializeOwned` is not satisfied
+    Request::new(zeros(), loop {}); // E0277 Stored: serde::de::DeserializeOwned` is not satisfied
+    Request::new(loop {}, zeros()); // E0277 Operation: serde::de::DeserializeOwned` is not satisfied
     zeros::<Request>(); // E0277 Request: serde::de::DeserializeOwned` is not satisfied
     zeros::<Wire>(); // E0277 Wire: serde::de::DeserializeOwned` is not satisfied
     zeros::<Parcel>(); // E0277 Parcel: serde::de::DeserializeOwned` is not satisfied
@@ -123,11 +124,12 @@ fn making_up_a_result() {
     zeros::<JournalDone>(); // E0277 JournalDone: serde::de::DeserializeOwned` is not satisfied
 }
 
-/// A `Tip` can be decoded, facts and all. So the kernel must take none from the host.
-fn writing_the_ledger<'a>(mut files: Files<'a>, forged: &'a Tip) {
-    files.goal = Some(forged); // E0616 field `goal` of struct `Files` is private
-    files.ledger().absorb_tip(forged); // E0624 method `absorb_tip` is private
+/// The kernel takes no tip from the host, and of a file only what its own worker has opened.
+fn writing_the_ledger(mut files: Files, survey: Survey) {
+    files.goal = None; // E0616 field `goal` of struct `Files` is private
     let _ = &mut files.ledger; // E0616 field `ledger` of struct `Files` is private
+    let _ = survey.content; // E0616 field `content` of struct
+    zeros::<Survey>(); // E0277 Survey: serde::de::DeserializeOwned` is not satisfied
 }
 
 fn zeros<T: serde::de::DeserializeOwned>() -> T {

@@ -132,10 +132,11 @@ async fn a_record_of_an_abandoned_fork_does_not_pass_for_one_of_the_same_version
     // Under their own names, and under those that the box stands on.
     let own = crate::disks::segments(one);
     for (name, bytes, file) in records {
-        let is_within = |it: &Name| {
-            it.log == name.log && name.partition.unwrap().contains(it.partition.unwrap())
+        let overlaps = |it: &Name| {
+            let (own, other) = (it.partition.unwrap(), name.partition.unwrap());
+            it.log == name.log && (own.contains(other) || other.contains(own))
         };
-        let own = own.iter().filter(|(it, _)| is_within(it));
+        let own = own.iter().filter(|(it, _)| overlaps(it));
         for file in own.map(|(_, file)| file).chain([&file]) {
             std::fs::write(file, &bytes).unwrap();
         }
