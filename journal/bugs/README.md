@@ -169,6 +169,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A box on lossy links could take over from another](lossy-boxes-win-elections.md)
 - [Leaders gave way to a box whose disk was hung](leaders-give-way-to-a-hung-box.md)
 - [On real distances, calls were refused with a majority up](refusals-with-a-majority.md)
+- [Two candidates split the vote twice, and calls were refused with a majority up](rivals-split-the-vote.md)
 - [A leader that was elected again started its followers from the first entry](reelected-leader-sends-snapshots.md)
 - [Leaders stepped down for boxes whose links were no better](leaders-give-way-to-no-better.md)
 - [A box whose log blocked swallowed every call](blocked-log-swallows-calls.md)

@@ -2,6 +2,8 @@
 //!
 //! The host chooses the turns. Raft does not rely on them.
 
+use raft::StateRole;
+
 use super::node::Node;
 use super::seats::{Joiners, holder, seats_of};
 use crate::base::hardware::{Position, first_term};
@@ -11,6 +13,7 @@ use crate::base::tuning::{
 use crate::base::{Seat, encode};
 use crate::context::Context;
 use crate::context::host::Candidacy;
+use crate::frames::{Kind, RaftFrame};
 
 /// Raft asserts that every election timeout is shorter.
 pub(super) const MAX_TIMEOUT_TICKS: usize =
@@ -75,6 +78,23 @@ impl Node {
         let spread =
             LONGEST_TRIP_TICKS as usize * failed.clamp(1, MAX_JITTER_TERMS as u64) as usize;
         usize::from(blake3::hash(&encode(&(raft.id, raft.term))).as_bytes()[0]) % spread
+    }
+
+    /// Two boxes that ask for pre-votes at once would both get them, and then split the vote. So the one with the
+    /// shorter log, or else the higher seat, withdraws. It keeps its next turn.
+    pub fn yield_to_a_rival(&mut self, cx: &Context, frame: &RaftFrame) {
+        let (raft, rival) = (&self.raw.raft, frame.from.seat());
+        let own = self.memory().last();
+        if raft.state == StateRole::PreCandidate
+            && matches!(frame.kind, Kind::RequestVote { pre: true, .. })
+            && frame.term > raft.term
+            && (frame.at.term, frame.at.index, cx.me.seat()) > (own.term, own.index, rival)
+            && cx.host.is_fit_to_lead(cx, rival)
+        {
+            let elapsed = raft.election_elapsed;
+            self.step_down();
+            self.raw.raft.election_elapsed = elapsed;
+        }
     }
 
     /// The leader's link has closed, so there is no need to wait for its silence.

@@ -158,6 +158,7 @@ impl Consensus {
             self.led_at = Some(cx.now);
             self.node.fed_by = (sender != from.seat()).then_some(sender);
         }
+        self.node.yield_to_a_rival(cx, &frame);
         self.node.step(frame);
         if let Some(leader) = self.leader.as_mut().filter(|_| follows) {
             leader.heard.note(cx, from.raft_id());

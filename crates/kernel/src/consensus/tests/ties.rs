@@ -37,3 +37,22 @@ fn waits(seat: u8) -> Vec<usize> {
 fn candidates_that_lose_outright_do_not_stand_again_in_step() {
     assert_ne!(waits(0), waits(3));
 }
+
+/// Three boxes of five are up, so a winner needs every vote. No time passes, so nobody stands a second time.
+#[test]
+fn of_two_boxes_that_stand_at_once_one_wins_the_first_term() {
+    let member = |seat| Member::new(Shape { boxes: 5, ..SMALL }, incarnation(seat, 0, 0));
+    let mut up = [0, 1, 2].map(member);
+    for rival in &mut up[1..] {
+        rival.log.consensus.node.raw.campaign().unwrap();
+    }
+    for _ in 0..10 {
+        let sent = up.each_mut().map(|it| it.work(false, true));
+        for (from, frames) in (0..).zip(sent) {
+            for (to, frame) in frames.into_iter().filter(|(to, _)| *to < 3) {
+                up[usize::from(to)].receive(from, &frame);
+            }
+        }
+    }
+    assert_eq!(up.map(|it| it.log.consensus.leads()), [false, true, false]);
+}
