@@ -178,6 +178,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 
 ## Right passwords that were refused
 
+- [A start stood on segments that hid rows which it had in memory](loose-segments-after-a-start.md)
 - [Node never connected over a slow link with only IPv4](node-refused-on-a-slow-link.md)
 - [One `gateway_roots` served one client and shut out the other](gateway-roots-differ-by-client.md)
 - [The TypeScript client refused credentials and fleet files as people save them](typescript-refuses-saved-text.md)

@@ -53,7 +53,9 @@ impl World {
                 self.audit(true, &at_risk)?;
             }
             self.plan.idle.map_or(Ok(()), |idle| self.run_for(idle))?;
-            self.stage_attacks(sound_disks)?;
+            if !self.plan.skips_first_attacks {
+                self.stage_attacks(sound_disks)?;
+            }
             self.stage_last_attacks()?;
             if self.plan.ails && self.is_in_good_health() {
                 self.ail_a_minority()?;
@@ -149,7 +151,12 @@ impl World {
             let eras = BTreeSet::from_iter(world.statuses().iter().map(|status| status.era));
             world.all_ready() && eras.len() == 1
         };
-        if self.run_until(if is_owed { PATIENCE } else { HOPE }, is_open)? {
+        let mut has_opened = self.run_until(if is_owed { PATIENCE } else { HOPE }, is_open)?;
+        if is_owed && !has_opened && self.order_names_a_useless_copy() && self.reopen() {
+            self.note("an order named a copy that no sound voter had");
+            has_opened = self.run_until(PATIENCE, is_open)?;
+        }
+        if has_opened {
             self.note("service returned after an honest reopening");
             return Ok(true);
         }
@@ -160,6 +167,25 @@ impl World {
             ));
         }
         Ok(false)
+    }
+
+    /// The one excuse for a second signing: whoever showed that copy has a tampered disk, or no say in its log.
+    fn order_names_a_useless_copy(&self) -> bool {
+        let Some(signed) = self.custodians.unspent().last() else {
+            return false;
+        };
+        let statuses = self.statuses();
+        let sound = (0..self.machines.len()).filter(|at| self.machines[*at].tampered.is_none());
+        let sound = Vec::from_iter(sound.filter_map(|at| self.status(at)));
+        (0..LOGS).any(|log| {
+            let objections = statuses.iter().flat_map(|it| &it.logs[log].objection);
+            let latest = objections.max_by_key(|it| it.era);
+            let can_open = |it: &Status| {
+                it.logs[log].copy >= signed.order.copies[log]
+                    && latest.is_none_or(|by| by.counted.contains(&it.incarnation.tenure()))
+            };
+            !sound.iter().any(can_open)
+        })
     }
 
     /// An order is spent once every log has an entry of its era, so this comes before that.

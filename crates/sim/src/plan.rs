@@ -57,6 +57,8 @@ pub struct Plan {
     pub map: Option<&'static Map>,
     pub disk_latency: Duration,
     /// A crowd calls, and links and processors have a speed.
+    /// Nearly all of them tamper with a disk, and the last ones are then not staged.
+    pub skips_first_attacks: bool,
     pub load: bool,
     /// Under load, what a real box could send to other sites.
     pub uplink_mb_s: f64,
@@ -166,6 +168,7 @@ impl Plan {
             exile: draw_exile(dice),
             idle: None,
             ails: false,
+            skips_first_attacks: false,
             probe_at: dice.chance(0.15).then(|| dice.up_to(storm / 2)),
             hostility: dice.pick(&[0.0, 0.1, 0.1, 0.4]),
             real_clients: dice.pick(&[0.0, 0.2, 0.6]),

@@ -43,7 +43,14 @@ fn a_few_seeds_of_each_kind_keep_the_promises_and_replay_exactly() {
 #[test]
 #[ignore = "slow"]
 fn five_boxes_keep_the_promises_under_every_fault() {
-    let totals = seeds(0..1000, FIVE);
+    let left_whole = |seed, options| {
+        let mut world = World::with_plan(seed, options, |it| it.skips_first_attacks = true);
+        let outcome = world.run();
+        world.into_totals(outcome)
+    };
+    let more = (1000..1200).into_par_iter();
+    let more = more.map(|number| tally(number, FIVE, left_whole));
+    let totals = seeds(0..1000, FIVE).merge(more.reduce(Totals::default, Totals::merge));
     assert_passes(&totals);
     assert_eq!(totals.faults.len(), faults::Fault::ALL.len(), "{totals}");
     for situation in [
@@ -69,7 +76,8 @@ fn five_boxes_keep_the_promises_under_every_fault() {
         "in the end, a wrong guess lost its box and its lane's leader",
         "in the end, one log was rolled back",
     ] {
-        assert!(totals.situations.contains_key(situation), "{totals}");
+        let is_reached = totals.situations.contains_key(situation);
+        assert!(is_reached, "{totals}\nnever reached: {situation}");
     }
 }
 

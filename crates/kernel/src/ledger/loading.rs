@@ -48,6 +48,7 @@ impl Ledger {
             let complete = ledger.replay(disk, keys, &Vec::from_iter(own.copied()), &notes);
             found_damage |= ledger.found_damage;
             if complete == Some(notes.tip.through) {
+                ledger.store.drop_loose_segments();
                 return Self {
                     found_damage,
                     ..ledger

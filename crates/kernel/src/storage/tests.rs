@@ -292,6 +292,29 @@ fn whatever_files_are_gone_a_start_gives_an_earlier_ledger_or_gaps_and_never_a_w
 }
 
 #[test]
+fn a_start_stands_on_no_torn_or_loose_segment_whose_rows_it_has_replayed() {
+    for is_torn in [false, true] {
+        let mut copy = Copy::of_scale(1, 2048);
+        for changes in [200, 1] {
+            copy.apply(changes, false);
+            copy.ledger.cut(Cut::EVERYTHING);
+            copy.work();
+        }
+        let [_, old] = &copy.files().segments(Partition::ALL)[..] else {
+            panic!("a young segment lies above an old one");
+        };
+        let file = old.name().to_string();
+        match is_torn {
+            true => copy.worker.disk.file(&file).truncate(PAGE),
+            false => drop(copy.worker.disk.0.remove(&file)),
+        }
+        copy.restart();
+        assert!(copy.files().gaps().is_empty());
+        assert_eq!(copy.check().len(), 0);
+    }
+}
+
+#[test]
 fn a_page_that_is_lost_stops_no_merge_and_costs_only_its_own_rows_until_any_copy_is_back() {
     let mut copy = Copy::new(5);
     copy.serve(600);

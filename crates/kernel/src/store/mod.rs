@@ -320,13 +320,19 @@ impl Store {
 
     /// Every partition's segments reach from the log's beginning through this index.
     pub fn stored_through(&self) -> u64 {
-        let reach = |stack: &Stack| {
-            let mut cuts = stack.segments().iter().map(|it| it.name().cut.index);
-            cuts.find(|cut| stack.covers(Worth::Sound, FIRST, *cut))
-                .unwrap_or(FIRST)
-        };
         let stacks = self.shelf.read(self.log);
-        stacks.by_partition.iter().map(reach).min().unwrap_or(FIRST)
+        (stacks.by_partition.iter().map(Stack::reach).min()).unwrap_or(FIRST)
+    }
+
+    /// After a replay. Where memory joins sound segments, any newer one is torn, or lies above a hole that no read
+    /// could cross. Memory has its rows, and merges them again.
+    pub fn drop_loose_segments(&mut self) {
+        let stacks = &mut self.shelf.write(self.log).by_partition;
+        for (part, stack) in self.parts.iter().zip(stacks) {
+            if part.memory_after(self.from).index <= stack.reach() {
+                *stack = stack.up_to(stack.reach());
+            }
+        }
     }
 
     pub fn gaps(&self) -> Vec<Gap> {

@@ -9,6 +9,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
+use super::FIRST;
 use crate::base::hardware::Position;
 use crate::segments::{Name, Segment};
 
@@ -69,6 +70,17 @@ impl Stack {
 
     pub fn covers(&self, worth: Worth, after: u64, through: u64) -> bool {
         cover(self.0.iter(), worth, (after, through))
+    }
+
+    /// Sound segments have every change from the log's beginning through this index.
+    pub fn reach(&self) -> u64 {
+        let mut cuts = self.0.iter().map(|it| it.name().cut.index);
+        (cuts.find(|cut| self.covers(Worth::Sound, FIRST, *cut))).unwrap_or(FIRST)
+    }
+
+    pub fn up_to(&self, index: u64) -> Self {
+        let older = self.0.iter().filter(|it| it.name().cut.index <= index);
+        Self(older.cloned().collect())
     }
 
     /// The newest cut of any that is not whole.
