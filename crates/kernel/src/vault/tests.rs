@@ -60,6 +60,21 @@ fn in_a_reopening_a_box_on_a_tpm_syncs_its_first_log_at_once() {
     assert_eq!(bases_in_each_sync(true), [1; LOGS]);
 }
 
+/// The logs that it still follows need an advance about as often as time repays one.
+#[test]
+fn a_tpms_rest_from_one_log_ends_though_the_others_go_on_advancing() {
+    let clock = Rc::<Cell<Duration>>::default();
+    let (mut vault, ..) = box_with(Position::GENESIS, clock);
+    vault.note_wear(crate::base::tuning::SPARE_ADVANCES + 2);
+    let rests = [(); 3].map(|()| {
+        vault.cx.situation.now += vault.cx.tuning.rollback * 23 / 25;
+        let rests = vault.rests_its_tpm(0);
+        vault.note_wear(1);
+        rests
+    });
+    assert_eq!(rests, [true, true, false]);
+}
+
 /// Of a box on a TPM, which gets one log's snapshot each minute.
 fn bases_in_each_sync(has_an_order: bool) -> Vec<usize> {
     let clock = Rc::<Cell<Duration>>::default();

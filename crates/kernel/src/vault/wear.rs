@@ -40,12 +40,11 @@ impl<H: Host> Vault<H> {
     pub(super) fn note_wear(&mut self, advances: u32) {
         let (now, each) = (self.cx.now, self.cx.tuning.rollback);
         self.wear.last_sync = Some(now);
-        if advances > 0
-            && !self
-                .logs
-                .iter()
-                .all(|log| log.consensus.touch(&self.cx, now) <= Touch::Out)
-        {
+        // A log that it stays away from causes none. If the others' counted, the rest would never end.
+        let may_be_returning = |log: usize| {
+            self.logs[log].consensus.touch(&self.cx, now) > Touch::Out && !self.rests_its_tpm(log)
+        };
+        if advances > 0 && (0..LOGS).any(may_be_returning) {
             let most = now + each * (SPARE_ADVANCES + LOGS as u32);
             self.wear.repaid_at = most.min(self.wear.repaid_at.max(now) + each * advances);
         }
