@@ -115,6 +115,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [The last write wore a TPM out in nine and a half years](tpm-wears-out-early.md)
 - [Snapshots wore a TPM out early](forced-snapshots-wear-a-tpm.md)
 - [Long cuts wear a TPM out early](long-cuts-wear-a-tpm.md)
+- [A box that rested its TPM never came back to a log](a-rest-that-never-ends.md)
 - [A keeper's idle session would have stopped its box](keepers-session-idles.md)
 - [A box that ended just after its keeper made no last write](stop-misses-a-dead-keeper.md)
 - [A record of an abandoned fork opened, if the fork began within an era](fork-within-an-era.md)
@@ -131,6 +132,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 
 ## A majority that did not serve
 
+- [A lane kept a row for good, because it never waited for the read](a-row-kept-for-good.md)
 - [One dead name server, and no link is ever made again](slow-names-never-link.md)
 - [Three failed routes stopped the whole vault](partial-partition.md)
 - [One failed route kept a restarted box from its seat](snapshot-awaits-a-distant-leader.md)

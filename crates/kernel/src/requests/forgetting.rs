@@ -111,6 +111,7 @@ impl Lane {
         now: u64,
     ) -> Vec<AccountHash> {
         let (mut unread, next_look) = (Vec::new(), now + RETRY_TICKS);
+        let looked_before = self.looked_through;
         for row in self.rows_to_look_at(&logs[lane], due, now) {
             let home = &logs[row.account.home()].ledger;
             let read = self.needed.remove(&row.account).and_then(|it| it.read);
@@ -122,7 +123,12 @@ impl Lane {
             }
             self.needed.insert(row.account, Needed { next_look, read });
         }
-        self.earn(cx, logs, lane);
+        // A row that is kept counts as new. If none had time to be read, it would be kept again and again.
+        let through = match unread.is_empty() {
+            true => self.looked_through,
+            false => looked_before,
+        };
+        self.earn(cx, logs, lane, through);
         unread
     }
 
@@ -147,8 +153,8 @@ impl Lane {
         rows
     }
 
-    fn earn(&mut self, cx: &Context, logs: &Logs, lane: usize) {
-        let (ledger, through) = (&logs[lane].ledger, self.looked_through);
+    fn earn(&mut self, cx: &Context, logs: &Logs, lane: usize, through: u64) {
+        let ledger = &logs[lane].ledger;
         let earned = self.earned.back().map_or(0, |(_, it)| it.through);
         if through > earned.max(ledger.standing.forgotten.through)
             && self.needed.len() <= MAX_KEPT_ROWS

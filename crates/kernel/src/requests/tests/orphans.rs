@@ -137,3 +137,12 @@ fn a_row_is_dealt_with_though_it_is_kept_before_its_head_has_been_read() {
     bench.tidy_up();
     assert_eq!(bench.head().standing(), Ok(9));
 }
+
+#[test]
+fn a_tallied_try_is_let_go_though_its_head_has_left_memory() {
+    let mut bench = Bench::enrolled();
+    bench.serve(trying(1));
+    bench.commit_everywhere_and_tick();
+    bench.shed();
+    bench.tidy_up();
+}
