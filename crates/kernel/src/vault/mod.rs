@@ -286,7 +286,7 @@ impl<H: Host> Vault<H> {
 
     /// Whether this box could stop now without leaving any log to wait for an election.
     pub fn has_handed_over(&self) -> bool {
-        !self.serves()
+        !self.takes_part()
             || self.logs.iter().all(|log| {
                 log.consensus
                     .view()
@@ -341,14 +341,17 @@ impl<H: Host> Vault<H> {
         }
     }
 
+    fn serves(&self) -> bool {
+        self.takes_part() && self.logs.iter().all(Replica::is_usable)
+    }
+
     /// An election in one log only makes its clients wait. Silence in nearly all means that this box is the
     /// one cut off, and its clients should go elsewhere at once.
-    fn serves(&self) -> bool {
+    fn takes_part(&self) -> bool {
         self.halted.is_none()
             && self.logs_in_touch(Touch::Out) == LOGS
             && self.logs_in_touch(Touch::Late) > 1
             && self.is_seated()
-            && self.logs.iter().all(Replica::is_usable)
     }
 
     pub fn takes_requests(&self) -> bool {
