@@ -134,6 +134,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 
 - [A lane kept a row for good, because it never waited for the read](a-row-kept-for-good.md)
 - [A box whose merges were late stopped before it had handed over](stops-while-it-leads.md)
+- [A box that was losing its seat held the only named copy](leaving-box-holds-the-named-copy.md)
 - [One dead name server, and no link is ever made again](slow-names-never-link.md)
 - [Three failed routes stopped the whole vault](partial-partition.md)
 - [One failed route kept a restarted box from its seat](snapshot-awaits-a-distant-leader.md)

@@ -379,8 +379,8 @@ impl<H: Host> Vault<H> {
     fn tick(&mut self, ruled: &mut [Rulings; LOGS]) {
         self.cx.tell(Effect::Tick);
         self.follow_own_seating();
-        // Links end by log 0, so it takes each step last.
-        let are_ahead = self.others_have_stepped();
+        // Links end by log 0, so it takes each step last. One that it only begins in this tick must wait too.
+        let are_ahead = self.in_force().stepping.is_some() && self.others_have_stepped();
         for (number, (log, ruled)) in self.logs.iter_mut().zip(ruled).enumerate() {
             let may_step = number > 0 || are_ahead;
             log.tick(&mut self.cx, &self.joiners, may_step, ruled);
