@@ -264,7 +264,7 @@ So did `promises` on 45 boxes (seed 975145, 86,353 calls) and on 15 (975115, 80,
 ## After the new store
 
 Since 0.1.0 came folded passwords, bookmarks, shut lanes, gateway keys, batched calls, ballots, resizing and a new store. An independent review, which wrote none of it, ran the frozen check unchanged and added
-[eight scenes](../verification/faults/README.md). It read the source only to learn why sweeps were slower than it had set them, and to explain the one failure.
+[eight scenes](../verification/faults/README.md). It read the source only to learn why sweeps were slower than it had set them, and to explain the first failure.
 Up to three runs shared six cores, on real disks. Every run is here, in the order of its start. *Stalls* are the tool's own, during which no call is owed service.
 
 | commit | tool and scenes | boxes | seed | load | stalls | calls | result |
@@ -278,10 +278,13 @@ Up to three runs shared six cores, on real disks. Every run is here, in the orde
 | 78fd9ea | `faults`: `ragged_pages`, third draft | 5 | 1208205 | 125–160 | 0 | 24,560 | passed, and so missed the bug |
 | 78fd9ea | `faults`: `ragged_pages` | 5 | 1208206 | 60–175 | 3 | 33,563 | **failed:** 3,466 unserved, and a box that could not serve alone |
 | c4669fa | `faults`: `ragged_pages`, after the fix | 5 | 1208206 | 60–85 | 0 | 24,135 | passed |
+| c4669fa | `faults`, all 21 scenes | 15 | 1208215 | 40–230 | 25 | 254,966 | **failed:** rivals 2, in `lagging_leader`. The lost page had none of the scene's accounts |
+| c4669fa | `faults --stories 4` | 15 | 1208315 | 70–180 | 263 | 147,503 | **failed** for too little effort in `flooded_owners`. Under a third of calls were owed service |
+| a854258 | `faults --stories 4`: `flooded_owners` | 15 | 1208316 | 40–200 | 46 | 28,763 | **failed** for too little effort |
 
-**No run showed an eleventh guess, a lost guess or a false answer.** Each judge noticed every kind of lie that it was told.
+**No run showed an eleventh guess, a lost guess or a false answer.** Each judge noticed every kind of lie that it was told, but for "no flood at all" in the two runs whose flood was already too weak.
 
-1. **Both failures are [one bug](bugs/last-copy-never-offered.md), now mended.** The machine was not the cause: other accounts were served in 0.2 s meanwhile, and the boxes logged that nobody had the pages, though each was on some disk.
+1. **Both failures at 78fd9ea are [one bug](bugs/last-copy-never-offered.md), now mended.** The machine was not the cause: other accounts were served in 0.2 s meanwhile, and the boxes logged that nobody had the pages, though each was on some disk.
    In the first, a later scene then wiped a majority of the disks, since every box said that it was ready.
 2. **That bug needs two generations of a segment on the disks,** and boxes that stand on each. The first draft met that by luck. The scene now waits for a fold, and chooses who loses the first page.
    The mend's author first checked it with an earlier draft, which passes without it too.
@@ -289,6 +292,12 @@ Up to three runs shared six cores, on real disks. Every run is here, in the orde
    The scenes now set 1, wait until a fault has met a write, and spoil a page in each of a log's segments.
 4. **`torn_writes` aimed at files that are gone,** `records` and `ledger`. It now tears segments and block files, with sweeps on so that those are written. No limit of it changed.
 5. **A power cut finds little to lose.** In seed 1208203, 19 of 21 boxes that lost power lost or tore one or two writes.
+6. **In `lagging_leader` two racing writes reached their deadline,** which breaks promise 5, and is [the open bug](bugs/rivals-outwait-their-deadline.md). Most calls took 0.2 to 0.5 s meanwhile, so the machine was not the cause.
+   The two leaders first offered their logs 9.0 s after their links began to fall behind, and others led after 12.5 s. By [that fix's own account](bugs/lagging-leader.md) they should go after about 6 s. All disks had been full 6 s before the scene.
+7. **Neither flood is evidence for promise 10.** The cores were full, and the generator of `bench` ran 9 and 12 s late. It sent a twelfth of its hostile calls or less, and 2,529 and 9,415 of its own honest ones failed, which the tool does not judge.
+   The audit's own owners and bystanders were served. These runs cannot tell a fault of admission from a want of CPU. The flood of `promises` passed each time.
+8. **One lost page was too few among 16,000 accounts.** The scene now loses one in 32, with the same bound on refusals.
+9. **A box that mends pages logs a senseless estimate,** such as "lacks 0 MB of blocks and segments, and needs about 734250 s more". It was ready 15 s later.
 
 ## Not covered
 

@@ -226,6 +226,9 @@ Reviewed by someone who wrote none of these changes. The restorations in the las
 | `060a27a5`: the fake fleet compares no random id | Yes. | Yes. Its mark and its box are still compared. | Nothing. |
 | `8a62d669`: the kernel may use `std::borrow` | | Yes. It reaches nothing outside. | Nothing. |
 | `2ac59e6a`: `must_be_founded_again` | Yes: seat 0's chip is then ahead of every copy, and must refuse. | Yes. It needs that very refusal, a harmed seat 0, and no acknowledged enrollment. | The guide to founding named only a lost chip, and now names the disk. |
+| `2feeb9d0`: a list of peers that is too short, in place of one that is too long | Yes: a longer list is legal, since seats can be added. | Yes. The refusal must have the same words, and the test of `fill` keeps every assertion. | Nothing. |
+| `2feeb9d0`: `age` waits for one segment in each partition | Yes: it assumed one partition in a log. | Yes. With one partition it demands five files as before, and now one in each log. | Nothing. |
+| `2feeb9d0`: the fork's segments are put under the names of those within their partitions | Yes, for the same reason. | Nearly. If the abandoned fork has finer partitions than the true one, no file that the box stands on is replaced, and nothing notices. | `7aee1de7` matches partitions that overlap either way. |
 
 A script then looked for every test that a bug's file names. Those that were renamed or replaced are mended there.
 Five bugs have lost some or all of their tests with their mechanism: `saving-stampede`, `torn-block`, `news-names-the-wrong-key`, `partly-done-hides-the-password` and `submit-misleads`.

@@ -112,8 +112,8 @@ class StoreScenes(MoreScenes):
         await self.each(accounts, lambda account: account.do("recover"))
 
     async def lost_pages(self) -> None:
-        """The middle page of one log's segments is spoiled on every box. Its accounts may be refused, but none may get a false answer, or be enrolled anew.
-        Once one box has the page again, all are served."""
+        """One page in 32 of one log's segments is spoiled on every box. Their accounts may be refused, but none may get a false answer, or be enrolled anew.
+        Once one box has the pages again, all are served."""
         fleet, accounts = self.fleet, await self.with_a_past(1000)
         await sleep(AGING_S)
         fleet.kill(self.boxes)
@@ -125,8 +125,8 @@ class StoreScenes(MoreScenes):
         with fleet.ailing("lost_page", self.boxes):
             for box in self.boxes:
                 for name, count in segments(box).items():
-                    if name.startswith(log) and count >= 8:
-                        overwrite(Path(box.disk) / name, count // 2, self.rng.randbytes(PAGE))
+                    for page in range(5, count if name.startswith(log) else 0, 32):
+                        overwrite(Path(box.disk) / name, page, self.rng.randbytes(PAGE))
             await self.blackout()
             await sleep(GRACE + 5)
             pages = await asyncio.gather(*(fleet.get(box, "/ready") for box in self.boxes))
@@ -139,8 +139,8 @@ class StoreScenes(MoreScenes):
                     await account.do("enroll", deadline_ms=2000)
 
             await self.each(accounts, ask)
-            self.record.expect("effort", refused, "the lost page had one of these accounts")
-            self.record.expect("serve", len(refused) <= 40, f"a page of 17 or so accounts is lost, and {len(refused)} are refused")
+            self.record.expect("effort", refused, "the lost pages had one of these accounts")
+            self.record.expect("serve", len(refused) <= 40, f"pages with about 7 of these accounts are lost, and {len(refused)} are refused")
             fleet.kill([keeper])
             for path, content in true.items():
                 path.write_bytes(content)
