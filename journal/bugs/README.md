@@ -145,6 +145,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Slow syncs caused endless elections](slow-disks.md)
 - [With slow syncs, new records queued for ever and right passwords were refused](slow-syncs-queue-records.md)
 - [A leader that lagged was never replaced](lagging-leader.md)
+- [A leader that lags is replaced later than in 0.1.0](lagging-leader-goes-late.md) \*
 - [When every link was late, every leader stepped down](all-links-late.md)
 - [A local fleet with distant sites never opened](far-sites-never-open.md)
 - [A sole lender held back while its log waited for the borrowers](sole-lender-holds-back.md)
