@@ -265,7 +265,7 @@ So did `promises` on 45 boxes (seed 975145, 86,353 calls) and on 15 (975115, 80,
 
 Since 0.1.0 came folded passwords, bookmarks, shut lanes, gateway keys, batched calls, ballots, resizing and a new store. An independent review, which wrote none of it, ran the frozen check unchanged and added
 [eight scenes](../verification/faults/README.md). It read the source only to learn why sweeps were slower than it had set them, and to explain the first failure.
-Up to three runs shared six cores, on real disks. Every run is here, in the order of its start. *Stalls* are the tool's own, during which no call is owed service.
+Up to four runs shared six cores, on real disks. Every run is here, in the order of its start. *Stalls* are the tool's own, during which no call is owed service.
 
 | commit | tool and scenes | boxes | seed | load | stalls | calls | result |
 |---|---|---|---|---|---|---|---|
@@ -281,6 +281,11 @@ Up to three runs shared six cores, on real disks. Every run is here, in the orde
 | c4669fa | `faults`, all 21 scenes | 15 | 1208215 | 40–230 | 25 | 254,966 | **failed:** rivals 2, in `lagging_leader`. The lost page had none of the scene's accounts |
 | c4669fa | `faults --stories 4` | 15 | 1208315 | 70–180 | 263 | 147,503 | **failed** for too little effort in `flooded_owners`. Under a third of calls were owed service |
 | a854258 | `faults --stories 4`: `flooded_owners` | 15 | 1208316 | 40–200 | 46 | 28,763 | **failed** for too little effort |
+| 2feeb9d | `promises` | 15 | 1308115 | 110–230 | 58 | 94,475 | passed |
+| 2feeb9d | `promises` | 45 | 1308145 | 95–230 | 159 | 127,472 | passed, with 237 unserved calls in `slow` that stalls excuse |
+| 2feeb9d | `faults`: `full_disks lagging_leader lost_pages merges unsynced_blocks ragged_pages resizing` | 5 | 1308205 | 85–210 | 25 | 123,684 | **failed:** rivals 6, changes 4 and serve 1, in `lagging_leader`; deadline 20 |
+| fba23a8 | `promises` | 15 | 1318115 | 105–210 | 67 | 31,931 | stopped halfway, for later code, with no violation |
+| 0.1.0 | `faults`, as a control: `full_disks lagging_leader` | 5 | 1308205 | 120–185 | 31 | 12,774 | passed |
 
 **No run showed an eleventh guess, a lost guess or a false answer.** Each judge noticed every kind of lie that it was told, but for "no flood at all" in the two runs whose flood was already too weak.
 
@@ -292,12 +297,14 @@ Up to three runs shared six cores, on real disks. Every run is here, in the orde
    The scenes now set 1, wait until a fault has met a write, and spoil a page in each of a log's segments.
 4. **`torn_writes` aimed at files that are gone,** `records` and `ledger`. It now tears segments and block files, with sweeps on so that those are written. No limit of it changed.
 5. **A power cut finds little to lose.** In seed 1208203, 19 of 21 boxes that lost power lost or tore one or two writes.
-6. **In `lagging_leader` two racing writes reached their deadline,** which breaks promise 5, and is [the open bug](bugs/rivals-outwait-their-deadline.md). Most calls took 0.2 to 0.5 s meanwhile, so the machine was not the cause.
-   The two leaders first offered their logs 9.0 s after their links began to fall behind, and others led after 12.5 s. By [that fix's own account](bugs/lagging-leader.md) they should go after about 6 s. All disks had been full 6 s before the scene.
+6. **`lagging_leader` failed in both its runs on the new code,** which breaks promise 5. [Leaders that lag go later than in 0.1.0](bugs/lagging-leader-goes-late.md), which is open.
+   The machine is not the likely cause: most calls took 0.2 to 0.5 s meanwhile, the times agree between the runs, and 0.1.0 was quicker on fuller cores.
 7. **Neither flood is evidence for promise 10.** The cores were full, and the generator of `bench` ran 9 and 12 s late. It sent a twelfth of its hostile calls or less, and 2,529 and 9,415 of its own honest ones failed, which the tool does not judge.
    The audit's own owners and bystanders were served. These runs cannot tell a fault of admission from a want of CPU. The flood of `promises` passed each time.
 8. **One lost page was too few among 16,000 accounts.** The scene now loses one in 32, with the same bound on refusals.
 9. **A box that mends pages logs a senseless estimate,** such as "lacks 0 MB of blocks and segments, and needs about 734250 s more". It was ready 15 s later.
+10. **The run on 45 boxes at 2feeb9d says nothing of `slow`.** The tool's delay line owned up to stalls for 15 of that scene's 20 s, and 19 links fell silent.
+11. **The 20 calls that missed their deadline by 2 s are put down to the cores.** They came while four runs shared them, 90 to 180 threads waited to run, and the tool itself stalled 19 times. Some had deadlines of 2 to 100 ms, which need no box.
 
 ## Not covered
 
