@@ -124,15 +124,22 @@ async fn force_order(rig: &Rig, inexact: bool) -> usize {
         ..reckless_order(rig, &statuses(&admins).await)
     };
     let signed = sign(order, &rig.folder().ceremony().unwrap().custodians);
+    // A box whose chip is past all the copies of an inexact order refuses it at once.
+    let mut lapsed = Vec::new();
     for admin in &admins {
-        admin.order(&signed).await.unwrap();
+        let refusal = admin.order(&signed).await.err().map(|it| it.to_string());
+        let is_lapse = |why: &String| inexact && why.contains("has gone on without it");
+        assert!(refusal.iter().all(is_lapse), "{refusal:?}");
+        lapsed.push(refusal.is_some());
     }
     let accepted = |status: &&Status| status.marks.era >= signed.order.era;
     let mut acceptances = 0;
     eventually("every chip has decided", async || {
         let statuses = statuses(&admins).await;
         acceptances = statuses.iter().filter(accepted).count();
-        let refused = |status: &&Status| status.refused_order.is_some();
+        let refused = |status: &&Status| {
+            status.refused_order.is_some() || lapsed[usize::from(status.incarnation.seat())]
+        };
         // Once a majority have refused, the others wait for good.
         statuses.iter().filter(refused).count() >= 3
             || statuses.iter().all(|it| accepted(&it) || refused(&it))
