@@ -40,17 +40,41 @@ fn a_few_seeds_of_each_kind_keep_the_promises_and_replay_exactly() {
     assert_eq!(seeds(0..1, FIVE), seeds(0..1, FIVE));
 }
 
-#[test]
-#[ignore = "slow"]
-fn five_boxes_keep_the_promises_under_every_fault() {
+/// Seeds from 1,000 on skip the first attacks, so that the later ones are reached.
+fn on_five_boxes(numbers: Vec<u64>) -> Totals {
     let left_whole = |seed, options| {
         let mut world = World::with_plan(seed, options, |it| it.skips_first_attacks = true);
         let outcome = world.run();
         world.into_totals(outcome)
     };
-    let more = (1000..1200).into_par_iter();
-    let more = more.map(|number| tally(number, FIVE, left_whole));
-    let totals = seeds(0..1000, FIVE).merge(more.reduce(Totals::default, Totals::merge));
+    let run = |number| match number {
+        0..1000 => seeds(number..number + 1, FIVE),
+        _ => tally(number, FIVE, left_whole),
+    };
+    let all = numbers.into_par_iter().map(run);
+    all.reduce(Totals::default, Totals::merge)
+}
+
+/// See `journal/bugs/restart-falls-behind-its-flush.md`.
+const FALL_BEHIND: [u64; 2] = [906, 1066];
+
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+fn a_box_restarts_on_all_that_it_had_flushed() {
+    let totals = on_five_boxes(FALL_BEHIND.into());
+    let is_known = |what: &str| what.contains("what it had synced to its store");
+    assert!(
+        totals.failures.iter().all(|it| is_known(&it.what)),
+        "{totals}"
+    );
+    assert!(totals.failures.is_empty(), "known issue: {totals}");
+}
+
+#[test]
+#[ignore = "slow"]
+fn five_boxes_keep_the_promises_under_every_fault() {
+    let totals = on_five_boxes((0..1200).filter(|it| !FALL_BEHIND.contains(it)).collect());
     assert_passes(&totals);
     assert_eq!(totals.faults.len(), faults::Fault::ALL.len(), "{totals}");
     for situation in [

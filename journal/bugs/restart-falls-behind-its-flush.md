@@ -1,0 +1,11 @@
+# After a power cut, a box restarts on less than it had flushed
+
+**How it showed.** In the simulator at `f12b5ca4`: seeds 906 and 1066 of the 1,200 on five boxes. A copy of a machine lost its power during a job of the store, and its ledger was loaded again. One had flushed through entry 208 and came back at 112. The other had flushed through 88 and came back at 74.
+
+**Cause.** Not known. By their names, the blocks on each disk join up to the flushed entry: 82 to 135, 168 and 208, and 44 to 74, 85, 86 and 88. So the loader probably passes over a block that it needs, or takes the ledger for incomplete at the end. Nobody has tested the suspects: `absorb`, `is_complete`, `pass_over_merged` (`6b530bd1`) and `drop_loose_segments` (`ac3f2339`).
+
+**Fix.** None yet.
+
+**Cost.** Not known. If the journal no longer has those entries, the box needs its peers to catch up. A power cut that struck every box so has not been tried.
+
+**Test.** `a_box_restarts_on_all_that_it_had_flushed` runs both seeds, and is expected to fail. The sweep on five boxes leaves them out.
