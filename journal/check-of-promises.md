@@ -288,6 +288,7 @@ Up to four runs shared six cores, on real disks. Every run is here, in the order
 | 0.1.0 | `faults`, as a control: `full_disks lagging_leader` | 5 | 1308205 | 120–185 | 31 | 12,774 | passed |
 | f12b5ca | `promises` | 15 | 1319115 | 85–195 | 9 | 92,763 | passed |
 | f12b5ca | `promises`: `kill_leaders edge slow power_cut` | 45 | 1319145 | 110–195 | 42 | 35,506 | **failed:** deadline 2 |
+| f12b5ca | `promises`: `slow`, alone on the cores | 45 | 1327145 | 80–110 | 2 | 9,301 | passed |
 
 **No run showed an eleventh guess, a lost guess or a false answer.** Each judge noticed every kind of lie that it was told, but for "no flood at all" in the two runs whose flood was already too weak.
 
@@ -308,6 +309,7 @@ Up to four runs shared six cores, on real disks. Every run is here, in the order
 10. **The run on 45 boxes at 2feeb9d says nothing of `slow`.** The tool's delay line owned up to stalls for 15 of that scene's 20 s, and 19 links fell silent.
 11. **The 20 calls that missed their deadline by 2 s are put down to the cores.** They came while four runs shared them, 90 to 180 threads waited to run, and the tool itself stalled 19 times. Some had deadlines of 2 to 100 ms, which need no box.
     The two at f12b5ca are alike: deadlines of 1 and 34 ms, between two stalls, while all six cores were busy and 115 threads waited. Stalls covered 19 s of that `slow` too.
+    So that scene ran once more, with the cores to itself. Stalls then covered 0.2 s of it, and no call was late or unserved.
 
 f12b5ca has the last change to a box. Neither `faults` nor the whole of `promises` on 45 boxes ran on it.
 
