@@ -30,11 +30,15 @@ fn copy_machines(rig: &Rig) -> (Vec<Copied>, Vec<Image>) {
     (chips.collect(), images(rig.boxes()))
 }
 
-async fn roll_back_and_reopen(rig: &Rig, (chips, disks): &(Vec<Copied>, Vec<Image>)) {
+async fn roll_back(rig: &Rig, (chips, disks): &(Vec<Copied>, Vec<Image>)) {
     black_out(rig, rig.boxes());
     (0..5).for_each(|number| chips[number].put(rig.folder(), number));
     restore(rig.boxes(), disks);
     statuses(&rig.layout().admins()).await;
+}
+
+async fn roll_back_and_reopen(rig: &Rig, old: &(Vec<Copied>, Vec<Image>)) {
+    roll_back(rig, old).await;
     stdout_of(match ON_TPMS {
         true => order(rig, GIVING_UP, &FOUNDERS),
         false => rig.run_reopen(),
@@ -121,6 +125,12 @@ async fn a_record_of_an_abandoned_fork_does_not_pass_for_one_of_the_same_version
     people.ask_one(abandoned(enroll(1)));
     assert_eq!(people.ask_one(abandoned(recover(1))), key_answer(1, 10));
     crate::disks::age(&rig).await;
+    if ON_TPMS {
+        // Ageing restarts the boxes, and a TPM takes no marks from before its restarts. So no fork begins.
+        roll_back(&rig, &old).await;
+        let propose = format!("order propose --dir . --out order {GIVING_UP}");
+        return assert_fails(&command(&rig, &propose), "have lost their marks");
+    }
     let records = crate::disks::segments(one).into_iter();
     let records =
         Vec::from_iter(records.map(|(name, file)| (name, std::fs::read(&file).unwrap(), file)));

@@ -48,8 +48,10 @@ async fn a_stale_minority_woken_beside_a_majority_restored_to_the_same_moment_se
     let all = statuses(&rig.layout().admins()).await;
     assert!(all.iter().all(|it| it.marks.era == 1));
     for status in &all[..3] {
-        let why = status.refused_order.as_deref().unwrap();
-        assert!(why.contains("this chip has acknowledged more"), "{why}");
+        // On TPMs the order is inexact and has lapsed, so it is refused as it is submitted.
+        let why = status.refused_order.as_deref();
+        let is_refused = why.map_or(ON_TPMS, |it| it.contains("this chip has acknowledged more"));
+        assert!(is_refused, "{why:?}");
     }
 
     restore(majority, &latest);
