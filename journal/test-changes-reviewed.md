@@ -238,5 +238,5 @@ Two lost a test when reopening changed, and have no direct successor: `detours-s
 
 - On TPMs, `a_record_of_an_abandoned_fork_does_not_pass_for_one_of_the_same_version` now ends at the refusal of the rolled-back marks. Ageing restarts the boxes, so no fork begins there. On stand-ins it is unchanged.
 - On TPMs, `a_stale_minority_woken_beside_a_majority_restored_to_the_same_moment_serves_nobody` accepts an order that is refused as it is submitted.
-- The simulator's sweeps leave out three seeds, which run as tests that are expected to fail: 906 and 1066 on five boxes, and 33 of the resizings.
+- Two of the simulator's sweeps run all their seeds and are expected to fail, in three seeds and no other: 906 and 1066 on five boxes, and 33 of the resizings.
 - The scene `torn_writes` now tears segments and blocks.

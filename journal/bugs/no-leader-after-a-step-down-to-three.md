@@ -10,4 +10,4 @@ After the partition healed, log 0 elected a leader. The other four had two seate
 
 **Cost.** An outage. The run showed no loss.
 
-**Test.** `a_fleet_that_shrinks_during_a_restart_and_a_partition_serves_again` runs seed 33, which fails at `f12b5ca4` too. It is expected to fail. The sweep of resizings leaves that seed out.
+**Test.** `fleets_change_their_seats_under_faults_and_no_old_fleet_reopens` is expected to fail, in seed 33 and no other. That seed fails at `f12b5ca4` too.

@@ -8,4 +8,4 @@
 
 **Cost.** Not known. If the journal no longer has those entries, the box needs its peers to catch up. A power cut that struck every box so has not been tried.
 
-**Test.** `a_box_restarts_on_all_that_it_had_flushed` runs both seeds, and is expected to fail. The sweep on five boxes leaves them out.
+**Test.** `five_boxes_keep_the_promises_under_every_fault` is expected to fail, in these two seeds and no other.

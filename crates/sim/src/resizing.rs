@@ -402,13 +402,11 @@ impl World {
 
 #[cfg(test)]
 mod tests {
-    use crate::tests::FIVE;
-    use crate::{Options, Totals, resizings};
+    use crate::tests::{FIVE, assert_passes_but_for};
+    use crate::{Options, resizings};
 
-    /// See `journal/bugs/no-leader-after-a-step-down-to-three.md`.
-    const LEADERLESS: u64 = 33;
-
-    fn assert_passes(totals: Totals, situations: &[&str]) {
+    fn assert_passes(seeds: std::ops::Range<u64>, options: Options, situations: &[&str]) {
+        let totals = resizings(seeds, options);
         assert!(totals.failures.is_empty(), "{totals}");
         for situation in situations {
             assert!(totals.situations.contains_key(situation), "{situation}");
@@ -417,24 +415,13 @@ mod tests {
 
     #[test]
     fn a_few_fleets_change_their_seats_and_keep_the_promises() {
-        assert_passes(resizings(0..3, FIVE), &["the fleet reached its target"]);
+        assert_passes(0..3, FIVE, &["the fleet reached its target"]);
     }
 
+    /// See `journal/bugs/no-leader-after-a-step-down-to-three.md`.
     #[test]
     #[ignore = "slow"]
     #[should_panic(expected = "known issue")]
-    fn a_fleet_that_shrinks_during_a_restart_and_a_partition_serves_again() {
-        let totals = resizings(LEADERLESS..LEADERLESS + 1, FIVE);
-        let is_known = |what: &str| what.contains("connected again, and do not serve");
-        assert!(
-            totals.failures.iter().all(|it| is_known(&it.what)),
-            "{totals}"
-        );
-        assert!(totals.failures.is_empty(), "known issue: {totals}");
-    }
-
-    #[test]
-    #[ignore = "slow"]
     fn fleets_change_their_seats_under_faults_and_no_old_fleet_reopens() {
         let situations = [
             "an order replaced another in mid-change",
@@ -442,9 +429,12 @@ mod tests {
             "a seat was handed over",
             "in the end, an old fleet was ordered to reopen",
         ];
-        let five = resizings(0..LEADERLESS, FIVE).merge(resizings(LEADERLESS + 1..100, FIVE));
-        assert_passes(five, &situations);
-        assert_passes(resizings(0..100, Options { boxes: 3, ..FIVE }), &situations);
-        assert_passes(resizings(0..40, Options { tpm: true, ..FIVE }), &situations);
+        assert_passes(0..100, Options { boxes: 3, ..FIVE }, &situations);
+        assert_passes(0..40, Options { tpm: true, ..FIVE }, &situations);
+        let five = resizings(0..100, FIVE);
+        for situation in situations {
+            assert!(five.situations.contains_key(situation), "{situation}");
+        }
+        assert_passes_but_for(&five, &[33], "connected again, and do not serve");
     }
 }

@@ -40,42 +40,27 @@ fn a_few_seeds_of_each_kind_keep_the_promises_and_replay_exactly() {
     assert_eq!(seeds(0..1, FIVE), seeds(0..1, FIVE));
 }
 
-/// Seeds from 1,000 on skip the first attacks, so that the later ones are reached.
-fn on_five_boxes(numbers: Vec<u64>) -> Totals {
+/// Fails with "known issue" only if each seed that failed is one of `known`, and failed in these words.
+pub fn assert_passes_but_for(totals: &Totals, known: &[u64], words: &str) {
+    let is_known =
+        |it: &crate::totals::Failure| known.contains(&it.seed) && it.what.contains(words);
+    assert!(totals.failures.iter().all(is_known), "{totals}");
+    assert!(totals.failures.is_empty(), "known issue: {totals}");
+}
+
+/// See `journal/bugs/restart-falls-behind-its-flush.md`.
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+fn five_boxes_keep_the_promises_under_every_fault() {
     let left_whole = |seed, options| {
         let mut world = World::with_plan(seed, options, |it| it.skips_first_attacks = true);
         let outcome = world.run();
         world.into_totals(outcome)
     };
-    let run = |number| match number {
-        0..1000 => seeds(number..number + 1, FIVE),
-        _ => tally(number, FIVE, left_whole),
-    };
-    let all = numbers.into_par_iter().map(run);
-    all.reduce(Totals::default, Totals::merge)
-}
-
-/// See `journal/bugs/restart-falls-behind-its-flush.md`.
-const FALL_BEHIND: [u64; 2] = [906, 1066];
-
-#[test]
-#[ignore = "slow"]
-#[should_panic(expected = "known issue")]
-fn a_box_restarts_on_all_that_it_had_flushed() {
-    let totals = on_five_boxes(FALL_BEHIND.into());
-    let is_known = |what: &str| what.contains("what it had synced to its store");
-    assert!(
-        totals.failures.iter().all(|it| is_known(&it.what)),
-        "{totals}"
-    );
-    assert!(totals.failures.is_empty(), "known issue: {totals}");
-}
-
-#[test]
-#[ignore = "slow"]
-fn five_boxes_keep_the_promises_under_every_fault() {
-    let totals = on_five_boxes((0..1200).filter(|it| !FALL_BEHIND.contains(it)).collect());
-    assert_passes(&totals);
+    let more = (1000..1200).into_par_iter();
+    let more = more.map(|number| tally(number, FIVE, left_whole));
+    let totals = seeds(0..1000, FIVE).merge(more.reduce(Totals::default, Totals::merge));
     assert_eq!(totals.faults.len(), faults::Fault::ALL.len(), "{totals}");
     for situation in [
         "lanes compared a tenth wrong password",
@@ -103,6 +88,7 @@ fn five_boxes_keep_the_promises_under_every_fault() {
         let is_reached = totals.situations.contains_key(situation);
         assert!(is_reached, "{totals}\nnever reached: {situation}");
     }
+    assert_passes_but_for(&totals, &[906, 1066], "what it had synced to its store");
 }
 
 #[test]
