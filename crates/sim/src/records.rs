@@ -88,7 +88,7 @@ impl World {
 
     fn lacking(&mut self, index: usize, log: usize) -> Vec<Lack> {
         let disk = self.machines[index].hardware.past_the_cache();
-        let store = StoreWorker::new(disk, self.keys.clone());
+        let mut store = StoreWorker::new(disk, self.keys.clone());
         let files = self.process(index).engine.vault.with_files(log).2;
         let segments = files.segments(Partition::ALL);
         let flushed = files

@@ -48,10 +48,8 @@ pub fn assert_passes_but_for(totals: &Totals, known: &[u64], words: &str) {
     assert!(totals.failures.is_empty(), "known issue: {totals}");
 }
 
-/// See `journal/bugs/restart-falls-behind-its-flush.md`.
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "known issue")]
 fn five_boxes_keep_the_promises_under_every_fault() {
     let left_whole = |seed, options| {
         let mut world = World::with_plan(seed, options, |it| it.skips_first_attacks = true);
@@ -61,6 +59,7 @@ fn five_boxes_keep_the_promises_under_every_fault() {
     let more = (1000..1200).into_par_iter();
     let more = more.map(|number| tally(number, FIVE, left_whole));
     let totals = seeds(0..1000, FIVE).merge(more.reduce(Totals::default, Totals::merge));
+    assert_passes(&totals);
     assert_eq!(totals.faults.len(), faults::Fault::ALL.len(), "{totals}");
     for situation in [
         "lanes compared a tenth wrong password",
@@ -88,7 +87,6 @@ fn five_boxes_keep_the_promises_under_every_fault() {
         let is_reached = totals.situations.contains_key(situation);
         assert!(is_reached, "{totals}\nnever reached: {situation}");
     }
-    assert_passes_but_for(&totals, &[906, 1066], "what it had synced to its store");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! What a log's store does on the disk. Nothing read from it is believed until it opens.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -68,12 +69,18 @@ pub struct StoreWorker<D> {
     keys: Arc<Keys>,
     /// After a failed write, a flush would vouch for blocks that are not there.
     failed: bool,
+    /// The files that it has made, until they are removed or found damaged.
+    made: BTreeSet<Name>,
 }
 
 impl<D: Disk> StoreWorker<D> {
     pub fn new(disk: D, keys: Arc<Keys>) -> Self {
-        let failed = false;
-        Self { disk, keys, failed }
+        Self {
+            disk,
+            keys,
+            failed: false,
+            made: BTreeSet::new(),
+        }
     }
 
     pub fn run(&mut self, StoreJob(log, task): StoreJob) -> StoreDone {
@@ -95,16 +102,36 @@ impl<D: Disk> StoreWorker<D> {
         Ok(match task {
             Task::Flush(blocks) => {
                 blocks.iter().try_for_each(|it| it.write(disk, keys))?;
+                self.made.extend(blocks.iter().map(|it| it.name));
                 Done::Flushed
             }
-            Task::Merge(it) => Done::Merged(it.run(disk, keys, &HeadRules)?.map(Box::new)),
+            Task::Merge(it) => {
+                let merged = it.run(disk, keys, &HeadRules)?;
+                self.made.extend(merged.iter().map(Segment::name));
+                Done::Merged(merged.map(Box::new))
+            }
             Task::Load => Done::Loaded(Ledger::load(log, disk, keys).into()),
             Task::LookUp(step) => Done::LookedUp(step.finish(disk)),
         })
     }
 
+    /// Writes a peer's bytes at this page, unless the box has made that file itself while they were on their way.
+    /// A flush may have vouched for it since, and a power cut can spoil any page that is being written.
+    pub fn patch(&mut self, name: Name, page: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.made.contains(&name) {
+            return Ok(());
+        }
+        self.disk
+            .write(&name.to_string(), page * PAGE as u64, bytes)
+    }
+
+    pub fn remove(&mut self, name: Name) -> io::Result<()> {
+        self.made.remove(&name);
+        self.disk.remove(&name.to_string())
+    }
+
     /// Of a segment it reads the first page, the last, and one in every `stride` from `first` on.
-    pub fn survey(&self, name: Name, first: u64, stride: u64) -> Survey {
+    pub fn survey(&mut self, name: Name, first: u64, stride: u64) -> Survey {
         let (disk, keys) = (&self.disk, &*self.keys);
         let (content, damaged_pages) = if name.partition.is_none() {
             let block = Block::open(disk, keys, name);
@@ -126,6 +153,9 @@ impl<D: Disk> StoreWorker<D> {
         } else {
             (None, vec![0])
         };
+        if !damaged_pages.is_empty() {
+            self.made.remove(&name);
+        }
         Survey {
             name,
             content,

@@ -315,6 +315,24 @@ fn a_start_stands_on_no_torn_or_loose_segment_whose_rows_it_has_replayed() {
 }
 
 #[test]
+fn a_peers_late_bytes_are_written_over_a_block_that_the_box_has_made_only_once_it_is_damaged() {
+    let mut copy = Copy::new(5);
+    copy.serve(3);
+    let name = copy.files().blocks().last().unwrap();
+    let sound = copy.worker.disk.file(&name.to_string()).clone();
+    // A write that a power cut tears may leave anything.
+    copy.worker.patch(name, 0, &[0; 16]).unwrap();
+    let flushed = copy.files().flushed_through();
+    copy.restart();
+    assert_eq!(copy.ledger.through(), flushed);
+
+    copy.worker.disk.file(&name.to_string())[0] ^= 1;
+    assert_eq!(copy.worker.survey(name, 0, 1).damaged_pages(), [0]);
+    copy.worker.patch(name, 0, &sound).unwrap();
+    assert!(copy.worker.survey(name, 0, 1).damaged_pages().is_empty());
+}
+
+#[test]
 fn a_page_that_is_lost_stops_no_merge_and_costs_only_its_own_rows_until_any_copy_is_back() {
     let mut copy = Copy::new(5);
     copy.serve(600);

@@ -84,7 +84,7 @@ impl World {
                 .dice
                 .sample(files.keys().filter_map(|it| Name::parse(it)), 20);
             disk.restore(files);
-            let store = StoreWorker::new(disk, self.keys.clone());
+            let mut store = StoreWorker::new(disk, self.keys.clone());
             surveys.extend(names.into_iter().map(|name| store.survey(name, 0, 1)));
         }
         for survey in surveys {

@@ -71,9 +71,7 @@ fn perform(store: &mut StoreWorker<impl Disk>, log: usize, task: Task) -> io::Re
             let bytes = disk.read(&pages.file, offset, len).unwrap_or_default();
             return Ok(Done::Read(asker, pages, bytes.into()));
         }
-        Task::Write(name, first, bytes) => {
-            disk.write(&name.to_string(), first * PAGE as u64, &bytes)?
-        }
+        Task::Write(name, first, bytes) => store.patch(name, first, &bytes)?,
         Task::Finish(name) => {
             disk.sync(&name.to_string())?;
             return Ok(Done::Finished(store.survey(name, 0, 1).into()));
@@ -89,7 +87,7 @@ fn perform(store: &mut StoreWorker<impl Disk>, log: usize, task: Task) -> io::Re
             let own = names.filter(|name| usize::from(name.log) == log);
             return Ok(Done::Listed(own.collect(), files.contains(&doubt)));
         }
-        Task::Remove(names) => (names.iter()).try_for_each(|it| disk.remove(&it.to_string()))?,
+        Task::Remove(names) => names.into_iter().try_for_each(|it| store.remove(it))?,
         Task::Doubt(true) => {
             disk.write(&doubt, 0, b"the next start reads every page of this log\n")?;
             disk.sync(&doubt)?
