@@ -8,8 +8,9 @@ use clap::Command;
 use clap_complete::Shell;
 
 /// Each heading, with the first command under it.
-const HEADINGS: [(&str, &str); 6] = [
+const HEADINGS: [(&str, &str); 7] = [
     ("enroll", "For one person, as an app would do it"),
+    ("events", "For the account service"),
     ("make", "For founders and custodians"),
     ("reopen", "For operators"),
     ("completions", "For your shell"),

@@ -10,6 +10,7 @@ mod bench;
 mod ceremony;
 #[cfg(feature = "lab")]
 mod check;
+mod events;
 mod help;
 #[cfg(feature = "lab")]
 mod lab;
@@ -65,6 +66,8 @@ enum Command {
     Repair(person::ResetArgs),
     /// Erase the key and lock the account's name for good. This needs no password.
     Delete(person::Args),
+    /// Print who has enrolled, guessed wrong, recovered and so on, as one JSON object a line.
+    Events(events::Args),
     /// Make a chip, a key or a charter.
     #[command(subcommand)]
     Make(make::Thing),
@@ -111,6 +114,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::ResetPassword(args) => person::reset_password(&args),
         Command::Repair(args) => person::repair(&args),
         Command::Delete(args) => person::delete(&args),
+        Command::Events(args) => events::run(&args),
         Command::Make(thing) => make::run(thing),
         Command::Pepper(command) => pepper::run(command),
         Command::Found(args) => ceremony::found(args),

@@ -8,6 +8,7 @@ use hushvault_edge::token::Issuer;
 use hushvault_kernel::charter::PublicKey;
 use hushvault_link::handshake::LinkKey;
 use hushvault_ops::ceremony::{self, Custodian, KeyFile, KeyKind, OrderFile};
+use hushvault_ops::events::ReaderKey;
 use hushvault_ops::factory::Factory;
 use hushvault_ops::files;
 use hushvault_ops::issuer::{jwk, pem};
@@ -43,6 +44,8 @@ pub enum Thing {
     },
     /// The account service's key, which signs tokens. Prints its public half, for the charter.
     Issuer { file: PathBuf },
+    /// A key for reading the feed of events. Prints its public half, for the order `readers`.
+    Reader { file: PathBuf },
     /// A copy of an issuer's key in PEM, for a JWT library.
     Pem(IssuerCopy),
     /// A copy of an issuer's key as a JWK, for a JWT library.
@@ -134,6 +137,7 @@ pub fn run(thing: Thing) -> Result<ExitCode> {
         Thing::Custodian { existing, file } => custodian(&file, existing)?,
         Thing::Gateway { existing, file } => gateway(&file, existing)?,
         Thing::Issuer { file } => issuer(&file)?,
+        Thing::Reader { file } => reader(&file)?,
         Thing::Pem(IssuerCopy { issuer, file }) => {
             files::create_private(&file, pem(&files::read(&issuer)?)?.as_bytes())?
         }
@@ -170,6 +174,13 @@ fn issuer(file: &Path) -> Result<()> {
     let issuer = Issuer::generate();
     files::create_secret(file, &issuer)?;
     println!("{}", KeyKind::Issuer.print(&issuer.public_key().0));
+    Ok(())
+}
+
+fn reader(file: &Path) -> Result<()> {
+    let key = ReaderKey::generate();
+    files::create_secret(file, &key)?;
+    println!("{}", KeyKind::Reader.print(&key.public_key().0));
     Ok(())
 }
 
@@ -229,4 +240,8 @@ pub fn custodian_key(text: &str) -> Result<PublicKey> {
 
 pub fn chip_key(text: &str) -> Result<PublicKey> {
     KeyKind::Chip.parse(text).map(PublicKey)
+}
+
+pub fn reader_key(text: &str) -> Result<PublicKey> {
+    KeyKind::Reader.parse(text).map(PublicKey)
 }

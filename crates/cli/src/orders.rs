@@ -139,6 +139,12 @@ pub enum Proposal {
         #[arg(long, required = true, value_delimiter = ',', value_parser = issuer_key)]
         keys: Vec<IssuerKey>,
     },
+    /// Replace the list of those who may read the feed of events.
+    Readers {
+        /// All of their public keys, separated by commas. Give none to show the events to nobody.
+        #[arg(long, required = true, num_args = 0..=1, value_delimiter = ',', value_parser = crate::make::reader_key)]
+        keys: Vec<PublicKey>,
+    },
     /// Replace the list of releases that may hold the secrets, in a fleet on TPMs.
     Releases {
         /// Give it once for each. One that is approved now must stay.
@@ -323,6 +329,7 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
         Proposal::Issuers { keys } => Provision::Issuers {
             issuers: keys.try_into()?,
         },
+        Proposal::Readers { keys } => Provision::Readers { readers: keys },
         Proposal::Releases {
             releases,
             least_version,

@@ -65,8 +65,25 @@ impl Recipient {
         if let Some(capsule) = self.capsules.as_ref().and_then(|it| it.take()) {
             return capsule;
         }
-        hpke::setup_sender_with_rng(&OpModeS::Base, &self.key, &open_info(&self.fleet), random)
+        self.encapsulate_for(&open_info(&self.fleet), random)
+    }
+
+    fn encapsulate_for(&self, info: &[u8], random: &mut impl CryptoRng) -> Capsule {
+        hpke::setup_sender_with_rng(&OpModeS::Base, &self.key, info, random)
             .expect("X-Wing encapsulates to any key that decodes")
+    }
+
+    /// For what is no call. Its `info` says what it is.
+    pub fn seal_letter(
+        &self,
+        info: &[u8],
+        letter: &impl serde::Serialize,
+        random: &mut impl CryptoRng,
+    ) -> Vec<u8> {
+        let (encapsulated, mut context) = self.encapsulate_for(info, random);
+        let sealed = context.seal(&padded(letter), &[]);
+        let sealed = sealed.expect("this is the context's first message");
+        [&encapsulated.to_bytes()[..], &sealed].concat()
     }
 
     pub fn seal(&self, open: &Open, random: &mut impl CryptoRng) -> SealedCall {

@@ -106,6 +106,7 @@ struct Booting {
 impl Booting {
     fn new(config: Config, commit: &'static str) -> Result<(Self, Port), BoxError> {
         let admin = Admin {
+            events: Default::default(),
             platform: Platform::take(
                 &config.chip,
                 config.chip_key.as_deref(),

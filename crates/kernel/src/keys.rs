@@ -190,6 +190,11 @@ impl Keys {
         )
     }
 
+    /// Makes the aliases and ids in the feed of events.
+    pub(crate) fn event_key(&self) -> Zeroizing<[u8; 32]> {
+        derive("hushvault 1 names in events", &self.seed)
+    }
+
     /// Makes and checks the proofs in rosters.
     pub fn roster_key(&self) -> Zeroizing<[u8; 32]> {
         derive("hushvault 1 roster proof", &self.seed)

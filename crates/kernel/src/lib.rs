@@ -36,6 +36,7 @@
 //! | `replica` | one log: its consensus, proposer, ledger and storage |
 //! | `requests` | what each kind of call asks of the logs, and the choice of lane |
 //! | `calls` | sealed calls, and their cryptography |
+//! | `events` | the feed that the account service reads |
 //! | `vault` | events in, effects out |
 
 // `crates/twin` compiles this source again, for tools. The tests need to run only once.
@@ -44,6 +45,7 @@
 pub mod calls;
 pub mod charter;
 pub mod conversion;
+pub mod events;
 #[cfg(feature = "twin")]
 #[path = "../../twin/src/inside.rs"]
 pub mod inside;

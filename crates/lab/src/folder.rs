@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `layout.json` | the site and addresses of each box and gateway |
 //! | `charter.json`, `fleet.json` | what is sealed in at founding, and what an app ships after it |
-//! | `factory.key`, `custodians/`, `issuer.key`, `passes.json`, `pepper.key` | keys that in earnest belong to different people |
+//! | `factory.key`, `custodians/`, `issuer.key`, `passes.json`, `pepper.key`, `reader.key` | keys that in earnest belong to different people |
 //! | `boxes/N/` | all that box N needs: copy it to its machine and run `hushvault-box --config config.toml` |
 //! | `gateways/N/` | the same for gateway N and `hushvault-gateway` |
 //! | `spare-gateway.key` | a key that the boxes know and no gateway uses, which attacks and tests play the thief with |
@@ -12,6 +12,7 @@
 
 mod gateways;
 mod layout;
+mod orders;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -266,10 +266,18 @@ impl Admin {
     }
 
     async fn call(&self, call: &str, body: &str) -> Result<String, AdminError> {
+        let answer = self.send(call, body.as_bytes()).await?;
+        Ok(String::from_utf8_lossy(&answer).into())
+    }
+
+    /// `call` is a method and a path.
+    pub async fn send(&self, call: &str, body: &[u8]) -> Result<Vec<u8>, AdminError> {
         let (host, length) = (&self.0, body.len());
-        let request = format!(
-            "{call} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{body}"
+        let head = format!(
+            "{call} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n"
         );
+        let request = [head.as_bytes(), body].concat();
+        let reason = |why: Vec<u8>| printable(&String::from_utf8_lossy(&why));
         let addresses = dial::look_up(host.clone()).await?;
         let stream = match dial::connect(&addresses, PATIENCE).await {
             Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(AdminError::Silent)?,
@@ -278,13 +286,13 @@ impl Admin {
         let answer = tokio::time::timeout(PATIENCE, Self::exchange(stream, &request)).await;
         match split(&answer.map_err(|_| AdminError::Silent)??).ok_or(AdminError::Garbled)? {
             (200, body) => Ok(body),
-            (503, why) => Err(AdminError::Starting(printable(&why))),
-            (_, why) => Err(AdminError::Refused(printable(&why))),
+            (503, why) => Err(AdminError::Starting(reason(why))),
+            (_, why) => Err(AdminError::Refused(reason(why))),
         }
     }
 
-    async fn exchange(mut stream: TcpStream, request: &str) -> io::Result<Vec<u8>> {
-        stream.write_all(request.as_bytes()).await?;
+    async fn exchange(mut stream: TcpStream, request: &[u8]) -> io::Result<Vec<u8>> {
+        stream.write_all(request).await?;
         let mut answer = Vec::new();
         match stream.take(MAX_ANSWER).read_to_end(&mut answer).await? {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
@@ -303,13 +311,13 @@ fn printable(reason: &str) -> String {
         .collect()
 }
 
-fn split(answer: &[u8]) -> Option<(u16, String)> {
+fn split(answer: &[u8]) -> Option<(u16, Vec<u8>)> {
     let mut headers = [httparse::EMPTY_HEADER; 16];
     let mut head = httparse::Response::new(&mut headers);
     let httparse::Status::Complete(body) = head.parse(answer).ok()? else {
         return None;
     };
-    Some((head.code?, String::from_utf8_lossy(&answer[body..]).into()))
+    Some((head.code?, answer[body..].into()))
 }
 
 /// Every box's [`Admin::status`], in the order of `admins`.

@@ -7,6 +7,7 @@ pub mod output;
 pub mod admin;
 pub mod attest;
 pub mod ceremony;
+pub mod events;
 pub mod factory;
 pub mod files;
 pub mod issuer;

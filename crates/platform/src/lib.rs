@@ -35,6 +35,7 @@ use hushvault_kernel::amendment::{InForce, Tenure};
 use hushvault_kernel::calls::{Call, Circumstances, Ending};
 use hushvault_kernel::charter::{Charter, PublicKey};
 use hushvault_kernel::conversion;
+use hushvault_kernel::events::{Inquiry, Unanswered};
 use hushvault_kernel::hardware::{Chip, Disk, Recall};
 use hushvault_kernel::host::Host;
 use hushvault_kernel::keys::{Keys, Membership};
@@ -72,6 +73,10 @@ pub mod kernel {
 
     pub mod segments {
         pub use hushvault_kernel::segments::{Name, PAGE, Partition};
+    }
+
+    pub mod events {
+        pub use hushvault_kernel::events::Unanswered;
     }
 
     pub mod calls {
@@ -425,6 +430,14 @@ impl Member {
         };
         let calls = Call::unseal_all(self.keys(), circumstances, calls, random()).into_iter();
         calls.map(|call| Ok(call?.with_pace(pace))).collect()
+    }
+
+    /// A reader's question for events, with the requests that the vault must answer first.
+    pub fn unseal_inquiry(
+        &self,
+        sealed: &[u8],
+    ) -> Result<(Inquiry, Vec<kernel::Request>), Unanswered> {
+        Inquiry::unseal(self.keys(), &self.known().0, sealed, random())
     }
 
     /// Signed by the chip.

@@ -210,8 +210,11 @@ impl Unsealer {
         envelopes: &[OpenEnvelope],
     ) -> impl Iterator<Item = Option<Unsealed<Open>>> {
         let ciphertexts = envelopes.iter().map(|envelope| envelope.encapsulated);
-        (self.key.receive_all(arithmetic, ciphertexts).zip(envelopes))
-            .map(|(received, envelope)| self.decrypt(&received.ok()?, envelope))
+        (self.key.receive_all(arithmetic, ciphertexts).zip(envelopes)).map(
+            |(received, envelope)| {
+                self.decrypt(&received.ok()?, &open_info(&self.fleet), envelope.sealed)
+            },
+        )
     }
 
     /// One call by the [`Library`], for tools and tests.
@@ -219,15 +222,32 @@ impl Unsealer {
         only(self.open_all(&Library, &[envelope]))
     }
 
-    fn decrypt(&self, received: &kem::Received, envelope: &OpenEnvelope) -> Option<Unsealed<Open>> {
+    /// What is sealed to the fleet's key and is no call. Its `info` says what it is.
+    pub fn open_letter<T: DeserializeOwned>(
+        &self,
+        arithmetic: &dyn Arithmetic,
+        info: &[u8],
+        letter: &[u8],
+    ) -> Option<T> {
+        let (encapsulated, sealed) = letter.split_first_chunk()?;
+        let received = only(self.key.receive_all(arithmetic, [encapsulated].into_iter()));
+        self.decrypt(&received.ok()?, info, sealed)?.message
+    }
+
+    fn decrypt<T: DeserializeOwned>(
+        &self,
+        received: &kem::Received,
+        info: &[u8],
+        sealed: &[u8],
+    ) -> Option<Unsealed<T>> {
         let mut context = hpke::setup_receiver::<AesGcm256, HkdfSha256, ExpandedXWing>(
             &OpModeR::Base,
             &self.key,
             received,
-            &open_info(&self.fleet),
+            info,
         )
         .ok()?;
-        let plain = Zeroizing::new(context.open(envelope.sealed, &[]).ok()?);
+        let plain = Zeroizing::new(context.open(sealed, &[]).ok()?);
         Some(Unsealed {
             message: unpadded(&plain),
             answers: AnswerKey::exported(|label, key| context.export(label, key)),

@@ -9,6 +9,7 @@ mod chips;
 mod commands;
 mod custodians;
 mod disks;
+mod events;
 mod filled;
 mod fleet_file;
 mod forty_five;

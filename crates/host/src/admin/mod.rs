@@ -11,10 +11,12 @@
 //! | `GET /fleet-file` | | the `SignedFile` that the latest such amendment ordered; 409 if none has |
 //! | `POST /order` | a `SignedOrder` | 200 if the vault took it, 400 if not, 503 while unfounded or loading |
 //! | `POST /amendment` | a signed `Amendment` | as for an order |
+//! | `POST /events` | a reader's sealed question | a sealed page of events; 400 for a stranger, 409 without a majority |
 //! | `GET /evidence` | | the `Evidence` of a TPM chip that is blank, or founded its fleet in this boot, else 409 |
 //! | `POST /challenge` | a `Challenge` | its TPM's `Answer`, else 409 |
 //!
-//! Bodies are JSON. Every answer other than a 200 is one line of plain text that says why.
+//! Bodies are JSON, unless they are sealed. Every answer other than a 200 is one line of plain text that says why.
 
+mod events;
 mod restart_lock;
 pub(crate) mod server;

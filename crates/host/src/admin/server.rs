@@ -10,6 +10,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, SetOnce};
 use tokio::time::{Instant, sleep};
 
+use super::events::Desk;
 use super::restart_lock::RestartLock;
 use crate::config::Config;
 use crate::connection_limit::{ConnectionLimit, Place};
@@ -18,6 +19,7 @@ use crate::http::{BadRequest, Connection, HttpRequest};
 use crate::kernel::Status;
 use crate::kernel::amendment::{Amendment, Provision};
 use crate::kernel::charter::Charter;
+use crate::kernel::events::Unanswered;
 use crate::kernel::order::{OrderError, Signed, SignedOrder};
 use crate::metrics::Metrics;
 use crate::release::FullStatus;
@@ -43,6 +45,7 @@ pub struct Admin {
     pub vault: Arc<SetOnce<VaultHandle>>,
     /// Held by the one call that may have the vault make or check signatures.
     pub turn: Mutex<()>,
+    pub events: Desk,
 }
 
 pub enum Call {
@@ -57,12 +60,13 @@ pub enum Call {
     Amendment(Box<Signed<Amendment>>),
     LockRestarts(u64),
     UnlockRestarts(u64),
+    Events(Vec<u8>),
     Evidence,
     Challenge(Challenge),
 }
 
 /// A content type and a body.
-type Page = (&'static str, String);
+type Page = (&'static str, Vec<u8>);
 
 /// An HTTP status and the reason for it.
 pub struct Problem(&'static str, String);
@@ -91,9 +95,7 @@ impl Admin {
         let mut connection = Connection::new(tcp, MAX_ADMIN_REQUEST_BYTES);
         while let Some(Some(call)) = place.wait(connection.next(decode)).await {
             match async { self.answer(call?).await }.await {
-                Ok((content_type, body)) => {
-                    connection.respond("200 OK", content_type, body.as_bytes())
-                }
+                Ok((content_type, body)) => connection.respond("200 OK", content_type, &body),
                 Err(Problem(status, why)) => {
                     connection.respond(status, TEXT, format!("{why}\n").as_bytes())
                 }
@@ -104,7 +106,7 @@ impl Admin {
     async fn answer(&self, call: Call) -> Result<Page, Problem> {
         match call {
             Call::Ready => self.ready().await,
-            Call::Metrics => Ok(("text/plain; version=0.0.4", self.metrics().await)),
+            Call::Metrics => Ok(("text/plain; version=0.0.4", self.metrics().await.into())),
             Call::Status => Ok(json(&self.full_status().await?)),
             Call::Report(question) => self.report(question).await,
             Call::Found(signed) => self.found(signed).await,
@@ -124,6 +126,11 @@ impl Admin {
                 self.restart_lock.release(run);
                 Ok(json(&()))
             }
+            Call::Events(sealed) => match self.events.answer(self.vault()?, &sealed).await {
+                Ok(page) => Ok(("application/octet-stream", page)),
+                Err(why @ Unanswered::NoMajority) => Err(Problem(CONFLICT, why.to_string())),
+                Err(why) => Err(Problem(BAD_REQUEST, why.to_string())),
+            },
             Call::Evidence => Ok(json(self.platform.evidence()?)),
             Call::Challenge(challenge) => Ok(json(&self.platform.answer(challenge).await?)),
         }
@@ -271,6 +278,7 @@ pub fn decode(request: Result<HttpRequest, BadRequest>) -> Result<Call, Problem>
         ("GET", "/status") => Ok(Call::Status),
         ("POST", "/report") => body(&request).map(Call::Report),
         ("POST", "/found") => body(&request).map(Call::Found),
+        ("POST", "/events") => Ok(Call::Events(request.body.into())),
         ("GET", "/evidence") => Ok(Call::Evidence),
         ("POST", "/challenge") => body(&request).map(Call::Challenge),
         ("GET", "/fleet") => Ok(Call::Fleet),
@@ -317,6 +325,6 @@ fn taken(outcome: Result<(), OrderError>) -> Result<Page, Problem> {
 fn json(value: &impl Serialize) -> Page {
     (
         "application/json",
-        serde_json::to_string(value).expect("our own types always serialize"),
+        serde_json::to_vec(value).expect("our own types always serialize"),
     )
 }

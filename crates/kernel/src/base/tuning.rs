@@ -132,6 +132,12 @@ pub(crate) const LATE_TICKS: u32 = 12;
 pub(crate) const CHARTER_COMMAND_TICKS: u32 = 10;
 /// Locked accounts that wait to be closed: ten minutes of 400 lockouts a second. Any more keep their bytes.
 pub(crate) const MAX_UNCLOSED: usize = 1 << 18;
+/// The memory for one log's latest events. All five hold two minutes of peak, and a reader that is away longer has a gap.
+pub(crate) const FEED_BYTES: usize = 16 << 20;
+/// A log's part of a page ends with the entry that brings it to so many events. A full page has about 1.2 MB.
+pub(crate) const FEED_PAGE_EVENTS: usize = 8192;
+/// A page is padded to a multiple of this, which is 273 events.
+pub(crate) const FEED_PADDING: usize = 8 << 10;
 
 // What lanes forget.
 

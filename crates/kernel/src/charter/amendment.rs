@@ -54,6 +54,8 @@ pub enum Provision {
     StandingPermit { granted: bool },
     /// Replaces the target. The fleet goes there seat by seat, from wherever it is.
     Seats(Target),
+    /// Replaces the list of those who may read the feed of events.
+    Readers { readers: Vec<PublicKey> },
 }
 
 impl Order for Amendment {
@@ -143,6 +145,9 @@ pub struct InForce {
     /// Rises with every charter command.
     #[serde(default)]
     pub revision: u32,
+    /// Who may read the feed of events. A new fleet has nobody.
+    #[serde(default)]
+    pub readers: Vec<PublicKey>,
 }
 
 impl InForce {
@@ -153,6 +158,7 @@ impl InForce {
             stepping: None,
             decisions: 0,
             revision: 0,
+            readers: Vec::new(),
             charter,
             serial: 0,
             edition: None,
@@ -233,6 +239,9 @@ impl InForce {
         }
         if let Provision::Releases(approvals) = &amendment.change {
             approvals.may_follow(self.charter.tpm.as_ref())?;
+        }
+        if let Provision::Readers { readers } = &amendment.change {
+            super::validate_readers(readers)?;
         }
         if let Provision::FleetFile(edition) = &amendment.change {
             edition.may_follow(self)?;
@@ -325,6 +334,7 @@ impl InForce {
                 charter.threshold = *threshold;
             }
             Provision::Issuers { issuers } => charter.issuers = issuers.clone(),
+            Provision::Readers { readers } => self.readers = readers.clone(),
             Provision::Releases(approvals) => {
                 self.releases_serial = amendment.serial;
                 if let Some(terms) = &mut charter.tpm {

@@ -182,6 +182,15 @@ impl Charter {
     }
 }
 
+fn validate_readers(readers: &[PublicKey]) -> Result<(), BadCharter> {
+    rule(
+        readers.len() <= 8
+            && distinct(readers.iter())
+            && !readers.iter().any(PublicKey::is_anyones),
+        "it can name at most 8 readers, each once, and no placeholder",
+    )
+}
+
 fn rule(holds: bool, otherwise: &'static str) -> Result<(), BadCharter> {
     holds.then_some(()).ok_or(BadCharter(otherwise))
 }

@@ -76,6 +76,7 @@ impl Ledger {
             self.progress.schedule.begin_anew(&self.sizes);
             (self.progress.blocks, self.progress.digest) = (0, 0);
         }
+        self.feed.begin_entry(self.tip.through, at);
         self.tip.advance(at);
     }
 
@@ -105,6 +106,7 @@ impl Ledger {
     }
 
     pub(crate) fn end_entry(&mut self) {
+        self.feed.end_entry();
         let (bytes, open, progress) = (self.note_changes(), &mut self.open, &mut self.progress);
         let accounts = self.standing.totals.enrollments;
         open.cuts.extend(

@@ -49,6 +49,10 @@ pub(crate) enum Command {
     Sweep(u64),
     Recall(Recall),
     Takeover(Box<Takeover>),
+    /// The attempt of a write that is no `Rewrite`. It is judged like any other, but the feed shows no recovery.
+    #[serde(serialize_with = "Attempt::encode")]
+    #[serde(deserialize_with = "Attempt::decode")]
+    Prove(Attempt),
 }
 
 impl Command {
@@ -56,7 +60,7 @@ impl Command {
     pub fn rests_on_a_token(&self) -> bool {
         match self {
             Self::Attempt(_) | Self::Enroll(_) | Self::Change(_) | Self::Delete(_) => true,
-            Self::Rewrite(_) => true,
+            Self::Rewrite(_) | Self::Prove(_) => true,
             Self::Tally(_) | Self::Fence(_) | Self::Settle(_) | Self::Skip(_) => false,
             Self::Enact(_) | Self::Refund(_) | Self::Refill(_) | Self::Dateline(_) => false,
             Self::Wait(_) | Self::HoldCopy(_) | Self::Close(_) => false,
@@ -87,7 +91,7 @@ impl Command {
 
     pub fn attempt(&self) -> Option<&Attempt> {
         match self {
-            Self::Attempt(attempt) => Some(attempt),
+            Self::Attempt(attempt) | Self::Prove(attempt) => Some(attempt),
             Self::Rewrite(rewrite) => Some(&rewrite.attempt),
             _ => None,
         }

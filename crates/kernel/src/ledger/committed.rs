@@ -25,6 +25,7 @@ impl<T> std::ops::Deref for Committed<T> {
 /// A committed [`Command`], with the proof moved inside.
 pub(crate) enum CommittedCommand {
     Attempt(Committed<Attempt>),
+    Prove(Committed<Attempt>),
     Tally(Committed<Tally>),
     HoldCopy(Committed<HoldCopy>),
     Enroll(Committed<Enrollment>),
@@ -65,6 +66,7 @@ impl Committed<Command> {
     pub fn into_kind(self) -> CommittedCommand {
         match self.0 {
             Command::Attempt(it) => CommittedCommand::Attempt(Committed(it)),
+            Command::Prove(it) => CommittedCommand::Prove(Committed(it)),
             Command::Tally(it) => CommittedCommand::Tally(Committed(it)),
             Command::HoldCopy(it) => CommittedCommand::HoldCopy(Committed(it)),
             Command::Enroll(it) => CommittedCommand::Enroll(Committed(it)),

@@ -15,6 +15,7 @@ pub(crate) mod dates;
 #[cfg(feature = "twin")]
 #[path = "../../../twin/src/facts.rs"]
 pub(crate) mod facts;
+pub(crate) mod feed;
 pub(crate) mod head;
 pub(crate) mod history;
 pub(crate) mod lanes;
@@ -48,6 +49,7 @@ use self::command::Command;
 pub(crate) use self::committed::Committed;
 use self::committed::CommittedCommand;
 use self::dates::Date;
+use self::feed::Feed;
 use self::head::{Fact, Head};
 use self::history::Tip;
 use self::lanes::{Forgotten, Lanes};
@@ -80,6 +82,7 @@ pub struct Ledger {
     batch: Circumstances,
     // No ruling depends on the rest.
     last_tallies: LastTallies,
+    feed: Feed,
     pub(crate) lines: Lines,
     /// The latest accounts that this home log has locked or deleted, until someone takes them.
     pub(crate) newly_locked: Vec<Closure>,
@@ -126,6 +129,7 @@ impl Ledger {
             in_force: keys.founding().clone(),
             batch: Circumstances::default(),
             last_tallies: LastTallies::default(),
+            feed: Feed::default(),
             lines: Lines::default(),
             newly_locked: Vec::new(),
         }
@@ -170,7 +174,8 @@ impl Ledger {
     /// This and the next give `None` if the command is void.
     fn rule_without_head(&mut self, command: Committed<Command>, keys: &Keys) -> Option<Ruling> {
         match command.into_kind() {
-            CommittedCommand::Attempt(it) => return self.attempt(it, keys),
+            CommittedCommand::Attempt(it) => return self.recovery(it, keys),
+            CommittedCommand::Prove(it) => return self.attempt(it, keys),
             CommittedCommand::HoldCopy(it) => {
                 self.with_lane_head(it.account, |lane, _| lane.hold_copy(it))?
             }

@@ -157,6 +157,7 @@ impl Ledger {
             return ruling;
         }
         (head.learnt.iter()).for_each(|fact| self.standing.totals.count(*fact, versions));
+        self.feed.note_facts(head);
         self.put_head(head, proposed);
         if !was_locked {
             self.note_if_locked(head);

@@ -33,6 +33,7 @@ pub(crate) fn place(
     request_id: RequestId,
     (head, attempt): (&Head, &Attempt),
     successor: Option<&Successor>,
+    command: fn(Attempt) -> Command,
 ) -> usize {
     let (account, home) = (attempt.account, attempt.account.home());
     if is_judged(logs, head, attempt) {
@@ -66,7 +67,7 @@ pub(crate) fn place(
                 }));
                 proposer.commit_with(cx, Some(request_id), (rewrite, head));
             } else {
-                proposer.commit(cx, Some(request_id), Command::Attempt(attempt));
+                proposer.commit(cx, Some(request_id), command(attempt));
             }
             return lane;
         }

@@ -116,7 +116,11 @@ impl Trying {
 
     fn place(&self, scene: &mut Scene, successor: Option<&Successor>) -> usize {
         let (request_id, of) = (scene.request_id, (&scene.head, &self.attempt));
-        place(scene.cx, scene.logs, request_id, of, successor)
+        let command = match self.successor {
+            None => Command::Attempt,
+            Some(_) => Command::Prove,
+        };
+        place(scene.cx, scene.logs, request_id, of, successor, command)
     }
 
     /// Its lane has lost its leader, which holds up nobody who can be judged elsewhere.

@@ -28,9 +28,10 @@ use crate::charter::amendment::Tenure;
 use crate::charter::order::{Incarnation, Roster};
 use crate::consensus::{Joiners, Reach, Touch};
 use crate::context::host::{Effect, Host};
-use crate::context::{Context, Decision, Situation};
+use crate::context::{Context, Decision, Outcome, Situation};
 use crate::disk::journal::{Found, JournalDone};
 use crate::disk::store::{Done, StoreDone, StoreJob, Task};
+use crate::events::{Excerpt, Inquiry, Unanswered};
 use crate::frames::{Frame, Join, LogFrame, Parcel, Wire};
 use crate::keys::Keys;
 use crate::ledger::Ledger;
@@ -305,6 +306,11 @@ impl<H: Host> Vault<H> {
             .chain(self.sync_at());
         work.filter(|_| self.halted.is_none())
             .fold(tick, Duration::min)
+    }
+
+    /// `outcomes` are those of the requests that came with the inquiry, in their order.
+    pub fn events(&self, inquiry: Inquiry, outcomes: Vec<Outcome>) -> Result<Excerpt, Unanswered> {
+        inquiry.read(&self.logs, outcomes)
     }
 
     pub fn status(&self) -> Status {

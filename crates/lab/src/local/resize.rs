@@ -16,7 +16,7 @@ use hushvault_kernel::seating::Target;
 use hushvault_ops::factory::Factory;
 
 use super::{GLANCE, LocalFleet, Options, Server, lock};
-use crate::ceremony::{self, Ceremony, OrderFile, Paper, Progress, await_seats};
+use crate::ceremony::{Ceremony, Progress, await_seats};
 use crate::folder::{Folder, Layout, Member, Place};
 use crate::{files, tpm};
 
@@ -39,11 +39,11 @@ pub async fn resize(folder: &Folder, per_site: usize, show: impl Fn(&Progress)) 
     (only_one.try_lock().ok())
         .with_context(|| format!("another `resize` is at work in {shown}"))?;
 
-    let in_force = in_force(folder).await?;
+    let in_force = folder.in_force().await?;
     let target = choose(folder, &mut layout, &in_force, per_site)?;
     if target != in_force.target {
         // The order comes first, so that one which is refused starts no box.
-        order(folder, target.clone()).await?;
+        folder.amend(Provision::Seats(target.clone())).await?;
     }
     ask_for(folder, &layout).await?;
     await_seats(&folder.admins()?, PATIENCE, show).await?;
@@ -108,21 +108,6 @@ fn choose(folder: &Folder, layout: &mut Layout, now: &InForce, per_site: usize) 
     Ok(target)
 }
 
-async fn order(folder: &Folder, target: Target) -> Result<()> {
-    let admins = folder.admins()?;
-    let mut order = OrderFile::propose_amendment(&admins, Provision::Seats(target)).await?;
-    order.review()?;
-    if let Paper::Amendment(signed) = &mut order.paper {
-        *signed = ceremony::sign(signed.order.clone(), &folder.custodians()?);
-    }
-    order.submit(&admins).await.map(drop)
-}
-
-async fn in_force(folder: &Folder) -> Result<InForce> {
-    let latest = folder.admins()?.latest_report(None).await;
-    Ok(latest.context("no box answers")?.1.status.in_force)
-}
-
 fn request_path(folder: &Folder) -> PathBuf {
     folder.path().join("next-layout.json")
 }
@@ -167,7 +152,7 @@ impl LocalFleet {
 
     /// All but the boxes that a resizing has yet to seat or to stop.
     pub(super) async fn wanted_servers(&self) -> Result<impl Iterator<Item = &Server>> {
-        let in_force = in_force(&self.folder).await?;
+        let in_force = self.folder.in_force().await?;
         let stays = move |seat| {
             in_force.charter.site_of(seat).is_some() && !in_force.going().any(|it| it == seat)
         };

@@ -11,6 +11,7 @@ pub enum KeyKind {
     Custodian,
     Chip,
     Issuer,
+    Reader,
     /// The fingerprint of the pepper secret, which no order can mend.
     Pepper,
 }

@@ -72,6 +72,10 @@ fn warn(f: &mut Formatter<'_>, warnings: &[String]) -> fmt::Result {
         .try_for_each(|warning| writeln!(f, "Warning: {warning}."))
 }
 
+fn list_readers(f: &mut Formatter<'_>, readers: &[PublicKey]) -> fmt::Result {
+    (readers.iter()).try_for_each(|key| writeln!(f, "  {}", KeyKind::Reader.print(&key.0)))
+}
+
 fn caution(change: &Provision) -> &'static str {
     match change {
         Provision::TopUp { .. } => {
@@ -98,6 +102,9 @@ fn caution(change: &Provision) -> &'static str {
         }
         Provision::Issuers { .. } => {
             "Each can spend anyone's guesses. Confirm each key with the account service."
+        }
+        Provision::Readers { .. } => {
+            "Each can see who enrolls, mistypes and recovers, and when. Confirm each key with the account service."
         }
         Provision::Releases(_) => {
             "Each can read the fleet's secrets, and could export them. Review its source, and rebuild it yourself."
@@ -148,6 +155,13 @@ impl Display for Words<'_, Amendment> {
                     "from now on, accept tokens from these issuers only.\n{}",
                     Words(issuers)
                 )
+            }
+            Provision::Readers { readers } if readers.is_empty() => {
+                writeln!(f, "from now on, show the events to nobody.")
+            }
+            Provision::Readers { readers } => {
+                writeln!(f, "from now on, show the events to these readers only.")?;
+                list_readers(f, readers)
             }
             Provision::Format { format } => {
                 writeln!(f, "switch the fleet to format {format}, for good.")
@@ -329,6 +343,10 @@ impl Display for Words<'_, Statement> {
             }
         }
         Words(charter).fmt(f)?;
+        if !in_force.readers.is_empty() {
+            writeln!(f, "Readers of the events:")?;
+            list_readers(f, &in_force.readers)?;
+        }
         if let Some(progress) = Progress::of(in_force).filter(Progress::has_more_to_begin) {
             writeln!(f, "{progress}")?;
         }

@@ -4,6 +4,7 @@ mod budgets;
 mod by_hand;
 mod deletion;
 mod erasure;
+mod feed;
 mod forgetting;
 mod heads;
 mod missing;

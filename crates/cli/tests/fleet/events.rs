@@ -1,0 +1,183 @@
+//! The feed of events, as an account service reads it, and as a host or a stranger would like to.
+
+use hushvault_edge::envelope::Recipient;
+use hushvault_kernel::amendment::Provision;
+use hushvault_kernel::charter::Signature;
+use hushvault_kernel::events::{PageKey, Question};
+use hushvault_kernel::hardware::Position;
+use hushvault_ops::admin::AdminError;
+use hushvault_ops::events::{ReaderKey, open_page};
+use hushvault_ops::files;
+use serde_json::{Value, json};
+
+use crate::rig::*;
+
+fn lines(rig: &Rig, arguments: &[&str]) -> Vec<Value> {
+    let mut command = hushvault(["events", "--patience", "90", "--dir"]);
+    let output = succeed(command.arg(rig.folder().path()).args(arguments), "");
+    output
+        .lines()
+        .map(|it| serde_json::from_str(it).unwrap())
+        .collect()
+}
+
+/// Each event once, as `wrong 9`.
+fn told(lines: &[Value]) -> Vec<String> {
+    let mut seen = std::collections::HashSet::new();
+    let events = lines
+        .iter()
+        .filter(|it| it["id"].as_str().is_some_and(|id| seen.insert(id)));
+    let words =
+        events.map(|it| format!("{} {}", it["event"].as_str().unwrap(), it["guesses_left"]));
+    words.map(|it| it.replace(" null", "")).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow"]
+async fn a_reader_hears_each_accounts_story_and_goes_on_from_its_cursor_at_another_box() {
+    let rig = Rig::five().await;
+    let people = rig.people();
+    people.enroll(0..4);
+    people.mistype(0..1, 9);
+    let replace = with(with(recover(0), "op", "replace_key"), "key", key(7));
+    assert_eq!(people.ask_one(replace)["result"], "changed");
+    assert_eq!(
+        people.ask_one(with(recover(0), "op", "erase"))["result"],
+        "erased"
+    );
+    assert_eq!(
+        people.ask_one(with(status(0), "op", "delete"))["result"],
+        "locked"
+    );
+    people.lock(1);
+    people.recover(2..3, 10, None);
+    people.recover(2..3, 10, None);
+
+    let story = |person| told(&lines(&rig, &["--account", account(person).as_str()]));
+    assert_eq!(
+        story(0),
+        [
+            "enrolled 10",
+            "wrong 9",
+            "changed 9",
+            "erased 9",
+            "deleted 0"
+        ]
+    );
+    assert_eq!(story(1)[9..], ["wrong 1", "wrong 0", "locked 0"]);
+    let mut recoveries = story(2);
+    recoveries.sort();
+    assert_eq!(recoveries, ["enrolled 10", "recovered", "recovered"]);
+
+    let all = lines(&rig, &["--after", "start"]);
+    assert_eq!(told(&all).len(), 5 + 12 + 3 + 1);
+    assert!(all.iter().all(|it| it["gap"].is_null()), "{all:?}");
+    let cursor = all.last().unwrap()["cursor"].as_str().unwrap();
+
+    // The box that the reader asks first comes back with nothing.
+    people.mistype(3..4, 9);
+    rig.boxes()[0].kill();
+    rig.boxes()[0].wipe().unwrap();
+    rig.boxes()[0].restart().unwrap();
+    rig.all_seated().await;
+    let rest = lines(&rig, &["--after", cursor]);
+    assert_eq!((told(&rest), rest.len()), (vec!["wrong 9".into()], 2));
+
+    // The order that named the reader is in every box's blocks, so none will apply the entries before it again.
+    rig.boxes().iter().for_each(|one| one.kill());
+    rig.boxes().iter().for_each(|one| one.restart().unwrap());
+    stdout_of(rig.run_reopen());
+    assert_eq!(lines(&rig, &["--after", "start"])[0], json!({"gap": true}));
+
+    for (bad, words) in [
+        ("", "not a cursor"),
+        ("yesterday", "not a cursor"),
+        (&cursor[2..], "damaged"),
+    ] {
+        let mut command = hushvault(["events", "--after", bad, "--dir"]);
+        assert_fails(&run(command.arg(rig.folder().path()), ""), words);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow"]
+async fn only_a_named_reader_gets_a_page_and_its_host_can_neither_change_nor_age_it() {
+    let rig = Rig::five().await;
+    rig.people().enroll(0..3);
+    assert_eq!(lines(&rig, &[]).len(), 3);
+    let key: ReaderKey = files::read(&rig.folder().path().join("reader.key")).unwrap();
+    let file = rig.folder().fleet_file().unwrap();
+    let to = Recipient::new(file.fleet, &file.key).unwrap();
+    let question = |after, is_current| Question {
+        after: [after; 5],
+        is_current,
+        names: vec![account(0)],
+        key: PageKey::new(rand::random()),
+    };
+    let admin = &rig.boxes()[0].admin;
+    let ask = async |key: &ReaderKey, question: &Question| {
+        admin
+            .send("POST /events", &key.seal(question, file.fleet, &to))
+            .await
+    };
+    let page = async |question: &Question| {
+        let mut page = None;
+        let is_served = async || {
+            page = ask(&key, question).await.ok();
+            page.is_some()
+        };
+        eventually("box 0 serves the reader", is_served).await;
+        page.unwrap()
+    };
+    let refused = async |letter: Vec<u8>, words: &str| {
+        let is_refused = async || matches!(admin.send("POST /events", &letter).await, Err(AdminError::Refused(why)) if why.contains(words));
+        eventually(words, is_refused).await
+    };
+
+    let (for_all, for_none) = (
+        question(Position::GENESIS, true),
+        question(Position::UNKNOWN, false),
+    );
+    let (full, empty) = (page(&for_all).await, page(&for_none).await);
+    assert_eq!(full.len(), empty.len());
+    assert!(open_page(&for_all, &full).is_some() && open_page(&for_all, &empty).is_none());
+    for at in [0, 16, 40, full.len() - 1] {
+        let mut changed = full.clone();
+        changed[at] ^= 1;
+        assert!(
+            open_page(&for_all, &changed).is_none() && open_page(&for_all, &full[..at]).is_none()
+        );
+    }
+
+    let stranger = "does not name this reader";
+    refused(
+        ReaderKey::generate().seal(&for_all, file.fleet, &to),
+        stranger,
+    )
+    .await;
+    let unsigned = (&for_all, key.public_key(), Signature([1; 64]));
+    refused(
+        to.seal_letter(&Question::info(file.fleet), &unsigned, &mut rand::rng()),
+        stranger,
+    )
+    .await;
+    for length in [0, 1, 1120, 3000] {
+        refused(vec![7; length], "does not open").await;
+    }
+
+    // A box that is cut off cannot say that there is nothing new.
+    rig.cut(0).unwrap();
+    eventually("box 0 is out of touch", async || !admin.is_ready().await).await;
+    assert!(ask(&key, &for_all).await.is_err());
+    rig.people().mistype(1..2, 9);
+    assert!(told(&lines(&rig, &[])).contains(&"wrong 9".into()));
+    rig.heal(0).unwrap();
+    rig.all_seated().await;
+
+    let readers = Vec::new();
+    rig.folder()
+        .amend(Provision::Readers { readers })
+        .await
+        .unwrap();
+    refused(key.seal(&for_none, file.fleet, &to), stranger).await;
+}

@@ -1,0 +1,120 @@
+//! Which commands make events, and when a reader is told of a gap.
+
+use super::*;
+use crate::base::hardware::Position;
+use crate::base::tuning::{FEED_BYTES, FEED_PAGE_EVENTS};
+use crate::ledger::feed::{Happening, Kind};
+
+fn events(ledger: &Ledger, after: Position) -> Vec<Happening> {
+    let entries = ledger.events_after(after).events;
+    entries.iter().flat_map(|(_, it)| it.to_vec()).collect()
+}
+
+impl Ledgers {
+    fn told(&self, log: usize) -> Vec<(Kind, u8)> {
+        let all = events(&self.logs[log], Position::GENESIS);
+        all.iter().map(|it| (it.kind, it.guesses_left)).collect()
+    }
+
+    fn away(&self, steps: usize) -> usize {
+        (self.account.home() + steps) % LOGS
+    }
+}
+
+#[test]
+fn each_wrong_try_shows_once_however_often_it_is_tallied_and_the_tenth_locks() {
+    let mut ledgers = Ledgers::new();
+    for number in 0..10 {
+        let lane = (number as usize).saturating_sub(5);
+        ledgers.guess(lane, number);
+        ledgers.tally(lane, number);
+    }
+    ledgers.delete();
+    let wrong = Vec::from_iter((0..10).rev().map(|left| (Kind::Wrong, left)));
+    let story = [&[(Kind::Enrolled, 10)], &wrong[..], &[(Kind::Locked, 0)]];
+    assert_eq!(ledgers.told(ledgers.away(0)), story.concat());
+    assert!((1..LOGS).all(|steps| ledgers.told(ledgers.away(steps)).is_empty()));
+}
+
+#[test]
+fn a_recovery_is_the_same_event_in_every_lane_and_a_writes_proof_is_none() {
+    let mut ledgers = Ledgers::new();
+    let [first, second, third] = [1, 2, 3].map(|steps| ledgers.away(steps));
+    ledgers.judge(first, RIGHT);
+    ledgers.judge(second, RIGHT);
+    let proved = ledgers.commit(third, Command::Prove(ledgers.attempt(third, RIGHT)));
+    assert!(matches!(proved, Ruling::Right(_)));
+    assert_eq!(ledgers.told(first), [(Kind::Recovered, 0)]);
+    let all = |lane: usize| events(&ledgers.logs[lane], Position::GENESIS);
+    assert_eq!((all(second), all(third)), (all(first), vec![]));
+}
+
+#[test]
+fn a_deletion_shows_once_and_before_it_is_settled() {
+    let mut ledgers = Ledgers::new();
+    for _ in 0..2 {
+        ledgers.delete();
+        assert_eq!(
+            ledgers.told(ledgers.away(0)),
+            [(Kind::Enrolled, 10), (Kind::Deleted, 0)]
+        );
+        ledgers.settle(crate::ledger::versions::DELETED);
+    }
+}
+
+#[test]
+fn a_box_that_has_learnt_entries_from_blocks_admits_that_it_lacks_their_events() {
+    let (mut ahead, mut copy) = (Ledgers::new(), Ledgers::new());
+    let (home, before) = (ahead.away(0), ahead.home().tip.through);
+    ahead.guess(home, 0);
+    copy.copy_log(&mut ahead, home);
+    let loaded = copy.home().tip.through;
+    for count in 0..2 {
+        assert_eq!(copy.home().events_after(before).gap, Some(loaded));
+        assert_eq!(copy.home().events_after(loaded).gap, None);
+        assert_eq!(events(copy.home(), before).len(), count);
+        copy.delete();
+    }
+}
+
+#[test]
+fn a_cursor_that_a_rollback_has_undone_gets_a_gap_and_every_event_of_the_new_era() {
+    let mut ledgers = Ledgers::new();
+    let (home, kept) = (ledgers.away(0), ledgers.home().tip.through);
+    ledgers.logs[home].begin_next_era();
+    ledgers.logs[home].feed.note_recovery(account(0), id(0));
+    ledgers.logs[home].end_entry();
+    for lost in [0, 1, 50] {
+        let cursor = Position {
+            index: kept.index + lost,
+            ..kept
+        };
+        assert_eq!(ledgers.home().events_after(cursor).gap.is_some(), lost > 0);
+        assert_eq!(events(ledgers.home(), cursor).len(), 1);
+    }
+}
+
+#[test]
+fn the_oldest_events_make_room_and_pages_give_all_the_rest_in_order() {
+    let ledger = &mut Ledger::new(&context(1).keys, 0);
+    let most = FEED_BYTES / size_of::<Happening>();
+    let numbered =
+        |number: usize| AccountHash(std::array::from_fn(|at| (number as u128).to_le_bytes()[at]));
+    let all = Vec::from_iter((0..most + 5000).map(numbered));
+    for entry in all.chunks(100) {
+        ledger.begin_next_entry();
+        entry
+            .iter()
+            .for_each(|it| ledger.feed.note_recovery(*it, id(0)));
+        ledger.end_entry();
+    }
+    let (mut cursor, mut read) = (Position::GENESIS, Vec::new());
+    while cursor < ledger.tip.through {
+        let (part, page) = (ledger.events_after(cursor), events(ledger, cursor));
+        assert_eq!(part.gap.is_some(), read.is_empty());
+        assert!(page.len() < FEED_PAGE_EVENTS + 100);
+        read.extend(page.iter().map(|it| it.account));
+        cursor = part.through;
+    }
+    assert!(all.ends_with(&read) && (most * 9 / 10..=most).contains(&read.len()));
+}
