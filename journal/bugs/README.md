@@ -133,7 +133,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 
 ## A majority that did not serve
 
-- [Four logs elected no leader after a step down to three seats](no-leader-after-a-step-down-to-three.md) \*
+- [A chip was retired on the vote of a box that had only just started](no-leader-after-a-step-down-to-three.md)
 - [A status went unserved among three connected sites](cut-sites-elect-again-and-again.md) \*
 - [A lane kept a row for good, because it never waited for the read](a-row-kept-for-good.md)
 - [A box whose merges were late stopped before it had handed over](stops-while-it-leads.md)

@@ -1,13 +1,12 @@
-# Four logs elected no leader after a step down to three seats
+# A chip was retired on the vote of a box that had only just started
 
-**How it showed.** In the simulator: seed 33 of the resizings from five boxes, at the commit "Let log 0 wait for the others in a step that it has only just begun", before three later fixes beneath it shifted the seeds.
-A fourth seat was added and then removed while one of the other three boxes restarted, and the network was partitioned. The removed seat's chip was then retired.
-After the partition healed, log 0 elected a leader. The other four had two seated boxes, and no leader for 30 s.
+**How it showed.** In seed 33 of the simulator's resizings from five boxes, at `93cd98a2`, four logs had no leader for 30 s. It looked like a step down to three seats during a partition, and was neither.
 
-**Cause.** Not known. Those logs may still have counted the retired chip among four voters.
+**Cause.** Four logs had added a fourth seat, and log 0 had yet to. A later order gave that seat to a new chip. That is safe only if the other three boxes vote, and one of them had restarted 40 ms before.
+A box was taken to vote if it was linked and had not asked to join. This one's request was still on its way. So the chip was retired, and four logs had two votes of four.
 
-**Fix.** None yet. Whether a reopening restores service has not been run.
+**Fix.** A box counts only once its link has been open, and free of such requests, for a second. A box that dies unnoticed in the instant of the decision can still cost a bare majority.
 
-**Cost.** An outage. The run showed no loss.
+**Cost.** The vault closed. The run showed no loss.
 
-**Test.** `fleets_change_their_seats_under_faults_and_no_old_fleet_reopens` is expected to fail, in seed 33 and no other. That seed fails at `f12b5ca4` too.
+**Test.** `no_chip_is_retired_on_the_vote_of_a_box_that_has_only_just_started`. With the fix, seed 33 ran the same course up to that decision, and passed.

@@ -6,4 +6,4 @@
 
 **Fix.** Only a box that has halted, is cut off or lacks a seat may stop at once.
 
-**Test.** `on_tpms_no_rollback_could_undo_an_amendment_or_more_than_its_bound` found it, at seed 184. No test stages it, and other changes shift the seeds.
+**Test.** `a_box_that_waits_for_its_store_may_not_stop_while_it_leads`.

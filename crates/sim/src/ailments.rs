@@ -151,7 +151,7 @@ pub mod tests {
         calm_with(seed, boxes, |_| {})
     }
 
-    fn calm_with(seed: u64, boxes: usize, change: fn(&mut crate::plan::Plan)) -> World {
+    pub fn calm_with(seed: u64, boxes: usize, change: fn(&mut crate::plan::Plan)) -> World {
         let options = Options {
             boxes,
             ..crate::tests::FIVE
@@ -277,6 +277,25 @@ pub mod tests {
         world.run_for(seconds(2)).unwrap();
         assert!(leaders(&world)[2].0.is_some_and(|heir| heir != 2));
         assert_eq!(world.run_until(seconds(10), leads), Ok(false));
+    }
+
+    /// See `journal/bugs/stops-while-it-leads.md`.
+    #[test]
+    fn a_box_that_waits_for_its_store_may_not_stop_while_it_leads() {
+        let mut world = calm_with(0, 5, |plan| plan.tuning.backlog_bytes = 2_000);
+        let leads = |world: &World| world.status(2).unwrap().logs[2].leader == Some(2);
+        assert_eq!(world.run_until(seconds(5), leads), Ok(true));
+        world.process(2).store_stalls = true;
+        let is_behind = (0..99).any(|account| {
+            world.call(account, Op::Enroll, Manner::only_at(0), PATIENCE);
+            world.run_for(millis(20)).unwrap();
+            world.status(2).unwrap().stall.is_some()
+        });
+        world.hand(2, Event::Leave);
+        assert!(is_behind && leads(&world));
+        assert!(!world.process(2).engine.vault.has_handed_over());
+        world.run_for(seconds(1)).unwrap();
+        assert!(!leads(&world) && world.process(2).engine.vault.has_handed_over());
     }
 
     /// Each round trip takes 580 ms, so calls get a client's usual deadline.

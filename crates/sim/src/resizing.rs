@@ -402,7 +402,12 @@ impl World {
 
 #[cfg(test)]
 mod tests {
-    use crate::tests::{FIVE, assert_passes_but_for};
+    use hushvault_kernel::order::OrderError;
+    use hushvault_ops::ceremony::Custodian;
+
+    use super::*;
+    use crate::ailments::tests::{calm, calm_with};
+    use crate::tests::FIVE;
     use crate::{Options, resizings};
 
     fn assert_passes(seeds: std::ops::Range<u64>, options: Options, situations: &[&str]) {
@@ -420,8 +425,50 @@ mod tests {
 
     /// See `journal/bugs/no-leader-after-a-step-down-to-three.md`.
     #[test]
+    fn no_chip_is_retired_on_the_vote_of_a_box_that_has_only_just_started() {
+        let mut world = calm(0, 5);
+        [3, 4].into_iter().for_each(|it| world.kill(it));
+        world.run_for(seconds(5)).unwrap();
+        let (seat, chip) = (1, Custodian::generate().public_key());
+        let signed = world.sign_amendment(Provision::NewChip { seat, chip });
+        world.start(3).unwrap();
+        world.relink();
+        for _ in 0..20 {
+            world.run_for(millis(10)).unwrap();
+            let taken = world.process(0).engine.vault.amend(signed.clone());
+            assert_eq!(taken, Err(OrderError::TooFewVotes));
+        }
+    }
+
+    /// See `journal/bugs/leaving-box-holds-the-named-copy.md`.
+    #[test]
+    fn log_0_takes_each_step_after_all_the_others() {
+        (0..12).for_each(shrink_to_three_with_log_0_last);
+    }
+
+    /// Only some steps begin just as the leader ticks.
+    fn shrink_to_three_with_log_0_last(seed: u64) {
+        let mut world = calm_with(seed, MOST_SEATS, plan);
+        world.run_for(seconds(5)).unwrap();
+        let seats = (0..).zip(&world.charter.seats);
+        let three = seats.map(|(seat, it)| [0, 2, 4].contains(&seat).then_some(*it));
+        let signed = world.sign_amendment(Provision::Seats(Target(three.collect())));
+        world.process(0).engine.vault.amend(signed).unwrap();
+        let (mut steps, mut before) = ([0; LOGS], [false; LOGS]);
+        let (works, end) = (&mut Works::default(), world.now() + seconds(60));
+        while steps[0] < MOST_SEATS - 3 {
+            world.follow_for(works, millis(20)).unwrap();
+            let now = world.status(0).unwrap().logs.map(|it| it.swapping);
+            (0..LOGS).for_each(|log| steps[log] += usize::from(now[log] && !before[log]));
+            let is_done = |log: usize| steps[log] == steps[0] && !now[log];
+            assert!(!now[0] || (1..LOGS).all(is_done), "{steps:?} {now:?}");
+            assert!(world.now() < end, "{steps:?}");
+            before = now;
+        }
+    }
+
+    #[test]
     #[ignore = "slow"]
-    #[should_panic(expected = "known issue")]
     fn fleets_change_their_seats_under_faults_and_no_old_fleet_reopens() {
         let situations = [
             "an order replaced another in mid-change",
@@ -431,10 +478,6 @@ mod tests {
         ];
         assert_passes(0..100, Options { boxes: 3, ..FIVE }, &situations);
         assert_passes(0..40, Options { tpm: true, ..FIVE }, &situations);
-        let five = resizings(0..100, FIVE);
-        for situation in situations {
-            assert!(five.situations.contains_key(situation), "{situation}");
-        }
-        assert_passes_but_for(&five, &[33], "connected again, and do not serve");
+        assert_passes(0..100, FIVE, &situations);
     }
 }

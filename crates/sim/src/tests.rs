@@ -40,14 +40,6 @@ fn a_few_seeds_of_each_kind_keep_the_promises_and_replay_exactly() {
     assert_eq!(seeds(0..1, FIVE), seeds(0..1, FIVE));
 }
 
-/// Fails with "known issue" only if each seed that failed is one of `known`, and failed in these words.
-pub fn assert_passes_but_for(totals: &Totals, known: &[u64], words: &str) {
-    let is_known =
-        |it: &crate::totals::Failure| known.contains(&it.seed) && it.what.contains(words);
-    assert!(totals.failures.iter().all(is_known), "{totals}");
-    assert!(totals.failures.is_empty(), "known issue: {totals}");
-}
-
 #[test]
 #[ignore = "slow"]
 fn five_boxes_keep_the_promises_under_every_fault() {

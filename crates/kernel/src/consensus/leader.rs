@@ -50,7 +50,7 @@ impl Leader {
         node: &mut Node,
         joiners: &Joiners,
         in_force: Option<&InForce>,
-        may_step: bool,
+        last_step: u32,
     ) {
         self.heard.forget_the_removed(node);
         self.count_the_saved(cx, node);
@@ -62,7 +62,7 @@ impl Leader {
         self.heard.bear_with_silence(cx, node);
         self.take_pace(cx, node, joiners);
         if let Some(in_force) = in_force.filter(|_| node.raw.raft.lead_transferee.is_none()) {
-            self.seat_newcomers(cx, node, joiners, in_force, may_step);
+            self.seat_newcomers(cx, node, joiners, in_force, last_step);
         }
     }
 

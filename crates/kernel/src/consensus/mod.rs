@@ -237,7 +237,7 @@ impl Consensus {
         cx: &mut Context,
         joiners: &Joiners,
         in_force: Option<&InForce>,
-        may_step: bool,
+        last_step: u32,
     ) {
         let Some(leader) = &mut self.leader else {
             return;
@@ -247,7 +247,7 @@ impl Consensus {
         // A leader that has lost its majority goes on for a second or more. Its followers must not count on it, or
         // they would take commands all that while which they ought to refuse.
         self.node.backed = Touch::since(cx, contact) == Touch::Close;
-        leader.tick(cx, &mut self.node, joiners, in_force, may_step);
+        leader.tick(cx, &mut self.node, joiners, in_force, last_step);
     }
 
     /// Notes the last commit, forgets old entries, and tells the operator of a seat.

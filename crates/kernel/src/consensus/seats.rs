@@ -55,9 +55,20 @@ pub(crate) struct Joiners {
     last: BTreeMap<Seat, (Join, Duration)>,
     /// When one last came by the box's own link.
     direct: BTreeMap<Seat, Duration>,
+    linked_at: BTreeMap<Seat, Duration>,
 }
 
 impl Joiners {
+    pub fn linked(&mut self, cx: &Context, seat: Seat) {
+        self.linked_at.insert(seat, cx.now);
+    }
+
+    /// Whether its link has been open, and free of requests, for long enough to show that it makes none.
+    pub fn is_content(&self, cx: &Context, seat: Seat) -> bool {
+        let latest = self.linked_at.get(&seat).max(self.direct.get(&seat));
+        latest.is_none_or(|at| !cx.within(JOIN_MEMORY_TICKS, *at))
+    }
+
     pub fn heard(&mut self, cx: &Context, join: Join) {
         self.last.insert(join.incarnation.seat(), (join, cx.now));
         self.direct.insert(join.incarnation.seat(), cx.now);
@@ -71,7 +82,7 @@ impl Joiners {
         }
     }
 
-    pub fn asks_by_its_link(&self, cx: &Context, seat: Seat) -> bool {
+    fn asks_by_its_link(&self, cx: &Context, seat: Seat) -> bool {
         (self.direct.get(&seat)).is_some_and(|at| cx.within(JOIN_MEMORY_TICKS, *at))
     }
 
@@ -105,14 +116,15 @@ impl Joiners {
 }
 
 impl Leader {
-    /// Proposes the next step for every box that has asked for its seat, or else towards the target.
+    /// Proposes the next step for every box that has asked for its seat, or else towards the target, as far as the
+    /// step that has the number `last_step`.
     pub fn seat_newcomers(
         &self,
         cx: &mut Context,
         node: &mut Node,
         joiners: &Joiners,
         in_force: &InForce,
-        may_step: bool,
+        last_step: u32,
     ) {
         if node.raw.raft.has_pending_conf() || !node.is_current() {
             return;
@@ -138,6 +150,7 @@ impl Leader {
             assert!(is_swap, "only a step changes the quorum");
             if change == SeatChange::default() {
                 let step = self.step(cx, node, joiners, in_force);
+                let may_step = in_force.stepping.is_some_and(|it| it.number <= last_step);
                 let Some(step) = step.filter(|_| may_step) else {
                     return;
                 };

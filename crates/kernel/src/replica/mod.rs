@@ -222,7 +222,7 @@ impl Replica {
         &mut self,
         cx: &mut Context,
         joiners: &Joiners,
-        may_step: bool,
+        last_step: u32,
         ruled: &mut Rulings,
     ) {
         self.consensus.tick(cx, joiners);
@@ -230,7 +230,7 @@ impl Replica {
         // A host can keep the ledger waiting for its disk while a chip is retired, and that chip must not get its seat back.
         let in_force = self.is_usable().then(|| self.ledger.in_force());
         self.consensus
-            .tick_as_leader(cx, joiners, in_force, may_step);
+            .tick_as_leader(cx, joiners, in_force, last_step);
         self.send_batches(cx);
         let view = self.consensus.view();
         if view.is_current && self.is_usable() && self.pending.is_none() {

@@ -180,6 +180,7 @@ impl<H: Host> Vault<H> {
             Event::Linked(seat) => {
                 self.cx.linked.insert(seat);
                 self.halted_peers.remove(&seat);
+                self.joiners.linked(&self.cx, seat);
                 self.tell_seating(seat);
                 if let Some(join) = self.last_join {
                     self.cx.send(seat, &Frame::Join(join));
@@ -386,10 +387,11 @@ impl<H: Host> Vault<H> {
         self.cx.tell(Effect::Tick);
         self.follow_own_seating();
         // Links end by log 0, so it takes each step last. One that it only begins in this tick must wait too.
-        let are_ahead = self.in_force().stepping.is_some() && self.others_have_stepped();
+        let ended = (self.in_force().stepping).filter(|_| self.others_have_stepped());
+        let ended = ended.map_or(0, |it| it.number);
         for (number, (log, ruled)) in self.logs.iter_mut().zip(ruled).enumerate() {
-            let may_step = number > 0 || are_ahead;
-            log.tick(&mut self.cx, &self.joiners, may_step, ruled);
+            let last_step = if number == 0 { ended } else { u32::MAX };
+            log.tick(&mut self.cx, &self.joiners, last_step, ruled);
         }
         // An amendment of an abandoned fork must not spread to the other logs.
         if self.logs[0].agrees() {

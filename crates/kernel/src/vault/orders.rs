@@ -43,7 +43,7 @@ impl<H: Host> Vault<H> {
     /// A box that is stranded, unseated, out of touch or waiting for its disk keeps asking to join. Only its own link can
     /// show that, or one host could block every new chip with old requests.
     pub(super) fn seems_to_vote(&self, linked: Seat) -> bool {
-        !self.halted_peers.contains(&linked) && !self.joiners.asks_by_its_link(&self.cx, linked)
+        !self.halted_peers.contains(&linked) && self.joiners.is_content(&self.cx, linked)
     }
 
     /// By what this box knows log 0 to have committed.

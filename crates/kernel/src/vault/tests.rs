@@ -249,11 +249,12 @@ fn a_stand_in_is_not_awaited_once_it_votes_nor_after_a_reopening_unless_its_seat
 /// Its links stay up, so a new chip's order would count on its vote.
 #[test]
 fn a_box_that_halts_says_so_on_every_link_old_or_new() {
-    let [(mut halted, ..), (mut peer, ..)] = [(); 2].map(|()| box_with(NAMED, Rc::default()));
+    let clock = Rc::<Cell<Duration>>::default();
+    let [(mut halted, ..), (mut peer, ..)] = [(); 2].map(|()| box_with(NAMED, clock.clone()));
     halted.cx.me = incarnation(1, 0, 0);
     halted.handle(Event::Linked(0));
     for event in [Event::Failed(std::io::Error::other("")), Event::Linked(0)] {
-        peer.handle(Event::Linked(1));
+        link_box_1_and_wait(&mut peer, &clock);
         assert!(peer.seems_to_vote(1));
         halted.handle(event);
         for effect in halted.cx.host.take_effects() {
@@ -265,6 +266,13 @@ fn a_box_that_halts_says_so_on_every_link_old_or_new() {
     }
 }
 
+fn link_box_1_and_wait(vault: &mut Vault<Policy>, clock: &Cell<Duration>) {
+    vault.handle(Event::Linked(1));
+    assert!(!vault.seems_to_vote(1), "it may yet ask to join");
+    clock.update(|now| now + Duration::from_secs(2));
+    vault.poll();
+}
+
 /// Otherwise one host could have every box refuse every new chip, and so keep its own from being retired.
 #[test]
 fn no_old_frame_on_a_detour_makes_a_box_seem_to_have_no_vote() {
@@ -274,8 +282,9 @@ fn no_old_frame_on_a_detour_makes_a_box_seem_to_have_no_vote() {
         fit: [false; LOGS],
     });
     let votes = [join, Frame::Halted(1)].map(|frame| {
-        let (mut vault, ..) = box_with(NAMED, Rc::default());
-        vault.handle(Event::Linked(1));
+        let clock = Rc::<Cell<Duration>>::default();
+        let (mut vault, ..) = box_with(NAMED, clock.clone());
+        link_box_1_and_wait(&mut vault, &clock);
         hear_by_detour(&mut vault, &frame.encode(), 1);
         let after_the_detour = vault.seems_to_vote(1);
         vault.handle(Event::Frame(1, frame.encode()));

@@ -336,7 +336,7 @@ impl Member {
     pub fn work(&mut self, ticks: bool, syncs: bool) -> Vec<(Seat, Bytes)> {
         let Self { cx, log, joiners } = self;
         if ticks {
-            log.tick(cx, joiners, true, &mut Vec::new());
+            log.tick(cx, joiners, u32::MAX, &mut Vec::new());
         }
         for parcel in cx.host.release(&cx.situation) {
             let me = cx.me.seat();

@@ -66,7 +66,7 @@ fn is_let_in(generation: u8) -> bool {
         &mut node,
         &joiners,
         Some(&in_force),
-        true,
+        u32::MAX,
     );
     node.raw.raft.has_pending_conf()
 }
