@@ -29,6 +29,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A tenth wrong guess stayed off the count](tenth-guess-untallied.md)
 - [A lane read one row for ever, and a wrong try stayed off the count](forgetting-never-ends.md)
 - [A quiet box kept erased records in its journal](journal-keeps-erased-records.md)
+- [A quiet box kept a swept block until its next flush](swept-block-waits-for-a-flush.md)
 - [A right guess could make a box multiply the identity](right-guess-multiplies-the-identity.md)
 - [A box's `y` came from entropy alone](y-from-entropy-alone.md)
 - [Empty batches used up the live check's turn](empty-batches-escape-the-sample.md)

@@ -87,5 +87,5 @@ pub use ledger::history::Tip;
 pub use operator::{LogStatus, Notice, RefusedCopy, Stall, Status, are_connected};
 pub use requests::{Operation, Request, Trying};
 pub use storage::Files;
-pub use store::{Gap, Shelf};
+pub use store::{Gap, Shelf, Sizes};
 pub use vault::{Event, Start, Unwelcome, Vault};

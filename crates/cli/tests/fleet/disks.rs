@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use hushvault_kernel::Sizes;
 #[cfg(target_os = "linux")]
 use hushvault_kernel::Stall;
 use hushvault_kernel::segments::{Name, PAGE};
@@ -65,9 +66,24 @@ pub async fn age(rig: &Rig) {
             fs::write(&path, usual).unwrap();
         }
     };
+    let first = &rig.boxes()[0];
+    let committed = async || first.status().await.unwrap().logs.map(|log| log.committed);
+    let before = committed().await;
     restart_all("sweep_s = 1").await;
+    eventually("every log has been folded", async || {
+        let names = segments(first).into_iter().map(|(name, _)| name);
+        let new = names.filter(|it| it.is_old() && it.cut.index > before[usize::from(it.log)]);
+        BTreeSet::from_iter(new.map(|it| it.log)).len() == before.len()
+    })
+    .await;
+    let folded = committed().await;
+    let window = Sizes::of(&rig.folder().charter().unwrap()).window;
     for one in rig.boxes() {
-        let is_in_memory = async || one.status().await.unwrap().total(|log| log.memory_bytes) > 0;
+        // A log with no rows keeps its blocks for as long as one that has some.
+        let is_in_memory = async || {
+            let mut logs = one.status().await.unwrap().logs.into_iter().zip(folded);
+            logs.any(|(log, folded)| log.memory_bytes > 0 || log.committed < folded + window)
+        };
         let began = Instant::now();
         while is_in_memory().await {
             assert!(began.elapsed().as_secs() < 300, "rows never leave memory");

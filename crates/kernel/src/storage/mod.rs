@@ -294,5 +294,9 @@ impl Files<'_> {
         let too_old = needless.into_iter().nth(spare).map_or(0, |it| it.cut.index);
         let swept = ledger.progress.schedule.sweeps_began[1];
         ledger.chain.expire(kept.min(too_old.max(swept)));
+        // A block that the ledger has stopped needing is kept until the next flush, which a quiet log puts off.
+        let freed = self.storage.needs_chain_after + 1..=ledger.needs_chain_after();
+        let oldest = ledger.chain.names().next();
+        self.storage.is_overdue |= oldest.is_some_and(|it| freed.contains(&it.cut.index));
     }
 }

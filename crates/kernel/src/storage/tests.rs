@@ -252,6 +252,27 @@ fn an_idle_log_has_no_file_left_from_before_its_last_two_sweeps() {
 }
 
 #[test]
+fn a_log_that_falls_quiet_flushes_once_to_let_go_of_a_block_that_has_left_the_window() {
+    let mut copy = Copy::new(2);
+    let sizes = Sizes::of(&copy.keys.founding().charter);
+    // Overdue steps share an entry, so a sweep can be shorter than the window.
+    for index in 2..6 {
+        copy.ledger.begin_entry(Position { term: 2, index });
+        for _ in 0..sizes.sweep_steps() {
+            copy.ledger.sweep(copy.ledger.progress.schedule.steps);
+        }
+        copy.ledger.end_entry();
+        copy.work();
+    }
+    let oldest = copy.files().blocks().next().unwrap();
+    (0..sizes.window).for_each(|_| copy.apply(0, false));
+    copy.files().expire_blocks();
+    assert!(copy.storage.is_overdue && copy.names().contains(&oldest));
+    copy.work();
+    assert!(!copy.storage.is_overdue && !copy.names().contains(&oldest));
+}
+
+#[test]
 fn a_box_that_loses_its_whole_chain_writes_all_that_it_held_again_from_memory() {
     let mut copy = Copy::new(3);
     copy.serve(500);
