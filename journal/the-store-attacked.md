@@ -12,7 +12,7 @@ Phones enrolled, guessed, changed, erased and deleted throughout, and each answe
 | About twenty upgrades under load: boxes that stopped seconds apart, damaged old files, two wiped disks, exactly a majority, and going back and forward again | no wrong answer. Once a bare majority stayed closed, since the damaged journal's chip had acknowledged more than the others held |
 | Six upgrades with six power cuts each, from the first promise on | all reopened |
 | Old images under the old programs, after the reopening | the vault stayed closed |
-| A record that is missing on the furthest box, on all, or a different one on each | [lost keys](bugs/missing-record-spreads.md), mended in part, and [segments that piled up](bugs/segments-beneath-a-missing-record.md) |
+| A record that is missing on the furthest box, on all, or a different one on each | [lost keys](bugs/missing-record-spreads.md), and [segments that piled up](bugs/segments-beneath-a-missing-record.md) |
 
 Ledgers' digests differed only in a few samples of converted fleets, where those seen were at the moment of reopening. Lanes differ by design until the takeover.
 

@@ -15,7 +15,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A box with an emptied disk was ready before its journal had caught up](ready-before-its-journal.md)
 - [A snapshot took the place of a box's own journal](snapshot-displaces-journal.md)
 - [A box dropped the record of an entry that it acknowledged while a snapshot waited](acknowledged-while-a-snapshot-waits.md)
-- [One box's damaged record replaced the good copies, in the upgrade](missing-record-spreads.md) \*
+- [One box's damaged record replaced the good copies, in the upgrade](missing-record-spreads.md)
 - [Segments piled up beneath a record that no box had](segments-beneath-a-missing-record.md)
 - [A torn block closed the vault for good](torn-block.md)
 - [After a failed sync, a restarted box vouched for what was only in the page cache](failed-sync.md)

@@ -8,11 +8,13 @@ Only old segments said in their names that they lacked records. So a box with th
 
 **Fix.** The mark gives way to an older row whose head names the same version of the record: in memory, in a call and in a merge. A table that has a mark is folded at its next cut, and a young segment that has one says so.
 
-**Still open.** A box that stopped over 64 old blocks earlier cannot learn from that block, and loads a new ledger. That cannot tell whether the box's own segments are of its history, so the peer's replace them. The same run then lost the same 15 keys.
-It takes a record that is damaged on every box that is up to date, so a stop with every box ready rules it out. The box now keeps its own file for as long as the peer's lacks a record. So those keys are no longer destroyed, but nothing serves them yet.
+That left a box which had stopped over 64 old blocks earlier. It cannot learn from that block, and loads a new ledger. That could not tell whether the box's own segments were of its history, so the same run lost the same 15 keys.
+A segment has only committed entries, and only a reopening forks those. So a ledger now stands on any older segment of the era in which its own memory of terms begins. The partition's next fold puts the record back, within a sweep of 20 hours, and peers then fetch it. Until then the account is `unavailable`. That second fix was not run on processes.
+
+**Limits.** A box that had also missed a reopening keeps its file, but does not believe it: its record may be one that a rollback undid.
 
 A partition is also fetched whole. So if every box lacks a different record of it, none is mended, and `fleet status` wrongly says that some are on no box. Calls go to a box that has the record.
 
 **Cost.** One comparison for each row that is stored or merged over another. Not measured. No format changed.
 
-**Test.** Those in `ledger/tests/missing.rs`. The last is expected to fail.
+**Test.** Those in `ledger/tests/missing.rs`.

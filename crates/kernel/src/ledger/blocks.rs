@@ -314,8 +314,8 @@ impl Ledger {
         lap_ago.is_some_and(|it| self.lanes_need_chain_after() < it.after.index)
     }
 
-    /// Whether the segment is of this ledger's history. For one that is older than the tip can tell, a segment that
-    /// begins at its very cut vouches.
+    /// Whether the segment is of this ledger's history. For one of an era that the tip has forgotten, a segment
+    /// that begins at its very cut vouches.
     pub(crate) fn may_stand_on(&self, name: &Name) -> bool {
         may_stand_on(&self.tip, &self.store, name)
     }
@@ -335,7 +335,7 @@ impl Ledger {
 pub(super) fn may_stand_on(tip: &Tip, store: &crate::store::Store, name: &Name) -> bool {
     tip.includes(name.cut).unwrap_or_else(|| {
         let above = store.segments(name.partition.unwrap_or(Partition::ALL));
-        above.iter().any(|it| it.name().after == name.cut)
+        tip.follows_in_its_era(name.cut) || above.iter().any(|it| it.name().after == name.cut)
     })
 }
 

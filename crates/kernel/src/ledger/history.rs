@@ -47,6 +47,13 @@ impl Tip {
         Some(self.term_at(at.index)? == at.term)
     }
 
+    /// For a committed entry that is too old to tell by its term. Only a reopening forks what was committed, and
+    /// that begins a new era.
+    pub(super) fn follows_in_its_era(&self, committed: Position) -> bool {
+        (self.terms.first())
+            .is_some_and(|first| committed < *first && committed.era() == first.era())
+    }
+
     pub(crate) fn term_at(&self, index: u64) -> Option<u64> {
         let first = self.terms.iter().rfind(|first| first.index <= index)?;
         (index <= self.through.index).then_some(first.term)

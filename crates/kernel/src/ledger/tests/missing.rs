@@ -1,7 +1,7 @@
 //! A record that was not in its slot when a peer converted its disk.
 
 use super::*;
-use crate::base::hardware::{Disk, Position};
+use crate::base::hardware::{Disk, Position, first_term};
 use crate::fixtures::MemoryDisk;
 use crate::ledger::chain::Block;
 use crate::ledger::head::HeadRules;
@@ -65,14 +65,15 @@ fn a_young_segment_says_that_it_lacks_the_record() {
 }
 
 /// A box that has the record, and has then loaded the ledger of a peer which is far ahead and lacks it.
-fn reloaded(disk: &mut MemoryDisk) -> Ledgers {
+fn reloaded(disk: &mut MemoryDisk, reopenings_missed: u32) -> Ledgers {
     let mut own = Ledgers::new();
     let (home, keys) = (own.account.home(), own.keys.clone());
     let head = own.home().head_of(own.account).to_bytes();
     own.logs[home].shed_everything(disk, &keys);
     assert!(own.has_the_record(disk));
 
-    let (term, index) = (own.home().tip().through.term + 1, 100_000);
+    let term = own.home().tip().through.term + 1 + first_term(reopenings_missed);
+    let index = 100_000;
     let peer = Origin::new(&keys, home, Position { term, index }, 1);
     let row = Row::new(Key::of(own.account), &head, segments::Record::MISSING);
     peer.write_partition(disk, &keys, segments::Partition::ALL, &[row])
@@ -86,9 +87,10 @@ fn reloaded(disk: &mut MemoryDisk) -> Ledgers {
 }
 
 #[test]
-fn a_box_that_is_too_far_behind_for_that_block_keeps_the_file_with_its_own_copy() {
+fn a_box_that_has_missed_a_reopening_keeps_the_file_with_its_own_copy_but_does_not_believe_it() {
     let disk = &mut MemoryDisk::default();
-    let mut own = reloaded(disk);
+    let mut own = reloaded(disk, 1);
+    assert!(!own.has_the_record(disk));
     let names = disk.list().unwrap();
     let names = names.iter().filter_map(|it| segments::Name::parse(it));
     let whole = Vec::from_iter(
@@ -104,14 +106,13 @@ fn a_box_that_is_too_far_behind_for_that_block_keeps_the_file_with_its_own_copy(
     assert_eq!(files.needless(whole.into_iter()), []);
 }
 
-/// See journal/bugs/missing-record-spreads.md.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_box_that_is_too_far_behind_for_that_block_keeps_its_own_copy_too() {
     let disk = &mut MemoryDisk::default();
-    let own = reloaded(disk);
+    let own = reloaded(disk, 0);
     assert!(
         own.has_the_record(disk),
-        "known issue: it stands on its peer's segment alone"
+        "it stands on its peer's segment alone"
     );
+    assert!(own.home().store.gaps().is_empty());
 }
