@@ -5,7 +5,7 @@ An independent review used the Rust, TypeScript and Kotlin clients and the comma
 ## What it found
 
 Four bugs are mended: [an acknowledgement during a call](bugs/an-acknowledgement-waits-for-a-call.md), [a receipt that will not go](bugs/a-receipt-that-will-not-go.md), [a typo from another keypad](bugs/another-keypad-is-another-guess.md), and [a file with only `nearest`](bugs/a-file-with-only-nearest.md).
-[One is open](bugs/a-bookmark-names-one-write.md). `MaybeChanged` also said that the record *has* changed. A damaged receipt, or one of 0.1.0 with a reset among several writes, gives it when nothing has, so it now says *may*.
+[A fifth](bugs/a-bookmark-names-one-write.md) was mended later. `MaybeChanged` also said that the record *has* changed. A damaged receipt, or one of 0.1.0 with a reset among several writes, gives it when nothing has, so it now says *may*.
 
 ## What held
 

@@ -14,7 +14,7 @@ By an independent review's count, changes of password and key caused 44 of our f
 | One bookmark: a range of versions, and the last write's name | any number of writes; 100 characters where there were up to 908; at most two recalls where there were up to eleven | cannot say which *earlier* write took effect |
 
 We took the bookmark, in `2920a39f`. [The protocol](../docs/protocol.md#repeats-and-receipts) has its rules. Where it cannot know it says `MaybeChanged`, and the app names no password.
-An app that holds the key then resets for nothing. Without the key the person must choose, and may spend a guess that the news would have spared. That takes two writes in doubt, or a cancel.
+An app that holds the key then resets for nothing. Without the key the person must choose, and may spend a guess that the news would have spared. That takes two writes in doubt, or a cancel. It was a regression, so [the earlier names came back](bugs/a-bookmark-names-one-write.md), for those cases alone.
 
 ## What each part gains
 

@@ -410,11 +410,11 @@ def a_receipt_tells_a_new_phone_what_became_of_a_write(stage):
     for outcome, *request in [("wrong 9", "erase", TYPO), ("changed", "reset_password", stage.key, PASSWORD), *WRITES]:
         relay, receipt = hold_back(stage, *request), stage.phone.ask("receipt")
         # It is as docs/protocol.md says, so any client can take up another's.
-        body, fleet = bytes.fromhex(receipt)[:46], bytes.fromhex(stage.fleet.file["fleet"])
+        body, fleet = bytes.fromhex(receipt)[:55], bytes.fromhex(stage.fleet.file["fleet"])
         same(receipt, with_check(5, fleet, body, stage.name))
         kind = ["change_password", "replace_key", "erase", "reset_password"].index(request[0])
-        same((body[:2], body[2:14]), (bytes([5, 128 + kind]), body[10:14] * 3))
-        of_version_4 = with_check(4, fleet, body[1:2] + body[10:] + bytes(8), stage.name)
+        same(body[:15], bytes([5, 128]) + body[2:6] + bytes([kind]) + body[2:6] * 2)
+        of_version_4 = with_check(4, fleet, bytes([128 + kind]) + body[11:], stage.name)
         stage.new_phone()
         stage.expect("invalid", "resume", receipt[2:])
         stage.expect("unknown not_yet", "resume", receipt)
@@ -435,7 +435,7 @@ def a_receipt_does_not_answer_for_a_later_change_that_never_left(stage):
     assert stage.phone.ask("change_password", PASSWORD, NEW_PASSWORD).split()[0] in ("unknown", "refused")
     relay.release()
     stage.new_phone()
-    stage.expect("unknown maybe_changed", "resume", stage.phone.ask("receipt"))
+    stage.expect("unknown own_change", "resume", stage.phone.ask("receipt"))
 
 
 @case
@@ -460,7 +460,7 @@ def a_stored_receipt_spares_the_old_password_though_an_earlier_write_than_its_ow
     assert stage.phone.ask("reset_password", stage.key, "medlar-row-9").split()[0] in ("unknown", "refused")
     first.release()
     stage.new_phone(stored=stage.phone.ask("receipt"))
-    stage.expect("refused maybe_changed", "recover", PASSWORD)
+    stage.expect("refused own_change", "recover", PASSWORD)
     stage.expect(f"key {stage.key} 10", "recover", NEW_PASSWORD)
 
 

@@ -138,7 +138,7 @@ def a_call_that_is_cancelled_before_it_begins_does_not_get_the_result_of_the_one
     stage.expect("active 10", "status")
     same(stage.phone.ask("unsettled"), receipt)
     stage.new_phone()
-    stage.expect("unknown maybe_changed", "resume", receipt)
+    stage.expect("unknown own_change", "resume", receipt)
 
 
 @case

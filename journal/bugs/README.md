@@ -59,7 +59,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A receipt that could not be removed had every try refused](a-receipt-that-will-not-go.md)
 - [A typo from another keypad was another guess](another-keypad-is-another-guess.md)
 - [TypeScript refused a fleet file with only `nearest`](a-file-with-only-nearest.md)
-- [With two writes in doubt, a person who has no key may lose a guess](a-bookmark-names-one-write.md) \*
+- [With two writes in doubt, a person who has no key may lose a guess](a-bookmark-names-one-write.md)
 - [A new process can spend a guess that the old one would have saved](a-new-process-forgets.md) \*
 - [Kotlin reported a cancelled call as refused although it took effect](kotlin-cancel-says-refused.md)
 - [A call that was cancelled before it began got the result of the one before](cancel-revives-a-receipt.md)

@@ -114,7 +114,7 @@ function wordsFor(outcome: Outcome): string {
     case "refused":
       return `No try was used, but ${outcome.reason}.`;
     case "unknown":
-      if (["not_yet", "maybe_changed"].includes(outcome.obstacle))
+      if (["not_yet", "maybe_changed", "own_change"].includes(outcome.obstacle))
         return "Your last change of password was not confirmed. Set the password once more.";
       return "We couldn't confirm that. Type the same password again: it costs no second try.";
     default:

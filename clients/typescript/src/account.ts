@@ -175,6 +175,11 @@ export class Account {
     return this.#session.receipts.text;
   }
 
+  /** After `own_change`, the `Date.now()` of the call whose new password is in force. None if the password is as it was. */
+  get passwordSetAt(): number | undefined {
+    return this.#session.passwordSetAt;
+  }
+
   /**
    * Says that the app has acted on the last result, so that `keepReceiptsIn` may drop what that settled. The next call
    * says so too. If neither comes, the next process is told of that change once more, at no guess.

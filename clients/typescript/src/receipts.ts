@@ -1,6 +1,6 @@
 // An account's bookmark, and the places where its receipt is saved. What is saved never doubts less than the app knows.
 
-import { merged, names, type Bookmark } from "./bookmark.js";
+import { hasOthers, merged, names, type Bookmark } from "./bookmark.js";
 import type { Call } from "./call.js";
 import type { Settings } from "./options.js";
 import type { Owner } from "./protocol/fleet.js";
@@ -25,7 +25,9 @@ const DAMAGED: Bookmark = {
   floor: 0,
   first: 0,
   last: 0,
-  hasOthers: true,
+  date: 0,
+  earlier: [],
+  hasUnnamed: true,
   isLatest: false,
 };
 
@@ -93,13 +95,22 @@ export class Receipts {
   /** That write has no more effect. Earlier ones may still be in doubt. */
   strike(name?: Uint8Array): void {
     const it = this.bookmark;
-    if (it && names(it, name)) this.bookmark = it.hasOthers ? { ...it, isLatest: false } : undefined;
+    if (it && names(it, name)) this.bookmark = hasOthers(it) ? { ...it, isLatest: false } : undefined;
+  }
+
+  /** That write had not taken effect by this version. If it never can, a long trace need not ask about it again. */
+  forgetIfDead(name: Uint8Array, present: number): void {
+    const it = this.bookmark!;
+    const earlier = it.earlier.filter((write) => !names(write, name) || write.last >= present);
+    // The app must hear that the record has moved, which a write that may yet arrive would hide.
+    const hasUnnamed = it.hasUnnamed || (earlier.length < it.earlier.length && it.last >= present);
+    this.bookmark = { ...it, earlier, hasUnnamed };
   }
 
   /** The bookmark, unless it stands for that write alone. */
   besides(name?: Uint8Array): Bookmark | undefined {
     const it = this.bookmark;
-    return it && (it.hasOthers || !names(it, name)) ? it : undefined;
+    return it && (hasOthers(it) || !names(it, name)) ? it : undefined;
   }
 
   /** The new receipt is in the store before any old one goes. */

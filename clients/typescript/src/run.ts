@@ -1,7 +1,7 @@
 // One request, by section 9 of docs/protocol.md: the rules that keep the promises, whatever the gateways do.
 
 import { fromTrueFleet, type Attempt, type Sent, type Try } from "./attempt.js";
-import { covering, keepsThePassword, names, verdictOn, type Bookmark } from "./bookmark.js";
+import { bookmarkOf, covering, keepsThePassword, names, verdictOn, type Bookmark } from "./bookmark.js";
 import { toFailure, type Call } from "./call.js";
 import type { Intent } from "./memory.js";
 import { Stop, objected, recovered, type Outcome } from "./outcome.js";
@@ -20,6 +20,7 @@ type Ending = Outcome | { result: "dead" };
 
 export class Run {
   readonly #intent: Intent;
+  readonly #date = Math.max(Date.now(), 0);
   /** It takes up an attempt that an earlier call left in doubt. */
   #isRepeat = false;
   /** When it began, the bookmark was of the app's latest write. */
@@ -190,7 +191,7 @@ export class Run {
     }
     if (kind === "recover" || kind === "enroll" || kind === "delete") return next;
     const { first, last } = next;
-    const own = { kind, name: name!, floor: first, first, last, hasOthers: false, isLatest: true };
+    const own = bookmarkOf({ kind, name: name!, first, last, date: this.#date });
     await session.receipts.save(covering(session.receipts.bookmark, own), this.call);
     return next;
   }
@@ -216,8 +217,7 @@ export class Run {
         if (kind !== "enroll") return undefined;
         // An enrollment hears this even once its record is gone.
         return (
-          (this.#isRepeat &&
-            this.#ifReplaced(attempt, await session.tickets.present(session.credentials, this.call))) ||
+          (this.#isRepeat && (await this.#ifReplaced(attempt, await this.#present()))) ||
           session.wrote({ result: "enrolled", guessesLeft: answer.guessesLeft })
         );
       case "exists":
@@ -267,7 +267,9 @@ export class Run {
       return undefined;
     }
     if (fate.kind === "changed")
-      return (this.#isRepeat && this.#ifReplaced(attempt, present)) || this.#read(attempt, sent, fate);
+      return (
+        (this.#isRepeat && (await this.#ifReplaced(attempt, present))) || this.#read(attempt, sent, fate)
+      );
     // A recall has the present count, which another try may have been told. The `Finish` hears the one that it left.
     const own = this.#isRepeat ? fate : await this.#send(attempt, sent);
     return session.wasWrong(
@@ -278,25 +280,30 @@ export class Run {
   }
 
   /** The try has had no effect, and every version that it named is gone. */
-  #bury({ name }: Attempt, present: number): Ending {
+  async #bury(attempt: Attempt, present: number): Promise<Ending> {
     // A repeated write goes no further: its password was right for a record that is gone, and may be wrong for this
     // one. Any other request goes on as if it began now.
     if (!this.#isRepeat || this.request.name === "recover") return { result: "dead" };
-    const mayBeOurs = present > (this.session.receipts.besides(name)?.floor ?? present);
+    const mayBeOurs = present > (this.session.receipts.besides(attempt.name)?.floor ?? present);
+    const obstacle = mayBeOurs ? await this.session.explain(present, this.call) : "overtaken";
+    if (!obstacle) return this.#bury(attempt, await this.#present());
     this.session.receipts.tell(present);
-    return toFailure(new Stop(mayBeOurs ? "maybe_changed" : "overtaken"));
+    return toFailure(new Stop(obstacle));
   }
 
   /** The app will go by a repeat's success. So its record must be in force, with no later write on its way. */
-  #ifReplaced({ kind, name, sent }: Attempt, present: number): Outcome | undefined {
-    const { receipts, memory } = this.session;
+  async #ifReplaced(attempt: Attempt, present: number): Promise<Outcome | undefined> {
+    const [{ kind, name, sent }, { receipts, memory }] = [attempt, this.session];
     // A reset that lost a race is done, though its password is wrong.
     const against = [receipts.besides(name), memory.typos.get(this.#intent.next)];
-    if (present <= sent!.first + 1 && !against.some((it) => it && it.last >= present)) return undefined;
+    const [mayBeFollowed, isRefuted] = against.map((it) => it && it.last >= present);
+    if (present <= sent!.first + 1 && !mayBeFollowed && !isRefuted) return undefined;
+    const obstacle = name && !isRefuted ? await this.session.explain(present, this.call) : "maybe_changed";
+    if (!obstacle) return this.#ifReplaced(attempt, await this.#present());
     receipts.tell(present);
     // These have done away with their own password. They stay in doubt, and so are never made anew.
-    if (kind === "password" || kind === "erase") throw new Stop("maybe_changed");
-    return toFailure(new Stop("maybe_changed"), true);
+    if (kind === "password" || kind === "erase") throw new Stop(obstacle);
+    return toFailure(new Stop(obstacle), true);
   }
 
   /** The try goes on if no write in doubt can have made its password wrong. Otherwise the app is told, once. */
@@ -308,10 +315,17 @@ export class Run {
     const hasThisPassword =
       keepsThePassword(it) || memory.doubtOf(it)?.intent.next === this.#intent.current.folded;
     if (verdict === "unchanged" || (verdict === "in_force" && hasThisPassword)) return;
-    receipts.tell(verdict === "in_force" ? Infinity : present);
-    if (verdict === "overtaken") throw new Stop(verdict);
     // Unless it was the latest, the person may think of a later change, which never left.
-    throw new Stop(verdict === "in_force" && this.#knowsLatest ? "earlier_change" : "maybe_changed");
+    const isUnclear = verdict === "unsure" || (verdict === "in_force" && !this.#knowsLatest);
+    const plain = verdict === "overtaken" ? verdict : "earlier_change";
+    const obstacle = isUnclear ? await this.session.explain(present, this.call) : plain;
+    if (!obstacle) return this.#guard(receipts.bookmark!);
+    receipts.tell(verdict === "in_force" ? Infinity : present);
+    throw new Stop(obstacle);
+  }
+
+  #present(): Promise<number> {
+    return this.session.tickets.present(this.session.credentials, this.call);
   }
 
   /** For another request's try or write, whose tenth wrong guess means only that the account is locked. */

@@ -1,6 +1,6 @@
 // What lasts from one call of an account to the next, and the calls that carry no password.
 
-import { merged, verdictOn, type Bookmark } from "./bookmark.js";
+import { hasOthers, merged, trace, verdictOn, type Bookmark } from "./bookmark.js";
 import { toFailure, type Call } from "./call.js";
 import { Courier } from "./courier.js";
 import { Memory } from "./memory.js";
@@ -20,6 +20,7 @@ export class Session {
   readonly tickets: Tickets;
   readonly receipts: Receipts;
   memory = new Memory();
+  passwordSetAt?: number;
   /** The record's, as far as is known. */
   #terms: Terms;
 
@@ -90,6 +91,7 @@ export class Session {
   /** Runs a call that may change what is in doubt. To make one shows that the app has had the last result. */
   async run(work: () => Promise<Outcome>, isInDoubt: () => boolean): Promise<Outcome> {
     try {
+      this.passwordSetAt = undefined;
       this.receipts.acknowledge();
       if (!this.receipts.load()) throw new Stop("not_saved");
       return await work();
@@ -99,6 +101,24 @@ export class Session {
     }
   }
 
+  /**
+   * Why the record of this version is not as the app knows it. Gives nothing if there is news meanwhile, of the version
+   * or of writes that are dead, so that the caller must judge anew.
+   */
+  async explain(present: number, call: Call): Promise<"own_change" | "maybe_changed" | undefined> {
+    const [{ receipts, tickets, credentials }, it] = [this, this.receipts.bookmark];
+    if (!it) return "maybe_changed";
+    const own = await trace(it, present, async ({ name }) => {
+      const { fate } = await tickets.inquire(name, credentials, call, false);
+      if (fate.kind !== "changed") receipts.forgetIfDead(name, present);
+      return fate.kind === "changed";
+    });
+    if (hasOthers(it) !== hasOthers(receipts.bookmark!)) return undefined;
+    if (own && (await tickets.present(credentials, call)) > present) return undefined;
+    this.passwordSetAt = own?.passwordSetAt;
+    return own ? "own_change" : "maybe_changed";
+  }
+
   /** Only the app's latest write has its result given. Any other's could be taken for that of a later call. */
   async resume(stored: Bookmark, call: Call): Promise<Outcome> {
     const it = (this.receipts.bookmark = merged(this.receipts.bookmark, stored));
@@ -106,12 +126,15 @@ export class Session {
     const verdict = verdictOn(it, fate.kind === "changed", present);
     if (fate.kind === "wrong" && fate.guessesLeft === 0)
       return this.wrote(it.isLatest ? { result: "wrong", guessesLeft: 0 } : { result: "locked" });
+    const isUnclear = verdict === "unsure" || (verdict === "in_force" && !it.isLatest);
+    const obstacle = isUnclear ? await this.explain(present, call) : "not_yet";
+    if (!obstacle) return this.resume(this.receipts.bookmark, call);
     this.receipts.tell(verdict === "in_force" ? Infinity : present);
     if (it.isLatest && verdict === "in_force") return this.changed(it.kind);
     if (it.isLatest && verdict !== "unsure" && fate.kind === "wrong")
       return this.wasWrong(it.name, fate.guessesLeft, present > it.first);
     if (verdict === "overtaken") return toFailure(new Stop(verdict), !it.isLatest);
-    throw new Stop(verdict === "unchanged" ? "not_yet" : "maybe_changed");
+    throw new Stop(obstacle);
   }
 
   wasWrong(name: Uint8Array, guessesLeft: number, isOutdated: boolean): Wrong {

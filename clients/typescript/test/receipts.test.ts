@@ -42,11 +42,14 @@ function newFolder(t: TestContext): string {
   return `${folder}/receipts`;
 }
 
-test("whichever of twelve resets in doubt arrives, the old password is not tried", async () => {
+test("whichever of twelve resets in doubt arrives, the old password is not tried", async (t) => {
+  let date = 0;
+  t.mock.method(Date, "now", () => date);
   for (const arrives of [0, 5, 11]) {
     for (const resumes of [false, true]) {
       const [phone, held] = [new Phone(), [] as Heard[]];
       for (let count = 0; count < 12; count++) {
+        date = 1000 + count;
         await phone.doubt(reset(`${NEW}-${count}`), "hold", isFinish);
         held.push(phone.held.at(-1)!);
         phone.restart({ storedReceipt: phone.receipt });
@@ -54,10 +57,9 @@ test("whichever of twelve resets in doubt arrives, the old password is not tried
       }
       phone.vault.serve(held[arrives]!);
       const expected =
-        arrives === 11
-          ? ["refused earlier_change", "changed"]
-          : ["refused maybe_changed", "unknown maybe_changed"];
+        arrives === 11 ? ["refused earlier_change", "changed"] : ["refused own_change", "unknown own_change"];
       assert.equal(await phone.ask(resumes ? resume : recover(OLD)), expected[Number(resumes)]);
+      assert.equal(phone.account.passwordSetAt, arrives === 11 ? undefined : 1000 + arrives);
       assert.equal(await phone.ask(recover(`${NEW}-${arrives}`)), "key 10");
     }
   }
@@ -79,7 +81,7 @@ test("a write that is done does not end the receipt of another that can still re
   phone.restart();
   await phone.doubt((account) => account.changePassword(NEW, "medlar-row-9"), "hold");
   phone.restart({ storedReceipt });
-  assert.equal(await phone.ask((account) => account.resume(phone.receipt!)), "unknown maybe_changed");
+  assert.equal(await phone.ask((account) => account.resume(phone.receipt!)), "unknown own_change");
   assert.equal(await phone.ask(recover(NEW), phone.atTheWorstMoment), "refused maybe_changed");
 });
 
@@ -130,11 +132,12 @@ test("accounts that share a store hear of each other's writes, and leave a stran
   phone.restart({ keepReceiptsIn });
   await phone.doubt(change, "lose");
   const strangers = encodeReceipt(decodeReceipt(phone.receipt!, OWNER)!, { ...OWNER, account: "ben" });
-  writeFileSync(`${keepReceiptsIn}/${strangers}`, "");
+  const file = `${bytesToHex(sha256(join(strangers)))}.receipt`;
+  writeFileSync(`${keepReceiptsIn}/${file}`, strangers);
   phone.account = otherTab;
   assert.equal(await phone.ask(recover(OLD)), "refused earlier_change");
   assert.equal(await phone.ask(recover(NEW)), "key 10");
-  assert.deepEqual(readdirSync(keepReceiptsIn), [strangers]);
+  assert.deepEqual(readdirSync(keepReceiptsIn), [file]);
 });
 
 test("a stored receipt that is damaged costs one refusal, and no guess", async () => {
@@ -207,7 +210,9 @@ test("a receipt that release 0.1.0 saved is read", () => {
     floor: 1,
     first: 1,
     last: 1,
-    hasOthers: false,
+    date: parseInt(receipt.slice(74, 90), 16),
+    earlier: [],
+    hasUnnamed: false,
   });
 });
 

@@ -215,7 +215,7 @@ test("word of a reset leaves a change of the version that it made in doubt", asy
   const resume: Request = (account) => account.resume(phone.receipt!);
   assert.match(await phone.ask(resume, () => "silence"), /^unknown/);
   const recover: Request = (account) => account.recover(NEW);
-  assert.equal(await phone.ask(recover), "refused maybe_changed");
+  assert.equal(await phone.ask(recover), "refused own_change");
   phone.held.forEach(phone.vault.serve);
   assert.equal(await phone.ask(recover), "refused earlier_change");
 });
@@ -253,10 +253,7 @@ test("a write that is taken up again does not claim a record that a later write 
   await phone.doubt(replace, "lose");
   phone.account.renew(credentialsWith(PEPPER));
   await phone.doubt((account) => account.replaceKey(OLD, KEY), "lose");
-  assert.deepEqual(
-    [await phone.ask(replace), await phone.ask(replace)],
-    ["unknown maybe_changed", "changed"],
-  );
+  assert.deepEqual([await phone.ask(replace), await phone.ask(replace)], ["unknown own_change", "changed"]);
   assert.deepEqual(phone.vault.keyUnder(OLD), NEW_KEY);
 });
 
@@ -264,7 +261,7 @@ test("a change that a later write has followed can be repeated for ever at no gu
   const phone = new Phone();
   await phone.doubt(change, "lose");
   await phone.doubt((account) => account.replaceKey(NEW, NEW_KEY), "lose");
-  for (const _ of [1, 2]) assert.equal(await phone.ask(change), "unknown maybe_changed");
+  for (const why of ["own_change", "maybe_changed"]) assert.equal(await phone.ask(change), `unknown ${why}`);
   assert.equal(phone.vault.guessesLeft, 10);
 });
 
@@ -308,7 +305,7 @@ test("a receipt does not answer for a later call that has no entry in it", async
     (account) => account.delete(),
   ];
   for (const later of laterCalls) {
-    for (const obstacle of ["maybe_changed", "overtaken"]) {
+    for (const obstacle of ["own_change", "overtaken"]) {
       const phone = new Phone();
       await phone.doubt(change, "hold");
       await phone.doubt(later, "hold", isFinish);
@@ -322,7 +319,7 @@ test("a receipt does not answer for a later call that has no entry in it", async
 
 test("a receipt answers for a repeat that was cut off only if no other call came between", async () => {
   const replace: Request = (account) => account.replaceKey(OLD, NEW_KEY);
-  for (const result of ["changed", "unknown maybe_changed"]) {
+  for (const result of ["changed", "unknown own_change"]) {
     const phone = new Phone();
     await phone.doubt(replace, "lose");
     if (result !== "changed") await phone.doubt((account) => account.erase(OLD), "lose");
@@ -360,7 +357,7 @@ test("a new key that arrives after not_yet is not taken for another device's", a
   await phone.doubt(replace, "hold");
   phone.restart();
   assert.equal(await phone.ask((account) => account.resume(phone.receipt!)), "unknown not_yet");
-  assert.equal(await phone.ask(replace, phone.atTheWorstMoment), "refused maybe_changed");
+  assert.equal(await phone.ask(replace, phone.atTheWorstMoment), "refused own_change");
   assert.equal(await phone.ask((account) => account.recover(OLD)), "key 10");
 });
 
@@ -383,7 +380,7 @@ test("a write that may yet arrive does not hide an earlier one that has", async 
     for (const repeated of [undefined, request]) {
       const phone = new Phone();
       await phone.doubt(request, "lose");
-      assert.equal(await resumeBehindALiveReset(phone, repeated), "unknown maybe_changed");
+      assert.equal(await resumeBehindALiveReset(phone, repeated), "unknown own_change");
       assert.equal(await resumeAnew(phone), "unknown not_yet");
     }
   }
@@ -394,7 +391,7 @@ test("an app is not sent to the password of a change that never left, or that ma
     const phone = new Phone();
     await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
     await phone.doubt(change, "hold", isStruck);
-    assert.equal(await resumeAnew(phone), "unknown maybe_changed");
+    assert.equal(await resumeAnew(phone), "unknown own_change");
     assert.equal(await phone.ask((account) => account.recover(OLD)), "key 10");
   }
 });
@@ -403,7 +400,7 @@ test("a change that may yet arrive is not reported as one that may have", async 
   const phone = new Phone();
   await phone.doubt((account) => account.replaceKey(OLD, NEW_KEY), "lose");
   await phone.doubt(change, "hold");
-  assert.equal(await resumeAnew(phone), "unknown maybe_changed");
+  assert.equal(await resumeAnew(phone), "unknown own_change");
   assert.equal(await resumeAnew(phone), "unknown not_yet");
   assert.equal(await phone.ask((account) => account.recover(OLD)), "key 10");
 });
@@ -412,7 +409,7 @@ test("a new key that arrives after a try was refused is reported", async () => {
   const phone = new Phone();
   await phone.doubt((account) => account.resetPassword(KEY, NEW), "lose", isFinish);
   await phone.doubt((account) => account.replaceKey(NEW, NEW_KEY), "hold");
-  assert.equal(await phone.ask((account) => account.recover(OLD)), "refused maybe_changed");
+  assert.equal(await phone.ask((account) => account.recover(OLD)), "refused own_change");
   phone.held.forEach(phone.vault.serve);
   assert.equal(await phone.ask((account) => account.changePassword(NEW, OLD)), "refused earlier_change");
 });
@@ -429,10 +426,10 @@ test("a repeat does not end the receipt of a later write that may yet arrive", a
   const [phone, replace] = [new Phone(), (account: Account) => account.replaceKey(OLD, NEW_KEY)];
   await phone.doubt(replace, "lose");
   await phone.doubt(change, "hold");
-  assert.equal(await phone.ask(replace), "unknown maybe_changed");
+  assert.equal(await phone.ask(replace), "unknown own_change");
   assert.equal(
     await phone.ask((account) => account.recover(OLD), phone.atTheWorstMoment),
-    "refused maybe_changed",
+    "refused own_change",
   );
 });
 

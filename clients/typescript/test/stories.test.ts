@@ -45,6 +45,8 @@ class Story {
   #key?: Uint8Array;
   /** The last write that the app has asked for. */
   #latest?: Wish;
+  /** One for each call. The phone's clock counts them. */
+  readonly #asked: Wish[] = [];
   /** Those that ended as `unknown` on this `Account`. */
   #pending: Wish[] = [];
   /** Those that came before another device's new password. The person knows that theirs are out of date. */
@@ -239,7 +241,8 @@ class Story {
       this.#vault.guessesLeft,
       fleet.stretched.length,
     ];
-    const earlier = this.#latest;
+    const [earlier, date] = [this.#latest, this.#asked.push(wish)];
+    Date.now = () => date;
     if (!wish.name.startsWith("recover")) this.#latest = wish;
     const outcome = await fleet.run(wish.make(this.#account, stop));
     const stretchingMs = STRETCH_MS * (fleet.stretched.length - stretches);
@@ -253,7 +256,8 @@ class Story {
     const obstacle = "obstacle" in outcome ? outcome.obstacle : undefined;
     // A write that another has followed is over, and to ask again is to ask for a new one.
     const isDone = this.#vault.done.some((id) => this.#owners.get(id) === wish);
-    const isOver = obstacle === "maybe_changed" && isDone && /^(enroll|key|reset)/.test(wish.name);
+    const isOver =
+      /maybe_changed|own_change/.test(obstacle ?? "") && isDone && /^(enroll|key|reset)/.test(wish.name);
     if (obstacle === "earlier_change") {
       assert.ok(
         this.#vault.done.some((id) => this.#owners.get(id) === earlier),
@@ -266,7 +270,7 @@ class Story {
     if (wasPending && !isHeld && fault === "none" && end === "wait" && outcome.result === "unknown") {
       assert.match(
         obstacle!,
-        /overtaken|earlier_change|maybe_changed/,
+        /overtaken|earlier_change|own_change|maybe_changed/,
         "a repeat on a good network learned nothing",
       );
     }
@@ -283,9 +287,15 @@ class Story {
       );
     }
     if (this.#storage && this.random() < 0.7) this.#account.acknowledge();
-    if (obstacle === "maybe_changed" || obstacle === "earlier_change") this.#key = undefined;
+    if (obstacle.includes("_change")) this.#key = undefined;
+    const { passwordSetAt } = this.#account;
+    if (passwordSetAt) this.#tookEffect(this.#asked[passwordSetAt - 1]);
     // The app names no password then. The person resets it, or asks their other device.
-    if (obstacle === "maybe_changed") this.#learn(this.#truth?.password);
+    if (obstacle === "maybe_changed") {
+      const isUnnamed = (id: string) => id === "rival" || this.#owners.get(id)!.name.startsWith("enroll");
+      assert.ok(vault.done.slice(1).some(isUnnamed), "the person must choose among their own passwords");
+      this.#learn(this.#truth?.password);
+    }
     switch (outcome.result) {
       case "key":
         this.#key = outcome.key;

@@ -14,6 +14,7 @@ use hushvault_client::{
 #[cfg(feature = "lab")]
 use hushvault_lab::folder::Folder;
 use hushvault_protocol::text::{self, NotUtf8};
+use time::UtcDateTime;
 use zeroize::Zeroizing;
 
 use crate::piped_password;
@@ -447,6 +448,9 @@ impl Args {
             if let Some(receipt) = receipt {
                 json["receipt"] = receipt.as_str().into();
             }
+            if let Some(at) = ended.password_set_at() {
+                json["password_set_at"] = at.into();
+            }
             writeln!(out, "{json}")?;
         } else if let Some(key) = &key {
             eprintln!("{ended}");
@@ -465,6 +469,12 @@ impl Args {
     }
 }
 
+impl Ended {
+    fn password_set_at(&self) -> Option<u64> {
+        self.account.as_ref()?.password_set_at()
+    }
+}
+
 impl fmt::Display for Ended {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.outcome)?;
@@ -472,11 +482,23 @@ impl fmt::Display for Ended {
             return (self.receipt.iter())
                 .try_for_each(|_| write!(f, "\nAn earlier change is not settled."));
         };
+        if let Some(at) = self.password_set_at() {
+            let at =
+                UtcDateTime::from_unix_timestamp((at / 1000) as i64).unwrap_or(UtcDateTime::MAX);
+            let (day, (hour, minute, second)) = (at.date(), at.as_hms());
+            write!(
+                f,
+                "\nThe password is the new one of the run on {day} at {hour:02}:{minute:02}:{second:02} UTC."
+            )?;
+        }
         match (&self.receipt, &self.outcome) {
             _ if reason == Obstacle::NotSaved => write!(f, "\nName a folder with --receipts."),
             _ if matches!(
                 reason,
-                Obstacle::EarlierChange | Obstacle::MaybeChanged | Obstacle::Overtaken
+                Obstacle::EarlierChange
+                    | Obstacle::OwnChange
+                    | Obstacle::MaybeChanged
+                    | Obstacle::Overtaken
             ) =>
             {
                 write!(f, "\nThe next run will try the password that you give it.")

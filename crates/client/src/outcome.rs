@@ -104,6 +104,10 @@ pub enum Obstacle {
         "the receipt could not be saved, so the change was not sent; give the account a place for receipts that it can write to"
     )]
     NotSaved,
+    #[error(
+        "a change from this device has taken effect, though perhaps not the last one; go on with the password that was set at the time given, or with the same as before if no time is given"
+    )]
+    OwnChange,
 }
 
 impl Obstacle {

@@ -122,6 +122,7 @@ pub enum Obstacle {
     EarlierChange,
     MaybeChanged,
     NotSaved,
+    OwnChange,
 }
 
 #[uniffi::export]

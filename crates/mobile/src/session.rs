@@ -212,6 +212,10 @@ impl RawSession {
         self.watch.receipt()
     }
 
+    pub fn password_set_at(&self) -> Option<i64> {
+        self.watch.password_set_at()?.try_into().ok()
+    }
+
     /// A call that is running has done this for the one before it, and the person cannot have seen its own outcome.
     pub async fn acknowledge(&self) {
         if Arc::strong_count(&self.calls) == 1 {

@@ -461,7 +461,7 @@ impl World {
             Outcome::Unknown { .. } if matches!(op, Op::Reset(_)) => (Got::Unknown, None, None),
             // So would these, after this. An erasure is never made anew.
             Outcome::Unknown {
-                reason: Obstacle::MaybeChanged,
+                reason: Obstacle::MaybeChanged | Obstacle::OwnChange,
             } if matches!(op, Op::Enroll | Op::Owner(_, Deed::Change(_))) => {
                 (Got::Unknown, None, None)
             }

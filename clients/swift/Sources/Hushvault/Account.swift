@@ -41,6 +41,9 @@ public final class Account: Sendable {
     /// Nil if every write is settled. An app that stores receipts itself stores this once the person has seen an outcome.
     public var receipt: String? { session.receipt() }
 
+    /// After `ownChange`, when the call began whose new password is in force, in milliseconds since 1970. Nil if it is as it was.
+    public var passwordSetAt: Int64? { session.passwordSetAt() }
+
     /// Says that the person has seen the latest outcome, so the folder need not keep a receipt that it has settled.
     public func acknowledge() async { await session.acknowledge() }
 

@@ -1,30 +1,44 @@
-// Receipts in a folder, as the Rust client keeps them. Each is the name of an empty file, so none is ever half written.
+// Receipts in a folder, as the Rust client keeps them. Each is a file that is named by its hash. One that is half written
+// fails its check, and its write has not left.
 
-import { closeSync, fsyncSync, mkdirSync, openSync, readdirSync, rmSync } from "node:fs";
+import { createHash } from "node:crypto";
+import * as fs from "node:fs";
 import { join } from "node:path";
 import type { Store } from "../receipts.js";
 
+const ENDING = ".receipt";
+const fileName = (receipt: string) => createHash("sha256").update(receipt).digest("hex") + ENDING;
+
 export const folder = (path: string): Store => ({
-  list() {
-    try {
-      return readdirSync(path);
-    } catch (error) {
-      if (["ENOENT", "ENOTDIR"].includes((error as NodeJS.ErrnoException).code!)) return [];
-      throw error;
-    }
-  },
+  list: () =>
+    unlessGone(() => fs.readdirSync(path))
+      .filter((name) => name.endsWith(ENDING))
+      .flatMap((name) =>
+        unlessGone(() => [fs.readFileSync(join(path, name), "utf8")]).filter((it) => fileName(it) === name),
+      ),
   add(receipt) {
-    mkdirSync(path, { recursive: true });
-    sync(openSync(join(path, receipt), "w"));
-    if (process.platform !== "win32") sync(openSync(path, "r"));
+    fs.mkdirSync(path, { recursive: true });
+    // The same receipt may be there already, and must stay whole.
+    sync(fs.openSync(join(path, fileName(receipt)), fs.constants.O_CREAT | fs.constants.O_WRONLY), receipt);
+    if (process.platform !== "win32") sync(fs.openSync(path, "r"));
   },
-  remove: (receipt) => rmSync(join(path, receipt), { force: true }),
+  remove: (receipt) => fs.rmSync(join(path, fileName(receipt)), { force: true }),
 });
 
-function sync(file: number): void {
+function unlessGone(read: () => string[]): string[] {
   try {
-    fsyncSync(file);
+    return read();
+  } catch (error) {
+    if (["ENOENT", "ENOTDIR"].includes((error as NodeJS.ErrnoException).code!)) return [];
+    throw error;
+  }
+}
+
+function sync(file: number, text?: string): void {
+  try {
+    if (text) fs.writeFileSync(file, text);
+    fs.fsyncSync(file);
   } finally {
-    closeSync(file);
+    fs.closeSync(file);
   }
 }

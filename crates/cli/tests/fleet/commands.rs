@@ -237,12 +237,12 @@ async fn the_receipt_of_a_run_that_sent_no_change_does_not_give_the_result_of_th
             found["reason"]
                 .as_str()
                 .unwrap()
-                .contains("earlier request")
+                .contains("perhaps not the last one")
         );
     }
 }
 
-/// Root ignores permissions, so a link to itself stands for what cannot be read, and a folder for what cannot be removed.
+/// Root ignores permissions, so a link to itself stands for what cannot be read, and a pipe that turns into a folder for what cannot be removed.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_folder_of_receipts_that_cannot_be_read_or_tidied_is_named() {
     let rig = Rig::five().await;
@@ -262,9 +262,16 @@ async fn a_folder_of_receipts_that_cannot_be_read_or_tidied_is_named() {
         let has_advice = String::from_utf8_lossy(&output.stderr).contains("--receipts");
         (output.status.code().unwrap(), has_advice)
     };
-    let receipt = folder.join(lost["receipt"].as_str().unwrap());
+    let receipt = folder.read_dir().unwrap().next().unwrap().unwrap().path();
     std::fs::remove_file(&receipt).unwrap();
-    std::fs::create_dir(&receipt).unwrap();
+    let made = std::process::Command::new("mkfifo").arg(&receipt).status();
+    assert!(made.unwrap().success());
+    std::thread::spawn(move || {
+        let mut pipe = std::fs::File::create(&receipt).unwrap();
+        std::fs::remove_file(&receipt).unwrap();
+        std::fs::create_dir(&receipt).unwrap();
+        std::io::copy(&mut lost["receipt"].as_str().unwrap().as_bytes(), &mut pipe).unwrap();
+    });
     let untidied = recover();
     std::fs::rename(&folder, aside).unwrap();
     std::os::unix::fs::symlink(&folder, &folder).unwrap();

@@ -5,7 +5,7 @@ use std::io;
 use std::path::PathBuf;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -102,6 +102,12 @@ impl Account {
     /// once the person has seen the outcome.
     pub fn receipt(&self) -> Option<String> {
         self.session.receipt()
+    }
+
+    /// After [`Obstacle::OwnChange`], when the call began whose new password is in force, in milliseconds since 1970 on
+    /// this device's clock. None if the password is as it was.
+    pub fn password_set_at(&self) -> Option<u64> {
+        self.session.password_set_at()
     }
 
     /// Says that the person has seen the latest outcome, so the folder need not keep a receipt that it has settled. The
@@ -256,6 +262,8 @@ impl Account {
             // Another account may have saved one since. If the folder has become unreadable, what was read still holds.
             self.load_receipts().ok();
         }
+        let date = UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.session.set_date(date.as_millis() as u64);
         let (mut request, mut stretching) = (Some(request), None);
         let mut timer = pin!(sleep(LONGEST_SLEEP));
         poll_fn(|context| {

@@ -28,6 +28,7 @@ struct Watched {
     lost: Lost,
     /// The receipt in each case of `Lost`.
     receipts: [Option<String>; 3],
+    password_set_at: Option<u64>,
 }
 
 /// What a cancel has come between, of which the session has yet to hear.
@@ -86,6 +87,11 @@ impl Watch {
         watched.receipts[watched.lost as usize].clone()
     }
 
+    /// As [`Account::password_set_at`](super::Account::password_set_at).
+    pub fn password_set_at(&self) -> Option<u64> {
+        self.lock().password_set_at
+    }
+
     pub(super) fn take_lost(&self, begins_a_call: bool) -> Lost {
         let mut watched = self.lock();
         watched.calls += u64::from(begins_a_call);
@@ -106,6 +112,7 @@ impl Watch {
             unmarked(memory.bookmark()),
             unmarked(memory.bookmark_if_unheard()),
         ];
+        watched.password_set_at = session.password_set_at();
         watched.has_doubts = session.is_in_doubt()
             || memory.has_doubts()
             || (watched.lost == Lost::Outcome && watched.is_in_doubt);

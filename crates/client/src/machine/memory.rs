@@ -7,7 +7,7 @@ use hushvault_protocol::exchange::Share;
 use hushvault_protocol::wire::MAX_EARLIER;
 
 use super::attempt::Attempt;
-use super::bookmark::{Bookmark, Write};
+use super::bookmark::{Bookmark, Sent, Write};
 use super::operation::Intent;
 use crate::Spelling;
 
@@ -45,12 +45,16 @@ pub struct Typo {
 impl Memory {
     /// As it is once the app has had the latest outcome.
     pub fn bookmark(&self) -> Option<Bookmark> {
-        self.told.map_or(self.stored, |at| self.stored?.told(at))
+        let stored = self.stored.clone()?;
+        match self.told {
+            Some(at) => stored.told(at),
+            None => Some(stored),
+        }
     }
 
     #[cfg(feature = "driver")]
     pub fn bookmark_if_unheard(&self) -> Option<Bookmark> {
-        self.stored
+        self.stored.clone()
     }
 
     pub fn set_bookmark(&mut self, bookmark: Bookmark) {
@@ -58,7 +62,17 @@ impl Memory {
     }
 
     pub fn unmark(&mut self) {
-        self.stored = self.stored.map(Bookmark::unmarked);
+        self.stored = self.stored.take().map(Bookmark::unmarked);
+    }
+
+    /// That write had not taken effect by this version. If it never can, a long trace need not ask about it again.
+    pub fn forget_if_dead(&mut self, write: Write, present: Version) {
+        if let Some(stored) = &mut self.stored {
+            let is_dead = |it: &mut Sent| it.write == write && it.last < present;
+            let has_gone = stored.earlier.extract_if(.., is_dead).count() > 0;
+            // The app must hear that the record has moved, which a write that may yet arrive would hide.
+            stored.has_unnamed |= has_gone && stored.sent.last >= present;
+        }
     }
 
     pub fn tell(&mut self, version: Version) {
@@ -85,8 +99,8 @@ impl Memory {
 
     /// That write is settled. Earlier ones may still be in doubt.
     pub fn has_no_more_effect(&mut self, write: Write) {
-        match self.bookmark().filter(|it| it.write == write) {
-            Some(it) if it.has_others => self.unmark(),
+        match self.bookmark().filter(|it| it.sent.write == write) {
+            Some(it) if it.has_others() => self.unmark(),
             Some(_) => self.end_bookmark(),
             None => {}
         }

@@ -5,26 +5,20 @@ use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::{Version, text};
 use sha2::{Digest, Sha256};
 
-use super::bookmark::{Bookmark, Write};
+use super::bookmark::{Bookmark, Sent, Write};
 
 const FORMAT: u8 = 5;
 const LATEST: u8 = 128;
-const OTHERS: u8 = 64;
+const UNNAMED: u8 = 64;
 /// What that bit meant in version 4: the try may have been counted on a lower version than its entry's.
 const RESENT_IN_4: u8 = 64;
 const MOST_ENTRIES_IN_4: usize = 10;
 
 impl Bookmark {
     pub fn receipt(&self, binding: &Binding) -> String {
-        let (kind, name) = match self.write {
-            Write::Password(share) => (0, share.0),
-            Write::Key(share) => (1, share.0),
-            Write::Erasure(share) => (2, share.0),
-            Write::Reset(id) => (3, std::array::from_fn(|at| *id.0.get(at).unwrap_or(&0))),
-        };
-        let flags = LATEST * u8::from(self.is_latest) + OTHERS * u8::from(self.has_others);
-        let versions = [self.floor, self.first, self.last].map(|it| u32::from(it).to_be_bytes());
-        let body = [&[FORMAT, kind + flags], versions.as_flattened(), &name].concat();
+        let flags = LATEST * u8::from(self.is_latest) + UNNAMED * u8::from(self.has_unnamed);
+        let mut body = [&[FORMAT, flags][..], &u32::from(self.floor).to_be_bytes()].concat();
+        body.extend(self.writes().flat_map(Sent::entry));
         hex::encode(&body) + &hex::encode(check(FORMAT, &body, binding))
     }
 
@@ -33,16 +27,15 @@ impl Bookmark {
         let (body, given) = bytes.split_last_chunk()?;
         match body {
             [FORMAT, flags, rest @ ..] if *given == check(FORMAT, body, binding) => {
-                let (versions, name) = rest.split_last_chunk()?;
-                let ([floor, first, last], []) = versions.as_chunks() else {
+                let (floor, entries) = rest.split_first_chunk()?;
+                let ([last, earlier @ ..], []) = entries.as_chunks() else {
                     return None;
                 };
                 Some(Self {
-                    write: write(*flags, name)?,
+                    sent: Sent::parse(last)?,
+                    earlier: Option::from_iter(earlier.iter().rev().map(Sent::parse))?,
                     floor: version(floor)?,
-                    first: version(first)?,
-                    last: version(last)?,
-                    has_others: flags & OTHERS != 0,
+                    has_unnamed: flags & UNNAMED != 0,
                     is_latest: flags & LATEST != 0,
                 })
             }
@@ -59,19 +52,22 @@ impl Bookmark {
         let mut earlier: Option<Self> = None;
         for [flags, rest @ ..] in entries {
             let (last, rest) = rest.split_first_chunk()?;
-            let (last, write) = (version(last)?, write(*flags, rest.first_chunk()?)?);
+            let (name, date) = rest.split_first_chunk()?;
+            let (last, write) = (version(last)?, write(flags % RESENT_IN_4, name)?);
             let is_resent = flags & RESENT_IN_4 != 0;
             // It did not say where a reset began, and a full list may have dropped a write.
-            let has_floor = !is_resent
-                && !matches!(write, Write::Reset(_))
-                && entries.len() < MOST_ENTRIES_IN_4;
+            let has_unnamed = entries.len() >= MOST_ENTRIES_IN_4;
+            let has_floor = !is_resent && !matches!(write, Write::Reset(_)) && !has_unnamed;
             let entry = Self {
-                write,
                 floor: if has_floor { last } else { 0 },
-                first: last.saturating_sub(is_resent.into()),
-                last,
-                has_others: false,
+                has_unnamed,
                 is_latest: flags & LATEST != 0,
+                ..Self::new(Sent {
+                    write,
+                    first: last.saturating_sub(is_resent.into()),
+                    last,
+                    date: u64::from_be_bytes(*date.first_chunk()?),
+                })
             };
             earlier = Some(entry.after(earlier));
         }
@@ -79,12 +75,37 @@ impl Bookmark {
     }
 }
 
+impl Sent {
+    fn entry(&self) -> Vec<u8> {
+        let (kind, name) = match self.write {
+            Write::Password(share) => (0, share.0),
+            Write::Key(share) => (1, share.0),
+            Write::Erasure(share) => (2, share.0),
+            Write::Reset(id) => (3, std::array::from_fn(|at| *id.0.get(at).unwrap_or(&0))),
+        };
+        let [first, last] = [self.first, self.last].map(|it| u32::from(it).to_be_bytes());
+        [&[kind][..], &first, &last, &name, &self.date.to_be_bytes()].concat()
+    }
+
+    fn parse([kind, rest @ ..]: &[u8; 49]) -> Option<Self> {
+        let (first, rest) = rest.split_first_chunk()?;
+        let (last, rest) = rest.split_first_chunk()?;
+        let (name, date) = rest.split_first_chunk()?;
+        Some(Self {
+            write: write(*kind, name)?,
+            first: version(first)?,
+            last: version(last)?,
+            date: u64::from_be_bytes(*date.first_chunk()?),
+        })
+    }
+}
+
 fn version(bytes: &[u8; 4]) -> Option<Version> {
     u32::from_be_bytes(*bytes).try_into().ok()
 }
 
-fn write(flags: u8, name: &[u8; 32]) -> Option<Write> {
-    match flags % OTHERS {
+fn write(kind: u8, name: &[u8; 32]) -> Option<Write> {
+    match kind {
         0 => Some(Write::Password(Share(*name))),
         1 => Some(Write::Key(Share(*name))),
         2 => Some(Write::Erasure(Share(*name))),

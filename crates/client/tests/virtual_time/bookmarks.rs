@@ -18,16 +18,19 @@ use crate::world::{World, credentials, honest, ms, typed};
 fn whichever_of_twelve_resets_in_doubt_arrives_the_old_password_is_not_tried() {
     for (arrives, resumes) in [(0, true), (0, false), (5, false), (11, true), (11, false)] {
         let mut world = World::usual();
-        let held = Vec::from_iter((0..12).map(|_| hold_back_and_restart(&mut world, reset())));
+        let hold = |_| (hold_back_and_restart(&mut world, reset()), world.date);
+        let (held, dates): (Vec<_>, Vec<_>) = (0..12).map(hold).unzip();
         assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
         world.vault.serve(&held[arrives]);
         world.restart(Stretching::CHEAP);
         assert!(match (arrives, resumes) {
             (11, true) => resume(&mut world).name() == "changed",
             (11, false) => is_refused(&world.recover(PASSWORD), Obstacle::EarlierChange),
-            (_, true) => is_unknown(&resume(&mut world), Obstacle::MaybeChanged),
-            (_, false) => is_refused(&world.recover(PASSWORD), Obstacle::MaybeChanged),
+            (_, true) => is_unknown(&resume(&mut world), Obstacle::OwnChange),
+            (_, false) => is_refused(&world.recover(PASSWORD), Obstacle::OwnChange),
         });
+        let date = (arrives < 11).then_some(dates[arrives]);
+        assert_eq!(world.session.password_set_at(), date);
         assert_eq!(key_of(world.recover(NEW)), KEY);
         assert!(world.session.receipt().is_none() && world.vault.wrong.is_empty());
     }
@@ -43,8 +46,8 @@ fn an_app_is_not_sent_to_the_password_of_a_change_that_never_left() {
         world.conduct = honest();
         world.restart(Stretching::CHEAP);
         assert!(match resumes {
-            true => is_unknown(&resume(&mut world), Obstacle::MaybeChanged),
-            false => is_refused(&world.recover(PASSWORD), Obstacle::MaybeChanged),
+            true => is_unknown(&resume(&mut world), Obstacle::OwnChange),
+            false => is_refused(&world.recover(PASSWORD), Obstacle::OwnChange),
         });
     }
 }
@@ -83,8 +86,8 @@ fn as_version_4(world: &mut World, writes: &[fn() -> AppRequest]) -> Vec<Vec<u8>
     for write in writes {
         held.push(hold_back_and_restart(world, write()));
         let new = hex::decode(world.receipt().unwrap()).unwrap();
-        entries.push(new[1] % 64 + 128 * u8::from(held.len() == writes.len()));
-        entries.extend([&new[10..46], &1_800_000_000_000_u64.to_be_bytes()].concat());
+        entries.push(new[6] + 128 * u8::from(held.len() == writes.len()));
+        entries.extend([&new[11..47], &1_800_000_000_000_u64.to_be_bytes()].concat());
     }
     let check = Sha256::digest([&b"hushvault v4 receipt"[..], &FLEET.0, &entries, b"ana"].concat());
     *world.stored.lock().unwrap() = Some(hex::encode(entries) + &hex::encode(&check[..4]) + "\r\n");
@@ -109,7 +112,7 @@ fn a_receipt_of_version_4_gives_the_result_of_its_write() {
 
 #[test]
 fn a_receipt_of_version_4_covers_every_write_in_its_list() {
-    for (arrives, reason) in [(0, Obstacle::MaybeChanged), (2, Obstacle::EarlierChange)] {
+    for (arrives, reason) in [(0, Obstacle::OwnChange), (2, Obstacle::EarlierChange)] {
         let mut world = World::usual();
         let held = as_version_4(&mut world, &[reset, replace, change]);
         world.vault.serve(&held[arrives]);
@@ -166,7 +169,6 @@ fn a_preparation_that_hears_locked_leaves_the_tenth_try_in_doubt() {
 
 /// See journal/bugs/a-bookmark-names-one-write.md.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_person_with_no_key_learns_which_of_two_changes_in_doubt_took_effect() {
     let typo = AppRequest::Erase {
         password: typed("typo"),
@@ -188,4 +190,51 @@ fn a_person_with_no_key_learns_which_of_two_changes_in_doubt_took_effect() {
         [true; 2],
         "known issue: the bookmark has lost the first one's name"
     );
+}
+
+/// A call has no time to recall so many. Each goes on where the last stopped, even in a new process.
+#[test]
+fn the_first_of_a_hundred_resets_in_doubt_is_named_by_its_date() {
+    let mut world = World::usual();
+    let (first, date) = (hold_back_and_restart(&mut world, reset()), world.date);
+    for _ in 1..100 {
+        hold_back_and_restart(&mut world, reset_to("medlar-row-9"));
+    }
+    world.vault.serve(&first);
+    world.conduct = Box::new(|vault, call| vec![(ms(300), vault.serve(call).1)]);
+    let calls = (1..10).find(|_| {
+        world.restart(Stretching::CHEAP);
+        assert_eq!(world.recover(PASSWORD).name(), "refused");
+        world.acknowledge();
+        world.session.password_set_at() == Some(date)
+    });
+    assert!(calls > Some(1), "{calls:?}");
+    assert_eq!(key_of(world.recover(NEW)), KEY);
+    assert!(world.session.password_set_at().is_none() && world.vault.wrong.is_empty());
+}
+
+#[test]
+fn a_new_key_that_arrives_in_place_of_a_new_password_leaves_the_password_as_it_was() {
+    let mut world = World::usual();
+    let held = hold_back_and_restart(&mut world, replace());
+    hold_back_and_restart(&mut world, change());
+    world.vault.serve(&held);
+    assert!(is_refused(&world.recover(NEW), Obstacle::OwnChange));
+    assert_eq!(world.session.password_set_at(), None);
+    assert_eq!(world.recover(PASSWORD).name(), "key");
+}
+
+#[test]
+fn no_password_is_named_once_another_device_has_written() {
+    for (arrives, reason) in [(false, Obstacle::Overtaken), (true, Obstacle::MaybeChanged)] {
+        let mut world = World::usual();
+        let held = hold_back_and_restart(&mut world, change());
+        hold_back_and_restart(&mut world, reset());
+        if arrives {
+            world.vault.serve(&held);
+        }
+        (world.vault).write(Some(record("medlar-row-9", Stretching::CHEAP, KEY)));
+        assert!(is_refused(&world.recover(NEW), reason));
+        assert_eq!(world.session.password_set_at(), None);
+    }
 }

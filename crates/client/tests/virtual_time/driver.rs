@@ -294,7 +294,7 @@ async fn the_watch_has_the_receipt_of_a_write_whose_call_was_dropped_or_whose_ou
         assert!(watch.outcome_was_lost());
         // It is the same bookmark, less the mark of the latest write. The last four bytes are a check.
         let (kept, now) = (kept.try_recv().unwrap(), watch.receipt().unwrap());
-        assert_eq!((&kept[..4], &now[..4]), ("0582", "0502"));
+        assert_eq!((&kept[..4], &now[..4]), ("0580", "0500"));
         assert_eq!(kept[4..kept.len() - 8], now[4..now.len() - 8]);
         assert_eq!(
             account.erase(Password::new(PASSWORD)).await.name(),
@@ -383,7 +383,7 @@ async fn a_call_that_never_began_is_in_doubt_while_it_may_have_been_a_repeat() {
     let watch = account.watch();
     assert!(watch.outcome_was_lost());
     assert!(
-        watch.receipt().unwrap().starts_with("0502"),
+        watch.receipt().unwrap().starts_with("0500"),
         "it is still marked as the latest"
     );
 
@@ -447,7 +447,7 @@ async fn no_receipt_gives_the_result_of_a_write_during_which_an_outcome_was_lost
         swap();
         assert!(is_unknown(
             &later.resume(&receipt).await,
-            Obstacle::MaybeChanged
+            Obstacle::OwnChange
         ));
         swap();
     }
@@ -494,7 +494,7 @@ async fn a_folder_keeps_the_receipt_until_the_person_has_seen_the_outcome() {
     assert!(network.vault.lock().unwrap().wrong.is_empty());
 }
 
-/// See journal/bugs/a-receipt-that-will-not-go.md. Root ignores permissions, so a folder stands for such a file.
+/// See journal/bugs/a-receipt-that-will-not-go.md. Root ignores permissions, so the file is put back instead.
 #[tokio::test(start_paused = true)]
 async fn a_receipt_that_cannot_be_removed_refuses_one_try_and_not_all() {
     let (_, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
@@ -502,10 +502,10 @@ async fn a_receipt_that_cannot_be_removed_refuses_one_try_and_not_all() {
     let outcome = change(&mut network.process(folder.path())).await;
     assert_eq!(outcome.name(), "changed");
     let receipt = folder.path().read_dir().unwrap().next().unwrap().unwrap();
-    std::fs::remove_file(receipt.path()).unwrap();
-    std::fs::create_dir(receipt.path()).unwrap();
+    let text = std::fs::read(receipt.path()).unwrap();
     let mut account = network.process(folder.path());
     for expected in ["refused", "key", "key"] {
+        std::fs::write(receipt.path(), &text).unwrap();
         assert_eq!(account.recover(Password::new(NEXT)).await.name(), expected);
     }
 }

@@ -565,7 +565,7 @@ fn a_write_taken_up_again_does_not_claim_a_record_that_a_later_write_may_have_re
     }
     world.conduct = honest();
     // The vault holds key 2. An app that heard `changed` would encrypt its backups under key 1.
-    assert!(is_unknown(&world.call(replace(1)), Obstacle::MaybeChanged));
+    assert!(is_unknown(&world.call(replace(1)), Obstacle::OwnChange));
     assert_eq!(world.call(replace(1)).name(), "changed");
     assert_eq!(key_of(world.recover(PASSWORD)), [1; 32]);
     assert!(world.vault.wrong.is_empty());

@@ -179,7 +179,7 @@ fn a_receipt_that_is_damaged_is_invalid_and_one_that_gets_no_answer_is_unknown()
     lose_the_answer(&mut world, erase());
     world.restart(Stretching::CHEAP);
     let good = world.receipt().unwrap();
-    for receipt in ["", "zz", &good[2..], &good.replacen("82", "80", 1)].map(String::from) {
+    for receipt in ["", "zz", &good[2..], &good.replacen("80", "00", 1)].map(String::from) {
         assert_eq!(world.call(AppRequest::Resume { receipt }).name(), "invalid");
     }
     world.conduct = Box::new(|_, _| Vec::new());
@@ -208,7 +208,7 @@ fn a_change_that_is_made_again_after_a_restart_costs_no_guess_whenever_the_first
         // The new process recalls, opens, recovers and changes.
         match arrives_before {
             0..3 => assert!(is_refused(&outcome, Obstacle::EarlierChange), "{outcome:?}"),
-            3 => assert!(is_refused(&outcome, Obstacle::MaybeChanged), "{outcome:?}"),
+            3 => assert!(is_refused(&outcome, Obstacle::OwnChange), "{outcome:?}"),
             _ => assert_eq!(outcome.name(), "changed"),
         }
         assert_eq!(key_of(world.recover(NEW)), KEY);
@@ -225,7 +225,7 @@ fn a_receipt_keeps_the_earlier_of_two_changes_that_are_in_doubt() {
     let _ = hold_back_a_change(&mut world);
     world.restart(Stretching::CHEAP);
     world.conduct = deliver(0);
-    assert!(is_unknown(&resume(&mut world), Obstacle::MaybeChanged));
+    assert!(is_unknown(&resume(&mut world), Obstacle::OwnChange));
 }
 
 #[test]
@@ -241,7 +241,7 @@ fn a_receipt_does_not_answer_for_a_later_call_that_has_no_entry_in_it() {
             world.restart(Stretching::CHEAP);
             world.conduct = deliver(0);
             let reason = if has_arrived {
-                Obstacle::MaybeChanged
+                Obstacle::OwnChange
             } else {
                 world.vault.write(Some(record(NEW, Stretching::CHEAP, KEY)));
                 Obstacle::Overtaken
@@ -264,7 +264,7 @@ fn a_receipt_answers_for_a_repeat_that_was_cut_off_only_if_no_other_call_came_be
         world.restart(Stretching::CHEAP);
         world.conduct = honest();
         match is_followed {
-            true => assert!(is_unknown(&resume(&mut world), Obstacle::MaybeChanged)),
+            true => assert!(is_unknown(&resume(&mut world), Obstacle::OwnChange)),
             false => assert_eq!(resume(&mut world).name(), "changed"),
         }
     }
@@ -409,7 +409,8 @@ fn a_change_that_a_later_write_has_followed_is_never_made_anew() {
             key: BackupKey::new(KEY),
         },
     );
-    for _ in 0..3 {
+    assert!(is_unknown(&world.call(change()), Obstacle::OwnChange));
+    for _ in 0..2 {
         assert!(is_unknown(&world.call(change()), Obstacle::MaybeChanged));
     }
     assert!(world.vault.wrong.is_empty());
@@ -426,7 +427,7 @@ fn a_write_that_was_proved_against_two_versions_is_followed_by_one_to_the_second
     });
     assert_eq!(world.call(replace()).name(), "unknown");
     lose_the_answer(&mut world, erase());
-    assert!(is_unknown(&world.call(replace()), Obstacle::MaybeChanged));
+    assert!(is_unknown(&world.call(replace()), Obstacle::OwnChange));
 }
 
 #[test]
@@ -562,7 +563,7 @@ fn hearing_of_a_reset_leaves_a_change_of_the_version_that_it_made_in_doubt() {
     send_a_reset_under_the_version_that_it_made(&mut world);
     let (current, new) = (typed(NEW), typed("medlar-row-9"));
     let held = hold_back_and_restart(&mut world, AppRequest::ChangePassword { current, new });
-    assert!(is_refused(&world.recover(NEW), Obstacle::MaybeChanged));
+    assert!(is_refused(&world.recover(NEW), Obstacle::OwnChange));
     assert!(world.session.receipt().is_some());
     world.vault.serve(&held);
     assert!(is_refused(&world.recover(NEW), Obstacle::EarlierChange));
@@ -656,7 +657,7 @@ fn a_write_that_may_yet_arrive_does_not_hide_an_earlier_one_that_has() {
             let mut world = World::usual();
             lose_the_answer(&mut world, write());
             let outcome = resume_behind_a_live_reset(&mut world, is_repeated.then(write));
-            assert!(is_unknown(&outcome, Obstacle::MaybeChanged), "{outcome}");
+            assert!(is_unknown(&outcome, Obstacle::OwnChange), "{outcome}");
             world.acknowledge();
             assert!(is_unknown(&resume(&mut world), Obstacle::NotYet));
         }
@@ -668,7 +669,7 @@ fn a_change_that_may_yet_arrive_is_still_in_doubt_after_word_of_an_earlier_one()
     let mut world = World::usual();
     lose_the_answer(&mut world, replace());
     hold_back_and_restart(&mut world, change());
-    assert!(is_unknown(&resume(&mut world), Obstacle::MaybeChanged));
+    assert!(is_unknown(&resume(&mut world), Obstacle::OwnChange));
     assert_eq!(key_of(world.recover(PASSWORD)), [6; 32]);
     world.acknowledge();
     world.restart(Stretching::CHEAP);
@@ -682,7 +683,7 @@ fn a_new_key_that_arrives_after_a_try_was_refused_is_reported() {
     lose_the_answer(&mut world, reset());
     let (password, key) = (typed(NEW), BackupKey::new([6; 32]));
     let held = hold_back_and_restart(&mut world, AppRequest::ReplaceKey { password, key });
-    assert!(is_refused(&world.recover(PASSWORD), Obstacle::MaybeChanged));
+    assert!(is_refused(&world.recover(PASSWORD), Obstacle::OwnChange));
     world.vault.serve(&held);
     let (current, new) = (typed(NEW), typed("medlar-row-9"));
     let outcome = world.call(AppRequest::ChangePassword { current, new });
@@ -704,7 +705,7 @@ fn an_erasure_that_came_last_is_the_result_of_the_writes_before_it() {
 
 #[test]
 fn a_repeat_does_not_end_the_receipt_of_a_later_write_that_may_yet_arrive() {
-    let (mut world, reason) = (World::usual(), Obstacle::MaybeChanged);
+    let (mut world, reason) = (World::usual(), Obstacle::OwnChange);
     lose_the_answer(&mut world, replace());
     world.session.renew(credentials()).unwrap();
     let deliver_before = hold_back_a_change(&mut world);

@@ -60,6 +60,8 @@ impl Wish {
 struct Typed {
     wish: Wish,
     shares: Vec<Share>,
+    /// Of its calls.
+    dates: Vec<u64>,
     is_open: bool,
     /// A rival changed the password while it was on its way.
     is_excused: bool,
@@ -346,6 +348,7 @@ impl Story {
         self.typed.extend(open.is_none().then_some(Typed {
             wish,
             shares: Vec::new(),
+            dates: Vec::new(),
             is_open: true,
             is_excused: false,
             is_refused: false,
@@ -359,6 +362,7 @@ impl Story {
             _ => at_home().deadline,
         };
         let outcome = world.run(request(wish), began + patience);
+        self.typed[at].dates.push(world.date);
         if !matches!(wish, Wish::Recover(_)) {
             self.asked = [self.asked[1], at];
         }
@@ -493,7 +497,7 @@ impl Story {
         let is_done =
             (self.typed[at].shares.iter()).any(|it| self.world.vault.changed.contains(it));
         self.typed[at].is_open = matches!(outcome, Unknown { reason }
-            if *reason != Obstacle::MaybeChanged || !is_done || !matches!(self.typed[at].wish, Wish::Replace(..) | Wish::Reset(..)));
+            if !matches!(reason, Obstacle::MaybeChanged | Obstacle::OwnChange) || !is_done || !matches!(self.typed[at].wish, Wish::Replace(..) | Wish::Reset(..)));
         self.typed[at].is_refused = matches!(outcome, Refused { .. } | NoAccount);
         // After a write of its own is acknowledged, an account starts afresh.
         if matches!(outcome, Changed | Erased | Enrolled { .. } | Locked) {
@@ -511,13 +515,25 @@ impl Story {
         let changed = match (outcome, reason) {
             (Outcome::Changed, _) => Some(self.asked[1]),
             (_, Some(Obstacle::EarlierChange)) => Some(self.asked[usize::from(!writes)]),
+            (_, Some(Obstacle::OwnChange)) => (self.world.session.password_set_at())
+                .map(|date| (self.typed.iter().position(|it| it.dates.contains(&date))).unwrap()),
             _ => None,
         };
-        // The app names no password then, and so cannot name one that is gone. This person picks the right one.
+        // That takes another device's write, or an enrollment. The app names no password, and the person knows it.
         if reason == Some(Obstacle::MaybeChanged)
             && let Some(record) = &self.world.vault.record
         {
+            let vault = &self.world.vault;
+            // The first version is the enrollment.
+            let are_all_ours = usize::from(vault.version) == 1 + vault.changed.len();
+            self.check(
+                !are_all_ours,
+                "the person must choose among their own passwords",
+            );
             (self.believed, self.key) = (contents(record).0, None);
+        }
+        if reason == Some(Obstacle::OwnChange) {
+            self.key = None;
         }
         if let Some(at) = changed {
             let (Typed { wish, shares, .. }, others) = (&self.typed[at], self.others.borrow());
@@ -645,6 +661,8 @@ fn no_story_costs_a_guess_that_it_should_not_or_tells_the_app_anything_false() {
         "unknown NotYet",
         "refused EarlierChange",
         "refused Overtaken",
+        "refused OwnChange",
+        "unknown OwnChange",
         "refused MaybeChanged",
         "unknown MaybeChanged",
     ] {

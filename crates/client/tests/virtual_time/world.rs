@@ -150,6 +150,8 @@ pub struct Seen {
 
 pub struct World {
     pub now: Duration,
+    /// That of the latest request.
+    pub date: u64,
     /// The receipt that the app has stored.
     pub stored: Arc<Mutex<Option<String>>>,
     pub vault: Vault,
@@ -231,6 +233,7 @@ impl World {
         let mut random = StdRng::seed_from_u64(seed);
         let mut world = Self {
             now: Duration::ZERO,
+            date: 0,
             stored: Arc::default(),
             vault: Vault::enrolled(!seed),
             link,
@@ -332,6 +335,8 @@ impl World {
 
     /// Stops at the request's end, or leaves it as it is at `until`.
     pub fn run(&mut self, request: AppRequest, until: Duration) -> Option<Outcome> {
+        self.date += 1;
+        self.session.set_date(self.date);
         self.session
             .handle(self.now, Event::Start(request), &mut self.random);
         self.go_on(until)

@@ -56,6 +56,12 @@ impl State {
             (Step::Recalling(it), &Answer::Unseen { version }) => {
                 return self.judge(it, Fate::Unseen, version);
             }
+            (
+                Step::Tracing(it, write),
+                Answer::Unseen { .. } | Answer::Wrong { .. } | Answer::Changed,
+            ) => {
+                return self.traced(it, write, matches!(answer, Answer::Changed));
+            }
             (Step::Dating(it, fate, _), &Answer::Unseen { version }) => {
                 return self.judge(it, fate, version);
             }
@@ -64,13 +70,13 @@ impl State {
             }
             (Step::Recalling(it), Answer::Changed) => (it, Fate::Changed),
             _ => {
-                let purpose = running.recall()?;
+                let purpose = self.recall()?;
                 return self.opened(purpose, false, answer, turn);
             }
         };
         // A locked account has no version.
         let is_locked = matches!(fate, Fate::Wrong { guesses_left: 0 });
-        let resumes = running.operation.goal == Goal::Resume;
+        let resumes_latest = running.operation.goal == Goal::Resume && running.knows_latest;
         match subject {
             // What this very request has done needs no date.
             Subject::Own(_) if is_locked || !running.is_repeat => {
@@ -81,7 +87,7 @@ impl State {
                 }
             }
             _ if !is_locked => self.date(subject, fate, turn),
-            Subject::Bookmark(it) if resumes && it.is_latest => self.wrote(Outcome::Wrong {
+            Subject::Bookmark if resumes_latest => self.wrote(Outcome::Wrong {
                 guesses_left: 0,
                 is_outdated: false,
             }),
@@ -216,7 +222,8 @@ impl State {
                 if running.operation.goal != Goal::ChangePassword {
                     // The app sees which key is in force, and that is all that such a bookmark could tell it.
                     let bookmark = self.memory.bookmark();
-                    if bookmark.is_some_and(|it| it.keeps_the_password() && it.last < version) {
+                    if bookmark.is_some_and(|it| it.keeps_the_password() && it.sent.last < version)
+                    {
                         self.memory.end_bookmark();
                     }
                     return self.settle(Outcome::Key { key, guesses_left });

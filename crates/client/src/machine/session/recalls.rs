@@ -7,7 +7,7 @@ use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::wire::{Objection, Purpose};
 
 use super::State;
-use super::request::{Ending, Fate, IfAlive, Running, Step, Subject};
+use super::request::{Ending, Fate, IfAlive, Step, Subject};
 use crate::machine::Turn;
 use crate::machine::attempt::Attempt;
 use crate::machine::bookmark::{Bookmark, Verdict, Write};
@@ -15,23 +15,23 @@ use crate::machine::memory::Typo;
 use crate::machine::operation::Goal;
 use crate::{Obstacle, Outcome};
 
-impl Running {
+impl State {
     /// What to ask before the request goes on.
     pub(super) fn recall(&self) -> Option<Purpose> {
-        match self.step {
+        let running = self.running.as_ref()?;
+        match running.step {
             Step::Acting => None,
             Step::Recalling(Subject::Own(_)) => {
-                let own = self.attempt.as_ref()?;
+                let own = running.attempt.as_ref()?;
                 (own.share().map(Purpose::Recall)).or(own.write().map(Write::recall))
             }
-            Step::Recalling(Subject::Bookmark(bookmark)) => Some(bookmark.write.recall()),
+            Step::Recalling(Subject::Bookmark) => Some(self.memory.bookmark()?.sent.write.recall()),
             Step::Recalling(Subject::Typo(typo)) => Some(Purpose::Recall(typo.share)),
             Step::Dating(.., unused) => Some(Purpose::RecallReset(unused)),
+            Step::Tracing(_, write) => Some(write.recall()),
         }
     }
-}
 
-impl State {
     /// No proof goes to a version that a write in doubt may have made, since that may have another password.
     pub(super) fn guard_the_password(&mut self) {
         if let (Some(running), Some(bookmark)) = (&mut self.running, self.memory.bookmark())
@@ -43,7 +43,7 @@ impl State {
         {
             running.step = Step::Recalling(match running.try_in_doubt() {
                 Some(own) if own.last < self.highest_version => Subject::Own(IfAlive::GoOn),
-                _ => Subject::Bookmark(bookmark),
+                _ => Subject::Bookmark,
             });
         }
     }
@@ -93,10 +93,10 @@ impl State {
         running.step = Step::Acting;
         match subject {
             Subject::Own(if_alive) => self.judge_own(if_alive, fate, present),
-            Subject::Bookmark(it) if running.operation.goal == Goal::Resume => {
-                self.resumed(it, fate, present)
+            Subject::Bookmark if running.operation.goal == Goal::Resume => {
+                self.resumed(self.memory.bookmark()?, fate, present)
             }
-            Subject::Bookmark(it) => self.judge_before_a_try(it, fate, present),
+            Subject::Bookmark => self.judge_before_a_try(self.memory.bookmark()?, fate, present),
             Subject::Typo(typo) => self.judge_typo(typo, fate, present),
         }
     }
@@ -145,7 +145,7 @@ impl State {
             return None;
         }
         let reason = match others.is_some_and(|it| it.floor < present) {
-            true => Obstacle::MaybeChanged,
+            true => self.explain(Subject::Own(IfAlive::GoOn))?,
             false => Obstacle::Overtaken,
         };
         self.memory.tell(present);
@@ -155,16 +155,21 @@ impl State {
     /// The app will go by a repeat's success. So its record must be in force, with no later write on its way.
     fn took_effect_earlier(&mut self, outcome: Outcome, present: Version) -> Option<Ending> {
         let running = self.running.as_ref()?;
-        let (attempt, reason) = (running.attempt.as_ref()?, Obstacle::MaybeChanged);
+        let (attempt, goal) = (running.attempt.as_ref()?, running.operation.goal);
         let others = (self.memory.bookmark()).filter(|it| !it.is_only(attempt.write()));
+        let is_refuted = self.memory.refutes(&running.operation.intent, present);
         if !attempt.may_be_replaced_at(present)
-            && others.is_none_or(|it| it.last < present)
-            && !self.memory.refutes(&running.operation.intent, present)
+            && others.is_none_or(|it| it.sent.last < present)
+            && !is_refuted
         {
             return self.wrote(outcome);
         }
+        let reason = match is_refuted || attempt.write().is_none() {
+            true => Obstacle::MaybeChanged,
+            false => self.explain(Subject::Own(IfAlive::GoOn))?,
+        };
         self.memory.tell(present);
-        match running.operation.goal {
+        match goal {
             // These have done away with their own password, and must not be made anew.
             Goal::ChangePassword | Goal::Erase => Some(self.fail(reason)),
             _ => self.settle(Outcome::Unknown { reason }),
@@ -176,52 +181,52 @@ impl State {
         let running = self.running.as_mut()?;
         running.cleared = Some(present);
         let intent = &running.operation.intent;
-        let reason = match it.verdict(matches!(fate, Fate::Changed), present) {
+        let verdict = it.verdict(matches!(fate, Fate::Changed), present);
+        let reason = match verdict {
             Verdict::Unchanged => return None,
             Verdict::InForce if it.keeps_the_password() => return None,
-            Verdict::InForce if self.memory.sets_password_of(it.write, intent) => return None,
-            Verdict::InForce => {
-                self.memory.end_bookmark();
-                match running.knows_latest {
-                    true => Obstacle::EarlierChange,
-                    // The person may think of a later change, which never left.
-                    false => Obstacle::MaybeChanged,
-                }
-            }
+            Verdict::InForce if self.memory.sets_password_of(it.sent.write, intent) => return None,
+            Verdict::InForce if running.knows_latest => Obstacle::EarlierChange,
             Verdict::Overtaken => Obstacle::Overtaken,
-            Verdict::Unsure => Obstacle::MaybeChanged,
+            // The person may think of a later change, which never left.
+            Verdict::InForce | Verdict::Unsure => self.explain(Subject::Bookmark)?,
         };
-        self.memory.tell(present);
+        self.tell_verdict(verdict, present);
         Some(self.fail(reason))
     }
 
     /// Only the app's latest write has its result given. Any other's could be taken for that of a later call.
     fn resumed(&mut self, it: Bookmark, fate: Fate, present: Version) -> Option<Ending> {
         let verdict = it.verdict(matches!(fate, Fate::Changed), present);
-        self.memory.tell(present);
-        let reason = match (verdict, fate, it.write.recall()) {
-            (Verdict::Unsure, ..) => Obstacle::MaybeChanged,
+        let reason = match (verdict, fate, it.sent.write.recall()) {
+            (Verdict::Unsure, ..) => self.explain(Subject::Bookmark)?,
             (_, Fate::Wrong { guesses_left }, Purpose::Recall(share)) if it.is_latest => {
-                let is_outdated = it.first < present;
-                self.memory.has_no_more_effect(it.write);
+                let is_outdated = it.sent.first < present;
+                self.memory.tell(present);
+                self.memory.has_no_more_effect(it.sent.write);
                 self.memory.was_wrong(share, is_outdated);
                 return self.settle(Outcome::Wrong {
                     guesses_left,
                     is_outdated,
                 });
             }
-            (Verdict::InForce, ..) if it.is_latest => return self.wrote(success(it.write)),
-            (Verdict::InForce, ..) => {
-                self.memory.end_bookmark();
-                Obstacle::MaybeChanged
-            }
+            (Verdict::InForce, ..) if it.is_latest => return self.wrote(success(it.sent.write)),
+            (Verdict::InForce, ..) => self.explain(Subject::Bookmark)?,
             (Verdict::Unchanged, ..) => Obstacle::NotYet,
             (Verdict::Overtaken, ..) => Obstacle::Overtaken,
         };
+        self.tell_verdict(verdict, present);
         self.settle(match verdict {
             Verdict::Overtaken if it.is_latest => Outcome::Refused { reason },
             _ => Outcome::Unknown { reason },
         })
+    }
+
+    fn tell_verdict(&mut self, verdict: Verdict, present: Version) {
+        match verdict {
+            Verdict::InForce => self.memory.end_bookmark(),
+            _ => self.memory.tell(present),
+        }
     }
 
     /// While the record is the same, so is the verdict. Otherwise the request goes on as a new try.

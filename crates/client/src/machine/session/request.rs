@@ -1,5 +1,6 @@
 //! The request in progress: its states, its start and its ends.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use hushvault_protocol::Version;
@@ -8,7 +9,7 @@ use hushvault_protocol::wire::Purpose;
 
 use super::{Asked, State};
 use crate::machine::attempt::Attempt;
-use crate::machine::bookmark::Bookmark;
+use crate::machine::bookmark::{Bookmark, Write};
 use crate::machine::memory::Typo;
 use crate::machine::operation::{Goal, Operation};
 use crate::machine::timing::TICKET_LIFE;
@@ -27,6 +28,8 @@ pub struct Running {
     pub knows_latest: bool,
     /// As of this version, no write in doubt has made its password wrong.
     pub cleared: Option<Version>,
+    /// Which of the bookmark's writes were done at this version, as far as it has asked.
+    pub traced: (Version, HashMap<Write, bool>),
     /// What it needs a ticket for.
     pub purpose: Purpose,
     pub started: Duration,
@@ -42,13 +45,16 @@ pub enum Step {
     Recalling(Subject),
     /// That answer had no version. A recall of this unused id hears the present one.
     Dating(Subject, Fate, ResetId),
+    /// That fate did not show whose record is in force, so it asks about this write too.
+    Tracing(Subject, Write),
 }
 
 #[derive(Clone, Copy)]
 pub enum Subject {
     /// The request's attempt, and what to do if that may yet take effect.
     Own(IfAlive),
-    Bookmark(Bookmark),
+    /// The bookmark's last write.
+    Bookmark,
     /// An earlier try with the same password.
     Typo(Typo),
 }
@@ -125,15 +131,17 @@ impl Running {
 
 impl State {
     pub(super) fn restore(&mut self, stored: Bookmark) {
-        let own = self.memory.bookmark();
-        self.memory
-            .set_bookmark(own.map_or(stored, |own| own.merged(stored)));
+        self.memory.set_bookmark(match self.memory.bookmark() {
+            Some(own) => own.merged(stored),
+            None => stored,
+        });
     }
 
     pub(super) fn start(&mut self, request: AppRequest, turn: &mut Turn) -> Option<Ending> {
         self.abandon();
         if !request.only_looks() {
             self.memory.outcome_arrived(true);
+            self.password_set_at = None;
         }
         if let AppRequest::Resume { receipt } = &request {
             let Some(stored) = Bookmark::parse(receipt, &self.binding) else {
@@ -153,7 +161,7 @@ impl State {
         };
         let (purpose, attempt) = (operation.purpose(), self.memory.take_up(&operation.intent));
         let subject = match &attempt {
-            _ if operation.goal == Goal::Resume => self.memory.bookmark().map(Subject::Bookmark),
+            _ if operation.goal == Goal::Resume => Some(Subject::Bookmark),
             Some(_) => (purpose == Purpose::Exchange).then_some(Subject::Own(IfAlive::GoOn)),
             None => self.memory.typo(&operation.intent).map(Subject::Typo),
         };
@@ -186,6 +194,7 @@ impl State {
             attempt,
             knows_latest,
             cleared,
+            traced: Default::default(),
             purpose,
             started: turn.now,
             clock: Clock::Stopped {
@@ -202,7 +211,8 @@ impl State {
             return false;
         }
         let own = attempt.and_then(Attempt::write);
-        let other = (self.memory.bookmark()).filter(|it| it.is_latest && own != Some(it.write));
+        let other =
+            (self.memory.bookmark()).filter(|it| it.is_latest && own != Some(it.sent.write));
         other.is_none_or(|it| self.store(it.unmarked()))
     }
 

@@ -9,7 +9,7 @@ use hushvault_protocol::wire::{Open, Purpose};
 use super::request::{Clock, Ending};
 use super::{Asked, State};
 use crate::machine::attempt::{Attempt, MOST_FINISHES};
-use crate::machine::bookmark::Bookmark;
+use crate::machine::bookmark::{Bookmark, Sent};
 use crate::machine::held_password::Need;
 use crate::machine::timing::{TELL_AFTER, TELL_SILENCE_AFTER, Work};
 use crate::machine::{Effect, Stretch, Turn};
@@ -28,6 +28,7 @@ impl State {
             });
         }
         self.guard_the_password();
+        let recall = self.recall();
         let running = self.running.as_mut()?;
         running.retries.reopen_at.take_if(|at| *at <= turn.now);
         let has_ticket =
@@ -35,7 +36,7 @@ impl State {
         if has_ticket && running.is_preparing() {
             return Some(Ending::Prepared);
         }
-        let (recall, purpose, early) = (running.recall(), running.purpose, false);
+        let (purpose, early) = (running.purpose, false);
         if self.asked.is_none() && running.retries.reopen_at.is_none() {
             let exactly = match purpose {
                 Purpose::Exchange if running.retries.needs_current => Purpose::CurrentExchange,
@@ -173,8 +174,14 @@ impl State {
         let sealed = held.ticket.seal(&finish, turn.bytes());
         let last = held.record.map_or(0, |record| record.version);
         let first = attempt.first.min(last);
-        if let Some(write) = attempt.write()
-            && !self.store(Bookmark::new(write, first, last).after(self.memory.bookmark()))
+        let sent = attempt.write().map(|write| Sent {
+            write,
+            first,
+            last,
+            date: self.date,
+        });
+        if let Some(sent) = sent
+            && !self.store(Bookmark::new(sent).after(self.memory.bookmark()))
         {
             return Some(self.fail(Obstacle::NotSaved));
         }

@@ -41,6 +41,9 @@ class Account(
     /** Null if every write is settled. An app that stores receipts itself stores this once the person has seen an outcome. */
     val receipt: String? get() = session.receipt()
 
+    /** After `OWN_CHANGE`, when the call began whose new password is in force, in milliseconds since 1970. Null if it is as it was. */
+    val passwordSetAt: Long? get() = session.passwordSetAt()
+
     /** Says that the person has seen the latest outcome, so the folder need not keep a receipt that it has settled. */
     suspend fun acknowledge() = session.acknowledge()
 
