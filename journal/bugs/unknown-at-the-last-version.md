@@ -4,7 +4,7 @@
 
 **Cause.** A loser's second `finish` heard that the account can take no further record. That speaks for one `finish` alone, so the client gave up in doubt about the first.
 
-**Fix.** It recalls the try. If that is unseen, every copy is either dead or has the same flaw, and the result is `invalid`.
+**Fix.** It recalls the try. If that is unseen, every copy is either dead or has the same flaw, and the result is `invalid`. The first fix left resets out, as a later review found. They are recalled likewise.
 
 **Cost.** One more commit, for such a write.
 

@@ -230,7 +230,7 @@ export class Run {
       case "invalid":
         session.tickets.drop();
         if (sent.copies === 1 || answer.objection === "other_key") return objected(answer.objection);
-        if (!isTry || answer.objection !== "too_many_changes") throw new Stop("overtaken");
+        if (!name || answer.objection !== "too_many_changes") throw new Stop("overtaken");
         // Every copy under this version has the same flaw, and a recall shows whether an earlier one did more.
         return (await this.#recall(attempt, sent)) ?? objected(answer.objection);
       case "locked":

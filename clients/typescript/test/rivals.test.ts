@@ -41,9 +41,9 @@ test("a change of password goes on as if it had begun after its rival", async ()
 });
 
 test("a write that loses the last version to a rival is invalid, unless it made that version", async () => {
-  for (const hasWon of [false, true]) {
+  for (const [hasWon, resets] of [false, true].flatMap((it) => [[it], [it, true]])) {
     const { result } = await race(
-      (account) => account.replaceKey(OLD, NEW_KEY),
+      resets ? reset : (account) => account.replaceKey(OLD, NEW_KEY),
       (vault, earlier, heard) => {
         if (earlier > 0) return ANSWER.tooManyChanges;
         hasWon ? vault.serve(heard) : vault.store(OLD, KEY);

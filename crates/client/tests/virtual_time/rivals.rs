@@ -236,7 +236,8 @@ fn a_wrong_try_that_is_recalled_within_its_call_reports_the_count_that_it_left()
 
 #[test]
 fn a_write_that_loses_the_last_version_to_a_rival_is_invalid_unless_it_made_that_version() {
-    for (has_won, result) in [(false, "invalid"), (true, "changed")] {
+    let ends = [(false, "invalid"), (true, "changed")];
+    for ((has_won, result), resets) in ends.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut world = World::usual();
         world.conduct = at_finish(move |vault, call, earlier| {
             match (earlier, has_won) {
@@ -251,7 +252,10 @@ fn a_write_that_loses_the_last_version_to_a_rival_is_invalid_unless_it_made_that
             Some(vault.serve(call).1)
         });
         let (password, key) = (typed(PASSWORD), BackupKey::new([6; 32]));
-        let outcome = world.call(AppRequest::ReplaceKey { password, key });
+        let outcome = world.call(match resets {
+            true => crate::repeats::reset(),
+            false => AppRequest::ReplaceKey { password, key },
+        });
         assert_eq!((outcome.name(), world.session.receipt()), (result, None));
     }
 }

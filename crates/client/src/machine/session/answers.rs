@@ -260,7 +260,9 @@ impl State {
                 })
             }
             // Every copy under this version has the same flaw, and a recall shows whether an earlier one did more.
-            (Deed::Try { .. }, Answer::Invalid(Objection::TooManyChanges)) if *unsettled > 1 => {
+            (Deed::Try { .. } | Deed::Reset(_), Answer::Invalid(Objection::TooManyChanges))
+                if *unsettled > 1 =>
+            {
                 self.ticket = None;
                 self.recall_own(IfAlive::Reject)
             }
