@@ -68,6 +68,9 @@ const DENIALS: Record<Denial, string> = {
   expired: "the token has expired; get a new one",
   early: "the token is not valid yet; check the account service's clock",
   long_lived: "the token expires more than 24 hours from now; issue shorter ones",
+  bad_scope:
+    "a scope must list some of status, enroll, recover, change, erase, reset and delete, with one space between them",
+  out_of_scope: "the token's scope does not allow this call; get one that does from the account service",
 };
 
 const OBJECTIONS: Record<Objection, string> = {

@@ -4,7 +4,7 @@ import { fromTrueFleet, type Attempt, type Sent, type Try } from "./attempt.js";
 import { bookmarkOf, covering, keepsThePassword, names, verdictOn, type Bookmark } from "./bookmark.js";
 import { toFailure, type Call } from "./call.js";
 import type { Intent } from "./memory.js";
-import { Stop, objected, recovered, type Outcome } from "./outcome.js";
+import { Stop, denied, objected, recovered, type Outcome } from "./outcome.js";
 import type { Answer } from "./protocol/messages.js";
 import { spellingShown } from "./protocol/pepper.js";
 import { isSameCost } from "./protocol/fleet.js";
@@ -233,6 +233,10 @@ export class Run {
         if (!name || answer.objection !== "too_many_changes") throw new Stop("overtaken");
         // Every copy under this version has the same flaw, and a recall shows whether an earlier one did more.
         return (await this.#recall(attempt, sent)) ?? objected(answer.objection);
+      // The scope is in the ticket, so every box denies every copy of this `Finish`.
+      case "denied":
+        if (sent.copies === 1 && answer.denial === "out_of_scope") return denied(answer.denial);
+        throw new Stop(denied(answer.denial));
       case "locked":
         throw new Stop({ result: "locked" });
       case "allowance_spent":

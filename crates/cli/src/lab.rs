@@ -7,7 +7,7 @@ use anyhow::Result;
 use hushvault_lab::folder::{Folder, Layout};
 
 use crate::make::{Cost, split_sites};
-use crate::{bench, check, many, simulate, up};
+use crate::{bench, check, simulate, token, up};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -18,9 +18,7 @@ pub enum Command {
     /// Start or stop boxes of that fleet, and have its custodians change the seats. It may be run again.
     Resize(up::Resize),
     /// Print an app's credentials, standing in for the account service.
-    Token(many::Token),
-    /// Run JSON requests from standard input, one a line, concurrently.
-    Batch(many::Args),
+    Token(token::Args),
     /// Make a folder with all that a fleet on other machines needs.
     LayOut(LayOut),
     /// Run a command that dies with the given parent. `up` starts its boxes through this.
@@ -47,8 +45,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Demo => up::demo(),
         Command::Up(args) => up::run(&args),
         Command::Resize(args) => up::resize(&args),
-        Command::Token(args) => many::token(args),
-        Command::Batch(args) => many::batch(&args),
+        Command::Token(args) => token::run(args),
         Command::LayOut(args) => lay_out(&args),
         Command::Tethered(args) => up::tethered(&args),
         Command::Bench(args) => bench::run(&args),

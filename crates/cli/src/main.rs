@@ -5,6 +5,7 @@
 extern crate hushvault_ops;
 
 mod arguments;
+mod batch;
 #[cfg(feature = "lab")]
 mod bench;
 mod ceremony;
@@ -15,8 +16,6 @@ mod help;
 #[cfg(feature = "lab")]
 mod lab;
 mod make;
-#[cfg(feature = "lab")]
-mod many;
 mod operate;
 mod orders;
 mod pepper;
@@ -27,6 +26,8 @@ mod prompt;
 mod seats;
 #[cfg(feature = "lab")]
 mod simulate;
+#[cfg(feature = "lab")]
+mod token;
 mod tpm;
 #[cfg(feature = "lab")]
 mod up;
@@ -68,6 +69,8 @@ enum Command {
     Delete(person::Args),
     /// Print who has enrolled, guessed wrong, recovered and so on, as one JSON object a line.
     Events(events::Args),
+    /// Run JSON requests from standard input, one a line, concurrently.
+    Batch(batch::Args),
     /// Make a chip, a key or a charter.
     #[command(subcommand)]
     Make(make::Thing),
@@ -115,6 +118,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Repair(args) => person::repair(&args),
         Command::Delete(args) => person::delete(&args),
         Command::Events(args) => events::run(&args),
+        Command::Batch(args) => batch::run(&args),
         Command::Make(thing) => make::run(thing),
         Command::Pepper(command) => pepper::run(command),
         Command::Found(args) => ceremony::found(args),

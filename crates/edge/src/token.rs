@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use ed25519_dalek::{Signer, SigningKey};
+use hushvault_protocol::scope::Scope;
 use hushvault_protocol::token::{IssuerKey, Issuers, kid};
 use hushvault_protocol::{AccountId, FleetId, secret_bytes};
 use serde::{Deserialize, Serialize};
@@ -59,14 +60,29 @@ impl Issuer {
         valid: Range<Duration>,
         id: [u8; 12],
     ) -> String {
+        self.mint_scoped(fleet, account, valid, id, Scope::ALL)
+    }
+
+    /// Likewise, for only some operations.
+    pub fn mint_scoped(
+        &self,
+        fleet: &FleetId,
+        account: &AccountId,
+        valid: Range<Duration>,
+        id: [u8; 12],
+        scope: Scope,
+    ) -> String {
         let header = json!({"alg": "EdDSA", "kid": kid(&self.0.verifying_key())});
-        let claims = json!({
+        let mut claims = json!({
             "sub": account.as_str(),
             "aud": hex::encode(fleet.0),
             "iat": valid.start.as_secs(),
             "exp": valid.end.as_secs(),
             "jti": BASE64.encode(id),
         });
+        if scope != Scope::ALL {
+            claims["scope"] = scope.to_string().into();
+        }
         let signed = format!(
             "{}.{}",
             BASE64.encode(header.to_string()),

@@ -250,3 +250,32 @@ fn a_signature_whose_nonce_has_small_order_is_refused() {
     let token = format!("{signed}.{}", BASE64.encode(signature.to_bytes()));
     assert_eq!(denial(&token), Some(Denial::Forged));
 }
+
+#[test]
+fn a_scope_that_is_not_a_string_of_known_words_allows_nothing() {
+    let verify = |scope: Value| {
+        let claims = json!({"sub": "ana", "aud": FLEET, "iat": 1000, "exp": 1060, "scope": scope});
+        let token = sign(&json!({"alg": "EdDSA", "kid": kid(1)}), &claims);
+        let bearer = issuers(&[1]).unwrap().verify(&token, &FLEET, at(1001));
+        bearer.map(|it| it.scope.to_string())
+    };
+    assert_eq!(
+        verify(json!("delete enroll")).unwrap(),
+        "status enroll delete"
+    );
+    for bad in json!([
+        null,
+        "",
+        " ",
+        "Status",
+        "status,delete",
+        "all",
+        ["status"],
+        7
+    ])
+    .as_array()
+    .unwrap()
+    {
+        assert_eq!(verify(bad.clone()), Err(Denial::BadScope), "{bad}");
+    }
+}

@@ -178,7 +178,7 @@ fn distances(status: Option<&Status>, trips: &[RoundTrip]) -> Registry {
 
 type Reading = fn(&LogStatus) -> i64;
 
-const FOR_EACH_LOG: [(&str, &str, Reading); 21] = [
+const FOR_EACH_LOG: [(&str, &str, Reading); 22] = [
     ("log_leader", "The leader's seat, or -1", |log| {
         log.leader.map_or(-1, i64::from)
     }),
@@ -260,6 +260,11 @@ const FOR_EACH_LOG: [(&str, &str, Reading); 21] = [
         "log_allowance_refilled",
         "Wrong guesses that time has given back to the allowance",
         |log| log.refilled as i64,
+    ),
+    (
+        "log_deletions_refilled",
+        "Deletions that time has given back to their budget",
+        |log| log.refilled_deletions as i64,
     ),
     (
         "log_charged_by_erasures",

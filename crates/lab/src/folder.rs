@@ -21,13 +21,14 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use hushvault_chip::{ChipError, ChipKey, HeldChip};
 use hushvault_client::Client;
-use hushvault_client::pepper::PepperSecret;
+use hushvault_client::pepper::{Pepper, PepperSecret};
 use hushvault_edge::pass::{Credentials, Pass, PassSecret};
 use hushvault_edge::token::Issuer;
 use hushvault_kernel::charter::Charter;
 use hushvault_ops::factory::Factory;
 use hushvault_ops::pepper;
 use hushvault_protocol::fleet::{FleetFile, Gateway, Stretching};
+use hushvault_protocol::scope::Scope;
 use hushvault_protocol::{AccountId, FleetId};
 
 pub use self::layout::{Layout, Member, Place};
@@ -234,6 +235,7 @@ impl Folder {
                 .transpose()?,
             issuer: self.issuer()?,
             passes: self.pass_secret()?,
+            scope: Scope::ALL,
         })
     }
 
@@ -342,10 +344,15 @@ pub struct AccountService {
     issuer: Issuer,
     passes: PassSecret,
     pepper: Option<PepperSecret>,
+    scope: Scope,
 }
 
 impl AccountService {
     pub const LIFETIME: Duration = Duration::from_secs(3600);
+
+    pub fn scoped(self, scope: Scope) -> Self {
+        Self { scope, ..self }
+    }
 
     /// A new token, with a pass of its own.
     pub fn credentials(&self, account: &AccountId) -> Credentials {
@@ -361,18 +368,20 @@ impl AccountService {
         id: [u8; 12],
     ) -> Credentials {
         let expiry = valid.end;
-        let token = self.issuer.mint_with_id(&self.fleet, account, valid, id);
+        let token = (self.issuer).mint_scoped(&self.fleet, account, valid, id, self.scope);
         // A pass travels in the clear, and must not give the token's id away.
         let hash = blake3::hash(token.as_bytes());
         let pass = Pass::new(
             expiry.as_secs(),
             std::array::from_fn(|at| hash.as_bytes()[at]),
         );
+        // Clients want a pepper in all credentials. A job that has no use for the true one must not learn it.
+        let pepper = |secret: &PepperSecret| match self.scope.needs_the_pepper() {
+            true => secret.pepper_of(&self.fleet, account),
+            false => Pepper::new(rand::random()),
+        };
         Credentials {
-            pepper: self
-                .pepper
-                .as_ref()
-                .map(|secret| secret.pepper_of(&self.fleet, account)),
+            pepper: self.pepper.as_ref().map(pepper),
             ..self.passes.credentials(pass, token)
         }
     }

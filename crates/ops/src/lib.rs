@@ -6,11 +6,13 @@ pub mod output;
 
 pub mod admin;
 pub mod attest;
+pub mod batch;
 pub mod ceremony;
 pub mod events;
 pub mod factory;
 pub mod files;
 pub mod issuer;
+pub mod machine;
 pub mod operate;
 pub mod pepper;
 pub mod probe;

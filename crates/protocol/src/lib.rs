@@ -20,6 +20,7 @@ mod kem;
 pub mod pace;
 pub mod pepper;
 pub mod reset;
+pub mod scope;
 pub mod signature;
 pub mod signed_file;
 pub mod symmetric;

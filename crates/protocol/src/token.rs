@@ -11,9 +11,11 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::de::{DeserializeOwned, IgnoredAny};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::Value;
 
 use crate::arithmetic::{Arithmetic, Library, only};
+use crate::scope::Scope;
 use crate::signature::Signer;
 use crate::{AccountId, FleetId, public_bytes};
 
@@ -46,6 +48,7 @@ pub struct Bearer {
     pub account: AccountId,
     pub fingerprint: Fingerprint,
     pub issuer: IssuerName,
+    pub scope: Scope,
     /// When the token is valid, in seconds since the Unix epoch. Its start is a floor under the time of day.
     pub valid: Range<u64>,
 }
@@ -75,6 +78,14 @@ pub enum Denial {
     Early,
     #[error("the token expires more than 24 hours from now; issue shorter ones")]
     LongLived,
+    #[error(
+        "a scope must list some of status, enroll, recover, change, erase, reset and delete, with one space between them"
+    )]
+    BadScope,
+    #[error(
+        "the token's scope does not allow this call; get one that does from the account service"
+    )]
+    OutOfScope,
 }
 
 /// The issuers whose tokens a fleet accepts. Several let an old key and its successor overlap.
@@ -175,7 +186,7 @@ impl Issuers {
             .ok_or(Denial::UnknownKey)?;
         let claims: Claims = decode_json(parts.claims)?;
         let valid = claims.check(fleet, now)?;
-        let account = claims.account()?;
+        let (scope, account) = (claims.scope()?, claims.account()?);
 
         // Both the decoding and the check are strict, so a signature has one spelling and one fingerprint.
         let signature = BASE64.decode(parts.signature).map_err(|_| Denial::Forged)?;
@@ -186,6 +197,7 @@ impl Issuers {
                 account,
                 fingerprint,
                 issuer: name_of(issuer),
+                scope,
                 valid,
             },
             signed: (parts.signed.as_bytes(), signature),
@@ -273,6 +285,9 @@ struct Claims {
     exp: f64,
     nbf: Option<f64>,
     iat: Option<f64>,
+    /// A `null` is `Some`, since a service that has slipped must not allow everything.
+    #[serde(default, deserialize_with = "present")]
+    scope: Option<Value>,
 }
 
 impl Claims {
@@ -301,6 +316,11 @@ impl Claims {
         Some((date - CLOCK_SLACK.as_secs_f64()).max(self.exp - MAX_LIFETIME.as_secs_f64()))
     }
 
+    fn scope(&self) -> Result<Scope, Denial> {
+        let parse = |words: &Value| words.as_str().ok_or(Denial::BadScope)?.parse();
+        self.scope.as_ref().map_or(Ok(Scope::ALL), parse)
+    }
+
     fn account(self) -> Result<AccountId, Denial> {
         AccountId::new(self.sub).map_err(|_| Denial::Malformed)
     }
@@ -321,6 +341,10 @@ impl Audience {
             Self::Many(names) => names.iter().any(is_fleet),
         }
     }
+}
+
+fn present<'a, D: Deserializer<'a>>(claim: D) -> Result<Option<Value>, D::Error> {
+    Value::deserialize(claim).map(Some)
 }
 
 fn decode_json<T: DeserializeOwned>(part: &str) -> Result<T, Denial> {

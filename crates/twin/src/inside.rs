@@ -83,8 +83,8 @@ pub fn look_inside(keys: &Keys, call: &[u8]) -> Option<(AnswerKey, Asking)> {
             Some((unsealed.answers, Asking::Open(unsealed.message?.purpose)))
         }
         Envelope::Finish(envelope) => {
-            let (ticket, unsealed) = crate::calls::Ticket::open(keys, envelope)?;
-            let version = ticket.record.map(|record| record.version);
+            let (mut ticket, unsealed) = crate::calls::Ticket::open(keys, envelope)?;
+            let version = ticket.take_record().map(|record| record.version);
             let finish = Asking::Finish(unsealed.message?.into(), version);
             Some((unsealed.answers, finish))
         }

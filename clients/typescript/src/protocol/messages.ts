@@ -23,7 +23,7 @@ const ANSWERS = [
 // prettier-ignore
 const DENIALS = [
   "malformed", "algorithm", "unknown_key", "forged", "other_fleet", "other_account", "expired", "early",
-  "long_lived",
+  "long_lived", "bad_scope", "out_of_scope",
 ] as const;
 // prettier-ignore
 const OBJECTIONS = [

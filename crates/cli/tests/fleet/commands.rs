@@ -338,8 +338,8 @@ async fn a_local_fleets_folder_stands_in_for_its_file_and_the_credentials() {
 fn the_help_groups_the_commands_and_there_are_completions_and_man_pages() {
     let help = succeed(&mut hushvault(["--help"]), "");
     let groups = Vec::from_iter(help.split("\n\n").filter(|part| part.starts_with("For ")));
-    assert_eq!(groups.len(), 6, "{help}");
-    assert!(groups[1].contains("custodians:") && groups[1].contains("\n  order "));
+    assert_eq!(groups.len(), 7, "{help}");
+    assert!(groups[2].contains("custodians:") && groups[2].contains("\n  order "));
     assert!(succeed(&mut hushvault(["completions", "bash"]), "").contains("--password-stdin"));
     let folder = tempfile::tempdir().unwrap();
     succeed(hushvault(["man"]).arg(folder.path()), "");

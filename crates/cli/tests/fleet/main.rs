@@ -25,6 +25,7 @@ mod procedures;
 mod released;
 mod rig;
 mod running_box;
+mod scopes;
 mod small;
 mod soak;
 mod ssh;

@@ -108,6 +108,10 @@ pub const LOGS_IN_FIRST_SYNC: usize = 2;
 pub const REFILL_TIME: Duration = Duration::from_secs(3 * 3600);
 /// It comes in this many steps, and so once a minute.
 pub(crate) const REFILL_STEPS: u64 = 180;
+/// Likewise for the founders' deletions. By default that is 30 million a year, or 1% of 3 billion accounts.
+pub(crate) const DELETIONS_REFILL_TIME: Duration = Duration::from_secs(120 * 24 * 3600);
+/// One every hour, since a box that restarts begins its wait again.
+pub(crate) const DELETIONS_REFILL_STEPS: u64 = 120 * 24;
 
 // Requests and the proposer.
 

@@ -10,7 +10,7 @@ use hushvault_protocol::wire::{
 };
 use hushvault_protocol::{EnrollmentId, MAX_VERSION, Version};
 
-use super::ticket::{Opened, Precedence, Ticket};
+use super::ticket::{Opened, Precedence, Subject, Ticket};
 use super::{Call, Content, Line, Step, Waiting};
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::command::{Attempt, Change, Enrollment, Matched, Milestone, Successor};
@@ -31,7 +31,7 @@ pub(super) fn exchanges(calls: &[Call]) -> Vec<Option<Finished>> {
         else {
             return None;
         };
-        let (Finish::Try(typed), Some(opened)) = (&**finish, &ticket.record) else {
+        let (Finish::Try(typed), Subject::Record(opened)) = (&**finish, &ticket.subject) else {
             return None;
         };
         let binding = Binding {
@@ -79,7 +79,7 @@ pub(super) fn start(
     let head = Some(std::mem::take(&mut ticket.head)).filter(|_| current);
     let (keys, account) = (&*line.keys, ticket.account);
     let recall = |id| Ok((Operation::Read(Read::Recall(id)), Waiting::Answer));
-    let request = match (finish, ticket.record.take()) {
+    let request = match (finish, ticket.take_record()) {
         (Finish::Try(_) | Finish::Reset(_), None)
         | (Finish::Enroll(_) | Finish::Delete, Some(_)) => Err(Objection::OtherTicket),
         (Finish::Try(typed), _) if keys.hash(&typed.account) != account => {

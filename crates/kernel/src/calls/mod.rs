@@ -232,6 +232,9 @@ fn unseal_opens(keys: &Keys, circumstances: Circumstances, calls: &[&[u8]]) -> V
 fn unseal_finish(keys: &Keys, circumstances: Circumstances, envelope: FinishEnvelope) -> Opening {
     let (ticket, Unsealed { message, answers }) = Ticket::open(keys, envelope)?;
     let message = message.map(|finish| {
+        if !ticket.scope.may_finish(&finish) {
+            return Err(Denial::OutOfScope);
+        }
         Ok(Content::Finish {
             current: ticket.is_current(circumstances),
             ticket,
@@ -250,6 +253,9 @@ fn check_bearer(
     // The name is the app's. Whoever could choose it by choosing the token would get ten guesses for each.
     if bearer.account != open.account {
         return Err(Denial::OtherAccount);
+    }
+    if !bearer.scope.may_open(open.purpose) {
+        return Err(Denial::OutOfScope);
     }
     let ticket = Ticket::new(circumstances, keys.hash(&open.account), &bearer);
     Ok(Content::Open(ticket, open.purpose, bearer.valid.end))

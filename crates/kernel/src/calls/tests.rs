@@ -3,6 +3,7 @@
 mod batches;
 mod reads;
 mod rollback;
+mod scopes;
 
 use std::time::{Duration, UNIX_EPOCH};
 

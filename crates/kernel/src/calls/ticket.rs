@@ -6,6 +6,7 @@ use hushvault_protocol::envelope::{self, FinishEnvelope, TICKET_ROOM, TicketKey,
 use hushvault_protocol::exchange::{BoxExchange, WrappedKey};
 use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::reset::ResetCheck;
+use hushvault_protocol::scope::Scope;
 use hushvault_protocol::token::{Bearer, Fingerprint, IssuerName};
 use hushvault_protocol::wire::Finish;
 use hushvault_protocol::{EnrollmentId, Version};
@@ -33,12 +34,22 @@ pub(crate) struct Ticket {
     pub account: AccountHash,
     /// Admission ranks a `finish` by this token's use, so saved-up tickets gain nothing.
     pub token: Fingerprint,
-    pub record: Option<Box<Opened>>,
+    pub scope: Scope,
+    pub subject: Subject,
     pub precedence: Precedence,
-    /// Makes its key a new one, if it has no exchange to do that.
-    pub nonce: Option<[u8; 32]>,
     /// The account's, if that fits. Otherwise it is empty, and the box that finishes reads the disk.
     pub head: TicketHead,
+}
+
+/// What makes a ticket's key a new one.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) enum Subject {
+    /// Until it is issued.
+    #[default]
+    None,
+    Record(Box<Opened>),
+    /// In a ticket for a write, which has no exchange.
+    Nonce([u8; 32]),
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -84,9 +95,9 @@ impl Ticket {
             issuer: bearer.issuer,
             account,
             token: bearer.fingerprint,
-            record: None,
+            scope: bearer.scope,
+            subject: Subject::None,
             precedence: Precedence::None,
-            nonce: None,
             head: TicketHead::default(),
         }
     }
@@ -105,6 +116,13 @@ impl Ticket {
         let key_of =
             |ticket: &Self| -> TicketKey { keys.ticket_key(&Zeroizing::new(encode(ticket))) };
         keys.envelopes.finish(envelope, key_of)
+    }
+
+    pub fn take_record(&mut self) -> Option<Box<Opened>> {
+        match std::mem::take(&mut self.subject) {
+            Subject::Record(opened) => Some(opened),
+            Subject::None | Subject::Nonce(_) => None,
+        }
     }
 
     pub fn is_current(&self, at: Circumstances) -> bool {

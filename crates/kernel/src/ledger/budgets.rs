@@ -8,7 +8,7 @@
 //! has erased it, so an erasure charges the account's wrong tries again, and nothing refunds that.
 //!
 //! Strangers can guess at accounts of their own, so the allowance also refills, a step at a time, up to the founders'
-//! figure. `requests/refilling.rs` paces the steps.
+//! figure. So do the deletions, far more slowly. `requests/refilling.rs` paces the steps.
 //!
 //! Accounts can be picked for one log, so the extra writes are not divided. A change needs a fence in every lane, and
 //! by those each log knows what the others have spent.
@@ -24,7 +24,9 @@ use super::lanes::LaneHead;
 use super::tallies::Tallies;
 use super::versions::DELETED;
 use crate::base::LOGS;
-use crate::base::tuning::{REFILL_STEPS, REFILL_TIME};
+use crate::base::tuning::{
+    DELETIONS_REFILL_STEPS, DELETIONS_REFILL_TIME, REFILL_STEPS, REFILL_TIME,
+};
 use crate::charter::Charter;
 use crate::charter::budget::{Budget, PerBudget};
 use crate::keys::{AccountHash, Keys, TryId};
@@ -51,6 +53,8 @@ pub(crate) struct Totals {
     pub refunds_left: Option<u64>,
     /// The extra writes of the other logs, as far as their fences in this lane show them.
     pub extra_writes_elsewhere: u64,
+    /// How many deletions time has given back.
+    pub refilled_deletions: u64,
 }
 
 impl Totals {
@@ -205,19 +209,40 @@ impl Ledger {
 
     /// If a refill would change anything: how long it must come after the last, and what it does.
     pub(crate) fn next_refill(&self, keys: &Keys) -> Option<(Duration, Refill)> {
-        let totals = &self.standing.totals;
-        let full = keys.founding().charter.allowance / LOGS as u64;
-        let step = full.div_ceil(REFILL_STEPS);
+        let (wait, step, fits) = self.step(Budget::Allowance, (REFILL_TIME, REFILL_STEPS), keys)?;
+        let has_refunded = (self.standing.totals.refunds_left).is_some_and(|left| left < step);
+        let (guesses, refunds) = (if fits { step } else { 0 }, step);
+        (fits || has_refunded).then_some((wait, Refill { guesses, refunds }))
+    }
+
+    pub(crate) fn next_refill_of_deletions(&self, keys: &Keys) -> Option<(Duration, u64)> {
+        let pace = (DELETIONS_REFILL_TIME, DELETIONS_REFILL_STEPS);
+        let (wait, step, fits) = self.step(Budget::Deletions, pace, keys)?;
+        fits.then_some((wait, step))
+    }
+
+    /// Of a budget that refills in this time and so many steps: the wait for one, its size, and whether as much is spent.
+    fn step(
+        &self,
+        budget: Budget,
+        (time, steps): (Duration, u64),
+        keys: &Keys,
+    ) -> Option<(Duration, u64, bool)> {
+        let full = keys.founding().charter.granted(budget) / LOGS as u64;
+        let step = full.div_ceil(steps);
         // A top-up is for once, and does not come back.
-        let topped_up = self.granted(Budget::Allowance).saturating_sub(full);
-        let fits = totals.spent[Budget::Allowance as usize].saturating_sub(topped_up) >= step;
-        let has_refunded = totals.refunds_left.is_some_and(|left| left < step);
-        (full > 0 && (fits || has_refunded)).then(|| {
-            let guesses = if fits { step } else { 0 };
-            let wait = REFILL_TIME.mul_f64(step as f64 / full as f64);
-            let refunds = step;
-            (wait, Refill { guesses, refunds })
-        })
+        let topped_up = self.granted(budget).saturating_sub(full);
+        let fits = self.standing.totals.spent[budget as usize].saturating_sub(topped_up) >= step;
+        (full > 0).then(|| (time.mul_f64(step as f64 / full as f64), step, fits))
+    }
+
+    pub(super) fn refill_deletions(&mut self, so_far: Committed<u64>, keys: &Keys) {
+        if *so_far == self.standing.totals.refilled_deletions
+            && let Some((_, step)) = self.next_refill_of_deletions(keys)
+        {
+            self.standing.totals.refilled_deletions += step;
+            (self.standing.totals).spend(Budget::Deletions, -step.cast_signed());
+        }
     }
 
     /// The number makes a copy, or one that a host has held back, worth nothing.

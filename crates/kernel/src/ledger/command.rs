@@ -53,6 +53,8 @@ pub(crate) enum Command {
     #[serde(serialize_with = "Attempt::encode")]
     #[serde(deserialize_with = "Attempt::decode")]
     Prove(Attempt),
+    /// To any log. It names how many deletions have come back before it.
+    RefillDeletions(u64),
 }
 
 impl Command {
@@ -65,7 +67,7 @@ impl Command {
             Self::Enact(_) | Self::Refund(_) | Self::Refill(_) | Self::Dateline(_) => false,
             Self::Wait(_) | Self::HoldCopy(_) | Self::Close(_) => false,
             Self::Forget(_) | Self::EndGeneration(_) | Self::Sweep(_) => false,
-            Self::Recall(_) | Self::Takeover(_) => false,
+            Self::Recall(_) | Self::Takeover(_) | Self::RefillDeletions(_) => false,
         }
     }
 

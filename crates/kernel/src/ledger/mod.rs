@@ -192,6 +192,7 @@ impl Ledger {
             }
             CommittedCommand::Enact(command) => self.enact(command),
             CommittedCommand::Refill(number) => self.refill(number, keys),
+            CommittedCommand::RefillDeletions(so_far) => self.refill_deletions(so_far, keys),
             CommittedCommand::Sweep(step) => self.sweep(*step),
             CommittedCommand::Dateline(line) => self.take_dateline(line),
             _ => return None,

@@ -121,6 +121,9 @@ pub struct LogStatus {
     pub refunds: u64,
     /// The guesses that time has given back to the allowance.
     pub refilled: u64,
+    /// Likewise to the budget for deletions. Release 0.1.0 left it out.
+    #[serde(default)]
+    pub refilled_deletions: u64,
     pub charged_by_erasures: u64,
     /// This log's part of each budget, and how much of that is spent.
     pub granted: PerBudget,

@@ -378,6 +378,7 @@ impl Replica {
             objection: self.objection.clone(),
             refunds: totals.refunded,
             refilled: totals.refilled,
+            refilled_deletions: totals.refilled_deletions,
             charged_by_erasures: totals.charged_by_erasures,
             granted: Budget::ALL.map(|budget| self.ledger.granted(budget)),
             spent: totals.spent,

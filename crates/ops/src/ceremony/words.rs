@@ -327,6 +327,12 @@ impl Display for Words<'_, Statement> {
             let spent = status.spent(budget);
             writeln!(f, "{name}: {spent} of {} {verb}.", charter.granted(budget))?;
         }
+        if let earlier @ 1.. = status.total(|log| log.refilled_deletions) {
+            writeln!(
+                f,
+                "Earlier deletions, which time has given back to their budget: {earlier}."
+            )?;
+        }
         writeln!(f, "Last reopened in era {}.", status.era)?;
         if charter.tpm.is_some() {
             let count = status.inexact_reopenings;

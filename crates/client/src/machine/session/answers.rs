@@ -7,6 +7,7 @@
 use hushvault_edge::envelope::SealedCall;
 use hushvault_edge::exchange::ClientExchange;
 use hushvault_protocol::envelope::Ticket;
+use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::{Aim, Answer, Objection, Purpose};
 
 use super::recalls::success;
@@ -287,6 +288,12 @@ impl State {
                 self.ticket = None;
                 self.settle(Outcome::Invalid {
                     reason: flaw.to_string(),
+                })
+            }
+            // The scope is in the ticket, so every box denies every copy of this `Finish`.
+            (_, Answer::Denied(denial @ Denial::OutOfScope)) if *unsettled <= 1 => {
+                self.settle(Outcome::Denied {
+                    reason: denial.to_string(),
                 })
             }
             // Another box may have had a copy while the token was still good.

@@ -31,6 +31,7 @@ impl Siege {
         let mut bench = Bench::empty();
         let mut charter = bench.cx.charter.clone();
         charter.allowance /= SCALE;
+        charter.deletions = DELETIONS * LOGS as u64;
         let (seed, tenure) = (Seed::new([0; 32]), Tenure::default());
         bench.cx.keys = Arc::new(Keys::new(&Membership {
             seed,
@@ -261,4 +262,47 @@ fn a_wrong_try_that_reaches_every_lane_stays_charged_once_though_its_first_refun
     assert_eq!(bench.logs[HOME].ledger.standing(account()), Ok(9));
     bench.tidy_up();
     assert_eq!(bench.logs.iter().map(spent).sum::<u64>(), 1);
+}
+
+/// A log's part, which comes back at one a day.
+const DELETIONS: u64 = 120;
+
+#[test]
+fn deletions_come_back_in_120_days_and_no_sooner_whatever_hosts_repeat() {
+    let (mut siege, mut names) = (Siege::new(), 1_u64..);
+    let mut drain = |siege: &mut Siege| {
+        let mut made = 0;
+        while !siege.bench.logs[0].ledger.is_spent(Budget::Deletions) {
+            let mut account = crate::keys::AccountHash::unused(0);
+            account.0[..8].copy_from_slice(&names.next().unwrap().to_le_bytes());
+            siege.rule_on(
+                0,
+                Command::Delete(crate::ledger::command::Deletion(account)),
+            );
+            made += 1;
+        }
+        made
+    };
+    let pass_days = |siege: &mut Siege, days| {
+        for _ in 0..24 * days {
+            siege.bench.cx.now += Duration::from_secs(3599);
+            siege.pass_a_second();
+            let so_far = siege.bench.logs[0]
+                .ledger
+                .standing
+                .totals
+                .refilled_deletions;
+            siege.rule_on(0, Command::RefillDeletions(so_far.wrapping_sub(1)));
+        }
+    };
+    pass_days(&mut siege, 200);
+    assert_eq!(
+        drain(&mut siege),
+        DELETIONS,
+        "a quiet time saves nothing up"
+    );
+    pass_days(&mut siege, 30);
+    assert!((29..=31).contains(&drain(&mut siege)));
+    pass_days(&mut siege, 200);
+    assert_eq!(drain(&mut siege), DELETIONS);
 }

@@ -1,33 +1,31 @@
-//! Standing in for the account service and for many people: `token` and `batch`.
+//! `hushvault token`, which stands in for the account service.
 
-use std::io;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use hushvault_lab::batch::Batch;
 use hushvault_lab::folder::Folder;
 use hushvault_ops::pepper::OtherSecret;
 use hushvault_ops::probe::OTHER_SECRET;
 use hushvault_protocol::AccountId;
-
-#[derive(clap::Args)]
-pub struct Token {
-    /// The fleet's folder.
-    #[arg(long)]
-    dir: PathBuf,
-    /// The account's name.
-    account: String,
-}
+use hushvault_protocol::scope::Scope;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The fleet's folder.
     #[arg(long)]
     dir: PathBuf,
+    /// Allow only some of status, enroll, recover, change, erase, reset and delete, separated by commas.
+    #[arg(long, value_name = "WORDS")]
+    scope: Option<String>,
+    /// The account's name.
+    account: String,
 }
 
-pub fn token(args: Token) -> Result<ExitCode> {
+pub fn run(args: Args) -> Result<ExitCode> {
+    let scope = args
+        .scope
+        .map_or(Ok(Scope::ALL), |it| it.replace(',', " ").parse())?;
     let accounts = match Folder::at(&args.dir)?.account_service() {
         Err(error) if error.is::<OtherSecret>() => {
             eprintln!("denied: {error}");
@@ -35,17 +33,9 @@ pub fn token(args: Token) -> Result<ExitCode> {
         }
         other => other?,
     };
-    let credentials = accounts.credentials(&AccountId::new(args.account)?);
+    let credentials = accounts
+        .scoped(scope)
+        .credentials(&AccountId::new(args.account)?);
     println!("{}", credentials.expose());
-    Ok(ExitCode::SUCCESS)
-}
-
-pub fn batch(args: &Args) -> Result<ExitCode> {
-    let runtime = tokio::runtime::Runtime::new()?;
-    Batch::new(&Folder::at(&args.dir)?)?.run(
-        runtime.handle().clone(),
-        io::stdin(),
-        io::stdout().lock(),
-    )?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,0 +1,89 @@
+//! What a token allows. Its claim `scope` lists that in words with spaces between them, as in RFC 8693.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::token::Denial;
+use crate::wire::{Aim, Finish, Purpose};
+
+/// A set of operations. Each includes the status, which its answers would show anyway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scope(u8);
+
+const ENROLL: u8 = 1;
+const RECOVER: u8 = 2;
+const CHANGE: u8 = 4;
+const ERASE: u8 = 8;
+const RESET: u8 = 16;
+const DELETE: u8 = 32;
+
+const WORDS: [(&str, u8); 7] = [
+    ("status", 0),
+    ("enroll", ENROLL),
+    ("recover", RECOVER),
+    ("change", CHANGE),
+    ("erase", ERASE),
+    ("reset", RESET),
+    ("delete", DELETE),
+];
+
+impl Scope {
+    /// Of a token without the claim.
+    pub const ALL: Self = Self(ENROLL | RECOVER | CHANGE | ERASE | RESET | DELETE);
+
+    /// Whether it allows any call that involves a password, and so the pepper.
+    pub fn needs_the_pepper(self) -> bool {
+        self.has_any(!DELETE)
+    }
+
+    /// A ticket is given only if the scope allows some use of it.
+    pub fn may_open(self, purpose: Purpose) -> bool {
+        match purpose {
+            Purpose::Status => true,
+            Purpose::Write => self.has_any(ENROLL | DELETE),
+            Purpose::Reset => self.has_any(RESET),
+            Purpose::Exchange
+            | Purpose::CurrentExchange
+            | Purpose::Recall(_)
+            | Purpose::RecallReset(_) => self.has_any(RECOVER | CHANGE | ERASE | RESET),
+        }
+    }
+
+    pub fn may_finish(self, finish: &Finish) -> bool {
+        self.has_any(match finish {
+            Finish::Try(typed) => match typed.aim {
+                Aim::Recover | Aim::RecoverAgain => RECOVER,
+                Aim::Change(_) => CHANGE,
+                Aim::Erase => ERASE,
+            },
+            Finish::Enroll(_) => ENROLL,
+            Finish::Reset(_) => RESET,
+            Finish::Delete => DELETE,
+        })
+    }
+
+    fn has_any(self, operations: u8) -> bool {
+        self.0 & operations != 0
+    }
+}
+
+/// An unknown word is an error, so that a slip shows at once.
+impl FromStr for Scope {
+    type Err = Denial;
+
+    fn from_str(words: &str) -> Result<Self, Denial> {
+        words.split(' ').try_fold(Self(0), |scope, word| {
+            let known = WORDS.iter().find(|(name, _)| *name == word);
+            Ok(Self(scope.0 | known.ok_or(Denial::BadScope)?.1))
+        })
+    }
+}
+
+impl fmt::Display for Scope {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let included = WORDS.iter().filter(|(_, bit)| self.0 & bit == *bit);
+        f.write_str(&Vec::from_iter(included.map(|(name, _)| *name)).join(" "))
+    }
+}
