@@ -1,7 +1,7 @@
 //! Looks for a time that depends on a secret in the vector code, by Welch's t between two classes of inputs.
 //!
 //! It fails if it notices a difference, or misses a planted one. The argument is the number of samples for each test.
-//! With `library` after that, it times the library in the same way.
+//! It times each kind of vector code that the processor has, or the one named after that: `IFMA`, `AVX2` or `library`.
 //! The simulator's example of this name times a whole box, on the path that a box would choose.
 
 #[path = "../../sim/src/timing/statistics.rs"]
@@ -53,12 +53,18 @@ fn guess(is_right: bool, are_zero: bool) -> Terms {
 }
 
 fn main() -> ExitCode {
-    let Some(vectors) = unchecked_vectors() else {
-        println!("SKIPPED: this processor has no AVX-512 IFMA.");
-        return ExitCode::SUCCESS;
-    };
-    let is_control = std::env::args().nth(2).is_some_and(|it| it == "library");
-    let path = Checked::new((!is_control).then_some(vectors));
+    let wanted = std::env::args().nth(2);
+    let mut has_failed = wanted.as_deref() == Some("library") && fails(&Checked::new(None));
+    for (name, vectors) in unchecked_vectors() {
+        if wanted.as_ref().is_none_or(|it| it == name) {
+            println!("With {name}:");
+            has_failed |= fails(&Checked::new(Some(vectors)));
+        }
+    }
+    ExitCode::from(u8::from(has_failed))
+}
+
+fn fails(path: &Checked) -> bool {
     let points = [false; 8].map(|it| MontgomeryPoint::mul_base(&scalar(it)).0);
     let mut leaks = is_noticed(
         "X25519: a key of zeros, or any",
@@ -95,5 +101,5 @@ fn main() -> ExitCode {
             )
         },
     );
-    ExitCode::from(u8::from(leaks || !sees))
+    leaks || !sees
 }

@@ -1,4 +1,4 @@
-//! A box's curve arithmetic: vector code where the processor has AVX-512 IFMA, and `curve25519-dalek` elsewhere.
+//! A box's curve arithmetic: vector code where the processor has AVX-512 IFMA or AVX2, and `curve25519-dalek` elsewhere.
 //!
 //! Both give the same bytes, beneath the one copy of the protocol's logic in `hushvault-protocol`. A wrong result
 //! would make a right password wrong, and silently spend a guess. So the vector code has these safeguards:
@@ -11,9 +11,13 @@
 //! | `examples/timing.rs` | looks for a time that depends on a secret |
 //! | `tests/curves` | the published vectors, and whole tries on both paths |
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 mod checked;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
+#[cfg(target_arch = "x86_64")]
+mod multipliers;
 pub mod trial;
 
 use std::sync::LazyLock;
@@ -31,7 +35,8 @@ pub type Candidate = Box<dyn Arithmetic + Send + Sync>;
 pub fn arithmetic() -> &'static Checked {
     static CHOSEN: LazyLock<Checked> = LazyLock::new(|| {
         let is_wanted = std::env::var_os(OPT_OUT).is_none();
-        Checked::new(is_wanted.then(unchecked_vectors).flatten())
+        let fastest = is_wanted.then(|| unchecked_vectors().next()).flatten();
+        Checked::new(fastest.map(|(_, vectors)| vectors))
     });
     &CHOSEN
 }
@@ -41,11 +46,13 @@ pub fn state() -> State {
     arithmetic().state()
 }
 
-/// The vector code by itself, whatever the environment says. `None` if the processor lacks the instructions.
-pub fn unchecked_vectors() -> Option<Candidate> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(vectors) = ifma::Vectors::new() {
-        return Some(Box::new(vectors));
-    }
-    None
+/// Each kind of vector code that this processor can run, by name, whatever the environment says. The fastest is first.
+pub fn unchecked_vectors() -> impl Iterator<Item = (&'static str, Candidate)> {
+    let kinds: &[fn() -> Option<(_, Candidate)>] = &[
+        #[cfg(target_arch = "x86_64")]
+        || Some(("IFMA", Box::new(ifma::vectors::Vectors::new()?))),
+        #[cfg(target_arch = "x86_64")]
+        || Some(("AVX2", Box::new(avx2::vectors::Vectors::new()?))),
+    ];
+    kinds.iter().filter_map(|make| make())
 }

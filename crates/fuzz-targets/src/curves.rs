@@ -5,12 +5,16 @@ use hushvault_protocol::arithmetic::Library;
 
 use crate::Target;
 
-pub struct Curves(Candidate);
+pub struct Curves(Vec<Candidate>);
 
-/// Without AVX-512 IFMA, this compares only the library's batches with its lone calls.
+/// Without vectors, this compares only the library's batches with its lone calls.
 impl Default for Curves {
     fn default() -> Self {
-        Self(unchecked_vectors().unwrap_or(Box::new(Library)))
+        let mut kinds = Vec::from_iter(unchecked_vectors().map(|(_, vectors)| vectors));
+        if kinds.is_empty() {
+            kinds.push(Box::new(Library));
+        }
+        Self(kinds)
     }
 }
 
@@ -20,8 +24,10 @@ impl Target for Curves {
     }
 
     fn run(&mut self, input: &[u8]) -> bool {
-        let agrees = trial::agrees(&*self.0, input);
-        assert_ne!(agrees, Some(false), "the library gives other bytes");
-        agrees.is_some()
+        self.0.iter().all(|kind| {
+            let agrees = trial::agrees(&**kind, input);
+            assert_ne!(agrees, Some(false), "the library gives other bytes");
+            agrees.is_some()
+        })
     }
 }

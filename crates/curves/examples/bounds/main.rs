@@ -4,18 +4,30 @@
 //! copy that could drift. Each lemma takes any limbs within the bounds of its arguments' types. It claims that no
 //! instruction overflows, that the result is within the bound of its type, and that its value is right modulo p.
 
-#[allow(dead_code)]
-mod field {
-    include!("../../src/ifma/field.rs");
+#![allow(dead_code, clippy::duplicate_mod)]
 
-    /// A child, so that it sees the limbs.
-    pub mod lemmas;
+#[path = "../../src/multipliers.rs"]
+mod multipliers;
+
+#[path = "."]
+mod ifma {
+    use crate::multipliers::ifma as multiplier;
+    pub mod field;
+    mod vector;
+    #[path = "../../src/vectors/words.rs"]
+    mod words;
 }
-mod vector;
-#[allow(dead_code)]
-#[path = "../../src/ifma/words.rs"]
-mod words;
+
+#[path = "."]
+mod avx2 {
+    use crate::multipliers::avx2 as multiplier;
+    pub mod field;
+    mod vector;
+    #[path = "../../src/vectors/words.rs"]
+    mod words;
+}
 
 fn main() {
-    field::lemmas::print();
+    ifma::field::lemmas::print();
+    avx2::field::lemmas::print();
 }

@@ -1,23 +1,25 @@
-//! Stands in for `src/ifma/vector.rs`. In place of running an instruction, it writes it down for the solver.
+//! Stands in for `src/vectors/vector.rs`. In place of running an instruction, it writes it down for the solver.
 //! No arithmetic crosses cells, so one cell stands for all eight.
 
 use std::cell::RefCell;
 use std::fmt;
 
+pub use super::multiplier::*;
+
 thread_local! {
     /// Each value's definition, or `None` for an input.
     pub static VALUES: RefCell<Vec<Option<String>>> = const { RefCell::new(Vec::new()) };
-    /// All that went into the multiplier, which drops bits above the 52nd.
-    pub static FACTORS: RefCell<Vec<V>> = const { RefCell::new(Vec::new()) };
+    /// All that went into a multiplier, with the most that it takes.
+    pub static FACTORS: RefCell<Vec<(V, u64)>> = const { RefCell::new(Vec::new()) };
     /// The unknown factors that were multiplied together.
     pub static PRODUCTS: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Avx512;
+pub struct Cpu;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct V(pub Avx512, Value);
+pub struct V(pub Cpu, Value);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Value {
@@ -47,23 +49,20 @@ impl fmt::Display for V {
 pub fn value(definition: impl Into<Option<String>>) -> V {
     VALUES.with_borrow_mut(|values| {
         values.push(definition.into());
-        V(Avx512, Value::Numbered(values.len() - 1))
+        V(Cpu, Value::Numbered(values.len() - 1))
     })
 }
 
-/// The low and high halves of a product. They are any numbers of 52 bits that depend on the factors alone, which
-/// includes the true ones and keeps the problem linear. Only the carry's product with 19 needs to be exact.
+/// The low and high halves of a product. They are any numbers within their bounds that depend on the factors alone,
+/// which includes the true ones and keeps the problem linear.
 pub fn halves(a: V, b: V) -> [String; 2] {
     let factors = format!("{} {}", a.min(b), a.max(b));
-    if let Value::Constant(19) = a.min(b).1 {
-        return ["mod", "div"].map(|half| format!("({half} (* {factors}) {})", 1u64 << 52));
-    }
     PRODUCTS.with_borrow_mut(|products| products.push(factors.clone()));
     ["low", "high"].map(|half| format!("({half} {factors})"))
 }
 
 impl V {
-    pub fn splat(cpu: Avx512, n: u64) -> V {
+    pub fn splat(cpu: Cpu, n: u64) -> V {
         V(cpu, Value::Constant(n))
     }
 
@@ -79,8 +78,8 @@ impl V {
         value(format!("(bvor {self} {b})"))
     }
 
-    pub fn times(self, n: i64) -> V {
-        value(format!("(times {self} (constant {}))", n as u64))
+    pub fn times(self, n: u8) -> V {
+        value(format!("(times {self} (constant {n}))"))
     }
 
     pub fn shl(self, n: usize) -> V {
@@ -95,6 +94,11 @@ impl V {
         value(format!("(remainder {self} (constant {}))", 1u64 << n))
     }
 
+    pub fn add_small(self, b: V, c: V) -> V {
+        FACTORS.with_borrow_mut(|factors| factors.extend([b, c].map(|it| (it, (1 << 26) - 1))));
+        value(format!("(add {self} (times {b} {c}))"))
+    }
+
     pub fn add_low(self, b: V, c: V) -> V {
         self.add_half(b, c, 0)
     }
@@ -104,7 +108,7 @@ impl V {
     }
 
     fn add_half(self, b: V, c: V, half: usize) -> V {
-        FACTORS.with_borrow_mut(|factors| factors.extend([b, c]));
+        FACTORS.with_borrow_mut(|factors| factors.extend([(b, MAX_FACTOR), (c, MAX_FACTOR)]));
         value(format!("(add {self} {})", halves(b, c)[half]))
     }
 }
@@ -121,8 +125,8 @@ macro_rules! outside_the_proof {
 }
 
 outside_the_proof! {
-    V::new(_: Avx512, _: [u64; 8]) -> V;
-    V::cells(self) -> [u64; 8];
+    V::new(_: Cpu, _: [u64; CELLS]) -> V;
+    V::cells(self) -> [u64; CELLS];
     V::permute(self, _: V, _: V) -> V;
     V::is(self, _: u64) -> Mask;
     Mask::choose(self, _: V, _: V) -> V;

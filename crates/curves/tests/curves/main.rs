@@ -1,4 +1,4 @@
-//! Every test runs on the library, and on the vector code too if the processor has AVX-512 IFMA.
+//! Every test runs on the library, and on each kind of vector code that the processor can run.
 
 mod hostile;
 mod published;
@@ -8,10 +8,10 @@ use hushvault_curves::{Candidate, unchecked_vectors};
 use hushvault_protocol::arithmetic::Library;
 
 fn paths() -> impl Iterator<Item = Candidate> {
-    let vectors = unchecked_vectors();
-    if vectors.is_none() {
-        eprintln!("the vector code is not tested: this processor has no AVX-512 IFMA");
-    }
+    let vectors = unchecked_vectors().map(|(name, vectors)| {
+        eprintln!("with {name}:");
+        vectors
+    });
     std::iter::once(Box::new(Library) as Candidate).chain(vectors)
 }
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
 
+use super::super::vector::{CUT, FACTORS, LEAST_LOW, PRODUCTS, V, VALUES, halves, value};
+use super::super::words::Words;
 use super::{Bound, Fe, Negatable, Negated, Product, Sum, Tight};
-use crate::vector::{FACTORS, PRODUCTS, V, VALUES, halves, value};
-use crate::words::Words;
 
 const P: &str = "57896044618658097711785492504343953926634992332820282019728792003956564819949";
 
@@ -116,9 +116,7 @@ impl Given {
     }
 
     fn claim(self, name: &str, theory: &str, mut claims: Vec<String>) {
-        let fits = |cell: &str, bits: u32| {
-            format!("(at-most {cell} (constant {}))", u64::MAX >> (64 - bits))
-        };
+        let fits = |cell: &str, most: u64| format!("(at-most {cell} (constant {most}))");
         let mut facts = vec![theory.to_owned()];
         let mut no_overflow = Vec::new();
         for (n, definition) in VALUES.take().into_iter().enumerate() {
@@ -126,19 +124,30 @@ impl Given {
                 Some(definition) => format!("(define-fun v{n} () Cell {definition})"),
                 None => format!("(declare-const v{n} Cell)"),
             });
-            no_overflow.push(fits(&format!("v{n}"), 64));
+            no_overflow.push(fits(&format!("v{n}"), u64::MAX));
         }
-        no_overflow.extend(FACTORS.take().iter().map(|it| fits(&it.to_string(), 52)));
+        no_overflow.extend(
+            FACTORS
+                .take()
+                .iter()
+                .map(|(it, most)| fits(&it.to_string(), *most)),
+        );
         claims.push(format!("(and {})", no_overflow.join(" ")));
         let halves = BTreeSet::from_iter(PRODUCTS.take())
             .into_iter()
-            .flat_map(|of| ["low", "high"].map(|half| fits(&format!("({half} {of})"), 52)));
+            .flat_map(|of| {
+                let (below, most) = (-LEAST_LOW, (1u64 << CUT) - 1);
+                [
+                    format!("(<= (- {below}) (low {of}) {most})"),
+                    fits(&format!("(high {of})"), (1 << 52) - 1),
+                ]
+            });
         facts.extend(halves.chain(self.0).map(|it| format!("(assert {it})")));
 
         let facts = facts.join("\n");
         let ask = |answer: &str, question: &str| {
             println!("(reset)\n{facts}\n(assert {question})");
-            println!("(echo \"{answer} expected: {name}\")\n(check-sat)");
+            println!("(echo \"{answer} expected: {name}, cut at bit {CUT}\")\n(check-sat)");
         };
         // Premises that contradicted each other would prove anything.
         ask("sat", "true");
@@ -168,7 +177,7 @@ fn number<B>(a: Fe<B>) -> String {
 fn product(a: Fe, b: &[V]) -> String {
     let terms = (0..5 * b.len()).map(|n| (n % 5, n / 5)).map(|(i, j)| {
         let [low, high] = halves(a.0[i], b[j]);
-        weighted(i + j, &format!("(+ {low} (* {} {high}))", 1u64 << 52))
+        weighted(i + j, &format!("(+ {low} (* {} {high}))", 1u64 << CUT))
     });
     format!("(+ {})", terms.collect::<String>())
 }

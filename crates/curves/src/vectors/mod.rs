@@ -1,4 +1,4 @@
-//! [`Arithmetic`] on vectors of eight *cells*, with AVX-512's 52-bit multiplier. Read from `vector` upwards:
+//! [`Arithmetic`] on vectors. It is compiled twice: within `ifma` and within `avx2`. Read from `vector` upwards:
 //! `words`, `field`, then `ladder` or `point`, `table`, `encoding` and `lone`.
 //!
 //! No branch and no address depends on a secret. Secrets live only on the stack, which [`wiped`] clears, and in the results.
@@ -11,7 +11,7 @@ mod point;
 mod table;
 #[cfg(all(test, target_os = "linux"))]
 mod tests;
-mod vector;
+pub(super) mod vector;
 mod words;
 
 use std::collections::VecDeque;
@@ -26,7 +26,7 @@ use hushvault_protocol::signature::Signer;
 use self::encoding::{decode_edwards, decode_ristretto, encode_edwards, encode_ristretto};
 use self::point::{Point, add, biased};
 use self::table::{Table, sums, table};
-use self::vector::{Avx512, kernel};
+use self::vector::{CELLS, Cpu, detect, kernel};
 use self::words::Words;
 
 /// More than any operation uses of the stack, which a test checks.
@@ -35,7 +35,7 @@ const STACK: usize = 64 << 10;
 const SIGNERS: usize = 64;
 
 pub struct Vectors {
-    cpu: Avx512,
+    cpu: Cpu,
     g: Table,
     m: Table,
     n: Table,
@@ -46,10 +46,13 @@ pub struct Vectors {
 
 impl Vectors {
     pub fn new() -> Option<Self> {
-        let cpu = fearless_simd::Level::new().as_avx512()?;
-        let g = decode_edwards(cpu, &Words::new(cpu, &[ED25519_BASEPOINT_COMPRESSED.0; 8]));
+        let cpu = detect()?;
+        let g = decode_edwards(
+            cpu,
+            &Words::new(cpu, &[ED25519_BASEPOINT_COMPRESSED.0; CELLS]),
+        );
         let [m, n] = [M.encoding, N.encoding]
-            .map(|mask| decode_ristretto(cpu, &Words::new(cpu, &[mask; 8])).1);
+            .map(|mask| decode_ristretto(cpu, &Words::new(cpu, &[mask; CELLS])).1);
         Some(Self {
             cpu,
             g: table(cpu, &g),
@@ -67,7 +70,7 @@ impl Vectors {
             return table.clone();
         }
         let negative = (-signer.key().to_edwards()).compress().0;
-        let negative = decode_edwards(cpu, &Words::new(cpu, &[negative; 8]));
+        let negative = decode_edwards(cpu, &Words::new(cpu, &[negative; CELLS]));
         let table = Arc::new(table(cpu, &negative));
         signers.push_front((key, table.clone()));
         signers.truncate(SIGNERS);
@@ -102,8 +105,8 @@ impl Arithmetic for Vectors {
 
 kernel! {
     /// A call takes two cells: an even one for `Z`, and the next for `V`.
-    fn z_and_v(cpu: Avx512, vectors: &Vectors, calls: &[Terms]) -> [Option<[Bytes; 2]>; 4] {
-        let (mut points, mut digits, mut masks) = ([[0; 32]; 8], [[0; 32]; 8], [[Scalar::ZERO]; 8]);
+    fn z_and_v(cpu: Cpu, vectors: &Vectors, calls: &[Terms]) -> [Option<[Bytes; 2]>; CELLS / 2] {
+        let (mut points, mut digits, mut masks) = ([[0; 32]; CELLS], [[0; 32]; CELLS], [[Scalar::ZERO]; CELLS]);
         for (at, call) in calls.iter().enumerate() {
             points.as_chunks_mut().0[at] = [call.x, call.l];
             digits.as_chunks_mut().0[at] = [biased::<4>(&call.y); 2];
@@ -112,10 +115,10 @@ kernel! {
         let (is_valid, decoded) = decode_ristretto(cpu, &Words::new(cpu, &points));
         let points = vectors.n_point.or_if(is_valid, &decoded);
         let (masks, identity) = (sums(cpu, [&vectors.m], &masks[..2 * calls.len()]), Point::identity(cpu));
-        let blinded = add(cpu, &points, &masks.permute(&identity, [0, 8, 2, 8, 4, 8, 6, 8]));
-        let multiply = if calls.len() == 1 { lone::multiply } else { point::multiply };
+        let blinded = add(cpu, &points, &masks.permute(&identity, |cell| [cell, CELLS][cell % 2]));
+        let multiply = if 2 * calls.len() <= lone::POINTS { lone::multiply } else { point::multiply };
         let products = multiply(cpu, &blinded, &Words::new(cpu, &digits));
-        let results = add(cpu, &products, &masks.permute(&identity, [1, 8, 3, 8, 5, 8, 7, 8]));
+        let results = add(cpu, &products, &masks.permute(&identity, |cell| [cell + 1, CELLS][cell % 2]));
         let (bytes, is_valid) = (encode_ristretto(cpu, &results), is_valid.reveal());
         std::array::from_fn(|at| is_valid[2 * at].then(|| bytes.as_chunks().0[at]))
     }

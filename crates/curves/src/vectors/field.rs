@@ -1,4 +1,4 @@
-// Eight numbers modulo p = 2²⁵⁵ − 19, each in five limbs of 51 bits.
+// In each cell a number modulo p = 2²⁵⁵ − 19, in five limbs of 51 bits.
 //
 // An element's type holds the most that a limb can be. Only [`Tight`] elements multiply, and a sum that could
 // pass 64 bits does not compile. So the formulas need no argument about bounds: only this file does.
@@ -7,7 +7,7 @@
 use std::marker::PhantomData;
 use std::ops::{Add, Mul, Neg, Sub};
 
-use super::vector::{Avx512, Mask, V, kernel};
+use super::vector::{CUT, Cpu, LEAST_LOW, MAX_FACTOR, Mask, V, kernel};
 use super::words::Words;
 
 /// −121665/121666.
@@ -45,6 +45,9 @@ pub const INVSQRT_A_MINUS_D: [u64; 5] = [
 const LIMB: u64 = (1 << 51) - 1;
 const P: [u64; 5] = [LIMB - 18, LIMB, LIMB, LIMB, LIMB];
 
+/// Products are added to this multiple of p, so that five low halves cannot take a column below zero.
+const HEADROOM: u64 = (5 * LEAST_LOW.unsigned_abs()).div_ceil(P[0]);
+
 pub trait Bound: Copy {
     const MAX: u64;
 }
@@ -63,7 +66,7 @@ impl Bound for Tight {
     const MAX: u64 = LIMB + 19 * (u64::MAX >> 51);
 }
 impl Bound for Product {
-    /// Each half of a product is below 2⁵². The ten columns hold 1, 4, 7, 10, 13, 14, 11, 8, 5 and 2 of them.
+    /// Each half of a product is below 2⁵². With IFMA the ten columns hold 1, 4, 7, 10, 13, 14, 11, 8, 5 and 2 of them.
     const MAX: u64 = (1 + 19 * 14) * (1 << 52);
 }
 impl<A: Bound, B: Bound> Bound for Sum<A, B> {
@@ -76,7 +79,7 @@ impl<B: Bound> Negated<B> {
 impl<B: Bound> Bound for Negated<B> {
     const MAX: u64 = Self::MULTIPLE.checked_mul(LIMB).expect("carry sooner");
 }
-const _: () = assert!(Tight::MAX < 1 << 52, "the multiplier reads 52 bits");
+const _: () = assert!(Tight::MAX <= MAX_FACTOR);
 
 #[derive(Clone, Copy)]
 pub struct Fe<B = Tight>([V; 5], PhantomData<B>);
@@ -146,22 +149,39 @@ impl<A: Bound, B: Negatable> Sub<Fe<B>> for Fe<A> {
     }
 }
 
+#[inline(always)]
+fn empty_columns(cpu: Cpu) -> [V; 10] {
+    let mut column = [V::splat(cpu, 0); 10];
+    each!(k in [0 1 2 3 4 5 6 7 8 9] { column[k] = V::splat(cpu, HEADROOM * P[k % 5]) });
+    column
+}
+
+/// For a multiplier that cuts where the limbs do.
+#[inline(always)]
+fn add_halves(column: &mut [V; 10], at: usize, a: V, b: V) {
+    (column[at], column[at + 1]) = (column[at].add_low(a, b), column[at + 1].add_high(a, b));
+}
+
 impl Mul for Fe {
     type Output = Fe<Product>;
-    /// The multiplier cuts at bit 52 and the limbs at bit 51, so the high halves count twice.
     #[inline(always)]
     fn mul(self, other: Fe) -> Fe<Product> {
-        let (a, b, mut column) = (self.0, other.0, [V::splat(self.cpu(), 0); 10]);
-        each!(i in [0 1 2 3 4] { each!(j in [0 1 2 3 4] { column[i + j + 1] = column[i + j + 1].add_high(a[i], b[j]) }); });
-        each!(k in [1 2 3 4 5 6 7 8 9] { column[k] = column[k].shl(1) });
-        each!(i in [0 1 2 3 4] { each!(j in [0 1 2 3 4] { column[i + j] = column[i + j].add_low(a[i], b[j]) }); });
+        let (a, b, mut column) = (self.0, other.0, empty_columns(self.cpu()));
+        if CUT == 51 {
+            each!(k in [0 1 2 3 4 5 6 7 8] { each!(i in [0 1 2 3 4] { if let Some(b) = b.get(k.wrapping_sub(i)) { add_halves(&mut column, k, a[i], *b) } }); });
+        } else {
+            // The multiplier cuts at bit 52 and the limbs at bit 51, so the high halves count twice.
+            each!(i in [0 1 2 3 4] { each!(j in [0 1 2 3 4] { column[i + j + 1] = column[i + j + 1].add_high(a[i], b[j]) }); });
+            each!(k in [1 2 3 4 5 6 7 8 9] { column[k] = column[k].shl(1) });
+            each!(i in [0 1 2 3 4] { each!(j in [0 1 2 3 4] { column[i + j] = column[i + j].add_low(a[i], b[j]) }); });
+        }
         limbs!(i => column[i].add(column[i + 5].times(19)))
     }
 }
 
 impl<B: Bound> Fe<B> {
     #[inline(always)]
-    pub fn cpu(&self) -> Avx512 {
+    pub fn cpu(&self) -> Cpu {
         self.0[0].0
     }
 
@@ -171,7 +191,7 @@ impl<B: Bound> Fe<B> {
         const { assert!(B::MAX > 0) };
         let a = self.0;
         limbs!(i => match i {
-            0 => a[0].low_bits(51).add_low(a[4].shr(51), V::splat(self.cpu(), 19)),
+            0 => a[0].low_bits(51).add_small(a[4].shr(51), V::splat(self.cpu(), 19)),
             _ => a[i].low_bits(51).add(a[(i + 4) % 5].shr(51)),
         })
     }
@@ -190,12 +210,12 @@ impl<B: Bound> Fe<B> {
 
 impl Fe {
     #[inline(always)]
-    pub fn constant(cpu: Avx512, limbs: [u64; 5]) -> Fe {
+    pub fn constant(cpu: Cpu, limbs: [u64; 5]) -> Fe {
         limbs!(i => V::splat(cpu, limbs[i] & LIMB))
     }
 
     #[inline(always)]
-    pub fn small(cpu: Avx512, n: u32) -> Fe {
+    pub fn small(cpu: Cpu, n: u32) -> Fe {
         Fe::constant(cpu, [n.into(), 0, 0, 0, 0])
     }
 
@@ -207,14 +227,20 @@ impl Fe {
 
     #[inline(always)]
     pub fn square(self) -> Fe<Product> {
-        let (a, mut column) = (self.0, [V::splat(self.cpu(), 0); 10]);
-        // First what counts four times, then twice, then once.
-        each!(i in [0 1 2 3] { each!(j in [1 2 3 4] { if i < j { column[i + j + 1] = column[i + j + 1].add_high(a[i], a[j]) } }); });
-        each!(k in [2 3 4 5 6 7 8] { column[k] = column[k].shl(1) });
-        each!(i in [0 1 2 3] { each!(j in [1 2 3 4] { if i < j { column[i + j] = column[i + j].add_low(a[i], a[j]) } }); });
-        each!(i in [0 1 2 3 4] { column[2 * i + 1] = column[2 * i + 1].add_high(a[i], a[i]) });
-        each!(k in [1 2 3 4 5 6 7 8 9] { column[k] = column[k].shl(1) });
-        each!(i in [0 1 2 3 4] { column[2 * i] = column[2 * i].add_low(a[i], a[i]) });
+        let (a, mut column) = (self.0, empty_columns(self.cpu()));
+        if CUT == 51 {
+            each!(i in [0 1 2 3] { each!(j in [1 2 3 4] { if i < j { add_halves(&mut column, i + j, a[i], a[j]) } }); });
+            each!(k in [0 1 2 3 4 5 6 7 8 9] { column[k] = column[k].shl(1) });
+            each!(i in [0 1 2 3 4] { add_halves(&mut column, 2 * i, a[i], a[i]) });
+        } else {
+            // First what counts four times, then twice, then once.
+            each!(i in [0 1 2 3] { each!(j in [1 2 3 4] { if i < j { column[i + j + 1] = column[i + j + 1].add_high(a[i], a[j]) } }); });
+            each!(k in [2 3 4 5 6 7 8] { column[k] = column[k].shl(1) });
+            each!(i in [0 1 2 3] { each!(j in [1 2 3 4] { if i < j { column[i + j] = column[i + j].add_low(a[i], a[j]) } }); });
+            each!(i in [0 1 2 3 4] { column[2 * i + 1] = column[2 * i + 1].add_high(a[i], a[i]) });
+            each!(k in [1 2 3 4 5 6 7 8 9] { column[k] = column[k].shl(1) });
+            each!(i in [0 1 2 3 4] { column[2 * i] = column[2 * i].add_low(a[i], a[i]) });
+        }
         limbs!(i => column[i].add(column[i + 5].times(19)))
     }
 
@@ -225,7 +251,11 @@ impl Fe {
             V::splat(self.cpu(), n.into()),
             V::splat(self.cpu(), 0),
         );
-        limbs!(i => zero.add_high(a[(i + 4) % 5], n).times(if i == 0 { 38 } else { 2 }).add_low(a[i], n))
+        let column = empty_columns(self.cpu());
+        limbs!(i => {
+            let high = zero.add_high(a[(i + 4) % 5], n).shl(CUT - 51);
+            column[i].add(if i == 0 { high.times(19) } else { high }).add_low(a[i], n)
+        })
     }
 
     /// The one form that is below p.
@@ -287,7 +317,7 @@ impl Fe {
 }
 
 kernel! {
-    fn square_then_multiply(_cpu: Avx512, a: &Fe, squarings: usize, b: &Fe) -> Fe {
+    fn square_then_multiply(_cpu: Cpu, a: &Fe, squarings: usize, b: &Fe) -> Fe {
         let mut a = *a;
         for _ in 0..squarings {
             a = a.square().carry();
@@ -298,7 +328,7 @@ kernel! {
 
 kernel! {
     /// RFC 9496, section 4.2: whether `u/v` is a square, and if so its even root. Otherwise the root is junk.
-    pub fn root_of_ratio(cpu: Avx512, u: Fe, v: Fe) -> (Mask, Fe) {
+    pub fn root_of_ratio(cpu: Cpu, u: Fe, v: Fe) -> (Mask, Fe) {
         let root = u.by(u.by(v).power());
         let check = v.by(root).by(root);
         let (is_right, is_flipped) = ((check - u).carry().is_zero(), (check + u).carry().is_zero());

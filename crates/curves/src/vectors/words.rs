@@ -1,6 +1,6 @@
 //! Between bytes and vectors.
 
-use super::vector::{Avx512, V};
+use super::vector::{CELLS, Cpu, V};
 
 /// A 256-bit number in each cell.
 #[derive(Clone, Copy)]
@@ -9,8 +9,8 @@ pub struct Words(pub [V; 4]);
 impl Words {
     /// Spare cells hold zero.
     #[inline(always)]
-    pub fn new(cpu: Avx512, numbers: &[[u8; 32]]) -> Words {
-        let mut words = [[0; 8]; 4];
+    pub fn new(cpu: Cpu, numbers: &[[u8; 32]]) -> Words {
+        let mut words = [[0; CELLS]; 4];
         for (cell, number) in numbers.iter().enumerate() {
             for (word, bytes) in words.iter_mut().zip(number.as_chunks().0) {
                 word[cell] = u64::from_le_bytes(*bytes);
@@ -20,8 +20,8 @@ impl Words {
     }
 
     #[inline(always)]
-    pub fn bytes(self) -> [[u8; 32]; 8] {
-        let mut numbers = [[0; 32]; 8];
+    pub fn bytes(self) -> [[u8; 32]; CELLS] {
+        let mut numbers = [[0; 32]; CELLS];
         for (at, word) in self.0.iter().enumerate() {
             for (number, cell) in numbers.iter_mut().zip(word.cells()) {
                 number.as_chunks_mut().0[at] = cell.to_le_bytes();

@@ -1,44 +1,46 @@
-//! The two long loops once more, for when there are only two points at most, which would leave six cells idle.
+//! The two long loops once more, for when there are so few points that three cells in four would be idle.
 //!
 //! Here a point takes four cells, one for each coordinate, so that four products of one formula run side by side.
 //! The formulas and their letters are those of `ladder` and `point`. Comments list the four cells in brackets.
 
 use super::field::{Bound, Fe, Product};
 use super::point::{Point, multiples, pick};
-use super::vector::{Avx512, V, kernel};
+use super::vector::{CELLS, Cpu, V, kernel};
 use super::words::Words;
 
+/// How many fit.
+pub const POINTS: usize = CELLS / 4;
 /// Where the second element's cells begin, for [`mix`].
-const B: u64 = 8;
+const B: usize = CELLS;
 
-/// Applies the same choice of four cells to both points.
+/// Applies the same choice of four cells to each point.
 #[inline(always)]
-fn index(cpu: Avx512, [a, b, c, d]: [u64; 4]) -> V {
-    V::new(cpu, [a, b, c, d, a + 4, b + 4, c + 4, d + 4])
+fn index(cpu: Cpu, cells: [usize; 4]) -> V {
+    V::index(cpu, |cell| cells[cell % 4] + cell / 4 * 4)
 }
 
 #[inline(always)]
-fn mix<T: Bound>(first: Fe<T>, second: Fe<T>, cells: [u64; 4]) -> Fe<T> {
+fn mix<T: Bound>(first: Fe<T>, second: Fe<T>, cells: [usize; 4]) -> Fe<T> {
     first.permute(second, index(first.cpu(), cells))
 }
 
-/// From cells 0 and 1 of four elements, to the four cells of two points.
+/// From the first [`POINTS`] cells of four elements, to the four cells of each point.
 #[inline(always)]
 fn pack([a, b, c, d]: [Fe; 4]) -> Fe {
-    let pairs = V::new(a.cpu(), [0, 8, 0, 8, 1, 9, 1, 9]);
+    let pairs = V::index(a.cpu(), |cell| cell / 4 + cell % 2 * B);
     mix(a.permute(b, pairs), c.permute(d, pairs), [0, 1, B, B + 1])
 }
 
-/// The reverse. The other cells repeat cells 0 and 1.
+/// The reverse. The other cells repeat the first ones.
 #[inline(always)]
 fn unpack(packed: Fe) -> [Fe; 4] {
-    let cells = |at| std::array::from_fn(|cell| at + 4 * (cell as u64 % 2));
-    [0, 1, 2, 3].map(|at| packed.permute(packed, V::new(packed.cpu(), cells(at))))
+    let cells = |at| V::index(packed.cpu(), |cell| at + 4 * (cell & (POINTS - 1)));
+    [0, 1, 2, 3].map(|at| packed.permute(packed, cells(at)))
 }
 
 kernel! {
-    /// What `ladder::climb` gives, in cells 0 and 1 only.
-    pub fn climb(cpu: Avx512, key: &Words, u: Fe) -> [Fe; 2] {
+    /// What `ladder::climb` gives, in the first [`POINTS`] cells only.
+    pub fn climb(cpu: Cpu, key: &Words, u: Fe) -> [Fe; 2] {
         let (zero, one) = (Fe::small(cpu, 0), Fe::small(cpu, 1));
         let (a24, last) = (Fe::small(cpu, 121_665), pack([one, one, one, u]));
         let mut state = pack([one, zero, u, one]).times(1); // [x2, z2, x3, z3]
@@ -73,8 +75,8 @@ fn coordinates(factors: Fe) -> Fe<Product> {
 }
 
 kernel! {
-    /// What `point::multiply` gives, in cells 0 and 1 only.
-    pub fn multiply(cpu: Avx512, point: &Point, digits: &Words) -> Point {
+    /// What `point::multiply` gives, in the first [`POINTS`] cells only.
+    pub fn multiply(cpu: Cpu, point: &Point, digits: &Words) -> Point {
         let (multiples, zero, one) = (multiples(point), Fe::small(cpu, 0), Fe::small(cpu, 1));
         let (mut factors, zero) = (pack([zero, one, one, one]), zero.times(1));
         for at in (0..64).rev() {

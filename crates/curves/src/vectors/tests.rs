@@ -35,7 +35,7 @@ fn left_by(work: &dyn Fn()) -> Vec<u8> {
 #[test]
 fn no_operation_leaves_its_secrets_on_the_stack() {
     let Some(vectors) = Vectors::new() else {
-        return eprintln!("skipped: this processor has no AVX-512 IFMA");
+        return eprintln!("skipped: this processor lacks the instructions");
     };
     let y = Scalar::from_bytes_mod_order_wide(&[7; 64]);
     let terms = Terms {

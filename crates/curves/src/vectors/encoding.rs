@@ -2,12 +2,12 @@
 
 use super::field::{D, Fe, I, INVSQRT_A_MINUS_D, root_of_ratio};
 use super::point::Point;
-use super::vector::{Mask, V, kernel};
+use super::vector::{CELLS, Mask, V, kernel};
 use super::words::Words;
 
 kernel! {
     /// A cell that is not valid holds junk, which need not be on the curve.
-    pub fn decode_ristretto(cpu: Avx512, words: &Words) -> (Mask, Point) {
+    pub fn decode_ristretto(cpu: Cpu, words: &Words) -> (Mask, Point) {
         let (s, one) = (Fe::from_words(words), Fe::small(cpu, 1));
         let mut difference = V::splat(cpu, 0);
         for (canonical, given) in s.words().0.into_iter().zip(words.0) {
@@ -27,7 +27,7 @@ kernel! {
 }
 
 kernel! {
-    pub fn encode_ristretto(cpu: Avx512, point: &Point) -> [[u8; 32]; 8] {
+    pub fn encode_ristretto(cpu: Cpu, point: &Point) -> [[u8; 32]; CELLS] {
         let (Point { x, y, z, t }, i) = (*point, Fe::constant(cpu, I));
         let (u1, u2) = ((z + y).carry().by((z - y).carry()), x.by(y));
         let (_, root) = root_of_ratio(cpu, Fe::small(cpu, 1), u1.by(u2).by(u2));
@@ -43,7 +43,7 @@ kernel! {
 
 kernel! {
     /// Only for what the library has encoded, so nothing is checked.
-    pub fn decode_edwards(cpu: Avx512, words: &Words) -> Point {
+    pub fn decode_edwards(cpu: Cpu, words: &Words) -> Point {
         let (y, one) = (Fe::from_words(words), Fe::small(cpu, 1));
         let yy = y.by(y);
         let (_, x) = root_of_ratio(cpu, (yy - one).carry(), (yy.by(Fe::constant(cpu, D)) + one).carry());
@@ -53,7 +53,7 @@ kernel! {
 }
 
 kernel! {
-    pub fn encode_edwards(_cpu: Avx512, point: &Point) -> [[u8; 32]; 8] {
+    pub fn encode_edwards(_cpu: Cpu, point: &Point) -> [[u8; 32]; CELLS] {
         let inverse = point.z.invert();
         let mut words = point.y.by(inverse).words();
         words.0[3] = words.0[3].or(point.x.by(inverse).words().0[0].shl(63));

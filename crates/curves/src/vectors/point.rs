@@ -1,9 +1,9 @@
-//! Eight points of edwards25519. The formulas are those of RFC 8032, section 5.1.4, which have no exceptions.
+//! A point of edwards25519 in each cell. The formulas are those of RFC 8032, section 5.1.4, which have no exceptions.
 
 use curve25519_dalek::Scalar;
 
 use super::field::{Fe, TWO_D};
-use super::vector::{Avx512, Mask, V, kernel};
+use super::vector::{Cpu, Mask, V, kernel};
 use super::words::Words;
 
 #[derive(Clone, Copy)]
@@ -23,7 +23,7 @@ pub type Addend<const N: usize> = [Fe; N];
 
 impl Factors {
     #[inline(always)]
-    pub fn identity(cpu: Avx512) -> Self {
+    pub fn identity(cpu: Cpu) -> Self {
         let one = Fe::small(cpu, 1);
         Self([Fe::small(cpu, 0), one, one, one])
     }
@@ -74,7 +74,7 @@ impl Factors {
 
 impl Point {
     #[inline(always)]
-    pub fn identity(cpu: Avx512) -> Self {
+    pub fn identity(cpu: Cpu) -> Self {
         let (zero, one) = (Fe::small(cpu, 0), Fe::small(cpu, 1));
         Self {
             x: zero,
@@ -105,10 +105,10 @@ impl Point {
         }
     }
 
-    /// Indexes from 8 on name the cells of `other`.
+    /// Indexes from `CELLS` on name the cells of `other`.
     #[inline(always)]
-    pub fn permute(&self, other: &Self, index: [u64; 8]) -> Self {
-        let index = V::new(self.x.cpu(), index);
+    pub fn permute(&self, other: &Self, index: impl Fn(usize) -> usize) -> Self {
+        let index = V::index(self.x.cpu(), index);
         Self {
             x: self.x.permute(other.x, index),
             y: self.y.permute(other.y, index),
@@ -119,7 +119,7 @@ impl Point {
 }
 
 kernel! {
-    pub fn add(_cpu: Avx512, p: &Point, q: &Point) -> Point {
+    pub fn add(_cpu: Cpu, p: &Point, q: &Point) -> Point {
         let q = q.addend();
         let (b, a, c, d) = ((p.y + p.x).carry() * q[0], (p.y - p.x).carry() * q[1], p.t * q[2], p.z * q[3]);
         Factors([(b - a).carry(), (d - c).carry(), (d + c).carry(), (b + a).carry()]).point()
@@ -160,16 +160,21 @@ pub fn signed<const N: usize>(mut entry: Addend<N>, digit: V) -> Addend<N> {
     entry
 }
 
+#[inline(always)]
+pub fn or_if<const N: usize>(mut entry: Addend<N>, mask: Mask, other: &Addend<N>) -> Addend<N> {
+    for (part, other) in entry.iter_mut().zip(other) {
+        *part = part.or_if(mask, *other);
+    }
+    entry
+}
+
 /// The multiple for a biased digit of four bits. It reads all eight entries.
 #[inline(always)]
 pub fn pick<const N: usize>(multiples: &[Addend<N>; 8], biased: V) -> Addend<N> {
     let digit = biased.sub(V::splat(biased.0, 8));
     let mut entry = multiples[0];
     for (size, multiple) in (2..).zip(&multiples[1..]) {
-        let is_this = digit.abs().is(size);
-        for (part, other) in entry.iter_mut().zip(multiple) {
-            *part = part.or_if(is_this, *other);
-        }
+        entry = or_if(entry, digit.abs().is(size), multiple);
     }
     signed(entry, digit)
 }
@@ -187,7 +192,7 @@ pub fn multiples(point: &Point) -> [Addend<4>; 8] {
 
 kernel! {
     /// Each cell's point times its scalar, which comes from `biased::<4>`.
-    pub fn multiply(cpu: Avx512, point: &Point, digits: &Words) -> Point {
+    pub fn multiply(cpu: Cpu, point: &Point, digits: &Words) -> Point {
         let multiples = multiples(point);
         let mut sum = Factors::identity(cpu);
         for at in (0..64).rev() {

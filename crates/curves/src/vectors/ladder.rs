@@ -1,15 +1,15 @@
-//! X25519 (RFC 7748, section 5), with one key and eight points.
+//! X25519 (RFC 7748, section 5), with one key and a point in each cell.
 
 use super::field::{Fe, root_of_ratio};
 use super::lone;
-use super::vector::kernel;
+use super::vector::{CELLS, kernel};
 use super::words::Words;
 
 kernel! {
     /// A point on the twist gets `None`. That test shares the inversion's work.
-    pub fn x25519(cpu: Avx512, clamped: &[u8; 32], points: &[[u8; 32]]) -> [Option<[u8; 32]>; 8] {
-        let (key, u) = (Words::new(cpu, &[*clamped; 8]), Fe::from_words(&Words::new(cpu, points)));
-        let climb = if points.len() <= 2 { lone::climb } else { climb };
+    pub fn x25519(cpu: Cpu, clamped: &[u8; 32], points: &[[u8; 32]]) -> [Option<[u8; 32]>; CELLS] {
+        let (key, u) = (Words::new(cpu, &[*clamped; CELLS]), Fe::from_words(&Words::new(cpu, points)));
+        let climb = if points.len() <= lone::POINTS { lone::climb } else { climb };
         let ([x, z], one) = (climb(cpu, &key, u), Fe::small(cpu, 1));
         // u is on the curve if w is a square, and so if w·z² is.
         // But z is zero for the points of small order, of which only −1 is on the twist.
@@ -24,7 +24,7 @@ kernel! {
 
 kernel! {
     /// The x and z of the key times `u`. A clamped key is even, so no swap is left at the end.
-    fn climb(cpu: Avx512, key: &Words, u: Fe) -> [Fe; 2] {
+    fn climb(cpu: Cpu, key: &Words, u: Fe) -> [Fe; 2] {
         let (zero, one) = (Fe::small(cpu, 0), Fe::small(cpu, 1));
         let (mut x2, mut z2, mut x3, mut z3) = (one.times(1), zero.times(1), u.times(1), one.times(1));
         for at in (0..255).rev() {
