@@ -63,14 +63,17 @@ impl Checked {
         }
     }
 
-    fn run<T: Outcome, R: AsRef<[T]>>(
+    fn run<T: Outcome, R: AsRef<[T]> + Default>(
         &self,
         operation: Operation,
         calls: usize,
         compute: impl Fn(&dyn Arithmetic) -> R,
     ) -> R {
-        // An empty batch must not use up a turn to be sampled.
-        let (Some(candidate), State::Vectors, 1..) = (&self.candidate, self.state(), calls) else {
+        // An empty batch must not use up a turn to be sampled. And the library would spend an inversion on it.
+        if calls == 0 {
+            return R::default();
+        }
+        let (Some(candidate), State::Vectors) = (&self.candidate, self.state()) else {
             return compute(&Library);
         };
         let found = compute(&**candidate);
