@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::command::Attempt;
 use super::head::{Fact, Head};
-use super::rulings::{NoRecord, Ruling};
+use super::rulings::Ruling;
 use super::{Committed, Ledger};
 use crate::base::hardware::Position;
 use crate::base::tuning::{FEED_BYTES, FEED_PAGE_EVENTS};
@@ -73,15 +73,15 @@ impl Feed {
         });
     }
 
-    /// A change shows once it has taken effect. A deletion shows at once, since nothing can overtake it.
+    /// A write shows at its first step, so no caller hears of it sooner. Only a lockout or a deletion can still overtake it.
     pub(super) fn note_facts(&mut self, head: &Head) {
         let kinds = head.learnt.iter().filter_map(|fact| match fact {
             Fact::Enrolled => Some(Kind::Enrolled),
             Fact::Wrong(_) => Some(Kind::Wrong),
             Fact::Locked => Some(Kind::Locked),
             Fact::Deleted => Some(Kind::Deleted),
-            Fact::Settled if head.in_force().is_ok() => Some(Kind::Changed),
-            Fact::Settled if head.in_force() == Err(NoRecord::NoAccount) => Some(Kind::Erased),
+            Fact::Changed { .. } => Some(Kind::Changed),
+            Fact::Erased { .. } => Some(Kind::Erased),
             _ => None,
         });
         self.open.extend(kinds.map(|kind| Happening {
