@@ -4,6 +4,8 @@ import base64
 import contextlib
 import json
 import os
+import shutil
+import signal
 import subprocess
 import sys
 import urllib.error
@@ -13,7 +15,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 sys.path.append(str(HERE.parent / "cases"))
 
-from stage import PASSWORD, PATIENCE_S, Fleet, hushvault
+from stage import PASSWORD, PATIENCE_S, Fleet, hushvault, wait_until
 
 SERVICES = {"Python": [sys.executable, HERE / "service.py"], "Node": ["node", HERE / "service.mjs"]}
 NAME = "zoë"
@@ -22,11 +24,11 @@ SESSION = "Bearer her-session"
 
 @contextlib.contextmanager
 def serving(command, fleet):
-    with subprocess.Popen([*command, fleet.folder, "0"], stdout=subprocess.PIPE, text=True) as service:
+    with subprocess.Popen([*command, fleet.folder, "0"], stdout=subprocess.PIPE, text=True, start_new_session=True) as service:
         try:
             yield service.stdout.readline().strip()
         finally:
-            service.terminate()
+            os.killpg(service.pid, signal.SIGTERM)
 
 
 @contextlib.contextmanager
@@ -46,11 +48,11 @@ def sign_in(url, authorization):
         return refusal.code
 
 
-def recover(fleet, credentials):
-    command = [hushvault(), "recover", "--fleet", fleet.folder / "fleet.json", "--account", NAME]
+def call(fleet, credentials, verb="recover", name=NAME, password=PASSWORD):
+    command = [hushvault(), verb, "--fleet", fleet.folder / "fleet.json", f"--account={name}"]
     done = subprocess.run(
         [*command, "--password-stdin", "--json", "--deadline-ms", str(PATIENCE_S * 1000)],
-        input=PASSWORD, stdout=subprocess.PIPE, text=True, env={**os.environ, "HUSHVAULT_TOKEN": credentials},
+        input=password, stdout=subprocess.PIPE, text=True, env={**os.environ, "HUSHVAULT_TOKEN": credentials},
     )
     return json.loads(done.stdout)
 
@@ -58,7 +60,7 @@ def recover(fleet, credentials):
 def check(command, fleet, key):
     with serving(command, fleet) as url:
         credentials = sign_in(url, SESSION)
-        assert recover(fleet, credentials) == {"result": "key", "key": key, "guesses_left": 10}
+        assert call(fleet, credentials) == {"result": "key", "key": key, "guesses_left": 10}
         head, token = credentials.split("~")
         gateway_pass = base64.urlsafe_b64decode(head + "=")[:16]
         for stolen in (token, gateway_pass.hex(), base64.urlsafe_b64encode(gateway_pass).decode()):
@@ -69,17 +71,53 @@ def check(command, fleet, key):
         assert start.returncode != 0 and "is not the one" in start.stderr, start
 
     with replaced(fleet.folder / "passes.json", json.dumps(["5a" * 32])), serving(command, fleet) as url:
-        outcome = recover(fleet, sign_in(url, SESSION))
+        outcome = call(fleet, sign_in(url, SESSION))
         assert outcome["result"] == "denied" and "another secret" in outcome["reason"], outcome
         assert "expired" not in outcome["reason"], outcome
 
 
+def check_a_name_through_its_life(command, fleet, name):
+    """A thief is noticed and signed out, a job deletes the account, and its owner starts again."""
+    thief, owner, messages = "Bearer stolen", "Bearer new", fleet.folder / "tables/messages"
+
+    def expect_messages(*events):
+        expected = sorted(f"{name}: {event}" for event in events)
+        wait_until(lambda: sorted(path.read_text() for path in messages.glob("*")) == expected, f"the owner heard of {events}")
+
+    shutil.rmtree(fleet.folder / "tables")
+    with replaced(fleet.folder / "sessions.json", json.dumps({thief: name})), serving(command, fleet) as url:
+        credentials = sign_in(url, thief)
+        for verb, result in [("enroll", "enrolled"), ("delete", "denied"), ("recover", "key")]:
+            assert call(fleet, credentials, verb, name)["result"] == result
+        assert sign_in(url + "/start-again", thief) == 409
+        for number in range(5):
+            assert call(fleet, sign_in(url, thief), "recover", name, f"guess-{number}")["result"] == "wrong"
+        story = ["enrolled", "recovered", *["wrong"] * 5]
+        expect_messages(*story)
+        assert sign_in(url, thief) == 401
+
+    requests = subprocess.check_output([*command, fleet.folder, "delete"], input=f"\ufeff{name}\r\n\r\n".encode())
+    job = [hushvault(), "batch", "--fleet", fleet.folder / "fleet.json", "--resume", fleet.folder / "deleted.jsonl"]
+    assert json.loads(subprocess.check_output(job, input=requests)) == {"id": name, "result": "locked"}
+
+    with replaced(fleet.folder / "sessions.json", json.dumps({owner: name})), serving(command, fleet) as url:
+        assert json.loads(sign_in(url + "/generation", owner)) == {"generation": 0, "earlier": []}
+        [earlier] = json.loads(sign_in(url + "/start-again", owner))["earlier"]
+        assert sign_in(url + "/start-again", owner) == 409
+        assert [call(fleet, earlier, verb, name)["result"] for verb in ("status", "recover")] == ["locked", "denied"]
+        assert call(fleet, sign_in(url, owner), "enroll", f"{name}\x1f1", "pear-orchard-77")["guesses_left"] == 10
+        expect_messages(*story, "deleted", "enrolled")
+
+
+os.environ["HUSHVAULT"] = str(hushvault())
 with Fleet.start("--cheap-stretching") as fleet:
     for form in ("pem", "jwk"):
         subprocess.run([hushvault(), "make", form, "--issuer", "issuer.key", f"issuer.{form}"], cwd=fleet.folder, check=True)
     (fleet.folder / "sessions.json").write_text(json.dumps({SESSION: NAME}))
+    subprocess.run([hushvault(), "events", "--dir", fleet.folder], check=True)
     key = os.urandom(32).hex()
     assert fleet.rust("enroll", NAME, password=PASSWORD, key=key) == "enrolled 10"
     for language, command in SERVICES.items():
         check(command, fleet, key)
+        check_a_name_through_its_life(command, fleet, f"--{NAME} $({language})")
         print(f"ok     the account service in {language}")

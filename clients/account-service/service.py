@@ -1,17 +1,28 @@
-"""The account service's part, on PyJWT: `service.py FOLDER PORT`. docs/account-service.md explains it."""
+"""The account service's part, on PyJWT. docs/account-service.md explains it.
+
+`service.py FOLDER PORT` serves sign-ins and follows the events. `service.py FOLDER delete` turns names into deletions.
+"""
 
 import base64
+import hashlib
 import hmac
 import json
+import os
 import secrets
+import subprocess
 import sys
+import threading
 import time
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import jwt
 
 LIFETIME_S = 600
+SIGN_IN_SCOPE = "enroll recover change erase reset"
+LAST_GENERATION = 99
+# Someone who gets this far must sign in again.
+FEW_GUESSES = 5
 
 
 def read(name: str) -> str:
@@ -24,7 +35,7 @@ pass_secret = bytes.fromhex(json.loads(read("passes.json"))[-1])
 pepper_secret = bytes.fromhex(read("pepper.key"))
 
 
-def mac(key, message):
+def mac(key: bytes, message: bytes) -> bytes:
     return hmac.digest(key, message, "sha256")
 
 
@@ -33,9 +44,9 @@ if mac(pepper_secret, b"hushvault v3 fingerprint").hex() != str(fleet["pepper"])
     sys.exit("the pepper secret is not the one that the fleet was founded with")
 
 
-def credentials(account):
+def credentials(account: str, scope: str) -> str:
     expiry = int(time.time()) + LIFETIME_S
-    claims = {"sub": account, "aud": fleet["fleet"], "exp": expiry, "jti": secrets.token_urlsafe(12)}
+    claims = {"sub": account, "aud": fleet["fleet"], "exp": expiry, "scope": scope, "jti": secrets.token_urlsafe(12)}
     claims["iat"] = int(time.time())  # Tells the fleet how late it is at least.
     token = jwt.encode(claims, issuer, "EdDSA", {"kid": issuer.key_id})
 
@@ -43,25 +54,118 @@ def credentials(account):
     pass_key = mac(pass_secret, b"hushvault v2 pass" + gateway_pass)
 
     pepper = mac(pepper_secret, b"hushvault v3 pepper" + bytes.fromhex(fleet["fleet"]) + account.encode())
+    if scope != SIGN_IN_SCOPE:
+        pepper = secrets.token_bytes(32)
     return base64.urlsafe_b64encode(gateway_pass + pass_key + pepper).decode().rstrip("=") + "~" + token
 
 
-def signed_in_as(authorization):
+# These three stand in for your database.
+
+
+def row(table: str, key: str) -> Path:
+    return Path(sys.argv[1], "tables", table, hashlib.sha256(key.encode()).hexdigest())
+
+
+def get(table: str, key: str) -> str | None:
+    return row(table, key).read_bytes().decode() if row(table, key).exists() else None
+
+
+def put(table: str, key: str, value: str) -> None:
+    row(table, key).parent.mkdir(parents=True, exist_ok=True)
+    draft = Path(sys.argv[1], "tables", secrets.token_hex())
+    draft.write_bytes(value.encode())
+    draft.replace(row(table, key))
+
+
+def names_of(person: str) -> list[str]:
+    """The name in each generation so far."""
+    if not 1 <= len(person.encode()) <= 252 or "\x1f" in person:
+        raise ValueError("a name must be 1 to 252 bytes long, and hold no U+001F")
+    return [person] + [f"{person}\x1f{number + 1}" for number in range(int(get("generations", person) or 0))]
+
+
+def hushvault(command: str, *arguments: str) -> list[str]:
+    if command == "events":
+        admins = ",".join(box["admin"] for box in json.loads(read("boxes.json")))
+        arguments = ("--admins", admins, "--key", f"{sys.argv[1]}/reader.key", *arguments)
+    return [os.environ.get("HUSHVAULT", "hushvault"), command, "--fleet", f"{sys.argv[1]}/fleet.json", *arguments]
+
+
+def signed_in_as(authorization: str) -> str | None:
     """Stands in for your own sign-in. It must never accept a vault token or a pass, which a broken box can read."""
-    return json.loads(read("sessions.json")).get(authorization)
+    return None if get("ended", authorization) else json.loads(read("sessions.json")).get(authorization)
+
+
+def sign_in(person: str) -> str:
+    account = names_of(person)[-1]
+    if not get("aliases", account):
+        alias = subprocess.check_output(hushvault("events", f"--alias-of={account}"), text=True).strip()
+        put("people", alias, person)
+        put("aliases", account, alias)
+    return credentials(account, SIGN_IN_SCOPE)
+
+
+def generation(person: str) -> str:
+    earlier = [credentials(account, "status") for account in names_of(person)[:-1]]
+    return json.dumps({"generation": len(earlier), "earlier": earlier})
+
+
+def start_again(person: str) -> str | None:
+    """Only when the person asks, and only if the name is dead. Phones would take no other generation."""
+    names = names_of(person)
+    request = json.dumps({"op": "status", "account": names[-1], "credentials": credentials(names[-1], "status")})
+    status = json.loads(subprocess.check_output(hushvault("batch"), input=request, text=True))
+    if status["result"] != "locked" or len(names) > LAST_GENERATION:
+        return None
+    put("generations", person, str(len(names)))
+    return generation(person)
+
+
+def follow_events() -> None:
+    command = hushvault("events", "--follow", "--after", get("feed", "cursor") or "start")
+    for text in subprocess.Popen(command, stdout=subprocess.PIPE).stdout or []:
+        line = json.loads(text)
+        if "cursor" in line:
+            put("feed", "cursor", line["cursor"])
+        elif "gap" in line:
+            print("some events are lost", file=sys.stderr)
+        elif person := get("people", line["alias"]):
+            if line["event"] == "wrong" and line["guesses_left"] <= FEW_GUESSES and not get("messages", line["id"]):
+                for session, owner in json.loads(read("sessions.json")).items():
+                    if owner == person:
+                        put("ended", session, line["id"])
+            # Stands in for a message to the owner's devices. An event that comes again makes no second one.
+            put("messages", line["id"], f"{person}: {line['event']}")
+    sys.exit("the events have stopped")
 
 
 class Handler(BaseHTTPRequestHandler):
-    def do_POST(self):
-        account = signed_in_as(self.headers["Authorization"])
-        if account is None:
-            return self.send_error(401)
+    def do_POST(self) -> None:
+        person = signed_in_as(self.headers.get("Authorization", ""))
+        route = {"/": sign_in, "/generation": generation, "/start-again": start_again}.get(self.path)
+        if person is None or route is None:
+            return self.send_error(404 if person else 401)
+        try:
+            answer = route(person)
+        except (subprocess.CalledProcessError, ValueError) as error:
+            return self.send_error(400 if isinstance(error, ValueError) else 503)
+        if answer is None:
+            return self.send_error(409)
         self.send_response(200)
         self.send_header("Cache-Control", "no-store")
         self.end_headers()
-        self.wfile.write(credentials(account).encode())
+        self.wfile.write(answer.encode())
 
 
-server = HTTPServer(("127.0.0.1", int(sys.argv[2])), Handler)
-print(f"http://127.0.0.1:{server.server_port}", flush=True)
-server.serve_forever()
+if sys.argv[2] == "delete":
+    for name in open(0, encoding="utf-8-sig"):
+        if "\0" in name:
+            sys.exit("the names are not in UTF-8; save them as that")
+        if name := name.rstrip("\n"):
+            account = names_of(name)[-1]
+            print(json.dumps({"id": name, "op": "delete", "account": account, "credentials": credentials(account, "delete")}))
+else:
+    server = ThreadingHTTPServer(("127.0.0.1", int(sys.argv[2])), Handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    print(f"http://127.0.0.1:{server.server_port}", flush=True)
+    follow_events()

@@ -4,6 +4,7 @@ import base64
 import hashlib
 import os
 
+import generations
 from stage import PASSWORD, PATIENCE_S, wait_until
 
 NEW_PASSWORD = "pear-orchard-77"
@@ -12,7 +13,7 @@ NEW_KEY = os.urandom(32).hex()
 # For a call that can end only at its deadline.
 SHORT_MS = 5000
 
-ALL = []
+ALL = [*generations.ALL]
 
 
 def case(function):

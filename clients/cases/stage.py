@@ -60,8 +60,8 @@ class Fleet:
             json.loads((folder / f"{name}.json").read_text()) for name in ("fleet", "boxes", "gateways")
         )
 
-    def credentials(self, name):
-        return self._run("token", name).strip()
+    def credentials(self, name, *options):
+        return self._run("token", name, *options).strip()
 
     def rust(self, op, account, **fields):
         """The outcome that the Rust client gets, in the phone's words."""

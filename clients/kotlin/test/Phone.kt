@@ -50,6 +50,10 @@ private suspend fun CoroutineScope.obey(fields: List<String>): List<Any> {
         "unsettled" -> listOf(account.receipt ?: "none")
         "refresh" -> listOf(client.refresh()?.toHexString() ?: "none")
         "adopt" -> listOf(orObjection { client.adopt(first.hexToByteArray()) })
+        "generation" -> when (val named = client.nameInGeneration(first, second.toInt(), fields.drop(3), Options(0u, 60_000u))) {
+            is Naming.Confirmed -> listOf("confirmed", named.name.toByteArray().toHexString())
+            is Naming.Failed -> fieldsOf(named.outcome)
+        }
         "told" -> listOf("told") + told.map { it.name.lowercase() }
         "typed" -> ok.also { account.typed(Field.valueOf(first.uppercase()), second) }
         "renew" -> listOf(orObjection { account.renew(first) })

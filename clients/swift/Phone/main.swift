@@ -51,6 +51,12 @@ actor Phone {
         case "unsettled": return [account.receipt ?? "none"]
         case "refresh": return [try await client.refresh().map(hex) ?? "none"]
         case "adopt": try client.adopt(kept: bytes(first))
+        case "generation":
+            let (earlier, options) = (Array(fields.dropFirst(3)), Options(site: 0, deadlineMs: 60_000))
+            switch try await client.nameInGeneration(name: first, generation: Int32(second)!, earlier: earlier, options: options) {
+            case .confirmed(let name): return ["confirmed", hex(Data(name.utf8))]
+            case .failed(let outcome): return show(outcome)
+            }
         case "told": return ["told"] + told.obstacles.withLock { $0.map(snakeCase) }
         case "typed": account.typed(first == "new" ? .new : .current, text: second)
         case "renew": try await account.renew(credentials: first)

@@ -1,6 +1,8 @@
 import { platformFor } from "#platform";
 import { Account } from "./account.js";
-import { withDefaults, type Options } from "./options.js";
+import { nameInGeneration, type Confirmed } from "./generations.js";
+import { withDefaults, type CallOptions, type Options } from "./options.js";
+import type { Failure } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
 import { laterFleet, type Fleet } from "./protocol/fleet.js";
 import { fetchFleet } from "./refresh.js";
@@ -43,6 +45,24 @@ export class Client {
    */
   account(name: string, credentials: string, options: Options = {}): Account {
     return new Account(this.#platform, this.#fleet, name, credentials, withDefaults(options));
+  }
+
+  /**
+   * The name for `account`, once the fleet has said that all earlier generations are locked or deleted. `name` is the
+   * app's own. `generation` is the account service's word, and `earlier` has its credentials for each one before.
+   * Call it when the password screen appears. Generation 0 sends nothing.
+   */
+  nameInGeneration(
+    name: string,
+    generation: number,
+    earlier: readonly string[],
+    options: Options & CallOptions = {},
+  ): Promise<Confirmed | Failure> {
+    return nameInGeneration(
+      (...owner) => this.account(...owner, options),
+      [name, generation, earlier],
+      options,
+    );
   }
 
   /** A file whose addresses or roots are all mistyped or dead could never be replaced, since the next comes by them. */

@@ -1,5 +1,6 @@
 export { BadAccount, type Account } from "./account.js";
 export { Client } from "./client.js";
+export type { Confirmed } from "./generations.js";
 export type { CallOptions, Options } from "./options.js";
 export type {
   Active,

@@ -31,6 +31,13 @@ export async function obey(line: string): Promise<string> {
     resume: () => account.resume(first),
     refresh: () => client.refresh().then((signed) => (signed ? bytesToHex(signed) : "none")),
     adopt: async () => adopt(hexToBytes(first)),
+    generation: async () => {
+      const named = await client.nameInGeneration(first, Number(second), rest, {
+        site: 0,
+        deadlineMs: 60_000,
+      });
+      return "name" in named ? `confirmed\t${bytesToHex(new TextEncoder().encode(named.name))}` : named;
+    },
     told: async () => ["told", ...told].join("\t"),
   };
   const reply = await calls[request!]!();

@@ -25,6 +25,7 @@
 mod argon2id;
 #[cfg(feature = "driver")]
 mod driver;
+pub mod generation;
 pub mod later_file;
 pub mod machine;
 mod options;

@@ -6,6 +6,7 @@
 #![cfg(feature = "library")]
 
 mod client;
+mod generations;
 mod outcome;
 mod session;
 mod stack;

@@ -1,6 +1,7 @@
 //! Runs the state machine on tokio.
 
 mod account;
+mod generations;
 mod http;
 mod last_flight;
 mod race;
