@@ -43,6 +43,8 @@ private suspend fun CoroutineScope.obey(fields: List<String>): List<Any> {
         "reset_password" -> fieldsOf(account.resetPassword(first.hexToByteArray(), second))
         "repair" -> fieldsOf(account.repair(first.hexToByteArray(), second))
         "delete" -> fieldsOf(account.delete())
+        "move" -> fieldsOf(account.moveToSuccessor(first))
+        "should_move" -> listOf(account.shouldMove())
         "resume" -> fieldsOf(account.resume(first))
         "receipt" -> listOf(receipt)
         "acknowledge" -> ok.also { account.acknowledge() }

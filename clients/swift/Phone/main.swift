@@ -44,6 +44,8 @@ actor Phone {
         case "reset_password": return show(try await account.resetPassword(key: bytes(first), new: second))
         case "repair": return show(try await account.repair(key: bytes(first), new: second))
         case "delete": return show(try await account.delete())
+        case "move": return show(try await account.moveToSuccessor(password: first))
+        case "should_move": return ["\(await account.shouldMove())"]
         case "resume": return show(try await account.resume(receipt: first))
         case "receipt": return [kept.receipt.withLock { $0 }]
         case "acknowledge": await account.acknowledge()

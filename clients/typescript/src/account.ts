@@ -2,7 +2,8 @@
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import { Attempt } from "./attempt.js";
-import { Call } from "./call.js";
+import { Call, during, toFailure } from "./call.js";
+import { Moving } from "./moving.js";
 import type { CallOptions, Settings } from "./options.js";
 import { denied } from "./outcome.js";
 import type { Active, Changed, Enrolled, Erased, Exists, Failure, Key, Outcome, Wrong } from "./outcome.js";
@@ -36,9 +37,11 @@ export class BadAccount extends Error {
 export class Account {
   readonly #platform: Platform;
   readonly #settings: Settings;
-  readonly #owner: Owner;
-  readonly #isPeppered: boolean;
-  readonly #session: Session;
+  readonly #fleet: Fleet;
+  /** With the file's own fleet. */
+  readonly #own: Session;
+  /** Only if the file names a predecessor. */
+  readonly #moving?: Moving;
   readonly #typing: Typing;
   readonly #cost: Stretching;
   /** The worker and its memory are kept until this aborts. */
@@ -46,23 +49,55 @@ export class Account {
   #preparing?: Call;
   #isBusy = false;
 
-  constructor(platform: Platform, fleet: Fleet, name: string, credentials: string, settings: Settings) {
+  constructor(
+    platform: Platform,
+    fleet: Fleet,
+    name: string,
+    credentials: string,
+    settings: Settings,
+    fetchOld = platform.fetch,
+  ) {
     if (!name.isWellFormed() || name === "" || join(name).length > 255) {
       throw new BadAccount(invalid("an account name must be 1 to 255 bytes of UTF-8"));
     }
     if (settings.site !== undefined && !fleet.sites[settings.site]) {
       throw new BadAccount(invalid(`the site must be below ${fleet.sites.length}`));
     }
-    [this.#platform, this.#settings, this.#owner] = [platform, settings, { fleet: fleet.id, account: name }];
-    this.#isPeppered = fleet.pepper !== null;
+    [this.#platform, this.#settings, this.#fleet] = [platform, settings, fleet];
     this.#cost = fleet.stretching;
     this.#typing = new Typing(platform, (field, text) => this.#session.jobFor(field, text));
-    this.#session = new Session(platform, fleet, settings, this.#owner, this.#checked(credentials));
+    const [[forOwn, forOld], old] = [checkedEach(credentials, fleet, name), fleet.predecessor];
+    const ownerIn = ({ id }: Fleet) => ({ fleet: id, account: name });
+    const settingsFor = ({ sites }: Fleet, other?: Fleet): Settings => ({
+      ...settings,
+      ...(!sites[settings.site ?? 0] && { site: undefined }),
+      ...(other && decodeReceipt(settings.storedReceipt ?? "", ownerIn(other)) && { storedReceipt: null }),
+    });
+    this.#own = new Session(platform, fleet, settingsFor(fleet, old), ownerIn(fleet), forOwn);
+    if (!old) return;
+    const inOld = new Session(
+      { ...platform, fetch: fetchOld },
+      old,
+      settingsFor(old, fleet),
+      ownerIn(old),
+      forOld!,
+    );
+    this.#moving = new Moving(inOld, this.#own, join(old.id, old.root!), settings);
+  }
+
+  get #session(): Session {
+    return this.#moving?.session ?? this.#own;
+  }
+
+  get #owner(): Owner {
+    return this.#session.owner;
   }
 
   /** Takes newer credentials for the same account, and keeps what is known of tries in doubt. */
   renew(credentials: string): void {
-    this.#session.renew(this.#checked(credentials));
+    const [forOwn, forOld] = checkedEach(credentials, this.#fleet, this.#owner.account);
+    this.#own.renew(forOwn);
+    this.#moving?.old.renew(forOld!);
     this.#typing.update();
   }
 
@@ -77,6 +112,7 @@ export class Account {
     this.#openScreen(signal);
     this.#preparing?.end("cancelled");
     const call = (this.#preparing = new Call(this.#platform, this.#settings, signal));
+    if (this.#moving && !(await this.#moving.locateAhead(call.signal))) return call.end("cancelled");
     await this.#session.prepare(call);
     // This outlasts `prepare`. The next call ends it, and so does the signal.
     call.liftDeadline();
@@ -167,7 +203,29 @@ export class Account {
 
   /** Says how many guesses are left. */
   status(options?: CallOptions): Promise<Active | Failure> {
-    return this.#alone((call) => this.#session.status(call), options);
+    return this.#route("status", (call) => this.#session.status(call), options);
+  }
+
+  /** Whether the last call found the record in the fleet file's predecessor. If so, call `moveToSuccessor`. */
+  get shouldMove(): boolean {
+    return this.#moving?.shouldMove ?? false;
+  }
+
+  /**
+   * Moves the record from the predecessor to the file's own fleet, with its count. A wrong password costs one guess.
+   * Success is `active`. With nothing to move this is a status, and the password is not tried. If it is cut off, the
+   * key is safe: any later call, on any phone, finds it in the old fleet or finishes the move.
+   */
+  async moveToSuccessor(password: string, options?: CallOptions): Promise<Active | Wrong | Failure> {
+    const moving = this.#moving;
+    if (!moving) return this.status(options);
+    const request: Request = { ...this.#recovery(password), name: "recover" };
+    const flaw = this.#flawIn(request);
+    const recover = () => this.#timed((call) => this.#carryOut(request, call), options);
+    const status = () => this.#timed((call) => this.#session.status(call), options);
+    return flaw
+      ? invalid(flaw)
+      : this.#alone(() => moving.move(password, recover, status, options?.signal).catch(toFailure));
   }
 
   /** Stands for every write in doubt. An app with `onReceipt` stores this instead once it has acted on a result. */
@@ -190,10 +248,12 @@ export class Account {
 
   /** Learns what became of the write that a receipt was given for, with no password and at no guess. */
   async resume(receipt: string, options?: CallOptions): Promise<Changed | Erased | Wrong | Failure> {
-    const [session, stored] = [this.#session, decodeReceipt(receipt, this.#owner)];
+    const session = this.#moving?.sessionOf(receipt) ?? this.#own;
+    const stored = decodeReceipt(receipt, session.owner);
     if (!stored) return invalid("the receipt is damaged, or is for another account or fleet");
     const isInDoubt = () => true;
-    return this.#alone((call) => session.run(() => session.resume(stored, call), isInDoubt), options);
+    const resume = (call: Call) => session.run(() => session.resume(stored, call), isInDoubt);
+    return this.#alone(() => this.#timed(resume, options));
   }
 
   #reset(
@@ -218,7 +278,9 @@ export class Account {
 
   async #ask<T extends Outcome>(request: Request, options?: CallOptions): Promise<T | Failure> {
     const flaw = this.#flawIn(request);
-    return flaw ? invalid(flaw) : this.#alone<T>((call) => this.#carryOut(request, call), options);
+    return flaw
+      ? invalid(flaw)
+      : this.#route<T>(request.name, (call) => this.#carryOut(request, call), options);
   }
 
   async #carryOut(request: Request, call: Call): Promise<Outcome> {
@@ -263,35 +325,55 @@ export class Account {
     return next === undefined ? undefined : weaknessOf(next, this.#settings.leastStrength)?.reason;
   }
 
-  /** One call at a time, so that a double click is not two guesses. */
-  async #alone<T extends Outcome>(
+  #route<T extends Outcome>(
+    name: string,
     run: (call: Call) => Promise<Outcome>,
     options?: CallOptions,
   ): Promise<T | Failure> {
+    const here = () => this.#timed(run, options);
+    return this.#alone<T>(() => this.#moving?.route(name, here, options?.signal).catch(toFailure) ?? here());
+  }
+
+  #timed(run: (call: Call) => Promise<Outcome>, options?: CallOptions): Promise<Outcome> {
+    return during(new Call(this.#platform, this.#settings, options?.signal), run);
+  }
+
+  /** One call at a time, so that a double click is not two guesses. */
+  async #alone<T extends Outcome>(run: () => Promise<Outcome>): Promise<T | Failure> {
     if (this.#isBusy) return invalid("another call for this account is under way; wait for it");
     // A person who is quicker than the preparation loses nothing: the call opens while it stretches.
     this.#preparing?.end("cancelled");
-    const call = new Call(this.#platform, this.#settings, options?.signal);
     this.#isBusy = true;
     try {
-      return (await run(call)) as T | Failure;
+      return (await run()) as T | Failure;
     } finally {
       this.#isBusy = false;
-      call.end("cancelled");
     }
   }
+}
 
-  #checked(word: string): Credentials {
-    const credentials = parseCredentials(word, this.#owner);
-    if (typeof credentials === "string") throw new BadAccount(denied(credentials));
-    // The app's own file decides. An account service that left the pepper out must not get a record without one.
-    if (Boolean(credentials.pepper) !== this.#isPeppered) {
-      const reason =
-        "credentials must hold a pepper if the fleet has one, and only then; check the account service and the fleet file";
-      throw new BadAccount({ result: "denied", reason });
-    }
-    return credentials;
+/** Those for a predecessor follow a comma. */
+function checkedEach(word: string, fleet: Fleet, account: string): [Credentials, Credentials?] {
+  const [own = "", old, ...more] = word.split(",");
+  if (more.length > 0) throw new BadAccount(denied("malformed"));
+  if (fleet.predecessor && old === undefined) {
+    const reason =
+      "the fleet file names a predecessor, so the credentials must be two, with a comma between; check the account service";
+    throw new BadAccount({ result: "denied", reason });
   }
+  return [checked(own, fleet, account), fleet.predecessor && checked(old!, fleet.predecessor, account)];
+}
+
+function checked(word: string, fleet: Fleet, account: string): Credentials {
+  const credentials = parseCredentials(word, { fleet: fleet.id, account });
+  if (typeof credentials === "string") throw new BadAccount(denied(credentials));
+  // The app's own file decides. An account service that left the pepper out must not get a record without one.
+  if (Boolean(credentials.pepper) !== (fleet.pepper !== null)) {
+    const reason =
+      "credentials must hold a pepper if the fleet has one, and only then; check the account service and the fleet file";
+    throw new BadAccount({ result: "denied", reason });
+  }
+  return credentials;
 }
 
 const invalid = (reason: string): Failure => ({ result: "invalid", reason });

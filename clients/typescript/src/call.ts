@@ -26,6 +26,15 @@ export function toFailure(error: unknown, inDoubt = false): Failure {
   return { result: inDoubt ? "unknown" : "refused", obstacle: why, reason: OBSTACLES[why] };
 }
 
+/** The call ends with the work. */
+export async function during<T>(call: Call, work: (call: Call) => Promise<T>): Promise<T> {
+  try {
+    return await work(call);
+  } finally {
+    call.end("cancelled");
+  }
+}
+
 export class Call {
   readonly #platform: Platform;
   readonly #settings: Settings;

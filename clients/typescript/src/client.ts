@@ -12,6 +12,7 @@ export class Client {
   readonly #own: Partial<Platform>;
   #fleet: Fleet;
   #platform: Platform;
+  readonly #fetchOld?: Platform["fetch"];
 
   // With `own` the app decides how to connect or to stretch. No gain was measured. It is off because the library brings
   // both. Give it only where those will not do. It has no journal entry, and no document.
@@ -20,6 +21,7 @@ export class Client {
     this.#own = own;
     this.#fleet = fleet;
     this.#platform = this.#platformFor(fleet);
+    this.#fetchOld = fleet.predecessor && this.#platformFor(fleet.predecessor).fetch;
   }
 
   /**
@@ -44,7 +46,7 @@ export class Client {
    * Throws a `BadAccount` if the credentials are for another name or fleet.
    */
   account(name: string, credentials: string, options: Options = {}): Account {
-    return new Account(this.#platform, this.#fleet, name, credentials, withDefaults(options));
+    return new Account(this.#platform, this.#fleet, name, credentials, withDefaults(options), this.#fetchOld);
   }
 
   /**

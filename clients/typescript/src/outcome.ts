@@ -82,6 +82,8 @@ const OBJECTIONS: Record<Objection, string> = {
   too_many_changes: "this account has been changed too often to take another record",
   other_key: "this is not the backup key that the account holds",
   pepper_check: "a record needs a pepper check if the fleet has a pepper, and only then; update the app",
+  moved: "this account has moved to another fleet; update the app",
+  voucher: "the voucher is not the predecessor's; check the fleet file",
 };
 
 /** An app that logs its outcomes, with Node's `console.log` or as JSON, must not log the backup key. */
@@ -95,6 +97,12 @@ export function recovered(key: Uint8Array, guessesLeft: number): Key {
 /** Whether a call was denied because the record has another pepper, which is what `repair` is for. */
 export const isOtherPepper = (outcome: Outcome): boolean =>
   outcome.result === "denied" && outcome.reason === OBSTACLES.other_pepper;
+
+export const hasMoved = (outcome: Outcome): boolean =>
+  outcome.result === "invalid" && outcome.reason === OBJECTIONS.moved;
+
+export const isOutOfScope = (outcome: Outcome): boolean =>
+  outcome.result === "denied" && outcome.reason === DENIALS.out_of_scope;
 
 export const denied = (denial: Denial): Failure => ({ result: "denied", reason: DENIALS[denial] });
 export const objected = (objection: Objection): Failure => ({

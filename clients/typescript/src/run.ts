@@ -4,7 +4,7 @@ import { fromTrueFleet, type Attempt, type Sent, type Try } from "./attempt.js";
 import { bookmarkOf, covering, keepsThePassword, names, verdictOn, type Bookmark } from "./bookmark.js";
 import { toFailure, type Call } from "./call.js";
 import type { Intent } from "./memory.js";
-import { Stop, denied, objected, recovered, type Outcome } from "./outcome.js";
+import { Stop, denied, hasMoved, objected, recovered, type Outcome } from "./outcome.js";
 import type { Answer } from "./protocol/messages.js";
 import { spellingShown } from "./protocol/pepper.js";
 import { isSameCost } from "./protocol/fleet.js";
@@ -146,7 +146,9 @@ export class Run {
     try {
       opened = await session.open(this.request.purpose, this.call, deed.kind !== "try");
     } catch (stop) {
-      const said = sent && stop instanceof Stop && typeof stop.why !== "string" && stop.why.result;
+      const why = sent && stop instanceof Stop && typeof stop.why !== "string" && stop.why;
+      // What is in doubt when an account leaves the fleet is settled as after any erasure.
+      const said = why && (hasMoved(why) ? "no_account" : why.result);
       // A try may be the very one that locked the account, and a reset may have come before its erasure. Only their
       // `Finish` can hear that.
       if (name && said === (deed.kind === "try" ? "locked" : "no_account")) return sent!;

@@ -24,6 +24,8 @@ const ANSWERS_TO: Record<Purpose, Answer["kind"][]> = {
   reset: ["exchange"],
   recall: ["changed", "wrong", "unseen"],
   recall_reset: ["changed", "unseen"],
+  whereabouts: ["whereabouts"],
+  move: ["ticket"],
 };
 
 export type Opened = Extract<Answer, { kind: "exchange" | "ticket" }>;

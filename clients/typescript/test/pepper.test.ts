@@ -134,6 +134,7 @@ test("no file that a broken box signs lowers the pepper or the cost", () => {
   ]) {
     assert.throws(() => later(change), /changes the pepper or leaves/);
   }
+  assert.throws(() => later({ predecessor: { ...shipped, fleet: "08".repeat(32) } }), /names a predecessor/);
 });
 
 test("a new password gets the dearer of the file's cost and the record's, even one that rises meanwhile", async () => {

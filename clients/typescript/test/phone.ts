@@ -26,6 +26,8 @@ export async function obey(line: string): Promise<string> {
     reset_password: () => account.resetPassword(hexToBytes(first), second),
     repair: () => account.repair(hexToBytes(first), second),
     delete: () => account.delete(),
+    move: () => account.moveToSuccessor(first),
+    should_move: async () => String(account.shouldMove),
     renew: async () => renew(first),
     receipt: async () => receipt,
     resume: () => account.resume(first),

@@ -67,11 +67,13 @@ enum Command {
     Repair(person::ResetArgs),
     /// Erase the key and lock the account's name for good. This needs no password.
     Delete(person::Args),
+    /// Move the key and its count from the predecessor that the fleet file names. Success is `active`.
+    Move(person::Args),
     /// Print who has enrolled, guessed wrong, recovered and so on, as one JSON object a line.
     Events(events::Args),
     /// Run JSON requests from standard input, one a line, concurrently.
     Batch(batch::Args),
-    /// Make a chip, a key or a charter.
+    /// Make a chip, a key, a charter or a successor's fleet file.
     #[command(subcommand)]
     Make(make::Thing),
     /// Split the account service's pepper secret into shares, or restore it from them.
@@ -117,6 +119,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::ResetPassword(args) => person::reset_password(&args),
         Command::Repair(args) => person::repair(&args),
         Command::Delete(args) => person::delete(&args),
+        Command::Move(args) => person::move_to_successor(&args),
         Command::Events(args) => events::run(&args),
         Command::Batch(args) => batch::run(&args),
         Command::Make(thing) => make::run(thing),

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
+use hushvault_client::machine::Fleet;
 use hushvault_edge::token::Issuer;
 use hushvault_kernel::charter::PublicKey;
 use hushvault_link::handshake::LinkKey;
@@ -12,7 +13,7 @@ use hushvault_ops::events::ReaderKey;
 use hushvault_ops::factory::Factory;
 use hushvault_ops::files;
 use hushvault_ops::issuer::{jwk, pem};
-use hushvault_protocol::fleet::Stretching;
+use hushvault_protocol::fleet::{FleetFile, Stretching};
 use hushvault_protocol::token::IssuerKey;
 
 use crate::orders::Warnings;
@@ -60,6 +61,16 @@ pub enum Thing {
     },
     /// A charter: the seats, custodians and issuers that founding seals in. Every custodian then signs it with `order sign`.
     Charter(Charter),
+    /// The fleet file for an app that takes its people from one fleet to another.
+    Successor {
+        /// The new fleet's file.
+        #[arg(long, value_name = "FILE")]
+        fleet: PathBuf,
+        /// The old fleet's.
+        #[arg(long, value_name = "FILE")]
+        predecessor: PathBuf,
+        file: PathBuf,
+    },
 }
 
 #[derive(clap::Args)]
@@ -149,8 +160,36 @@ pub fn run(thing: Thing) -> Result<ExitCode> {
             println!("founders = {}", serde_json::to_string(&custodians)?)
         }
         Thing::Charter(args) => charter(args)?,
+        Thing::Successor {
+            fleet,
+            predecessor,
+            file,
+        } => successor(&fleet, &predecessor, &file)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn successor(new: &Path, old: &Path, file: &Path) -> Result<()> {
+    let (mut new, old): (FleetFile, FleetFile) = (files::read(new)?, files::read(old)?);
+    ensure!(
+        new.predecessor.is_none(),
+        "the new fleet's file names a predecessor already; give the one from its founding"
+    );
+    ensure!(
+        new.pepper.is_some() || old.pepper.is_none(),
+        "the old fleet has a pepper and the new one has none, so a move would weaken every record"
+    );
+    ensure!(
+        old.stretching.or_dearer(new.stretching) == new.stretching,
+        "the new fleet stretches passwords less than the old one, so a move would weaken every record"
+    );
+    ensure!(
+        !file.exists(),
+        "{} exists; name another file",
+        file.display()
+    );
+    new.predecessor = Some(old.into());
+    files::publish(file, &**Fleet::allowing_test_fleets(new)?.file())
 }
 
 fn custodian(file: &Path, existing: bool) -> Result<()> {

@@ -206,6 +206,18 @@ pub fn recover(person: &Args) -> Result<ExitCode> {
     person.report(ended, key.as_ref())
 }
 
+pub fn move_to_successor(person: &Args) -> Result<ExitCode> {
+    anyhow::ensure!(
+        person.client()?.fleet().predecessor.is_some(),
+        "the fleet file names no predecessor; give the one from `hushvault make successor`"
+    );
+    let ended = person.call_after(&None, async |account| {
+        let password = person.password(account, PASSWORD).await?;
+        Ok(account.move_to_successor(password).await)
+    })?;
+    person.report(ended, None)
+}
+
 pub fn status(person: &Args) -> Result<ExitCode> {
     person.report(
         person.call(async |account| Ok(account.status().await))?,
@@ -440,6 +452,7 @@ impl Args {
             mut out,
         ) = (&ended, std::io::stdout());
         let key = key.map(|key| Zeroizing::new(hex::encode(key.expose())));
+        let should_move = ended.account.as_ref().is_some_and(Account::should_move);
         if self.json {
             let mut json = outcome.to_json();
             if let Some(key) = &key {
@@ -451,12 +464,20 @@ impl Args {
             if let Some(at) = ended.password_set_at() {
                 json["password_set_at"] = at.into();
             }
+            if should_move {
+                json["should_move"] = true.into();
+            }
             writeln!(out, "{json}")?;
         } else if let Some(key) = &key {
             eprintln!("{ended}");
             writeln!(out, "{}", key.as_str())?;
         } else {
             writeln!(out, "{ended}")?;
+        }
+        if should_move && !self.json {
+            eprintln!(
+                "The account is still in the old fleet. `hushvault move` takes it to the new one."
+            );
         }
         let code = exit_code(outcome);
         // Only now may the receipt go. Had the run been killed before this, the person would not know the result.

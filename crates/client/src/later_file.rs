@@ -18,6 +18,10 @@ pub enum NotTaken {
         "it changes the pepper or leaves the founders' bounds on the cost, so a box may be broken; report it"
     )]
     Weaker,
+    #[error(
+        "it names a predecessor, which only the app's own file may, so a box may be broken; report it"
+    )]
+    Predecessor,
 }
 
 /// The file, if it is the one `in_use` or a later one of the same fleet.
@@ -41,5 +45,12 @@ pub fn verify(signed: &SignedFile, in_use: &FleetFile) -> Result<FleetFile, NotT
     if file.serial < in_use.serial {
         return Err(NotTaken::Older);
     }
-    Ok(file)
+    if file.predecessor.is_some() {
+        return Err(NotTaken::Predecessor);
+    }
+    let predecessor = in_use.predecessor.clone();
+    Ok(FleetFile {
+        predecessor,
+        ..file
+    })
 }

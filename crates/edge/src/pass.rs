@@ -66,6 +66,7 @@ impl PassSecret {
             pass,
             pepper: None,
             token,
+            predecessor: None,
         }
     }
 }
@@ -77,14 +78,16 @@ pub struct Credentials {
     pub key: PassKey,
     pub pepper: Option<Pepper>,
     pub token: String,
+    /// Those for the old fleet, if the app's file names one. In the word they follow a comma.
+    pub predecessor: Option<Box<Credentials>>,
 }
 
 impl FromStr for Credentials {
     type Err = Denial;
 
     fn from_str(word: &str) -> Result<Self, Denial> {
-        let parse = || {
-            let (head, token) = text::word(word).split_once('~')?;
+        let parse = |word, predecessor| {
+            let (head, token) = str::split_once(word, '~')?;
             let bytes = Zeroizing::new(BASE64.decode(head).ok()?);
             let (pass, rest) = bytes.split_first_chunk()?;
             let (key, pepper) = rest.split_first_chunk()?;
@@ -96,9 +99,15 @@ impl FromStr for Credentials {
                     bytes => Some(Pepper::new(bytes.try_into().ok()?)),
                 },
                 token: token.into(),
+                predecessor,
             })
         };
-        parse().ok_or(Denial::Malformed)
+        let word = text::word(word);
+        let parsed = match word.split_once(',') {
+            Some((new, old)) => parse(old, None).and_then(|old| parse(new, Some(Box::new(old)))),
+            None => parse(word, None),
+        };
+        parsed.ok_or(Denial::Malformed)
     }
 }
 
@@ -107,6 +116,10 @@ impl Credentials {
     pub fn expose(&self) -> String {
         let pepper = self.pepper.as_ref().map_or(&[][..], |it| it.expose());
         let head = Zeroizing::new([&self.pass.0[..], &self.key.0, pepper].concat());
-        format!("{}~{}", BASE64.encode(head), self.token)
+        let (head, token) = (BASE64.encode(head), &self.token);
+        match &self.predecessor {
+            Some(old) => format!("{head}~{token},{}", old.expose()),
+            None => format!("{head}~{token}"),
+        }
     }
 }

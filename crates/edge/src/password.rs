@@ -11,9 +11,9 @@ use hushvault_protocol::exchange::{Binding, Verifier, WrappedKey};
 use hushvault_protocol::fleet::Stretching;
 use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::reset::ResetSecret;
-use hushvault_protocol::secret_bytes;
 use hushvault_protocol::symmetric::{Key, Root};
 use hushvault_protocol::wire::NewRecord;
+use hushvault_protocol::{EnrollmentId, Version, secret_bytes};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 #[cfg(feature = "load-tests")]
@@ -39,6 +39,18 @@ impl BackupKey {
         ]
         .concat();
         ResetSecret::new(*Root::extract(&self.0).expand(&label))
+    }
+
+    /// Names the copy of the old fleet's record at `version`. Phones that move it at once so park the same one, and
+    /// nobody without the key can park another under its name.
+    pub fn parking_id(
+        &self,
+        Binding { fleet, account }: &Binding,
+        version: Version,
+    ) -> EnrollmentId {
+        let (version, account) = (version.to_be_bytes(), account.as_str().as_bytes());
+        let label = [b"hushvault v5 parking", &fleet.0[..], &version, account].concat();
+        EnrollmentId(*Root::extract(&self.0).expand(&label))
     }
 }
 

@@ -253,3 +253,19 @@ fn a_cost_that_argon2id_or_the_machine_cannot_bear_is_an_error() {
         );
     }
 }
+
+/// Two libraries that named one record differently could evict each other's copy.
+#[test]
+fn a_parked_record_has_the_names_of_the_specification() {
+    use hushvault_protocol::moving::Destination;
+    let binding = Binding {
+        fleet: FleetId([2; 32]),
+        account: AccountId::new("ana").unwrap(),
+    };
+    let id = BackupKey::new([1; 32]).parking_id(&binding, 258);
+    assert_eq!(hex::encode(id.0), "96da8226de4e904173edf8c72798b532");
+    assert_eq!(
+        hex::encode(Destination::new(&binding.fleet, Some(&id)).0),
+        "de610e8b7472e088876c2f89ef68554f"
+    );
+}

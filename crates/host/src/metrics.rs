@@ -178,7 +178,7 @@ fn distances(status: Option<&Status>, trips: &[RoundTrip]) -> Registry {
 
 type Reading = fn(&LogStatus) -> i64;
 
-const FOR_EACH_LOG: [(&str, &str, Reading); 22] = [
+const FOR_EACH_LOG: [(&str, &str, Reading); 24] = [
     ("log_leader", "The leader's seat, or -1", |log| {
         log.leader.map_or(-1, i64::from)
     }),
@@ -244,6 +244,12 @@ const FOR_EACH_LOG: [(&str, &str, Reading); 22] = [
     }),
     ("log_enrollments", "Enrollments since founding", |log| {
         log.enrollments as i64
+    }),
+    ("log_accounts", "Accounts that have a key here", |log| {
+        log.accounts as i64
+    }),
+    ("log_parked", "Unfinished moves into this fleet", |log| {
+        log.parked as i64
     }),
     ("log_wrong_guesses", "Wrong guesses since founding", |log| {
         log.wrong_guesses as i64

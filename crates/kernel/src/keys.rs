@@ -8,6 +8,7 @@ use aes_gcm_siv::{AeadInOut, Aes256GcmSiv};
 use ed25519_dalek::SigningKey;
 use hushvault_protocol::envelope::{FleetKey, TicketKey, Unsealer};
 use hushvault_protocol::exchange::Share;
+use hushvault_protocol::moving::Predecessor;
 use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::wire::NewRecord;
 use hushvault_protocol::{AccountId, EnrollmentId, FleetId, public_bytes, secret_bytes};
@@ -97,6 +98,11 @@ public_bytes! {
     ///
     /// A share commits its sender to one password, so however often an id is compared, it is one guess.
     TryId, 8
+}
+
+public_bytes! {
+    /// Names the fleet that an account has come from. It is keyed for each account and set once, so a forger has one try.
+    Lineage, 4
 }
 
 /// Of a proof.
@@ -230,6 +236,11 @@ impl Keys {
     pub(crate) fn reset_key(&self, account: AccountHash, new: &NewRecord) -> TryId {
         let terms = ("reset key", &new.reset_check, new.pepper_check, new.cost);
         self.name(account, &Zeroizing::new(crate::base::encode(&terms)))
+    }
+
+    pub(crate) fn lineage(&self, account: AccountHash, from: &Predecessor) -> Lineage {
+        let name = self.name(account, &crate::base::encode(&("lineage", from)));
+        Lineage(std::array::from_fn(|at| name.0[at]))
     }
 
     fn name(&self, account: AccountHash, bytes: &[u8]) -> TryId {

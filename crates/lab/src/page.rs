@@ -142,6 +142,7 @@ impl Server {
         Ok(FleetFile {
             sites,
             gateway_roots: None,
+            predecessor: None,
             ..self.fleet.fleet_file()?
         })
     }

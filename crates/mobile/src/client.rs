@@ -88,7 +88,7 @@ impl From<BadFleet> for SetupError {
 impl From<BadAccount> for SetupError {
     fn from(error: BadAccount) -> Self {
         let reason = error.to_string();
-        if let BadAccount::Token(_) | BadAccount::Pepper = error {
+        if let BadAccount::Token(_) | BadAccount::Pepper | BadAccount::Predecessor = error {
             Self::Denied(reason)
         } else {
             Self::Invalid(reason)

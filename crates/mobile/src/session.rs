@@ -61,6 +61,9 @@ pub enum RawRequest {
         key: Vec<u8>,
         new_password: String,
     },
+    MoveToSuccessor {
+        password: String,
+    },
     Delete,
     Status,
     Resume {
@@ -203,6 +206,10 @@ impl RawSession {
         Ok(self.turn().await.renew(parse(&credentials)?)?)
     }
 
+    pub async fn should_move(&self) -> bool {
+        self.turn().await.should_move()
+    }
+
     /// Waits for no call.
     pub fn watch(&self) -> RawWatch {
         RawWatch(self.watch.next_call())
@@ -265,6 +272,9 @@ impl RawRequest {
                 account
                     .repair(&backup_key(key)?, password(new_password))
                     .await
+            }
+            Self::MoveToSuccessor { password: typed } => {
+                account.move_to_successor(password(typed)).await
             }
             Self::Delete => account.delete().await,
             Self::Status => account.status().await,

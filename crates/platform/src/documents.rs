@@ -69,6 +69,7 @@ impl Fleet {
             sites,
             nearest: None,
             gateway_roots: None,
+            predecessor: None,
         }
     }
 }

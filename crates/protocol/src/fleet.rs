@@ -44,6 +44,9 @@ pub struct FleetFile {
     /// In PEM, the roots of the gateways' certificates, if they are not the web's usual ones.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gateway_roots: Option<String>,
+    /// The fleet whose accounts move to this one. Only a file that an app ships may name one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predecessor: Option<Box<FleetFile>>,
 }
 
 impl FleetFile {

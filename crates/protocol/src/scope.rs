@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::moving::Move;
 use crate::token::Denial;
 use crate::wire::{Aim, Finish, Purpose};
 
@@ -41,7 +42,7 @@ impl Scope {
     /// A ticket is given only if the scope allows some use of it.
     pub fn may_open(self, purpose: Purpose) -> bool {
         match purpose {
-            Purpose::Status => true,
+            Purpose::Status | Purpose::Whereabouts(_) | Purpose::Move => true,
             Purpose::Write => self.has_any(ENROLL | DELETE),
             Purpose::Reset => self.has_any(RESET),
             Purpose::Exchange
@@ -61,7 +62,20 @@ impl Scope {
             Finish::Enroll(_) => ENROLL,
             Finish::Reset(_) => RESET,
             Finish::Delete => DELETE,
+            Finish::Move(
+                _,
+                Move::Leave {
+                    secret: Some(_), ..
+                },
+            ) => ERASE,
+            Finish::Move(_, Move::Park { .. } | Move::Leave { .. }) => ENROLL,
+            // Any call finishes a move that was cut off. A count that comes with no record also needs `may_enroll`.
+            Finish::Move(_, Move::Arrive { .. }) => return true,
         })
+    }
+
+    pub fn may_enroll(self) -> bool {
+        self.has_any(ENROLL)
     }
 
     fn has_any(self, operations: u8) -> bool {

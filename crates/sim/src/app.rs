@@ -114,6 +114,7 @@ impl Apps {
             sites: vec![vec![gateway]; 2],
             nearest: None,
             gateway_roots: None,
+            predecessor: None,
         };
         let fleet = Arc::new(Fleet::new(file).expect("the file is sound"));
         Self {

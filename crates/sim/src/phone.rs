@@ -431,6 +431,7 @@ impl World {
             }
             Answer::Exists => self.conclude(index, Got::Exists, None, None),
             Answer::Locked => self.conclude(index, Got::Locked, None, None),
+            Answer::Whereabouts(_) => unreachable!("this phone knows one fleet"),
             Answer::NoAccount => self.conclude(index, Got::NoAccount, None, None),
         }
         Ok(())

@@ -96,6 +96,14 @@ public final class Account: Sendable {
         try await call(.repair(key: key, newPassword: new))
     }
 
+    /// Whether the last call found the record in the fleet file's predecessor. If so, call `moveToSuccessor`.
+    public func shouldMove() async -> Bool { await session.shouldMove() }
+
+    /// Moves the record and its count from the predecessor. Success is `active`. It costs one guess if `password` is wrong.
+    public func moveToSuccessor(password: String) async throws -> Outcome {
+        try await call(.moveToSuccessor(password: password))
+    }
+
     /// Erases the key and locks the name for good, without a password. Success is `locked`.
     public func delete() async throws -> Outcome {
         try await call(.delete)

@@ -29,6 +29,8 @@ export type Fleet = {
   nearest?: string;
   /** In PEM. Only Node can honour it: a browser trusts what its owner has installed. */
   gatewayRoots?: string;
+  /** The fleet whose accounts move to this one. Only a file that the app ships may name one. */
+  predecessor?: Fleet;
 };
 
 /** What `fleet.json` should hold. */
@@ -43,6 +45,7 @@ type File = Pick<Fleet, "stretching" | "pepper"> & {
   sites: { url: string }[][];
   nearest?: { url: string };
   gateway_roots?: string | null;
+  predecessor?: File | null;
 };
 
 /** Whose record, in which fleet. Both are bound into the salt and the exchange. */
@@ -90,6 +93,9 @@ export function parseFleet(text: string, { allowTestFleets = false } = {}): Flee
     if (![stretching, least_stretching].every(isValidCost))
       throw new Error("its stretching is not a cost that Argon2id allows");
     if (sites.flat().length === 0 && !nearest) throw new Error("it lists no gateway");
+    const old = rest.predecessor;
+    if (old && (!old.root || old.predecessor || old.fleet.toLowerCase() === fleet.toLowerCase()))
+      throw new Error("its predecessor must be another fleet, with a root and no predecessor of its own");
     return {
       id: hexToBytes(fleet),
       root: root ? hexToBytes(root) : undefined,
@@ -102,6 +108,7 @@ export function parseFleet(text: string, { allowTestFleets = false } = {}): Flee
       sites: sites.map((site) => site.map(urlOf)),
       nearest: nearest ? urlOf(nearest) : undefined,
       gatewayRoots: gateway_roots ?? undefined,
+      ...(old && { predecessor: parseFleet(JSON.stringify(old), { allowTestFleets }) }),
     };
   } catch (cause) {
     throw new Error("the fleet file cannot be used; ship the one that the fleet's founding wrote", { cause });
@@ -135,7 +142,8 @@ export function laterFleet(signed: Uint8Array, inUse: Fleet): Fleet {
     throw new Error("the file changes the pepper or leaves the founders' bounds on the cost");
   }
   if (later.serial < inUse.serial) throw new Error("the file is older than the one in use");
-  return later;
+  if (later.predecessor) throw new Error("the file names a predecessor, which only the app's own may");
+  return inUse.predecessor ? { ...later, predecessor: inUse.predecessor } : later;
 }
 
 function urlOf({ url }: { url: string }): string {

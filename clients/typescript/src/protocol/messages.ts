@@ -12,13 +12,17 @@ const PURPOSES = [
   "recall",
   "recall_reset",
   "reset",
+  "whereabouts",
+  "move",
 ] as const;
-const FINISHES = ["try", "enroll", "reset", "delete"] as const;
+const FINISHES = ["try", "enroll", "reset", "delete", "move"] as const;
+const STEPS = ["park", "leave", "arrive"] as const;
+const WHEREABOUTS = ["vacant", "here", "parked", "left", "arrived"] as const;
 const AIMS = ["recover", "change", "erase", "recover_again"] as const;
 // prettier-ignore
 const ANSWERS = [
   "exchange", "ticket", "key", "wrong", "enrolled", "exists", "vacant", "changed", "active", "locked",
-  "no_account", "again", "allowance_spent", "denied", "invalid", "unseen", "same_key",
+  "no_account", "again", "allowance_spent", "denied", "invalid", "unseen", "same_key", "whereabouts",
 ] as const;
 // prettier-ignore
 const DENIALS = [
@@ -28,13 +32,14 @@ const DENIALS = [
 // prettier-ignore
 const OBJECTIONS = [
   "malformed", "other_ticket", "share", "verifier", "cost", "too_many_changes", "other_key", "pepper_check",
+  "moved", "voucher",
 ] as const;
 
 export type Purpose = (typeof PURPOSES)[number];
 export type Denial = (typeof DENIALS)[number];
 export type Objection = (typeof OBJECTIONS)[number];
 
-/** Only a recall has a `share`, which for a reset is its id. */
+/** A recall has a `share`, which for a reset is its id. For `whereabouts` it is the predecessor. */
 export type Open = { account: string; token: string; purpose: Purpose; share?: Uint8Array };
 
 export type NewRecord = {
@@ -53,7 +58,20 @@ export type Write =
 
 export type Finish =
   | { kind: "try"; account: string; share: Uint8Array; proof: Uint8Array; aim: Aim; earlier: Uint8Array[] }
+  | { kind: "move"; account: string; move: Move }
   | Write;
+
+/** `from` is the predecessor's id and root. */
+export type Move =
+  | { step: "park"; id: Uint8Array; from: Uint8Array; version: number; record: NewRecord }
+  | { step: "leave"; version: number; to: Uint8Array; secret?: Uint8Array }
+  | { step: "arrive"; from: Uint8Array; voucher: Uint8Array };
+
+export type Whereabouts =
+  | { is: "vacant"; version: number }
+  | { is: "here"; version: number }
+  | { is: "left"; voucher: Uint8Array }
+  | { is: "parked" | "arrived" };
 
 export type Ticket = { sealed: Uint8Array; key: Uint8Array };
 
@@ -71,6 +89,7 @@ export type Answer =
   | { kind: "key"; proof: Uint8Array; parcel: Uint8Array; guessesLeft: number }
   | { kind: "wrong" | "enrolled" | "active"; guessesLeft: number }
   | { kind: "vacant" | "unseen"; version: number }
+  | { kind: "whereabouts"; whereabouts: Whereabouts }
   | { kind: "denied"; denial: Denial }
   | { kind: "invalid"; objection: Objection }
   | { kind: "exists" | "changed" | "locked" | "no_account" | "again" | "allowance_spent" };
@@ -94,6 +113,19 @@ function fieldsOf(finish: Finish): Uint8Array[] {
       return [finish.id, finish.secret, encodeRecord(finish.record)];
     case "delete":
       return [];
+    case "move":
+      return [text(finish.account), join(STEPS.indexOf(finish.move.step)), ...fieldsOfMove(finish.move)];
+  }
+}
+
+function fieldsOfMove(move: Move): Uint8Array[] {
+  switch (move.step) {
+    case "park":
+      return [move.id, move.from, varint(move.version), encodeRecord(move.record)];
+    case "leave":
+      return [varint(move.version), move.to, move.secret ? join(1, move.secret) : join(0)];
+    case "arrive":
+      return [move.from, move.voucher];
   }
 }
 
@@ -142,6 +174,8 @@ function readAnswer(reader: Reader): Answer {
     case "vacant":
     case "unseen":
       return { kind, version: reader.varint() };
+    case "whereabouts":
+      return { kind, whereabouts: readWhereabouts(reader) };
     case "denied":
       return { kind, denial: reader.oneOf(DENIALS) };
     case "invalid":
@@ -149,4 +183,10 @@ function readAnswer(reader: Reader): Answer {
     default:
       return { kind };
   }
+}
+
+function readWhereabouts(reader: Reader): Whereabouts {
+  const is = reader.oneOf(WHEREABOUTS);
+  if (is === "vacant" || is === "here") return { is, version: reader.varint() };
+  return is === "left" ? { is, voucher: reader.bytes(81) } : { is };
 }

@@ -4,4 +4,5 @@ mod by_hand;
 mod changes;
 mod files;
 mod model;
+mod moving;
 mod random;

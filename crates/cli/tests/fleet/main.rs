@@ -29,6 +29,7 @@ mod scopes;
 mod small;
 mod soak;
 mod ssh;
+mod successor;
 mod terminal;
 mod upkeep;
 mod versions;

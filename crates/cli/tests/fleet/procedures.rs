@@ -3,6 +3,7 @@
 mod closed_pipes;
 mod saved_files;
 mod seats;
+mod successor;
 
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};

@@ -80,6 +80,7 @@ async fn check(kept: &Path, client: &Path) {
     upgraded.takes_the_old_papers().await;
     upgraded.answers_the_old_receipts();
     upgraded.has_every_account_at_every_box();
+    upgraded.counts_its_accounts().await;
     upgraded.serves_by_the_old_fleet_file(client);
     upgraded.gives_exactly_the_guesses_that_were_left();
 }
@@ -224,6 +225,15 @@ impl Upgraded {
                 Some((request, json!({"result": "locked"})))
             });
         }
+    }
+
+    async fn counts_its_accounts(&self) {
+        let active = self.accounts("active").len() as u64;
+        eventually("the fleet counts the release's accounts", async || {
+            let status = self.fleet.boxes()[0].status().await;
+            status.is_ok_and(|it| it.total(|log| log.accounts) == active)
+        })
+        .await;
     }
 
     /// Those that the release left with this status.

@@ -79,6 +79,14 @@ impl Rig {
         Self::start_on(Hosts::Bad, 1, 20, ON_TPMS, TempDir::new().unwrap()).await
     }
 
+    /// Two like `five`. They take one turn, or two tests could each hold half of theirs.
+    pub async fn two() -> (Self, Self) {
+        let mut both = turn(10).await;
+        let start =
+            |turn| Self::start_in(turn, Hosts::Sound, 1, 20, ON_TPMS, TempDir::new().unwrap());
+        tokio::join!(start(both.split(0).unwrap()), start(both))
+    }
+
     pub async fn forty_five() -> Self {
         Self::start(9, 80, false, TempDir::new().unwrap()).await
     }
@@ -98,7 +106,18 @@ impl Rig {
         tpms: bool,
         dir: TempDir,
     ) -> Self {
-        let _turn = turn(5 * boxes_per_site).await;
+        let turn = turn(5 * boxes_per_site).await;
+        Self::start_in(turn, hosts, boxes_per_site, rtt_ms, tpms, dir).await
+    }
+
+    async fn start_in(
+        _turn: SemaphorePermit<'static>,
+        hosts: Hosts,
+        boxes_per_site: usize,
+        rtt_ms: u64,
+        tpms: bool,
+        dir: TempDir,
+    ) -> Self {
         let options = Options {
             boxes_per_site,
             rtt_ms: Some(rtt_ms),

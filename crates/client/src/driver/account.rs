@@ -1,5 +1,8 @@
 //! The calls that an app makes.
 
+mod errands;
+mod moving;
+
 use std::future::poll_fn;
 use std::io;
 use std::path::PathBuf;
@@ -39,6 +42,8 @@ pub struct Account {
     only_looks: bool,
     tell: Option<Box<dyn FnMut(Obstacle) + Send>>,
     receipts: Receipts,
+    /// Only if the fleet file names a predecessor.
+    moving: Option<Box<moving::Moving>>,
 }
 
 type Stretching = Pin<Box<dyn Future<Output = StretchResult> + Send>>;
@@ -55,6 +60,7 @@ impl Account {
             only_looks: false,
             tell: None,
             receipts: Receipts::default(),
+            moving: None,
         }
     }
 
@@ -94,7 +100,9 @@ impl Account {
 
     /// Takes up the receipt that the app has stored. Call it before any other call.
     pub fn restore_receipt(&mut self, receipt: &str) {
-        self.session.restore_receipt(receipt);
+        if self.face_the_fleet_of(receipt) {
+            self.session.restore_receipt(receipt);
+        }
         self.show_doubts(None);
     }
 
@@ -136,7 +144,7 @@ impl Account {
 
     /// Takes newer credentials for the same account, and keeps what is known of tries in doubt.
     pub fn renew(&mut self, credentials: Credentials) -> Result<(), BadAccount> {
-        self.session.renew(credentials)?;
+        self.renew_each(credentials)?;
         self.stretcher.follow(|| self.session.recipes());
         Ok(())
     }
@@ -147,7 +155,9 @@ impl Account {
     /// carries on from there. A failure here is left for that call to report.
     pub async fn prepare(&mut self) {
         self.stretcher.keep_warm(true);
-        self.run(AppRequest::Prepare).await;
+        if self.locate_ahead().await {
+            self.run(AppRequest::Prepare).await;
+        }
     }
 
     /// Prepares, and then probes the gateway twice a second, so that the tap does not find it slow or dead.
@@ -246,6 +256,14 @@ impl Account {
     }
 
     async fn call(&mut self, request: AppRequest) -> Outcome {
+        if self.moving.is_none() {
+            return self.call_here(request).await;
+        }
+        let (Ok(outcome) | Err(outcome)) = Box::pin(self.route(request)).await;
+        outcome
+    }
+
+    async fn call_here(&mut self, request: AppRequest) -> Outcome {
         let has_no_password = matches!(request, AppRequest::Status | AppRequest::Resume { .. });
         let outcome = self.run(request).await;
         if !has_no_password {
@@ -325,21 +343,13 @@ impl Account {
                     let turns = self.wires.client.0.stretches.clone();
                     *stretching = Some(Box::pin(self.stretcher.stretch(stretch, turns)));
                 }
-                Effect::Datagram { gateway, bytes } => self.wires.send(gateway, bytes),
-                Effect::CloseSocket(gateway) => self.wires.close_socket(gateway),
-                Effect::Connect {
-                    connection,
-                    gateway,
-                } => self.wires.connect(connection, gateway),
-                Effect::Post { connection, bytes } => self.wires.post(connection, bytes),
-                Effect::Knock(connection) => self.wires.knock(connection),
-                Effect::Disconnect(connection) => self.wires.disconnect(connection),
                 Effect::Obstacle(obstacle) => self.tell.iter_mut().for_each(|tell| tell(obstacle)),
                 Effect::Prepared => ending = Poll::Ready(None),
                 Effect::Done(outcome) => {
                     self.ended(&outcome);
                     ending = Poll::Ready(Some(outcome));
                 }
+                effect => self.wires.carry_out(effect),
             }
         }
         ending
@@ -382,13 +392,16 @@ impl Account {
     }
 
     fn save_receipts(&mut self) {
-        let (receipts, watch) = (self.receipts.clone(), self.watch.clone());
-        let binding = self.session.binding().clone();
-        self.session.on_receipt(move |receipt| {
-            let unmarked = watch.unmarked(receipt, &binding);
-            receipts
-                .save(unmarked.as_deref().unwrap_or(receipt))
-                .is_ok()
-        });
+        let other = self.moving.as_mut().map(|it| &mut it.session);
+        for session in other.into_iter().chain([&mut self.session]) {
+            let (receipts, watch) = (self.receipts.clone(), self.watch.clone());
+            let binding = session.binding().clone();
+            session.on_receipt(move |receipt| {
+                let unmarked = watch.unmarked(receipt, &binding);
+                receipts
+                    .save(unmarked.as_deref().unwrap_or(receipt))
+                    .is_ok()
+            });
+        }
     }
 }

@@ -15,6 +15,7 @@ mod wires;
 use std::sync::{Arc, PoisonError, RwLock};
 
 use hushvault_protocol::exchange::Binding;
+use hushvault_protocol::moving::Predecessor;
 use tokio::sync::Semaphore;
 
 use crate::machine::{Bookmark, Fleet, Session};
@@ -36,6 +37,7 @@ pub struct Client(Arc<Shared>);
 
 struct Shared {
     edition: RwLock<Arc<Edition>>,
+    predecessor: Option<Arc<Edition>>,
     transport: Box<dyn Transport>,
     cores: usize,
     stretches: Arc<Semaphore>,
@@ -97,7 +99,10 @@ impl Client {
     fn of(fleet: Fleet, transport: Box<dyn Transport>) -> Result<Self, BadFleet> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let stretches = Arc::new(Semaphore::new(cores.min(MAX_STRETCHES)));
+        let old = fleet.file().predecessor.clone();
+        let old = old.map(|it| Edition::of(Fleet::allowing_test_fleets(*it)?));
         Ok(Self(Arc::new(Shared {
+            predecessor: old.transpose()?.map(Arc::new),
             edition: RwLock::new(Edition::of(fleet)?.into()),
             transport,
             cores,
@@ -120,15 +125,18 @@ impl Client {
 
     /// As [`Account::intend_another_write`], for whoever has no credentials. Gives nothing for a damaged receipt.
     pub fn intend_another_write(&self, account: &AccountId, receipt: &str) -> Option<String> {
-        let binding = Binding {
-            fleet: self.edition().fleet.id(),
-            account: account.clone(),
-        };
-        Some(
-            Bookmark::parse(receipt, &binding)?
-                .unmarked()
-                .receipt(&binding),
-        )
+        let mut editions = self.0.predecessor.iter().cloned().chain([self.edition()]);
+        editions.find_map(|edition| {
+            let binding = Binding {
+                fleet: edition.fleet.id(),
+                account: account.clone(),
+            };
+            Some(
+                Bookmark::parse(receipt, &binding)?
+                    .unmarked()
+                    .receipt(&binding),
+            )
+        })
     }
 
     /// Sends nothing. Credentials for another account or fleet are an error.
@@ -138,10 +146,32 @@ impl Client {
     pub fn account(
         &self,
         name: &str,
+        mut credentials: Credentials,
+        mut options: Options,
+    ) -> Result<Account, BadAccount> {
+        let for_the_old = credentials.predecessor.take();
+        let mut account = self.account_in(self.edition(), name, credentials, options.clone())?;
+        if let Some(edition) = &self.0.predecessor {
+            let (file, credentials) = (
+                edition.fleet.file(),
+                for_the_old.ok_or(BadAccount::Predecessor)?,
+            );
+            options.site.take_if(|site| *site >= file.sites.len());
+            let old = self.account_in(edition.clone(), name, *credentials, options)?;
+            let (fleet, root) = (file.fleet, file.root.expect("a predecessor has a root"));
+            account.succeed(old, Predecessor { fleet, root });
+        }
+        Ok(account)
+    }
+
+    fn account_in(
+        &self,
+        edition: Arc<Edition>,
+        name: &str,
         credentials: Credentials,
         options: Options,
     ) -> Result<Account, BadAccount> {
-        let (site, edition) = (options.site, self.edition());
+        let site = options.site;
         let session = Session::new(
             edition.fleet.clone(),
             name,

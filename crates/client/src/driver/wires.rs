@@ -13,7 +13,7 @@ use super::http::{Line, failure};
 use super::race::{Dialer, Listed, Socket};
 use super::transport::{Connection, Pending, Route};
 use super::{Client, Edition};
-use crate::machine::{ConnectionId, Event, Failure, GatewayId};
+use crate::machine::{ConnectionId, Effect, Event, Failure, GatewayId};
 
 pub struct Wires {
     pub client: Client,
@@ -49,7 +49,22 @@ impl Wires {
         }
     }
 
-    pub fn send(&mut self, gateway: GatewayId, datagram: Vec<u8>) {
+    pub fn carry_out(&mut self, effect: Effect) {
+        match effect {
+            Effect::Datagram { gateway, bytes } => self.send(gateway, bytes),
+            Effect::CloseSocket(gateway) => self.close_socket(gateway),
+            Effect::Connect {
+                connection,
+                gateway,
+            } => self.connect(connection, gateway),
+            Effect::Post { connection, bytes } => self.post(connection, bytes),
+            Effect::Knock(connection) => self.knock(connection),
+            Effect::Disconnect(connection) => self.disconnect(connection),
+            Effect::Stretch(_) | Effect::Obstacle(_) | Effect::Prepared | Effect::Done(_) => {}
+        }
+    }
+
+    fn send(&mut self, gateway: GatewayId, datagram: Vec<u8>) {
         if let Some((_, socket)) = self.sockets.iter_mut().find(|(to, _)| *to == gateway) {
             return socket.send(datagram);
         }
@@ -66,11 +81,11 @@ impl Wires {
         self.sockets.push((gateway, socket));
     }
 
-    pub fn close_socket(&mut self, gateway: GatewayId) {
+    fn close_socket(&mut self, gateway: GatewayId) {
         self.sockets.retain(|(to, _)| *to != gateway);
     }
 
-    pub fn connect(&mut self, id: ConnectionId, gateway: GatewayId) {
+    fn connect(&mut self, id: ConnectionId, gateway: GatewayId) {
         let route = self.route(gateway, self.edition.http.address(gateway));
         let listed = Listed {
             addresses: &self.edition.fleet.gateway(gateway).addresses,
@@ -86,7 +101,7 @@ impl Wires {
             .push((id, gateway, Stage::Connecting(connecting)));
     }
 
-    pub fn post(&mut self, id: ConnectionId, body: Vec<u8>) {
+    fn post(&mut self, id: ConnectionId, body: Vec<u8>) {
         if let Some((gateway, line)) = self.take_idle(id) {
             if self.by_file.contains(&id) && !self.suspects.contains(&gateway) {
                 self.suspects.push(gateway);
@@ -102,7 +117,7 @@ impl Wires {
         }
     }
 
-    pub fn knock(&mut self, id: ConnectionId) {
+    fn knock(&mut self, id: ConnectionId) {
         if let Some((gateway, Line::New(Connection::Stream(mut stream)))) = self.take_idle(id) {
             let closing = Box::pin(async move {
                 stream.shutdown().await?;
@@ -121,7 +136,7 @@ impl Wires {
         }
     }
 
-    pub fn disconnect(&mut self, id: ConnectionId) {
+    fn disconnect(&mut self, id: ConnectionId) {
         self.connections.retain(|connection| connection.0 != id);
     }
 

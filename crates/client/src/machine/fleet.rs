@@ -28,6 +28,10 @@ pub enum BadFleet {
         "the fleet file is a test fleet's, whose secrets are public; never give it a real password or key"
     )]
     TestFleet,
+    #[error(
+        "the fleet file's predecessor must be another fleet, with a root and no predecessor of its own"
+    )]
+    Predecessor,
     #[error(transparent)]
     Key(#[from] BadFleetKey),
     #[error(transparent)]
@@ -45,7 +49,7 @@ pub struct GatewayId {
 
 impl Fleet {
     pub fn new(file: FleetFile) -> Result<Self, BadFleet> {
-        if file.test_fleet {
+        if file.test_fleet || file.predecessor.iter().any(|it| it.test_fleet) {
             Err(BadFleet::TestFleet)
         } else {
             Self::allowing_test_fleets(file)
@@ -60,6 +64,12 @@ impl Fleet {
         file.stretching.validate()?;
         if file.sites.iter().all(Vec::is_empty) && file.nearest.is_none() {
             return Err(BadFleet::NoGateways);
+        }
+        let is_unfit = |old: &FleetFile| {
+            old.fleet == file.fleet || old.root.is_none() || old.predecessor.is_some()
+        };
+        if file.predecessor.as_deref().is_some_and(is_unfit) {
+            return Err(BadFleet::Predecessor);
         }
         Ok(Self {
             recipient: Recipient::new(file.fleet, &file.key)?,

@@ -40,6 +40,8 @@ use crate::{Obstacle, Outcome};
 pub(crate) use bookmark::Bookmark;
 pub use fleet::{BadFleet, Fleet, GatewayId};
 pub use operation::{AppRequest, Stretch, StretchResult};
+#[cfg(feature = "driver")]
+pub(crate) use session::errand::{Errand, Question};
 pub use session::{BadAccount, Session};
 
 /// Names one connection to a gateway. No name is used twice.

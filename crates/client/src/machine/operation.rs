@@ -18,6 +18,7 @@ use crate::pepper::{Checks, PepperCheck};
 use crate::{BackupKey, Field, Secret, Spelling, Strength, Stretched, Stretching};
 
 /// `Account`'s methods say what each of these does.
+#[derive(Clone)]
 pub enum AppRequest {
     Prepare,
     Enroll { password: Secret, key: BackupKey },
@@ -36,6 +37,18 @@ impl AppRequest {
     /// Whether it leaves the account as it is, whatever becomes of it.
     pub fn only_looks(&self) -> bool {
         matches!(self, Self::Prepare | Self::Status)
+    }
+
+    #[cfg(feature = "driver")]
+    pub(crate) fn is_stretched(&self) -> bool {
+        let is = |it: &Secret| matches!(it, Secret::Stretched(_));
+        match self {
+            Self::ChangePassword { current, new } => is(current) || is(new),
+            Self::ResetPassword { new, .. } | Self::Repair { new, .. } => is(new),
+            Self::Enroll { password, .. } | Self::ReplaceKey { password, .. } => is(password),
+            Self::Recover { password } | Self::Erase { password } => is(password),
+            Self::Prepare | Self::Delete | Self::Status | Self::Resume { .. } => false,
+        }
     }
 }
 

@@ -284,3 +284,22 @@ fn no_file_that_a_broken_box_signs_lowers_the_pepper_or_the_cost() {
         assert_eq!(refusal, Some(NotTaken::Weaker));
     }
 }
+
+#[test]
+fn no_signed_file_names_a_predecessor_or_drops_the_apps() {
+    let root = SigningKey::from_bytes(&[8; 32]);
+    let plain = FleetFile {
+        root: Some(RootKey(root.verifying_key().to_bytes())),
+        ..fleet_file()
+    };
+    let successor = FleetFile {
+        predecessor: Some(fleet_file().into()),
+        ..plain.clone()
+    };
+    let verify = |file, in_use| {
+        let signed = SignedFile::new(file, |digest| root.sign(digest).to_bytes());
+        later_file::verify(&signed, in_use)
+    };
+    assert_eq!(verify(&successor, &plain), Err(NotTaken::Predecessor));
+    assert_eq!(verify(&plain, &successor), Ok(successor.clone()));
+}

@@ -227,6 +227,9 @@ impl Vault {
             ))
         };
         match (purpose, &self.record) {
+            (Purpose::Whereabouts(_) | Purpose::Move, _) => {
+                unreachable!("this fleet has no predecessor")
+            }
             (Purpose::Recall(share), _) if self.wrong.contains(&share) => Answer::Wrong {
                 guesses_left: self.guesses_left(),
             },
@@ -257,6 +260,7 @@ impl Vault {
     fn finish(&mut self, (era, version, exchange): Contents, finish: Finish) -> Answer {
         let is_current = era == self.era && version == self.version;
         match finish {
+            Finish::Move(..) => unreachable!("this fleet has no predecessor"),
             Finish::Try(tried) if self.wrong.contains(&tried.share) => Answer::Wrong {
                 guesses_left: self.left[&tried.share],
             },

@@ -194,6 +194,7 @@ pub fn fleet_file() -> FleetFile {
         sites: vec![vec![gateway; 2]; 5],
         nearest: None,
         gateway_roots: None,
+        predecessor: None,
     }
 }
 

@@ -1,12 +1,12 @@
 //! A call's request, and what it makes of the vault's decision.
 
-use hushvault_protocol::EnrollmentId;
 use hushvault_protocol::arithmetic::only;
 use hushvault_protocol::reset::ResetCheck;
 use hushvault_protocol::wire::{Answer, Hint, Objection};
+use hushvault_protocol::{AccountId, EnrollmentId};
 
 use super::finish::Unjudged;
-use super::{Line, Precedence, Step, Ticket, open};
+use super::{Line, Precedence, Step, Ticket, moving, open};
 use crate::context::{Decision, Outcome, Receipt};
 use crate::keys::AccountHash;
 use crate::ledger::rows::Found;
@@ -41,6 +41,8 @@ pub(super) enum Waiting {
     Record(Ticket),
     /// For an answer, or else for the record that was there first.
     Enrollment(EnrollmentId),
+    /// For an answer, or else for word that this account has left.
+    Whereabouts(AccountId),
 }
 
 enum Answered {
@@ -145,6 +147,9 @@ impl Asked {
             }
             // This record was in force after the call came. The reset was not done then, and no copy of it can be now.
             (Waiting::Mismatch(_), Decision::Replaced(_)) => Answer::Invalid(Objection::OtherKey),
+            (Waiting::Whereabouts(name), Decision::Left(to, guesses_left)) => {
+                moving::vouch(&line.keys, &name, to, guesses_left)
+            }
             (_, Decision::Answer(answer)) => answer,
             (waiting, Decision::Unread) => {
                 return Answered::Step(line.request(account, operation, waiting));

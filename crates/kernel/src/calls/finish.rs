@@ -11,7 +11,7 @@ use hushvault_protocol::wire::{
 use hushvault_protocol::{EnrollmentId, MAX_VERSION, Version};
 
 use super::ticket::{Opened, Precedence, Subject, Ticket};
-use super::{Call, Content, Line, Step, Waiting};
+use super::{Call, Content, Line, Step, Waiting, moving};
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::command::{Attempt, Change, Enrollment, Matched, Milestone, Successor};
 use crate::ledger::record::{Record, Sealed};
@@ -81,8 +81,12 @@ pub(super) fn start(
     let recall = |id| Ok((Operation::Read(Read::Recall(id)), Waiting::Answer));
     let request = match (finish, ticket.take_record()) {
         (Finish::Try(_) | Finish::Reset(_), None)
-        | (Finish::Enroll(_) | Finish::Delete, Some(_)) => Err(Objection::OtherTicket),
-        (Finish::Try(typed), _) if keys.hash(&typed.account) != account => {
+        | (Finish::Enroll(_) | Finish::Delete | Finish::Move(..), Some(_)) => {
+            Err(Objection::OtherTicket)
+        }
+        (Finish::Try(Try { account: name, .. }) | Finish::Move(name, _), _)
+            if keys.hash(&name) != account =>
+        {
             Err(Objection::OtherTicket)
         }
         // Its try may have been counted while the ticket was current, and the person must hear of that.
@@ -94,6 +98,8 @@ pub(super) fn start(
         (Finish::Reset(new), Some(opened)) => reset(keys, ticket, &opened, new),
         (Finish::Enroll(enroll), None) => enrollment(keys, account, enroll),
         (Finish::Delete, None) => Ok((Operation::Delete, Waiting::Answer)),
+        (Finish::Move(name, step), None) => moving::check(keys, &name, ticket.scope, step)
+            .map(|it| (Operation::Move(it), Waiting::Whereabouts(name))),
     };
     match request {
         Ok((operation, waiting)) => {
@@ -242,7 +248,7 @@ fn enrollment(
 }
 
 /// Checks and seals a record that is to follow this version. The last version is kept for an erasure.
-fn seal(
+pub(super) fn seal(
     keys: &Keys,
     account: AccountHash,
     follows: Version,

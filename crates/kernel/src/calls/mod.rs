@@ -8,6 +8,7 @@
 
 mod answering;
 mod finish;
+mod moving;
 mod open;
 mod reading;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use hushvault_curves::arithmetic;
+use hushvault_protocol::AccountId;
 use hushvault_protocol::arithmetic::only;
 use hushvault_protocol::envelope::{AnswerKey, Envelope, FinishEnvelope, Unsealed};
 use hushvault_protocol::pace::Pace;
@@ -90,7 +92,7 @@ pub struct Caller {
 
 enum Content {
     /// With the token's expiry.
-    Open(Ticket, Purpose, u64),
+    Open(Ticket, (AccountId, Purpose), u64),
     Finish {
         ticket: Ticket,
         finish: Box<Finish>,
@@ -258,7 +260,8 @@ fn check_bearer(
         return Err(Denial::OutOfScope);
     }
     let ticket = Ticket::new(circumstances, keys.hash(&open.account), &bearer);
-    Ok(Content::Open(ticket, open.purpose, bearer.valid.end))
+    let asked = (bearer.account, open.purpose);
+    Ok(Content::Open(ticket, asked, bearer.valid.end))
 }
 
 impl Content {

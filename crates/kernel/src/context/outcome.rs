@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use hushvault_protocol::moving::Destination;
 use hushvault_protocol::wire::{Answer, Hint};
 
 use crate::ledger::command::Matched;
@@ -25,6 +26,8 @@ pub(crate) enum Decision {
     Replaced(Box<Found>),
     /// An enrollment found a record there, which may be its own. With the guesses left.
     Taken(Box<Found>, u8),
+    /// The account has left for good, with so many guesses. Nothing else earns a voucher.
+    Left(Destination, u8),
     Right {
         matched: Matched,
         guesses_left: u8,

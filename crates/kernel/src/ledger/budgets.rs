@@ -15,12 +15,13 @@
 
 use std::time::Duration;
 
-use hushvault_protocol::Version;
+use hushvault_protocol::{MAX_VERSION, Version};
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use super::head::{Fact, Head};
 use super::lanes::LaneHead;
+use super::moves::{Step, Transit};
 use super::tallies::Tallies;
 use super::versions::DELETED;
 use crate::base::LOGS;
@@ -55,6 +56,9 @@ pub(crate) struct Totals {
     pub extra_writes_elsewhere: u64,
     /// How many deletions time has given back.
     pub refilled_deletions: u64,
+    /// The records that it holds now, and how many of those are parked.
+    pub records: u64,
+    pub parked: u64,
 }
 
 impl Totals {
@@ -74,16 +78,20 @@ impl Totals {
         match fact {
             Fact::Enrolled => {
                 self.enrollments += 1;
+                self.records += 1;
                 self.spend(write_budget(versions), 1);
             }
-            Fact::Changed { .. } => self.spend(write_budget(versions), 1),
+            Fact::Changed { .. } | Fact::Reserved => self.spend(write_budget(versions), 1),
             Fact::Wrong(_) => self.wrong_guesses += 1,
             Fact::Locked => self.lockouts += 1,
             Fact::Charged(tries) => {
                 self.charged_by_erasures += u64::from(tries);
                 self.spend(Budget::Allowance, tries.into());
             }
-            Fact::Deleted => self.spend(Budget::Deletions, 1),
+            Fact::Emptied => self.records = self.records.saturating_sub(1),
+            Fact::Moved(Transit::Parked(..)) => self.parked += 1,
+            Fact::Unparked => self.parked = self.parked.saturating_sub(1),
+            Fact::Deleted | Fact::Evicted => self.spend(Budget::Deletions, 1),
             _ => {}
         }
     }
@@ -156,14 +164,19 @@ impl Head {
         let writes = self.vacant_version();
         let most =
             u64::from(ORDINARY_VERSIONS) + budgets.granted(Budget::ExtraWrites) / EXTRA_SHARES;
-        u64::from(writes) < most && !budgets.is_spent(write_budget(writes))
+        // An eviction takes a version too, and the last is kept for an erasure.
+        let can_evict = || writes < MAX_VERSION - 2 && !budgets.is_spent(Budget::Deletions);
+        u64::from(writes) < most
+            && !budgets.is_spent(write_budget(writes))
+            && (!self.is_parked() || can_evict())
     }
 
-    /// For the tallied tries that no earlier erasure charged, whether or not their lanes have refunded them.
+    /// For the tallied tries that no earlier erasure charged, whether or not their lanes have refunded them. Nobody inherits
+    /// the count of a name that has left, and a whole fleet's typos would spend any allowance.
     pub(super) fn charge_erasure(&mut self) {
         let tallied = self.tallies.iter().len() as u8;
         let charged = self.past.as_ref().map_or(0, |past| past.charged);
-        if tallied > charged {
+        if tallied > charged && !self.has_left() {
             self.learn(Fact::Charged(tallied - charged));
         }
     }
@@ -205,6 +218,10 @@ impl Ledger {
 
     pub(crate) fn can_afford(&self, head: &Head, successor: &Successor) -> bool {
         head.can_afford(self.budgets(), successor)
+    }
+
+    pub(crate) fn can_take(&self, head: &Head, step: &Step) -> bool {
+        head.can_take(self.budgets(), step)
     }
 
     /// If a refill would change anything: how long it must come after the last, and what it does.

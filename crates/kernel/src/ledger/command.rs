@@ -10,6 +10,7 @@ use crate::charter::amendment::CharterCommand;
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::dates::Dateline;
 use crate::ledger::lanes::LaneHead;
+use crate::ledger::moves::{Move, Step};
 use crate::ledger::record::{Record, Sealed};
 pub use crate::ledger::rule::{Attempt, Matched};
 use crate::ledger::stamps::Stamps;
@@ -55,6 +56,7 @@ pub(crate) enum Command {
     Prove(Attempt),
     /// To any log. It names how many deletions have come back before it.
     RefillDeletions(u64),
+    Move(Move),
 }
 
 impl Command {
@@ -62,7 +64,7 @@ impl Command {
     pub fn rests_on_a_token(&self) -> bool {
         match self {
             Self::Attempt(_) | Self::Enroll(_) | Self::Change(_) | Self::Delete(_) => true,
-            Self::Rewrite(_) | Self::Prove(_) => true,
+            Self::Rewrite(_) | Self::Prove(_) | Self::Move(_) => true,
             Self::Tally(_) | Self::Fence(_) | Self::Settle(_) | Self::Skip(_) => false,
             Self::Enact(_) | Self::Refund(_) | Self::Refill(_) | Self::Dateline(_) => false,
             Self::Wait(_) | Self::HoldCopy(_) | Self::Close(_) => false,
@@ -81,6 +83,7 @@ impl Command {
             Self::Tally(Tally { account, .. })
             | Self::Settle(Milestone { account, .. })
             | Self::Skip(Milestone { account, .. })
+            | Self::Move(Move { account, .. })
             | Self::Delete(Deletion(account))
             | Self::Wait((account, _)) => Some((*account, None)),
             _ => None,
@@ -103,6 +106,9 @@ impl Command {
     fn record(&self) -> Option<(AccountHash, &Sealed)> {
         let (account, successor) = match self {
             Self::Enroll(enrollment) => return Some((enrollment.account, &enrollment.record)),
+            Self::Move(it) if let Step::Park(_, record) = &it.step => {
+                return Some((it.account, record));
+            }
             Self::Change(change) => (change.account, &change.successor),
             Self::Rewrite(rewrite) => (rewrite.attempt.account, &rewrite.successor),
             _ => return None,

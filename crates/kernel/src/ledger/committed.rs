@@ -5,6 +5,7 @@ use super::command::{
     Refund, Rewrite, Tally, Wait,
 };
 use super::dates::Dateline;
+use super::moves::Move;
 use super::takeover::{Recall, Takeover};
 use super::versions::Closure;
 use crate::base::NeedsWitness;
@@ -47,6 +48,7 @@ pub(crate) enum CommittedCommand {
     EndGeneration(Committed<u64>),
     Recall(Committed<Recall>),
     Takeover(Committed<Takeover>),
+    Move(Committed<Move>),
 }
 
 impl Committed<Rewrite> {
@@ -86,6 +88,7 @@ impl Committed<Command> {
             Command::Rewrite(it) => CommittedCommand::Rewrite(Committed(*it)),
             Command::Recall(it) => CommittedCommand::Recall(Committed(it)),
             Command::Takeover(it) => CommittedCommand::Takeover(Committed(*it)),
+            Command::Move(it) => CommittedCommand::Move(Committed(it)),
             Command::Close(it) => CommittedCommand::Close(Committed(it)),
             Command::Forget(it) => CommittedCommand::Forget(Committed(*it)),
             Command::EndGeneration(it) => CommittedCommand::EndGeneration(Committed(it)),

@@ -76,7 +76,7 @@ impl Feed {
     /// A write shows at its first step, so no caller hears of it sooner. Only a lockout or a deletion can still overtake it.
     pub(super) fn note_facts(&mut self, head: &Head) {
         let kinds = head.learnt.iter().filter_map(|fact| match fact {
-            Fact::Enrolled => Some(Kind::Enrolled),
+            Fact::Enrolled | Fact::Moved(_) if head.in_force().is_ok() => Some(Kind::Enrolled),
             Fact::Wrong(_) => Some(Kind::Wrong),
             Fact::Locked => Some(Kind::Locked),
             Fact::Deleted => Some(Kind::Deleted),

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tinyvec::TinyVec;
 
 pub(crate) use self::bytes::HeadRules;
+use super::moves::Transit;
 use super::stamps::Stamp;
 use super::tallies::{Tallied, Tallies};
 use super::versions::{DELETED, Maker, Past};
@@ -19,9 +20,10 @@ use crate::keys::{AccountHash, TryId};
 pub(crate) struct Head {
     pub account: AccountHash,
     pub tallies: Tallies,
-    /// The version of the stored record. It is in force unless a change is unsettled.
+    /// The version of the stored record. It is in force unless a change is unsettled, or it is parked.
     pub(super) record: Option<Version>,
     pub(super) past: Option<Past>,
+    pub transit: Option<Transit>,
     /// It has been locked for some minutes, and all else of it is forgotten.
     pub(super) is_closed: bool,
     // The rest is not stored.
@@ -55,6 +57,17 @@ pub(super) enum Fact {
     /// The head has no more room for this write's id, which gets a row of its own.
     Displaced(TryId),
     Closed,
+    /// Follows whatever took the record away.
+    Emptied,
+    Moved(Transit),
+    /// A wrong try that the predecessor counted.
+    Carried(Tallied),
+    /// A name with no record is about to leave or arrive.
+    Reserved,
+    /// The parked record makes way for something else.
+    Evicted,
+    /// The parked record has come into force, or is gone.
+    Unparked,
 }
 
 impl Head {
@@ -65,6 +78,7 @@ impl Head {
             tallies: Tallies::default(),
             record: None,
             past: None,
+            transit: None,
             is_closed: false,
             now,
             older_write: None,
@@ -74,9 +88,10 @@ impl Head {
 
     pub(super) fn learn(&mut self, fact: Fact) {
         self.learnt.push(fact);
+        let had_record = self.record.is_some();
         match fact {
             Fact::Enrolled => self.record = Some(self.past.as_mut().map_or(1, Past::next_version)),
-            Fact::Wrong(tally) => self.tallies.0.push(tally),
+            Fact::Wrong(tally) | Fact::Carried(tally) => self.tallies.0.push(tally),
             // The ten try ids outlive the record, until the account is closed.
             Fact::Locked => self.record = None,
             Fact::Changed { by } => self.supersede(by),
@@ -100,8 +115,17 @@ impl Head {
             Fact::Displaced(_) => self.past().has_older_writes = true,
             Fact::Closed => {
                 (self.tallies, self.record, self.past) = Default::default();
-                self.is_closed = true;
+                (self.transit, self.is_closed) = (None, true);
             }
+            Fact::Emptied if self.is_parked() => self.learn(Fact::Unparked),
+            Fact::Emptied | Fact::Reserved => {}
+            Fact::Moved(transit) => self.transit = Some(transit),
+            // It takes a version, as an erasure does, so no two records share one.
+            Fact::Evicted => (_, self.record) = (self.past().next_version(), None),
+            Fact::Unparked => self.transit = None,
+        }
+        if had_record && self.record.is_none() {
+            self.learn(Fact::Emptied);
         }
     }
 

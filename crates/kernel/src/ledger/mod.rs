@@ -22,6 +22,7 @@ pub(crate) mod lanes;
 mod last_tallies;
 pub(crate) mod lines;
 mod loading;
+pub(crate) mod moves;
 #[cfg(feature = "twin")]
 #[path = "../../../twin/src/oracle.rs"]
 pub(crate) mod oracle;
@@ -249,6 +250,9 @@ impl Ledger {
             CommittedCommand::Delete(it) => {
                 self.with_head(head, None, |head, budgets| head.delete(budgets, it))
             }
+            CommittedCommand::Move(it) => self.with_head(head, proposed, |head, budgets| {
+                head.take_step(budgets, it, opens)
+            }),
             CommittedCommand::Skip(it) => self.with_head(head, None, |head, _| head.skip(it)),
             CommittedCommand::Wait(it) => self.lines.wait(head, it),
             _ => return None,

@@ -30,6 +30,8 @@ pub(crate) enum Enrolling {
     Vacant(Version),
     /// The account is locked, or a change is under way.
     Barred(NoRecord),
+    /// Its guesses have gone to another fleet.
+    Left,
     /// The budget for writes is spent.
     Full,
     /// The proposed record did not open.

@@ -100,12 +100,13 @@ impl Head {
             Err(why @ (NoRecord::Locked | NoRecord::Unsettled(_))) => Enrolling::Barred(why),
             _ if was_erased => Enrolling::Enrolled(guesses_left),
             Ok(first) => Enrolling::Taken(first, guesses_left),
+            Err(NoRecord::NoAccount) if self.has_left() => Enrolling::Left,
             // An enrollment that lost its race long ago must not win after an erasure.
             Err(NoRecord::NoAccount) if new.version != version => Enrolling::Vacant(version),
             Err(NoRecord::NoAccount) if !self.can_write(budgets) => Enrolling::Full,
             // The lanes need no new fence, since no try was ever made against an erasure.
             Err(NoRecord::NoAccount) => {
-                self.learn(Fact::Enrolled);
+                self.occupy(Fact::Enrolled);
                 Enrolling::Enrolled(guesses_left)
             }
         }
@@ -204,6 +205,7 @@ impl Head {
             _ if self.record.is_none() && self.guesses_left() == 0 => Err(NoRecord::Locked),
             Some(past) if past.unsettled.is_some() => Err(NoRecord::Unsettled(past.version)),
             Some(past) if past.version == DELETED => Err(NoRecord::Locked),
+            _ if self.is_parked() => Err(NoRecord::NoAccount),
             _ => self.record.ok_or(NoRecord::NoAccount),
         }
     }

@@ -116,6 +116,12 @@ pub struct LogStatus {
     /// How long the missing bytes will take, at the rate of the last few seconds.
     pub rebuild_seconds_left: Option<u64>,
     pub enrollments: u64,
+    /// The accounts that have a key here now.
+    #[serde(default)]
+    pub accounts: u64,
+    /// The records that wait for a predecessor's voucher.
+    #[serde(default)]
+    pub parked: u64,
     pub wrong_guesses: u64,
     pub lockouts: u64,
     pub refunds: u64,

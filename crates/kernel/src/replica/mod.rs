@@ -373,6 +373,8 @@ impl Replica {
             memory_bytes: store.memory_bytes() as u64,
             rebuild_seconds_left: repairs.seconds_left,
             enrollments: totals.enrollments,
+            accounts: totals.records.saturating_sub(totals.parked),
+            parked: totals.parked,
             wrong_guesses: totals.wrong_guesses,
             lockouts: totals.lockouts,
             objection: self.objection.clone(),

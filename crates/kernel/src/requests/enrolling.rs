@@ -1,6 +1,6 @@
 //! An enrollment: one command in the account's home log.
 
-use hushvault_protocol::wire::{Answer, Hint};
+use hushvault_protocol::wire::{Answer, Hint, Objection};
 
 use super::{Decision, Next, Scene};
 use crate::ledger::command::{Command, Enrollment};
@@ -31,6 +31,7 @@ pub(super) fn ruled(enrollment: &Enrollment, scene: &mut Scene, ruling: Ruling) 
         Enrolling::Taken(..) => scene.propose_at_home(Command::Enroll(enrollment.clone())),
         Enrolling::Vacant(version) => Answer::Vacant { version }.into(),
         Enrolling::Barred(why) => why.into(),
+        Enrolling::Left => Answer::Invalid(Objection::Moved).into(),
         Enrolling::Full => Answer::AllowanceSpent.into(),
         Enrolling::Unreadable => Next::Reply(Decision::Hint(Hint::GaveUp)),
     }

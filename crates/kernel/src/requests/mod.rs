@@ -21,6 +21,7 @@ mod enrolling;
 mod forgetting;
 mod horizons;
 mod lanes;
+mod moving;
 mod reading;
 mod refilling;
 mod resetting;
@@ -44,6 +45,7 @@ use self::dating::Witnesses;
 pub(crate) use self::forgetting::Forgetting;
 use self::horizons::{CatchingUp, Decided, Queues};
 use self::lanes::{is_fenced, report_fence, settle};
+pub(crate) use self::moving::Moving;
 pub use self::reading::Read;
 pub(crate) use self::refilling::Refilling;
 pub(crate) use self::resetting::Resetting;
@@ -153,6 +155,7 @@ pub enum Operation {
     Try(Trying),
     Reset(Resetting),
     Delete,
+    Move(Moving),
 }
 
 impl Operation {
@@ -160,7 +163,7 @@ impl Operation {
     pub(crate) fn write(&self) -> Option<TryId> {
         match self {
             Self::Read(Read::Recall(id) | Read::Fate(id)) => Some(*id),
-            Self::Read(_) | Self::Delete => None,
+            Self::Read(_) | Self::Delete | Self::Move(_) => None,
             Self::Enroll(enrollment) => Some(enrollment.id),
             Self::Try(trying) => Some(trying.attempt.try_id),
             Self::Reset(resetting) => Some(resetting.id),
@@ -175,6 +178,7 @@ impl Operation {
             Self::Try(trying) => trying.begin(scene),
             Self::Reset(resetting) => resetting.begin(scene),
             Self::Delete => deleting::begin(scene),
+            Self::Move(_) => scene.barrier_at_home(),
         }
     }
 }
@@ -468,6 +472,7 @@ impl Requests {
                 Operation::Try(trying) => trying.ruled(scene, log, ruling),
                 Operation::Reset(resetting) => resetting.ruled(scene),
                 Operation::Delete => deleting::ruled(scene),
+                Operation::Move(moving) => moving.ruled(scene),
             };
         self.resume((cx, logs), (request_id, open), step);
     }

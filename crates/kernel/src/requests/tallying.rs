@@ -67,7 +67,7 @@ pub(super) fn copy_ahead(cx: &Context, logs: &mut Logs, head: &Head, id: TryId) 
 /// The order in which the account can best spare its lanes. Those that its tries come from are last, and the farthest first.
 ///
 /// A phone's hedge may be tallied by a box in another site. That box sees the same history, and so spares the same lane.
-fn least_needed_first(cx: &Context, logs: &Logs, head: &Head, id: TryId) -> [u8; LOGS] {
+pub(super) fn least_needed_first(cx: &Context, logs: &Logs, head: &Head, id: TryId) -> [u8; LOGS] {
     let (account, tallies) = (head.account, &head.tallies);
     let mut needs: [_; LOGS] = std::array::from_fn(|after_home| {
         let lane = (account.home() + after_home) % LOGS;

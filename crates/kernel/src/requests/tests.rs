@@ -4,6 +4,7 @@ mod allowance;
 mod dates;
 mod distances;
 mod horizons;
+mod moves;
 mod orphans;
 mod races;
 mod reads;

@@ -155,7 +155,10 @@ impl Answer {
             Sealed::Invalid(_) => Got::Invalid.into(),
             Sealed::Exchange { .. } | Sealed::SameKey { .. } => return None,
             Sealed::Ticket(_) | Sealed::Vacant { .. } => return None,
-            Sealed::Again | Sealed::AllowanceSpent | Sealed::Unseen { .. } => return None,
+            Sealed::Again
+            | Sealed::AllowanceSpent
+            | Sealed::Unseen { .. }
+            | Sealed::Whereabouts(_) => return None,
         })
     }
 

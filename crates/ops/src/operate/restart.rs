@@ -173,6 +173,8 @@ mod tests {
             .collect();
         Standing {
             format: None,
+            accounts: None,
+            parked: None,
             changing: None,
             majority: 3,
             ready,

@@ -38,6 +38,10 @@ pub struct Standing {
     pub era: u32,
     /// In force, by the box that knows most amendments.
     pub format: Option<u16>,
+    /// How many accounts have a key here, by the freshest box in each log. None if no box serves.
+    pub accounts: Option<u64>,
+    /// The records that have begun to move here from a predecessor, and are not in force.
+    pub parked: Option<u64>,
     /// What is left of the custodians' last order on the seats.
     pub changing: Option<Progress>,
     /// By seat, and so with vacant ones.
@@ -197,6 +201,16 @@ impl Operator {
                 .filter(|it| it.halted.is_some() || is_retired(it) || is_out(&it.logs[log]))
                 .count()
         };
+        let total = |count: fn(&LogStatus) -> u64| {
+            let copies = |log: usize| {
+                statuses()
+                    .filter(|it| it.ready && it.era == era)
+                    .map(move |it| &it.logs[log])
+            };
+            (0..LOGS)
+                .map(|log| copies(log).max_by_key(|it| it.applied).map(count))
+                .sum()
+        };
         Standing {
             majority,
             ready,
@@ -207,6 +221,8 @@ impl Operator {
             era,
             changing: Progress::of(in_force),
             format: latest.map(|it| it.format),
+            accounts: total(|log| log.accounts),
+            parked: total(|log| log.parked),
             boxes,
         }
     }
@@ -414,6 +430,12 @@ impl fmt::Display for Standing {
             write!(f, "\n{progress}")?;
         }
         let seated = Vec::from_iter(self.boxes.iter().filter(|one| one.counts));
+        if let Some(accounts) = self.accounts {
+            write!(f, "\nAccounts with a key here: {accounts}.")?;
+        }
+        if let Some(parked @ 1..) = self.parked {
+            write!(f, " Unfinished moves into this fleet: {parked}.")?;
+        }
         if let Some(format) = self.format {
             write!(f, "\nFormat {format} is in force.")?;
         }

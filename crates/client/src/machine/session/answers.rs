@@ -22,6 +22,15 @@ use crate::{Obstacle, Outcome, Spelling};
 
 impl State {
     pub(super) fn answered(&mut self, answer: Answer, turn: &mut Turn) -> Option<Ending> {
+        // What is in doubt when an account leaves the fleet is settled as after any erasure.
+        let answer = match answer {
+            Answer::Invalid(Objection::Moved)
+                if self.is_in_doubt() && matches!(self.asked, Some(Asked::Open { .. })) =>
+            {
+                Answer::NoAccount
+            }
+            answer => answer,
+        };
         match (self.asked.take()?, answer) {
             (Asked::Open { .. }, answer) if let Some(finish) = self.finish_to_repeat(&answer) => {
                 self.send_finish(finish, Work::InALane, None, turn)

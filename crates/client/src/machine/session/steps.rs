@@ -74,10 +74,11 @@ impl State {
         let call = self.fleet.recipient.seal(&open, &mut turn.random);
         let work = match open.purpose {
             Purpose::Status
+            | Purpose::Whereabouts(_)
             | Purpose::CurrentExchange
             | Purpose::Recall(_)
             | Purpose::RecallReset(_) => Work::AtHome,
-            Purpose::Exchange | Purpose::Reset | Purpose::Write => Work::None,
+            Purpose::Exchange | Purpose::Reset | Purpose::Write | Purpose::Move => Work::None,
         };
         self.courier
             .send(call, work, self.credentials.clone(), turn);

@@ -7,6 +7,7 @@
 //! | half a byte for each | the lane that reported it |
 //! | about 6 for each after the fifth | the lane that it names, and its stamp |
 //! | about 16, after any change | the [`Past`], and the record's version |
+//! | 5 once it has arrived from another fleet, and 17 or more while it is parked or once it has left | its `Transit` |
 
 use hushvault_protocol::GUESSES;
 use serde::Serialize;
@@ -21,6 +22,7 @@ const TALLIES: u8 = 0x0f;
 const HAS_RECORD: u8 = 0x10;
 const HAS_PAST: u8 = 0x20;
 const IS_CLOSED: u8 = 0x40;
+const IN_TRANSIT: u8 = 0x80;
 
 type Bytes = TinyVec<[u8; 128]>;
 
@@ -31,7 +33,8 @@ impl Head {
             tallies.len() as u8
                 + u8::from(self.record.is_some()) * HAS_RECORD
                 + u8::from(self.past.is_some()) * HAS_PAST
-                + u8::from(self.is_closed) * IS_CLOSED,
+                + u8::from(self.is_closed) * IS_CLOSED
+                + u8::from(self.transit.is_some()) * IN_TRANSIT,
         );
         (tallies.iter()).for_each(|it| bytes.extend_from_slice(&it.id.0));
         let nibbles = |pair: &[Tallied]| pair.iter().rfold(0, |byte, it| byte << 4 | it.lane);
@@ -39,6 +42,7 @@ impl Head {
         for late in tallies.iter().skip(PARDONS) {
             bytes = put(bytes, &late.shuts);
         }
+        bytes = self.transit.iter().fold(bytes, put);
         match &self.past {
             Some(past) => put(bytes, &(past, self.record.unwrap_or_default())),
             None => bytes,
@@ -66,6 +70,9 @@ impl Head {
                     take(&mut bytes)?
                 },
             });
+        }
+        if flags & IN_TRANSIT != 0 {
+            head.transit = Some(take(&mut bytes)?);
         }
         let mut version = 1;
         if flags & HAS_PAST != 0 {

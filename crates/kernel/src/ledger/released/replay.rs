@@ -141,6 +141,7 @@ impl Replayed {
         if let Some(fact) = at_home(&old).filter(|_| is_home) {
             let versions = slots.learn(account, fact, !matches!(old, OldFact::Placeholder(_)));
             self.ledger.standing.totals.count(fact, versions);
+            self.ledger.standing.totals.records = slots.index.len() as u64;
             if is_named {
                 let mut head = self.head(account);
                 learn(&mut head, fact);

@@ -83,6 +83,12 @@ class Account(
     /** Erases the key and locks the name for good, without a password. Success is [Outcome.Locked]. */
     suspend fun delete() = call(RawRequest.Delete)
 
+    /** Whether the last call found the record in the fleet file's predecessor. If so, call [moveToSuccessor]. */
+    suspend fun shouldMove() = session.shouldMove()
+
+    /** Moves the record and its count from the predecessor. Success is [Outcome.Active]. It costs one guess if [password] is wrong. */
+    suspend fun moveToSuccessor(password: String) = call(RawRequest.MoveToSuccessor(password), password)
+
     /** Says how many guesses are left, and costs none. */
     suspend fun status() = call(RawRequest.Status)
 

@@ -1,0 +1,85 @@
+"""Cases for an app whose fleet file names the other fleet as its predecessor."""
+
+from collections.abc import Callable
+
+from cases import NEW_PASSWORD, SHORT_MS, TYPO, same
+from stage import PASSWORD, Stage
+
+ALL: list[Callable[[Stage], None]] = []
+
+
+def case(function: Callable[[Stage], None]) -> Callable[[Stage], None]:
+    ALL.append(function)
+    return function
+
+
+def new_phone(stage: Stage, new: dict | None = None, scope: str = "", **options: object) -> None:
+    limits = ["--scope", scope] if scope else []
+    credentials = ",".join(fleet.credentials(stage.name, *limits) for fleet in (stage.fleet, stage.other))
+    stage.new_phone({**(new or stage.fleet.file), "predecessor": stage.other.file}, credentials, **options)
+    stage.expect("ok", "renew", credentials)
+
+
+def enroll_in_the_old(stage: Stage) -> None:
+    same(stage.other.rust("enroll", stage.name, password=PASSWORD, key=stage.key, deadline_ms=60_000), "enrolled 10")
+
+
+@case
+def a_move_takes_the_key_and_the_count_to_the_successor(stage: Stage) -> None:
+    enroll_in_the_old(stage)
+    stage.new_phone({**stage.fleet.file, "predecessor": stage.other.file}, outcome="denied")
+    new_phone(stage)
+    stage.expect("ok", "prepare")
+    stage.expect("true", "should_move")
+    stage.expect("exists", "enroll", PASSWORD, stage.key)
+    stage.expect("changed", "reset_password", stage.key, NEW_PASSWORD)
+    receipt = stage.phone.ask("receipt")
+    new_phone(stage, stored=receipt)
+    stage.expect("changed", "resume", receipt)
+    stage.expect("wrong 9", "move", TYPO)
+    stage.expect("active 9", "move", NEW_PASSWORD)
+    stage.expect("false", "should_move")
+    same(stage.fleet.rust("recover", stage.name, password=NEW_PASSWORD), f"key {stage.key} 9")
+    stage.new_phone(stage.other.file, stage.other.credentials(stage.name))
+    stage.expect("invalid", "status")
+
+
+@case
+def a_new_phone_finishes_a_move_that_was_cut_off_before_the_successor_heard_of_it(stage: Stage) -> None:
+    enroll_in_the_old(stage)
+    for scope in ("recover erase", "recover enroll"):
+        new_phone(stage, scope=scope)
+        stage.expect("denied", "move", PASSWORD)
+    relay, calls = stage.relay(), {}
+    relay.holds = lambda call_id: calls.setdefault("parking", call_id) != call_id
+    new_phone(stage, relay.file, deadline_ms=SHORT_MS)
+    same(stage.phone.ask("move", PASSWORD).split()[0], "unknown")
+    same([fleet.rust("status", stage.name) for fleet in (stage.other, stage.fleet)], ["invalid", "no_account"])
+    new_phone(stage, scope="status")
+    stage.expect("active 10", "status")
+    new_phone(stage)
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+
+
+@case
+def a_strangers_record_in_the_successor_is_never_tried(stage: Stage) -> None:
+    enroll_in_the_old(stage)
+    same(stage.fleet.rust("enroll", stage.name, password=NEW_PASSWORD, key="11" * 32), "enrolled 10")
+    new_phone(stage)
+    stage.expect("invalid", "move", PASSWORD)
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+    stage.expect_guesses_left(10)
+    stage.expect("locked", "delete")
+    same([fleet.rust("status", stage.name) for fleet in (stage.other, stage.fleet)], ["locked", "locked"])
+
+
+@case
+def a_new_name_enrolls_in_the_successor_alone(stage: Stage) -> None:
+    new_phone(stage)
+    stage.expect("no_account", "status")
+    stage.expect("enrolled 10", "enroll", PASSWORD, stage.key)
+    same([fleet.rust("status", stage.name) for fleet in (stage.other, stage.fleet)], ["invalid", "active 10"])
+    gone = {**stage.other.file, "sites": [[{"url": "http://127.0.0.1:1"}]]}
+    credentials = ",".join(fleet.credentials(stage.name) for fleet in (stage.fleet, stage.other))
+    stage.new_phone({**stage.fleet.file, "predecessor": gone}, credentials)
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)

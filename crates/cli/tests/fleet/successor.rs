@@ -1,0 +1,299 @@
+//! Two fleets, and an app whose file names one as the other's predecessor.
+
+mod forgeries;
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use hushvault_client::transport::System;
+use hushvault_client::{
+    Account, BackupKey, Client, Credentials, FleetFile, Options, Outcome, Password,
+};
+use serde_json::{Value, json};
+use tokio::sync::Notify;
+
+use crate::by_hand::relay;
+use crate::rig::*;
+
+pub struct Fleets {
+    pub old: Rig,
+    pub new: Rig,
+}
+
+impl Fleets {
+    pub async fn start() -> Self {
+        let (old, new) = Rig::two().await;
+        Self { old, new }
+    }
+
+    fn phone(&self, person: usize) -> Account {
+        self.phone_with(person, PATIENCE, |_| ())
+    }
+
+    fn phone_with(
+        &self,
+        person: usize,
+        deadline: Duration,
+        edit: impl Fn(&mut FleetFile),
+    ) -> Account {
+        let mut files = [&self.old, &self.new].map(|it| it.folder().fleet_file().unwrap());
+        files.iter_mut().for_each(edit);
+        let [old, mut file] = files;
+        file.predecessor = Some(old.into());
+        let credentials = Credentials {
+            predecessor: Some(self.old.credentials(person).into()),
+            ..self.new.credentials(person)
+        };
+        let options = Options {
+            site: Some(person % 5),
+            deadline,
+            ..Options::default()
+        };
+        let client = Client::allowing_test_fleets(file, System).unwrap();
+        let mut phone = client
+            .account(account(person).as_str(), credentials, options)
+            .unwrap();
+        phone.on_receipt(|_| ());
+        phone
+    }
+
+    /// The phone dies as it sends the call after so many. Says whether it had finished by then.
+    async fn move_and_die(&self, person: usize, calls: usize) -> bool {
+        let (sent, died) = (Arc::new(Mutex::new(Vec::new())), Arc::new(Notify::new()));
+        let mut phone = self.phone_with(person, PATIENCE, |file| {
+            let (sent, died) = (sent.clone(), died.clone());
+            let real = file.sites[person % 5][0].datagrams.take().unwrap();
+            let gateway = relay(real, move |bytes, from_phone| {
+                // A probe is shorter.
+                let mut sent = sent.lock().unwrap();
+                if from_phone && bytes.len() > 100 && !sent.contains(&bytes[17..25].to_vec()) {
+                    sent.push(bytes[17..25].to_vec());
+                }
+                if sent.len() > calls {
+                    died.notify_one();
+                }
+                sent.len() <= calls
+            });
+            file.sites = vec![vec![gateway]; 5];
+        });
+        tokio::select! {
+            outcome = phone.move_to_successor(typed(person)) => {
+                assert_eq!(outcome.name(), "active", "{outcome}");
+                true
+            }
+            () = died.notified() => false,
+        }
+    }
+
+    /// Waits for these counts of the old fleet's accounts, the new fleet's, and the records parked there.
+    pub async fn count(&self, expected: [u64; 3]) {
+        let standing = |rig: &Rig| -> Value {
+            let mut status = hushvault(["fleet", "status", "--json", "--dir"]);
+            serde_json::from_slice(&run(status.arg(rig.folder().path()), "").stdout)
+                .unwrap_or_default()
+        };
+        eventually(&format!("the fleets count {expected:?}"), async || {
+            let (old, new) = (standing(&self.old), standing(&self.new));
+            json!([old["accounts"], new["accounts"], new["parked"]]) == json!(expected)
+        })
+        .await;
+    }
+}
+
+fn typed(person: usize) -> Password {
+    Password::new(&password(person))
+}
+
+fn key_of(person: usize) -> BackupKey {
+    BackupKey::new(hex::FromHex::from_hex(key(person)).unwrap())
+}
+
+#[track_caller]
+fn assert_is(outcome: Outcome, result: &str, guesses_left: u8) {
+    assert_eq!(
+        outcome.to_json(),
+        json!({"result": result, "guesses_left": guesses_left})
+    );
+}
+
+/// How many verdicts these guesses get from one box.
+async fn guess_at(rig: &Rig, person: usize, only_box: usize, guesses: usize) -> usize {
+    let mut verdicts = 0;
+    for _ in 0..guesses {
+        let mut phone = rig.phone(person, rig.token(person), only_box);
+        let outcome = phone.recover(Password::new("a guess")).await;
+        assert_ne!(outcome.name(), "unknown", "{outcome}");
+        verdicts += usize::from(outcome.name() == "wrong");
+    }
+    verdicts
+}
+
+async fn guess_everywhere(rig: &Rig, person: usize, guesses: usize) -> usize {
+    let at_each = (0..5).map(|number| guess_at(rig, person, number, guesses));
+    futures_util::future::join_all(at_each)
+        .await
+        .into_iter()
+        .sum()
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+async fn an_account_is_served_by_whichever_fleet_has_it_and_keeps_its_count() {
+    let fleets @ Fleets { old, new } = &Fleets::start().await;
+    old.people().enroll(0..6);
+    old.people().mistype(0..2, 9);
+    old.people().lock(2);
+    fleets.count([5, 0, 0]).await;
+
+    // A second device has found the account in the old fleet, and holds a ticket there.
+    let (mut phone, mut tablet) = (fleets.phone(0), fleets.phone(0));
+    tablet.prepare().await;
+    assert_eq!(phone.recover(typed(0)).await.to_json(), key_answer(0, 9));
+    assert_eq!(phone.enroll(typed(0), &key_of(1)).await.name(), "exists");
+    assert_is(phone.move_to_successor(typed(1)).await, "wrong", 8);
+    assert!(phone.should_move() && tablet.should_move());
+    assert_is(phone.move_to_successor(typed(0)).await, "active", 8);
+    assert_eq!(tablet.recover(typed(0)).await.to_json(), key_answer(0, 8));
+    assert!(!phone.should_move() && !tablet.should_move());
+    for answer in old.people().ask([recover(0), status(0), enroll(0)]) {
+        assert!(answer["reason"].as_str().unwrap().contains("has moved"));
+    }
+
+    // An erasure and a lockout outlive the old fleet.
+    assert_eq!(fleets.phone(1).erase(typed(1)).await.name(), "erased");
+    assert_eq!(fleets.phone(1).status().await.name(), "no_account");
+    assert_is(
+        fleets.phone(1).enroll(typed(1), &key_of(1)).await,
+        "enrolled",
+        9,
+    );
+    assert_eq!(
+        fleets.phone(2).enroll(typed(2), &key_of(2)).await.name(),
+        "locked"
+    );
+
+    // A new name goes to the new fleet, and no older app gets it ten more guesses.
+    assert_is(
+        fleets.phone(9).enroll(typed(9), &key_of(9)).await,
+        "enrolled",
+        10,
+    );
+    assert_eq!(old.people().ask_one(enroll(9))["result"], "invalid");
+
+    assert_eq!(fleets.phone(3).delete().await.name(), "locked");
+    for rig in [old, new] {
+        assert_eq!(rig.people().ask_one(status(3))["result"], "locked");
+    }
+
+    // A stranger's record in the new fleet is never tried, and takes nothing from the old.
+    let squat = with(enroll(4), "password", "a-stranger's-guess");
+    assert_eq!(new.people().ask_one(squat)["result"], "enrolled");
+    let blocked = fleets.phone(4).move_to_successor(typed(4)).await;
+    assert!(
+        blocked.to_string().contains("stays in the old"),
+        "{blocked}"
+    );
+    assert_eq!(
+        fleets.phone(4).recover(typed(4)).await.to_json(),
+        key_answer(4, 10)
+    );
+
+    let (mut phone, mut tablet) = (fleets.phone(5), fleets.phone(5));
+    let both = tokio::join!(
+        phone.move_to_successor(typed(5)),
+        tablet.move_to_successor(typed(5))
+    );
+    assert_is(both.0, "active", 10);
+    assert_is(both.1, "active", 10);
+    fleets.count([1, 5, 0]).await;
+
+    // Who has moved needs no old fleet. For anyone else, its silence is no evidence.
+    old.servers().for_each(|it| it.kill());
+    assert_eq!(
+        fleets.phone(0).recover(typed(0)).await.to_json(),
+        key_answer(0, 8)
+    );
+    assert_eq!(
+        fleets.phone(9).recover(typed(9)).await.to_json(),
+        key_answer(9, 10)
+    );
+    let brief = |person| fleets.phone_with(person, Duration::from_millis(500), |_| ());
+    assert_eq!(brief(4).recover(typed(4)).await.name(), "refused");
+    assert_eq!(
+        brief(8).enroll(typed(8), &key_of(8)).await.name(),
+        "refused"
+    );
+    assert_eq!(new.people().ask_one(status(4))["guesses_left"], 10);
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_phone_that_dies_at_any_step_of_a_move_loses_no_key_and_leaves_ten_guesses() {
+    let fleets @ Fleets { old, new } = &Fleets::start().await;
+    let (mut found_in_old, mut found_between) = (0, 0);
+    for person in 0.. {
+        old.people().enroll(person..person + 1);
+        let mut verdicts = guess_at(old, person, person % 5, person % 9).await;
+        let has_finished = fleets.move_and_die(person, person + 1).await;
+        let is_nowhere = |rig: &Rig| rig.people().ask_one(status(person))["result"] != "active";
+        found_between += usize::from(is_nowhere(old) && is_nowhere(new));
+        verdicts += guess_at(old, person, 0, 1).await + guess_at(new, person, 0, 1).await;
+
+        let (mut phone, left) = (fleets.phone(person), 10 - verdicts as u8);
+        assert_eq!(
+            phone.recover(typed(person)).await.to_json(),
+            key_answer(person, left)
+        );
+        found_in_old += usize::from(phone.should_move());
+        // A copy that is parked by now must not come back.
+        let other = || Password::new("fig-orchard-77");
+        assert_eq!(
+            phone.change_password(typed(person), other()).await.name(),
+            "changed"
+        );
+        assert_is(phone.move_to_successor(other()).await, "active", left);
+        assert_eq!(
+            phone.recover(other()).await.to_json(),
+            key_answer(person, left)
+        );
+        assert_eq!(verdicts + guess_everywhere(new, person, 3).await, 10);
+        if has_finished {
+            break;
+        }
+    }
+    assert!(
+        found_in_old >= 5 && found_between >= 2,
+        "{found_in_old}, {found_between}"
+    );
+    fleets.count([0, 0, 0]).await;
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+async fn attackers_who_guess_at_both_fleets_during_a_move_get_ten_verdicts_in_all() {
+    let fleets @ Fleets { old, new } = &Fleets::start().await;
+    old.people().enroll(0..16);
+    let race = async |person: usize| {
+        let attack = async |rig| {
+            tokio::time::sleep(Duration::from_millis(60) * person as u32).await;
+            guess_everywhere(rig, person, 1).await
+        };
+        let mut phone = fleets.phone(person);
+        let (moved, at_old, at_new) = tokio::join!(
+            phone.move_to_successor(typed(person)),
+            attack(old),
+            attack(new)
+        );
+        let left = 10 - (at_old + at_new) as u8;
+        if left > 0 {
+            assert_eq!(moved.name(), "active", "{moved}");
+            assert_eq!(
+                phone.recover(typed(person)).await.to_json(),
+                key_answer(person, left)
+            );
+        }
+        assert_eq!(guess_everywhere(old, person, 1).await, 0);
+        assert_eq!(guess_everywhere(new, person, 3).await, usize::from(left));
+    };
+    futures_util::future::join_all((0..16).map(race)).await;
+}

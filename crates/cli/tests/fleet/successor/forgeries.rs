@@ -1,0 +1,147 @@
+//! The steps of a move by hand, as someone with tokens and no key would try them.
+
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use hushvault_client::pepper::Checks;
+use hushvault_client::{Spelling, Stretching};
+use hushvault_edge::envelope::TicketExt;
+use hushvault_edge::password::NewRecordExt;
+use hushvault_kernel::charter::budget::Budget;
+use hushvault_protocol::exchange::Binding;
+use hushvault_protocol::fleet::RootKey;
+use hushvault_protocol::moving::{Destination, Move, Predecessor, Voucher, Whereabouts};
+use hushvault_protocol::wire::{Answer, Finish, NewRecord, Objection, Purpose};
+
+use super::*;
+use crate::by_hand::{Link, opening};
+
+async fn take(rig: &Rig, step: Move) -> Result<Whereabouts, Objection> {
+    let mut link = Link::to(rig, 0).await;
+    let Answer::Ticket(ticket) = link.ask(&opening(rig, rig.token(0), Purpose::Move)).await else {
+        panic!("there is no ticket")
+    };
+    match link
+        .ask(&ticket.seal(&Finish::Move(account(0), step), rand::random()))
+        .await
+    {
+        Answer::Whereabouts(whereabouts) => Ok(whereabouts),
+        Answer::Invalid(objection) => Err(objection),
+        other => panic!("{other:?}"),
+    }
+}
+
+async fn assert_spent(rig: &Rig, budget: Budget, amount: u64) {
+    eventually("the budget shows what was spent", async || {
+        let status = rig.boxes()[0].status().await;
+        status.is_ok_and(|it| it.total(|log| log.spent[budget as usize]) == amount)
+    })
+    .await;
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_into_force() {
+    use Whereabouts::{Arrived, Here, Left, Parked, Vacant};
+    let fleets @ Fleets { old, new } = &Fleets::start().await;
+    old.people().enroll(0..1);
+    assert_eq!(guess_at(old, 0, 0, 7).await, 7);
+    let [old_file, new_file] = [old, new].map(|it| it.folder().fleet_file().unwrap());
+    let [in_old, in_new] = [old_file.fleet, new_file.fleet].map(|fleet| Binding {
+        fleet,
+        account: account(0),
+    });
+    let from = Predecessor {
+        fleet: old_file.fleet,
+        root: old_file.root.unwrap(),
+    };
+    let park = |person, version| {
+        let (key, pepper, cost) = (key_of(person), new.credentials(0).pepper, Stretching::CHEAP);
+        let stretched = typed(person).stretch(&in_new.fleet, &account(0), pepper.as_ref(), cost);
+        let check = Checks::new(pepper.as_ref(), &in_new).of(Spelling::Folded);
+        let record = NewRecord::new(&in_new, &stretched.unwrap(), cost, check, &key);
+        let id = key.parking_id(&in_new, version);
+        take(
+            new,
+            Move::Park {
+                id,
+                from,
+                version,
+                record,
+            },
+        )
+    };
+    let leave = |person: Option<usize>, version| {
+        let to = Destination::new(
+            &in_new.fleet,
+            person
+                .map(|it| key_of(it).parking_id(&in_new, version))
+                .as_ref(),
+        );
+        let secret = person.map(|it| key_of(it).reset_secret(&in_old));
+        take(
+            old,
+            Move::Leave {
+                version,
+                to,
+                secret,
+            },
+        )
+    };
+    let arrive = |from, voucher| take(new, Move::Arrive { from, voucher });
+
+    assert_eq!(park(1, 1).await, Ok(Parked));
+    assert_eq!(park(0, 1).await, Ok(Parked));
+    assert_eq!(park(0, 1).await, Ok(Parked));
+    assert!(matches!(park(1, 0).await, Ok(Vacant(_))));
+    assert_spent(new, Budget::Deletions, 1).await;
+    fleets.count([1, 0, 1]).await;
+
+    assert_eq!(leave(None, 1).await, Err(Objection::OtherKey));
+    assert_eq!(leave(Some(1), 1).await, Err(Objection::OtherKey));
+    assert_eq!(leave(None, 0).await, Ok(Here(1)));
+    assert_eq!(leave(Some(0), 2).await, Ok(Here(1)));
+    let Ok(Left(voucher)) = leave(Some(0), 1).await else {
+        panic!("the account has not left")
+    };
+    assert_eq!(leave(None, 2).await, Ok(Left(voucher)));
+    assert_spent(old, Budget::Allowance, 7).await;
+
+    // Both fleets lose power while the key is in neither.
+    for rig in [old, new] {
+        futures_util::future::join_all(rig.boxes().iter().map(|it| it.stop())).await;
+        rig.boxes().iter().for_each(|it| it.restart().unwrap());
+        rig.reopen().await.unwrap();
+        rig.all_seated().await;
+    }
+    fleets.count([0, 0, 1]).await;
+    assert_eq!(leave(Some(0), 1).await, Ok(Left(voucher)));
+
+    let generous = Voucher {
+        guesses_left: 10,
+        ..voucher
+    };
+    assert_eq!(arrive(from, generous).await, Err(Objection::Voucher));
+    let forger = Ed25519KeyPair::generate().unwrap();
+    let root = RootKey(forger.public_key().as_ref().try_into().unwrap());
+    let signature = forger.sign(&Voucher::digest(&from.fleet, &account(0), voucher.to, 10));
+    let signature = signature.as_ref().try_into().unwrap();
+    let forged = arrive(
+        Predecessor { root, ..from },
+        Voucher {
+            signature,
+            ..generous
+        },
+    );
+    assert!(matches!(forged.await, Ok(Vacant(_))));
+    assert_eq!(guess_everywhere(new, 0, 1).await, 0);
+
+    for _ in 0..2 {
+        assert_eq!(arrive(from, voucher).await, Ok(Arrived));
+        new.people().recover(0..1, 3, None);
+    }
+    // No replay brings back a record that has been erased since.
+    assert_eq!(fleets.phone(0).erase(typed(0)).await.name(), "erased");
+    assert!(matches!(park(0, 1).await, Ok(Vacant(_))));
+    assert_eq!(arrive(from, voucher).await, Ok(Arrived));
+    assert_eq!(fleets.phone(0).status().await.name(), "no_account");
+    fleets.count([0, 0, 0]).await;
+}

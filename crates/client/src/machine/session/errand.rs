@@ -1,0 +1,125 @@
+//! One call of a move between fleets. It involves no password and is harmless to repeat, so it leaves nothing to remember.
+
+use std::time::Duration;
+
+use hushvault_edge::envelope::TicketExt;
+use hushvault_edge::password::NewRecordExt;
+use hushvault_protocol::moving::{Move, Predecessor};
+use hushvault_protocol::wire::{Answer, Finish, NewRecord, Open, Purpose};
+use rand_core::CryptoRng;
+
+use super::{Session, State};
+use crate::machine::timing::{AFTER_FAILURE, TELL_SILENCE_AFTER, Work};
+use crate::machine::{Effect, Event, Stretch, StretchResult, Turn, earliest};
+use crate::password::{Job, Terms};
+use crate::pepper::Checks;
+use crate::{BackupKey, Field, Obstacle, Password};
+
+pub enum Question {
+    Whereabouts(Predecessor),
+    Step(Box<Move>),
+}
+
+/// It borrows a session's courier, between that session's requests.
+pub struct Errand {
+    question: Question,
+    open_at: Option<Duration>,
+    tell_at: Option<Duration>,
+    deadline: Duration,
+}
+
+impl Errand {
+    /// Give it [`Event::Timer`] to begin.
+    pub fn new(Session { state, .. }: &mut Session, question: Question, now: Duration) -> Self {
+        state.stop();
+        state.courier.set_preparing(false);
+        Self {
+            question,
+            open_at: Some(now),
+            tell_at: Some(now + TELL_SILENCE_AFTER),
+            deadline: now.saturating_add(state.options.deadline),
+        }
+    }
+
+    pub fn wake_at(&self, session: &Session) -> Duration {
+        let soonest = earliest([session.state.courier.wake_at(), self.open_at, self.tell_at]);
+        soonest.map_or(self.deadline, |it| it.min(self.deadline))
+    }
+
+    pub fn handle(
+        &mut self,
+        Session { state, effects }: &mut Session,
+        now: Duration,
+        event: Event,
+        random: &mut dyn CryptoRng,
+    ) -> Option<Result<Answer, Obstacle>> {
+        let turn = &mut Turn {
+            now,
+            random,
+            effects,
+        };
+        match (state.courier.handle(event, turn), &self.question) {
+            (Some(Answer::Ticket(ticket)), Question::Step(step)) => {
+                let finish = Finish::Move(state.binding.account.clone(), Move::clone(step));
+                let sealed = ticket.seal(&finish, turn.bytes());
+                (state.courier).send(sealed, Work::AtHome, state.credentials.clone(), turn);
+            }
+            (Some(Answer::Again), _) => {
+                state.courier.move_on();
+                self.open_at = Some(now + AFTER_FAILURE.after(1));
+            }
+            (Some(answer), _) => return Some(Ok(answer)),
+            (None, _) => {}
+        }
+        if now >= self.deadline || state.courier.is_hopeless() {
+            state.courier.stop();
+            return Some(Err(state.courier.obstacle()));
+        }
+        if self.open_at.take_if(|at| *at <= now).is_some() {
+            self.open(state, turn);
+        }
+        if self.tell_at.take_if(|at| *at <= now).is_some() {
+            turn.emit(Effect::Obstacle(state.courier.obstacle()));
+        }
+        state.courier.advance(turn);
+        None
+    }
+
+    fn open(&self, state: &mut State, turn: &mut Turn) {
+        let (purpose, work) = match self.question {
+            Question::Whereabouts(from) => (Purpose::Whereabouts(from), Work::AtHome),
+            Question::Step(_) => (Purpose::Move, Work::None),
+        };
+        let open = Open {
+            account: state.binding.account.clone(),
+            token: state.credentials.token.clone(),
+            purpose,
+        };
+        let sealed = state.fleet.recipient.seal(&open, &mut turn.random);
+        (state.courier).send(sealed, work, state.credentials.clone(), turn);
+    }
+}
+
+impl Session {
+    pub(crate) fn stretch_to_park(&self, password: Password) -> Stretch {
+        let recipe = (self.state).recipe(Terms::new(self.state.fleet.file().stretching));
+        Stretch {
+            serial: 0,
+            field: Field::New,
+            job: Job { password, recipe },
+        }
+    }
+
+    pub(crate) fn record_to_park(&self, stretched: &StretchResult, key: &BackupKey) -> NewRecord {
+        let (
+            State {
+                binding,
+                credentials,
+                ..
+            },
+            terms,
+        ) = (&self.state, stretched.terms);
+        let check = Checks::new(credentials.pepper.as_ref(), binding).of(terms.spelling);
+        NewRecord::new(binding, &stretched.password, terms.cost, check, key)
+    }
+}

@@ -1,0 +1,184 @@
+//! An account's move between fleets, as its home log in either one sees it. `hushvault_protocol::moving` has the steps.
+//!
+//! Leaving is an erasure after which the name never enrolls again. So once it is settled, every guess is on the count and
+//! no lane compares another. Only then is there a voucher, and only a voucher brings a parked record into force.
+//!
+//! A parked record may be the only copy of a key. So whatever evicts one draws on the budget for deletions.
+
+use hushvault_protocol::moving::Destination;
+use hushvault_protocol::{GUESSES, Version};
+use serde::{Deserialize, Serialize};
+
+use super::Committed;
+use super::budgets::Budgets;
+use super::head::{Fact, Head};
+use super::record::Sealed;
+use super::rulings::NoRecord;
+use super::tallies::Tallied;
+use crate::base::LOGS;
+use crate::charter::budget::Budget;
+use crate::keys::{AccountHash, Lineage, TryId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Transit {
+    /// The stored record is not in force.
+    Parked(Parking),
+    Left(Destination),
+    Arrived(Lineage),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Parking {
+    /// The voucher that it waits for. Anyone can sign one for the same record, but not as the same predecessor.
+    pub voucher: (Lineage, Destination),
+    /// In the old fleet, of the record that it is a copy of.
+    pub version: Version,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Move {
+    pub account: AccountHash,
+    pub step: Step,
+    /// As in a tally, for the guesses that arrive.
+    pub order: [u8; LOGS],
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Step {
+    Park(Parking, Box<Sealed>),
+    /// Its proposer has checked the backup key of the record at `from`.
+    Leave {
+        to: Destination,
+        from: Version,
+        /// That record's. `None` moves only a name that has no record.
+        enrollment: Option<TryId>,
+    },
+    /// Its proposer has checked the voucher. With no `record`, only the count arrives.
+    Arrive {
+        record: Option<Destination>,
+        from: Lineage,
+        guesses_left: u8,
+    },
+}
+
+impl Head {
+    pub fn is_parked(&self) -> bool {
+        matches!(self.transit, Some(Transit::Parked(..)))
+    }
+
+    pub fn has_left(&self) -> bool {
+        matches!(self.transit, Some(Transit::Left(_)))
+    }
+
+    /// No step is due once it has been taken.
+    pub fn is_due(&self, step: &Step) -> bool {
+        let is_vacant = self.in_force() == Err(NoRecord::NoAccount);
+        match (step, self.transit) {
+            (_, Some(Transit::Left(_))) => false,
+            (
+                Step::Leave {
+                    from, enrollment, ..
+                },
+                _,
+            ) => match enrollment {
+                Some(_) => self.in_force() == Ok(*from),
+                None => is_vacant && self.vacant_version() == *from,
+            },
+            (_, Some(Transit::Arrived(_))) => false,
+            // A copy that comes late must not evict a newer one, for which the old fleet may have erased its own.
+            (Step::Park(new, _), Some(Transit::Parked(old))) => {
+                new.voucher != old.voucher && new.version >= old.version
+            }
+            (
+                Step::Arrive {
+                    record: Some(to),
+                    from,
+                    ..
+                },
+                transit,
+            ) => {
+                matches!(transit, Some(Transit::Parked(parked)) if parked.voucher == (*from, *to))
+            }
+            (Step::Park(..) | Step::Arrive { .. }, _) => is_vacant,
+        }
+    }
+
+    /// A record needs no budget to leave or to arrive, so no key is stranded between the fleets.
+    pub(super) fn can_take(&self, budgets: Budgets, step: &Step) -> bool {
+        match *step {
+            Step::Leave {
+                enrollment: Some(_),
+                ..
+            }
+            | Step::Arrive {
+                record: Some(_), ..
+            } => true,
+            Step::Arrive {
+                guesses_left: ..GUESSES,
+                ..
+            } if budgets.is_spent(Budget::Allowance) => false,
+            _ => self.can_write(budgets),
+        }
+    }
+
+    pub(super) fn take_step(&mut self, budgets: Budgets, it: Committed<Move>, opens: bool) {
+        if !self.is_due(&it.step) || !self.can_take(budgets, &it.step) {
+            return;
+        }
+        let transit = match it.step {
+            Step::Park(..) if !opens => return,
+            Step::Park(parking, _) => {
+                self.occupy(Fact::Enrolled);
+                Transit::Parked(parking)
+            }
+            Step::Leave { to, enrollment, .. } => {
+                match enrollment {
+                    Some(enrollment) => self.learn(Fact::Erased {
+                        by: no_try(GUESSES),
+                        enrollment,
+                    }),
+                    None => self.occupy(Fact::Reserved),
+                }
+                Transit::Left(to)
+            }
+            Step::Arrive {
+                record,
+                from,
+                guesses_left,
+            } => {
+                self.carry(GUESSES.saturating_sub(guesses_left), it.order);
+                if record.is_some() {
+                    self.learn(Fact::Unparked);
+                } else {
+                    // Anyone can sign as some predecessor, and so spend the guesses of a name that is not yet enrolled.
+                    self.occupy(Fact::Reserved);
+                    self.charge_erasure();
+                }
+                Transit::Arrived(from)
+            }
+        };
+        self.learn(Fact::Moved(transit));
+    }
+
+    /// Takes a name that has no record in force.
+    pub(super) fn occupy(&mut self, by: Fact) {
+        if self.is_parked() {
+            self.learn(Fact::Evicted);
+        }
+        self.learn(by);
+    }
+
+    /// Adds to whatever the name has spent in this fleet. That was not on the arriving record, which so keeps one guess.
+    fn carry(&mut self, wrong: u8, order: [u8; LOGS]) {
+        for number in 0..wrong.min(self.guesses_left().saturating_sub(1)) {
+            let shuts = self.next_to_shut(order).map(|lane| (lane, self.now));
+            let (id, lane) = (no_try(number), order[LOGS - 1]);
+            self.learn(Fact::Carried(Tallied { id, lane, shuts }));
+        }
+    }
+}
+
+/// Real ids are keyed hashes, so nobody can aim for one of these.
+fn no_try(number: u8) -> TryId {
+    TryId([!number; _])
+}
