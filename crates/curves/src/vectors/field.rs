@@ -4,6 +4,7 @@
 // pass 64 bits does not compile. So the formulas need no argument about bounds: only this file does.
 // A solver supplies it. `examples/bounds` includes this very file, which is why this is no doc comment.
 
+use std::hint::black_box;
 use std::marker::PhantomData;
 use std::ops::{Add, Mul, Neg, Sub};
 
@@ -158,7 +159,7 @@ fn empty_columns(cpu: Cpu) -> [V; 10] {
 
 /// For a multiplier that cuts where the limbs do.
 #[inline(always)]
-fn add_halves(column: &mut [V; 10], at: usize, a: V, b: V) {
+fn add_halves(column: &mut [V], at: usize, a: V, b: V) {
     (column[at], column[at + 1]) = (column[at].add_low(a, b), column[at + 1].add_high(a, b));
 }
 
@@ -166,15 +167,24 @@ impl Mul for Fe {
     type Output = Fe<Product>;
     #[inline(always)]
     fn mul(self, other: Fe) -> Fe<Product> {
-        let (a, b, mut column) = (self.0, other.0, empty_columns(self.cpu()));
+        let (mut a, b, mut column) = (self.0, other.0, empty_columns(self.cpu()));
         if CUT == 51 {
-            each!(k in [0 1 2 3 4 5 6 7 8] { each!(i in [0 1 2 3 4] { if let Some(b) = b.get(k.wrapping_sub(i)) { add_halves(&mut column, k, a[i], *b) } }); });
-        } else {
-            // The multiplier cuts at bit 52 and the limbs at bit 51, so the high halves count twice.
-            each!(i in [0 1 2 3 4] { each!(j in [0 1 2 3 4] { column[i + j + 1] = column[i + j + 1].add_high(a[i], b[j]) }); });
-            each!(k in [1 2 3 4 5 6 7 8 9] { column[k] = column[k].shl(1) });
-            each!(i in [0 1 2 3 4] { each!(j in [0 1 2 3 4] { column[i + j] = column[i + j].add_low(a[i], b[j]) }); });
+            // Each limb of `a` finishes the lowest open column, which takes its place. The compiler must not unroll
+            // this: with 16 registers it would store every half.
+            for limb in black_box(&mut a[..]) {
+                column[5] = column[9];
+                each!(j in [0 1 2 3 4] { add_halves(&mut column, j, *limb, b[j]) });
+                *limb = column[0];
+                each!(k in [0 1 2 3 4] { column[k] = column[k + 1] });
+            }
+            // All five were opened like the last, but the first limb of p is less.
+            column[0] = column[0].sub(V::splat(self.cpu(), HEADROOM * (LIMB - P[0])));
+            return limbs!(i => a[i].add(column[i].times(19)));
         }
+        // The multiplier cuts at bit 52 and the limbs at bit 51, so the high halves count twice.
+        each!(i in [0 1 2 3 4] { each!(j in [0 1 2 3 4] { column[i + j + 1] = column[i + j + 1].add_high(a[i], b[j]) }); });
+        each!(k in [1 2 3 4 5 6 7 8 9] { column[k] = column[k].shl(1) });
+        each!(i in [0 1 2 3 4] { each!(j in [0 1 2 3 4] { column[i + j] = column[i + j].add_low(a[i], b[j]) }); });
         limbs!(i => column[i].add(column[i + 5].times(19)))
     }
 }
