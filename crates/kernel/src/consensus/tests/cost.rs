@@ -19,9 +19,9 @@ use crate::ledger::record::{NO_VERSION, Record};
 use crate::ledger::stamps::{CarriedHeads, Stamp};
 use crate::ledger::tallies::WrongTry;
 
-/// With two wrong tries in each 15, the last round meets two million rows, since nothing is merged.
-const ROUNDS: u64 = 15;
-const ENTRIES: u64 = 2000;
+const ROUNDS: u64 = 5;
+/// Nothing is merged here. So each round has a new log, and ends before a box could have shed any row.
+const ENTRIES: u64 = 1020;
 const TRIES: u64 = 500;
 const ALONE: Shape = Shape {
     boxes: 1,
@@ -105,9 +105,9 @@ fn entry(cx: &Context, first: u64, index: u64) -> Vec<u8> {
 #[test]
 #[ignore = "a benchmark"]
 fn cost_of_applying_a_try() {
-    let mut fleet = Fleet::new(ALONE);
-    let Member { cx, log, .. } = &mut fleet.members[0];
     for round in 0..ROUNDS {
+        let mut fleet = Fleet::new(ALONE);
+        let Member { cx, log, .. } = &mut fleet.members[0];
         let mut applying = Duration::ZERO;
         let entries: Vec<_> = (0..ENTRIES)
             .map(|at| {
@@ -129,19 +129,11 @@ fn cost_of_applying_a_try() {
             applying += started.elapsed();
             cx.host.take_effects();
         }
-        log.consensus
-            .node
-            .raw
-            .mut_store()
-            .trim(log.ledger.through(), 0);
         let each = |time: Duration| time.as_nanos() as u64 / (ENTRIES * TRIES);
         println!(
             "round {round}: {bytes} bytes, {} ns to apply",
             each(applying)
         );
+        assert_eq!(log.ledger.standing.totals.enrollments, ENTRIES * TRIES / 15);
     }
-    assert_eq!(
-        log.ledger.standing.totals.enrollments,
-        ROUNDS * ENTRIES * TRIES / 15
-    );
 }
