@@ -298,6 +298,31 @@ pub mod tests {
         assert!(!leads(&world) && world.process(2).engine.vault.has_handed_over());
     }
 
+    /// See `journal/bugs/lagging-leader-goes-late.md`. Release 0.1.0 took 7 s.
+    #[test]
+    fn leaders_that_fall_ever_further_behind_are_replaced_within_seven_seconds() {
+        for hang in [Duration::ZERO, seconds(3)] {
+            let mut world = calm_with(0, 5, |plan| plan.tuning = Default::default());
+            world.run_for(seconds(5)).unwrap();
+            let usual = world.machines[0].sync_time;
+            (world.machines.iter_mut()).for_each(|it| it.sync_time = hang);
+            world.keep_busy(&[0, 3, 4], seconds(2)).unwrap();
+            (world.machines.iter_mut()).for_each(|it| it.sync_time = usual);
+            world.keep_busy(&[0, 3, 4], seconds(8)).unwrap();
+
+            let began = world.now();
+            let is_well_led = |it: &(_, _)| matches!(it.0, Some(0 | 3 | 4));
+            assert!(!leaders(&world)[1..3].iter().any(is_well_led));
+            while !leaders(&world).iter().all(is_well_led) && world.now() < began + seconds(20) {
+                let lag = (world.now() - began) * 15 / 100;
+                world.network.lags[1..3].fill(lag);
+                world.keep_busy(&[0, 3, 4], millis(100)).unwrap();
+            }
+            let took = world.now() - began;
+            assert!(took <= seconds(7), "{took:?} after disks hung for {hang:?}");
+        }
+    }
+
     /// Each round trip takes 580 ms, so calls get a client's usual deadline.
     #[test]
     fn a_fleet_whose_links_are_all_late_keeps_its_leaders_and_serves() {

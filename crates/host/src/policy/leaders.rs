@@ -51,8 +51,9 @@ impl Leaders {
         let log = lead.log;
         let at_home = |seat| cx.charter.site_of(seat) == Some(cx.charter.preferred_site(log));
         let stuck = self.poor_for > cx.ticks(POOR_TICKS) || lead.is_choked;
+        // Raft gives a handover up before a lagging link has brought the heir level. A new offer at once prolongs it.
         let content =
-            cx.within(SETTLE_TICKS, self.last_handover) || (at_home(cx.me.seat()) && !stuck);
+            !stuck && (cx.within(SETTLE_TICKS, self.last_handover) || at_home(cx.me.seat()));
         if lead.is_handing_over || (content && !cx.leaving) {
             return None;
         }

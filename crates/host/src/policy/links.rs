@@ -114,7 +114,9 @@ impl Links {
     fn reckon_costs(&mut self, at: &Situation) {
         let answers = |it: &Peer| self.clock - it.echoed.max(it.proven) <= SOUND_LINK_TICKS.into();
         let direct = (at.linked.iter()).filter(|seat| self.peers.get(seat).is_none_or(answers));
-        let mut trips = Vec::from_iter(direct.map(|seat| self.link_cost(*seat)));
+        // An average remembers trouble, but trails a growing delay by seconds.
+        let latest = |seat| Cost::of_ticks(self.peers.get(seat).map_or(0, |it| it.last_trip));
+        let mut trips = Vec::from_iter(direct.map(|seat| self.link_cost(*seat).max(latest(seat))));
         trips.push(Cost::default());
         trips.sort_unstable();
         self.cost = (trips.get(at.charter.majority() - 1))
