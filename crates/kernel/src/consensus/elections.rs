@@ -81,15 +81,18 @@ impl Node {
     }
 
     /// Two boxes that ask for pre-votes at once would both get them, and then split the vote. So the one with the
-    /// shorter log, or else the higher seat, withdraws. It keeps its next turn.
+    /// shorter log, or else the higher seat, withdraws. It keeps its next turn. It does so for an unfit rival too, since
+    /// only such boxes may have a log that can win, but not for one that would never hear the answers.
     pub fn yield_to_a_rival(&mut self, cx: &Context, frame: &RaftFrame) {
         let (raft, rival) = (&self.raw.raft, frame.from.seat());
         let own = self.memory().last();
+        let reached_by = |seat| cx.host.reached_by(cx, seat);
+        let leads_to_rival = |seat| reached_by(seat).contains(&rival);
         if raft.state == StateRole::PreCandidate
             && matches!(frame.kind, Kind::RequestVote { pre: true, .. })
             && frame.term > raft.term
             && (frame.at.term, frame.at.index, cx.me.seat()) > (own.term, own.index, rival)
-            && cx.host.is_fit_to_lead(cx, rival)
+            && reached_by(cx.me.seat()).into_iter().any(leads_to_rival)
         {
             let elapsed = raft.election_elapsed;
             self.step_down();

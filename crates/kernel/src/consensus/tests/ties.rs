@@ -3,8 +3,9 @@
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
-use super::fleet::{Member, Shape};
+use super::fleet::{Member, SECOND, Shape};
 use super::laggards::SMALL;
+use crate::context::host::{Effect, Host};
 use crate::fixtures::incarnation;
 
 /// How many ticks a box waits before it stands again, each time that all others have turned it down.
@@ -38,21 +39,43 @@ fn candidates_that_lose_outright_do_not_stand_again_in_step() {
     assert_ne!(waits(0), waits(3));
 }
 
-/// Three boxes of five are up, so a winner needs every vote. No time passes, so nobody stands a second time.
-#[test]
-fn of_two_boxes_that_stand_at_once_one_wins_the_first_term() {
-    let member = |seat| Member::new(Shape { boxes: 5, ..SMALL }, incarnation(seat, 0, 0));
-    let mut up = [0, 1, 2].map(member);
+/// Three boxes of five are up, so a winner needs every vote.
+fn three_of_five() -> [Member; 3] {
+    [0, 1, 2].map(|seat| Member::new(Shape { boxes: 5, ..SMALL }, incarnation(seat, 0, 0)))
+}
+
+fn exchange(up: &mut [Member; 3]) {
+    let sent = up.each_mut().map(|it| it.work(false, true));
+    for (from, frames) in (0..).zip(sent) {
+        for (to, frame) in frames.into_iter().filter(|(to, _)| *to < 3) {
+            up[usize::from(to)].receive(from, &frame);
+        }
+    }
+}
+
+/// No time passes, so nobody stands a second time.
+fn assert_box_1_wins_a_tie_with_box_2(mut up: [Member; 3]) {
     for rival in &mut up[1..] {
         rival.log.consensus.node.raw.campaign().unwrap();
     }
-    for _ in 0..10 {
-        let sent = up.each_mut().map(|it| it.work(false, true));
-        for (from, frames) in (0..).zip(sent) {
-            for (to, frame) in frames.into_iter().filter(|(to, _)| *to < 3) {
-                up[usize::from(to)].receive(from, &frame);
-            }
-        }
-    }
+    (0..10).for_each(|_| exchange(&mut up));
     assert_eq!(up.map(|it| it.log.consensus.leads()), [false, true, false]);
+}
+
+#[test]
+fn of_two_boxes_that_stand_at_once_one_wins_the_first_term() {
+    assert_box_1_wins_a_tie_with_box_2(three_of_five());
+}
+
+/// See `journal/bugs/cut-sites-elect-again-and-again.md`.
+#[test]
+fn two_boxes_that_find_each_other_unfit_do_not_split_the_vote() {
+    let mut up = three_of_five();
+    up[1..].iter_mut().for_each(|it| it.cx.leaving = true);
+    for _ in 0..SECOND {
+        up.iter_mut().for_each(|it| it.cx.tell(Effect::Tick));
+        exchange(&mut up);
+    }
+    assert!(!up[2].cx.host.is_fit_to_lead(&up[2].cx, 1));
+    assert_box_1_wins_a_tie_with_box_2(up);
 }
