@@ -301,14 +301,17 @@ pub mod tests {
     /// See `journal/bugs/lagging-leader-goes-late.md`. Release 0.1.0 took 7 s.
     #[test]
     fn leaders_that_fall_ever_further_behind_are_replaced_within_seven_seconds() {
-        for hang in [Duration::ZERO, seconds(3)] {
+        for (hang, stall) in [(Duration::ZERO, None), (seconds(5), Some(Stall::Full))] {
             let mut world = calm_with(0, 5, |plan| plan.tuning = Default::default());
             world.run_for(seconds(5)).unwrap();
             let usual = world.machines[0].sync_time;
             (world.machines.iter_mut()).for_each(|it| it.sync_time = hang);
-            world.keep_busy(&[0, 3, 4], seconds(2)).unwrap();
+            world.keep_busy(&[0, 3, 4], millis(200)).unwrap();
             (world.machines.iter_mut()).for_each(|it| it.sync_time = usual);
-            world.keep_busy(&[0, 3, 4], seconds(8)).unwrap();
+            (0..5).for_each(|it| world.hand(it, Event::Stalled(stall)));
+            world.run_for(hang).unwrap();
+            (0..5).for_each(|it| world.hand(it, Event::Stalled(None)));
+            world.keep_busy(&[0, 3, 4], seconds(1)).unwrap();
 
             let began = world.now();
             let is_well_led = |it: &(_, _)| matches!(it.0, Some(0 | 3 | 4));
@@ -319,7 +322,7 @@ pub mod tests {
                 world.keep_busy(&[0, 3, 4], millis(100)).unwrap();
             }
             let took = world.now() - began;
-            assert!(took <= seconds(7), "{took:?} after disks hung for {hang:?}");
+            assert!(took <= seconds(7), "{took:?} after disks were full for {hang:?}");
         }
     }
 

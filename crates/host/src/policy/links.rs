@@ -108,7 +108,10 @@ impl Links {
         }
         // On average, the sync under way is half done.
         let waited = self.syncing_since.map_or(0, |since| self.clock - since - 1);
-        self.syncs.sample(2 * waited);
+        // A full disk is no slow one. Its wait would raise the median long after, and excuse leaders that lag.
+        if !at.leaving {
+            self.syncs.sample(2 * waited);
+        }
     }
 
     fn reckon_costs(&mut self, at: &Situation) {
