@@ -24,7 +24,7 @@ The steps between were not committed, since each failed some fault test.
 
 ## The design
 
-A box's cost is its average round trip to its nearest majority, plus its average sync. Silence counts as a round trip of 3 s. A box that is leaving, or that no majority answers, costs infinity.
+A box's cost is its average round trip to its nearest majority, plus its average sync. ([The average alone proved too slow.](bugs/lagging-leader-goes-late.md)) Silence counts as a round trip of 3 s. A box that is leaving, or that no majority answers, costs infinity.
 A margin is half the fleet's median cost, plus 80 ms. Within one margin of the median a box is *good*, and beyond two it is *poor*.
 
 - A leader that has been poor for 1.5 s hands its log to a good follower. If it still leads after 3 s, it steps down.

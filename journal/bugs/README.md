@@ -135,7 +135,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 ## A majority that did not serve
 
 - [A chip was retired on the vote of a box that had only just started](no-leader-after-a-step-down-to-three.md)
-- [A status went unserved among three connected sites](cut-sites-elect-again-and-again.md) \*
+- [A status went unserved among three connected sites](cut-sites-elect-again-and-again.md)
 - [A lane kept a row for good, because it never waited for the read](a-row-kept-for-good.md)
 - [A box whose merges were late stopped before it had handed over](stops-while-it-leads.md)
 - [A box that was losing its seat held the only named copy](leaving-box-holds-the-named-copy.md)
@@ -147,7 +147,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Slow syncs caused endless elections](slow-disks.md)
 - [With slow syncs, new records queued for ever and right passwords were refused](slow-syncs-queue-records.md)
 - [A leader that lagged was never replaced](lagging-leader.md)
-- [A leader that lags is replaced later than in 0.1.0](lagging-leader-goes-late.md) \*
+- [A leader that lags was replaced later than in 0.1.0](lagging-leader-goes-late.md)
 - [When every link was late, every leader stepped down](all-links-late.md)
 - [A local fleet with distant sites never opened](far-sites-never-open.md)
 - [A sole lender held back while its log waited for the borrowers](sole-lender-holds-back.md)

@@ -322,7 +322,10 @@ pub mod tests {
                 world.keep_busy(&[0, 3, 4], millis(100)).unwrap();
             }
             let took = world.now() - began;
-            assert!(took <= seconds(7), "{took:?} after disks were full for {hang:?}");
+            assert!(
+                took <= seconds(7),
+                "{took:?} after disks were full for {hang:?}"
+            );
         }
     }
 
