@@ -3,6 +3,7 @@
 //! Everything here acts on what gateways say in the clear, which anyone can forge. So it may choose where and
 //! when to send the same bytes again, and give a reason for a failure. It can conclude nothing.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use hushvault_protocol::wire::{Answer, Hint, Reply};
 use super::datagrams::Datagrams;
 use super::https::Https;
 use super::lookout::Lookout;
-use super::timing::{Distances, WAIT_WORTH_TELLING, Work};
+use super::timing::{Distances, TELL_AFTER, WAIT_WORTH_TELLING, Work};
 use super::tour::{Setback, Tour};
 use super::{Event, Failure, Fleet, GatewayId, Turn, earliest};
 use crate::{Credentials, Obstacle, Options};
@@ -36,6 +37,9 @@ pub struct Call {
     pub sent_at: Duration,
     /// The longest that a gateway has told it to wait. From then on its packets say so, and let new calls go first.
     told_to_wait: Option<Duration>,
+    /// The site that last said that it is working on the call, and when.
+    taken: Option<(usize, Duration)>,
+    sites_without_majority: BTreeSet<usize>,
 }
 
 /// A reply, as far as it matters to the choice of gateway.
@@ -161,6 +165,8 @@ impl Courier {
             distances: self.distances,
             sent_at: turn.now,
             told_to_wait: None,
+            taken: None,
+            sites_without_majority: BTreeSet::new(),
         };
         if let Some(datagrams) = &mut self.datagrams {
             datagrams.begin(&call, turn);
@@ -201,6 +207,14 @@ impl Courier {
         self.obstacle
     }
 
+    /// Until when word of a lost majority may only be that of sites which are cut off, since another has the call.
+    pub fn doubts_until(&self) -> Option<Duration> {
+        let call = self.call.as_ref()?;
+        let ((site, at), lost) = (call.taken?, &call.sites_without_majority);
+        let is_proven = lost.contains(&site) || lost.len() >= self.sites_to_give_up;
+        (self.obstacle == Obstacle::NoMajority && !is_proven).then_some(at + TELL_AFTER)
+    }
+
     pub fn is_hopeless(&self) -> bool {
         self.call.is_some() && self.rejected_by.len() >= self.sites_to_give_up
     }
@@ -227,7 +241,7 @@ impl Courier {
                 self.datagrams
                     .as_mut()?
                     .heard_between_calls(gateway, bytes, turn.now);
-                let heard = self.read(gateway, bytes, &mut answer)?;
+                let heard = self.read(gateway, bytes, turn.now, &mut answer)?;
                 self.datagrams
                     .as_mut()?
                     .heard(gateway, heard, self.call.as_ref()?, turn);
@@ -242,7 +256,7 @@ impl Courier {
                 let (gateway, took) = self.https.responded(connection, turn.now)?;
                 // What is no reply at all comes from something that is no gateway, such as a captive portal.
                 let heard = match Reply::decode(bytes) {
-                    Some(_) => self.read(gateway, bytes, &mut answer)?,
+                    Some(_) => self.read(gateway, bytes, turn.now, &mut answer)?,
                     None => Heard::Setback(Setback::Dead),
                 };
                 let call = self.call.as_ref()?;
@@ -292,6 +306,7 @@ impl Courier {
         &mut self,
         from: GatewayId,
         bytes: &[u8],
+        now: Duration,
         answer: &mut Option<Answer>,
     ) -> Option<Heard> {
         let (call, (id, reply)) = (self.call.as_mut()?, Reply::decode(bytes)?);
@@ -310,14 +325,20 @@ impl Courier {
         };
         let refused = Heard::Setback(Setback::Refused);
         let (obstacle, heard) = match hint {
-            Hint::Working if id == call.id => (Obstacle::NoAnswer, Heard::Working),
+            Hint::Working if id == call.id => {
+                call.taken = Some((from.site, now));
+                (Obstacle::NoAnswer, Heard::Working)
+            }
             Hint::Working => (Obstacle::NoAnswer, Heard::Ready),
             // A gateway says this while it starts or stops, when its neighbour in the same site would serve.
             Hint::NoBox if self.only_box.is_none() => {
                 (Obstacle::NoAnswer, Heard::Setback(Setback::Dead))
             }
             Hint::GaveUp | Hint::NoBox => (Obstacle::NoAnswer, refused),
-            Hint::NoMajority => (Obstacle::NoMajority, refused),
+            Hint::NoMajority => {
+                call.sites_without_majority.insert(from.site);
+                (Obstacle::NoMajority, refused)
+            }
             Hint::Overload => {
                 let wait = Reply::wait_in(bytes);
                 call.told_to_wait = call.told_to_wait.max(wait);

@@ -268,6 +268,23 @@ fn an_outage_is_told_within_two_seconds_waited_out_with_probes_and_left_soon_aft
     }
 }
 
+/// See `journal/bugs/cut-site-says-no-majority.md`.
+#[test]
+fn an_app_hears_of_no_lost_majority_while_a_connected_site_has_its_call() {
+    for seed in 0..40 {
+        let mut world = World::new(seed, NONE, at_home());
+        world.mood = Box::new(|gateway, now| match gateway.site {
+            HOME | 0 => Mood::Says(Hint::NoMajority),
+            // The others are electing leaders.
+            _ if now < ms(2200) => Mood::Cut,
+            _ => Mood::Serving,
+        });
+        world.wait_for_key();
+        let told = &world.seen.obstacles;
+        assert!(matches!(told[..], [(_, Obstacle::NoAnswer)]), "{told:?}");
+    }
+}
+
 #[test]
 fn a_majority_that_is_lost_under_a_call_is_told_within_two_seconds() {
     for noticed in (100..1700).step_by(100).map(ms) {

@@ -224,17 +224,21 @@ impl State {
             Duration::ZERO
         };
         let after = TELL_AFTER * u32::from(!call.must_wait_long());
-        (running.retries.told < Some(obstacle))
-            .then(|| (running.started + after).max(call.sent_at + silence))
+        let due = Some((running.started + after).max(call.sent_at + silence));
+        let told = running.retries.told;
+        let doubt = (self.courier.doubts_until()).filter(|_| told >= Some(Obstacle::NoAnswer));
+        due.max(doubt).filter(|_| told < Some(obstacle))
     }
 
     fn tell(&mut self, turn: &mut Turn) {
         if turn.is_past(self.tell_at())
             && let Some(running) = &mut self.running
         {
-            turn.emit(Effect::Obstacle(
-                *running.retries.told.insert(self.courier.obstacle()),
-            ));
+            let obstacle = match self.courier.doubts_until() > Some(turn.now) {
+                true => Obstacle::NoAnswer,
+                false => self.courier.obstacle(),
+            };
+            turn.emit(Effect::Obstacle(*running.retries.told.insert(obstacle)));
         }
     }
 }
