@@ -199,6 +199,12 @@ pub struct Fill {
     /// The share of those that have been deleted.
     #[arg(long, default_value_t = 0.0)]
     deleted: f64,
+    /// The share of the accounts in young segments, which is 0.26 of a billion in service. With any, a restart has a full chain to replay.
+    #[arg(long, default_value_t = 0.0)]
+    young: f64,
+    /// To save more disk, give no past to this share of the accounts without records.
+    #[arg(long, default_value_t = 0.0)]
+    bare: f64,
     /// Write one copy of the accounts, and give each box hard links to it. Damage to one of those files is then damage to all.
     #[arg(long)]
     shared: bool,
@@ -362,6 +368,8 @@ pub fn fill(args: Fill) -> Result<ExitCode> {
         locked: args.locked,
         changed: args.changed,
         deleted: args.deleted,
+        young: args.young,
+        bare: args.bare,
         shared: args.shared,
         boxes: args
             .boxes

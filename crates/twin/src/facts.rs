@@ -23,6 +23,8 @@ pub struct Account<'a> {
     /// It has had its password changed or reset once, which leave the same head. It must have a record.
     pub changed: bool,
     pub deleted: bool,
+    /// Its last try came after its partition's last fold.
+    pub is_young: bool,
 }
 
 /// All of an [`Account`] that its head depends on.

@@ -16,6 +16,7 @@ use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::charter::Charter;
 use hushvault_kernel::hardware::{Chip, Disk};
 use hushvault_kernel::keys::{Membership, Seed};
+use hushvault_kernel::segments::Name;
 use hushvault_protocol::wire::Enroll;
 use hushvault_protocol::{EnrollmentId, GUESSES};
 use hushvault_twin::Journal;
@@ -47,9 +48,13 @@ pub struct Filling {
     /// The shares that have changed or reset their password, and that have been deleted.
     pub changed: f64,
     pub deleted: f64,
+    /// The share of all accounts that have a row in a young segment. With any, each log has a full lap of blocks too.
+    pub young: f64,
+    /// The share of the placeholders that have no past. The young are the last to be chosen.
+    pub bare: f64,
     /// Whose disks to fill. The same filling gives the same files on any machine.
     pub boxes: Vec<usize>,
-    /// The other boxes get hard links to the first one's segments. Damage to one of those files is then damage to all.
+    /// The other boxes get hard links to the first one's files. Damage to one of those files is then damage to all.
     pub shared: bool,
 }
 
@@ -141,9 +146,9 @@ impl Filling {
             let name = file?.file_name();
             for other in &disks[1..] {
                 let (from, to) = (disks[0].join(&name), other.join(&name));
-                match name.as_encoded_bytes().starts_with(b"segment-") {
-                    true => fs::hard_link(from, to)?,
-                    false => fs::copy(from, to).map(drop)?,
+                match name.to_str().and_then(Name::parse) {
+                    Some(_) => fs::hard_link(from, to)?,
+                    None => fs::copy(from, to).map(drop)?,
                 }
             }
         }
@@ -203,10 +208,13 @@ impl Filling {
     }
 
     fn account<'a>(&self, placed: &'a Placed, shared: &'a Enroll) -> Account<'a> {
+        let has_record = self.accounts - placed.position <= self.records;
+        let age = (placed.position % 1013) as f64 / 1013.0;
         let (record, wrong_tries) = match &placed.own {
             Some(own) => (Some(&**own), placed.past),
+            None if !has_record && 1.0 - age <= self.bare => (None, 0),
             None => (
-                (self.accounts - placed.position <= self.records).then_some(shared),
+                has_record.then_some(shared),
                 // Only `locked` locks a filler, since a locked placeholder makes the filling slow.
                 self.wrong_tries(placed.position)
                     .max(placed.past.min(GUESSES - 1)),
@@ -222,6 +230,7 @@ impl Filling {
             lane: (placed.site % LOGS) as u8,
             changed: may_change && share < self.changed,
             deleted: may_change && 1.0 - share <= self.deleted,
+            is_young: age < self.young,
         }
     }
 

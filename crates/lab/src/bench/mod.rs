@@ -114,6 +114,8 @@ impl Bench {
             locked: 0.0,
             changed: 0.0,
             deleted: 0.0,
+            young: 0.0,
+            bare: 0.0,
             shared: false,
             boxes: (0..layout.boxes.len()).collect(),
         };
