@@ -181,13 +181,14 @@ async fn boxes_that_share_one_copy_of_their_segments_serve_from_it() {
     fs::write(dir.path().join("workload.toml"), WORKLOAD).unwrap();
     for command in [
         "lay-out --dir fleet --site 127.0.0.1,127.0.0.1,127.0.0.1",
-        "fill workload.toml --dir fleet --accounts 20000 --shared",
+        "fill workload.toml --dir fleet --accounts 20000 --records 9000 --young 0.3 --bare 0.5 --shared",
     ] {
         succeed(&mut within(&dir, command), "");
     }
     let files = fs::read_dir(dir.path().join("fleet/boxes/2/disk")).unwrap();
     let links = files.map(|it| it.unwrap().metadata().unwrap().nlink());
-    assert_eq!(links.filter(|links| *links == 3).count(), 5);
+    // Each log has an old segment and a young one, its first block and a lap of one more.
+    assert_eq!(links.filter(|links| *links == 3).count(), 4 * LOGS);
     succeed(
         &mut within(&dir, "bench workload.toml --dir fleet --out out"),
         "",

@@ -224,6 +224,12 @@ impl Ledger {
 impl Ledger {
     /// Learns from a block that is on this disk, if it goes on from this ledger's last entry.
     pub(crate) fn absorb(&mut self, block: Block) -> bool {
+        let goes_on = self.absorb_unindexed(block);
+        self.store.index(Partition::ALL);
+        goes_on
+    }
+
+    pub(super) fn absorb_unindexed(&mut self, block: Block) -> bool {
         let Some((notes, rows)) = block.notes_and_rows::<Notes>() else {
             return false;
         };
@@ -267,13 +273,17 @@ impl Ledger {
         if notes.cuts.is_empty() {
             self.store.changes.extend(rows);
         }
-        while let Some(mut row) = Row::take(&mut rows) {
-            if row.record == Record::MISSING
-                && let Some(own) = self.store.get(row.key)
-            {
-                row = HeadRules.mend(own, row);
+        while let (before, Some(mut row)) = (rows, Row::take(&mut rows)) {
+            let (mut encoded, mut mended);
+            encoded = &before[..before.len() - rows.len()];
+            if row.record == Record::MISSING {
+                (self.store).index(Partition::of(row.key, self.store.bits()));
+                row = (self.store.get(row.key)).map_or(row, |own| HeadRules.mend(own, row));
+                mended = Plain::default();
+                mended.push(&row);
+                encoded = mended.text();
             }
-            self.store.learn(row, self.tip.through);
+            self.store.learn(row.key, encoded, self.tip.through);
             if row.key.is_an_accounts_own() {
                 self.absorbed_row(row.key.account(), row);
             }

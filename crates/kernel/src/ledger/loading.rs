@@ -9,7 +9,7 @@ use super::chain::Block;
 use crate::base::hardware::{Disk, Position};
 use crate::base::tuning::MAX_REPLAYED_BYTES;
 use crate::keys::Keys;
-use crate::segments::{Name, Segment};
+use crate::segments::{Name, Partition, Segment};
 use crate::store::Worth;
 
 impl Ledger {
@@ -93,11 +93,12 @@ impl Ledger {
                 self.skip_to(block);
             } else {
                 (self.store).pass_over_merged(block.name.cut, last.tip.through.index);
-                self.absorb(block);
+                self.absorb_unindexed(block);
             }
             self.store.shed(self.through());
             complete = self.is_complete().then_some(self.tip.through).or(complete);
         }
+        self.store.index(Partition::ALL);
         complete
     }
 }

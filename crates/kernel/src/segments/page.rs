@@ -83,14 +83,20 @@ impl Plain {
         row.encode(|part| self.extend(part));
     }
 
+    #[inline]
     pub fn extend(&mut self, bytes: &[u8]) {
-        let len = self.0.len() + bytes.len();
-        if len > self.0.capacity() {
-            let mut larger = Self::with_room_for(len + len / 2);
+        self.reserve(bytes.len());
+        self.0.extend_from_slice(bytes);
+    }
+
+    #[inline]
+    pub fn reserve(&mut self, more: usize) {
+        let len = self.0.len();
+        if len + more > self.0.capacity() {
+            let mut larger = Self::with_room_for(len + more.max(len / 2));
             larger.0.extend_from_slice(&self.0);
             *self = larger;
         }
-        self.0.extend_from_slice(bytes);
     }
 }
 

@@ -143,12 +143,17 @@ impl Store {
         self.parts[number].table.put(row);
     }
 
-    /// For a row of a block that ends at `cut`.
-    pub fn learn(&mut self, row: Row, cut: Position) {
-        let number = Partition::of(row.key, self.bits()).number();
+    /// For a row of a block that ends at `cut`. [`Self::index`] must follow before the next read.
+    pub fn learn(&mut self, key: Key, encoded: &[u8], cut: Position) {
+        let number = Partition::of(key, self.bits()).number();
         if self.parts[number].after < cut {
-            self.parts[number].table.put(row);
+            self.parts[number].table.queue(encoded);
         }
+    }
+
+    pub fn index(&mut self, partition: Partition) {
+        let parts = partition.parts(self.bits());
+        (self.parts[parts].iter_mut()).for_each(|it| it.table.index());
     }
 
     /// Before a start replays a block that ends at `cut`, on its way to the index `last`. It is spared the rows that it
@@ -188,6 +193,7 @@ impl Store {
     pub fn cut(&mut self, Cut { partition, folds }: Cut, at: Position, epoch: u32) {
         let parts = partition.parts(self.bits());
         for part in self.parts[parts].iter_mut().filter(|it| it.after < at) {
+            part.table.index();
             part.frozen.push_back(Frozen {
                 bytes: part.table.bytes(),
                 folds: folds || part.table.lacks_records,

@@ -11,6 +11,8 @@ pub(super) struct Table {
     rows: Plain,
     /// Where each key's latest begins, after half of its hash. With that, growing reads no row.
     offsets: HashTable<(u32, u32)>,
+    /// Later changes, from blocks. Nothing may be read until they are indexed.
+    queued: Plain,
     /// It is then folded, since the old segment may have them.
     pub lacks_records: bool,
 }
@@ -29,12 +31,32 @@ fn hash(half: u32) -> u64 {
 
 impl Table {
     pub fn get(&self, key: Key) -> Option<Row<'_>> {
+        self.assert_is_indexed();
         let own = half(key);
         let is_it = |(half, at): &(u32, u32)| *half == own && row_at(&self.rows, *at).key == key;
         Some(row_at(&self.rows, self.offsets.find(hash(own), is_it)?.1))
     }
 
+    fn assert_is_indexed(&self) {
+        assert!(self.queued.text().is_empty(), "a change would be missed");
+    }
+
+    /// A replay fills a thousand tables at once. To index each row as it came would miss the processor's cache twice.
+    pub fn queue(&mut self, encoded: &[u8]) {
+        self.queued.extend(encoded);
+    }
+
+    pub fn index(&mut self) {
+        let queued = std::mem::take(&mut self.queued);
+        let mut rows = queued.text();
+        self.rows.reserve(rows.len());
+        while let Some(row) = Row::take(&mut rows) {
+            self.put(row);
+        }
+    }
+
     pub fn put(&mut self, row: Row) {
+        self.assert_is_indexed();
         let (own, offset) = (
             half(row.key),
             u32::try_from(self.bytes()).expect("a lap is far shorter"),
@@ -55,7 +77,7 @@ impl Table {
     }
 
     pub fn bytes(&self) -> usize {
-        self.rows.text().len()
+        self.rows.text().len() + self.queued.text().len()
     }
 
     pub fn sorted(&self, partition: Partition) -> Vec<Row<'_>> {
