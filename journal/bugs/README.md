@@ -228,6 +228,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 
 ## Ceremonies and tools
 
+- [A box's open files grew with its store](open-files-grow.md)
 - [The runbook gave an old version for links between boxes](runbook-has-an-old-link-version.md)
 - [The runbook said that a reset or a lockout ends the alert for a lost record](reset-ends-no-alert.md)
 - [`batch` rounded a huge `id`, and misread an overlong line](batch-rounds-an-id.md)

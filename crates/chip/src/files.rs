@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -21,8 +22,17 @@ pub const CHECKSUM: &[u8; 32] = b"hushvault 1 chip file's checksum";
 /// Through a link or a device, a box's own reads and writes would reach its TPM or its memory, and a pipe would hold
 /// it at a step of the operator's choice.
 pub fn open_plain(path: &Path, access: OFlags) -> io::Result<File> {
+    let open = |flags| rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR);
+    open_plain_by(open, access)
+}
+
+/// The same, by another system call.
+pub fn open_plain_by(
+    open: impl FnOnce(OFlags) -> Result<OwnedFd, Errno>,
+    access: OFlags,
+) -> io::Result<File> {
     let flags = access | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-    match rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR).map(File::from) {
+    match open(flags).map(File::from) {
         Ok(file) if file.metadata()?.is_file() => Ok(file),
         Ok(_) | Err(Errno::LOOP) => Err(io::Error::other("it is a link, or no ordinary file")),
         Err(error) => Err(error.into()),

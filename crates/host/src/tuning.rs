@@ -40,8 +40,6 @@ pub const DISK_PATIENCE: Duration = Duration::from_secs(3);
 pub const ROOM_GLANCE: Duration = Duration::from_millis(100);
 /// So much of one file's unsynced writes is kept, to be written again if the sync finds no room.
 pub const MAX_REWRITTEN_BYTES: usize = 32 << 20;
-/// Calls close the segments that have been removed this often.
-pub const CLOSE_FILES: Duration = Duration::from_secs(5);
 /// How many inputs may wait for the vault. Past that their senders wait.
 pub const VAULT_QUEUE: usize = 1024;
 /// Likewise for rounds of calls. This bounds the work that the vault's thread does between two looks at its peers.

@@ -24,7 +24,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use std::time::{Instant, SystemTime};
 
-pub use hushvault_chip::files::{open_plain, sync_folder};
+pub use hushvault_chip::files::{open_plain, open_plain_by, sync_folder};
 use hushvault_chip::tpm::TpmHandle;
 use hushvault_chip::tpm::evidence::Claim;
 pub use hushvault_chip::tpm::evidence::{Answer, Challenge, Evidence};

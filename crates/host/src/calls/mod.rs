@@ -18,7 +18,7 @@ use std::time::Duration;
 use hushvault_link::{Blame, Room, SILENCE_S, State};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use self::admission::Admission;
@@ -33,7 +33,7 @@ use crate::policy::admission::Rank;
 use crate::process;
 use crate::sockets::Port;
 use crate::stalls::DiskWatch;
-use crate::tuning::{CLOSE_FILES, DISK_READERS, DRAIN_POLL, LAST_ARRIVALS};
+use crate::tuning::{DISK_READERS, DRAIN_POLL, LAST_ARRIVALS};
 
 pub struct Calls {
     seat: u8,
@@ -83,16 +83,7 @@ impl Calls {
             port.listen()?
         };
         let calls = Arc::new(self);
-        let [upkeep, queue, load, serving] = [(); 4].map(|()| calls.clone());
-        runtime.spawn(async move {
-            loop {
-                sleep(CLOSE_FILES).await;
-                let pages = upkeep.pages.clone();
-                spawn_blocking(move || pages.close_removed_files())
-                    .await
-                    .ok();
-            }
-        });
+        let [queue, load, serving] = [(); 3].map(|()| calls.clone());
         runtime.spawn(async move { queue.admission.watch_queue(&queue.vault).await });
         runtime.spawn(async move { load.admission.watch_load(workers).await });
         for _ in 0..workers {

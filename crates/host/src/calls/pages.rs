@@ -1,30 +1,26 @@
 //! Reads the pages of segments that calls want. The kernel checks whatever comes back.
+//!
+//! Each read opens its file. A large fleet has 10,000 segments, and merges and repairs keep replacing them.
 
-use std::collections::HashMap;
 use std::fs::File;
 use std::io::IoSliceMut;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
-use hushvault_platform::open_plain;
+use hushvault_platform::{open_plain, open_plain_by};
 use hushvault_protocol::wire::Hint;
-use rustix::fs::{Advice, OFlags, fadvise};
+use rustix::fs::{Advice, CWD, Mode, OFlags, ResolveFlags, fadvise, openat2};
 use rustix::io::{ReadWriteFlags, preadv2};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::kernel::calls::Extent;
-use crate::lock;
 use crate::stalls::DiskWatch;
 use crate::tuning::{DISK_READERS, READ_PATIENCE};
 
 pub struct Pages {
     folder: PathBuf,
-    open: Mutex<HashMap<String, Arc<File>>>,
-    /// A large fleet has some 10,000 segments. Any beyond this number are opened for each read.
-    most_open: usize,
     /// A read that is given up while it waits for one of these leaves nothing behind.
     readers: Arc<Semaphore>,
     watch: DiskWatch,
@@ -32,14 +28,8 @@ pub struct Pages {
 
 impl Pages {
     pub fn new(folder: PathBuf, watch: DiskWatch) -> Arc<Self> {
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        let current = maximum;
-        setrlimit(Resource::Nofile, Rlimit { current, maximum }).ok();
-        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         Arc::new(Self {
             folder,
-            open: Mutex::default(),
-            most_open: (files / 4) as usize,
             readers: Semaphore::new(DISK_READERS).into(),
             watch,
         })
@@ -47,7 +37,10 @@ impl Pages {
 
     /// Only if the page cache has it all. Otherwise it asks the disk, and does not wait.
     pub fn read_cached(&self, extent: &Extent) -> Option<Vec<u8>> {
-        let (file, mut bytes) = (self.open_file(&extent.file)?, vec![0; extent.len]);
+        let path = self.folder.join(&*extent.file);
+        let open = |flags| openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED);
+        let file = without_readahead(open_plain_by(open, OFlags::RDONLY).ok()?);
+        let mut bytes = vec![0; extent.len];
         let into = &mut [IoSliceMut::new(&mut bytes)];
         let read = preadv2(&file, into, extent.offset, ReadWriteFlags::NOWAIT);
         (read == Ok(extent.len)).then_some(bytes)
@@ -76,43 +69,18 @@ impl Pages {
         in_time.ok().flatten().ok_or(Hint::GaveUp)
     }
 
-    /// A file keeps its room on the disk for as long as it is open.
-    pub fn close_removed_files(&self) {
-        let open = lock(&self.open).clone();
-        for (name, _) in open.iter().filter(|(_, file)| !is_linked(file)) {
-            lock(&self.open).remove(name);
-        }
-    }
-
     fn read_blocking(&self, extent: &Extent) -> Option<Vec<u8>> {
-        let (file, mut bytes) = (self.file(&extent.file)?, vec![0; extent.len]);
+        let file = open_plain(&self.folder.join(&*extent.file), OFlags::RDONLY).ok()?;
+        let (file, mut bytes) = (without_readahead(file), vec![0; extent.len]);
         file.read_exact_at(&mut bytes, extent.offset).ok()?;
         Some(bytes)
     }
-
-    /// A repair gives a new file the name of a damaged one, whose pages would then damn it too.
-    fn open_file(&self, name: &str) -> Option<Arc<File>> {
-        let file = lock(&self.open).get(name).cloned();
-        file.filter(|file| is_linked(file))
-    }
-
-    fn file(&self, name: &str) -> Option<Arc<File>> {
-        if let Some(file) = self.open_file(name) {
-            return Some(file);
-        }
-        let file = Arc::new(open_plain(&self.folder.join(name), OFlags::RDONLY).ok()?);
-        // No call wants the pages that follow its own.
-        fadvise(&file, 0, None, Advice::Random).ok();
-        let mut open = lock(&self.open);
-        if open.len() < self.most_open {
-            open.insert(name.into(), file.clone());
-        }
-        Some(file)
-    }
 }
 
-fn is_linked(file: &File) -> bool {
-    file.metadata().is_ok_and(|it| it.nlink() > 0)
+/// No call wants the pages that follow its own.
+fn without_readahead(file: File) -> File {
+    fadvise(&file, 0, None, Advice::Random).ok();
+    file
 }
 
 #[cfg(test)]
@@ -133,27 +101,27 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         std::fs::write(folder.path().join("file"), [1, 2, 3, 4]).unwrap();
         let pages = Pages::new(folder.path().into(), DiskWatch::default());
-        let cached = pages.read_cached(&extent(2, 2));
-        assert_eq!(cached, None, "opening a file may block");
         let read = pages.read(vec![extent(2, 2), extent(3, 2), extent(0, 1)]);
         assert_eq!(read.await, Ok(vec![vec![3, 4], vec![], vec![1]]));
         assert_eq!(pages.read_cached(&extent(3, 2)), None);
     }
 
     #[tokio::test]
-    async fn a_read_follows_a_name_to_its_new_file_and_a_removed_one_is_closed() {
+    async fn a_read_follows_a_name_to_its_new_file_and_leaves_none_open() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("file");
         let pages = Pages::new(folder.path().into(), DiskWatch::default());
         for byte in [1, 2] {
             std::fs::write(&path, [byte]).unwrap();
             assert_eq!(pages.read(vec![extent(0, 1)]).await, Ok(vec![vec![byte]]));
-            pages.close_removed_files();
-            assert_eq!(lock(&pages.open).len(), 1);
+            let cached = pages.read_cached(&extent(0, 1));
+            assert!(cached.is_none_or(|bytes| bytes == [byte]));
             std::fs::remove_file(&path).unwrap();
         }
-        pages.close_removed_files();
-        assert!(lock(&pages.open).is_empty());
+        let open = std::fs::read_dir("/proc/self/fd").unwrap();
+        let mut open = open.filter_map(|it| it.ok()?.path().read_link().ok());
+        let folder = folder.path().canonicalize().unwrap();
+        assert!(!open.any(|it| it.starts_with(&folder)));
     }
 
     #[test]
