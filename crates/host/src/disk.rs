@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -11,6 +12,7 @@ use rustix::fs::OFlags;
 
 use crate::kernel::hardware::Disk;
 use crate::kernel::segments::Name;
+use crate::policy::mark_of_doubt;
 use crate::tuning::MAX_OPEN_FILES;
 
 /// One thread's view of the folder.
@@ -42,6 +44,17 @@ impl FileDisk {
             folder: self.folder.clone(),
             open: HashMap::new(),
         }
+    }
+
+    /// From the file's beginning, or `None` for all. Dropping a gigabyte from the cache takes 0.3 s, and a host may
+    /// have a hundred of segments there.
+    ///
+    /// A merge writes a segment's first page once the rest is synced. Only a repair writes otherwise, under a mark of doubt.
+    fn bytes_that_may_be_unsynced(&self, name: &str) -> Option<NonZeroU64> {
+        let segment = Name::parse(name).filter(|it| it.partition.is_some())?;
+        let mark = self.folder.join(mark_of_doubt(segment.log.into()));
+        let first_page = NonZeroU64::new(rustix::param::page_size() as u64);
+        first_page.filter(|_| matches!(mark.try_exists(), Ok(false)))
     }
 
     fn for_writing(&mut self, name: &str) -> io::Result<&mut OpenFile> {
@@ -128,7 +141,7 @@ impl Disk for FileDisk {
         Ok(rustix::fs::fadvise(
             file,
             0,
-            None,
+            self.bytes_that_may_be_unsynced(name),
             rustix::fs::Advice::DontNeed,
         )?)
     }
@@ -165,5 +178,25 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         other => other.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_start_trusts_the_cache_only_for_the_later_pages_of_segments_that_are_not_in_doubt() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(folder.path()).unwrap();
+        fs::write(folder.path().join(mark_of_doubt(1)), "").unwrap();
+        let suspect = |name| disk.bytes_that_may_be_unsynced(name);
+        assert!(suspect("segment-0-0-0-1-1-1-2-0-9").unwrap().get() >= 4096);
+        let others = [
+            "segment-1-0-0-1-1-1-2-0-9",
+            "block-0-1-1-1-2-0-9",
+            "journal-1",
+        ];
+        assert_eq!(others.map(suspect), [None; 3]);
     }
 }

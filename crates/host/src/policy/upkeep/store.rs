@@ -63,8 +63,12 @@ impl Job {
     }
 }
 
+pub fn mark_of_doubt(log: usize) -> String {
+    format!("doubt-{log}")
+}
+
 fn perform(store: &mut StoreWorker<impl Disk>, log: usize, task: Task) -> io::Result<Done> {
-    let (disk, doubt) = (&mut store.disk, format!("doubt-{log}"));
+    let (disk, doubt) = (&mut store.disk, mark_of_doubt(log));
     match task {
         Task::Read(asker, pages) => {
             let (offset, len) = (pages.first * PAGE as u64, pages.count as usize * PAGE);
