@@ -17,6 +17,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A box dropped the record of an entry that it acknowledged while a snapshot waited](acknowledged-while-a-snapshot-waits.md)
 - [One box's damaged record replaced the good copies, in the upgrade](missing-record-spreads.md)
 - [Segments piled up beneath a record that no box had](segments-beneath-a-missing-record.md)
+- [Repeated reopenings kept the last partitions from being cut](reopenings-starve-partitions.md)
 - [A torn block closed the vault for good](torn-block.md)
 - [After a failed sync, a restarted box vouched for what was only in the page cache](failed-sync.md)
 - [A box that started from saved tables did not check the ledger file beneath them](ledger-beneath-tables.md)

@@ -45,7 +45,7 @@ fn filled(accounts: u32) -> TempDir {
 fn segments(one: &LocalBox) -> Vec<(String, Vec<u8>)> {
     let files = crate::disks::files_named(one, "segment-").into_iter();
     let named = files.map(|it| (it.file_name().unwrap().to_string_lossy().into_owned(), it));
-    // An era begins by folding each log's first partition.
+    // The first era begins by folding each log's first partition.
     let is_kept = |it: Name| it.cut.index == 2 && it.partition.is_some_and(|it| it.number() > 0);
     let filled = named.filter(|(name, _)| Name::parse(name).is_some_and(is_kept));
     filled

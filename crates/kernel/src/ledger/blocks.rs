@@ -73,7 +73,8 @@ impl Ledger {
         );
         if at.era() != self.tip.through.era() {
             // Boxes that were converted from an earlier release at different entries are alike from here on.
-            self.progress.schedule.begin_anew(&self.sizes);
+            let is_converted = self.standing.awaits_takeover;
+            self.progress.schedule.begin_era(&self.sizes, is_converted);
             (self.progress.blocks, self.progress.digest) = (0, 0);
         }
         self.feed.begin_entry(self.tip.through, at);

@@ -529,6 +529,19 @@ fn a_ledger_that_is_behind_its_log_makes_no_checkpoint() {
     assert_eq!(checkpoints, [true, false]);
 }
 
+/// A start replays only so much, so every box would lose the changes that had waited longest.
+#[test]
+fn reopenings_that_come_more_often_than_laps_leave_no_partition_uncut() {
+    let mut copy = Copy::new(0);
+    copy.serve(200);
+    let (began, lap) = (copy.ledger.through(), 1 << copy.ledger.store.bits());
+    for era in 1..=lap {
+        copy.term = crate::base::hardware::first_term(era);
+        (0..3).for_each(|_| copy.apply(5, false));
+    }
+    assert_eq!(copy.ledger.store.uncut_since(began), []);
+}
+
 /// One log of a large fleet, through two laps of tallies, which are the smallest rows. The disk is memory.
 #[test]
 #[ignore = "a benchmark"]

@@ -38,9 +38,9 @@ impl Schedule {
         schedule
     }
 
-    /// The next count cuts the first partition.
-    pub fn begin_anew(&mut self, sizes: &Sizes) {
-        (self.bytes, self.cuts) = (sizes.cut_bytes, 0);
+    /// The next count makes a cut. If every era began a new lap, the last partitions could wait for longer than a start replays.
+    pub fn begin_era(&mut self, sizes: &Sizes, begins_a_lap: bool) {
+        (self.bytes, self.cuts) = (sizes.cut_bytes, if begins_a_lap { 0 } else { self.cuts });
     }
 
     pub fn count(&mut self, sizes: &Sizes, bytes: usize, index: u64) -> Option<Cut> {
