@@ -135,7 +135,7 @@ fn a_peer_that_is_silent_or_never_done_has_one_turn_and_is_then_asked_last() {
 }
 
 #[test]
-fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
+fn a_box_with_clients_lends_a_quarter_of_what_a_voter_does() {
     let megabytes_in_each_ten_seconds = |duty| {
         let (mut cx, mut lender, mut lent) = (one_of_45(0), Lender::new(0), [0; 3]);
         cx.tuning.rebuild_bytes_per_s = 100_000_000;
@@ -168,6 +168,6 @@ fn a_box_with_clients_lends_an_eighth_of_what_a_voter_does() {
     // The burst comes first, and is spent by the last ten seconds.
     assert_eq!(
         [Duty::Clients, Duty::Votes, Duty::Nothing].map(megabytes_in_each_ten_seconds),
-        [[65, 50, 50], [500, 420, 400], [500; 3]]
+        [[130, 100, 100], [500, 420, 400], [500; 3]]
     );
 }

@@ -22,12 +22,13 @@ impl Throttle {
         self.charge(cx, Self::cost(cx, bytes));
     }
 
-    /// A box that only votes lends enough for two that rebuild, and one with clients a quarter of what one needs.
+    /// A box that only votes lends enough for two that rebuild, and one with clients half of what one needs. In a site
+    /// of three, two such neighbours are all that it has.
     pub fn lent(&mut self, cx: &Context, bytes: usize) {
         match cx.shared.duty {
             Duty::Nothing => {}
             Duty::Votes => self.charge(cx, Self::cost(cx, bytes) / 2),
-            Duty::Clients => self.charge(cx, Self::cost(cx, bytes) * 4),
+            Duty::Clients => self.charge(cx, Self::cost(cx, bytes) * 2),
         }
     }
 
