@@ -28,6 +28,7 @@ pub struct Tuning {
     /// On TPMs, the most service that one reopening can undo. Nothing makes it longer than `LONGEST_ROLLBACK`.
     pub rollback: Duration,
     /// With more of one log's changes waiting for the disk, a box stops applying that log, and takes no calls.
+    /// A cut of every partition freezes about 135 MB. Much more, in five logs, would not fit a box of 4 GB.
     pub backlog_bytes: usize,
     /// So much service rewrites every segment. An erased record leaves a box's files within two of these.
     pub sweep: Duration,
@@ -51,7 +52,7 @@ impl Tuning {
         chunk_pages: 128,
         rebuild_bytes_per_s: 250_000_000,
         rollback: LONGEST_ROLLBACK,
-        backlog_bytes: 256 << 20,
+        backlog_bytes: 160 << 20,
         sweep: Duration::from_secs(20 * 3600),
         close_after: TICKET_LIFETIME,
         forget_after: Duration::from_secs(3),
