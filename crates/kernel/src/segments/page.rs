@@ -41,13 +41,19 @@ pub(crate) struct Plain(Vec<u8>);
 
 impl Drop for Plain {
     fn drop(&mut self) {
-        // `Zeroizing` writes one byte at a time, which takes about as long as decrypting them.
-        self.0.fill(0);
-        zeroize::optimization_barrier(&self.0[..]);
+        self.wipe();
     }
 }
 
 impl Plain {
+    /// It keeps its room.
+    pub fn wipe(&mut self) {
+        // `Zeroizing` writes one byte at a time, which takes about as long as decrypting them.
+        self.0.fill(0);
+        zeroize::optimization_barrier(&self.0[..]);
+        self.0.clear();
+    }
+
     pub fn with_room_for(bytes: usize) -> Self {
         Self(Vec::with_capacity(bytes))
     }
@@ -85,18 +91,13 @@ impl Plain {
 
     #[inline]
     pub fn extend(&mut self, bytes: &[u8]) {
-        self.reserve(bytes.len());
-        self.0.extend_from_slice(bytes);
-    }
-
-    #[inline]
-    pub fn reserve(&mut self, more: usize) {
-        let len = self.0.len();
-        if len + more > self.0.capacity() {
-            let mut larger = Self::with_room_for(len + more.max(len / 2));
+        let len = self.0.len() + bytes.len();
+        if len > self.0.capacity() {
+            let mut larger = Self::with_room_for(len + len / 2);
             larger.0.extend_from_slice(&self.0);
             *self = larger;
         }
+        self.0.extend_from_slice(bytes);
     }
 }
 

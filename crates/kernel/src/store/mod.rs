@@ -7,6 +7,7 @@
 //! **A row leaves memory only when sound segments have it, and the log is a window past its last change.** The first
 //! keeps every row on this box. The second lets every box rule alike, with no read.
 
+mod chunks;
 mod merging;
 mod schedule;
 mod shelf;

@@ -1,0 +1,63 @@
+//! A memtable's rows, in chunks that all tables recycle.
+//!
+//! A replay fills the tables on its own threads, and the vault's thread replaces them within a lap. The allocator keeps
+//! a heap for each thread, so without the recycling a large box would hold that gigabyte twice.
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use crate::segments::{Plain, Row};
+
+const CHUNK: usize = 4096;
+
+/// They have been wiped.
+fn spare() -> MutexGuard<'static, Vec<Plain>> {
+    static SPARE: Mutex<Vec<Plain>> = Mutex::new(Vec::new());
+    SPARE.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[derive(Default)]
+pub(super) struct Chunks {
+    chunks: Vec<Plain>,
+    bytes: usize,
+}
+
+impl Chunks {
+    /// Where to append a row of this length, and the offset that it will have.
+    #[inline]
+    pub fn room_for(&mut self, bytes: usize) -> (&mut Plain, u32) {
+        if (self.chunks.last()).is_none_or(|it| it.text().len() + bytes > CHUNK) {
+            let spare = spare().pop();
+            (self.chunks).push(spare.unwrap_or_else(|| Plain::with_room_for(CHUNK)));
+        }
+        self.bytes += bytes;
+        let last = self.chunks.len() - 1;
+        let offset = u32::try_from(last * CHUNK + self.chunks[last].text().len());
+        (
+            &mut self.chunks[last],
+            offset.expect("a lap is far shorter"),
+        )
+    }
+
+    pub fn at(&self, offset: u32) -> Row<'_> {
+        let (chunk, within) = (offset as usize / CHUNK, offset as usize % CHUNK);
+        Row::take(&mut &self.chunks[chunk].text()[within..]).expect("a row begins there")
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        let texts = self.chunks.iter().map(Plain::text);
+        texts.flat_map(|mut text| std::iter::from_fn(move || Row::take(&mut text)))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+impl Drop for Chunks {
+    fn drop(&mut self) {
+        if !self.chunks.is_empty() {
+            self.chunks.iter_mut().for_each(Plain::wipe);
+            spare().append(&mut self.chunks);
+        }
+    }
+}
