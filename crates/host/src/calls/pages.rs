@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use hushvault_platform::{open_plain, open_plain_by};
 use hushvault_protocol::wire::Hint;
-use rustix::fs::{Advice, CWD, Mode, OFlags, ResolveFlags, fadvise, openat2};
+use rustix::fs::{Advice, Mode, OFlags, ResolveFlags, fadvise, openat2};
 use rustix::io::{ReadWriteFlags, preadv2};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -21,6 +21,8 @@ use crate::tuning::{DISK_READERS, READ_PATIENCE};
 
 pub struct Pages {
     folder: PathBuf,
+    /// It spares each read the walk along that path.
+    opened: Option<File>,
     /// A read that is given up while it waits for one of these leaves nothing behind.
     readers: Arc<Semaphore>,
     watch: DiskWatch,
@@ -29,6 +31,7 @@ pub struct Pages {
 impl Pages {
     pub fn new(folder: PathBuf, watch: DiskWatch) -> Arc<Self> {
         Arc::new(Self {
+            opened: File::open(&folder).ok(),
             folder,
             readers: Semaphore::new(DISK_READERS).into(),
             watch,
@@ -37,8 +40,8 @@ impl Pages {
 
     /// Only if the page cache has it all. Otherwise it asks the disk, and does not wait.
     pub fn read_cached(&self, extent: &Extent) -> Option<Vec<u8>> {
-        let path = self.folder.join(&*extent.file);
-        let open = |flags| openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED);
+        let (folder, name) = (self.opened.as_ref()?, &*extent.file);
+        let open = |flags| openat2(folder, name, flags, Mode::empty(), ResolveFlags::CACHED);
         let file = without_readahead(open_plain_by(open, OFlags::RDONLY).ok()?);
         let mut bytes = vec![0; extent.len];
         let into = &mut [IoSliceMut::new(&mut bytes)];
