@@ -440,6 +440,36 @@ mod tests {
         }
     }
 
+    /// See `journal/bugs/newcomers-block-a-reload.md`.
+    #[test]
+    fn a_box_that_is_far_behind_catches_up_while_new_boxes_wait_for_their_seats() {
+        let mut world = calm_with(0, 3, |it| {
+            plan(it);
+            it.block_facts = 4;
+        });
+        let works = &mut Works::default();
+        let mut seats = Vec::from_iter(world.charter.seats.iter().copied().map(Some));
+        for site in 0..3 {
+            let chip = (works.blank.push_mut(Hardware::new(&mut world.dice))).public_key();
+            seats.push(Some(SeatHolder { site, chip }));
+        }
+        // The first never comes, so the others wait.
+        works.blank.remove(0);
+        let signed = world.sign_amendment(Provision::Seats(Target(seats)));
+        world.process(0).engine.vault.amend(signed).unwrap();
+        for account in 0..90 {
+            if account == 10 {
+                world.kill(2);
+            }
+            (world.call_each(vec![(account, Op::Enroll, 0)], true)).unwrap();
+            world.follow_for(works, millis(500)).unwrap();
+        }
+        assert_eq!(world.machines.len(), 5);
+        world.start(2).unwrap();
+        let serves = world.follow_until(works, seconds(30), World::serves_everywhere);
+        assert_eq!(serves, Ok(true));
+    }
+
     /// See `journal/bugs/leaving-box-holds-the-named-copy.md`.
     #[test]
     fn log_0_takes_each_step_after_all_the_others() {

@@ -110,7 +110,7 @@ impl BlockFetch {
         let goes_on = names.front().is_some_and(|it| it.after <= own);
         if !goes_on {
             self.have_moved_on.insert(from);
-            let peers = PEERS_BEFORE_RELOADING.min(cx.linked.len());
+            let peers = PEERS_BEFORE_RELOADING.min(source.linked(cx).len());
             let may_reload = own == Position::GENESIS || self.have_moved_on.len() >= peers;
             if !may_reload || names.back().map(|it| it.cut.index) < files.goal() {
                 return;
