@@ -15,7 +15,10 @@ and a fleet that was down for longer would lose every key. A chip that has lost 
 
 **Test.** `a_release_runs_only_between_its_approval_and_its_retirement` has the report. `a_box_that_was_off_while_its_release_was_retired_is_named_and_unseals_nothing` is expected to fail, at its last line.
 
-**A fix may exist, so this stays open.** An independent review suggested that each TPM hold only a share of the secrets, dealt anew at each retirement, and that a box get the rest from attested peers at each start. We thought that through, and built nothing.
+**What [epoch keys](../epoch-keys.md) leave of it.** Retiring a release begins an epoch, and no box gives its key to a TPM that has not signed that it has dropped the release. So the retired release gets the seed, that chip's identity and the earlier epochs, and opens no later disk (`that_box_gets_no_later_epochs_key_until_its_tpm_has_dropped_the_release`).
+With the identity its exploiter can ask for later keys as that seat, so a seat that `submit` goes on naming needs a new chip. With the seed he can read recorded calls, and speak as a box. Only a new fleet ends that.
+
+**A fix for the seed may exist, so this stays open.** An independent review suggested that each TPM hold only a share of the secrets, dealt anew at each retirement, and that a box get the rest from attested peers at each start. We thought that through, and built nothing.
 
 - No design helps against a flaw that the operator knows while the release is approved. He takes the secrets then, and they never change. What is at stake is a flaw that is found later.
 - Promise 5 lets any 23 boxes reopen, so at most 23 shares may be needed. It also lets 23 commit a retirement, so 22 can be kept back. With exactly 23 needed, those 22 would yield nothing. So the idea is sound, and would raise the attacker's need from one box to 23.

@@ -18,6 +18,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use hushvault_kernel::charter::Signature;
 use hushvault_kernel::hardware::{Advance, Chip, Marks, Recall, SealingKey};
+use hushvault_kernel::keyring::Keyring;
 use hushvault_kernel::keys::Membership;
 use hushvault_kernel::releases::DatedApprovals;
 use hushvault_protocol::format::Format;
@@ -168,6 +169,25 @@ impl Chip for HeldChip {
         };
         let thread = std::thread::spawn(move || tpm.anchor().advance().map_err(io::Error::other));
         Box::new(|| thread.join().expect("an advance does not panic"))
+    }
+
+    fn keyring(&self) -> Keyring {
+        match &self.kind {
+            Kind::StandIn(file) => file.keyring.clone(),
+            Kind::Tpm(tpm) => tpm.anchor().keyring(),
+        }
+    }
+
+    fn keep(&mut self, keyring: &Keyring) -> io::Result<()> {
+        let kept = match &mut self.kind {
+            Kind::StandIn(file) => file.keep(keyring),
+            Kind::Tpm(tpm) => tpm.anchor().keep(keyring),
+        };
+        kept.map_err(io::Error::other)
+    }
+
+    fn unseals_for(&self) -> u32 {
+        self.tpm().map_or(0, |tpm| tpm.anchor().unseals_for())
     }
 }
 

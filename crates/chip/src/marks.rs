@@ -92,8 +92,12 @@ impl MarksFile {
     }
 
     pub fn write(&self, offset: u64, value: &impl Serialize) -> Result<()> {
+        self.write_bytes(offset, &pack(&self.key, value))
+    }
+
+    pub fn write_bytes(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.file
-            .write_all_at(&pack(&self.key, value), offset)
+            .write_all_at(bytes, offset)
             .and_then(|()| self.file.sync_data())
             .map_err(ChipError::at(&self.path))
     }

@@ -7,9 +7,10 @@
 //! | 8192 | the device: its keys and certificates, written by the factory |
 //! | after it | the membership, written once |
 //! | 65536 | in a founder, a block for each seat, with the claim that it gave the secrets to |
+//! | 1114112, 1179648 | two copies of the epochs' keys, which each change overwrites |
 //!
 //! The factory writes the device in the clear. A box that has a [`ChipKey`] seals it at its first start, and then seals
-//! the membership too, so a copy of the file gives nothing. Root on the running machine has that key as well.
+//! the rest too, so a copy of the file gives nothing. Root on the running machine has that key as well.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -18,7 +19,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use hushvault_kernel::charter::PublicKey;
+use hushvault_kernel::keyring::Keyring;
 use hushvault_kernel::keys::{Membership, Sealer, TAG};
+use hushvault_kernel::tuning::MAX_EPOCH_KEYS;
 use hushvault_kernel::{Seat, encode};
 use rustix::fs::OFlags;
 use serde::Serialize;
@@ -41,6 +44,11 @@ const SALTS: [usize; 2] = [BLOCK / 2, BLOCK + BLOCK / 2];
 
 /// Past the longest membership.
 pub(crate) const CLAIMS: usize = 16 * BLOCK;
+
+/// Past the last seat's claim.
+pub(crate) const KEYRINGS: [usize; 2] =
+    [CLAIMS + 256 * BLOCK, CLAIMS + 256 * BLOCK + KEYRING_BYTES];
+const KEYRING_BYTES: usize = 64 * MAX_EPOCH_KEYS;
 
 /// In the place of a format, it says that the device and the membership are sealed.
 const SEALED: u16 = 0x8002;
@@ -76,6 +84,7 @@ impl ChipKey {
 
 pub(crate) struct StandIn {
     pub marks: MarksFile,
+    pub keyring: Keyring,
     membership_offset: u64,
     key: Option<ChipKey>,
 }
@@ -117,15 +126,18 @@ impl HeldChip {
         }
         // Only one copy may have these marks, and the box is about to count on them.
         marks.update(|_| ())?;
+        let mut stand_in = StandIn {
+            marks,
+            keyring: Keyring::default(),
+            membership_offset: (bytes.len() - rest.len()) as u64,
+            key,
+        };
+        stand_in.mend_keyring(path, &bytes)?;
         Ok(Self {
             device,
             path: path.into(),
             membership,
-            kind: Kind::StandIn(StandIn {
-                marks,
-                membership_offset: (bytes.len() - rest.len()) as u64,
-                key,
-            }),
+            kind: Kind::StandIn(stand_in),
         })
     }
 }
@@ -153,6 +165,40 @@ impl StandIn {
             None => self.marks.write(at, membership)?,
         }
         (self.marks).update(|copy| (copy.count, copy.lost) = (JOINED, late))
+    }
+
+    pub fn keep(&mut self, keyring: &Keyring) -> Result<()> {
+        let copy = self.copy_of(keyring);
+        (KEYRINGS.iter()).try_for_each(|at| self.marks.write_bytes(*at as u64, &copy))?;
+        self.keyring = keyring.clone();
+        Ok(())
+    }
+
+    /// It fills its place, and so leaves nothing of a longer one.
+    fn copy_of(&self, keyring: &Keyring) -> Zeroizing<Vec<u8>> {
+        let packed = match &self.key {
+            Some(key) => pack(CHECKSUM, &key.seal(keyring)),
+            None => pack(CHECKSUM, &(OurFormat::default(), keyring)),
+        };
+        Zeroizing::new([&packed[..], &vec![0; KEYRING_BYTES - packed.len()]].concat())
+    }
+
+    /// The first copy is written first. Only the very first write can have been torn with no second copy after it.
+    fn mend_keyring(&mut self, path: &Path, file: &[u8]) -> Result<()> {
+        let copies = KEYRINGS.map(|at| file.get(at..).unwrap_or_default());
+        let open = |copy| {
+            let clear = unpack::<(OurFormat, Keyring)>(CHECKSUM, copy).map(|((_, it), _)| it);
+            clear.or_else(|| Some(take(path, Some(self.key.as_ref()?), copy).ok()?.0))
+        };
+        let Some(keyring) = copies.into_iter().find_map(open) else {
+            return (copies[1].is_empty().then_some(())).ok_or(ChipError::Damaged(path.into()));
+        };
+        let whole = self.copy_of(&keyring);
+        if !copies.iter().all(|it| it.starts_with(&whole)) {
+            self.keep(&keyring)?;
+        }
+        self.keyring = keyring;
+        Ok(())
     }
 }
 

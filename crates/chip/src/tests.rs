@@ -73,6 +73,32 @@ fn damage_to_either_copy_undoes_no_marks_that_were_raised_or_read() {
 }
 
 #[test]
+fn a_torn_change_of_keys_leaves_the_old_or_the_new_and_a_whole_one_leaves_no_trace() {
+    use hushvault_kernel::keyring::{Epoch, EpochKey};
+    let most = hushvault_kernel::tuning::MAX_EPOCH_KEYS as u64;
+    let keyring = |count: u64, byte| Keyring {
+        keys: ((0..count).map(|it| (Epoch(!it), EpochKey::new([byte; 32])))).collect(),
+        ..Keyring::default()
+    };
+    let chip = TestChip::new(&Factory::generate());
+    let (read, held) = (|| fs::read(&chip.path).unwrap(), || chip.hold().unwrap());
+    held().keep(&keyring(most, 0xaa)).unwrap();
+    let before = read();
+    held().keep(&keyring(1, 0xbb)).unwrap();
+    let after = read();
+    for tear in stand_in::KEYRINGS
+        .map(|at| [at, at + 40, at + BLOCK])
+        .concat()
+    {
+        fs::write(&chip.path, [&after[..tear], &before[tear..]].concat()).unwrap();
+        let left = held().keyring().keys.len() as u64;
+        let has_a_trace = read().array_windows().any(|it| *it == [0xaa; 32]);
+        assert_eq!(left, if has_a_trace { most } else { 1 });
+        assert_eq!(has_a_trace, tear < stand_in::KEYRINGS[0] + BLOCK);
+    }
+}
+
+#[test]
 fn one_process_at_a_time_holds_a_chip() {
     let chip = TestChip::new(&Factory::generate());
     let holder = chip.hold().unwrap();

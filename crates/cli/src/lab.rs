@@ -17,6 +17,8 @@ pub enum Command {
     Up(up::Args),
     /// Start or stop boxes of that fleet, and have its custodians change the seats. It may be run again.
     Resize(up::Resize),
+    /// Have its custodians begin a new epoch, and wait until a majority of the boxes have rewritten their disks.
+    Rotate(up::Rotate),
     /// Print an app's credentials, standing in for the account service.
     Token(token::Args),
     /// Make a folder with all that a fleet on other machines needs.
@@ -46,6 +48,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Up(args) => up::run(&args),
         Command::Resize(args) => up::resize(&args),
         Command::Token(args) => token::run(args),
+        Command::Rotate(args) => up::rotate(&args),
         Command::LayOut(args) => lay_out(&args),
         Command::Tethered(args) => up::tethered(&args),
         Command::Bench(args) => bench::run(&args),

@@ -178,6 +178,8 @@ pub enum Proposal {
     StandingPermit,
     /// Withdraw the standing permit.
     WithdrawPermit,
+    /// Begin a new epoch: rewrite every disk under a new key, and erase the old ones.
+    Rotate,
     /// Give phones other gateways, or another cost for new records.
     FleetFile {
         /// A copy of fleet.json, edited. Only `stretching`, `sites`, `nearest` and `gateway_roots` are taken.
@@ -347,6 +349,7 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
         }
         Proposal::StandingPermit => Provision::StandingPermit { granted: true },
         Proposal::WithdrawPermit => Provision::StandingPermit { granted: false },
+        Proposal::Rotate => Provision::Rotate,
         Proposal::Format { to } => Provision::Format { format: to },
         Proposal::TopUp { guesses } => Provision::TopUp { guesses },
         Proposal::TopUpDeletions { deletions } => Provision::TopUpDeletions { deletions },

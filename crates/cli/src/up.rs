@@ -83,6 +83,13 @@ pub struct Resize {
 }
 
 #[derive(clap::Args)]
+pub struct Rotate {
+    /// The folder of a fleet that is running.
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+#[derive(clap::Args)]
 pub struct Tethered {
     parent: u32,
     #[arg(last = true, required = true)]
@@ -113,6 +120,13 @@ pub async fn resize(args: &Resize) -> Result<ExitCode> {
     let folder = Folder::at(&args.dir)?;
     let size = local::resize(&folder, args.boxes_per_site, |it| println!("{it}")).await?;
     println!("the fleet has {size} boxes, and all are seated");
+    Ok(ExitCode::SUCCESS)
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn rotate(args: &Rotate) -> Result<ExitCode> {
+    let epoch = Folder::at(&args.dir)?.rotate().await?;
+    println!("epoch {epoch} is in force, and a majority of the boxes need no earlier one");
     Ok(ExitCode::SUCCESS)
 }
 

@@ -64,7 +64,7 @@ pub fn begin(disk: &mut impl Disk, chip: &impl Chip, keys: &Keys) -> io::Result<
     let mut files = Vec::new();
     for file in disk.list()? {
         if file.starts_with("journal-4-") {
-            let sealer = journal::sealer(chip, keys.fleet(), &file);
+            let sealer = journal::sealer(chip, keys.fleet(), &file, None);
             files.push((file, sealer));
         } else if [SPILL, journal::PREFIX]
             .iter()

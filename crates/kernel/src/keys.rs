@@ -1,6 +1,7 @@
-//! The fleet's secrets. All come from one seed, which is made inside a box at founding.
+//! The fleet's secrets. All but the epochs' keys come from one seed, which is made inside a box at founding.
 
 use std::collections::BTreeSet;
+use std::sync::{Arc, PoisonError, RwLock};
 
 use aes::Aes256Enc;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
+use crate::base::keyring::{Epoch, EpochKey, Keyring};
 use crate::base::{LOGS, NeedsWitness, PublicKey, Signature};
 use crate::charter::Charter;
 use crate::charter::amendment::{InForce, Tenure};
@@ -26,17 +28,20 @@ secret_bytes! {
     Seed, 32
 }
 
-secret_bytes! {
-    /// Seals what the logs write in one *epoch*. Once every chip has erased it, no copy of those files opens.
-    EpochKey, 32
-}
+/// The epochs' keys that this box's chip has durably. Only the journal sets them.
+#[derive(Clone, Default)]
+pub(crate) struct SharedKeyring(Arc<RwLock<Arc<Keyring>>>);
 
-impl EpochKey {
-    /// Each file has a key of its own, so that no page opens under another name.
-    pub(crate) fn sealer(&self, name: &[u8]) -> Sealer {
-        Sealer::new(&Zeroizing::new(
-            blake3::keyed_hash(self.expose(), name).into(),
-        ))
+impl SharedKeyring {
+    pub fn get(&self) -> Arc<Keyring> {
+        self.0
+            .read()
+            .unwrap_or_else(PoisonError::into_inner)
+            .clone()
+    }
+
+    pub fn set(&self, keyring: Keyring) {
+        *self.0.write().unwrap_or_else(PoisonError::into_inner) = keyring.into();
     }
 }
 
@@ -120,6 +125,7 @@ pub struct Keys {
     pub(crate) envelopes: Unsealer,
     pub(crate) records: Sealer,
     first_epoch: EpochKey,
+    pub(crate) keyring: SharedKeyring,
     /// Opens the ledger files of release 0.1.0.
     pub(crate) released_blocks: Sealer,
 }
@@ -147,8 +153,19 @@ impl Keys {
             records: Sealer::new(&derive("hushvault 1 records", &seed)),
             released_blocks: Sealer::new(&derive("hushvault 1 ledger blocks", &seed)),
             first_epoch: EpochKey::new(*derive("hushvault 1 first epoch", &seed)),
+            keyring: SharedKeyring::default(),
             seed,
         }
+    }
+
+    /// For reading a disk with no journal.
+    pub fn with_keyring(self, keyring: Keyring) -> Self {
+        self.keyring.set(keyring);
+        self
+    }
+
+    pub(crate) fn keyring(&self) -> Arc<Keyring> {
+        self.keyring.get()
     }
 
     pub fn fleet(&self) -> FleetId {
@@ -160,9 +177,15 @@ impl Keys {
         &self.founding
     }
 
-    /// `None` if this box does not have it.
-    pub(crate) fn epoch(&self, number: u32) -> Option<&EpochKey> {
-        (number == 0).then_some(&self.first_epoch)
+    /// Each file has a key of its own, so that no page opens under another name. `None` if this box lacks the epoch's.
+    pub(crate) fn file_sealer(&self, epoch: Epoch, file: &str) -> Option<Sealer> {
+        let keyring = self.keyring();
+        let key = match epoch {
+            Epoch::FOUNDING => &self.first_epoch,
+            _ => keyring.keys.get(&epoch)?,
+        };
+        let key = blake3::keyed_hash(key.expose(), file.as_bytes());
+        Some(Sealer::new(&Zeroizing::new(key.into())))
     }
 
     /// What phones seal their calls to.

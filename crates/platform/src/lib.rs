@@ -360,7 +360,7 @@ impl Member {
     /// or why the box must stop: the TPM or its keeper has failed, or this release is retired.
     pub fn tend_tpm(&self, vault: &Vault<impl Host>) -> Option<TpmWork> {
         let tpm = self.credentials.tls.tpm.clone()?;
-        let approved = vault.in_force().approvals();
+        let approved = vault.approvals();
         Some(Box::new(move || process::tend(&tpm, approved)))
     }
 

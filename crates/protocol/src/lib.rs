@@ -28,6 +28,7 @@ pub mod symmetric;
 pub mod text;
 pub mod token;
 pub mod wire;
+pub mod wrap;
 
 use std::fmt;
 

@@ -97,6 +97,7 @@ impl World {
 
     fn amend(&mut self) {
         let change = match self.dice.below(6) {
+            0 | 3 if self.dice.chance(0.3) => Provision::Rotate,
             0 if self.dice.chance(0.2) => Provision::TopUpDeletions { deletions: 5 },
             0 if self.dice.chance(0.3) => Provision::WriteBudget {
                 writes: self.dice.pick(&[0, 5, 10, 500]),

@@ -12,6 +12,7 @@ use hushvault_kernel::charter::{PublicKey, Signature};
 use hushvault_kernel::hardware::{
     Advance, Chip, DISK_BLOCK, Disk, Marks, Position, Recall, SealingKey,
 };
+use hushvault_kernel::keyring::Keyring;
 use hushvault_kernel::segments::Name;
 
 use super::dice::Dice;
@@ -32,6 +33,7 @@ pub struct Hardware(Rc<RefCell<State>>);
 struct State {
     identity: Rc<Identity>,
     marks: Marks,
+    keyring: Keyring,
     /// As a TPM that lost power with no warning: the true marks, which the operator may have kept back.
     inexact: Option<[Position; LOGS]>,
     files: Image,
@@ -81,6 +83,7 @@ impl Hardware {
         let state = self.0.borrow();
         let copy = Self::assemble(state.identity.clone(), state.marks, state.files.clone());
         copy.0.borrow_mut().inexact = state.inexact;
+        copy.0.borrow_mut().keyring = state.keyring.clone();
         copy
     }
 
@@ -88,6 +91,7 @@ impl Hardware {
         let state = State {
             identity,
             marks,
+            keyring: Keyring::default(),
             inexact: None,
             files,
             unsynced: BTreeMap::new(),
@@ -375,6 +379,15 @@ impl Chip for Hardware {
             state.marks = marks;
         })?;
         // The call may also fail after it has taken effect.
+        self.operate(|_| ())
+    }
+
+    fn keyring(&self) -> Keyring {
+        self.0.borrow().keyring.clone()
+    }
+
+    fn keep(&mut self, keyring: &Keyring) -> io::Result<()> {
+        self.operate(|state| state.keyring = keyring.clone())?;
         self.operate(|_| ())
     }
 

@@ -17,6 +17,7 @@ mod custodians;
 mod cuts;
 mod dice;
 mod ending;
+mod epochs;
 mod faults;
 mod fork;
 mod gateway;

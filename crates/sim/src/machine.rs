@@ -7,6 +7,7 @@ use std::time::Duration;
 use hushvault_box::policy::Engine;
 use hushvault_kernel::amendment::Tenure;
 use hushvault_kernel::hardware::Chip;
+use hushvault_kernel::keys::Keys;
 use hushvault_kernel::{Journal, Ledger, Seat, Shelf, Start, Status, StoreWorker, Vault};
 
 use super::agenda::{Clock, millis, reader, seconds};
@@ -128,18 +129,15 @@ impl World {
         let hardware = machine.hardware.clone();
         hardware.mend();
         hushvault_kernel::distrust_the_cache(&mut hardware.clone()).expect("it was mended");
-        let (journal, found) = Journal::open(
-            hardware.clone(),
-            hardware.clone(),
-            &self.keys,
-            self.dice.bytes(),
-        )
-        .expect("it was mended");
+        let keys = Arc::new(Keys::new(&self.membership));
+        let (journal, found) =
+            Journal::open(hardware.clone(), hardware.clone(), &keys, self.dice.bytes())
+                .expect("it was mended");
         let shelf = Arc::<Shelf>::default();
         let entropy = self.dice.bytes();
         let clock_offset = Clock::new(self.dice.up_to(seconds(1000)).into());
         let start = Start {
-            keys: self.keys.clone(),
+            keys: keys.clone(),
             tenure: Tenure {
                 seat: machine.seat,
                 generation: machine.generation,
@@ -148,11 +146,11 @@ impl World {
             clock: reader(self.agenda.clock(), &clock_offset),
             tuning: self.plan.tuning,
             found,
-            ledgers: std::array::from_fn(|log| Ledger::load(log, &hardware, &self.keys)),
+            ledgers: std::array::from_fn(|log| Ledger::load(log, &hardware, &keys)),
             shelf: shelf.clone(),
         };
         let engine = Engine::new(Vault::new(start, Liar::new(index, &self.hosts)));
-        let store = StoreWorker::new(hardware, self.keys.clone());
+        let store = StoreWorker::new(hardware, keys);
         machine.process = Some(Process::new(
             engine,
             journal,

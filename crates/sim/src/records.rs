@@ -9,8 +9,7 @@ use hushvault_box::policy::{LogMessage, Message, Want};
 use hushvault_check::history::Got;
 use hushvault_kernel::hardware::Disk;
 use hushvault_kernel::segments::{Name, PAGE, Partition};
-use hushvault_kernel::{Event, LOGS, Seat, Status, StoreWorker, Tuning, Wire};
-use hushvault_twin::inside;
+use hushvault_kernel::{Event, LOGS, Seat, Status, Tuning, Wire};
 
 use super::agenda::{millis, seconds};
 use super::clients::{Guess, Manner, Op, account_id};
@@ -88,7 +87,7 @@ impl World {
 
     fn lacking(&mut self, index: usize, log: usize) -> Vec<Lack> {
         let disk = self.machines[index].hardware.past_the_cache();
-        let mut store = StoreWorker::new(disk, self.keys.clone());
+        let mut store = self.reader_of(disk);
         let files = self.process(index).engine.vault.with_files(log).2;
         let segments = files.segments(Partition::ALL);
         let flushed = files
@@ -224,7 +223,7 @@ impl World {
             &status.logs[log],
             self.machines[index].hardware.past_the_cache(),
         );
-        let (through, gaps) = inside::restart(&self.twin_keys, &disk, log);
+        let (through, gaps) = self.after_a_restart(&disk, log);
         let flushed = self
             .process(index)
             .engine

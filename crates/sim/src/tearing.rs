@@ -2,7 +2,6 @@
 
 use hushvault_kernel::hardware::Chip;
 use hushvault_kernel::{Journal, LOGS};
-use hushvault_twin::inside;
 
 use super::dice::Dice;
 use super::hardware::is_of_log;
@@ -36,7 +35,7 @@ impl World {
             copy.cut_power(&mut dice);
             copy.mend();
             if let Some((log, flushed, is_whole)) = durable {
-                let (through, gaps) = inside::restart(&self.twin_keys, &copy, log);
+                let (through, gaps) = self.after_a_restart(&copy, log);
                 // A box that is fetching a peer's chain may restart on that.
                 if through < flushed || (is_whole && gaps > 0 && !is_fetching) {
                     let files =
@@ -47,8 +46,13 @@ impl World {
                     return Err(torn(index, &what));
                 }
             }
-            let (_, found) = Journal::open(copy.clone(), copy.clone(), &self.keys, dice.bytes())
-                .expect("it was mended");
+            let (_, found) = Journal::open(
+                copy.clone(),
+                copy.clone(),
+                &self.keys_of(&copy),
+                dice.bytes(),
+            )
+            .expect("it was mended");
             if (0..LOGS).any(|log| found.copies()[log] < copy.marks().logs[log]) {
                 return Err(torn(index, "its journal"));
             }

@@ -94,6 +94,7 @@ fn amendments_and_retired_chips_keep_the_promises_under_every_fault() {
     assert_passes(&totals);
     for situation in [
         "a seat got a new chip",
+        epochs::ERASED,
         "the allowance was refilled",
         "an order named retired chips",
         "retired custodians signed an order",

@@ -563,6 +563,7 @@ impl World {
             if status.ready || self.fork.host != Some(index) {
                 self.check_agreement(&status)
                     .map_err(|what| format!("{what}, at box {index}"))?;
+                self.check_epochs(&status)?;
             }
             self.check_amendments(index, &status)
                 .map_err(|what| format!("box {index} {what}"))?;

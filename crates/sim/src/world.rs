@@ -42,6 +42,8 @@ pub struct World {
     pub plan: Plan,
     pub dice: Dice,
     pub agenda: Agenda<Happening>,
+    pub membership: Membership,
+    /// Without the epochs' keys, which each chip has for itself.
     pub keys: Arc<Keys>,
     /// The same, for looking inside calls and logs.
     pub twin_keys: Arc<hushvault_twin::keys::Keys>,
@@ -148,6 +150,7 @@ impl World {
             wiretap: Wiretap::new(twin_keys.clone()),
             apps: Apps::new(&keys),
             service: AccountService::new(issuer, &keys),
+            membership,
             keys,
             twin_keys,
             gateway: Gateway::default(),

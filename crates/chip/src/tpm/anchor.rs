@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use hushvault_kernel::hardware::{Marks, Recall};
+use hushvault_kernel::keyring::Keyring;
 use hushvault_kernel::releases::DatedApprovals;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use zeroize::Zeroizing;
 
 use super::bus::{SLOTS, Tpm};
 use super::keeper::{Keeper, LastWrite};
+use super::keyring::SealedKeyring;
 use super::{Bus, Root};
 use crate::error::{ChipError, Result};
 use crate::files::{open_plain, sync_folder};
@@ -21,7 +23,7 @@ use crate::marks::{MarksCopy, MarksFile};
 /// A power cut may destroy the very place in a TPM that is being written, so the promises are kept twice.
 const COPIES: [u8; 2] = [0, 1];
 
-/// They change so seldom that the TPM itself can keep them. Both only rise.
+/// They change so seldom that the TPM itself can keep them. They only rise.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Promises {
     /// A chip that forgot it could accept an order, and then acknowledge a commit that the order's copy lacks.
@@ -30,6 +32,9 @@ struct Promises {
     approved: DatedApprovals,
     /// The count from which the blank chip's identity came. The join is unfinished until the counter has left it.
     blank_at: u64,
+    /// A chip whose owner had removed the keyring's places would take back keys that it has erased. Release 0.1.0 left
+    /// zeros here.
+    has_keyring: bool,
 }
 
 pub struct Anchor {
@@ -38,6 +43,7 @@ pub struct Anchor {
     /// Changed only by the thread that has the bus. Neither lock is held while the TPM works.
     promises: Mutex<Promises>,
     marks: Mutex<LiveMarks>,
+    keyring: Mutex<SealedKeyring>,
     /// The serial of the approvals that the slots were last made to fit.
     carried_out: AtomicU32,
 }
@@ -85,6 +91,7 @@ impl Anchor {
             era: 0,
             approved,
             blank_at,
+            has_keyring: false,
         });
         for copy in COPIES {
             tpm.write_keyed(copy, &key(&root), &promises, true)?;
@@ -100,6 +107,10 @@ impl Anchor {
         let tpm = &mut **lock(&bus.tpm);
         let promises = mended_promises(tpm, &key(&root))?;
         let promises = promises.ok_or_else(|| ChipError::Cleared(bus.path.clone()))?;
+        let keyring = SealedKeyring::open(tpm, &bus.path, &root)?;
+        if promises.has_keyring && !keyring.has_begun() {
+            return Err(ChipError::Cleared(bus.path.clone()));
+        }
         let mut count = tpm.counter()?;
         if count == promises.blank_at {
             count = tpm.increment()?;
@@ -124,9 +135,11 @@ impl Anchor {
             bus: bus.clone(),
             promises: promises.into(),
             marks: marks.into(),
+            keyring: keyring.into(),
             carried_out: 0.into(),
             root,
         };
+        anchor.note_keyring(tpm)?;
         anchor.fit_slots(tpm)?;
         Ok(anchor)
     }
@@ -155,6 +168,29 @@ impl Anchor {
     /// The serial of the approvals beyond which no release has the root. It lags behind `approved` while slots are erased.
     pub fn carried_out(&self) -> u32 {
         self.carried_out.load(SeqCst)
+    }
+
+    /// A retired release that is kept running must get no new key either.
+    pub fn unseals_for(&self) -> u32 {
+        let serial = self.carried_out();
+        serial * u32::from(self.approved().approvals.cover(self.bus.running))
+    }
+
+    pub fn keyring(&self) -> Keyring {
+        lock(&self.keyring).current.clone()
+    }
+
+    pub fn keep(&self, keyring: &Keyring) -> Result<()> {
+        let tpm = &mut **lock(&self.bus.tpm);
+        lock(&self.keyring).keep(tpm, keyring)?;
+        self.note_keyring(tpm)
+    }
+
+    fn note_keyring(&self, tpm: &mut dyn Tpm) -> Result<()> {
+        if lock(&self.keyring).has_begun() && !lock(&self.promises).has_keyring {
+            self.promise(tpm, |promises| promises.has_keyring = true)?;
+        }
+        Ok(())
     }
 
     /// It calls the TPM only for a new era, and for a start's first rise.
@@ -310,7 +346,7 @@ fn mended_promises(tpm: &mut dyn Tpm, key: &[u8; 32]) -> Result<Option<Promises>
         let bytes = tpm.read_keyed(copy, key)?;
         found.push(bytes.and_then(|bytes| postcard::from_bytes::<Promises>(&bytes).ok()));
     }
-    let date = |one: &&Promises| (one.era, one.approved.serial);
+    let date = |one: &&Promises| (one.era, one.approved.serial, one.has_keyring);
     let Some(latest) = found.iter().flatten().max_by_key(date) else {
         return Ok(None);
     };

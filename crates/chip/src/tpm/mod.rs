@@ -5,6 +5,7 @@
 //! | the TPM | the *root*, a key that only an approved release can read; the era; the approvals; a counter | `anchor` |
 //! | the file `chip` | the device's keys and the membership, encrypted under the root | here |
 //! | the file `chip.marks` | the marks, authenticated under the root and tied to the counter | `../marks.rs` |
+//! | the files `chip.keys-*` | the epochs' keys, under a secret in the TPM that each change replaces | `keyring` |
 //! | the TPM, once a box has ended | the *last write*: marks that no file can turn back | `keeper` |
 //!
 //! A chip that has joined no fleet keeps nothing, because an operator could have planted whatever it found. It
@@ -16,6 +17,7 @@ mod bus;
 mod esapi;
 pub mod evidence;
 mod keeper;
+mod keyring;
 
 use std::mem::ManuallyDrop;
 use std::path::{Path, PathBuf};
@@ -64,7 +66,7 @@ impl Root {
     }
 }
 
-/// A root seals one file, once, so the nonce can be fixed.
+/// A key seals only one text, so the nonce can be fixed.
 const NONCE: [u8; 12] = [0; 12];
 
 /// The file `chip`.

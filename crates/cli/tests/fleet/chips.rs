@@ -101,11 +101,17 @@ pub fn new_tpm(folder: &Folder, number: usize, maker: &str) {
         .unwrap();
 }
 
-/// The secrets of a dead box. On a TPM, the test lies to it that the box's own release has booted.
+/// The lasting secrets of a dead box.
 pub fn break_open(folder: &Folder, number: usize) -> (Membership, SealingKey) {
+    inside(folder, number, |it| {
+        (it.membership().unwrap().clone(), it.sealing_key())
+    })
+}
+
+/// Looks into a dead box's chip. On a TPM, the test lies to it that the box's own release has booted.
+pub fn inside<T>(folder: &Folder, number: usize, look: impl FnOnce(&HeldChip) -> T) -> T {
     if !tpm::is_on_tpms(folder) {
-        let chip = folder.hold_chip(number, Duration::ZERO).unwrap();
-        return (chip.membership().unwrap().clone(), chip.sealing_key());
+        return look(&folder.hold_chip(number, Duration::ZERO).unwrap());
     }
     let (emulator, release) = (
         Emulator::of_box(folder, number),
@@ -119,7 +125,7 @@ pub fn break_open(folder: &Folder, number: usize) -> (Membership, SealingKey) {
     #[cfg(feature = "tpm")]
     let port = tap.port;
     let chip = HeldChip::on_tpm(&folder.chip(number), &emulator.config(port), &keeper()).unwrap();
-    (chip.membership().unwrap().clone(), chip.sealing_key())
+    look(&chip)
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod closed_pipes;
 mod saved_files;
 mod seats;
+mod stolen_box;
 mod successor;
 
 use std::fs;

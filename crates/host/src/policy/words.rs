@@ -129,6 +129,7 @@ fn words(notice: &Vault) -> String {
             format!("log {log} caught up from a snapshot at index {index}")
         }
         Vault::Truncated(log) => format!("a new leader replaced the uncommitted tail of log {log}"),
+        Vault::EpochKeys(epochs) => format!("this chip has the keys of epochs {epochs:?}"),
         Vault::Rotated => "the journal began a new segment".into(),
         Vault::Accepted(era) => format!("this chip accepted the ballot for era {era}"),
         Vault::RefusedOrder(why) => format!("this chip refused an order: {why}"),

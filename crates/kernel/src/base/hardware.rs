@@ -5,6 +5,7 @@ use std::io;
 use hushvault_protocol::secret_bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::base::keyring::Keyring;
 use crate::base::{LOGS, Signature};
 
 secret_bytes! {
@@ -79,6 +80,17 @@ pub trait Chip {
     /// For a chip whose marks can be put back: begins to make every copy of lower ones worthless. It does not wait.
     fn begin_advance(&self) -> Advance {
         Box::new(|| Ok(()))
+    }
+    fn keyring(&self) -> Keyring {
+        Keyring::default()
+    }
+    /// When it returns, that is durable and nothing brings the old one back. A power cut leaves the old or the new.
+    fn keep(&mut self, _: &Keyring) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+    /// The serial of the latest approvals that cover the running release, and every other that could read this chip.
+    fn unseals_for(&self) -> u32 {
+        0
     }
 }
 

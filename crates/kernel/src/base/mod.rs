@@ -1,6 +1,7 @@
 //! What every other folder may use: ids, signatures, the hardware's traits and the tuning.
 
 pub mod hardware;
+pub mod keyring;
 mod signature;
 pub mod tuning;
 

@@ -32,6 +32,8 @@ pub struct Tuning {
     pub backlog_bytes: usize,
     /// So much service rewrites every segment. An erased record leaves a box's files within two of these.
     pub sweep: Duration,
+    /// After so many sweeps, which is 30 days of service, a new epoch begins by itself.
+    pub sweeps_per_epoch: u64,
     /// How long a locked account's tries are remembered. A retry that comes later hears `locked` in place of `wrong`.
     pub close_after: Duration,
     /// How long a box waits between finding that a lane may forget and proposing that. Commands that have been on
@@ -54,6 +56,7 @@ impl Tuning {
         rollback: LONGEST_ROLLBACK,
         backlog_bytes: 160 << 20,
         sweep: Duration::from_secs(20 * 3600),
+        sweeps_per_epoch: 36,
         close_after: TICKET_LIFETIME,
         forget_after: Duration::from_secs(3),
         refund_time: TICKET_LIFETIME,
@@ -272,6 +275,27 @@ pub(crate) const MAX_SWEEP_STEPS: u64 = 32;
 pub(crate) const KEPT_TERMS: usize = 256;
 /// A start whose segments are old or gone replays at most so much of a log's chain, and fetches the rest as segments.
 pub(crate) const MAX_REPLAYED_BYTES: u64 = 768 << 20;
+
+// Epochs.
+
+/// A chip has room for so many keys. No epoch begins while half as many wait to be dropped.
+pub const MAX_EPOCH_KEYS: usize = 1024;
+/// So often a box looks at what its disk still needs, and repeats which keys it has.
+pub(crate) const HOLDING_TICKS: u32 = 50;
+/// A box that lacks a key asks another peer after this long.
+pub(crate) const KEY_REQUEST_TICKS: u32 = 10;
+/// The leader waits so long for the last voters to store a key, and then makes do with a majority.
+pub(crate) const SWITCH_TICKS: u32 = 150;
+/// A leader that cannot get a new epoch's key begins another after twice this long, and then doubles the wait.
+pub(crate) const LOST_KEY_TICKS: u32 = 100;
+/// After a switch, each log rewrites so many accounts a second. That is 12 MB/s for a box, and six hours for a billion.
+pub(crate) const HURRIED_ACCOUNTS_PER_S: u64 = 10_000;
+/// But a sweep takes at least as many entries as the window has, since the old blocks must leave that. That is 20 s.
+pub(crate) const HURRIED_STEPS_PER_TICK: u64 = 2;
+/// One rewrites the segments, and the next lets the spare blocks go. After these the usual pace returns.
+pub(crate) const HURRIED_SWEEPS: u64 = 4;
+/// At a switch, a lane with up to so many rows and charges writes them again. A busier one soon forgets its old ones.
+pub(crate) const MAX_RESTATED_ROWS: usize = 20_000;
 
 const _: () = {
     let usual = Tuning::USUAL;

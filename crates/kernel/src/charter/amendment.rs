@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::{PublicKey, Seat};
 use crate::charter::edition::Edition;
+use crate::charter::epochs::{Epochs, Rotation};
 use crate::charter::order::{Order, OrderError, Roster, Signed};
 use crate::charter::permit::Permit;
 use crate::charter::releases::Approvals;
@@ -56,6 +57,8 @@ pub enum Provision {
     Seats(Target),
     /// Replaces the list of those who may read the feed of events.
     Readers { readers: Vec<PublicKey> },
+    /// Begins a new epoch.
+    Rotate,
 }
 
 impl Order for Amendment {
@@ -97,20 +100,26 @@ pub(crate) enum CharterCommand {
     },
     /// Raft's voters have taken the step with this number. It is appended as `Swapped` is.
     Stepped(u32),
+    /// It too holds only after so many decisions.
+    Rotation {
+        after: u32,
+        step: Rotation,
+    },
 }
 
 impl CharterCommand {
     /// Log 0 makes these, and the others copy them in the same order.
     pub fn is_decision(&self) -> bool {
-        matches!(
-            self,
-            Self::Amend(_) | Self::HandedOver { .. } | Self::StepBegun { .. }
-        )
+        match self {
+            Self::Amend(_) | Self::HandedOver { .. } | Self::StepBegun { .. } => true,
+            Self::Rotation { step, .. } => matches!(step, Rotation::Switched(_)),
+            _ => false,
+        }
     }
 
-    /// Whether it takes someone's say away, so that no rollback may undo it.
+    /// Whether it takes someone's say or a key away, so that no rollback may undo it.
     pub fn is_binding(&self) -> bool {
-        self.is_decision() || matches!(self, Self::Stepped(_))
+        self.is_decision() || matches!(self, Self::Stepped(_) | Self::Rotation { .. })
     }
 }
 
@@ -148,6 +157,8 @@ pub struct InForce {
     /// Who may read the feed of events. A new fleet has nobody.
     #[serde(default)]
     pub readers: Vec<PublicKey>,
+    #[serde(default)]
+    pub epochs: Epochs,
 }
 
 impl InForce {
@@ -159,6 +170,7 @@ impl InForce {
             decisions: 0,
             revision: 0,
             readers: Vec::new(),
+            epochs: Epochs::default(),
             charter,
             serial: 0,
             edition: None,
@@ -290,6 +302,9 @@ impl InForce {
                     && self.stepping.is_none()
                     && self.next_step() == Some(*seat)
             }
+            CharterCommand::Rotation { after, step } => {
+                *after == self.decisions && self.epochs.allows(*step)
+            }
             CharterCommand::Stepped(number) => self.stepping.is_some_and(|it| it.number == *number),
         }
     }
@@ -298,7 +313,9 @@ impl InForce {
     pub(crate) fn apply(&mut self, command: &CharterCommand) {
         self.revision += 1;
         self.decisions += u32::from(command.is_decision());
+        let keyholders = self.keyholders().collect();
         match command {
+            CharterCommand::Rotation { step, .. } => self.epochs.apply(*step),
             CharterCommand::HandedOver { seat, .. } => self.hand_over(*seat),
             CharterCommand::StepBegun { seat, .. } => self.begin_step(*seat),
             CharterCommand::Stepped(_) => self.end_step(),
@@ -310,6 +327,7 @@ impl InForce {
             CharterCommand::PermitRested(nth) => self.permit.rested = *nth,
             CharterCommand::ReopenedInexactly(_) | CharterCommand::Claimed(..) => {}
         }
+        self.note_departures(keyholders);
     }
 
     fn change(&mut self, amendment: &Amendment) {
@@ -338,7 +356,10 @@ impl InForce {
             Provision::Releases(approvals) => {
                 self.releases_serial = amendment.serial;
                 if let Some(terms) = &mut charter.tpm {
-                    terms.approvals = approvals.clone();
+                    let before = std::mem::replace(&mut terms.approvals, approvals.clone());
+                    if !(before.releases.iter()).all(|it| approvals.cover(it.measurement)) {
+                        self.epochs.want_another();
+                    }
                 }
             }
             // The charter keeps the founders' cost, which is the floor for every edition.
@@ -350,6 +371,7 @@ impl InForce {
                 self.hand_over(*seat)
             }
             Provision::Seats(target) => self.aim_at(target),
+            Provision::Rotate => self.epochs.want_another(),
         }
     }
 

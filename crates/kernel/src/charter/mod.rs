@@ -5,6 +5,7 @@ pub mod amendment;
 pub mod ballot;
 pub mod budget;
 pub mod edition;
+pub mod epochs;
 pub mod formats;
 pub mod order;
 pub mod permit;

@@ -1,6 +1,7 @@
 //! What boxes say to each other.
 
 mod batch;
+mod keys;
 mod raft_frame;
 mod wire;
 
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batch::Batch;
+pub(crate) use self::keys::{Holding, KeyFrame, KeyRequest, WrappedKeys};
 pub(crate) use self::raft_frame::{Kind, RaftFrame, Snapshot};
 pub use self::wire::{Parcel, Wire};
 use crate::base::hardware::{Position, Recall};
@@ -40,6 +42,8 @@ pub(crate) enum Frame {
     /// The box in this seat keeps its links, and will never vote again.
     Halted(Seat),
     Seating(Seating),
+    Holding(Holding),
+    Keys(Box<KeyFrame>),
 }
 
 /// The seats as a box's ledger of log 0 has them. Its peers take that as a hint, until they know better.

@@ -14,6 +14,8 @@ use super::lanes::LaneChange;
 use super::{Ledger, Standing};
 use crate::base::encode;
 use crate::base::hardware::Position;
+use crate::base::keyring::Epoch;
+use crate::base::tuning::MAX_RESTATED_ROWS;
 use crate::segments::{Heads, Name, Partition, Plain, Record, Row, Segment};
 use crate::store::{Cut, Schedule};
 
@@ -78,6 +80,9 @@ impl Ledger {
             (self.progress.blocks, self.progress.digest) = (0, 0);
         }
         self.feed.begin_entry(self.tip.through, at);
+        if self.has_just_switched() {
+            self.restate_for_the_new_epoch();
+        }
         self.tip.advance(at);
     }
 
@@ -148,8 +153,22 @@ impl Ledger {
         self.store.cut(cut, self.tip.through, self.epoch());
     }
 
-    fn epoch(&self) -> u32 {
-        0
+    pub(crate) fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Between two entries.
+    pub(crate) fn switch_to(&mut self, epoch: Epoch) {
+        self.epoch = self.epoch.max(epoch);
+    }
+
+    /// In the entry after a switch, so that the blocks before it can go.
+    fn restate_for_the_new_epoch(&mut self) {
+        self.open.restates.charter = true;
+        if self.lanes.size() <= MAX_RESTATED_ROWS {
+            self.open.lanes.extend(self.lanes.restate());
+            self.open.restates.lanes = Some(0);
+        }
     }
 
     fn write_open_block(&mut self) {
@@ -243,6 +262,7 @@ impl Ledger {
             self.write_open_block();
         }
         self.open.after = name.after;
+        self.switch_to(name.epoch);
         self.learn_block(block.restates, notes, rows);
         self.chain.add(block.into(), self.sizes.window);
         true
@@ -253,6 +273,7 @@ impl Ledger {
         if let Some((notes, rows)) = block.notes_and_rows() {
             self.cut(Cut::EVERYTHING);
             self.store.skip_to(block.name.after);
+            self.switch_to(block.name.epoch);
             (self.lanes, self.open) = (Default::default(), Open::after(block.name.after));
             self.learn_block(block.restates, notes, rows);
             self.chain.add(block.into(), self.sizes.window);

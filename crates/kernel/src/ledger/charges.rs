@@ -48,9 +48,15 @@ impl LaneChange {
 }
 
 impl Charges {
+    pub fn size(&self) -> usize {
+        self.0.iter().map(|(_, keys)| keys.len()).sum()
+    }
+
     pub fn restate(&self) -> impl Iterator<Item = LaneChange> {
         self.0.iter().flat_map(|(generation, keys)| {
-            keys.iter().map(|key| LaneChange::Charge {
+            let mut keys = Vec::from_iter(keys);
+            keys.sort_unstable();
+            keys.into_iter().map(|key| LaneChange::Charge {
                 generation: *generation,
                 key: *key,
                 stands: true,

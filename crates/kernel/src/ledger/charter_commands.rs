@@ -4,6 +4,7 @@ use super::Ledger;
 use crate::base::PublicKey;
 use crate::base::hardware::Position;
 use crate::charter::amendment::{Amendment, CharterCommand, InForce, Provision, Tenure};
+use crate::charter::epochs::Rotation;
 use crate::charter::order::Signed;
 use crate::ledger::Committed;
 
@@ -23,6 +24,21 @@ impl Ledger {
 
     pub(crate) fn in_force(&self) -> &InForce {
         &self.in_force
+    }
+
+    /// Whether the last entry has switched to a new epoch.
+    pub(super) fn has_just_switched(&self) -> bool {
+        let newest_first = self.charter_commands.iter().rev();
+        let mut last = newest_first.take_while(|(at, _)| *at == self.through());
+        last.any(|(_, it)| {
+            matches!(
+                it,
+                CharterCommand::Rotation {
+                    step: Rotation::Switched(_),
+                    ..
+                }
+            )
+        })
     }
 
     /// Whether a later entry than this one has replaced the list of issuers.

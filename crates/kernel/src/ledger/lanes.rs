@@ -93,6 +93,11 @@ impl Lanes {
         self.rows.find(account.spread(), |it| it.account == account)
     }
 
+    /// Its rows and charges.
+    pub fn size(&self) -> usize {
+        self.rows.len() + self.charges.size()
+    }
+
     /// In an order that differs from box to box.
     pub fn rows(&self) -> impl Iterator<Item = &LaneHead> {
         self.rows.iter()
@@ -105,8 +110,10 @@ impl Lanes {
 
     /// Changes that make this very lane out of any other.
     pub fn restate(&self) -> Vec<LaneChange> {
-        let rows = self.rows().copied().map(LaneChange::Row);
-        let all = rows.chain(self.charges.restate());
+        // In order, since blocks of one name must have the same bytes on every box.
+        let mut rows = Vec::from_iter(self.rows().copied());
+        rows.sort_unstable_by_key(|it| it.account);
+        let all = (rows.into_iter().map(LaneChange::Row)).chain(self.charges.restate());
         [LaneChange::Restated].into_iter().chain(all).collect()
     }
 

@@ -61,6 +61,7 @@ use self::stamps::{Carried, Stamp, Stamps};
 pub(crate) use self::versions::Closure;
 use crate::base::LOGS;
 use crate::base::hardware::Position;
+use crate::base::keyring::Epoch;
 use crate::charter::amendment::InForce;
 use crate::keys::Keys;
 use crate::store::{Sizes, Store};
@@ -80,6 +81,8 @@ pub struct Ledger {
     pub(crate) found_damage: bool,
     charter_commands: Vec<Enacted>,
     in_force: InForce,
+    /// What it writes is sealed under this one, whose key the chip has.
+    epoch: Epoch,
     batch: Circumstances,
     // No ruling depends on the rest.
     last_tallies: LastTallies,
@@ -128,6 +131,7 @@ impl Ledger {
             found_damage: false,
             charter_commands: Vec::new(),
             in_force: keys.founding().clone(),
+            epoch: Epoch::FOUNDING,
             batch: Circumstances::default(),
             last_tallies: LastTallies::default(),
             feed: Feed::default(),

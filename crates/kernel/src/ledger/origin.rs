@@ -5,6 +5,7 @@ use std::io;
 use super::Ledger;
 use super::history::Tip;
 use crate::base::hardware::{Disk, Position};
+use crate::base::keyring::Epoch;
 use crate::keys::Keys;
 use crate::segments::{Name, Partition, Record, Row, Writer};
 use crate::store::{Schedule, Sizes};
@@ -41,7 +42,7 @@ impl Origin {
             partition: Some(partition),
             cut: self.at,
             after: Position::GENESIS,
-            epoch: 0,
+            epoch: Epoch::FOUNDING,
             size: 0,
             lacks_records: rows.iter().any(|row| row.record == Record::MISSING),
         };

@@ -4,4 +4,6 @@ mod notice;
 mod status;
 
 pub use self::notice::Notice;
-pub use self::status::{LogStatus, Proposals, RefusedCopy, Stall, Status, are_connected};
+pub use self::status::{
+    EpochStatus, LogStatus, Proposals, RefusedCopy, Stall, Status, are_connected,
+};

@@ -48,4 +48,6 @@ pub enum Notice {
     Entered(u32),
     Opened(usize),
     CopyGone(usize),
+    /// The epochs whose keys the chip now has.
+    EpochKeys(Vec<u32>),
 }

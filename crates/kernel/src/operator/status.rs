@@ -42,6 +42,21 @@ pub struct Status {
     /// The custodians in force, as an order carries them to boxes that know less.
     pub roster: Roster,
     pub logs: [LogStatus; LOGS],
+    #[serde(default)]
+    pub epochs: EpochStatus,
+}
+
+/// Who holds a rotation up, by what the boxes have told this one. `in_force` has what the logs have decided.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct EpochStatus {
+    /// The epochs whose keys this box's own chip has.
+    pub held: Vec<u32>,
+    /// These have yet to store the key of the epoch that has begun.
+    pub keyless: Vec<Seat>,
+    /// These have files of an earlier epoch than the current one, or lack records.
+    pub unswept: Vec<Seat>,
+    /// These have yet to erase the keys that are dropped.
+    pub unerased: Vec<Seat>,
 }
 
 impl Status {
@@ -73,6 +88,8 @@ pub enum Stall {
     Hung,
     #[error("its disk is too slow for its merges; it goes on by itself once they have caught up")]
     Slow,
+    #[error("its chip lacks the new epoch's key; it goes on by itself once a peer has given it")]
+    Keyless,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -24,7 +24,10 @@ impl Replica {
     }
 
     fn can_take_entries(&self) -> bool {
-        !self.storage.is_behind && !self.storage.is_loading && self.later_format().is_none()
+        !self.storage.is_behind
+            && !self.storage.is_loading
+            && !self.lacks_a_key()
+            && self.later_format().is_none()
     }
 
     /// On the way to a snapshot, it is any entry of that snapshot's history which this box has logged.
@@ -54,6 +57,7 @@ impl Replica {
     /// Applies what is newly committed, and returns the boxes that should hear of that at once.
     pub(super) fn apply(&mut self, cx: &mut Context, ruled: &mut Rulings) -> Vec<Seat> {
         let mut origins = Vec::new();
+        self.follow_epoch(&cx.keys);
         if !self.can_take_entries() {
             return origins;
         }
@@ -106,6 +110,10 @@ impl Replica {
             // A restart should find a charter command at once.
             self.storage.is_overdue |= self.ledger.has_just_enacted();
             self.storage.unflushed += weight;
+            self.follow_epoch(&cx.keys);
+            if self.lacks_a_key() {
+                break;
+            }
         }
         if !self.agrees() {
             return Vec::new();

@@ -1,6 +1,7 @@
 //! This box's replica of one log: its consensus, the proposer that feeds it, and the ledger and store that it feeds.
 
 mod apply;
+mod epochs;
 mod orders;
 mod proposer;
 
@@ -8,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::epochs::Hurry;
 use self::orders::OwnCopy;
 pub(crate) use self::orders::Reopened;
 use self::proposer::Proposer;
@@ -66,6 +68,7 @@ pub(crate) struct Replica {
     proposer_term: u64,
     pub ledger: Ledger,
     storage: Storage,
+    hurry: Hurry,
     /// How many steps the sweeps have taken, and when this box first saw that many.
     swept: (u64, Duration),
 }
@@ -91,6 +94,7 @@ impl Replica {
             proposer: Proposer::default(),
             proposer_term: 0,
             storage,
+            hurry: Hurry::default(),
             swept: (ledger.progress.schedule.steps, cx.now),
             ledger,
         }
@@ -318,7 +322,10 @@ impl Replica {
 
     /// It has caught up, records included, and may be given its seat.
     pub fn is_fit(&self, cx: &Context) -> bool {
-        self.consensus.view().is_current && self.agrees() && cx.host.repairs(self.log).is_fit
+        self.consensus.view().is_current
+            && self.agrees()
+            && !self.lacks_a_key()
+            && cx.host.repairs(self.log).is_fit
     }
 
     /// The loss of other boxes could take no record that this one should have had.

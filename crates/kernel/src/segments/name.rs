@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::row::{HASH_BITS, Key};
 use crate::base::LOGS;
 use crate::base::hardware::Position;
+use crate::base::keyring::Epoch;
 use crate::keys::{Keys, Sealer};
 
 /// The accounts whose hashes begin with the same bits.
@@ -81,7 +82,7 @@ pub struct Name {
     pub cut: Position,
     pub after: Position,
     /// The log's epoch at the cut.
-    pub epoch: u32,
+    pub epoch: Epoch,
     /// A block's bytes, or the pages that a segment's keys are spread over. So files of one name can mend each other.
     pub size: u64,
     /// The segment has rows whose records are `Record::MISSING`. Any that has none is to be preferred.
@@ -104,7 +105,7 @@ impl Name {
             Some(Position { term, index })
         };
         let (after, cut) = (position()?, position()?);
-        let (epoch, size) = (next()? as u32, next()?);
+        let (epoch, size) = (Epoch(next()?), next()?);
         let name = Self {
             log,
             partition,
@@ -124,7 +125,7 @@ impl Name {
 
     /// `None` if this box lacks the epoch's key.
     pub(crate) fn sealer(&self, keys: &Keys) -> Option<Sealer> {
-        Some(keys.epoch(self.epoch)?.sealer(self.to_string().as_bytes()))
+        keys.file_sealer(self.epoch, &self.to_string())
     }
 }
 
@@ -138,6 +139,6 @@ impl fmt::Display for Name {
             write!(f, "-{term}-{index}")?;
         }
         let flaw = if self.lacks_records { "-lacking" } else { "" };
-        write!(f, "-{}-{}{flaw}", self.epoch, self.size)
+        write!(f, "-{}-{}{flaw}", self.epoch.0, self.size)
     }
 }

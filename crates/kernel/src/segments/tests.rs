@@ -67,7 +67,7 @@ fn name(after: u64, index: u64) -> Name {
         partition: Some(partition()),
         cut,
         after,
-        epoch: 0,
+        epoch: Default::default(),
         size: 0,
         lacks_records: false,
     }

@@ -27,6 +27,7 @@ use self::stack::Stack;
 pub(crate) use self::stack::Worth;
 use self::table::Table;
 use crate::base::hardware::Position;
+use crate::base::keyring::Epoch;
 use crate::keys::AccountHash;
 use crate::segments::{Key, Name, Partition, Plain, Record, Row, Segment};
 
@@ -59,7 +60,7 @@ struct Frozen {
     bytes: usize,
     after: Position,
     cut: Position,
-    epoch: u32,
+    epoch: Epoch,
     folds: bool,
 }
 
@@ -191,7 +192,7 @@ impl Store {
 /// From memory to the disk.
 impl Store {
     /// `at` is the last entry that has been applied.
-    pub fn cut(&mut self, Cut { partition, folds }: Cut, at: Position, epoch: u32) {
+    pub fn cut(&mut self, Cut { partition, folds }: Cut, at: Position, epoch: Epoch) {
         let parts = partition.parts(self.bits());
         for part in self.parts[parts].iter_mut().filter(|it| it.after < at) {
             part.table.index();
@@ -317,6 +318,14 @@ impl Store {
     pub fn segments(&self, partition: Partition) -> Vec<Arc<Segment>> {
         let stacks = &self.shelf.read(self.log).by_partition[partition.parts(self.bits())];
         stacks.iter().flat_map(Stack::segments).cloned().collect()
+    }
+
+    /// Those of its segments, and of the merges that it has yet to make.
+    pub fn epochs(&self) -> Vec<Epoch> {
+        let segments = self.segments(Partition::ALL);
+        let mut epochs = Vec::from_iter(segments.iter().map(|it| it.name().epoch));
+        self.unmerged(|_, it| epochs.push(it.epoch));
+        epochs
     }
 
     /// Whether segments of such worth have all that this one has, as far as that index.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::Vault;
 use crate::base::LOGS;
 use crate::base::hardware::{Position, Recall};
+use crate::base::keyring::Epoch;
 use crate::base::tuning::RENEWAL_TIME;
 use crate::context::host::{Effect, Host};
 use crate::disk::journal::{Done, Found, Job, JournalDone, JournalJob};
@@ -21,6 +22,8 @@ pub(super) struct Journaling {
     segment_end: Option<u64>,
     segment_is_full: bool,
     next_renewal: Duration,
+    /// The chip's newest at the last renewal. No earlier key can be erased until there has been one.
+    epoch: Epoch,
     /// A new segment is to begin, even if there is nothing to sync.
     segment_is_old: bool,
     /// What the logs had committed when this incarnation first served, if its marks were not exact then.
@@ -37,7 +40,7 @@ struct Underway {
 }
 
 impl Journaling {
-    pub fn new(found: Found, now: Duration) -> Self {
+    pub fn new(found: Found, now: Duration, epoch: Epoch) -> Self {
         Self {
             found,
             underway: None,
@@ -45,6 +48,7 @@ impl Journaling {
             segment_end: None,
             segment_is_full: false,
             next_renewal: now + RENEWAL_TIME,
+            epoch,
             segment_is_old: false,
             seated_at: None,
             fell_short: false,
@@ -56,7 +60,10 @@ impl<H: Host> Vault<H> {
     /// An entry holds the record that it writes, which may since have been erased. A quiet fleet would keep it for
     /// months. So what one renewal has the store flush, the next drops from the journal.
     pub(super) fn renew_journal_if_due(&mut self) {
-        if self.cx.now >= self.journal.next_renewal && self.serves() {
+        let newest = self.cx.keys.keyring().newest();
+        let is_due = self.cx.now >= self.journal.next_renewal || newest > self.journal.epoch;
+        if is_due && self.serves() {
+            self.journal.epoch = newest;
             self.journal.next_renewal = self.cx.now + RENEWAL_TIME;
             self.journal.segment_is_old = true;
             self.logs.iter_mut().for_each(Replica::flush_soon);
@@ -104,6 +111,8 @@ impl<H: Host> Vault<H> {
             job
         } else if let Some(commits) = self.commits_to_regain() {
             Job::Regain(commits)
+        } else if let Some(job) = self.sharing.job.take() {
+            Job::Keys(job)
         } else if self.sync_at().is_none_or(|at| at > self.cx.now) {
             return;
         } else {
@@ -186,6 +195,7 @@ impl<H: Host> Vault<H> {
             }
             Done::Promised(Some(era)) => self.promised(era),
             Done::Promised(None) => {}
+            Done::Keys(done) => done.into_iter().for_each(|it| self.keys_done(it)),
             Done::Accepted(era, verdict) => self.accepted(era, verdict),
             Done::Regained(true) => self.cx.notice(Notice::RegainedMarks),
             Done::Regained(false) => self.journal.fell_short = true,

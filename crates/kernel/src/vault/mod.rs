@@ -2,8 +2,10 @@
 
 mod canvass;
 mod journaling;
+mod key_sharing;
 mod orders;
 mod reopening;
+mod rotating;
 mod seating;
 #[cfg(test)]
 mod tests;
@@ -18,7 +20,9 @@ use hushvault_protocol::pace::Pace;
 use hushvault_protocol::wire::Hint;
 
 use self::journaling::Journaling;
+use self::key_sharing::KeySharing;
 use self::reopening::Reopener;
+use self::rotating::Begun;
 use self::wear::Wear;
 pub use self::welcoming::Unwelcome;
 use crate::base::hardware::{Position, Recall};
@@ -102,6 +106,8 @@ pub struct Vault<H> {
     journal: Journaling,
     reopener: Reopener,
     wear: Wear,
+    sharing: KeySharing,
+    begun: Begun,
     /// For each seat, when this box may propose another claim.
     next_claims: BTreeMap<Seat, Duration>,
     /// Of the seats in `cx`.
@@ -118,7 +124,7 @@ impl<H: Host> Vault<H> {
         if found.is_stale() {
             cx.notice(Notice::StaleDisk);
         }
-        let era = found.marks.era;
+        let (era, epoch) = (found.marks.era, cx.keys.keyring().newest());
         let mut vault = Self {
             logs: (start.ledgers).map(|ledger| {
                 let salvage = std::mem::take(&mut found.salvage[ledger.log()]);
@@ -143,9 +149,11 @@ impl<H: Host> Vault<H> {
             halted_peers: BTreeSet::new(),
             stall: None,
             stopping: false,
-            journal: Journaling::new(found, now),
+            journal: Journaling::new(found, now, epoch),
             reopener: Reopener::default(),
             wear: Wear::default(),
+            sharing: KeySharing::default(),
+            begun: Begun::default(),
             next_claims: BTreeMap::new(),
             seating_as_of: Position::default(),
             going: false,
@@ -182,6 +190,7 @@ impl<H: Host> Vault<H> {
                 self.halted_peers.remove(&seat);
                 self.joiners.linked(&self.cx, seat);
                 self.tell_seating(seat);
+                self.tell_holding(seat);
                 if let Some(join) = self.last_join {
                     self.cx.send(seat, &Frame::Join(join));
                 }
@@ -339,6 +348,7 @@ impl<H: Host> Vault<H> {
             inexact_reopenings: BTreeSet::from_iter(inexact_eras).len(),
             refused_order: self.reopener.refusal.map(|error| error.to_string()),
             in_force: self.in_force().clone(),
+            epochs: self.epoch_status(),
             roster: Roster::of(self.in_force(), &self.cx.keys.roster_key()),
             logs: std::array::from_fn(|at| {
                 let mut log = self.logs[at].status(&self.cx, now, self.journal.found.copies[at]);
@@ -369,7 +379,8 @@ impl<H: Host> Vault<H> {
 
     fn stall(&self) -> Option<Stall> {
         let is_behind = self.logs.iter().any(Replica::waits_for_its_disk);
-        self.stall.or(is_behind.then_some(Stall::Slow))
+        let is_keyless = self.logs.iter().any(Replica::lacks_a_key);
+        (self.stall.or(is_behind.then_some(Stall::Slow))).or(is_keyless.then_some(Stall::Keyless))
     }
 
     fn logs_in_touch(&self, at_worst: Touch) -> usize {
@@ -393,9 +404,11 @@ impl<H: Host> Vault<H> {
             let last_step = if number == 0 { ended } else { u32::MAX };
             log.tick(&mut self.cx, &self.joiners, last_step, ruled);
         }
+        self.watch_rotation();
+        self.tick_keys();
         // An amendment of an abandoned fork must not spread to the other logs.
         if self.logs[0].agrees() {
-            let decision = self.next_decision();
+            let decision = self.next_decision().or_else(|| self.next_rotation());
             let [first, others @ ..] = &mut self.logs;
             first.carry_out(&self.cx, decision);
             for log in others {
@@ -440,6 +453,8 @@ impl<H: Host> Vault<H> {
             self.logs
                 .iter_mut()
                 .for_each(|log| log.sweep_if_due(&self.cx));
+            let dropped = self.in_force().epochs.dropped;
+            (self.logs.iter_mut()).for_each(|log| log.hurry_the_sweep(&self.cx, dropped));
             self.closing.tick(&self.cx, &mut self.logs);
             self.refilling.tick(&self.cx, &mut self.logs, led);
             self.requests.tick(&mut self.cx, &mut self.logs);
@@ -481,6 +496,10 @@ impl<H: Host> Vault<H> {
             Frame::Stance(stance) if stance.incarnation.seat() == from => self.hear_stance(*stance),
             Frame::Support(support) if support.seat == from => self.hear_support(*support),
             Frame::Seating(seating) => self.follow_seating(seating),
+            Frame::Holding(it) if it.tenure.seat == from && from != self.cx.me.seat() => {
+                self.sharing.holdings.insert(from, it);
+            }
+            Frame::Keys(frame) => self.hear_key_frame(from, *frame),
             Frame::Halted(seat) if seat == from => drop(self.halted_peers.insert(seat)),
             Frame::Detour {
                 from: first,
@@ -504,6 +523,7 @@ impl<H: Host> Vault<H> {
             | Frame::Stance(_)
             | Frame::Support(_)
             | Frame::Halted(_)
+            | Frame::Holding(_)
             | Frame::Host => {}
         }
     }

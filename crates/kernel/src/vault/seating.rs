@@ -11,7 +11,7 @@ use crate::frames::{Frame, Seating};
 use crate::operator::{Notice, are_connected};
 
 impl<H: Host> Vault<H> {
-    fn in_each_log(&self) -> impl Iterator<Item = &InForce> {
+    pub(super) fn in_each_log(&self) -> impl Iterator<Item = &InForce> {
         self.logs.iter().map(|log| log.ledger.in_force())
     }
 
@@ -110,7 +110,7 @@ impl<H: Host> Vault<H> {
         self.could_serve(next).is_ok() && (!self.votes(seat) || self.in_each_log().all(is_still))
     }
 
-    fn votes(&self, seat: Seat) -> bool {
+    pub(super) fn votes(&self, seat: Seat) -> bool {
         self.is_up(seat) && self.seems_to_vote(seat)
     }
 

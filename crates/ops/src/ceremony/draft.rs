@@ -348,6 +348,7 @@ mod tests {
             },
             recall: Recall::Exact,
             inexact_reopenings: 0,
+            epochs: Default::default(),
             refused_order: None,
             in_force: InForce::at_founding(FLEET, five_seats()),
             roster: Roster {

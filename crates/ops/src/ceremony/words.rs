@@ -16,7 +16,7 @@ use hushvault_platform::Report;
 use hushvault_protocol::fleet::{Gateway, Stretching};
 use hushvault_protocol::token::Issuers;
 
-use super::{KeyKind, Paper, Progress, Review, Statement, warnings};
+use super::{KeyKind, Paper, Progress, Review, Rotation, Statement, warnings};
 
 /// Shows what it holds to a person.
 pub struct Words<'a, T>(pub &'a T);
@@ -113,6 +113,9 @@ fn caution(change: &Provision) -> &'static str {
             "Phones that take it stop using any address not listed, and records keep its cost for life. Confirm \
              who owns each name, and that the slowest phone can afford the cost."
         }
+        Provision::Rotate => {
+            "Every box rewrites its disk. Copies of the disks as they are now can then never be read or restored."
+        }
         Provision::Seats(_) => {
             "Each new chip gets the fleet's secrets. Confirm its identity with the factory, and where it stands."
         }
@@ -175,6 +178,10 @@ impl Display for Words<'_, Amendment> {
             Provision::StandingPermit { granted: false } => {
                 writeln!(f, "withdraw the standing permit.")
             }
+            Provision::Rotate => writeln!(
+                f,
+                "begin a new epoch, and erase the keys of the earlier ones."
+            ),
             Provision::Releases(approvals) => write!(f, "from now on, {}", Words(approvals)),
             Provision::FleetFile(edition) => {
                 write!(f, "give phones a new fleet file.\n{}", Words(edition))
@@ -348,6 +355,7 @@ impl Display for Words<'_, Statement> {
                 false => writeln!(f, "No such permit is in force.")?,
             }
         }
+        writeln!(f, "{}", Rotation::of(status))?;
         Words(charter).fmt(f)?;
         if !in_force.readers.is_empty() {
             writeln!(f, "Readers of the events:")?;

@@ -176,6 +176,7 @@ mod tests {
             accounts: None,
             parked: None,
             changing: None,
+            rotation: None,
             majority: 3,
             ready,
             serves: ready >= 3,

@@ -1,5 +1,6 @@
 //! How a fleet stands, and how many more boxes it can lose.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::RangeInclusive;
@@ -8,12 +9,12 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, select_ok};
 use hushvault_kernel::amendment::InForce;
-use hushvault_kernel::{LOGS, LogStatus, Seat, Status};
+use hushvault_kernel::{LOGS, LogStatus, Seat, Stall, Status};
 use hushvault_platform::Program;
 use serde::Serialize;
 
 use crate::admin::{Admin, AdminError, Admins};
-use crate::ceremony::{Progress, era_to_follow, latest_in_force};
+use crate::ceremony::{Progress, Rotation, era_to_follow, latest_in_force};
 
 /// Someone who reaches every box's admin port.
 pub struct Operator {
@@ -44,6 +45,8 @@ pub struct Standing {
     pub parked: Option<u64>,
     /// What is left of the custodians' last order on the seats.
     pub changing: Option<Progress>,
+    /// By the box that knows most.
+    pub rotation: Option<Rotation>,
     /// By seat, and so with vacant ones.
     pub boxes: Vec<BoxStanding>,
 }
@@ -220,6 +223,15 @@ impl Operator {
             closed: (0..LOGS).any(|log| charter.size() - voteless(log) < majority),
             era,
             changing: Progress::of(in_force),
+            rotation: statuses()
+                .max_by_key(|it| {
+                    (
+                        it.in_force.revision,
+                        it.ready,
+                        Reverse(it.epochs.unerased.len()),
+                    )
+                })
+                .map(Rotation::of),
             format: latest.map(|it| it.format),
             accounts: total(|log| log.accounts),
             parked: total(|log| log.parked),
@@ -292,7 +304,7 @@ impl BoxStanding {
         Self {
             ready,
             halted: status.halted.is_some(),
-            stalled: status.stall.is_some(),
+            stalled: status.stall.is_some_and(|it| it != Stall::Keyless),
             reaches: status.reaches.clone(),
             state: match status.total(|log| log.unavailable_records) {
                 _ if !ready => why_not_ready(status, eras, serves),
@@ -428,6 +440,9 @@ impl fmt::Display for Standing {
         }
         if let Some(progress) = &self.changing {
             write!(f, "\n{progress}")?;
+        }
+        if let Some(rotation) = &self.rotation {
+            write!(f, "\n{rotation}")?;
         }
         let seated = Vec::from_iter(self.boxes.iter().filter(|one| one.counts));
         if let Some(accounts) = self.accounts {

@@ -1,8 +1,8 @@
 //! What a hostile host does with the journal's and the store's jobs, whose disk is its own.
 
 use hushvault_box::policy::Event;
+use hushvault_kernel::LOGS;
 use hushvault_kernel::segments::Name;
-use hushvault_kernel::{LOGS, StoreWorker};
 
 use super::Lie;
 use crate::hardware::Image;
@@ -84,7 +84,7 @@ impl World {
                 .dice
                 .sample(files.keys().filter_map(|it| Name::parse(it)), 20);
             disk.restore(files);
-            let mut store = StoreWorker::new(disk, self.keys.clone());
+            let mut store = self.reader_of(disk);
             surveys.extend(names.into_iter().map(|name| store.survey(name, 0, 1)));
         }
         for survey in surveys {

@@ -5,6 +5,7 @@
 mod broken_box;
 mod budgets;
 mod ceremonies;
+mod epochs;
 mod export;
 mod floods;
 mod forks;

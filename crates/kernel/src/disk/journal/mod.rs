@@ -6,6 +6,7 @@
 //! It is a few *segments*. Each is a chain of sealed frames, written once, by one incarnation, under a key of its own.
 //! All that an operator can do to a segment is cut it short, which leaves an older copy.
 
+mod custody;
 mod floor;
 #[cfg(test)]
 mod tests;
@@ -16,18 +17,21 @@ use hushvault_protocol::FleetId;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use self::custody::Custody;
+pub(crate) use self::custody::{KeyJob, KeysDone};
 use self::floor::Floor;
 use crate::base::hardware::{Chip, Disk, Marks, Position, Recall};
+use crate::base::keyring::{Epoch, EpochKey};
 use crate::base::{LOGS, Signature};
 use crate::charter::ballot::{Ballot, vouch};
 use crate::charter::order::OrderError;
 use crate::disk::frames::Head;
 use crate::disk::salvage::Salvage;
 use crate::frames::{Checkpoint, Entry};
-use crate::keys::{Keys, Sealer};
+use crate::keys::{Keys, Sealer, SharedKeyring};
 use crate::ledger::history::Tip;
 
-/// A segment's name is this and then its salt. The digit is the format's version.
+/// A segment's name is this, its salt, and any epoch but the founding one. The digit is the format's version.
 pub(crate) const PREFIX: &str = "journal-5-";
 
 /// One frame. With a base it replaces the log's copy. Without, it continues or overwrites the copy's tail.
@@ -83,6 +87,7 @@ pub(crate) enum Job {
         log: usize,
         at: Position,
     },
+    Keys(KeyJob),
 }
 
 pub struct JournalDone {
@@ -100,6 +105,7 @@ pub(crate) enum Done {
     Promised(Option<u32>),
     Accepted(u32, Result<Signature, OrderError>),
     Regained(bool),
+    Keys(Option<KeysDone>),
     Read {
         log: usize,
         at: Position,
@@ -153,6 +159,8 @@ pub struct Journal<D, C> {
     promise: Option<u32>,
     fleet: FleetId,
     salt: blake3::Hash,
+    keyring: SharedKeyring,
+    custody: Custody,
     current: Option<Segment>,
     older: Vec<Segment>,
 }
@@ -162,6 +170,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
     pub fn open(disk: D, chip: C, keys: &Keys, entropy: [u8; 32]) -> io::Result<(Self, Found)> {
         let salt = blake3::hash(&entropy);
         let tpm = keys.founding().charter.tpm.as_ref();
+        keys.keyring.set(chip.keyring());
         let mut journal = Self {
             disk,
             chip,
@@ -169,6 +178,8 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             promise: None,
             fleet: keys.fleet(),
             salt,
+            keyring: keys.keyring.clone(),
+            custody: Custody::new(&entropy),
             current: None,
             older: Vec::new(),
         };
@@ -203,6 +214,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             }
             Job::Promise(era) => self.promise(era),
             Job::Accept(ballot) => Ok(Done::Accepted(ballot.era, self.accept(&ballot))),
+            Job::Keys(job) => self.tend_keys(job).map(Done::Keys),
             Job::Regain(commits) => self.regain(commits),
             Job::Read { log, at } => Ok(Done::Read {
                 log,
@@ -263,7 +275,11 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         }
         let segment = self.current.take().unwrap_or_else(|| {
             self.salt = blake3::hash(self.salt.as_bytes());
-            self.segment(format!("{PREFIX}{}", &self.salt.to_hex()[..32]))
+            let salt = &self.salt.to_hex()[..32];
+            self.segment(match self.keyring.get().newest() {
+                Epoch::FOUNDING => format!("{PREFIX}{salt}"),
+                Epoch(epoch) => format!("{PREFIX}{salt}-{epoch}"),
+            })
         });
         self.current.insert(segment).append(&mut self.disk, edits)
     }
@@ -351,9 +367,12 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         copy
     }
 
+    /// Without its epoch's key it reads as damaged.
     fn segment(&self, name: String) -> Segment {
+        let keyring = self.keyring.get();
+        let key = epoch_of(&name).and_then(|epoch| keyring.keys.get(&epoch));
         Segment {
-            sealer: sealer(&self.chip, self.fleet, &name),
+            sealer: sealer(&self.chip, self.fleet, &name, key),
             name,
             head: Head::default(),
             copies: Default::default(),
@@ -382,9 +401,24 @@ impl<D: Disk, C: Chip> Journal<D, C> {
     }
 }
 
-pub(crate) fn sealer(chip: &impl Chip, fleet: FleetId, file: &str) -> Sealer {
+/// `None` if the file is not the journal's.
+fn epoch_of(file: &str) -> Option<Epoch> {
+    match file.strip_prefix(PREFIX)?.split_once('-') {
+        Some((_, epoch)) => epoch.parse().ok().map(Epoch),
+        None => Some(Epoch::FOUNDING),
+    }
+}
+
+/// Entries have records in them, so it takes an erasable key as well as the chip's own.
+pub(crate) fn sealer(
+    chip: &impl Chip,
+    fleet: FleetId,
+    file: &str,
+    key: Option<&EpochKey>,
+) -> Sealer {
     let mut hasher = blake3::Hasher::new_keyed(chip.sealing_key().expose());
     hasher.update(&fleet.0).update(file.as_bytes());
+    hasher.update(key.map_or(&[], |it| it.expose()));
     Sealer::new(&Zeroizing::new(hasher.finalize().into()))
 }
 

@@ -27,7 +27,7 @@ fn a_file_opens_only_under_its_own_name() {
         |it| it.after.index += 1,
         |it| it.cut.term += 1,
         |it| it.cut.index += 1,
-        |it| it.epoch += 1,
+        |it| it.epoch.0 += 1,
         |it| it.size += 1,
         |it| it.lacks_records = true,
     ];

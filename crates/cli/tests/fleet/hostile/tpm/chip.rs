@@ -1,6 +1,7 @@
 //! One chip on a workbench, with no box around it.
 
 mod host;
+mod keyring;
 mod last_write;
 
 use std::path::PathBuf;
@@ -697,6 +698,8 @@ fn writes_in_ten_years(advances_in_a_start: usize) -> usize {
     anchor.approve(approved(1, &[1, 2])).unwrap();
     anchor.approve(approved(2, &[1])).unwrap();
     let upgrade = writes(&bench);
+    let keep = || anchor.keep(&Default::default()).map(|()| writes(&bench));
+    let (first_keys, keys) = (keep().unwrap(), keep().unwrap());
 
     let messages = bench.tap.traffic().messages;
     (2..200).for_each(|index| chip.raise(marks(1, index)).unwrap());
@@ -714,7 +717,11 @@ fn writes_in_ten_years(advances_in_a_start: usize) -> usize {
     let (days, period) = (3653, EARLY_SECONDS.start as usize);
     let each_log = LOGS * advance;
     let starts = 10 * start + 9 * advances_in_a_start * advance + each_log;
+    // An epoch begins with each upgrade and each month. Log 0 has four steps, and the others one.
+    let rotation = 2 * keys + 3 * advance + each_log;
     let total = joining
+        + first_keys
+        + (days / 7 + days / 28) * rotation
         + days * 86_400 / period * advance
         + days * (starts + reopening + each_log)
         + days / 7 * (upgrade + 4 * each_log);

@@ -145,6 +145,38 @@ async fn a_box_that_was_off_while_its_release_was_retired_is_named_and_unseals_n
     assert!(!gives_its_root(&emulator), "known issue: it still unseals");
 }
 
+/// It is let back in on the retired release, which asks for the new key like any other.
+#[tokio::test]
+#[ignore = "slow"]
+async fn that_box_gets_no_later_epochs_key_until_its_tpm_has_dropped_the_release() {
+    use crate::hostile::epochs::{BrokenChip, Copies, erased_below, rotate, small_fleet, swept};
+    let rig = small_fleet().await;
+    let (others, last) = (&rig.boxes()[..4], &rig.boxes()[4]);
+    let (first, (program, second)) = (say(&rig, "tpm measure hushvault-box"), altered(&rig));
+    let both = format!("releases --release 1:{first} --release 2:{second}");
+    stdout_of(order(&rig, &both, &FOUNDERS));
+    upgrade(&rig, others, &program).await;
+    erased_below(rig.boxes(), rotate(&rig).await).await;
+    let by_the_flaw = BrokenChip::of(&rig, 4);
+    rig.people().enroll(0..5);
+    assert_eq!(by_the_flaw.opens(&Copies::of(others)), ["block", "segment"]);
+
+    let retired = order(&rig, &format!("releases --release 2:{second}"), &FOUNDERS);
+    assert_fails(&retired, "seats [4] have not signed");
+    erased_below(others, swept(&rig).await).await;
+    assert_eq!(BrokenChip::of(&rig, 4).opens(&Copies::of(others)), [""; 0]);
+
+    let keys = || fs::read(rig.folder().home(4).join("chip.keys-0")).unwrap();
+    let before = keys();
+    last.restart().unwrap();
+    assert_stops_saying(last, "have retired this release").await;
+    assert_eq!(keys(), before);
+    tpm::install(rig.folder(), 4, &program).unwrap();
+    last.restart().unwrap();
+    rig.all_seated().await;
+    rig.people().recover(0..5, 10, Some(4));
+}
+
 #[tokio::test]
 async fn a_chip_with_a_seat_gets_no_secrets_unless_it_proves_its_maker_and_release() {
     let rig = Rig::five().await;

@@ -1,0 +1,36 @@
+//! The runbook's answer to a theft. `hostile/epochs.rs` has the thief's side.
+
+use super::*;
+
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_stolen_box_is_retired_and_every_disk_is_rewritten_under_a_key_that_it_lacks() {
+    let rig = Rig::on_files().await;
+    let (folder, one, admins) = (rig.folder(), &rig.boxes()[4], admins(&rig));
+    let desk = Desk::at(folder.path());
+    let new = desk.machine("new");
+    rig.people().enroll(0..5);
+    one.wipe().unwrap();
+
+    let follow = |words| {
+        let lines = step("A stolen box", words);
+        stdout_of(desk.run(&format!(
+            "export ADMINS={admins} SEAT=4 NEW=new\ntimeout 300 sh <<'END'\n{lines}END"
+        )))
+    };
+    follow("new-chip");
+    fs::rename(new.join(CHIP), folder.chip(4)).unwrap();
+    one.restart().unwrap();
+    for custodian in FOUNDERS {
+        let sign = "order sign --yes --fleet fleet.json order.json --key";
+        say(&rig, &format!("{sign} custodians/{custodian}.key"));
+    }
+    stdout_of(submit(&rig, "order.json"));
+    follow("until");
+
+    let files = rig.boxes().iter().flat_map(crate::disks::files);
+    let name = |path: PathBuf| hushvault_kernel::segments::Name::parse(path.file_name()?.to_str()?);
+    let oldest = files.filter_map(name).map(|it| it.epoch.number()).min();
+    assert!(oldest > Some(0));
+    rig.people().recover(0..5, 10, Some(4));
+}

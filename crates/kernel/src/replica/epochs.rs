@@ -1,0 +1,76 @@
+//! One log's part in a rotation: it waits for the key, rewrites its files, and says when it has.
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::base::keyring::Epoch;
+use crate::base::tuning::{
+    HURRIED_ACCOUNTS_PER_S, HURRIED_STEPS_PER_TICK, HURRIED_SWEEPS, RESEND_TICKS,
+};
+use crate::context::Context;
+use crate::keys::Keys;
+use crate::ledger::command::Command;
+use crate::store::Sizes;
+
+#[derive(Default)]
+pub(super) struct Hurry {
+    epoch: Epoch,
+    /// A hole that no box can fill keeps an epoch from being dropped, and must not keep the disks busy.
+    last_step: u64,
+    next_step: u64,
+    next_at: Duration,
+}
+
+impl Replica {
+    /// Call before each entry. The ledger takes none after a switch until the chip has the key, or a host could keep
+    /// its box writing under one that a retired chip has.
+    ///
+    /// A box that is far behind may find that the fleet has since erased that key. A later one does as well.
+    pub(super) fn follow_epoch(&mut self, keys: &Keys) {
+        let current = self.ledger.in_force().epochs.current;
+        if self.lacks_a_key()
+            && let Some((epoch, _)) = keys.keyring().keys.range(current..).next()
+        {
+            self.ledger.switch_to(*epoch);
+        }
+    }
+
+    pub fn lacks_a_key(&self) -> bool {
+        self.ledger.epoch() < self.ledger.in_force().epochs.current
+    }
+
+    /// Every record is in files of this epoch or a later one, and so is all that a restart needs.
+    pub fn swept_into(&self, cx: &Context) -> Epoch {
+        if !self.is_whole(cx) || !self.ledger.store.gaps().is_empty() {
+            return Epoch::FOUNDING;
+        }
+        let blocks = self.ledger.chain.names().map(|it| it.epoch);
+        let files = blocks.chain(self.ledger.store.epochs());
+        files.fold(self.ledger.epoch(), Epoch::min)
+    }
+
+    /// As leader, sweeps at a pace that fits the store's size, until log 0 has dropped the old epoch.
+    pub fn hurry_the_sweep(&mut self, cx: &Context, dropped: u32) {
+        let (epochs, hurry) = (&self.ledger.in_force().epochs, &mut self.hurry);
+        let steps = self.ledger.progress.schedule.steps;
+        let sweep = Sizes::of(&cx.charter).sweep_steps();
+        if hurry.epoch != epochs.current {
+            (hurry.epoch, hurry.last_step) = (epochs.current, steps + HURRIED_SWEEPS * sweep);
+        }
+        let is_wanted = dropped < epochs.current.number() && steps < hurry.last_step;
+        if !is_wanted || !self.consensus.leads() || cx.now < hurry.next_at {
+            return;
+        }
+        // Steps count only in order, so one that was lost voids all that are on their way.
+        let most_ahead = HURRIED_STEPS_PER_TICK * u64::from(RESEND_TICKS);
+        if !(steps..steps + most_ahead).contains(&hurry.next_step) {
+            hurry.next_step = steps;
+        }
+        for _ in 0..HURRIED_STEPS_PER_TICK {
+            (self.proposer).commit(cx, None, Command::Sweep(hurry.next_step));
+            hurry.next_step += 1;
+        }
+        let accounts = self.ledger.standing.totals.enrollments * HURRIED_STEPS_PER_TICK / sweep;
+        hurry.next_at = cx.now + Duration::from_millis(accounts * 1000 / HURRIED_ACCOUNTS_PER_S);
+    }
+}
