@@ -18,6 +18,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [One box's damaged record replaced the good copies, in the upgrade](missing-record-spreads.md)
 - [Segments piled up beneath a record that no box had](segments-beneath-a-missing-record.md)
 - [Repeated reopenings kept the last partitions from being cut](reopenings-starve-partitions.md)
+- [A power cut took a fetched block as the box wrote it again](fetched-block-is-rewritten.md)
+- [A box that was far behind waited for good for a third peer](two-peers-are-too-few-to-reload.md)
 - [A torn block closed the vault for good](torn-block.md)
 - [After a failed sync, a restarted box vouched for what was only in the page cache](failed-sync.md)
 - [A box that started from saved tables did not check the ledger file beneath them](ledger-beneath-tables.md)

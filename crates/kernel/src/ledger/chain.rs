@@ -61,6 +61,10 @@ impl Block {
     pub fn write(&self, disk: &mut impl Disk, keys: &Keys) -> io::Result<()> {
         let (file, sealer) = (self.name.to_string(), self.name.sealer(keys));
         let sealer = sealer.ok_or_else(|| io::Error::other("the epoch's key is gone"))?;
+        // It may have been fetched. A power cut in rewriting it would leave a hole before the later ones.
+        if Self::open(disk, keys, self.name).is_some() {
+            return disk.sync(&file);
+        }
         let mut sealed = [self.text.text(), &[0; TAG]].concat();
         sealer.seal([0; 12], &[], &mut sealed);
         disk.remove(&file)?;
@@ -147,5 +151,22 @@ impl Chain {
             None if self.has(&name) => self.expire(name.cut.index),
             None => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{TearingDisk, context};
+
+    #[test]
+    fn a_power_cut_takes_no_block_that_was_on_the_disk_before_the_box_came_to_write_it() {
+        let (keys, mut disk) = (context(1).keys, TearingDisk::default());
+        let name = Name::parse("block-0-1-1-1-2-0-0").unwrap();
+        let block = Block::new(name, Restates::default(), &(), b"rows");
+        block.write(&mut disk, &keys).unwrap();
+        disk.syncs_left = Some(0);
+        assert!(block.write(&mut disk, &keys).is_err());
+        assert!(Block::open(&disk, &keys, block.name).is_some());
     }
 }

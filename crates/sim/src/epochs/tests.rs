@@ -203,3 +203,21 @@ fn a_fleet_rotates_by_itself_after_so_many_sweeps() {
     let has_rotated_twice = world.run_until(seconds(120), |it| it.epochs().gone == 2);
     assert_eq!(has_rotated_twice, Ok(true));
 }
+
+/// See `journal/bugs/two-peers-are-too-few-to-reload.md`. Rotations are the quickest way to expire blocks.
+#[test]
+#[ignore = "slow"]
+fn a_box_that_is_far_behind_catches_up_though_only_two_of_its_linked_peers_answer() {
+    in_rotated_fleets(1, |world, _| {
+        let ways = world.ways_around(&[4]);
+        world.network.cut(&ways);
+        world.run_for(seconds(5))?;
+        (0..2).try_for_each(|_| world.rotate())?;
+        (0..2).for_each(|index| world.process(index).backlog = Some(Vec::new()));
+        world.heal(&ways);
+        let has_caught_up = |it: Status| it.ready && it.in_force.epochs.dropped == 3;
+        world.demand("it never does", |it| {
+            it.status(4).is_some_and(has_caught_up)
+        })
+    });
+}

@@ -20,6 +20,8 @@ pub(super) struct BlockFetch {
     asking: Asking,
     /// Those that could not go on from this ledger.
     have_moved_on: BTreeSet<Seat>,
+    /// Some have moved on, and every other has had its turn. Those may be as far behind as this box, or retired.
+    has_asked_all: bool,
     offer: Option<Offer>,
     /// Since when nothing has come.
     waiting_since: Duration,
@@ -63,6 +65,7 @@ impl BlockFetch {
         }
         let Some(offer) = &mut self.offer else {
             if !self.asking.poll(cx, source, Want::Blocks { after, goal }) {
+                self.has_asked_all = !self.have_moved_on.is_empty();
                 self.asking.start_over(cx.now + cx.tuning.tick);
             }
             return;
@@ -74,6 +77,7 @@ impl BlockFetch {
                 if files.through() < name.cut {
                     return self.offer = None;
                 }
+                self.has_asked_all = false;
                 self.asking.start_over(cx.now);
             }
         }
@@ -111,7 +115,8 @@ impl BlockFetch {
         if !goes_on {
             self.have_moved_on.insert(from);
             let peers = PEERS_BEFORE_RELOADING.min(source.linked(cx).len());
-            let may_reload = own == Position::GENESIS || self.have_moved_on.len() >= peers;
+            let may_reload =
+                own == Position::GENESIS || self.has_asked_all || self.have_moved_on.len() >= peers;
             if !may_reload || names.back().map(|it| it.cut.index) < files.goal() {
                 return;
             }
