@@ -30,9 +30,21 @@ const MAX_PIECE: usize = MAX_DATAGRAM - HEADER - MAC;
 const ANY_BOX: u8 = 255;
 /// In place of a seat: any box, for a call that has been told to wait.
 pub const RETURNED: u8 = 254;
+/// A gateway that has told a call to wait this long may ignore its datagrams when it returns, if there is still no room.
+pub const LONG_WAIT: Duration = Duration::from_millis(500);
 /// The libraries of release 0.1.0 take no reply with a wait in it, so only an id that begins thus gets one.
 const TAKES_WAITS: [u8; 2] = *b"wt";
 const WAIT_STEP: Duration = Duration::from_millis(20);
+
+/// Where a packet's fields begin, for a filter in the operating system.
+pub mod layout {
+    pub const ID: usize = BOX - size_of::<super::CallId>();
+    pub const BOX: usize = PIECE - 3;
+    pub const INDEX: usize = PIECE - 2;
+    pub const COUNT: usize = PIECE - 1;
+    pub const PIECE: usize = super::HEADER;
+    pub const END_OF_PROBE: usize = PIECE + super::MAC;
+}
 
 public_bytes! {
     /// Chosen at random by the phone. With the pass, it tells a gateway which packets are copies of one call.
@@ -43,6 +55,12 @@ impl CallId {
     /// An id whose `overload` says for how long.
     pub fn taking_waits([a, b, c, d, e, f]: [u8; 6]) -> Self {
         Self([TAKES_WAITS[0], TAKES_WAITS[1], a, b, c, d, e, f])
+    }
+
+    /// Of a packet that was cut off before its piece.
+    pub fn in_header(bytes: &[u8]) -> Option<Self> {
+        let header = <&[u8; HEADER]>::try_from(bytes).ok()?;
+        header[layout::ID..].first_chunk().copied().map(Self)
     }
 }
 

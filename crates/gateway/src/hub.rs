@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 
 use crate::datagrams::{Ports, ReturnPath};
 use crate::passes::{Checked, Passes};
-use crate::policy::{Caller, Delivery, Policy, WayBack};
+use crate::policy::{Caller, Delivery, Event, Policy, WayBack};
 use crate::reload::Reloaded;
 
 pub enum Way {
@@ -50,15 +50,23 @@ impl Hub {
         )
     }
 
-    /// Hands packets to the policy, and sends the replies that are due at once.
-    pub fn receive<'a>(&self, packets: impl IntoIterator<Item = (Checked<'a>, Caller<Way>)>) {
+    /// Hands packets to the policy, and sends the replies that are due at once. Gives the share of their calls that it
+    /// refused as suspects, if there were any.
+    pub fn receive<'a>(
+        &self,
+        packets: impl IntoIterator<Item = (Checked<'a>, Caller<Way>)>,
+    ) -> Option<f64> {
         let (mut policy, now) = self.policy();
-        packets
-            .into_iter()
-            .for_each(|(checked, caller)| policy.receive(checked, caller, now));
+        let (mut pieces, before) = (0, policy.count(Event::SuspectRefused));
+        for (checked, caller) in packets {
+            pieces += u32::from(matches!(checked, Checked::Piece(_) | Checked::Surplus(_)));
+            policy.receive(checked, caller, now);
+        }
+        let refused = policy.count(Event::SuspectRefused) - before;
         let deliveries = policy.take_deliveries();
         drop(policy);
         self.deliver(deliveries);
+        (pieces > 0).then(|| refused as f64 / f64::from(pieces))
     }
 
     pub fn deliver(&self, deliveries: Vec<Delivery<Way>>) {

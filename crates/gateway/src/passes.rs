@@ -23,6 +23,8 @@ pub enum Checked<'a> {
     Probe(Label),
     /// All of a call, or a part. It is not empty, and its MAC is right.
     Piece(Packet<'a>),
+    /// The same, under a pass that sends far more than a phone. If it is a copy, it gets no reply.
+    Surplus(Packet<'a>),
 }
 
 pub struct Passes(Vec<PassSecret>);
@@ -101,7 +103,7 @@ mod tests {
             Checked::BadPass(_) => "bad",
             Checked::ExpiredPass(_) => "expired",
             Checked::Probe(_) => "good",
-            Checked::Junk | Checked::Shed(_) | Checked::Piece(_) => panic!("it is a probe"),
+            _ => panic!("it is a probe"),
         }
     }
 

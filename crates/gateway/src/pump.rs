@@ -145,6 +145,7 @@ impl Pump {
     fn read_datagrams(&mut self) {
         let batches = BATCHES.div_ceil(self.unread.len().max(1));
         for (index, unread) in self.unread.iter_mut().enumerate() {
+            *unread |= self.hub.ports.is_filtered(index);
             *unread = *unread && (0..batches).all(|_| self.reader.read(&self.hub, index));
             if *unread && let Some(assistant) = self.assistants.get(index) {
                 *unread = assistant.try_send(Job::Drain).is_err();

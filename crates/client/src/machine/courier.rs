@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hushvault_edge::envelope::SealedCall;
-use hushvault_edge::packet::{CallId, Packer, RETURNED, ReplyExt};
+use hushvault_edge::packet::{CallId, LONG_WAIT, Packer, RETURNED, ReplyExt};
 use hushvault_protocol::envelope::Envelope;
 use hushvault_protocol::pace::Pace;
 use hushvault_protocol::wire::{Answer, Hint, Reply};
@@ -72,6 +72,11 @@ impl Call {
 
     pub fn must_wait_long(&self) -> bool {
         self.told_to_wait >= Some(WAIT_WORTH_TELLING)
+    }
+
+    /// If gateways may ignore this call for lack of room, the wait that their silence stands for.
+    pub fn wait_in_silence(&self) -> Option<Duration> {
+        (self.told_to_wait).filter(|wait| *wait >= LONG_WAIT && !self.is_finish())
     }
 
     /// Gateways acknowledge these at once.

@@ -2,6 +2,9 @@
 //!
 //! A gateway replies at once to a call, with the answer or an acknowledgement. So silence shows after one round trip.
 //! A call that was acknowledged is hedged too, but only once its answer is overdue.
+//!
+//! The exception is an `open` that returns after a long wait. A gateway with no room ignores it, so it is sent once to
+//! each, and silence counts as a refusal.
 
 use std::time::Duration;
 
@@ -28,6 +31,7 @@ pub struct Datagrams {
     /// A call is itself sent as a hedge only once. Later hedges are probes.
     has_hedged: bool,
     followed_a_probe: bool,
+    was_ignored: bool,
     visit: Visit,
     /// From the end of a preparation to the next call.
     pub lookout: Option<Lookout>,
@@ -79,6 +83,7 @@ impl Datagrams {
             unanswered_since: None,
             has_hedged: false,
             followed_a_probe: false,
+            was_ignored: false,
             visit,
             lookout: None,
         }
@@ -111,6 +116,7 @@ impl Datagrams {
         self.unanswered_since = None;
         self.has_hedged = false;
         self.followed_a_probe = false;
+        self.was_ignored = false;
         self.visit = Visit {
             begins: turn.now,
             ..Visit::default()
@@ -140,6 +146,9 @@ impl Datagrams {
     }
 
     pub fn wake_at(&self, call: &Call) -> Option<Duration> {
+        if self.wait_in_silence(call).is_some() {
+            return Some(self.leave_at(call));
+        }
         let probe_at = earliest([self.probe_at(call), self.hedge_at(call)]);
         earliest([
             Some(self.send_at(call)),
@@ -150,6 +159,14 @@ impl Datagrams {
     }
 
     pub fn advance(&mut self, call: &Call, turn: &mut Turn) {
+        if let Some(wait) = self.wait_in_silence(call) {
+            if turn.now >= self.leave_at(call) {
+                // The first site may have lied, and the second be dead.
+                let wait = wait * std::mem::replace(&mut self.was_ignored, true).into();
+                self.set_back(Setback::Overloaded(Some(wait)), turn);
+            }
+            return;
+        }
         if self.visit.sends > 0 && turn.now >= self.leave_at(call) {
             self.stall(turn);
         }
@@ -254,6 +271,10 @@ impl Datagrams {
                 ..Visit::default()
             };
         }
+    }
+
+    fn wait_in_silence(&self, call: &Call) -> Option<Duration> {
+        (call.wait_in_silence()).filter(|_| self.visit.sends > 0 && !self.visit.call_arrived)
     }
 
     fn stall(&mut self, turn: &mut Turn) {

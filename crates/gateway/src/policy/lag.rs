@@ -1,23 +1,47 @@
-//! What a gateway that is short of CPU does with its sockets' backlog. It is decided before any MAC is checked.
+//! What a gateway that is short of CPU does with a socket's backlog. It is decided before any MAC is checked.
 //!
 //! A phone that hears nothing for 30 ms turns to HTTPS as well, which costs more than its whole try. So the backlog is
-//! kept shorter than that, by refusing the opens at its front (a controlled delay).
+//! kept shorter than that, by refusing the opens at its front (a controlled delay). People are refused only for a
+//! backlog of people: a flood is checked, which costs less than a refusal, and then dropped.
 
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use hushvault_edge::packet::Packet;
+use hushvault_edge::packet::{CallId, Packet};
 
+use super::tables::Forgetful;
 use super::tuning::*;
 use crate::passes::Checked;
 
-#[derive(Default)]
 pub struct Lag {
     /// Since when every batch has been full and late. One stall is no overload.
     late_since: Option<Instant>,
     shedding_until: Option<Instant>,
+    now: Instant,
     lots: RandomState,
-    junk_share: f64,
+    /// The datagrams of each pass.
+    uses: Forgetful<1>,
+    /// By lot, the calls whose last copy was told of its refusal.
+    told: Vec<Option<CallId>>,
+    /// Of all datagrams, and of those that reach the policy.
+    flood_share: f64,
+    suspect_share: f64,
+}
+
+impl Default for Lag {
+    fn default() -> Self {
+        let now = Instant::now();
+        Self {
+            late_since: None,
+            shedding_until: None,
+            now,
+            lots: RandomState::new(),
+            uses: Forgetful::new(1 << 12, RATION_PERIOD, now),
+            told: vec![None; 1 << 14],
+            flood_share: 0.0,
+            suspect_share: 0.0,
+        }
+    }
 }
 
 impl Lag {
@@ -29,25 +53,63 @@ impl Lag {
         } else if now - *self.late_since.get_or_insert(now) >= LAG_BORNE || is_shedding {
             self.shedding_until = Some(now + NARROW_KEPT);
         }
+        self.now = now;
         self.shedding_until > Some(now)
     }
 
-    /// Takes one datagram of each batch. Refusing junk costs more than checking it, and would turn people away with it.
+    /// Takes one datagram of each batch.
     pub fn sample(&mut self, checked: &Checked) {
-        let is_junk = !matches!(checked, Checked::Piece(_) | Checked::Probe(_));
-        self.junk_share += (f64::from(is_junk) - self.junk_share) / LAG_SAMPLES;
+        let is_flood = self.is_flood(checked);
+        self.flood_share += (f64::from(is_flood) - self.flood_share) / LAG_SAMPLES;
+    }
+
+    /// Takes the share of a batch's calls that the policy has refused as suspects.
+    pub fn note_suspects(&mut self, share: f64) {
+        self.suspect_share += (share - self.suspect_share) / LAG_SAMPLES;
+    }
+
+    /// How much of a wait is put down to people. It errs low, so that no flood has them refused.
+    pub fn of_people(&self, waited: Duration) -> Duration {
+        waited.mul_f64(((1.0 - self.flood_share) * (1.0 - self.suspect_share)).powi(2))
     }
 
     /// For a gateway that is behind: what to do with a datagram, unless it is to be served. Only an `open` has
     /// several pieces.
     pub fn shed(&self, datagram: &[u8], waited: Duration) -> Option<Checked<'static>> {
-        let packet = Packet::decode(datagram).filter(|_| self.junk_share < LAG_JUNK_SHARE)?;
+        let packet = Packet::decode(datagram).filter(|packet| packet.count > 1)?;
         // Some are served whatever else comes, or refusals alone could take all the time.
-        let lot = self.lots.hash_one(packet.label.id);
-        let is_lucky = lot.is_multiple_of(ONE_SERVED_IN) && !packet.has_returned;
+        let lot = || self.lots.hash_one(packet.label.id);
+        let is_lucky = || lot().is_multiple_of(ONE_SERVED_IN) && !packet.has_returned;
         let longest = if packet.has_returned { LAG / 2 } else { LAG };
         // Silence would cost more than a refusal: the phone would send dozens of copies.
         let told = (packet.index + 1 == packet.count).then_some(packet.label.id);
-        (waited > longest && packet.count > 1 && !is_lucky).then_some(Checked::Shed(told))
+        (self.of_people(waited) > longest && !is_lucky()).then_some(Checked::Shed(told))
+    }
+
+    /// For a gateway that is behind: takes away the replies that no phone needs, since sending is most of its work.
+    pub fn spare<'a>(&mut self, checked: Checked<'a>) -> Checked<'a> {
+        match (self.is_flood(&checked), checked) {
+            (true, Checked::Piece(packet)) => Checked::Surplus(packet),
+            (true, Checked::Probe(_)) => Checked::Shed(None),
+            // A phone's second copy leaves before the first one's refusal arrives. A third means that it was lost.
+            (_, Checked::Shed(Some(id))) => {
+                let place = self.lots.hash_one(id) as usize % self.told.len();
+                self.told[place] = (self.told[place] != Some(id)).then_some(id);
+                Checked::Shed(self.told[place])
+            }
+            (_, checked) => checked,
+        }
+    }
+
+    /// Counts the datagram against its pass.
+    fn is_flood(&mut self, checked: &Checked) -> bool {
+        let (Checked::Piece(Packet { label, .. }) | Checked::Probe(label)) = checked else {
+            return true;
+        };
+        let pass = self.lots.hash_one(label.pass);
+        self.uses.update(pass, self.now, |[datagrams]| {
+            *datagrams += 1;
+            *datagrams > DATAGRAMS_OF_A_PHONE
+        })
     }
 }

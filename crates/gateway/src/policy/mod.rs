@@ -10,6 +10,7 @@ mod health;
 mod lag;
 mod replies;
 mod routing;
+mod sieve;
 mod suspects;
 mod tables;
 #[cfg(test)]
@@ -20,7 +21,7 @@ use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use hushvault_edge::packet::{CallId, Label, MAX_PIECES, Packet};
+use hushvault_edge::packet::{CallId, LONG_WAIT, Label, MAX_PIECES, Packet};
 use hushvault_link::queue::Rank;
 use hushvault_link::{Blame, Freshness, Report, Room, ToBox};
 use hushvault_protocol::envelope::{Envelope, SealedAnswer};
@@ -35,6 +36,7 @@ use self::gate::Gate;
 pub use self::lag::Lag;
 use self::routing::Boxes;
 pub use self::routing::Seat;
+pub use self::sieve::{Mesh, Sieve};
 use self::suspects::{Standing, Suspects};
 use self::tables::Expiring;
 use self::tuning::*;
@@ -131,6 +133,7 @@ pub struct Policy<W> {
     held_calls: VecDeque<(Instant, Label)>,
     held_replies: VecDeque<(Instant, Delivery<W>)>,
     strained_until: Instant,
+    shedding_until: Instant,
     next_number: u64,
     retries: Budget,
     gate: Gate,
@@ -156,6 +159,7 @@ impl<W: WayBack> Policy<W> {
             held_calls: VecDeque::new(),
             held_replies: VecDeque::new(),
             strained_until: now,
+            shedding_until: now,
             next_number: 0,
             retries: Budget::new(RETRIES_PER_S, RETRIES_SAVED, now),
             gate: Gate::new(now),
@@ -183,7 +187,11 @@ impl<W: WayBack> Policy<W> {
                 self.counts.add(Event::Shed);
                 if let Some(id) = told {
                     self.gate.note_shed();
-                    self.deliver([caller], id, &Reply::Hint(Hint::Overload));
+                    self.shedding_until = now + WAIT_PERIOD;
+                    self.deliveries.push(Delivery {
+                        wait: self.gate.wait().max(LONG_WAIT),
+                        ..Delivery::new(caller.way, id, Reply::Hint(Hint::Overload))
+                    });
                 }
             }
             Checked::BadPass(id) => {
@@ -198,8 +206,20 @@ impl<W: WayBack> Policy<W> {
                 self.counts.add(Event::Probe);
                 self.answer_probe(label, caller, now);
             }
-            Checked::Piece(packet) => self.receive_piece(&packet, caller, now),
+            Checked::Surplus(Packet { label, .. })
+                if self.under_way.contains_key(&label)
+                    || self.answers.get_mut(&label).is_some() =>
+            {
+                self.counts.add(Event::Copy)
+            }
+            Checked::Piece(packet) | Checked::Surplus(packet) => {
+                self.receive_piece(&packet, caller, now)
+            }
         }
+    }
+
+    pub fn count(&self, event: Event) -> u64 {
+        self.counts.of(event)
     }
 
     /// What a new call would hear: `Working` if it would be served.
@@ -257,11 +277,15 @@ impl<W: WayBack> Policy<W> {
             self.counts.add(Event::Copy);
             let Some(caller) = caller else { return };
             let from_there = call.callers.iter().filter(|it| it.source == source);
-            let is_repeat = caller.is_datagram() && from_there.count() >= ANSWERS_TO_A_SOURCE;
+            let from_there = from_there.count();
+            let is_repeat = caller.is_datagram() && from_there >= ANSWERS_TO_A_SOURCE;
             if is_repeat || call.callers.len() >= MAX_COPIES {
                 return self.deliver([caller], label.id, &Reply::Hint(Hint::Working));
             }
-            self.deliveries.extend(caller.acknowledgement(label.id));
+            // The first copy of a `finish` was acknowledged. To say it again is not worth refusing somebody.
+            if !(call.is_finish && from_there > 0 && now < self.shedding_until) {
+                self.deliveries.extend(caller.acknowledgement(label.id));
+            }
             return call.callers.push(caller);
         }
         if let Some(answer) = self.answers.get_mut(&label) {

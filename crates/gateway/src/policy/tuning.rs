@@ -92,19 +92,31 @@ pub const LEAST_WINDOW: f64 = 8.0;
 pub const NARROW_KEPT: Duration = ms(300);
 /// In an overload a call waits at the gate for this long at most.
 pub const GATE_WAIT: Duration = ms(10);
-/// A gateway that has been behind its sockets for `LAG_BORNE` refuses opens that have waited for `LAG`, but for one in so many.
-pub const LAG: Duration = ms(12);
-pub const LAG_BORNE: Duration = ms(30);
-pub const ONE_SERVED_IN: u64 = 8;
-/// It refuses none unchecked while this share is junk, of about so many samples.
-pub const LAG_JUNK_SHARE: f64 = 0.25;
-pub const LAG_SAMPLES: f64 = 32.0;
 /// A refused phone is told to wait this long for each who is refused beside one who is served, within these bounds.
 /// The longest leaves it three attempts in ten seconds.
 pub const TOLD_FOR_EACH: Duration = ms(1500);
 pub const SHORTEST_TOLD: Duration = ms(100);
 pub const LONGEST_TOLD: Duration = ms(5000);
 pub const WAIT_PERIOD: Duration = ms(100);
+
+// A gateway that is short of CPU.
+
+/// Once it has been behind a socket for `LAG_BORNE`, it refuses opens that have waited for `LAG`, but for one in so many.
+pub const LAG: Duration = ms(18);
+pub const LAG_BORNE: Duration = ms(30);
+pub const ONE_SERVED_IN: u64 = 8;
+/// It judges how much of what comes is a flood by about so many batches.
+pub const LAG_SAMPLES: f64 = 32.0;
+/// More under one pass in a [`RATION_PERIOD`] are a flood. A try takes six.
+pub const DATAGRAMS_OF_A_PHONE: u32 = 48;
+/// The socket's filter is set this often, so that opens wait this long on average.
+pub const SIEVE_PERIOD: Duration = ms(25);
+pub const LAG_AIMED_AT: Duration = ms(6);
+/// The lots last for longer than the gap between two copies, and for less than a refused phone stays away.
+pub const PERIODS_OF_A_KEY: u32 = 20;
+/// What opens that return keep of the room, however many new ones come.
+pub const SHARE_OF_RETURNS: f64 = 0.05;
+pub const FINEST_MESH: f64 = 1.0 / 256.0;
 
 // Suspects.
 

@@ -1,14 +1,21 @@
 //! The datagram port: several sockets on one address, read in batches.
 
+#[cfg(target_os = "linux")]
+mod filter;
+mod intake;
+
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::sync::{Mutex, MutexGuard, Once};
 use std::time::{Instant, UNIX_EPOCH};
 
+use hushvault_edge::packet::CallId;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 
-use crate::hub::{Hub, Way, unix_s};
-use crate::policy::{Caller, Lag, Source};
+use self::intake::Intake;
+use crate::hub::{Hub, Way};
+use crate::policy::{Caller, Mesh, Source};
 
 /// For each socket and direction. Linux cuts it to `net.core.rmem_max` and `wmem_max`.
 const KERNEL_BUFFER: usize = 16 << 20;
@@ -25,7 +32,29 @@ pub struct ReturnPath {
 
 /// Empty if the gateway takes no datagrams.
 #[derive(Default)]
-pub struct Ports(Vec<(UdpSocket, UdpSocketState)>);
+pub struct Ports(Vec<Port>);
+
+struct Port {
+    socket: UdpSocket,
+    state: UdpSocketState,
+    intake: Mutex<Intake>,
+}
+
+impl Port {
+    fn intake(&self) -> MutexGuard<'_, Intake> {
+        self.intake.lock().expect("a panic ends the process")
+    }
+
+    fn sift(&self, mesh: Option<Mesh>) {
+        static WARNING: Once = Once::new();
+        #[cfg(target_os = "linux")]
+        if let Err(error) = filter::set(&self.socket, mesh) {
+            // No filter is better than one that cannot be widened.
+            let _ = filter::set(&self.socket, None);
+            WARNING.call_once(|| tracing::warn!(%error, "cannot filter datagrams in an overload"));
+        }
+    }
+}
 
 impl Ports {
     pub fn bind(mut address: SocketAddr, count: usize) -> io::Result<Self> {
@@ -38,13 +67,22 @@ impl Ports {
             socket.set_send_buffer_size(KERNEL_BUFFER)?;
             let state = UdpSocketState::new((&socket).into())?;
             socket.bind(&address.into())?;
-            Ok((socket.into(), state))
+            Ok(Port {
+                socket: socket.into(),
+                state,
+                intake: Mutex::default(),
+            })
         };
         (0..count).map(bind).collect::<io::Result<_>>().map(Self)
     }
 
     pub fn sockets(&self) -> impl Iterator<Item = &UdpSocket> {
-        self.0.iter().map(|(socket, _)| socket)
+        self.0.iter().map(|port| &port.socket)
+    }
+
+    /// Such a socket must be read even if nothing comes, or its filter would never widen.
+    pub fn is_filtered(&self, index: usize) -> bool {
+        self.0[index].intake().sieve.mesh().is_some()
     }
 
     /// A reply that cannot be sent is lost like any other, and the phone asks again.
@@ -54,7 +92,7 @@ impl Ports {
 
     /// Two datagrams in one pass through the kernel, if the network card can split them.
     pub fn send_twice(&self, path: ReturnPath, mut contents: Vec<u8>) {
-        let (length, (_, state)) = (contents.len(), &self.0[path.socket]);
+        let (length, Port { state, .. }) = (contents.len(), &self.0[path.socket]);
         contents.extend_from_within(..);
         if state.max_gso_segments() < 2 || self.transmit(path, &contents, Some(length)).is_err() {
             (contents.chunks(length)).for_each(|one| self.send(path, one));
@@ -67,7 +105,7 @@ impl Ports {
         contents: &[u8],
         segment_size: Option<usize>,
     ) -> io::Result<()> {
-        let (socket, state) = &self.0[path.socket];
+        let Port { socket, state, .. } = &self.0[path.socket];
         let transmit = Transmit {
             destination: path.phone,
             ecn: None,
@@ -80,16 +118,16 @@ impl Ports {
 }
 
 /// One thread's room for a batch.
-pub struct Reader(Vec<u8>, Lag);
+pub struct Reader(Vec<u8>);
 
 impl Reader {
     pub fn new() -> Self {
-        Self(vec![0; BATCH_SIZE * JOINED], Lag::default())
+        Self(vec![0; BATCH_SIZE * JOINED])
     }
 
     /// Hands one batch to the policy, and says whether more may be waiting.
     pub fn read(&mut self, hub: &Hub, index: usize) -> bool {
-        let (socket, state) = &hub.ports.0[index];
+        let port @ Port { socket, state, .. } = &hub.ports.0[index];
         let mut rooms = self.0.chunks_mut(JOINED);
         let mut buffers: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
@@ -97,31 +135,45 @@ impl Reader {
         let count = (state.recv(socket.into(), &mut buffers, &mut metas)).unwrap_or(0);
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
         let waited = |meta: &RecvMeta| now.saturating_sub(meta.timestamp.unwrap_or(now));
+        let datagrams = || {
+            metas[..count]
+                .iter()
+                .zip(&buffers)
+                .flat_map(|(meta, buffer)| {
+                    let joined = buffer[..meta.len.min(JOINED)].chunks(meta.stride.max(1));
+                    joined.map(move |datagram| (meta, datagram))
+                })
+        };
+        let (passes, unix_s) = (hub.passes.get(), now.as_secs());
+        let check = |datagram| passes.check_datagram(datagram, unix_s);
+
+        let mut intake = port.intake();
         // Only a full batch has a last one, and leaves any behind.
-        let is_behind = self.1.note(waited(&metas[BATCH_SIZE - 1]), Instant::now());
-        let (passes, unix_s) = (hub.passes.get(), unix_s());
-        if is_behind && count > 0 {
-            let first = &buffers[0][..metas[0].stride.min(metas[0].len)];
-            self.1.sample(&passes.check_datagram(first, unix_s));
+        if intake.begin(waited(&metas[BATCH_SIZE - 1]), Instant::now()) {
+            port.sift(intake.sieve.mesh());
+        }
+        if (count == BATCH_SIZE || intake.is_short_of_time())
+            && let Some((_, whole)) = datagrams().find(|(_, it)| CallId::in_header(it).is_none())
+        {
+            intake.lag.sample(&check(whole));
         }
         let mut packets = Vec::with_capacity(count);
-        for (meta, buffer) in metas[..count].iter().zip(&buffers) {
+        for (meta, datagram) in datagrams() {
             let path = ReturnPath {
                 socket: index,
                 phone: meta.addr,
                 asked: meta.dst_ip,
             };
-            for datagram in buffer[..meta.len.min(JOINED)].chunks(meta.stride.max(1)) {
-                let caller = Caller {
-                    source: Source::Datagram(meta.addr),
-                    way: Way::Datagram(path),
-                };
-                let shed = is_behind.then(|| self.1.shed(datagram, waited(meta)));
-                let check = || passes.check_datagram(datagram, unix_s);
-                packets.push((shed.flatten().unwrap_or_else(check), caller));
-            }
+            let caller = Caller {
+                source: Source::Datagram(meta.addr),
+                way: Way::Datagram(path),
+            };
+            packets.push((intake.take(datagram, waited(meta), check), caller));
         }
-        hub.receive(packets);
+        drop(intake);
+        if let Some(share) = hub.receive(packets) {
+            port.intake().lag.note_suspects(share);
+        }
         count == BATCH_SIZE
     }
 }

@@ -1,0 +1,48 @@
+//! One socket's defence against more than the gateway can read.
+
+use std::time::{Duration, Instant};
+
+use hushvault_edge::packet::{CallId, Packet};
+
+use crate::passes::Checked;
+use crate::policy::{Lag, Sieve};
+
+#[derive(Default)]
+pub struct Intake {
+    pub lag: Lag,
+    pub sieve: Sieve,
+    is_behind: bool,
+}
+
+impl Intake {
+    /// Begins a batch: see [`Lag::note`]. Says whether the socket needs another filter.
+    pub fn begin(&mut self, waited: Duration, now: Instant) -> bool {
+        self.is_behind = self.lag.note(waited, now);
+        self.sieve.revise(self.is_behind, now)
+    }
+
+    pub fn is_short_of_time(&self) -> bool {
+        self.is_behind || self.sieve.mesh().is_some()
+    }
+
+    /// Gives what `check` makes of the datagram, if there is time for that.
+    pub fn take<'a>(
+        &mut self,
+        datagram: &'a [u8],
+        waited: Duration,
+        check: impl Fn(&'a [u8]) -> Checked<'a>,
+    ) -> Checked<'a> {
+        if !self.is_short_of_time() {
+            return check(datagram);
+        }
+        if let Some(id) = CallId::in_header(datagram).filter(|_| self.sieve.mesh().is_some()) {
+            self.sieve.count_cut_short();
+            return self.lag.spare(Checked::Shed(Some(id)));
+        }
+        let shed = self.lag.shed(datagram, waited).filter(|_| self.is_behind);
+        if let Some(packet) = Packet::decode(datagram) {
+            (self.sieve).count(&packet, self.lag.of_people(waited), shed.is_none());
+        }
+        self.lag.spare(shed.unwrap_or_else(|| check(datagram)))
+    }
+}
