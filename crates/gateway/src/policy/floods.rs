@@ -9,6 +9,16 @@ use super::tuning::*;
 use super::{Caller, Delivery, Event, Policy, WayBack};
 
 impl<W: WayBack> Policy<W> {
+    /// Whether people are being refused for lack of this gateway's CPU.
+    pub fn is_shedding(&self, now: Instant) -> bool {
+        now < self.shedding_until
+    }
+
+    /// Phones that hear nothing connect. If all were accepted, even to be reset, still more would hear nothing.
+    pub fn has_time_for_a_connection(&mut self, now: Instant) -> bool {
+        !self.is_shedding(now) || self.connections.spend(now)
+    }
+
     /// A phone whose probe is late takes its `finish` to the gateway that replies first. A refusal or silence would
     /// move it too, but would also stop phones that probe before a retry, and leave nowhere to go if all were strained.
     pub(super) fn answer_probe(&mut self, label: Label, caller: Caller<W>, now: Instant) {

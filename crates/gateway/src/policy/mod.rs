@@ -136,6 +136,7 @@ pub struct Policy<W> {
     shedding_until: Instant,
     next_number: u64,
     retries: Budget,
+    connections: Budget,
     gate: Gate,
     refusals_told: Budget,
     ticked: Instant,
@@ -162,6 +163,7 @@ impl<W: WayBack> Policy<W> {
             shedding_until: now,
             next_number: 0,
             retries: Budget::new(RETRIES_PER_S, RETRIES_SAVED, now),
+            connections: Budget::new(CONNECTIONS_PER_S, CONNECTIONS_PER_S, now),
             gate: Gate::new(now),
             refusals_told: Budget::new(REFUSALS_TOLD_PER_S, REFUSALS_TOLD_PER_S, now),
             ticked: now,
@@ -424,6 +426,7 @@ impl<W: WayBack> Policy<W> {
             Event::Forwarded
         });
         self.retries.earn(RETRY_SHARE);
+        self.connections.earn(CONNECTION_SHARE);
         self.boxes.count_call(rank);
         let seat = self.counter_or(label, seat, false, now);
         // An `open` that will not be answered in a moment is acknowledged, or its phone would turn to HTTPS and hedge.

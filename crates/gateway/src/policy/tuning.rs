@@ -117,6 +117,9 @@ pub const PERIODS_OF_A_KEY: u32 = 20;
 /// What opens that return keep of the room, however many new ones come.
 pub const SHARE_OF_RETURNS: f64 = 0.05;
 pub const FINEST_MESH: f64 = 1.0 / 256.0;
+/// While it refuses datagrams, each call that it sends on earns this much of a new connection.
+pub const CONNECTION_SHARE: f64 = 0.125;
+pub const CONNECTIONS_PER_S: f64 = 200.0;
 
 // Suspects.
 

@@ -19,6 +19,8 @@ const RISE_PERCENT: u32 = 4;
 const FALL_PERCENT: u32 = 1;
 /// A flood that keeps us busy must not shut the door. It can cost a phone three more connections on average.
 const MOST_PERCENT: u32 = 75;
+/// While people are refused by datagram, which no flood brings about, a handshake takes the place of five of them.
+const PERCENT_WHILE_SHEDDING: u32 = 90;
 /// So few handshakes crowd nobody, whatever else keeps the machine busy.
 const ALWAYS_LET_IN_PER_S: f64 = 200.0;
 
@@ -57,10 +59,11 @@ impl Crowding {
     }
 
     /// It is by lot, since whoever sends the most would win any race for the places.
-    pub fn turns_away(&mut self) -> bool {
+    pub fn turns_away(&mut self, is_shedding: bool) -> bool {
         self.next_look.get_or_insert(Instant::now() + LOOK_EVERY);
+        let percent = (self.percent).max(PERCENT_WHILE_SHEDDING * u32::from(is_shedding));
         let is_turned_away = !self.always_let_in.spend(Instant::now().into_std())
-            && rand::random_ratio(self.percent, 100);
+            && rand::random_ratio(percent, 100);
         if is_turned_away {
             self.connections.count_turned_away();
         }
@@ -77,11 +80,11 @@ mod tests {
     /// Takes looks that are this late. Gives the percentage of a crowd that is then turned away.
     async fn after(looks: u32, late_ms: u64, crowding: &mut Crowding) -> usize {
         for _ in 0..looks {
-            crowding.turns_away();
+            crowding.turns_away(false);
             tokio::time::advance(LOOK_EVERY + Duration::from_millis(late_ms)).await;
             crowding.look().await;
         }
-        (0..100_000).filter(|_| crowding.turns_away()).count() / 1000
+        (0..100_000).filter(|_| crowding.turns_away(false)).count() / 1000
     }
 
     #[tokio::test(start_paused = true)]
@@ -91,7 +94,7 @@ mod tests {
         assert_eq!(after(4, 0, crowding).await, 0);
         assert!((72..78).contains(&after(100, 20, crowding).await));
         tokio::time::advance(Duration::from_secs(1)).await;
-        assert!((0..200).all(|_| !crowding.turns_away()));
+        assert!((0..200).all(|_| !crowding.turns_away(false)));
         assert_eq!(after(80, 0, crowding).await, 0);
     }
 

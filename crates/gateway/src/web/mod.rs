@@ -29,7 +29,7 @@ use self::requests::Visitor;
 pub use self::requests::{Response, text};
 use crate::hub::Hub;
 use crate::policy::Source;
-use crate::policy::tuning::GIVE_UP;
+use crate::policy::tuning::{BUSY_TICK, GIVE_UP};
 use crate::reload::Reloaded;
 
 /// The most bytes of a request's headers.
@@ -111,7 +111,7 @@ impl Door {
                 _ = self.stopping.changed() => return,
             };
             // A proxy has done the handshakes already, and its connection carries many phones.
-            if self.tls.is_some() && crowding.turns_away() {
+            if self.tls.is_some() && crowding.turns_away(self.wait_for_time().await) {
                 // The reset sends the phone to another site.
                 let _ = stream.set_zero_linger();
                 continue;
@@ -137,6 +137,19 @@ impl Door {
                     () = visitor.slot.evicted() => {}
                 }
             });
+        }
+    }
+
+    /// Leaves further connections to the system until datagrams can spare the time. Says whether they are short of it.
+    async fn wait_for_time(&self) -> bool {
+        loop {
+            {
+                let (mut policy, now) = self.hub.policy();
+                if policy.has_time_for_a_connection(now) {
+                    return policy.is_shedding(now);
+                }
+            }
+            tokio::time::sleep(BUSY_TICK).await;
         }
     }
 
