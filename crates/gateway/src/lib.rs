@@ -16,8 +16,10 @@ pub mod passes;
 pub mod policy;
 mod pump;
 mod reload;
+mod rounds;
 mod web;
 
+use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -37,12 +39,15 @@ use self::passes::Passes;
 use self::policy::Policy;
 use self::pump::Pump;
 use self::reload::Reloaded;
+use self::rounds::Rounds;
 use self::web::{Connections, Door, FleetFile};
 
 /// Each connection may hold some tens of kilobytes, however many files the system allows.
 const MAX_CONNECTIONS: usize = 100_000;
-/// Waking a thread costs more than a request. So one that has run out of work lets more gather for this long.
-const WEB_ROUND: Duration = Duration::from_millis(1);
+
+thread_local! {
+    static WEB_ROUNDS: RefCell<Rounds> = Rounds::new().into();
+}
 
 /// Serves until SIGTERM or SIGINT. Then it fails `/ready`, serves on for `notice` so that a balancer can
 /// see that, sends new calls away, and returns once the calls under way have their replies.
@@ -52,7 +57,7 @@ pub fn run(file: &Path, notice: Duration, commit: &'static str) -> anyhow::Resul
     let runtime = runtime
         .worker_threads(config.workers())
         .thread_name("web")
-        .on_thread_park(|| std::thread::sleep(WEB_ROUND))
+        .on_thread_park(|| WEB_ROUNDS.with_borrow_mut(|it| it.end(Instant::now())))
         .enable_all()
         .build()?;
     let result = runtime.block_on(serve(config, file, notice, commit));

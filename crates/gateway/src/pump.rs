@@ -1,7 +1,7 @@
 //! The thread that moves calls: datagrams in, frames to boxes, frames from boxes, replies out.
 //!
-//! Waking a thread costs more than forwarding a call. So one thread does everything, in rounds that are at
-//! least [`ROUND`] apart, and its assistants sleep until a round brings more than it should take alone.
+//! Waking a thread costs more than forwarding a call. So one thread does everything, in [`Rounds`],
+//! and its assistants sleep until a round brings more than it should take alone.
 //! On one core it has none.
 
 use std::io;
@@ -18,10 +18,8 @@ use crate::datagrams::Reader;
 use crate::hub::{Hub, Way};
 use crate::links::Link;
 use crate::policy::{Delivery, Seat};
+use crate::rounds::Rounds;
 
-/// The longest that a call or a reply is held for the sake of a batch. After a quiet spell nothing is held.
-/// A try passes four times. See `journal/a-cheaper-gateway.md`.
-const ROUND: Duration = Duration::from_millis(1);
 /// How old our look at the links may be when boxes are judged, and how long that may be put off for a newer one.
 const FRESH: Duration = Duration::from_millis(10);
 const PUT_OFF: Duration = Duration::from_millis(500);
@@ -101,6 +99,7 @@ impl Pump {
 
     fn run(mut self) {
         let (mut events, mut due) = (Events::with_capacity(1024), Instant::now());
+        let mut rounds = Rounds::new();
         loop {
             match self.poll.poll(&mut events, Some(due - Instant::now())) {
                 // Nothing was heard, so this is no time to judge anyone silent.
@@ -114,7 +113,7 @@ impl Pump {
             if self.unread.contains(&true) {
                 due = began;
             } else {
-                thread::sleep(ROUND.saturating_sub(began.elapsed()));
+                rounds.end(began);
             }
         }
     }
