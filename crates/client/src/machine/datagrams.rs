@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use super::courier::{Call, Heard};
 use super::lookout::Lookout;
-use super::timing::{COPY_SPACING, LATE_PROBE, UNMEASURED, doubled, hedge_delay, patience, stall};
+use super::timing::{
+    COPY_SPACING, LATE_PROBE, LOSSY, UNMEASURED, doubled, hedge_delay, patience, stall,
+};
 use super::tour::{Setback, Tour};
 use super::{Effect, GatewayId, Turn, earliest};
 
@@ -220,6 +222,10 @@ impl Datagrams {
             self.unanswered_since = None;
         }
         self.visit.call_arrived |= heard == Heard::Working;
+        // A further copy would only earn a spare answer, and on so short a link a lost one is soon asked for again.
+        if self.visit.call_arrived && self.round_trip() < LOSSY {
+            self.visit.copies_left = 0;
+        }
         match heard {
             Heard::Answer if is_silent && self.has_hedged => self.tour.go_to(gateway),
             Heard::Answer => self.tour.answered_by(gateway),
