@@ -242,6 +242,34 @@ fn one_site_that_asks_for_the_longest_wait_holds_nobody() {
     }
 }
 
+#[test]
+fn a_phone_that_was_told_to_wait_long_takes_silence_for_a_refusal() {
+    let mut world = World::new(1, NONE, at_home());
+    let began = world.now;
+    world.mood = Box::new(move |_, now| match now - began {
+        since if since < ms(50) => Mood::Asks(3000),
+        since if since < ms(3000) => Mood::Paused,
+        _ => Mood::Serving,
+    });
+    assert_eq!(world.recover(PASSWORD).name(), "key");
+    let packets = world.seen.packets.iter();
+    let ignored = packets.filter(|(at, ..)| (ms(50)..ms(3000)).contains(&(*at - began)));
+    assert_eq!(ignored.count(), 2 * 2, "two sites get two pieces each");
+}
+
+#[test]
+fn a_site_that_asks_for_the_longest_wait_and_a_silent_one_hold_nobody() {
+    for silent in 0..5 {
+        let mut world = World::new(1, NONE, at_home());
+        world.mood = Box::new(move |gateway, _| match gateway.site {
+            HOME => Mood::Asks(5100),
+            site if site == silent => Mood::Paused,
+            _ => Mood::Serving,
+        });
+        assert!(world.wait_for_key() < ms(2000));
+    }
+}
+
 /// The app is frozen while the person fetches their password from another, and its first call is answered meanwhile.
 #[test]
 fn a_phone_that_was_frozen_in_a_call_leaves_a_silent_site_as_one_that_has_measured_nothing() {

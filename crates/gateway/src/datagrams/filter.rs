@@ -75,3 +75,73 @@ fn when(load: Vec<SockFilter>, is: u32, value: u32, then: Vec<SockFilter>) -> Ve
 fn join<const N: usize>(parts: [Vec<SockFilter>; N]) -> Vec<SockFilter> {
     parts.into_iter().flatten().collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use hushvault_edge::packet::{CallId, Packer};
+    use hushvault_edge::pass::{Pass, PassSecret};
+
+    use super::*;
+
+    const OPEN: usize = 1649;
+
+    /// Of 1,000 such calls: the datagrams that pass whole, and those that pass as their call's header.
+    fn passing(mesh: Option<Mesh>, datagrams: impl Fn(Packer) -> Vec<Vec<u8>>) -> (usize, usize) {
+        let [gateway, phone] = ["127.0.0.1:0"; 2].map(|it| UdpSocket::bind(it).unwrap());
+        phone.connect(gateway.local_addr().unwrap()).unwrap();
+        (gateway.set_read_timeout(Some(Duration::from_secs(30)))).unwrap();
+        set(&gateway, of(0.0, 0.0, 0.0)).unwrap();
+        set(&gateway, mesh).unwrap();
+        let credentials = &PassSecret::new([7; 32]).credentials(Pass([1; 16]), String::new());
+        let (mut whole, mut cut_short, mut room) = (0, 0, [0; MAX_DATAGRAM]);
+        for number in 0..1000_u64 {
+            let packer = Packer {
+                credentials,
+                id: CallId(number.to_be_bytes()),
+                only_box: None,
+            };
+            let finish = packer.whole(&[2; 609]);
+            for datagram in datagrams(packer).iter().chain([&finish]) {
+                phone.send(datagram).unwrap();
+            }
+            loop {
+                let length = gateway.recv(&mut room).expect("a finish always passes");
+                match CallId::in_header(&room[..length]) {
+                    Some(id) => cut_short += usize::from(u64::from_be_bytes(id.0) <= number),
+                    None if room[..length] == finish => break,
+                    None => whole += 1,
+                }
+            }
+        }
+        (whole, cut_short)
+    }
+
+    fn of(served: f64, heard: f64, returned: f64) -> Option<Mesh> {
+        let key = 0x9e37_79b9;
+        Some(Mesh {
+            served,
+            heard,
+            returned,
+            key,
+        })
+    }
+
+    #[test]
+    fn the_system_passes_cuts_short_and_drops_the_shares_that_it_is_given() {
+        let open = |packer: Packer| packer.datagrams(&[1; OPEN]);
+        let only_box = Some(RETURNED);
+        let mesh = of(0.2, 0.7, 0.4);
+        let hundreds = |(whole, cut_short)| [whole, cut_short].map(|it: usize| (it + 50) / 100);
+        assert_eq!(hundreds(passing(None, open)), [20, 0]);
+        assert_eq!(hundreds(passing(mesh, open)), [2 * 2, 5]);
+        assert_eq!(
+            hundreds(passing(mesh, |it| open(Packer { only_box, ..it }))),
+            [2 * 4, 0]
+        );
+        assert_eq!(hundreds(passing(mesh, |it| it.datagrams(&[]))), [2, 0]);
+        let forged = |packer: Packer| vec![packer.whole(&[])[..layout::PIECE].to_vec()];
+        assert_eq!(passing(mesh, forged), (0, 0));
+    }
+}

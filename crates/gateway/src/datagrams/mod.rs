@@ -2,7 +2,6 @@
 
 #[cfg(target_os = "linux")]
 mod filter;
-mod intake;
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
@@ -13,9 +12,8 @@ use hushvault_edge::packet::CallId;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 
-use self::intake::Intake;
 use crate::hub::{Hub, Way};
-use crate::policy::{Caller, Mesh, Source};
+use crate::policy::{Caller, Intake, Mesh, Source};
 
 /// For each socket and direction. Linux cuts it to `net.core.rmem_max` and `wmem_max`.
 const KERNEL_BUFFER: usize = 16 << 20;

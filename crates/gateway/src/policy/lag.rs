@@ -17,6 +17,7 @@ pub struct Lag {
     /// Since when every batch has been full and late. One stall is no overload.
     late_since: Option<Instant>,
     shedding_until: Option<Instant>,
+    flooded_until: Instant,
     now: Instant,
     lots: RandomState,
     /// The datagrams of each pass.
@@ -34,6 +35,7 @@ impl Default for Lag {
         Self {
             late_since: None,
             shedding_until: None,
+            flooded_until: now,
             now,
             lots: RandomState::new(),
             uses: Forgetful::new(1 << 12, RATION_PERIOD, now),
@@ -55,6 +57,11 @@ impl Lag {
         }
         self.now = now;
         self.shedding_until > Some(now)
+    }
+
+    /// Whether some pass has lately sent far more than a phone.
+    pub fn is_flooded(&self) -> bool {
+        self.now < self.flooded_until
     }
 
     /// Takes one datagram of each batch.
@@ -107,9 +114,13 @@ impl Lag {
             return true;
         };
         let pass = self.lots.hash_one(label.pass);
-        self.uses.update(pass, self.now, |[datagrams]| {
+        let is_flood = self.uses.update(pass, self.now, |[datagrams]| {
             *datagrams += 1;
             *datagrams > DATAGRAMS_OF_A_PHONE
-        })
+        });
+        if is_flood {
+            self.flooded_until = self.now + NARROW_KEPT;
+        }
+        is_flood
     }
 }

@@ -2,6 +2,7 @@
 
 mod copies;
 mod floods;
+mod intake;
 mod overload;
 mod routing;
 

@@ -159,7 +159,6 @@ fn junk_that_makes_a_gateway_late_turns_nobody_away() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_valid_pass_that_makes_a_gateway_late_turns_nobody_away() {
     let served = served_in_a_flood_of(&open(1).packets()[1]);
     assert_eq!(

@@ -4,8 +4,9 @@ use std::time::{Duration, Instant};
 
 use hushvault_edge::packet::{CallId, Packet};
 
+use super::Lag;
+use super::sieve::Sieve;
 use crate::passes::Checked;
-use crate::policy::{Lag, Sieve};
 
 #[derive(Default)]
 pub struct Intake {
@@ -22,7 +23,7 @@ impl Intake {
     }
 
     pub fn is_short_of_time(&self) -> bool {
-        self.is_behind || self.sieve.mesh().is_some()
+        self.is_behind || self.lag.is_flooded() || self.sieve.mesh().is_some()
     }
 
     /// Gives what `check` makes of the datagram, if there is time for that.
