@@ -36,13 +36,14 @@ impl Intake {
         if !self.is_short_of_time() {
             return check(datagram);
         }
+        self.sieve.note_wait(self.lag.of_people(waited));
         if let Some(id) = CallId::in_header(datagram).filter(|_| self.sieve.mesh().is_some()) {
             self.sieve.count_cut_short();
             return self.lag.spare(Checked::Shed(Some(id)));
         }
         let shed = self.lag.shed(datagram, waited).filter(|_| self.is_behind);
-        if let Some(packet) = Packet::decode(datagram) {
-            (self.sieve).count(&packet, self.lag.of_people(waited), shed.is_none());
+        if let Some(packet) = Packet::decode(datagram).filter(|it| it.index == 1) {
+            (self.sieve).count(packet.has_returned, waited, shed.is_none());
         }
         self.lag.spare(shed.unwrap_or_else(|| check(datagram)))
     }

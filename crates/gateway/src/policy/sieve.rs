@@ -2,12 +2,10 @@
 //!
 //! To read a call and refuse it costs a fifth of serving it, and the refused return. So beyond a point a gateway that
 //! reads everything does nothing else. This sets the [`Mesh`] of the socket's filter, so that the backlog stays at
-//! [`LAG_AIMED_AT`] (a proportional-integral controller, as in PIE).
+//! [`LAG_AIMED_AT`] (much as in PIE).
 
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
-
-use hushvault_edge::packet::Packet;
 
 use super::tuning::*;
 
@@ -24,25 +22,41 @@ pub struct Mesh {
     pub key: u32,
 }
 
+const WIDE: Mesh = Mesh {
+    served: 1.0,
+    heard: 1.0,
+    returned: 1.0,
+    key: 0,
+};
+
 #[derive(Default)]
 pub struct Sieve {
     mesh: Option<Mesh>,
+    /// What the older part of the backlog has passed.
+    last_mesh: Option<Mesh>,
     keys: RandomState,
     periods: u32,
     began: Option<Instant>,
+    age: Duration,
     period: Period,
-    last_wait: Duration,
+    usual: Option<Rates>,
 }
 
 /// The opens that have been read since the mesh was set.
 #[derive(Default)]
 struct Period {
-    new: u32,
-    returned: u32,
-    /// Of those two kinds.
-    served: u32,
-    waited: Duration,
+    rates: Rates,
+    /// The shortest wait of any datagram. The longer ones may be the machine's doing (as in CoDel).
+    wait: Option<Duration>,
     cut_short: u32,
+}
+
+/// Opens in a period: those that came, as far as the mesh lets us tell, and those that were served.
+#[derive(Clone, Copy, Default)]
+struct Rates {
+    new: f64,
+    returning: f64,
+    served: f64,
 }
 
 impl Sieve {
@@ -51,13 +65,23 @@ impl Sieve {
         self.mesh
     }
 
-    pub fn count(&mut self, packet: &Packet, waited: Duration, is_served: bool) {
-        if packet.index == 1 {
-            self.period.new += u32::from(!packet.has_returned);
-            self.period.returned += u32::from(packet.has_returned);
-            self.period.served += u32::from(is_served);
-            self.period.waited += waited;
+    /// Takes an open that has passed.
+    pub fn count(&mut self, has_returned: bool, waited: Duration, is_served: bool) {
+        let passed = if waited > self.age {
+            self.last_mesh
+        } else {
+            self.mesh
+        };
+        let (passed, period) = (passed.unwrap_or(WIDE), &mut self.period);
+        match has_returned {
+            true => period.rates.returning += passed.returned.recip(),
+            false => period.rates.new += passed.served.recip(),
         }
+        period.rates.served += f64::from(is_served);
+    }
+
+    pub fn note_wait(&mut self, waited: Duration) {
+        self.period.wait = Some(waited.min(self.period.wait.unwrap_or(waited)));
     }
 
     pub fn count_cut_short(&mut self) {
@@ -67,54 +91,64 @@ impl Sieve {
     /// Says whether the mesh has changed.
     pub fn revise(&mut self, is_behind: bool, now: Instant) -> bool {
         if !is_behind && self.mesh.is_none() {
-            (self.began, self.period) = (None, Period::default());
+            (self.began, self.usual, self.period) = Default::default();
             return false;
         }
-        if now - *self.began.get_or_insert(now) < SIEVE_PERIOD {
+        self.age = now - *self.began.get_or_insert(now);
+        if self.age < SIEVE_PERIOD {
             return false;
         }
-        (self.began, self.periods) = (Some(now), self.periods.wrapping_add(1));
+        (self.began, self.age) = (Some(now), Duration::ZERO);
+        self.periods = self.periods.wrapping_add(1);
         let period = std::mem::take(&mut self.period);
-        let room = self.room(&period);
-        let mesh = self.share_out(room, &period);
-        let mesh = (mesh.served.min(mesh.returned) < 1.0).then_some(mesh);
-        std::mem::replace(&mut self.mesh, mesh) != mesh
-    }
+        let usual = self.usual.get_or_insert(period.rates);
+        usual.follow(period.rates);
+        let (served, returned) = usual.shares(period.wait.unwrap_or_default());
 
-    /// How many opens the next period should bring.
-    fn room(&mut self, period: &Period) -> f64 {
-        let wait = period.waited / (period.new + period.returned).max(1);
-        let before = std::mem::replace(&mut self.last_wait, wait);
-        let [wait, before, aim] =
-            [wait, before, LAG_AIMED_AT].map(|it| it.div_duration_f64(SIEVE_PERIOD));
-        let growth = 1.0 + (aim - wait) / 4.0 + (before - wait) / 2.0;
-        f64::from(period.served) * growth.clamp(0.5, 2.0) + 1.0
-    }
-
-    /// New opens come first, but those that return keep some of the room.
-    fn share_out(&self, room: f64, period: &Period) -> Mesh {
-        let key = self.keys.hash_one(self.periods) as u32;
-        let old = self.mesh.unwrap_or(Mesh {
-            served: 1.0,
-            heard: 1.0,
-            returned: 1.0,
-            key,
-        });
-        let new = f64::from(period.new) / old.served;
-        let returning = f64::from(period.returned) / old.returned;
-        let for_returning = (room - new).max(room * SHARE_OF_RETURNS);
-        let share = |room: f64, coming: f64, old: f64| {
-            (room / coming).min(2.0 * old).clamp(FINEST_MESH, 1.0)
-        };
-        let served = share(room - for_returning.min(returning), new, old.served);
+        let old = self.mesh.unwrap_or(WIDE);
         // Whoever has found a losing lot could keep us refusing junk that no sample sees.
-        let is_known = f64::from(period.cut_short) > 2.0 * new * old.heard;
-        let is_due = is_known || self.periods.is_multiple_of(PERIODS_OF_A_KEY);
-        Mesh {
-            served,
-            heard: (served * ONE_SERVED_IN as f64).min(1.0),
-            returned: share(for_returning, returning, old.returned),
-            key: if is_due { key } else { old.key },
-        }
+        let is_known = f64::from(period.cut_short) > 2.0 * usual.new * old.heard;
+        let is_due = self.mesh.is_none() || self.periods.is_multiple_of(PERIODS_OF_A_KEY);
+        // Those who hear nothing send ten times as much, so only a lasting excess is left unheard.
+        let heard = (served * HEARD_FOR_EACH_SERVED).clamp(old.heard * HEARD_KEPT, 1.0);
+        self.last_mesh = self.mesh;
+        self.mesh = (served.min(returned) < 1.0).then(|| Mesh {
+            served: served.max(heard / HEARD_FOR_EACH_SERVED),
+            heard,
+            returned,
+            key: match is_known || is_due {
+                true => self.keys.hash_one(self.periods) as u32,
+                false => old.key,
+            },
+        });
+        self.mesh != self.last_mesh
+    }
+}
+
+impl Rates {
+    /// Few are served just after a stall of the machine, which says little of how many could be.
+    fn follow(&mut self, latest: Self) {
+        self.new += (latest.new - self.new) / PERIODS_AVERAGED;
+        self.returning += (latest.returning - self.returning) / PERIODS_AVERAGED;
+        self.served += (latest.served - self.served) / (2.0 * PERIODS_AVERAGED);
+        self.served = self.served.max(latest.served);
+    }
+
+    /// Of new opens and of those that return, when opens have waited so long. The new come first.
+    fn shares(&self, wait: Duration) -> (f64, f64) {
+        let room_for = |aim: Duration| {
+            let spare =
+                (aim.as_secs_f64() - wait.min(LAG).as_secs_f64()) / SIEVE_PERIOD.as_secs_f64();
+            self.served * (1.0 + spare) + 1.0
+        };
+        let room = room_for(LAG_AIMED_AT);
+        // People go on returning for seconds after an overload, and should not keep newcomers waiting.
+        let for_returning = (room_for(LAG_AIMED_AT / 2) - self.new).max(room * SHARE_OF_RETURNS);
+        let for_new = room - for_returning.min(self.returning);
+        let share = |room: f64, coming: f64| (room / coming).clamp(FINEST_MESH, 1.0);
+        (
+            share(for_new, self.new),
+            share(for_returning, self.returning),
+        )
     }
 }

@@ -112,6 +112,11 @@ pub const DATAGRAMS_OF_A_PHONE: u32 = 48;
 /// The socket's filter is set this often, so that opens wait this long on average.
 pub const SIEVE_PERIOD: Duration = ms(25);
 pub const LAG_AIMED_AT: Duration = ms(6);
+pub const PERIODS_AVERAGED: f64 = 4.0;
+/// Beyond so many new opens for each that is served, the rest hear nothing. In one period, the share that is heard
+/// falls to no less than this much of what it was.
+pub const HEARD_FOR_EACH_SERVED: f64 = 12.0;
+pub const HEARD_KEPT: f64 = 0.95;
 /// The lots last for longer than the gap between two copies, and for less than a refused phone stays away.
 pub const PERIODS_OF_A_KEY: u32 = 20;
 /// What opens that return keep of the room, however many new ones come.

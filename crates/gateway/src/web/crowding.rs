@@ -21,6 +21,7 @@ const FALL_PERCENT: u32 = 1;
 const MOST_PERCENT: u32 = 75;
 /// While people are refused by datagram, which no flood brings about, a handshake takes the place of five of them.
 const PERCENT_WHILE_SHEDDING: u32 = 90;
+const LET_IN_WHILE_SHEDDING_PER_S: f64 = 25.0;
 /// So few handshakes crowd nobody, whatever else keeps the machine busy.
 const ALWAYS_LET_IN_PER_S: f64 = 200.0;
 
@@ -30,16 +31,18 @@ pub struct Crowding {
     /// There is none while nobody comes.
     next_look: Option<Instant>,
     always_let_in: Budget,
+    let_in_while_shedding: Budget,
 }
 
 impl Crowding {
     pub fn new(connections: Arc<Connections>) -> Self {
-        let now = Instant::now();
+        let budget = |per_s| Budget::new(per_s, per_s, Instant::now().into_std());
         Self {
             connections,
             percent: 0,
             next_look: None,
-            always_let_in: Budget::new(ALWAYS_LET_IN_PER_S, ALWAYS_LET_IN_PER_S, now.into_std()),
+            always_let_in: budget(ALWAYS_LET_IN_PER_S),
+            let_in_while_shedding: budget(LET_IN_WHILE_SHEDDING_PER_S),
         }
     }
 
@@ -61,9 +64,12 @@ impl Crowding {
     /// It is by lot, since whoever sends the most would win any race for the places.
     pub fn turns_away(&mut self, is_shedding: bool) -> bool {
         self.next_look.get_or_insert(Instant::now() + LOOK_EVERY);
-        let percent = (self.percent).max(PERCENT_WHILE_SHEDDING * u32::from(is_shedding));
-        let is_turned_away = !self.always_let_in.spend(Instant::now().into_std())
-            && rand::random_ratio(percent, 100);
+        let (let_in, percent) = match is_shedding {
+            true => (&mut self.let_in_while_shedding, PERCENT_WHILE_SHEDDING),
+            false => (&mut self.always_let_in, self.percent),
+        };
+        let is_turned_away =
+            !let_in.spend(Instant::now().into_std()) && rand::random_ratio(percent, 100);
         if is_turned_away {
             self.connections.count_turned_away();
         }

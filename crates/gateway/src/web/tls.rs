@@ -24,6 +24,8 @@ impl Identity {
         let own = Certificate::from_der(&CertificateDer::from_pem_slice(certificate)?)?;
         let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<_, _>>()?;
         let mut provider = aws_lc_rs::default_provider();
+        // The first random bytes take tens of milliseconds, which would otherwise fall on the first phones to connect.
+        (provider.secure_random.fill(&mut [0])).map_err(rustls::Error::from)?;
         // Processors have instructions for SHA-256. SHA-384 took a tenth of a gateway's time.
         provider
             .cipher_suites

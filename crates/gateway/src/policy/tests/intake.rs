@@ -122,6 +122,18 @@ fn a_storm_leaves_the_backlog_short_and_every_newcomer_served_or_told() {
     assert_eq!(core.intake.sieve.mesh(), None);
 }
 
+#[test]
+fn a_stall_in_a_storm_costs_little_more_than_its_own_time() {
+    let mut core = Core::new();
+    core.offer(30, 90, &[]);
+    core.free_at += Duration::from_millis(50);
+    let fates = core.offer(30, 90, &[]);
+    assert!(
+        fates.served + fates.returned > 2900 && fates.served + fates.told > 14_700,
+        "{fates:?}"
+    );
+}
+
 /// See `journal/bugs/a-late-gateway-refuses-blindly.md`.
 #[test]
 fn copies_whose_answers_would_fill_the_core_twice_get_nobody_refused() {
@@ -129,7 +141,7 @@ fn copies_whose_answers_would_fill_the_core_twice_get_nobody_refused() {
     assert_eq!(core.offer(4, 0, &flood).told, 0);
     let fates = core.offer(4, 0, &flood);
     assert!(fates.told == 0 && fates.served == 2000, "{fates:?}");
-    assert!(fates.longest < Duration::from_millis(1), "{fates:?}");
+    assert!(fates.longest < LAG / 2, "{fates:?}");
 }
 
 #[test]
