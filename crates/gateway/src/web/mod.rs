@@ -17,7 +17,7 @@ use std::time::Duration;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, Interest};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
@@ -158,7 +158,13 @@ impl Door {
             return Box::pin(self.converse(stream, visitor)).await;
         };
         // Each stage is boxed, or every connection would carry room for them all, and copy it about.
-        let handshake = Box::pin(TlsAcceptor::from(tls.get().config.clone()).accept(stream));
+        let handshake = async {
+            // After an overload, most of those who wait to be accepted have hung up.
+            if stream.ready(Interest::READABLE).await?.is_read_closed() {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            Box::pin(TlsAcceptor::from(tls.get().config.clone()).accept(stream)).await
+        };
         let stream = tokio::select! {
             secured = handshake => match secured {
                 Ok(stream) => Box::new(stream),
