@@ -27,6 +27,7 @@ For the same reason no client concludes that the old fleet is gone. A gateway co
 - The first draft matched a voucher to a parked record by its destination alone. The caller names the predecessor's key, so anyone could sign the same destination with ten guesses left. A parked record now names its predecessor too.
 - Leaving is an erasure, and an erasure charges the account's typos to the allowance again. A whole fleet's would spend it, so leaving charges nothing. Nobody can inherit that name.
 - Enrolling looked as if it needed no move. But an erased or locked name would have had ten new guesses, and an older app could have enrolled the same password in the old fleet. So a name with no record moves too.
+- The old fleet at first deleted a name that had left, and answered `locked` while the key lived on in the new one. It now answers that the account has moved.
 - Only one of an account's two sessions was given the place for receipts, so a change of password in the old fleet was refused. The test that kills a phone at each step found it.
 
 **Left out.** A file has one predecessor, so finish one move before the next. A parked copy does not expire, since only the old fleet knows whether it is the last.

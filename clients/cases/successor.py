@@ -13,7 +13,7 @@ def case(function: Callable[[Stage], None]) -> Callable[[Stage], None]:
     return function
 
 
-def new_phone(stage: Stage, new: dict | None = None, scope: str = "", **options: object) -> None:
+def new_phone(stage: Stage, new: dict[str, object] | None = None, scope: str = "", **options: object) -> None:
     limits = ["--scope", scope] if scope else []
     credentials = ",".join(fleet.credentials(stage.name, *limits) for fleet in (stage.fleet, stage.other))
     stage.new_phone({**(new or stage.fleet.file), "predecessor": stage.other.file}, credentials, **options)
@@ -50,7 +50,8 @@ def a_new_phone_finishes_a_move_that_was_cut_off_before_the_successor_heard_of_i
     for scope in ("recover erase", "recover enroll"):
         new_phone(stage, scope=scope)
         stage.expect("denied", "move", PASSWORD)
-    relay, calls = stage.relay(), {}
+    relay = stage.relay()
+    calls: dict[str, bytes] = {}
     relay.holds = lambda call_id: calls.setdefault("parking", call_id) != call_id
     new_phone(stage, relay.file, deadline_ms=SHORT_MS)
     same(stage.phone.ask("move", PASSWORD).split()[0], "unknown")

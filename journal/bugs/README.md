@@ -29,6 +29,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A reopening discarded what surviving boxes had reported](reopening-ignores-survivors.md)
 - [Moving a box left its chip behind](moved-box-leaves-its-chip.md)
 - [After a rollback of some logs, accounts answered no try](uneven-rollback.md)
+- [The old fleet said `locked` of an account that had moved](deleted-after-leaving.md)
 - [A tenth wrong guess stayed off the count](tenth-guess-untallied.md)
 - [A lane read one row for ever, and a wrong try stayed off the count](forgetting-never-ends.md)
 - [A quiet box kept erased records in its journal](journal-keeps-erased-records.md)

@@ -66,12 +66,12 @@ export class Moving {
     const place = await this.#locate(name === "enroll", signal);
     if (typeof place === "number" && name === "enroll") return { result: "exists" };
     const outcome = await here();
-    // A record may be parked, and somebody may hold its voucher.
+    // A copy of the record may be parked.
     if (name === "delete" && place !== "new" && outcome.result === "locked") {
       [this.session, this.#isLocated] = [this.next, false];
       return inDoubt(await here());
     }
-    if (typeof place !== "number" || !isGone(outcome)) return outcome;
+    if (place === "new" || !(place === "nowhere" ? hasMoved : isGone)(outcome)) return outcome;
     await this.#locate(false, signal);
     return here();
   }

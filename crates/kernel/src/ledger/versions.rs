@@ -135,11 +135,13 @@ impl Head {
     /// Step 1 of a deletion. It overtakes a change that is not yet settled, which then never takes effect.
     ///
     /// A name with no record is locked too, or an enrollment that is still on its way would outlive the deletion.
+    /// One that has left is not, since its key may live on in the successor.
     pub(super) fn delete(&mut self, budgets: Budgets, _: Committed<Deletion>) {
         if !matches!(
             self.in_force(),
             Err(NoRecord::Locked | NoRecord::Unsettled(DELETED))
         ) && !budgets.is_spent(Budget::Deletions)
+            && !self.has_left()
         {
             self.learn(Fact::Deleted);
         }

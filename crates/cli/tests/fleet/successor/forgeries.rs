@@ -103,6 +103,9 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
         panic!("the account has not left")
     };
     assert_eq!(leave(None, 2).await, Ok(Left(voucher)));
+    // `locked` would say that the key is gone, and would strand it.
+    let deleted = old.people().ask_one(with(status(0), "op", "delete"));
+    assert_ne!(deleted["result"], "locked");
     assert_spent(old, Budget::Allowance, 7).await;
 
     // Both fleets lose power while the key is in neither.

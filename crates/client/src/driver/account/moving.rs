@@ -166,12 +166,13 @@ impl Account {
             place => place,
         };
         Ok(match (place, self.call_here(request.clone()).await) {
-            // A record may be parked, and somebody may hold its voucher.
+            // A copy of the record may be parked.
             (Place::Old(_) | Place::Nowhere, Outcome::Locked) if deletes => {
                 self.face(Side::New, false);
                 in_doubt(self.call_here(request).await)
             }
-            (Place::Old(_), outcome) if is_gone(&outcome) => {
+            (Place::Nowhere, Outcome::NoAccount) => Outcome::NoAccount,
+            (Place::Old(_) | Place::Nowhere, outcome) if is_gone(&outcome) => {
                 self.locate(false).await?;
                 self.call_here(request).await
             }
