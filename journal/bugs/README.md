@@ -141,7 +141,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A chip was retired on the vote of a box that had only just started](no-leader-after-a-step-down-to-three.md)
 - [A status went unserved among three connected sites](cut-sites-elect-again-and-again.md)
 - [A box that was far behind never caught up while a small fleet grew](newcomers-block-a-reload.md)
-- [An app heard that the vault had no majority, though it had one](cut-site-says-no-majority.md)
+- [An app hears that the vault has no majority, though it has one](cut-site-says-no-majority.md) \*
 - [A lane kept a row for good, because it never waited for the read](a-row-kept-for-good.md)
 - [A box whose merges were late stopped before it had handed over](stops-while-it-leads.md)
 - [A box that was losing its seat held the only named copy](leaving-box-holds-the-named-copy.md)

@@ -1,11 +1,17 @@
-# An app heard that the vault had no majority, though it had one
+# An app hears that the vault has no majority, though it has one
 
-**How it showed.** On the world map, with two of five sites cut off, 81 apps in 22 s were told `no_majority`. All their calls succeeded.
+**Open in part.**
 
-**Cause.** A site that is cut off says `no_majority`, and the phone moves on. If the call then waited 1.5 s for an election, the app was given the gravest reason that the call had met.
+**How it showed.** On the world map, with two of five sites cut off, 81 apps were told `no_majority`, 1.8 s into their calls. All those calls succeeded.
 
-**Fix.** For 1.5 s after a site has said that it is working on the call, the app hears only `no_answer`. That ends at once if the same site says `no_majority`, or three sites do. So a real outage is still told within 2 s.
+**Causes.**
 
-**Cost.** A false message. No call failed.
+1. The app was given the gravest reason that its call had met, even while a connected site was working on it.
+2. Probably: a phone leaves one cut site for the other, which has yet to notice, and waits there until its probe at 1.7 s. That looks just like a lost majority, which must be told within 2 s. This is inferred from the times.
 
-**Test.** `an_app_hears_of_no_lost_majority_while_a_connected_site_has_its_call`.
+**Fix,** of the first. For 1.5 s after a site has taken the call, the app hears only `no_answer`, unless that site says `no_majority` too, or three do.
+We took that for the whole cause, but the same run then told 81 apps again.
+
+**Cost.** A false message, and a wait of 2.1 s.
+
+**Test.** `an_app_hears_of_no_lost_majority_while_a_connected_site_has_its_call` for the first. The second has none; [this run](../sites-that-fail.md) shows it.
