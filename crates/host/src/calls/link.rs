@@ -147,7 +147,6 @@ impl Link {
     async fn write(&self, mut writer: WriteHalf<'_>) -> Option<()> {
         let mut room = self.gateway.room.subscribe();
         room.mark_changed();
-        let mut frames = Vec::new();
         loop {
             tokio::select! {
                 Ok(()) = room.changed() => {
@@ -155,10 +154,8 @@ impl Link {
                 }
                 () = self.posted.notified() => {}
             }
-            std::mem::swap(&mut frames, &mut *lock(&self.unsent));
+            let frames = std::mem::take(&mut *lock(&self.unsent));
             writer.write_all(&frames).await.ok()?;
-            frames.clear();
-            frames.shrink_to(MAX_UNSENT_BYTES);
             self.written.notify_one();
         }
     }

@@ -39,14 +39,14 @@ impl Pages {
     }
 
     /// Only if the page cache has it all. Otherwise it asks the disk, and does not wait.
-    pub fn read_cached<'a>(&self, extent: &Extent, room: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+    pub fn read_cached(&self, extent: &Extent) -> Option<Vec<u8>> {
         let (folder, name) = (self.opened.as_ref()?, &*extent.file);
         let open = |flags| openat2(folder, name, flags, Mode::empty(), ResolveFlags::CACHED);
         let file = without_readahead(open_plain_by(open, OFlags::RDONLY).ok()?);
-        room.resize(extent.len, 0);
-        let into = &mut [IoSliceMut::new(room)];
+        let mut bytes = vec![0; extent.len];
+        let into = &mut [IoSliceMut::new(&mut bytes)];
         let read = preadv2(&file, into, extent.offset, ReadWriteFlags::NOWAIT);
-        (read == Ok(extent.len)).then_some(room)
+        (read == Ok(extent.len)).then_some(bytes)
     }
 
     /// The same for the calls of a round that found nothing there. The disk is already at work on all of them, so one
@@ -106,7 +106,7 @@ mod tests {
         let pages = Pages::new(folder.path().into(), DiskWatch::default());
         let read = pages.read(vec![extent(2, 2), extent(3, 2), extent(0, 1)]);
         assert_eq!(read.await, Ok(vec![vec![3, 4], vec![], vec![1]]));
-        assert_eq!(pages.read_cached(&extent(3, 2), &mut Vec::new()), None);
+        assert_eq!(pages.read_cached(&extent(3, 2)), None);
     }
 
     #[tokio::test]
@@ -117,8 +117,7 @@ mod tests {
         for byte in [1, 2] {
             std::fs::write(&path, [byte]).unwrap();
             assert_eq!(pages.read(vec![extent(0, 1)]).await, Ok(vec![vec![byte]]));
-            let room = &mut vec![9; 4];
-            let cached = pages.read_cached(&extent(0, 1), room);
+            let cached = pages.read_cached(&extent(0, 1));
             assert!(cached.is_none_or(|bytes| bytes == [byte]));
             std::fs::remove_file(&path).unwrap();
         }

@@ -47,7 +47,6 @@ pub async fn work(calls: Arc<Calls>) {
         disk: Disk {
             calls: calls.clone(),
             resume,
-            room: Vec::new(),
         },
     };
     let mut outcomes = Vec::new();
@@ -96,7 +95,6 @@ impl Worker {
         }
         let bytes = Vec::from_iter(bytes.iter().map(Vec::as_slice));
         let opened = vault.member.unseal_all(vault.admission.clock.now(), &bytes);
-        (calls.admission.uses).prefetch(opened.iter().flatten().map(|call| call.caller));
         admitted.extend(zip(sealed, opened).filter_map(|(it, call)| calls.admit(it, call)));
         let count = |(rank, delivery, call): (Rank, _, _)| {
             calls.metrics.admitted.of(rank.into()).inc();
@@ -148,17 +146,15 @@ impl Worker {
 struct Disk {
     calls: Arc<Calls>,
     resume: UnboundedSender<Steps>,
-    room: Vec<u8>,
 }
 
 impl Disk {
-    fn read(&mut self, readers: Vec<Reader>) -> Steps {
-        let mut steps = Vec::with_capacity(readers.len());
-        let (mut cold, mut wanted) = (Vec::new(), Vec::new());
+    fn read(&self, readers: Vec<Reader>) -> Steps {
+        let (mut steps, mut cold, mut wanted) = (Vec::new(), Vec::new(), Vec::new());
         for (delivery, reading) in readers {
             let extent = reading.wants();
-            if let Some(bytes) = self.calls.pages.read_cached(&extent, &mut self.room) {
-                steps.push((delivery, reading.read(bytes)));
+            if let Some(bytes) = self.calls.pages.read_cached(&extent) {
+                steps.push((delivery, reading.read(&bytes)));
             } else {
                 cold.push((delivery, reading));
                 wanted.push(extent);

@@ -28,6 +28,7 @@ pub(crate) trait NeedsWitness {
 ///
 /// It measures first. A buffer that grew would take time, and leave copies of a secret behind.
 pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {
-    let room = Vec::with_capacity(encoded_size(value));
-    postcard::to_extend(value, room).expect("our own types always serialize")
+    let mut bytes = vec![0; encoded_size(value)];
+    postcard::to_slice(value, &mut bytes).expect("the buffer was made to fit");
+    bytes
 }

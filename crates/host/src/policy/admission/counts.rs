@@ -32,12 +32,6 @@ impl Counts {
         Self(Vec::from_iter((0..names / 8).map(|_| Bucket::default())))
     }
 
-    /// Has the processor fetch these names' buckets all at once, in place of one after another.
-    pub fn prefetch(&self, names: &[Name]) {
-        let cells = names.iter().map(|name| self.bucket(*name)[0].load(Relaxed));
-        std::hint::black_box(cells.fold(0, |all, cell| all | cell));
-    }
-
     pub fn get(&self, now: Duration, name: Name) -> u8 {
         self.find(now, name).map_or(0, |(_, entry)| entry.count)
     }

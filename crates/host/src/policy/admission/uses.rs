@@ -114,16 +114,10 @@ impl Uses {
         priority
     }
 
-    /// Makes [`Self::opened`] quicker for these callers.
-    pub fn prefetch(&self, callers: impl Iterator<Item = Caller>) {
-        let names = callers.flat_map(|it| self.names(it));
-        self.senders.prefetch(&Vec::from_iter(names));
-    }
-
     /// Counts a call that has opened against its token and its account. Whoever has a gateway can make any number of
     /// passes, but not of those.
     pub fn opened(&self, now: Duration, caller: Caller, priority: &mut Priority) {
-        let [token, account, finishes] = self.names(caller);
+        let (token, account) = (self.name(caller.token), self.name(caller.account));
         let is_charged = !priority.is_copy;
         let before = self.senders.add(now, token, is_charged.into());
         priority.charged.1[0] = is_charged.then_some(token);
@@ -141,6 +135,7 @@ impl Uses {
                 priority.rank = Rank::Deferred;
             }
         } else {
+            let finishes = self.name((caller.token, "finishes"));
             let before = self.senders.add(now, finishes, is_charged.into());
             priority.charged.1[1] = is_charged.then_some(finishes);
             if before.unwrap_or(0).saturating_add(is_charged.into()) > HOSTILE_FINISHES {
@@ -164,14 +159,6 @@ impl Uses {
     fn charge(&self, now: Duration, sender: Name) -> u8 {
         let before = self.senders.add(now, sender, 1);
         before.unwrap_or(0).saturating_add(1)
-    }
-
-    fn names(&self, Caller { token, account, .. }: Caller) -> [Name; 3] {
-        [
-            self.name(token),
-            self.name(account),
-            self.name((token, "finishes")),
-        ]
     }
 
     fn name(&self, of: impl Hash) -> Name {
