@@ -108,6 +108,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Leaving a slow leader](a-slow-leader.md): a try takes the quickest lane
 - [The first contact](first-contact.md): racing addresses, and no wait for DNS
 - [Stretching while the person types](typing.md)
+- [A write is answered before it is settled](answer-before-settling.md)
 - [One bookmark for all writes in doubt](one-bookmark.md), why it is no shorter, and [its review](bookmark-reviewed.md)
 - [What clears a client's doubt](client-doubt.md)
 - [Which new passwords are refused](weak-passwords.md)

@@ -205,8 +205,9 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A repeated reset on an erased account never got an answer](stale-reset-never-ends.md)
 - [Two wrong tries could report the same count](recalled-try-shares-a-count.md)
 - [A call could lose every race on an account that others kept rewriting](writes-that-lose-every-race.md)
-- [Calls that race a write reached their deadline on slow disks](rivals-outwait-their-deadline.md) \*
-- [Recoveries reached their deadline on an account that was reset again and again](recoveries-lose-to-resets.md) \*
+- [Calls that race a write reached their deadline on slow disks](rivals-outwait-their-deadline.md)
+- [One lapsed turn jammed an account's line](abandoned-places-jam-the-line.md)
+- [Recoveries reached their deadline on an account that was reset again and again](recoveries-lose-to-resets.md)
 - [A reset with another key could lose every race](other-key-loses-every-race.md)
 - [Strangers spend the allowance for good](spent-allowance.md)
 - [A spent allowance refuses resets](spent-allowance-refuses-resets.md)

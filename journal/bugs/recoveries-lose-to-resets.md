@@ -1,7 +1,5 @@
 # Recoveries reached their deadline on an account that was reset again and again
 
-**This is open in part:** see *What is left*.
-
 **How it showed.** On the slow links of [the check of the promises](../check-of-promises.md), twelve accounts were each reset twice a second, and up to a quarter of their recoveries ended `unknown` after 10 s. None did with one or two resets at a time, or on sound links.
 No answer was wrong, and no guess was lost. An independent tester found it, while checking every promise.
 
@@ -20,10 +18,11 @@ The tester's scene ran with six seeds on 5 boxes, before and after, side by side
 | resets, of 4,032 | 207 | 0 |
 | tries beside one reset at a time, of 648 | 0 | 1 |
 
-**What is left.** The rest is a fixed 0.8 s, which a slow phone and a slow commit can miss. A longer one would hold up every write, and [those reach their deadline too](rivals-outwait-their-deadline.md). To end it when the recovery is done would take another commit at home, and was not built.
+**Second fix.** The rest was a fixed 0.8 s, which a slow phone and a slow commit could miss. It now names its recoveries, and ends with their verdicts, by one more command at home that nobody waits for. So resets can afford a limit of 1.6 s.
+Copies of a recovery that has had its verdict get no rest. One whose phone has gone costs resets the whole limit, for two versions, or for up to 32 if a gateway replays it.
 
 **Test.** `resets_rest_at_a_recoverys_first_loss` in the kernel's `requests/tests/turns.rs`. The older test of a second loss now begins with a change, where it had a reset.
-`a_recovery_that_takes_a_second_to_use_its_rest_gets_the_key` is expected to fail.
+`a_recovery_that_takes_a_second_to_use_its_rest_gets_the_key` and `a_rest_ends_when_all_its_recoveries_have_their_verdicts_and_their_copies_get_no_other` failed before the second fix.
 
 **Review.** An independent tester found no wrong answer, in Rust or TypeScript. But the first form had *any* line rest. One replayed recovery then had 62 of 216 rival writes reach their deadline, where none had, and honest recoveries did the like on poor links.
 So only resets rest: `changes_in_line_do_not_rest_at_a_recoverys_first_loss`. The tester's scripts then gave 0 of 120 under the replay, and 9 of 300 on poor links, where the first form had 35 and the old code 8.

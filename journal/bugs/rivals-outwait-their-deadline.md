@@ -1,7 +1,5 @@
 # Calls that raced a write reached their deadline on slow disks
 
-**This is open in part:** see *What is left*.
-
 **How it showed.** Calls that raced a write on one account ended `unknown` after 10 s. No guess was lost, and no answer was wrong. Independent audits found it, and [their runs](../check-of-promises.md) are recorded.
 
 - In the scene `slow_disks` of `verification/faults`, every sync of a box's disk takes 400 ms more. An account with three writers finished a write each 3.2 s.
@@ -29,11 +27,11 @@ Two ways were weighed and not built. A settling could share its commit with the 
 - A write with a wrong password now puts its sealed record in the log too, as an enrollment that loses does, and spends the allowance of home and not of the nearest lane.
 - A recovery has two commits' time between one write's settling and the next one's fences, where it had three.
 
-**What is left.** Writes still run one at a time, since a write's phone must be heard after the one before it is settled. So at a second for a commit, the last of four writes that begin at once reaches its deadline.
-A write takes four commits if home holds a try that is not pardoned, as it may for good from an account's sixth wrong guess on.
+**Later,** [answers and turns came before the settling](../answer-before-settling.md), so four rivals take nine or ten commits, where they took twelve. Writes still run one at a time, so enough of them reach any deadline.
+A write takes one more if home holds a try that is not pardoned, as it may for good from an account's sixth wrong guess on.
 
 **Test.** `three_rival_changes_end_within_ten_commits` in the kernel's `requests/tests/turns.rs`, `a_write_that_is_being_compared_is_not_overtaken_by_one_that_comes_after_the_fence` beside it, and those in `writes.rs`.
-`four_rival_changes_end_within_ten_commits` is expected to fail.
+`four_rival_changes_end_within_ten_commits` failed before that.
 
 **Runs.** Those with fix 2 predate its undoing. All had 15 boxes, on 16 cores that other work shared, at a load of 85 to 270 for the machine's 32.
 

@@ -84,10 +84,11 @@ fn rare_batches() -> Vec<Vec<u8>> {
         // `Enact` of `Claimed`, and a `Dateline`.
         encode(&(5_u8, 3_u8, Tenure::default(), [1_u8; 32])),
         encode(&(10_u8, Some((60_u64, bearer.unwrap().issuer)), 600_u64)),
-        // `Wait`, for a place, for a rest and for an `open`.
+        // `Wait`, for a place, for a rest, for an `open` and to end a rest.
         encode(&(11_u8, account, 0_u8, write, false, true)),
-        encode(&(11_u8, account, 1_u8, 1_u8)),
+        encode(&(11_u8, account, 1_u8, write.0, 1_u8)),
         encode(&(11_u8, account, 2_u8, 2_u8)),
+        encode(&(11_u8, account, 3_u8, write.0)),
     ];
     let (seen, stamps) = ([Position::GENESIS; LOGS], [(ERA, 1_u8); LOGS]);
     let start = encode(&([0_u8; 8], 0_u8, seen, stamps, 1_u8));

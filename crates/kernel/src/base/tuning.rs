@@ -171,7 +171,8 @@ pub(crate) const CHARGES_PER_GENERATION: u32 = 7 << 17;
 
 /// How long a version is kept for the write whose turn it is: a phone's round trip and two commits, on slow links.
 pub(crate) const TURN_TICKS: u64 = 110;
-/// How long writes leave a version alone for a recovery: a round trip on a poor link, and as much again.
+/// How long writes leave a version alone for a recovery that does not come: a round trip on a poor link, and as much
+/// again. Resets, which let no queue build up, wait twice as long.
 pub(crate) const REST_TICKS: u64 = 40;
 /// A place is lost unless a copy of its `finish` comes this often.
 pub(crate) const PLACE_TICKS: u64 = 220;

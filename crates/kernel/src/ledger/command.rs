@@ -274,10 +274,12 @@ impl Rewrite {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Wait {
     Place(Place),
-    /// That writes rest after each version up to this one.
-    Rest(Version),
+    /// That writes rest for this recovery, after each version up to this one.
+    Rest(TryId, Version),
     /// A reset's `open` waits for this version.
     Open(Version),
+    /// This recovery has had its verdict.
+    EndRest(TryId),
 }
 
 /// All that a line knows of one `finish`.

@@ -17,6 +17,7 @@ use hushvault_protocol::Version;
 use super::Committed;
 use super::command::{Place, Wait, Write};
 use super::head::Head;
+use super::rests::Rest;
 use super::rulings::{Known, NoRecord};
 use crate::base::tuning::{
     MAX_IN_LINE, MAX_LINES, MAX_VERSIONS_BEHIND, PLACE_TICKS, REST_TICKS, TURN_TICKS,
@@ -35,13 +36,15 @@ struct Line {
     waiting: VecDeque<Waiter>,
     /// The first in line when the record in force took effect. The turn is its own for as long as it is kept.
     first: Option<Waiter>,
+    /// The latest version whose turn was not used.
+    lapsed: Version,
     /// The latest version that a reset's `open` has waited for.
     awaited: Version,
     /// The key and the version of the latest reset whose phone was still there after it had taken effect.
     outlived: Option<(TryId, Version)>,
-    /// Writes rest after each version up to this one.
-    rests_through: Version,
-    rests_until: u64,
+    rest: Rest,
+    /// More resets may be coming until then.
+    resets_until: u64,
     kept_until: u64,
 }
 
@@ -50,6 +53,10 @@ struct Waiter {
     id: TryId,
     key: Option<TryId>,
     kept_until: u64,
+    /// That of its latest `finish`.
+    version: Version,
+    /// That of the latest ticket that its turn, or another's lapse, has earned it.
+    called: Version,
     /// Its call was under way before this version took effect.
     before: Version,
 }
@@ -78,10 +85,8 @@ impl Lines {
         }
         self.edit(head, |line, now| match wait.1 {
             Wait::Place(place) => line.take_place(head, place, now),
-            Wait::Rest(version) if version > line.rests_through => {
-                (line.rests_through, line.rests_until) = (version, now + REST_TICKS);
-            }
-            Wait::Rest(_) => {}
+            Wait::Rest(id, through) => line.rest.ask(id, through, now),
+            Wait::EndRest(id) => line.rest.end(id),
             Wait::Open(version) => line.awaited = line.awaited.max(version),
         });
     }
@@ -89,15 +94,24 @@ impl Lines {
     /// This version has just been settled.
     pub(super) fn settled(&mut self, head: &Head, version: Version) {
         self.edit(head, |line, now| {
-            if version <= line.rests_through {
-                line.rests_until = now + REST_TICKS;
-            }
+            line.rest.settled(version, now);
             // A repeat that has heard `no_account` sends an old `finish`, which must count as before no erased record.
             if head.in_force().is_err() {
                 line.outlived = None;
             }
             line.next_turn(head, now);
         });
+    }
+
+    /// Once a turn has lapsed, all who wait get tickets.
+    pub(super) fn notice_a_lapse(&mut self, head: &Head) {
+        if let (Some(line), Ok(version)) = (self.of.get_mut(&head.account), head.in_force())
+            && line.first.is_some_and(|it| !it.is_kept(head, self.now))
+        {
+            line.lapsed = version;
+            line.waiting.retain(|it| it.kept_until > self.now);
+            (line.waiting.iter_mut()).for_each(|it| it.call(version, self.now));
+        }
     }
 
     fn edit(&mut self, head: &Head, edit: impl FnOnce(&mut Line, u64)) {
@@ -113,51 +127,92 @@ impl Lines {
         let Some(line) = self.of.get(&head.account) else {
             return Turn::Nobodys;
         };
-        let is_wrong = |id| matches!(head.comparable(id), Err(Known::Wrong { .. }));
         // Its own place may not have committed, or may have lapsed and been taken anew by a replay.
-        let is_overwritten =
-            |it: &Waiter| it.id == id && line.has_overwritten(&it.renewed_by(write));
+        let own = line.waiting.iter().find(|it| it.id == id);
+        let own = own.map(|it| it.renewed_by(write));
         match line.first {
-            _ if line.waiting.iter().any(is_overwritten) => Turn::Overwritten,
+            _ if own.is_some_and(|it| line.has_overwritten(&it)) => Turn::Overwritten,
             Some(first) if key.is_some() && first.key == key => Turn::Nobodys,
             Some(first) if first.id == id => Turn::Own,
-            Some(first) if first.kept_until > self.now && !is_wrong(first.id) => Turn::Others,
+            _ if own.is_some_and(|it| it.is_away()) => Turn::Nobodys,
+            Some(first) if first.is_kept(head, self.now) => Turn::Others,
             _ => Turn::Nobodys,
         }
     }
 
-    /// Whether other calls may be waiting to hear that the phone of the reset which made this version is still there.
-    pub fn awaits_word(&self, head: &Head, made: Version, id: TryId, key: TryId) -> bool {
+    /// Whether the next turn is this try's, and it may begin before the latest version is settled. That version may then
+    /// never be seen in force. So only every other one is followed, and whoever waits to read the record gets the next.
+    pub fn may_follow(&self, head: &Head, id: TryId) -> bool {
+        let version = head.latest_version();
         self.of.get(&head.account).is_some_and(|line| {
-            let waits = |it: &Waiter| it.key == Some(key) && !line.has_overwritten(it);
-            head.has_made(id, made)
-                && line.outlived != Some((key, made))
+            let next = line.next_in_line(head, self.now);
+            version.is_multiple_of(2)
+                && head.record.is_some()
+                // The losers of a race have yet to come back for their places.
+                && line.lapsed + 1 < version
+                && !line.rest.is_due_after(version)
+                && next.is_some_and(|at| line.waiting[at].id == id)
+        })
+    }
+
+    /// Whether other calls may be waiting to hear that the phone of the reset which made this version is still there.
+    pub fn awaits_word(&self, head: &Head, made: Version, key: Option<TryId>) -> bool {
+        let line = self.of.get(&head.account).zip(key);
+        line.is_some_and(|(line, key)| {
+            let waits = |it: &Waiter| {
+                it.key == Some(key) && !head.is_changing_by(it.id) && !line.has_overwritten(it)
+            };
+            line.outlived != Some((key, made))
                 && (line.awaited == made || line.waiting.iter().any(waits))
         })
     }
 
-    /// Whether resets are in line, and no other write. They share a turn, so a rest lets no queue build up.
-    pub fn has_only_resets_in_line(&self, account: AccountHash) -> bool {
-        self.of.get(&account).is_some_and(|line| {
-            let all = line.waiting.iter().chain(&line.first);
-            let mut kept = all.filter(|it| it.kept_until > self.now).peekable();
-            kept.peek().is_some() && kept.all(|it| it.key.is_some())
+    /// Whether the account has a line, with no try in it. Resets share a turn, so a rest lets no queue build up.
+    pub fn has_only_resets(&self, account: AccountHash) -> bool {
+        (self.of.get(&account)).is_some_and(|line| {
+            let mut all = line.waiting.iter().chain(&line.first);
+            line.resets_until > self.now
+                && all.all(|it| it.key.is_some() || it.is_away() || it.kept_until <= self.now)
         })
     }
 
-    /// Whether writes are leaving the record alone for a moment, for a recovery that has lost to them.
-    pub fn is_resting(&self, account: AccountHash) -> bool {
-        (self.of.get(&account)).is_some_and(|line| line.rests_until > self.now)
+    pub fn has_line(&self, account: AccountHash) -> bool {
+        self.of.contains_key(&account)
+    }
+
+    /// Whether this write must leave the record alone for a moment, for a recovery that has lost to others.
+    pub fn is_resting(&self, account: AccountHash, write: Write) -> bool {
+        let is_long = write.key.is_some() && self.has_only_resets(account);
+        let limit = if is_long { 2 * REST_TICKS } else { REST_TICKS };
+        let since = self.of.get(&account).and_then(|line| line.rest.since());
+        since.is_some_and(|since| since + limit > self.now)
     }
 }
 
 impl Waiter {
+    fn call(&mut self, version: Version, now: u64) {
+        if self.called < version {
+            (self.called, self.kept_until) = (version, now + PLACE_TICKS);
+        }
+    }
+
+    /// It has not answered that ticket. Its phone may have gone, or gone on under another id, and copies of its `finish`
+    /// may still come. So it keeps its place, but gets no turn.
+    fn is_away(&self) -> bool {
+        self.version < self.called
+    }
+
+    fn is_kept(&self, head: &Head, now: u64) -> bool {
+        self.kept_until > now && !head.tallies.has(self.id)
+    }
+
     /// A repeat has the id of the call that took the place, but began later. It may have another pepper or cost.
     fn renewed_by(self, write: Write) -> Self {
         let (before, key) = (self.before.max(write.earliest), write.key);
         Self {
             before,
             key,
+            version: self.version.max(write.version),
             ..self
         }
     }
@@ -166,14 +221,12 @@ impl Waiter {
 impl Line {
     fn take_place(&mut self, head: &Head, place: Place, now: u64) {
         let (write, latest) = (place.write, head.latest_version());
-        let is_first = |it: Waiter| it.id == write.id && it.key.is_none();
         let next = match head.comparable(write.id) {
             // Its phone has answered a ticket for the version that it made.
             Err(Known::Changed) if head.has_made(write.id, write.version) => {
                 return self.outlive(write);
             }
             _ if latest.saturating_sub(write.version) > MAX_VERSIONS_BEHIND => return,
-            Ok(_) if self.first.is_some_and(is_first) => return,
             Ok(_) => latest + 1,
             Err(Known::NoRecord(NoRecord::Unsettled(next))) => next,
             Err(_) => return,
@@ -184,17 +237,23 @@ impl Line {
         }
     }
 
+    fn next_in_line(&self, head: &Head, now: u64) -> Option<usize> {
+        self.waiting.iter().position(|it| {
+            let is_done = head.is_changing_by(it.id) || self.has_overwritten(it);
+            it.is_kept(head, now) && !it.is_away() && !is_done
+        })
+    }
+
     /// It follows every settling, so the head still lists any waiter that is done.
     fn next_turn(&mut self, head: &Head, now: u64) {
         (self.waiting).retain(|it| it.kept_until > now && head.comparable(it.id).is_ok());
-        let at = self.waiting.iter().position(|it| !self.has_overwritten(it));
+        let at = self.next_in_line(head, now);
         self.first = at.map(|at| Waiter {
             kept_until: now + TURN_TICKS,
             ..self.waiting[at]
         });
-        // A reset keeps its place, since it shares the turn, and may well lose.
-        if let Some(at) = at.filter(|at| self.waiting[*at].key.is_none()) {
-            self.waiting.remove(at);
+        if let Some(at) = at {
+            self.waiting[at].call(head.in_force().unwrap_or_default(), now);
         }
     }
 
@@ -214,7 +273,11 @@ impl Line {
     /// Each copy of a `finish` renews its place. `next` is the next version to take effect.
     fn admit(&mut self, place: Place, next: Version, now: u64) {
         let (write, kept_until) = (place.write, now + PLACE_TICKS);
-        self.waiting.retain(|waiter| waiter.kept_until > now);
+        if write.key.is_some() {
+            self.resets_until = kept_until;
+        }
+        let is_full = self.waiting.len() == MAX_IN_LINE;
+        (self.waiting).retain(|it| it.kept_until > now && !(is_full && it.is_away()));
         let mut at = self.waiting.iter().position(|it| it.id == write.id);
         if at.is_none() && self.waiting.len() < MAX_IN_LINE {
             at = Some(self.waiting.len());
@@ -222,6 +285,8 @@ impl Line {
                 id: write.id,
                 key: write.key,
                 kept_until,
+                version: write.version,
+                called: 0,
                 before: if place.has_waited {
                     write.version
                 } else {

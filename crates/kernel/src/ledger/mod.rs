@@ -29,6 +29,7 @@ pub(crate) mod oracle;
 pub(crate) mod origin;
 pub(crate) mod record;
 pub(crate) mod released;
+mod rests;
 pub(crate) mod rows;
 pub(crate) mod rule;
 pub(crate) mod rulings;
@@ -56,7 +57,7 @@ use self::history::Tip;
 use self::lanes::{Forgotten, Lanes};
 use self::last_tallies::{LastTallies, TallyPositions};
 use self::lines::Lines;
-use self::rulings::{Enrolling, Ruling};
+use self::rulings::{Enrolling, NoRecord::Unsettled, Ruling};
 use self::stamps::{Carried, Stamp, Stamps};
 pub(crate) use self::versions::Closure;
 use crate::base::LOGS;
@@ -211,6 +212,7 @@ impl Ledger {
         head: &mut Head,
         keys: &Keys,
     ) -> Option<Ruling> {
+        self.lines.notice_a_lapse(head);
         let proposed = command.proposed_record(keys);
         let (opens, proposed) = (proposed.is_some(), proposed.as_ref());
         match command.into_kind() {
@@ -232,6 +234,10 @@ impl Ledger {
                     }
                     false => Enrolling::Unreadable,
                 }));
+            }
+            // It was sent behind a settling that is lost or late.
+            CommittedCommand::Rewrite(it) if head.in_force() == Err(Unsettled(it.from)) => {
+                return Some(Ruling::Declined);
             }
             // An attempt and, if it is right, step 1. Two commands in a row would do just the same.
             CommittedCommand::Rewrite(it) => {

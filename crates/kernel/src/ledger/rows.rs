@@ -127,7 +127,7 @@ impl Ledger {
             .reduce(|old, new| HeadRules.mend(old, new).over(old))
     }
 
-    /// The record in force. `head` must have come from `stored` just now.
+    /// The latest record, settled or not. `head` must have come from `stored` just now.
     pub(crate) fn found(&self, head: &Head, stored: &Stored) -> Option<Box<Found>> {
         let segments::Record::Some(record) = self.row_from(stored)?.record else {
             return None;
@@ -137,7 +137,7 @@ impl Ledger {
             bytes: head.to_bytes().to_vec(),
         });
         Some(Box::new(Found {
-            version: head.in_force().ok()?,
+            version: head.record.filter(|_| !head.is_parked())?,
             record: postcard::from_bytes(record).ok()?,
             head: carried.unwrap_or_default(),
         }))

@@ -7,8 +7,8 @@
 //! 2. Every lane is *fenced*: it compares nothing more against an older version.
 //! 3. Once the tries that the lanes hold are tallied, the home log *settles* the change.
 //!
-//! The change takes effect at the third step. Between the first and the third no exchange begins and no answer
-//! shows the new record. So every comparison with the old record comes before, and is on the count, and every
+//! Until the third step nothing is compared with the new record, and reads wait. The write itself need not: see
+//! `requests::settling`. So every comparison with the old record comes before, and is on the count, and every
 //! comparison with the new one comes after. No step touches the count, or what a lane holds.
 //!
 //! A reset is such a change, which the backup key earns in place of the password. A deletion is a change to the
@@ -230,8 +230,12 @@ impl Head {
         matches!(self.maker(), Some(Maker::Change { by, .. }) if by == id)
     }
 
+    pub fn is_being_deleted(&self) -> bool {
+        self.maker() == Some(Maker::Deletion)
+    }
+
     /// Whether this is the last change to have taken effect, and this the version of its record.
-    pub(super) fn has_made(&self, id: TryId, version: Version) -> bool {
+    pub fn has_made(&self, id: TryId, version: Version) -> bool {
         let in_force = match self.maker() {
             Some(Maker::Change { from, .. }) => Some(from),
             _ => self.in_force().ok(),

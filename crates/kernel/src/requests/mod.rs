@@ -25,6 +25,7 @@ mod moving;
 mod reading;
 mod refilling;
 mod resetting;
+mod settling;
 mod tallying;
 #[cfg(test)]
 mod tests;
@@ -261,7 +262,7 @@ impl<'a> Scene<'a> {
         })
     }
 
-    /// A decision that brings the record in force.
+    /// A decision that brings the latest record.
     fn with_record(&self, decide: impl FnOnce(Box<Found>) -> Decision) -> Decision {
         let found = self.home().found(&self.head, &self.stored);
         found.map_or(Decision::Hint(Hint::GaveUp), decide)
@@ -480,6 +481,12 @@ impl Requests {
     fn go_on(&mut self, scene: &mut Scene, mut request: Request, since: Duration, next: Next) {
         let (request_id, account, home) =
             (scene.request_id, request.account, request.account.home());
+        let next = match next {
+            Next::Settle(version) => {
+                (scene.ahead_of_settling(&request.operation, version)).unwrap_or(next)
+            }
+            _ => next,
+        };
         request.has_asked = scene.has_asked;
         self.queued.remove(&request_id);
         self.fencing.remove(&request_id);

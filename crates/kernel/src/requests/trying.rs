@@ -30,6 +30,9 @@ impl Trying {
         {
             return Next::Reply(Decision::Answer(Answer::AllowanceSpent));
         }
+        if let Some(next) = scene.follow_the_settling(self) {
+            return next;
+        }
         // A write is compared before it waits, if it still can be, so that a typo need not wait for its turn.
         let is_judged = is_judged(scene.logs, &scene.head, &self.attempt);
         if is_judged && let Some(next) = self.turn(scene) {
@@ -49,6 +52,7 @@ impl Trying {
         }
         if let Ruling::Held = ruling {
             copy_ahead(scene.cx, scene.logs, &scene.head, self.attempt.try_id);
+            scene.end_the_rest(&self.attempt);
         }
         match (ruling, &self.successor) {
             (Ruling::Right(matched), None) => Next::CatchUp { lane: log, matched },
@@ -83,6 +87,9 @@ impl Trying {
             })
         };
         let reviewed = scene.head.review_until_settled(&self.attempt);
+        if reviewed.is_ok() {
+            scene.end_the_rest(&self.attempt);
+        }
         reviewed.map_or_else(|known| self.turn(scene).unwrap_or(known.into()), right)
     }
 

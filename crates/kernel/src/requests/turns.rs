@@ -24,7 +24,7 @@ impl Scene<'_> {
         let (lines, head) = (&self.home().lines, &self.head);
         head.review(write.version, write.id).is_ok()
             && (self.goes_first || lines.turn(head, write) != Turn::Others)
-            && !lines.is_resting(head.account)
+            && !lines.is_resting(head.account, write)
     }
 
     /// What a write against this version does next, if the line has a say in that.
@@ -59,7 +59,8 @@ impl Scene<'_> {
             (Err(Known::Superseded), Some(_), _) => {}
             (Err(Known::Changed), Some(next), _)
                 if next < MAX_VERSION - 1
-                    && key.is_some_and(|key| lines.awaits_word(head, next, id, key)) =>
+                    && head.has_made(id, next)
+                    && lines.awaits_word(head, next, key) =>
             {
                 return self.next_ticket(false);
             }
@@ -70,10 +71,10 @@ impl Scene<'_> {
             return Some(Next::Queue);
         }
         let place = self.ask_for_place(write);
-        Some(self.propose_at_home(place))
+        Some(self.propose_at_home(Command::Wait((self.account, place))))
     }
 
-    fn next_ticket(&self, has_turn: bool) -> Option<Next> {
+    pub(super) fn next_ticket(&self, has_turn: bool) -> Option<Next> {
         let next = self.with_record(|at| Decision::Next { at, has_turn });
         Some(Next::Reply(next))
     }
@@ -81,10 +82,15 @@ impl Scene<'_> {
     /// Nobody waits for this.
     pub(super) fn take_place(&mut self, write: Write) {
         let place = self.ask_for_place(write);
-        (self.logs[self.account.home()].proposer).commit_with(self.cx, None, (place, &self.head));
+        self.tell_the_line(place);
     }
 
-    fn ask_for_place(&mut self, write: Write) -> Command {
+    fn tell_the_line(&mut self, wait: Wait) {
+        let command = (Command::Wait((self.account, wait)), &self.head);
+        (self.logs[self.account.home()].proposer).commit_with(self.cx, None, command);
+    }
+
+    fn ask_for_place(&mut self, write: Write) -> Wait {
         let had_turn = self.goes_first || self.home().lines.turn(&self.head, write) == Turn::Own;
         let place = Place {
             write,
@@ -92,31 +98,36 @@ impl Scene<'_> {
             has_waited: self.has_waited,
         };
         self.has_asked = true;
-        Command::Wait((self.account, Wait::Place(place)))
+        Wait::Place(place)
     }
 
     /// Writes rest for a recovery that loses twice, which gets the next ticket at once. Resets rest at its first loss too,
     /// since they would only overtake it again. It needs no place, since any number of recoveries can share a version.
     pub(super) fn ahead_of_writes(&mut self, attempt: &Attempt) -> Option<Next> {
         let (head, account) = (&self.head, self.account);
-        let is_due = self.goes_first || self.home().lines.has_only_resets_in_line(account);
+        let is_due = self.goes_first || self.home().lines.has_only_resets(account);
         if !is_due || !is_judged(self.logs, head, attempt) {
             return None;
         }
         let review = head.review(attempt.version, attempt.try_id);
-        let (next, rests_through) = match (review, head.in_force()) {
-            // The next write may be on its way already.
-            (Err(Known::Superseded), Ok(next)) => (Some(next), next + 1),
+        let (next, latest) = match (review, head.in_force()) {
+            (Err(Known::Superseded), Ok(next)) => (Some(next), next),
             (Err(Known::NoRecord(NoRecord::Unsettled(version))), _) => (None, version),
             _ => return None,
         };
-        if is_just_behind(attempt.version, rests_through)
-            && !std::mem::replace(&mut self.has_asked, true)
+        if is_just_behind(attempt.version, latest) && !std::mem::replace(&mut self.has_asked, true)
         {
-            let rest = Command::Wait((account, Wait::Rest(rests_through)));
-            (self.logs[account.home()].proposer).commit_with(self.cx, None, (rest, head));
+            // The next write may be on its way already.
+            self.tell_the_line(Wait::Rest(attempt.try_id, latest + 1));
         }
         next.filter(|next| self.goes_first && *next > attempt.version)?;
         self.next_ticket(false)
+    }
+
+    /// A recovery has its verdict. Only one that has lost before can have asked for a rest.
+    pub(super) fn end_the_rest(&mut self, attempt: &Attempt) {
+        if self.goes_first && self.home().lines.has_line(self.account) {
+            self.tell_the_line(Wait::EndRest(attempt.try_id));
+        }
     }
 }

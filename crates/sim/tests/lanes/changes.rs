@@ -19,6 +19,8 @@ const EACH_CHANGE_ONCE: &str = "a try changes the record at most once";
 const REPLACED_KEY_IS_DEAD: &str = "a key that was replaced resets nothing";
 const DELETED_IS_DEAD: &str =
     "every guess is tallied before a deletion is acknowledged, and nothing is compared after";
+const ANSWER_STANDS: &str =
+    "once a change could be settled, no guess lacks its tally, and no older record is compared";
 
 type Password = char;
 type Version = usize;
@@ -212,6 +214,11 @@ impl Changes {
         hasty || home.awaited_fence().is_some_and(fenced)
     }
 
+    /// A flaw would break that first, and so hide what it is meant to break.
+    fn may_be_answered(&self, world: &World) -> bool {
+        self.flaw.is_none() && !self.is_locked(&world.home) && self.may_settle(world)
+    }
+
     fn judge(&self, world: &mut World, id: Id, version: Version, lane: usize) {
         let fenced =
             world.home.in_lanes[version] < world.lanes[lane].fence && !self.has(Flaw::NoFence);
@@ -224,6 +231,7 @@ impl Changes {
         world.require(EARLIER_GUESSES_SHOW, world.wrong.iter().all(shown));
         world.require(OLD_RECORD_IS_DEAD, version >= world.home.in_force().len());
         world.require(DELETED_IS_DEAD, world.home.deletion != Deletion::Settled);
+        world.require(ANSWER_STANDS, !self.may_be_answered(world));
         let (typed, new) = TRIES[usize::from(id)];
         if typed != world.home.password(version) {
             world.lanes[lane].hold(id);
@@ -283,6 +291,8 @@ impl Changes {
             }
         }
         let charged: BTreeSet<Id> = world.wrong.iter().map(|(id, _)| *id).collect();
+        let are_tallied = charged.len() == world.home.tallies.len();
+        world.require(ANSWER_STANDS, are_tallied || !self.may_be_answered(world));
         world.require(WITHIN_THE_LIMIT, charged.len() <= self.scope.limit.into());
         world.require(
             RETRIES_ARE_FREE,
@@ -396,6 +406,9 @@ impl Model for Changes {
             }),
             Property::<Self>::always(REPLACED_KEY_IS_DEAD, |_, world| {
                 world.broken != Some(REPLACED_KEY_IS_DEAD)
+            }),
+            Property::<Self>::always(ANSWER_STANDS, |_, world| {
+                world.broken != Some(ANSWER_STANDS)
             }),
             Property::<Self>::always(DELETED_IS_DEAD, |_, world| {
                 world.broken != Some(DELETED_IS_DEAD)

@@ -13,6 +13,7 @@ use super::rollback::milestone;
 use super::*;
 use crate::calls::Precedence;
 use crate::ledger::rulings::Known;
+use crate::requests::lanes::is_fenced;
 
 const TICKS: u64 = 48;
 
@@ -90,7 +91,14 @@ impl Story {
         self.bench.commit_everywhere_and_tick();
         for (id, phone) in self.phones.iter_mut().enumerate() {
             let home = &self.bench.logs[HOME].ledger;
-            if home.comparable(account(), TryId([id as u8; _])) == Err(Known::Changed)
+            let id = TryId([id as u8; _]);
+            // It takes effect once every lane is fenced.
+            let is_fenced = is_fenced(
+                &self.bench.logs,
+                milestone(self.records.len() as Version + 1),
+            );
+            if (home.comparable(account(), id) == Err(Known::Changed)
+                || is_fenced && self.bench.head().is_changing_by(id))
                 && !std::mem::replace(&mut phone.is_stored, true)
             {
                 self.records.push(phone.writes);

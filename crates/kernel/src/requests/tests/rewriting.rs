@@ -61,6 +61,25 @@ fn a_reset_that_waits_gets_the_next_record_as_soon_as_any_box_has_settled_it() {
 }
 
 #[test]
+fn a_try_whose_ticket_is_ahead_of_this_box_is_answered_only_after_a_commit_of_its_own() {
+    let mut bench = Bench::enrolled();
+    bench.hear_reset(1, 1);
+    bench.request(bench.writing(2, RIGHT));
+    let later = [
+        Command::Settle(milestone(2)),
+        Command::Change(bench.reset(2, RIGHT)),
+    ];
+    for command in later {
+        bench.logs[HOME].ledger.assume(command, &bench.cx.keys);
+    }
+    assert!(bench.hear(HOME, Command::Settle(milestone(3))).is_none());
+    assert!(matches!(
+        bench.commit(HOME),
+        Some(Decision::Answer(Answer::Changed))
+    ));
+}
+
+#[test]
 fn a_right_try_that_comes_before_the_fence_gets_its_key() {
     for is_placed_first in [true, false] {
         let mut bench = Bench::enrolled();

@@ -145,5 +145,6 @@ fn a_fence_that_a_rollback_has_left_is_reported_with_no_request_and_then_forgott
     bench.tidy_up();
     assert_eq!(guesses_left(bench.serve(trying(RIGHT))), Some(10));
     bench.serve(bench.resetting(1));
+    bench.commit(HOME);
     assert_eq!(bench.head().in_force(), Ok(4));
 }

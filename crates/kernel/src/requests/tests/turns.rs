@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::rollback::milestone;
 use super::*;
 use crate::base::tuning::{MAX_VERSIONS_BEHIND, PLACE_TICKS, REST_TICKS, TURN_TICKS};
-use crate::ledger::command::{Place, Successor, Wait, Write};
+use crate::ledger::command::{Deletion, Place, Successor, Wait, Write};
 use crate::ledger::rulings::Known;
 
 #[derive(Debug, PartialEq)]
@@ -172,6 +172,21 @@ fn a_turn_that_nobody_takes_lapses_for_all_at_once_and_its_write_never_happens()
 }
 
 #[test]
+fn a_late_copy_of_a_finish_that_has_had_its_turn_gets_a_ticket_but_no_second_turn() {
+    let mut phones = Phones::new();
+    (1..=3).for_each(|phone| phones.change(phone, 1, false));
+    assert_eq!(phones.run(ROUND), [(1, Changed), (2, Ticket(2, true))]);
+    // Phone 2 takes its turn under another id.
+    phones.change(12, 2, true);
+    assert_eq!(phones.run(ROUND), [(3, Ticket(3, true)), (12, Changed)]);
+    phones.change(2, 1, false);
+    phones.change(4, 3, false);
+    assert_eq!(phones.run(ROUND), [(2, Ticket(3, false))]);
+    phones.change(3, 3, true);
+    assert_eq!(phones.run(ROUND), [(3, Changed), (4, Ticket(4, true))]);
+}
+
+#[test]
 fn a_wrong_write_that_can_still_be_compared_does_not_wait_for_its_turn() {
     let mut phones = Phones::new();
     (1..=2).for_each(|phone| phones.change(phone, 1, false));
@@ -184,10 +199,10 @@ fn a_wrong_write_that_can_still_be_compared_does_not_wait_for_its_turn() {
 fn a_write_that_comes_after_the_fence_waits_and_a_wrong_one_ends_its_turn() {
     let mut phones = Phones::new();
     phones.reset(1, 1, 7);
-    phones.run(2);
+    assert_eq!(phones.run(2), [(1, Changed)]);
     phones.change(0, 1, false);
     phones.change(2, 1, false);
-    assert_eq!(phones.run(ROUND), [(0, Ticket(2, true)), (1, Changed)]);
+    assert_eq!(phones.run(ROUND), [(0, Ticket(2, true))]);
     assert_eq!(phones.bench.head().guesses_left(), 10);
     phones.change(0, 2, true);
     assert_eq!(phones.run(ROUND), [(0, Wrong), (2, Ticket(2, false))]);
@@ -223,13 +238,10 @@ fn a_finish_that_is_replayed_long_after_holds_up_nobody() {
 fn writes_rest_for_a_recovery_that_loses_twice_but_only_so_long() {
     let mut phones = Phones::new();
     phones.change(1, 1, false);
-    phones.run(2);
+    assert_eq!(phones.run(2), [(1, Changed)]);
     phones.recover(2, 1, false);
     phones.recover(3, 1, true);
-    assert_eq!(
-        phones.run(4),
-        [(1, Changed), (2, Again), (3, Ticket(2, false))]
-    );
+    assert_eq!(phones.run(4), [(2, Again), (3, Ticket(2, false))]);
     phones.reset(4, 2, 7);
     assert_eq!(phones.run(REST_TICKS - ROUND), []);
     phones.recover(3, 2, true);
@@ -246,12 +258,46 @@ fn writes_rest_for_a_recovery_that_loses_twice_but_only_so_long() {
 fn resets_rest_at_a_recoverys_first_loss() {
     let mut phones = Phones::new();
     phones.reset(1, 1, 7);
-    phones.run(2);
+    assert_eq!(phones.run(2), [(1, Changed)]);
     phones.recover(2, 1, false);
-    assert_eq!(phones.run(4), [(1, Changed), (2, Again)]);
+    assert_eq!(phones.run(4), [(2, Again)]);
     phones.reset(3, 2, 7);
-    assert_eq!(phones.run(REST_TICKS - ROUND), []);
+    assert_eq!(phones.run(2 * REST_TICKS - ROUND), []);
     assert_eq!(phones.run(2 * ROUND), [(3, Changed)]);
+}
+
+#[test]
+fn a_rest_ends_when_all_its_recoveries_have_their_verdicts_and_their_copies_get_no_other() {
+    let mut phones = Phones::new();
+    phones.reset(1, 1, 7);
+    phones.run(ROUND);
+    phones.recover(0, 1, false);
+    phones.recover(2, 1, false);
+    assert_eq!(phones.run(1), [(0, Again), (2, Again)]);
+    phones.reset(3, 2, 7);
+    phones.recover(0, 2, true);
+    assert_eq!(phones.run(ROUND), [(0, Wrong)]);
+    phones.recover(2, 2, true);
+    assert_eq!(phones.run(ROUND), [(2, Key), (3, Changed)]);
+    phones.recover(2, 2, true);
+    phones.run(1);
+    phones.reset(4, 3, 7);
+    assert_eq!(phones.run(ROUND), [(4, Changed)]);
+}
+
+/// See journal/bugs/abandoned-places-jam-the-line.md.
+#[test]
+fn places_that_are_left_behind_when_a_turn_lapses_get_no_turns() {
+    let mut phones = Phones::new();
+    (1..=5).for_each(|phone| phones.change(phone, 1, false));
+    phones.run(TURN_TICKS + ROUND);
+    // Phone 2 has gone, and phones 3 and 4 go on under other ids. Phone 5 has kept its place ahead of those.
+    for phone in [13, 14, 5] {
+        phones.change(phone, 2, false);
+    }
+    assert_eq!(phones.run(ROUND), [(5, Ticket(3, true)), (13, Changed)]);
+    phones.change(5, 3, true);
+    assert_eq!(phones.run(ROUND), [(5, Changed), (14, Ticket(4, true))]);
 }
 
 /// It may be a replay, and every write in line would wait for every rest.
@@ -260,12 +306,9 @@ fn changes_in_line_do_not_rest_at_a_recoverys_first_loss() {
     let mut phones = Phones::new();
     phones.reset(1, 1, 7);
     phones.change(2, 1, false);
-    phones.run(2);
+    assert_eq!(phones.run(2), [(1, Changed), (2, Ticket(2, true))]);
     phones.recover(3, 1, false);
-    assert_eq!(
-        phones.run(ROUND),
-        [(1, Changed), (2, Ticket(2, true)), (3, Again)]
-    );
+    assert_eq!(phones.run(ROUND), [(3, Again)]);
     phones.change(2, 2, true);
     assert_eq!(phones.run(ROUND), [(2, Changed)]);
 }
@@ -455,31 +498,40 @@ fn commits_for(rivals: u8) -> u64 {
 }
 
 #[test]
+fn a_write_that_waits_behind_a_deletion_hears_of_that_and_gets_no_turn() {
+    let mut bench = Bench::enrolled();
+    bench.hear(HOME, Command::Change(bench.reset(1, 1)));
+    bench.request(bench.writing(1, RIGHT));
+    bench.apply(HOME);
+    bench.hear(HOME, Command::Delete(Deletion(account())));
+    let outcome = (0..4 * LOGS).find_map(|log| bench.commit(log % LOGS));
+    assert!(matches!(outcome, Some(Decision::Answer(Answer::Locked))));
+}
+
+#[test]
 fn three_rival_changes_end_within_ten_commits() {
     assert!(commits_for(3) <= 10);
 }
 
 /// See journal/bugs/rivals-outwait-their-deadline.md.
 #[test]
-#[should_panic(expected = "known issue")]
 fn four_rival_changes_end_within_ten_commits() {
     assert!(
         commits_for(4) <= 10,
-        "known issue: at a second for a commit, the last one outwaits its phone"
+        "at a second for a commit, the last one outwaits its phone"
     );
 }
 
 /// See journal/bugs/recoveries-lose-to-resets.md.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_recovery_that_takes_a_second_to_use_its_rest_gets_the_key() {
     let mut phones = Phones::new();
     phones.reset(1, 1, 7);
-    phones.run(2);
+    assert_eq!(phones.run(2), [(1, Changed)]);
     phones.recover(2, 1, false);
-    assert_eq!(phones.run(4), [(1, Changed), (2, Again)]);
+    assert_eq!(phones.run(4), [(2, Again)]);
     phones.reset(3, 2, 7);
     phones.run(REST_TICKS * 5 / 4);
     phones.recover(2, 2, true);
-    assert!(phones.run(ROUND).contains(&(2, Key)), "known issue");
+    assert!(phones.run(ROUND).contains(&(2, Key)));
 }

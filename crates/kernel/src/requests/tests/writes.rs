@@ -2,6 +2,7 @@
 
 use super::rollback::milestone;
 use super::*;
+use crate::ledger::command::Rewrite;
 use crate::ledger::rulings::NoRecord;
 
 impl Bench {
@@ -30,8 +31,50 @@ fn a_right_write_takes_step_one_in_the_commit_that_judges_it() {
     bench.request(bench.writing(1, RIGHT));
     bench.commit(HOME);
     assert_eq!(bench.version(), Err(NoRecord::Unsettled(2)));
+    assert!((0..LOGS - 1).all(|lane| bench.commit(lane).is_none()));
+    assert!(is_changed(bench.commit(LOGS - 1)));
+    bench.commit(HOME);
+    assert_eq!(bench.version(), Ok(2));
+}
+
+#[test]
+fn a_write_that_is_fenced_is_not_acknowledged_while_a_lane_holds_the_tenth_guess() {
+    let mut bench = Bench::enrolled();
+    (1..=9).for_each(|number| drop(bench.serve(trying(number))));
+    bench.request(trying(10));
+    bench.requests = Requests::default();
+    (0..LOGS).for_each(|lane| bench.apply(lane));
+    assert_eq!(bench.head().guesses_left(), 1);
+    let outcome = bench.serve(bench.resetting(1));
+    assert!(matches!(outcome, Decision::Answer(Answer::Locked)));
+}
+
+#[test]
+fn nor_by_a_box_that_has_seen_less_of_home_than_a_lane_has() {
+    let mut bench = Bench::enrolled();
+    bench.request(bench.resetting(1));
+    bench.commit(HOME);
+    let mut seen = bench.cx.seen;
+    seen[HOME].index += 2;
+    (bench.logs[HOME + 1].ledger).begin_batch(seen, Default::default());
     assert!((0..LOGS).all(|lane| bench.commit(lane).is_none()));
     assert!(is_changed(bench.commit(HOME)));
+}
+
+#[test]
+fn a_write_that_overtakes_the_settling_before_it_is_not_compared() {
+    let mut bench = Bench::enrolled();
+    bench.hear(HOME, Command::Change(bench.reset(1, 1)));
+    let Operation::Try(it) = bench.writing(2, 2) else {
+        unreachable!()
+    };
+    let rewrite = Rewrite {
+        attempt: it.attempt,
+        from: 2,
+        successor: it.successor.unwrap(),
+    };
+    bench.commit_alone(HOME, Command::Rewrite(rewrite.into()));
+    assert!(bench.logs[HOME].ledger.lane_view(account()).held.is_none());
 }
 
 #[test]
