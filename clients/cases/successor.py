@@ -47,7 +47,7 @@ def a_move_takes_the_key_and_the_count_to_the_successor(stage: Stage) -> None:
 @case
 def a_new_phone_finishes_a_move_that_was_cut_off_before_the_successor_heard_of_it(stage: Stage) -> None:
     enroll_in_the_old(stage)
-    for scope in ("recover erase", "recover enroll"):
+    for scope in ("recover move", "enroll recover change erase reset"):
         new_phone(stage, scope=scope)
         stage.expect("denied", "move", PASSWORD)
     relay = stage.relay()
@@ -84,3 +84,26 @@ def a_new_name_enrolls_in_the_successor_alone(stage: Stage) -> None:
     credentials = ",".join(fleet.credentials(stage.name) for fleet in (stage.fleet, stage.other))
     stage.new_phone({**stage.fleet.file, "predecessor": gone}, credentials)
     stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+
+
+@case
+def a_strangers_record_that_comes_and_goes_in_the_successor_resets_no_count(stage: Stage) -> None:
+    enroll_in_the_old(stage)
+    same(stage.other.rust("recover", stage.name, password=TYPO, deadline_ms=60_000), "wrong 9")
+    same(stage.other.rust("erase", stage.name, password=PASSWORD, deadline_ms=60_000), "erased")
+    same(stage.fleet.rust("enroll", stage.name, password=NEW_PASSWORD, key="11" * 32), "enrolled 10")
+    new_phone(stage)
+    stage.expect("exists", "enroll", PASSWORD, stage.key)
+    same(stage.fleet.rust("erase", stage.name, password=NEW_PASSWORD), "erased")
+    stage.expect("enrolled 9", "enroll", PASSWORD, stage.key)
+
+
+@case
+def a_name_that_has_left_with_no_record_and_not_arrived_is_deleted(stage: Stage) -> None:
+    credentials = [stage.fleet.credentials(stage.name, "--scope", "status"), stage.other.credentials(stage.name)]
+    stage.new_phone({**stage.fleet.file, "predecessor": stage.other.file}, ",".join(credentials))
+    stage.expect("no_account", "enroll", PASSWORD, stage.key)
+    same(stage.other.rust("status", stage.name), "invalid")
+    new_phone(stage, scope="delete")
+    stage.expect("locked", "delete")
+    stage.expect("locked", "status")

@@ -30,6 +30,12 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Moving a box left its chip behind](moved-box-leaves-its-chip.md)
 - [After a rollback of some logs, accounts answered no try](uneven-rollback.md)
 - [The old fleet said `locked` of an account that had moved](deleted-after-leaving.md)
+- [A move with a wrong root in the app's file lost the key](wrong-root-loses-the-key.md)
+- [A token that could only enroll destroyed a key in mid-move, with no event](parked-copy-is-evicted.md) \*
+- [A stranger's record in the successor gave an erased name ten new guesses](stranger-resets-a-count.md)
+- [A sign-in could end a name beyond deletion, in a fleet with no successor](sign-in-sends-a-name-nowhere.md)
+- [A deletion said `no_account` of a name between two fleets](deletion-misses-a-name-between-fleets.md)
+- [A recovery of a later key had the id of an earlier event](recovery-hides-behind-an-earlier-one.md)
 - [A tenth wrong guess stayed off the count](tenth-guess-untallied.md)
 - [A lane read one row for ever, and a wrong try stayed off the count](forgetting-never-ends.md)
 - [A quiet box kept erased records in its journal](journal-keeps-erased-records.md)

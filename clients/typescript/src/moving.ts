@@ -22,7 +22,7 @@ const EVICTED =
 const UNSPELLABLE = "a new record cannot have this password; change it, and then move";
 
 /** A number is the record's version in the old fleet. For `nowhere`, that fleet will say whether the name is locked. */
-type Place = number | "nowhere" | "new";
+type Place = number | "nowhere" | "new" | "taken";
 type Heard = Whereabouts | { is: "locked" };
 /** Makes a call in `Moving.session`. */
 type Here = () => Promise<Outcome>;
@@ -63,8 +63,12 @@ export class Moving {
       const outcome = await here();
       if (!isGone(outcome)) return outcome;
     }
-    const place = await this.#locate(name === "enroll", signal);
-    if (typeof place === "number" && name === "enroll") return { result: "exists" };
+    const place = await this.#locate(name === "enroll", signal).catch((stop: unknown) => {
+      if (name !== "delete" || toFailure(stop).result !== "no_account") throw stop;
+      // The name has left with no record, and an enrollment may be on its way.
+      return this.#visitTheNew();
+    });
+    if (place === "taken" || (typeof place === "number" && name === "enroll")) return { result: "exists" };
     const outcome = await here();
     // A copy of the record may be parked.
     if (name === "delete" && place !== "new" && outcome.result === "locked") {
@@ -151,7 +155,8 @@ export class Moving {
       if (first?.is === "arrived") return this.#settleIn("new");
       let old = await fromOld;
       if (old.is === "here") return this.#settleIn(old.version);
-      if ((await fromNew).is !== "vacant" && old.is === "vacant") return this.#settleIn("new");
+      if ((await fromNew).is !== "vacant" && old.is === "vacant")
+        return enrolls && (await fromNew).is === "here" ? "taken" : this.#visitTheNew();
       if (old.is === "vacant" && enrolls) {
         const to = destination(this.next.owner.fleet);
         old = await this.#step(this.old, { step: "leave", version: old.version, to }, signal);
@@ -171,6 +176,12 @@ export class Moving {
       throw new Stop({ result: "no_account" });
     if (is !== "arrived" && is !== "left" && is !== "locked") throw invalid(EVICTED);
     return this.#settleIn("new");
+  }
+
+  /** For one call only, since the name's count has not arrived. */
+  #visitTheNew(): Place {
+    [this.session, this.#isLocated] = [this.next, false];
+    return "new";
   }
 
   #settleIn(place: Place): Place {

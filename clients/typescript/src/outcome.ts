@@ -69,7 +69,7 @@ const DENIALS: Record<Denial, string> = {
   early: "the token is not valid yet; check the account service's clock",
   long_lived: "the token expires more than 24 hours from now; issue shorter ones",
   bad_scope:
-    "a scope must list some of status, enroll, recover, change, erase, reset and delete, with one space between them",
+    "a scope must list some of status, enroll, recover, change, erase, reset, delete and move, with one space between them",
   out_of_scope: "the token's scope does not allow this call; get one that does from the account service",
 };
 
@@ -83,7 +83,7 @@ const OBJECTIONS: Record<Objection, string> = {
   other_key: "this is not the backup key that the account holds",
   pepper_check: "a record needs a pepper check if the fleet has a pepper, and only then; update the app",
   moved: "this account has moved to another fleet; update the app",
-  voucher: "the voucher is not the predecessor's; check the fleet file",
+  voucher: "the predecessor's root or voucher is false; check the fleet file",
 };
 
 /** An app that logs its outcomes, with Node's `console.log` or as JSON, must not log the backup key. */

@@ -15,7 +15,7 @@ pub struct Args {
     /// The fleet's folder.
     #[arg(long)]
     dir: PathBuf,
-    /// Allow only some of status, enroll, recover, change, erase, reset and delete, separated by commas.
+    /// Allow only some of status, enroll, recover, change, erase, reset, delete and move, separated by commas.
     #[arg(long, value_name = "WORDS")]
     scope: Option<String>,
     /// The account's name.

@@ -115,6 +115,7 @@ type Half = [u8; 16];
 
 pub struct Keys {
     seed: Seed,
+    root: PublicKey,
     founding: InForce,
     accounts: Zeroizing<[u8; 32]>,
     tries: Zeroizing<[u8; 32]>,
@@ -134,7 +135,8 @@ impl Keys {
     pub fn new(membership: &Membership) -> Self {
         let seed = membership.seed.clone();
         let root = SigningKey::from_bytes(&derive(ROOT, &seed)).verifying_key();
-        let fleet = fleet_id(&PublicKey(root.to_bytes()), &membership.charter);
+        let root = PublicKey(root.to_bytes());
+        let fleet = fleet_id(&root, &membership.charter);
         // Test fleets share one seed, and even they must not take each other's tickets.
         let tickets = blake3::keyed_hash(&derive("hushvault 2 tickets", &seed), &fleet.0);
         Self {
@@ -155,6 +157,7 @@ impl Keys {
             first_epoch: EpochKey::new(*derive("hushvault 1 first epoch", &seed)),
             keyring: SharedKeyring::default(),
             seed,
+            root,
         }
     }
 
@@ -191,6 +194,11 @@ impl Keys {
     /// What phones seal their calls to.
     pub fn public_key(&self) -> FleetKey {
         self.envelopes.public_key()
+    }
+
+    /// Whether it names this fleet, with a root that will sign none of its vouchers.
+    pub(crate) fn is_misnamed_by(&self, from: &Predecessor) -> bool {
+        from.fleet == self.fleet() && from.root.0 != self.root.0
     }
 
     /// The Ed25519 seed of the root, which signs for the whole fleet.

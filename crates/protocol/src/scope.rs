@@ -19,8 +19,9 @@ const CHANGE: u8 = 4;
 const ERASE: u8 = 8;
 const RESET: u8 = 16;
 const DELETE: u8 = 32;
+const MOVE: u8 = 64;
 
-const WORDS: [(&str, u8); 7] = [
+const WORDS: [(&str, u8); 8] = [
     ("status", 0),
     ("enroll", ENROLL),
     ("recover", RECOVER),
@@ -28,11 +29,12 @@ const WORDS: [(&str, u8); 7] = [
     ("erase", ERASE),
     ("reset", RESET),
     ("delete", DELETE),
+    ("move", MOVE),
 ];
 
 impl Scope {
     /// Of a token without the claim.
-    pub const ALL: Self = Self(ENROLL | RECOVER | CHANGE | ERASE | RESET | DELETE);
+    pub const ALL: Self = Self(ENROLL | RECOVER | CHANGE | ERASE | RESET | DELETE | MOVE);
 
     /// Whether it allows any call that involves a password, and so the pepper.
     pub fn needs_the_pepper(self) -> bool {
@@ -62,13 +64,12 @@ impl Scope {
             Finish::Enroll(_) => ENROLL,
             Finish::Reset(_) => RESET,
             Finish::Delete => DELETE,
-            Finish::Move(
-                _,
-                Move::Leave {
-                    secret: Some(_), ..
-                },
-            ) => ERASE,
-            Finish::Move(_, Move::Park { .. } | Move::Leave { .. }) => ENROLL,
+            Finish::Move(_, Move::Leave { secret: None, .. }) if !self.may_enroll() => {
+                return false;
+            }
+            // No box can check where to, and a name that has left is beyond deletion.
+            Finish::Move(_, Move::Leave { .. }) => MOVE,
+            Finish::Move(_, Move::Park { .. }) => ENROLL,
             // Any call finishes a move that was cut off. A count that comes with no record also needs `may_enroll`.
             Finish::Move(_, Move::Arrive { .. }) => return true,
         })
@@ -76,6 +77,11 @@ impl Scope {
 
     pub fn may_enroll(self) -> bool {
         self.has_any(ENROLL)
+    }
+
+    /// A parked record may be a key's only copy. So only a token that could lock the account may put another in its place.
+    pub fn may_evict(self) -> bool {
+        self.has_any(RECOVER | CHANGE | ERASE | DELETE)
     }
 
     fn has_any(self, operations: u8) -> bool {

@@ -79,7 +79,7 @@ pub enum Denial {
     #[error("the token expires more than 24 hours from now; issue shorter ones")]
     LongLived,
     #[error(
-        "a scope must list some of status, enroll, recover, change, erase, reset and delete, with one space between them"
+        "a scope must list some of status, enroll, recover, change, erase, reset, delete and move, with one space between them"
     )]
     BadScope,
     #[error(

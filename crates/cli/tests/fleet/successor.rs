@@ -162,11 +162,14 @@ async fn an_account_is_served_by_whichever_fleet_has_it_and_keeps_its_count() {
     // An erasure and a lockout outlive the old fleet.
     assert_eq!(fleets.phone(1).erase(typed(1)).await.name(), "erased");
     assert_eq!(fleets.phone(1).status().await.name(), "no_account");
-    assert_is(
-        fleets.phone(1).enroll(typed(1), &key_of(1)).await,
-        "enrolled",
-        9,
-    );
+    // That holds even if a stranger's record has come and gone in the new one.
+    let mut phone = fleets.phone(1);
+    new.people().enroll(1..2);
+    phone.prepare().await;
+    assert_eq!(phone.enroll(typed(1), &key_of(1)).await.name(), "exists");
+    let erased = new.people().ask_one(with(recover(1), "op", "erase"));
+    assert_eq!(erased["result"], "erased");
+    assert_is(phone.enroll(typed(1), &key_of(1)).await, "enrolled", 9);
     assert_eq!(
         fleets.phone(2).enroll(typed(2), &key_of(2)).await.name(),
         "locked"
@@ -197,6 +200,11 @@ async fn an_account_is_served_by_whichever_fleet_has_it_and_keeps_its_count() {
         fleets.phone(4).recover(typed(4)).await.to_json(),
         key_answer(4, 10)
     );
+
+    // No voucher would fit a copy that was parked for another root.
+    let root = new.folder().fleet_file().unwrap().root;
+    let mut misled = fleets.phone_with(5, PATIENCE, |file| file.root = root);
+    assert_eq!(misled.move_to_successor(typed(5)).await.name(), "invalid");
 
     let (mut phone, mut tablet) = (fleets.phone(5), fleets.phone(5));
     let both = tokio::join!(

@@ -96,7 +96,7 @@ pub(super) fn start(
         _ if !current => return line.answer(Answer::Again),
         (Finish::Try(typed), Some(opened)) => attempt(keys, ticket, *opened, typed, finished),
         (Finish::Reset(new), Some(opened)) => reset(keys, ticket, &opened, new),
-        (Finish::Enroll(enroll), None) => enrollment(keys, account, enroll),
+        (Finish::Enroll(enroll), None) => enrollment(keys, &ticket, enroll),
         (Finish::Delete, None) => Ok((Operation::Delete, Waiting::Answer)),
         (Finish::Move(name, step), None) => moving::check(keys, &name, ticket.scope, step)
             .map(|it| (Operation::Move(it), Waiting::Whereabouts(name))),
@@ -227,7 +227,7 @@ fn reset(
 
 fn enrollment(
     keys: &Keys,
-    account: AccountHash,
+    &Ticket { account, scope, .. }: &Ticket,
     enroll: Enroll,
 ) -> Result<(Operation, Waiting), Objection> {
     let Enroll {
@@ -242,6 +242,7 @@ fn enrollment(
             id: keys.enrollment(account, &id),
             version,
             record,
+            may_evict: scope.may_evict(),
         }),
         Waiting::Enrollment(id),
     ))

@@ -21,6 +21,7 @@ pub(super) fn check(
 ) -> Result<Moving, Objection> {
     let (account, mut moving) = (keys.hash(name), Moving::default());
     let here = |record| Destination::new(&keys.fleet(), record);
+    moving.may_evict = scope.may_evict();
     moving.step = Some(match asked {
         Move::Park {
             ref id,

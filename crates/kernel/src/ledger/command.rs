@@ -190,6 +190,8 @@ pub struct Enrollment {
     /// The erasure that the client knows of, if any.
     pub version: Version,
     pub record: Box<Sealed>,
+    /// Whether it may take the place of a parked record.
+    pub may_evict: bool,
 }
 
 /// A lockout on the word of a token.

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use hushvault_protocol::Version;
 use serde::{Deserialize, Serialize};
 
 use super::command::Attempt;
@@ -37,6 +38,7 @@ pub(crate) struct Happening {
     /// Zero for a recovery, since a lane does not know the count.
     pub guesses_left: u8,
     /// Half of a recovery's try id. With all of it, a reader could look among his own tries for two shares with one id.
+    /// The record's version is added, since the same try may be sent again for a later key.
     try_id: [u8; 4],
 }
 
@@ -64,12 +66,13 @@ pub struct Part<T> {
 }
 
 impl Feed {
-    pub(super) fn note_recovery(&mut self, account: AccountHash, id: TryId) {
+    pub(super) fn note_recovery(&mut self, account: AccountHash, id: TryId, version: Version) {
+        let half = u32::from_le_bytes(std::array::from_fn(|at| id.0[at]));
         self.open.push(Happening {
             account,
             kind: Kind::Recovered,
             guesses_left: 0,
-            try_id: std::array::from_fn(|at| id.0[at]),
+            try_id: half.wrapping_add(version.into()).to_le_bytes(),
         });
     }
 
@@ -81,7 +84,7 @@ impl Feed {
             Fact::Locked => Some(Kind::Locked),
             Fact::Deleted => Some(Kind::Deleted),
             Fact::Changed { .. } => Some(Kind::Changed),
-            Fact::Erased { .. } => Some(Kind::Erased),
+            Fact::Erased { .. } | Fact::Evicted => Some(Kind::Erased),
             _ => None,
         });
         self.open.extend(kinds.map(|kind| Happening {
@@ -124,10 +127,10 @@ fn weight(events: &[Happening]) -> usize {
 impl Ledger {
     /// An attempt that releases the key if it is right.
     pub(super) fn recovery(&mut self, attempt: Committed<Attempt>, keys: &Keys) -> Option<Ruling> {
-        let (account, id) = (attempt.account, attempt.try_id);
+        let (account, id, version) = (attempt.account, attempt.try_id, attempt.version);
         let ruling = self.attempt(attempt, keys)?;
         if let Ruling::Right(_) = ruling {
-            self.feed.note_recovery(account, id);
+            self.feed.note_recovery(account, id, version);
         }
         Some(ruling)
     }

@@ -3,7 +3,7 @@
 //! Leaving is an erasure after which the name never enrolls again. So once it is settled, every guess is on the count and
 //! no lane compares another. Only then is there a voucher, and only a voucher brings a parked record into force.
 //!
-//! A parked record may be the only copy of a key. So whatever evicts one draws on the budget for deletions.
+//! A parked record may be the only copy of a key. So whatever evicts one needs a scope for that, and draws on the budget for deletions.
 
 use hushvault_protocol::moving::Destination;
 use hushvault_protocol::{GUESSES, Version};
@@ -39,6 +39,7 @@ pub(crate) struct Parking {
 pub(crate) struct Move {
     pub account: AccountHash,
     pub step: Step,
+    pub may_evict: bool,
     /// As in a tally, for the guesses that arrive.
     pub order: [u8; LOGS],
 }
@@ -71,10 +72,21 @@ impl Head {
     }
 
     /// No step is due once it has been taken.
-    pub fn is_due(&self, step: &Step) -> bool {
+    pub fn is_due(&self, step: &Step, may_evict: bool) -> bool {
         let is_vacant = self.in_force() == Err(NoRecord::NoAccount);
         match (step, self.transit) {
             (_, Some(Transit::Left(_))) => false,
+            (
+                Step::Arrive {
+                    record: Some(to),
+                    from,
+                    ..
+                },
+                transit,
+            ) => {
+                matches!(transit, Some(Transit::Parked(parked)) if parked.voucher == (*from, *to))
+            }
+            _ if self.is_parked() && !may_evict => false,
             (
                 Step::Leave {
                     from, enrollment, ..
@@ -88,16 +100,6 @@ impl Head {
             // A copy that comes late must not evict a newer one, for which the old fleet may have erased its own.
             (Step::Park(new, _), Some(Transit::Parked(old))) => {
                 new.voucher != old.voucher && new.version >= old.version
-            }
-            (
-                Step::Arrive {
-                    record: Some(to),
-                    from,
-                    ..
-                },
-                transit,
-            ) => {
-                matches!(transit, Some(Transit::Parked(parked)) if parked.voucher == (*from, *to))
             }
             (Step::Park(..) | Step::Arrive { .. }, _) => is_vacant,
         }
@@ -122,7 +124,7 @@ impl Head {
     }
 
     pub(super) fn take_step(&mut self, budgets: Budgets, it: Committed<Move>, opens: bool) {
-        if !self.is_due(&it.step) || !self.can_take(budgets, &it.step) {
+        if !self.is_due(&it.step, it.may_evict) || !self.can_take(budgets, &it.step) {
             return;
         }
         let transit = match it.step {

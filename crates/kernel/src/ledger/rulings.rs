@@ -32,6 +32,8 @@ pub(crate) enum Enrolling {
     Barred(NoRecord),
     /// Its guesses have gone to another fleet.
     Left,
+    /// A record is parked, which it may not evict.
+    Parked,
     /// The budget for writes is spent.
     Full,
     /// The proposed record did not open.

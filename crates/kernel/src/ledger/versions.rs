@@ -101,6 +101,7 @@ impl Head {
             _ if was_erased => Enrolling::Enrolled(guesses_left),
             Ok(first) => Enrolling::Taken(first, guesses_left),
             Err(NoRecord::NoAccount) if self.has_left() => Enrolling::Left,
+            Err(NoRecord::NoAccount) if self.is_parked() && !new.may_evict => Enrolling::Parked,
             // An enrollment that lost its race long ago must not win after an erasure.
             Err(NoRecord::NoAccount) if new.version != version => Enrolling::Vacant(version),
             Err(NoRecord::NoAccount) if !self.can_write(budgets) => Enrolling::Full,

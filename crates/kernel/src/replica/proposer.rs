@@ -386,6 +386,7 @@ mod tests {
             id: TryId([0; _]),
             version: 0,
             record: Sealed([0; _]).into(),
+            may_evict: false,
         };
         let head = Head::vacant(enrollment.account, Default::default());
         for commits in [true, false, true] {

@@ -32,6 +32,7 @@ pub(super) fn ruled(enrollment: &Enrollment, scene: &mut Scene, ruling: Ruling) 
         Enrolling::Vacant(version) => Answer::Vacant { version }.into(),
         Enrolling::Barred(why) => why.into(),
         Enrolling::Left => Answer::Invalid(Objection::Moved).into(),
+        Enrolling::Parked => Answer::Exists.into(),
         Enrolling::Full => Answer::AllowanceSpent.into(),
         Enrolling::Unreadable => Next::Reply(Decision::Hint(Hint::GaveUp)),
     }

@@ -14,6 +14,7 @@ use crate::ledger::rulings::NoRecord;
 #[derive(Clone, Default)]
 pub struct Moving {
     pub(crate) step: Option<Step>,
+    pub(crate) may_evict: bool,
     /// What earns a record's leaving.
     pub(crate) secret: Option<ResetSecret>,
     /// The predecessor that the caller's file names.
@@ -37,12 +38,13 @@ impl Moving {
             }
             *enrollment = Some(scene.cx.keys.enrollment(account, id));
         }
-        match step.filter(|step| scene.head.is_due(step)) {
+        match step.filter(|step| scene.head.is_due(step, self.may_evict)) {
             Some(step) if scene.home().can_take(&scene.head, &step) => {
                 let order = least_needed_first(scene.cx, scene.logs, &scene.head, TryId([0; _]));
                 scene.propose_at_home(Command::Move(Move {
                     account,
                     step,
+                    may_evict: self.may_evict,
                     order,
                 }))
             }

@@ -115,6 +115,7 @@ impl Bench {
             id: (self.cx.keys).enrollment(account(), &hushvault_protocol::EnrollmentId([0; _])),
             version: 0,
             record,
+            may_evict: false,
         })
     }
 

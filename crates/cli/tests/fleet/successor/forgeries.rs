@@ -15,18 +15,25 @@ use super::*;
 use crate::by_hand::{Link, opening};
 
 async fn take(rig: &Rig, step: Move) -> Result<Whereabouts, Objection> {
-    let mut link = Link::to(rig, 0).await;
-    let Answer::Ticket(ticket) = link.ask(&opening(rig, rig.token(0), Purpose::Move)).await else {
-        panic!("there is no ticket")
-    };
-    match link
-        .ask(&ticket.seal(&Finish::Move(account(0), step), rand::random()))
-        .await
-    {
+    match answer_to(rig, rig.token(0), step).await {
         Answer::Whereabouts(whereabouts) => Ok(whereabouts),
         Answer::Invalid(objection) => Err(objection),
         other => panic!("{other:?}"),
     }
+}
+
+async fn answer_to(rig: &Rig, token: String, step: Move) -> Answer {
+    let mut link = Link::to(rig, 0).await;
+    let Answer::Ticket(ticket) = link.ask(&opening(rig, token, Purpose::Move)).await else {
+        panic!("there is no ticket")
+    };
+    let finish = ticket.seal(&Finish::Move(account(0), step), rand::random());
+    link.ask(&finish).await
+}
+
+fn within(rig: &Rig, scope: &str) -> String {
+    let mut token = hushvault(["token", account(0).as_str(), "--scope", scope, "--dir"]);
+    stdout_of(run(token.arg(rig.folder().path()), ""))
 }
 
 async fn assert_spent(rig: &Rig, budget: Budget, amount: u64) {
@@ -95,6 +102,17 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
     assert_spent(new, Budget::Deletions, 1).await;
     fleets.count([1, 0, 1]).await;
 
+    // A name that had left for nowhere could never be deleted, nor start again.
+    let sign_in = within(new, "enroll recover change erase reset");
+    let token = sign_in.parse::<Credentials>().unwrap().token;
+    let astray = Move::Leave {
+        version: 3,
+        to: Destination([0; _]),
+        secret: None,
+    };
+    let answer = answer_to(new, token, astray).await;
+    assert!(matches!(answer, Answer::Denied(_)), "{answer:?}");
+
     assert_eq!(leave(None, 1).await, Err(Objection::OtherKey));
     assert_eq!(leave(Some(1), 1).await, Err(Objection::OtherKey));
     assert_eq!(leave(None, 0).await, Ok(Here(1)));
@@ -107,6 +125,9 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
     let deleted = old.people().ask_one(with(status(0), "op", "delete"));
     assert_ne!(deleted["result"], "locked");
     assert_spent(old, Budget::Allowance, 7).await;
+
+    let over_the_only_copy = with(enroll(0), "credentials", within(new, "enroll"));
+    assert_eq!(new.people().ask_one(over_the_only_copy)["result"], "exists");
 
     // Both fleets lose power while the key is in neither.
     for rig in [old, new] {

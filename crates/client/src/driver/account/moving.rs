@@ -161,9 +161,11 @@ impl Account {
                 return Ok(outcome);
             }
         }
-        let place = match self.locate(enrolls).await? {
-            Place::Old(_) if enrolls => return Ok(Outcome::Exists),
-            place => place,
+        let place = match self.locate(enrolls).await {
+            Ok(Place::Old(_)) if enrolls => return Ok(Outcome::Exists),
+            // The name has left with no record, and an enrollment may be on its way.
+            Err(Outcome::NoAccount) if deletes => self.visit_the_new(),
+            place => place?,
         };
         Ok(match (place, self.call_here(request.clone()).await) {
             // A copy of the record may be parked.
@@ -198,8 +200,10 @@ impl Account {
         };
         let mut old = old?;
         if let Some(Vacant(version)) = old {
-            if !matches!(new.clone()?, Some(Vacant(_))) {
-                return Ok(self.settle_in(Place::New));
+            if enrolls && matches!(new, Ok(Some(Here(_)))) {
+                return Err(Outcome::Exists);
+            } else if !matches!(new.clone()?, Some(Vacant(_))) {
+                return Ok(self.visit_the_new());
             } else if enrolls {
                 let to = Destination::new(&self.side(Side::New).binding().fleet, None);
                 let secret = None;
@@ -326,6 +330,12 @@ impl Account {
         };
         self.face(side, place != Place::Nowhere);
         place
+    }
+
+    /// For one call only, since the name's count has not arrived.
+    fn visit_the_new(&mut self) -> Place {
+        self.face(Side::New, false);
+        Place::New
     }
 
     fn face(&mut self, side: Side, is_located: bool) {

@@ -28,6 +28,7 @@ impl Aged {
             id: TryId([0; _]),
             version: 0,
             record: record.seal_proposed(keys, account).into(),
+            may_evict: false,
         };
         home.assume(Command::Enroll(enrollment), keys);
         for id in (0..wrong_tries).map(|it| TryId([it; _])) {

@@ -89,6 +89,7 @@ fn entry(cx: &Context, first: u64, index: u64) -> Vec<u8> {
                 id,
                 version: NO_VERSION,
                 record,
+                may_evict: false,
             }));
         }
     }

@@ -78,6 +78,7 @@ impl OldCommand {
                     id: keys.enrollment(account, &opened.enrollment_id),
                     version,
                     record,
+                    may_evict: false,
                 })
             }
             Self::Change(it) => Command::Change(it),

@@ -50,6 +50,18 @@ fn a_recovery_is_the_same_event_in_every_lane_and_a_writes_proof_is_none() {
 }
 
 #[test]
+fn a_try_that_is_sent_again_for_a_later_record_is_another_recovery() {
+    let mut ledgers = Ledgers::new();
+    let lane = ledgers.away(1);
+    ledgers.judge(lane, RIGHT);
+    let mut again = ledgers.attempt(lane, RIGHT);
+    again.version += 1;
+    ledgers.commit(lane, Command::Attempt(again));
+    let both = events(&ledgers.logs[lane], Position::GENESIS);
+    assert_ne!(both[0], both[1]);
+}
+
+#[test]
 fn a_deletion_shows_once_and_before_it_is_settled() {
     let mut ledgers = Ledgers::new();
     for _ in 0..2 {
@@ -82,7 +94,7 @@ fn a_cursor_that_a_rollback_has_undone_gets_a_gap_and_every_event_of_the_new_era
     let mut ledgers = Ledgers::new();
     let (home, kept) = (ledgers.away(0), ledgers.home().tip.through);
     ledgers.logs[home].begin_next_era();
-    ledgers.logs[home].feed.note_recovery(account(0), id(0));
+    ledgers.logs[home].feed.note_recovery(account(0), id(0), 1);
     ledgers.logs[home].end_entry();
     for lost in [0, 1, 50] {
         let cursor = Position {
@@ -105,7 +117,7 @@ fn the_oldest_events_make_room_and_pages_give_all_the_rest_in_order() {
         ledger.begin_next_entry();
         entry
             .iter()
-            .for_each(|it| ledger.feed.note_recovery(*it, id(0)));
+            .for_each(|it| ledger.feed.note_recovery(*it, id(0), 1));
         ledger.end_entry();
     }
     let (mut cursor, mut read) = (Position::GENESIS, Vec::new());

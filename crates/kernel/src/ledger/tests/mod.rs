@@ -72,6 +72,7 @@ impl Ledgers {
             id: self.keys.enrollment(account, &record.enrollment_id),
             version,
             record: record.seal_proposed(&self.keys, account).into(),
+            may_evict: false,
         }
     }
 

@@ -4,8 +4,10 @@ use hushvault_protocol::GUESSES;
 use hushvault_protocol::moving::Destination;
 
 use super::*;
+use crate::base::hardware::Position;
 use crate::charter::budget::Budget;
 use crate::keys::Lineage;
+use crate::ledger::feed::Kind;
 use crate::ledger::moves::{Move, Parking, Step};
 use crate::requests::Moving;
 
@@ -17,6 +19,67 @@ fn taking(step: Step) -> Operation {
         step: Some(step),
         ..Moving::default()
     })
+}
+
+impl Bench {
+    fn parking(&self, to: Destination) -> Step {
+        let Operation::Enroll(Enrollment { record, .. }) = self.enrolling() else {
+            unreachable!()
+        };
+        let (voucher, version) = ((FROM, to), 1);
+        Step::Park(Parking { voucher, version }, record)
+    }
+}
+
+/// For each write that could take a parked record's place: whether that record still arrives, and the first event.
+fn intrusions(may_evict: bool) -> [(bool, Option<Kind>); 4] {
+    let arrive = |record| {
+        taking(Step::Arrive {
+            record,
+            from: FROM,
+            guesses_left: GUESSES,
+        })
+    };
+    std::array::from_fn(|number| {
+        let mut bench = Bench::empty();
+        bench.serve(taking(bench.parking(TO)));
+        let mut intrusion = match number {
+            0 => bench.enrolling(),
+            1 => taking(bench.parking(Destination([1; _]))),
+            2 => arrive(None),
+            _ => taking(Step::Leave {
+                to: TO,
+                from: 0,
+                enrollment: None,
+            }),
+        };
+        match &mut intrusion {
+            Operation::Enroll(it) => it.may_evict = may_evict,
+            Operation::Move(it) => it.may_evict = may_evict,
+            _ => unreachable!(),
+        }
+        bench.serve(intrusion);
+        bench.serve(arrive(Some(TO)));
+        let feed = bench.logs[HOME].ledger.events_after(Position::GENESIS);
+        let first = feed.events.first().map(|(_, events)| events[0].kind);
+        (bench.head().in_force() == Ok(1), first)
+    })
+}
+
+#[test]
+fn only_a_token_that_could_lock_the_account_evicts_a_parked_record_and_the_feed_shows_it() {
+    assert_eq!(intrusions(false), [(true, Some(Kind::Enrolled)); 4]);
+    assert_eq!(intrusions(true), [(false, Some(Kind::Erased)); 4]);
+}
+
+/// See journal/bugs/parked-copy-is-evicted.md.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_move_that_was_cut_off_outlasts_an_enrollment_by_an_app_that_names_no_predecessor() {
+    assert!(
+        intrusions(true)[0].0,
+        "known issue: the new fleet cannot tell whether the old one is gone"
+    );
 }
 
 #[test]
@@ -34,6 +97,7 @@ fn a_voucher_counts_the_tries_that_lanes_judge_until_they_are_fenced() {
         Command::Move(Move {
             account,
             step,
+            may_evict: false,
             order,
         }),
     );
@@ -46,16 +110,7 @@ fn a_voucher_counts_the_tries_that_lanes_judge_until_they_are_fenced() {
 fn a_record_that_arrives_gets_exactly_the_guesses_of_its_voucher() {
     for guesses_left in 1..=GUESSES {
         let mut bench = Bench::empty();
-        let Operation::Enroll(Enrollment { record, .. }) = bench.enrolling() else {
-            unreachable!()
-        };
-        bench.serve(taking(Step::Park(
-            Parking {
-                voucher: (FROM, TO),
-                version: 1,
-            },
-            record,
-        )));
+        bench.serve(taking(bench.parking(TO)));
         bench.shed();
         bench.serve(taking(Step::Arrive {
             record: Some(TO),
