@@ -32,6 +32,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Changing and erasing a record](changing-a-record.md)
 - [A forgotten password, and deletion](reset-and-deletion.md)
 - [A successor fleet](a-successor-fleet.md): park, leave, arrive
+- [Moves, events, scopes and generations, reviewed](moves-and-events-reviewed.md): a wrong root, an evicted copy, and a count that a stranger reset
 - [Typos must not spend the allowance](refunds.md)
 - [A broken box must not be enough](pepper.md): a pepper from the account service
 - [Three holes in the budgets and in `enrolled`](budgets-attacked.md): guesses taken before the owner came, writes spent by a few, and an answer after a lockout
