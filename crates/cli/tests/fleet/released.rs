@@ -25,6 +25,22 @@ async fn a_fleet_that_the_release_has_just_made_opens_and_serves_its_client() {
     check(&path("RELEASED_FLEET"), &path("RELEASED_CLIENT")).await;
 }
 
+#[tokio::test]
+#[ignore = "slow"]
+async fn its_chips_take_an_epochs_key_and_every_account_outlives_the_rotation() {
+    let _turn = turn(5).await;
+    let upgraded = Upgraded::open(&first_release()).await;
+    let folder = upgraded.fleet.folder().path();
+    succeed(hushvault(["rotate", "--dir"]).arg(folder), "");
+    let boxes = upgraded.fleet.boxes();
+    boxes.iter().for_each(|one| one.kill());
+    boxes.iter().for_each(|one| one.restart().unwrap());
+    succeed(hushvault(["reopen", "--dir"]).arg(folder), "");
+    upgraded.fleet.wait_until_ready(PATIENCE).await.unwrap();
+    upgraded.has_every_account_at_every_box();
+    upgraded.gives_exactly_the_guesses_that_were_left();
+}
+
 /// That release refuses any other mark, and ignores the new files.
 #[tokio::test]
 async fn that_releases_files_stay_until_the_reopening_and_then_open_nothing() {
