@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::Replica;
-use crate::base::LOGS;
 use crate::base::keyring::Epoch;
 use crate::base::tuning::{
     HURRIED_ACCOUNTS_PER_S, HURRIED_STEPS_PER_TICK, HURRIED_SWEEPS, RESEND_TICKS,
@@ -55,13 +54,8 @@ impl Replica {
         let (epochs, hurry) = (&self.ledger.in_force().epochs, &mut self.hurry);
         let steps = self.ledger.progress.schedule.steps;
         let sweep = Sizes::of(&cx.charter).sweep_steps();
-        let accounts = self.ledger.standing.totals.enrollments;
-        let whole = Duration::from_millis(accounts * 1000 / HURRIED_ACCOUNTS_PER_S);
         if hurry.epoch != epochs.current {
             (hurry.epoch, hurry.last_step) = (epochs.current, steps + HURRIED_SWEEPS * sweep);
-            // The logs switch together, and would otherwise fold their partitions in the same instants.
-            let turns = (LOGS as u32) << self.ledger.store.bits();
-            hurry.next_at = cx.now + whole * self.log as u32 / turns;
         }
         let is_wanted = dropped < epochs.current.number() && steps < hurry.last_step;
         if !is_wanted || !self.consensus.leads() || cx.now < hurry.next_at {
@@ -76,6 +70,7 @@ impl Replica {
             (self.proposer).commit(cx, None, Command::Sweep(hurry.next_step));
             hurry.next_step += 1;
         }
-        hurry.next_at = cx.now + whole * HURRIED_STEPS_PER_TICK as u32 / sweep as u32;
+        let accounts = self.ledger.standing.totals.enrollments * HURRIED_STEPS_PER_TICK / sweep;
+        hurry.next_at = cx.now + Duration::from_millis(accounts * 1000 / HURRIED_ACCOUNTS_PER_S);
     }
 }
