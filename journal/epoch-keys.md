@@ -29,3 +29,16 @@ A TPM has room for four keys in one place, and a held-up erasure would then bloc
 - **Epochs were first plain numbers.** Stand-ins that are restored can give a number two keys, and replacing one could have taken a journal's key. A file's name now has a fingerprint too.
 - **A sweep alone does not end an epoch.** The chain keeps 1,040 entries, and a typo's charge for up to 20 minutes. So the hurried sweep takes an entry for every two steps, and a small lane is written again at the switch.
 - **We tried to shut out a thief who has the seed and the network.** He cannot ask for a key, since that takes a seated chip's signature. But he can feed a box with an empty disk a false log. Ending that means signing the log, and he would still answer phones. The threat model says so.
+
+## Figures
+
+Five boxes, five gateways and the generator shared three cores and one disk, on a machine with a load of over 100. The sites were 80 ms apart. There were a million accounts, and 1,050 calls a second.
+Each run had three rotations, 100 s apart. No call failed, and the checker found no violation. These are the p99 of recoveries, in ms:
+
+| | until a majority had swept | the 28 s before | during | the next 12 to 28 s |
+|---|---|---|---|---|
+| as built | 27, 27, 28 s | 152, 174, 143 | 195, 591, 205 | 203, 153, 219 |
+| "Stagger the five logs' hurried sweeps", reverted | 39, 40, 40 s | 170, 153, 158 | 272, 369, 497 | 173, 319, 277 |
+
+**The target was 10% more at peak, and these runs miss it.** The first ten seconds, which have the handing out of the key and the switch, are mostly as quick as before. The waits come with the folds, which all five boxes do at once, here on the same cores and disk.
+The generator lagged by up to 373 ms in the same phases. We have not measured boxes that have cores and disks of their own, nor peak load.
