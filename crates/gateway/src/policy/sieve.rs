@@ -48,6 +48,7 @@ struct Period {
     rates: Rates,
     /// The shortest wait of any datagram. The longer ones may be the machine's doing (as in CoDel).
     wait: Option<Duration>,
+    longest_wait: Duration,
     cut_short: u32,
 }
 
@@ -82,6 +83,7 @@ impl Sieve {
 
     pub fn note_wait(&mut self, waited: Duration) {
         self.period.wait = Some(waited.min(self.period.wait.unwrap_or(waited)));
+        self.period.longest_wait = waited.max(self.period.longest_wait);
     }
 
     pub fn count_cut_short(&mut self) {
@@ -98,11 +100,15 @@ impl Sieve {
         if self.age < SIEVE_PERIOD {
             return false;
         }
+        let mut period = std::mem::take(&mut self.period);
+        (period.rates).scale(SIEVE_PERIOD.div_duration_f64(self.age));
         (self.began, self.age) = (Some(now), Duration::ZERO);
         self.periods = self.periods.wrapping_add(1);
-        let period = std::mem::take(&mut self.period);
         let usual = self.usual.get_or_insert(period.rates);
         usual.follow(period.rates);
+        if period.longest_wait < LAG_AIMED_AT / 2 {
+            usual.served = usual.served.max(period.rates.served * GROWTH_WHEN_IDLE);
+        }
         let (served, returned) = usual.shares(period.wait.unwrap_or_default());
 
         let old = self.mesh.unwrap_or(WIDE);
@@ -126,12 +132,17 @@ impl Sieve {
 }
 
 impl Rates {
+    fn scale(&mut self, by: f64) {
+        (self.new, self.returning, self.served) =
+            (self.new * by, self.returning * by, self.served * by);
+    }
+
     /// Few are served just after a stall of the machine, which says little of how many could be.
     fn follow(&mut self, latest: Self) {
         self.new += (latest.new - self.new) / PERIODS_AVERAGED;
         self.returning += (latest.returning - self.returning) / PERIODS_AVERAGED;
-        self.served += (latest.served - self.served) / (2.0 * PERIODS_AVERAGED);
-        self.served = self.served.max(latest.served);
+        let change = (latest.served - self.served) / PERIODS_AVERAGED;
+        self.served += (2.0 * change).max(change / 2.0);
     }
 
     /// Of new opens and of those that return, when opens have waited so long. The new come first.
@@ -143,7 +154,7 @@ impl Rates {
         };
         let room = room_for(LAG_AIMED_AT);
         // People go on returning for seconds after an overload, and should not keep newcomers waiting.
-        let for_returning = (room_for(LAG_AIMED_AT / 2) - self.new).max(room * SHARE_OF_RETURNS);
+        let for_returning = (room_for(LAG_AIMED_AT / 4) - self.new).max(room * SHARE_OF_RETURNS);
         let for_new = room - for_returning.min(self.returning);
         let share = |room: f64, coming: f64| (room / coming).clamp(FINEST_MESH, 1.0);
         (

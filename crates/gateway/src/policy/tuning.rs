@@ -109,10 +109,12 @@ pub const ONE_SERVED_IN: u64 = 8;
 pub const LAG_SAMPLES: f64 = 32.0;
 /// More under one pass in a [`RATION_PERIOD`] are a flood. A try takes six.
 pub const DATAGRAMS_OF_A_PHONE: u32 = 48;
-/// The socket's filter is set this often, so that opens wait this long on average.
+/// The socket's filter is set this often, so that the shortest wait is this long.
 pub const SIEVE_PERIOD: Duration = ms(25);
-pub const LAG_AIMED_AT: Duration = ms(6);
+pub const LAG_AIMED_AT: Duration = ms(4);
+/// It goes by the rates of about so many periods, and widens by this much more after one in which nothing waited.
 pub const PERIODS_AVERAGED: f64 = 4.0;
+pub const GROWTH_WHEN_IDLE: f64 = 1.15;
 /// Beyond so many new opens for each that is served, the rest hear nothing. In one period, the share that is heard
 /// falls to no less than this much of what it was.
 pub const HEARD_FOR_EACH_SERVED: f64 = 12.0;
