@@ -7,8 +7,6 @@ use std::time::Duration;
 use clap::Parser;
 use hushvault_link::log::{Log, last_words};
 
-#[global_allocator]
-static HEAP: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const COMMIT: &str = hushvault_stamp::commit!();
 
 /// Takes sealed calls from phones, and hands each to the nearest box that has room
