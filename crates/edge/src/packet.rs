@@ -5,7 +5,6 @@
 //! reply    2 ‖ call id ‖ (0 ‖ sealed answer | 1 ‖ hint ‖ perhaps a wait)
 //! ```
 
-use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use hushvault_protocol::envelope::{MAX_CALL, SealedAnswer};
@@ -66,22 +65,12 @@ impl CallId {
 }
 
 /// What the packets of one call have in common.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Label {
     pub pass: Pass,
     pub id: CallId,
     /// The seat of the one box that may take the call. This is for tests and probers.
     pub only_box: Option<u8>,
-}
-
-/// In one piece, since a gateway hashes it twenty times for a try.
-impl Hash for Label {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let mut bytes = [self.only_box.unwrap_or(ANY_BOX); 25];
-        bytes[..16].copy_from_slice(&self.pass.0);
-        bytes[16..24].copy_from_slice(&self.id.0);
-        hasher.write(&bytes);
-    }
 }
 
 /// Puts one call into packets.
@@ -182,9 +171,9 @@ pub trait ReplyExt: Sized {
 
 impl ReplyExt for Reply {
     fn encode(&self, id: CallId) -> Vec<u8> {
-        let mut room = [0; size_of::<SealedAnswer>() + 16];
-        let bytes = postcard::to_slice(&(Format::<2>, id, self), &mut room);
-        bytes.expect("no reply is longer").to_vec()
+        let buffer = Vec::with_capacity(size_of::<SealedAnswer>() + 16);
+        postcard::to_extend(&(Format::<2>, id, self), buffer)
+            .expect("our own types always serialize")
     }
 
     fn encode_with_wait(&self, id: CallId, wait: Duration) -> Vec<u8> {

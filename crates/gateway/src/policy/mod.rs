@@ -339,8 +339,7 @@ impl<W: WayBack> Policy<W> {
             callers,
             ..
         } = call;
-        let [mut bytes, others @ ..] = pieces;
-        others.iter().for_each(|piece| bytes.extend(piece));
+        let bytes = pieces.concat();
         let Some(envelope) = Envelope::of(&bytes) else {
             self.suspects
                 .blame(label.pass, standing, Blame::Sender, now);
@@ -525,10 +524,6 @@ impl<W> Incomplete<W> {
     fn add(&mut self, packet: &Packet) -> bool {
         if packet.count != self.count {
             (self.pieces, self.count) = (Default::default(), packet.count);
-        }
-        // The first piece becomes the call.
-        if packet.index == 0 && self.pieces[0].is_empty() {
-            self.pieces[0].reserve_exact((packet.piece.len() + 1) * usize::from(packet.count));
         }
         packet
             .piece

@@ -31,8 +31,6 @@ impl<K: Copy + Eq + Hash, V> Expiring<K, V> {
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        // A call's pieces mostly come together, and then nothing is left to expire.
-        self.order.pop_back_if(|(_, last)| last == key);
         self.entries.remove(key).map(|(_, value)| value)
     }
 
