@@ -50,6 +50,29 @@ These changes gain it 3 to 5%: 317, 263 and 348 µs against 328, 276 and 359, wi
 Half of a profile is the program's own, of which X25519 alone is a quarter; a third is the kernel's, and an eighth allocating and copying. Each try has a new connection, so the rest needs fewer handshakes, which is up to the phone.
 Rounds of 2 ms for the HTTP threads were tried, but the generator fell behind in those runs, so they say nothing.
 
+## A second attempt
+
+Rounds should add nothing to a calm wait. So a thread now pauses only above a tenth of a core, and for the whole millisecond only from three tenths. **Both aims are still missed, and a try costs no less than before.**
+
+Seven fleets ran at once on a quiet AMD EPYC of family 25, three times, on other cores each time. Each had one site, three boxes on two cores, and one gateway on one: `bench/surge/run` with `300x3,720x5h,3000x6`.
+
+| | µs by datagram, 3,300 a second | µs by HTTPS, 810 a second | median wait in ms, 325 a second |
+|---|---|---|---|
+| before | 71, 67, 67 | 376, 368, 338 | 31.2, 30.8, 29.1 |
+| **now** | 72, 72, 72 | 380, 360, 393 | 27.3, 30.6, 27.0 |
+| now, but always rounds of 1 ms | 65, 65, 66 | 352, 338, 354 | 33.4, 31.1, 33.2 |
+| now, but never a pause | 112, 110, 111 | 456, 431, 435 | 27.5, 27.4, 27.1 |
+| now, but with a second copy of a call that was acknowledged at once | 77, 75, 75 | | |
+| now, with mimalloc | 72, 71, 70 | 361, 397, 378 | |
+| now, without "Copy and hash a call less often in a gateway" | 73, 73, 71 | 390, 373, 342 | |
+
+- The shorter pauses save 2 to 4 ms of a calm wait, and cost 7 µs at 3,300 a second. There they are about 0.7 ms.
+- Sparing the second copy saves 4 µs, but only for phones within 25 ms.
+- The last row is within the noise, so that change was taken back. So was "Allocate with mimalloc in a gateway", which also fails `the_memory_that_a_crowd_took_is_given_back`. We had expected 7% of it, since a profile gave the C library 11%.
+
+**Much of the cost is for waking, and not for a try.** In one run, a gateway took 84 µs at 3,000 tries a second, 48 at 11,000 and 40 at 22,000, against the roofline's 33. So at 3,300 the aim needs longer rounds, and longer waits.
+By HTTPS, X25519 is about a tenth of a profile, and no other function of the program has over 2%.
+
 ## A wrong guess
 
 We took segmentation to be invisible to every receiver. A socket that asks for joined datagrams gets both answers as one, and `examples/load.rs` had asked without knowing. It lost every try. No client library asks.

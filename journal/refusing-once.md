@@ -28,10 +28,62 @@ So the cliff was a tenth past the limit. At 45,000 a second, three quarters of a
 3. **Connections are paced** while people are refused by datagram, and one that has hung up gets no handshake.
 4. **Spare replies go:** the refusal of a second copy, and a second acknowledgement.
 
+## Figures
+
+The same three gateways on one core, with three boxes of three cores and lean phones. The old and the new ran in turn, three times each, and no run had a violation.
+In parentheses is the median wait in ms, or a dash if most failed. The old gateways' generator was 1 to 2 s behind from the third column on.
+
+```sh
+bench/surge/run target/release 4000x2,13500x3,19000x5,40500x7,4000x2,4000x4 --sites 3 --boxes-per-site 1 --box-cores 3 --gateway-cores 0.33
+```
+
+| tries served a second | 14,900 offered | 1.4 times | 3 times | 2 to 6 s after, median |
+|---|---|---|---|---|
+| before | 14,313; 14,302; 14,319 | 11,429 (462); 2,604 (-); 15,133 (166) | 1,388; 830; 1,272 | 10,200; 11,300; 10,500 |
+| **now** | 14,333; 14,333; 14,354 | 16,267 (150); 16,457 (150); 16,207 (153) | 11,301; 12,527; 11,687 | 150; 131; 128 |
+| without the filter, one run | 14,333 | 14,852 (183) | 4,173 | 305 |
+| without pacing, and with second acknowledgements, one run | 14,345 | 16,126 (150) | 12,524 | 125 |
+
+- **At 3 times they serve 69 to 76% of what they serve at 1.4. The target of 95% is missed.**
+- The median at 1.4 times is met. The multiples are of the old limit. At 1.4 times the new one, an earlier tuning's median was 3.9 s; the last was not run there.
+- **Calm is missed by 35 to 57 ms,** since it is 93. The refused go on returning for ten seconds, and keep the core full. Idling would fail their calls.
+- Pacing gains nothing here, since everyone is heard. It is kept for greater loads. With the first controller, which left people unheard, it cut the HTTP threads from half of the gateways' CPU to a quarter.
+- The other parts were not timed apart.
+
+One gateway with a whole core, in one run of the earlier tuning, served 21,983 of 22,119 a second, 20,664 of 30,406 and 12,989 of 58,876.
+
+## The roofline
+
+If a try costs `c`, and each of the others is refused once for `r`, three times the limit leaves `(c - 3r) / (c - r)` of the best rate.
+With our 56 and 10 µs that is 57%, or 12,000 a second at the 44,700 that we offered. With the least that loopback allows, about 33 and 4, it is 72%.
+**95% needs a refusal of 1.4 µs, which is less than any datagram costs.** So it cannot be had together with telling everyone at once.
+
+Dropping new opens in the filter would show far more here, and we chose not to. On loopback the sender pays for what the kernel drops, and a real gateway would pay for each silent phone's 50 datagrams.
+The figures above have the same flaw for the dropped returns, about seven datagrams a person. Against that, they charge the gateway for the phone's side of each reply. No real network card was measured.
+
+## Boxes as the narrow part, and floods
+
+Nothing was changed for these. All are from that quiet machine.
+
+| three boxes of one core, two runs | 12,100 offered | 1.4 times | 3 times | 2 to 6 s after, median |
+|---|---|---|---|---|
+| tries served a second | 11,646; 11,650 | 14,725 (190); 14,384 (208) | 13,904; 14,374 | 119; 119, where calm is 92 |
+
+So 3 times gives 94% and 100%, the median at 1.4 times is met, and calm is missed by 27 ms.
+
+| honest p99 in ms, three runs; no call failed | calm | flood |
+|---|---|---|
+| `flood-after-calm.toml`, five boxes of one core. The generator reached 5.3 times the honest calls, and not ten. | 136; 121; 125 | 133; 147; 172 |
+| the replay of `admission-attacks.toml` at half its rates, which is 37 times the honest calls, with a stolen gateway key; three boxes on one core | 105; 111; 107 | 252; 295; 267 |
+
+The first adds under 50 ms. **The replay misses that.** Each box serves three copies of a call before it takes them for a replay. In a traced run that was 3,550 finishes a second, which fills the shared core.
+Fewer copies would turn hedges away, so we left it.
+
 ## What failed
 
 - **The filter alone** ("Filter a late gateway's opens in the kernel, and refuse each person once") served 3,000 to 3,500 of 40,000 a second, and did not come back. With paced connections it served 2,100 to 3,200, on a disturbed host.
   Its controller passed our model, which had no stalls. After a stall it grew by 6% a period, and meanwhile left most people unheard.
 - **Steering by the mean wait** cannot tell a queue from a shared core. It now steers by the shortest wait of a period.
 - **With no floor under the share that is served,** refusals again took all the time.
+- **A backlog of 6 ms, and taking the best period for the capacity** ("Steady the filter's controller"), overshot. It served 7,800 to 9,300 at 3 times. We chose 4 ms in a model with a shared core and stalls.
 - A profile showed that a gateway's first handshake seeds TLS's random numbers, from timing jitter. That fell on the first moment of an overload, and is now done at the start.
