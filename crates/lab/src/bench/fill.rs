@@ -13,7 +13,6 @@ use hushvault_chip::HeldChip;
 use hushvault_client::pepper::{self, PepperSecret};
 use hushvault_kernel::LOGS;
 use hushvault_kernel::amendment::Tenure;
-use hushvault_kernel::charter::Charter;
 use hushvault_kernel::hardware::{Chip, Disk};
 use hushvault_kernel::keys::{Membership, Seed};
 use hushvault_kernel::segments::Name;
@@ -98,7 +97,7 @@ impl Filling {
         self.workload.has_room_for_writes(layout.sites())?;
         let people = People::new(&self.workload, 0, layout.sites());
         let past = self.workload.past.clone();
-        let (membership, chips) = found(folder)?;
+        let (membership, chips) = found(folder, self.accounts)?;
         files::publish(
             &folder.path().join(FILLED),
             &Filled {
@@ -259,7 +258,7 @@ fn enrollment(keys: &Keys, secret: Option<&PepperSecret>, person: &Person) -> En
 
 /// Makes the folder's fleet a test fleet. Its keys come from the public seed, never from a chip: an operator
 /// could put a live fleet's chip in this folder, and have its secrets copied into chips of their own.
-fn found(folder: &Folder) -> Result<(Membership, Vec<HeldChip>)> {
+fn found(folder: &Folder, accounts: u64) -> Result<(Membership, Vec<HeldChip>)> {
     let hold = |number| folder.hold_chip(number, Duration::ZERO);
     let mut chips = (0..folder.layout()?.boxes.len())
         .map(hold)
@@ -268,10 +267,9 @@ fn found(folder: &Folder) -> Result<(Membership, Vec<HeldChip>)> {
         chips.iter().all(|chip| chip.marks().era == 0),
         "this fleet has been opened, and only a new one can be filled; lay out another"
     );
-    let charter = Charter {
-        test_fleet: true,
-        ..folder.charter()?
-    };
+    let mut charter = folder.charter()?;
+    // The accounts spend writes, and a billion would leave none for the workload.
+    (charter.test_fleet, charter.writes) = (true, charter.writes.max(accounts.saturating_mul(3)));
     let signed = crate::ceremony::sign(charter.clone(), &folder.custodians()?);
     let membership = |seat| Membership {
         seed: Seed::public_for_tests(),
