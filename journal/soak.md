@@ -80,3 +80,24 @@ A gateway's memory rises in steps, at a fault, and is flat in between. Every box
 for the ledger, and a few have a step of up to 100 more. So it looks like a high-water mark, and not a leak: no table shrinks after a crowd, and the
 allocator keeps what is freed. That is a reading of the curves, and was not proved. We have not changed the limit, and have not run it again.
 The next thing to try is to shrink the gateway's `Expiring` maps and the boxes' outboxes once they are empty, and an allocator that gives pages back.
+
+## On the new store
+
+Five cores were free. With 45 boxes they were full while the accounts were enrolled, and we stopped. So both runs had `--boxes-per-site 3`, and otherwise the usual load, faults, seed and checks.
+
+| | before [the work at size](a-billion-accounts.md) | after it |
+|---|---|---|
+| conditions | files on a disk; compilers and a fill on the same cores | files in memory; the cores to itself |
+| p50 in the first calm, and the generator's lag at p99 | 268 and 113 ms | 125 and 2.6 ms |
+| wrong answers | none | none in 1,635,324 calls |
+| owed calls, and those that failed | 741,266 and **91,303** | 752,803 and none |
+| the slowest owed call | **19.3 s** | 4.7 s |
+| the largest box, KiB | 192,252 to 213,236 | 206,188 to 222,280 |
+| most open files in a box | 137 to **158**; limit 153 | 64 to 64 |
+| the three reopenings | 4.5, 20.0 and 4.3 s | 9.0, 18.9 and 3.8 s |
+
+**The first run failed twice over.** The open files were [a bug](bugs/open-files-grow.md). We put the failed calls down to the lack of CPU, since the generator itself ran seconds late. No fix was aimed at them, and the second run changed both the code and the conditions.
+A sixth of the CPU went into creating files, which the stand-in chip does at each sync.
+
+**The second reopening took two ballots.** In the second run, log 4 never opened in the first era, and the boxes tried again 15 s later. Its leader had survived the outage with a disk that had been damaged a minute before.
+Probably the ballot named that box's copy, which it could not read back. No check bounds a reopening's time.
