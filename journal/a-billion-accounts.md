@@ -28,7 +28,7 @@ Only the last three calm runs had enrollments. `fill` now raises that budget.
 | p99 | within 10% of a million's | **not shown;** see below |
 | CPU a try | 15% over the old store | 6% by the medians, but the runs differ by more |
 | a wiped box's rebuild | 200 MB/s | 232 and 242 |
-| a wiped site's | 200 MB/s | **82 for each of three boxes,** in one run with 20 million real records, nine boxes and 2% of peak |
+| a wiped site's | 200 MB/s | **82 for each of three boxes, and 105 with the files in memory.** One run each, with 20 million records, nine boxes and at most 2% of peak |
 | wear in ten years | a drive's life, 7 PB | 2.2 PB by arithmetic. Only the journal's part was measured: 1.1 MB/s with the stand-in chip, at a tenth of peak |
 
 ## What each change gained
@@ -78,4 +78,6 @@ The old store took 365, 385 and 343 µs a try, and the new 319, 388 and 440. The
 
 - After a reopening or any damage a box reads its whole disk before it is ready. Seven boxes took 62 to 91 s to start and do that for 29 GB.
 - A disk that has three laps of blocks and no segments at all would be replayed into about 5 GB.
+- A wiped site misses its rate. An importer got 33 MB/s for its log, and its neighbours had no whole file after 10 s. Ten files of 30 MB come at once, which outlasts the 4 s that neighbours wait, so they probably import too.
+  With no progress yet, the estimate of the time left is absurd. In the first run the load never began, so it had none.
 - No fold of 46 MB has run under load. The store's thread for that log does nothing else meanwhile.
