@@ -80,6 +80,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [HTTPS in a crowd](https-in-a-crowd.md): fewer packets, turning phones away before the handshake, and leaving a silent gateway
 - [Sealed calls on 45 machines](tuning-on-45-machines.md): the beat, few boxes or many, and one datagram or two
 - [Their runs](runs-of-sealed-calls.md), beside the first version
+- [The target, on separate machines](the-target-at-scale.md): the storm, mass enrollment and peak on 15 boxes
 - [CPU for each try](cpu-per-try.md): what helped, what did not, and the miss
 - [A quarter less CPU for a try](a-quarter-less-cpu.md): cheaper cryptography with the same bytes, and what aws-lc does not gain
 - [Calls in rounds](calls-in-rounds.md): what batches gain, with vectors and without, and the two targets that they miss

@@ -24,6 +24,8 @@ from server import Server
 
 # Time for every machine to hear of the start, for the generators to warm up, and for apps to prepare.
 LEAD_S = 12
+# Lean phones also make their calls before the clock starts.
+LEAN_LEAD_S = 30
 CLOCK_MARGIN_MS = 5
 SOCKET_BUFFER = 16 << 20
 # The judge's stages that one wait for it may span.
@@ -81,6 +83,7 @@ def be_server(run):
     program = f"{options.binary}-{'box' if is_box else 'gateway'}"
     mine, cuts = ([], []) if options.resume else faults.plan(me, run.members, run.faults)
     with Server(program, fleet / me.role / str(me.number), board.folder / "log") as server:
+        server.cores = options.box_cores if is_box else None
         if not options.resume:
             run.unpack("laid-out.tar", fleet)
             if is_box:
@@ -144,6 +147,7 @@ def be_generator(run):
     bench += ["--site", site, "--part", f"{hosts.index(options.me)}/{len(hosts)}"]
     bench += ["--shards", len(run.generators) * options.check_one_in]
     bench += ["--rate-scale", options.rate_scale, "--account-scale", options.account_scale]
+    bench += ["--lean"] if options.lean else []
     run.hushvault(*bench, "--steps", "enroll")
     board.post("prepared")
     start = run.hear("start")
@@ -178,9 +182,13 @@ def be_judge(run):
     found(run, fleet)
     spread_ms = clocks.spread_ms(run.generators)
     board.read_all(run.generators + run.servers, "prepared")
-    start = int(time.time()) + LEAD_S
+    start = int(time.time()) + (LEAN_LEAD_S if run.options.lean else LEAD_S)
     board.post("start", start)
     run.tell(f"the load starts at {start} and lasts {run.seconds} s")
+    if run.options.rotate_at is not None:
+        faults.sleep_until(start + run.options.rotate_at)
+        run.hushvault("rotate", "--dir", fleet)
+        run.tell(f"the rotation ended {time.time() - start:.0f} s into the load")
     closing = [fault for fault in run.faults if run.workload.get("soak") and faults.closes_the_vault(fault, run.members)]
     reopenings = [reopen(run, fleet, start, fault) for fault in closing]
     faults.sleep_until(start + run.seconds)
@@ -278,6 +286,9 @@ def parse_options():
     add("--first-port", default=7000, type=int, help="of the three that a box or a gateway listens on")
     add("--rate-scale", default=1, type=float)
     add("--account-scale", default=1, type=float)
+    add("--lean", action="store_true", help="give most people lean phones, as `bench --lean` does")
+    add("--box-cores", metavar="LIST", help="pin this machine's box to these cores, as `taskset -c` takes them")
+    add("--rotate-at", type=int, metavar="SECOND", help="begin a new epoch so far into the load")
     add("--ledger", default=0, type=int, metavar="ACCOUNTS", help="pad the ledger to this size, with no records")
     add("--records", default=0, type=int, metavar="ACCOUNTS", help="give records to some of the padding too, up to so many in all")
     add("--mistyped", default=0, type=float, metavar="SHARE", help="of the padding, with one wrong guess each")

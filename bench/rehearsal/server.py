@@ -25,7 +25,7 @@ class Server:
     def __init__(self, program, folder, log):
         self.program, self.folder, self.log = program, folder, log
         self.config, self.disk = folder / "config.toml", folder / "disk"
-        self.process = self.image = self.host = self.absent_since = None
+        self.process = self.image = self.host = self.cores = self.absent_since = None
         self.lock, self.holds, self.stopped = threading.Lock(), Counter(), False
         # The exit statuses of unprovoked deaths, and the spans in which it was certainly dead or frozen.
         self.crashes, self.absences = [], []
@@ -50,7 +50,7 @@ class Server:
 
     def start(self):
         with self.log.open("a") as log:
-            command = [self.program, "--config", self.config]
+            command = [*(["taskset", "-c", self.cores] if self.cores else []), self.program, "--config", self.config]
             environment = (self.host.environment if self.host else os.environ) | TUNABLES
             self.process, self.stopped = subprocess.Popen(command, stdout=log, stderr=log, env=environment), False
 
