@@ -52,7 +52,6 @@ struct undo {
 
 static volatile struct host *host;
 static const char *home;
-static ino_t chip;
 // A write must not slip in between a sync and the forgetting of what that sync covered.
 static pthread_mutex_t locks[LOCKS];
 
@@ -131,7 +130,7 @@ ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
     struct stat file;
     if (!host || fstat(fd, &file)) return REAL(pwrite64)(fd, bytes, length, offset);
     if (!may_write(fd, offset, length)) return -1;
-    if (host->disk_is_full && file.st_ino != chip && offset + (off64_t)length > file.st_size) {
+    if (host->disk_is_full && offset + (off64_t)length > file.st_size) {
         errno = ENOSPC;
         return -1;
     }
@@ -359,8 +358,6 @@ __attribute__((constructor)) static void start(void) {
     struct host *mapped = mmap(NULL, sizeof *host, PROT_READ | PROT_WRITE, MAP_SHARED, settings, 0);
     must(mapped != MAP_FAILED, "bad host: cannot map its settings");
     mkdirat(folder, "unsynced", 0700);
-    struct stat file;
-    if (!fstatat(folder, "chip", &file, 0)) chip = file.st_ino;
     if (mapped->power_was_cut) {
         unsigned seed = mapped->power_was_cut;
         long lost = lose_writes(folder, "chip", &seed);

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Duration;
 
 use hushvault_kernel::encode;
 use rustix::fs::{Mode, OFlags};
@@ -12,6 +13,8 @@ use rustix::io::Errno;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
+
+use crate::error::{ChipError, Result};
 
 /// More than any chip's file or certificate has.
 const MAX_BYTES: u64 = 2 << 20;
@@ -54,6 +57,19 @@ pub fn create_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
     file.write_all(bytes)?;
     file.sync_all()?;
     sync_folder(path)
+}
+
+/// Keys take new room, at all boxes at once. If they halted for want of it, the vault would close.
+pub(crate) fn until_room(mut write_and_sync: impl FnMut() -> Result<()>) -> Result<()> {
+    let full = [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded];
+    loop {
+        match write_and_sync() {
+            Err(ChipError::Io(_, error)) if full.contains(&error.kind()) => {
+                std::thread::sleep(Duration::from_millis(200))
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Makes the name of the file or folder at `path` survive a power cut.

@@ -32,6 +32,7 @@ use crate::certificates::SigningKey;
 use crate::error::{ChipError, Result};
 use crate::files::{
     CHECKSUM, create_private, open_plain, pack, read_plain, read_small, sync_folder, unpack,
+    until_room,
 };
 use crate::marks::{BLOCK, MarksFile};
 use crate::{Device, HeldChip, Kind, OurFormat, check_mark};
@@ -169,7 +170,9 @@ impl StandIn {
 
     pub fn keep(&mut self, keyring: &Keyring) -> Result<()> {
         let copy = self.copy_of(keyring);
-        (KEYRINGS.iter()).try_for_each(|at| self.marks.write_bytes(*at as u64, &copy))?;
+        for at in KEYRINGS {
+            until_room(|| self.marks.write_bytes(at as u64, &copy))?;
+        }
         self.keyring = keyring.clone();
         Ok(())
     }

@@ -16,7 +16,7 @@ use zeroize::Zeroizing;
 use super::bus::Tpm;
 use super::{NONCE, Root};
 use crate::error::{ChipError, Result};
-use crate::files::{create_private, pack, read_plain, unpack};
+use crate::files::{create_private, pack, read_plain, unpack, until_room};
 
 /// In the TPM, after the last write.
 const PLACES: [u8; 2] = [3, 4];
@@ -92,11 +92,11 @@ impl SealedKeyring {
             secret: Secret::new(crate::random()),
             erased: keyring.erased,
         };
-        write(&self.files[0], &seal, keyring)?;
+        until_room(|| write(&self.files[0], &seal, keyring))?;
         for place in PLACES {
             tpm.write_keyed(place, &self.key, &pack(&self.key, &seal), !self.has_begun())?;
         }
-        write(&self.files[1], &seal, keyring)?;
+        until_room(|| write(&self.files[1], &seal, keyring))?;
         (self.changes, self.current) = (seal.changes, keyring.clone());
         Ok(())
     }

@@ -230,6 +230,33 @@ async fn a_full_disk_stops_its_box_and_no_other() {
     people.recover(0..100, 10, Some(4));
 }
 
+/// See `journal/bugs/new-key-on-a-full-disk.md`. With an empty disk, the journal has nothing to wait for before the key.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_box_that_has_no_room_for_a_new_key_waits_and_does_not_halt() {
+    let rig = Rig::on_bad_hosts().await;
+    let (people, victim) = (rig.people(), &rig.boxes()[4]);
+    people.enroll(0..5);
+    victim.kill();
+    let stored = ["journal-", "block-", "segment-"].map(|it| files_named(victim, it));
+    (stored.iter().flatten()).for_each(|it| fs::remove_file(it).unwrap());
+    stdout_of(order(&rig, "rotate", &FOUNDERS));
+    eventually("the logs have switched", async || {
+        let in_force = rig.folder().in_force().await;
+        in_force.is_ok_and(|it| it.epochs.current.number() > 0)
+    })
+    .await;
+    victim.host().unwrap().set_disk_full(true).unwrap();
+    victim.restart().unwrap();
+    stalls(victim, Stall::Full).await;
+    (5..10).for_each(|person| people.enroll(person..person + 1));
+
+    victim.host().unwrap().set_disk_full(false).unwrap();
+    rig.all_seated().await;
+    people.recover(0..10, 10, Some(4));
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 #[ignore = "slow"]
