@@ -144,6 +144,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 
 ## A majority that did not serve
 
+- [A box that had no room for a new epoch's key halted](new-key-on-a-full-disk.md)
+- [A box that got a lost key back did not read its own disk again](returned-key-opens-nothing.md)
 - [A chip was retired on the vote of a box that had only just started](no-leader-after-a-step-down-to-three.md)
 - [A status went unserved among three connected sites](cut-sites-elect-again-and-again.md)
 - [A box that was far behind never caught up while a small fleet grew](newcomers-block-a-reload.md)

@@ -101,7 +101,7 @@ fn words(notice: &Vault) -> String {
             format!("a block of log {log} is damaged; memory or peers will supply what it held")
         }
         Vault::Reloaded(log) => format!(
-            "log {log} was too far behind to catch up by blocks, and now stands on a peer's; it fetches the segments next"
+            "log {log} is loaded anew, from a peer's blocks or with a key that had been lost; it fetches any missing segments next"
         ),
         Vault::Disputed { log, count } => format!(
             "{count} accounts of log {log} have rows that contradict each other, and are refused; keep the disks, and report this bug"

@@ -69,6 +69,8 @@ pub(crate) struct Replica {
     pub ledger: Ledger,
     storage: Storage,
     hurry: Hurry,
+    /// The ledger was loaded without a key that the chip now has again.
+    pub must_reload: bool,
     /// How many steps the sweeps have taken, and when this box first saw that many.
     swept: (u64, Duration),
 }
@@ -95,6 +97,7 @@ impl Replica {
             proposer_term: 0,
             storage,
             hurry: Hurry::default(),
+            must_reload: false,
             swept: (ledger.progress.schedule.steps, cx.now),
             ledger,
         }
@@ -240,6 +243,12 @@ impl Replica {
         if view.is_current && self.is_usable() && self.pending.is_none() {
             // The ledger has all that earlier starts and eras committed.
             self.consensus.salvage = Default::default();
+        }
+        if self.must_reload
+            && let Some(load) = self.files().load()
+        {
+            self.must_reload = false;
+            cx.tell(Effect::Store(load));
         }
         self.tend_store(cx);
         let files = self.files();

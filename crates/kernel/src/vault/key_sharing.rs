@@ -72,6 +72,7 @@ impl<H: Host> Vault<H> {
     pub(super) fn keys_done(&mut self, done: KeysDone) {
         match done {
             KeysDone::Made(epoch) => self.sharing.made = Some(epoch),
+            KeysDone::Returned => self.logs.iter_mut().for_each(|log| log.must_reload = true),
             KeysDone::Send(to, frame) => self.cx.send(to, &Frame::Keys(frame.into())),
         }
     }

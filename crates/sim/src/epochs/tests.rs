@@ -221,3 +221,28 @@ fn a_box_that_is_far_behind_catches_up_though_only_two_of_its_linked_peers_answe
         })
     });
 }
+
+/// See `journal/bugs/returned-key-opens-nothing.md`.
+#[test]
+#[ignore = "slow"]
+fn boxes_that_get_a_lost_key_back_reopen_from_their_own_disks() {
+    in_rotated_fleets(4, |world, _| {
+        world.demand_that_one_key_is_left()?;
+        world.take_away(&[3, 4]);
+        world.at_every_box(6..8, Op::Enroll)?;
+        // Their ledgers are then further than any block that the others have.
+        let readers = Vec::new();
+        world.sign_amendment(Provision::Readers { readers });
+        world.run_for(seconds(5))?;
+        world.take_away(&[0, 1, 2]);
+        for machine in &mut world.machines[..3] {
+            machine.hardware.keep(&Default::default()).unwrap();
+            (machine.copied, machine.tampered) = (true, Some(Tampered::SetBack));
+        }
+        world.bring_back(&[0, 1, 2, 3, 4])?;
+        world.demand("no peer gives the key", |it| it.holders_of(1).len() == 5)?;
+        world.run_for(seconds(1))?;
+        world.reopen_honestly(true)?;
+        world.at_every_box(0..8, Op::Try(Guess::Right))
+    });
+}

@@ -37,6 +37,8 @@ pub(crate) enum KeyJob {
 pub(crate) enum KeysDone {
     Made(Epoch),
     Send(Seat, KeyFrame),
+    /// The chip had lost a key of its own disk, which therefore read as damaged at the start.
+    Returned,
 }
 
 pub(super) struct Custody {
@@ -94,7 +96,9 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             KeyJob::Take(WrappedKeys { era, bytes }) => {
                 let keys = self.custody.unwrapper.open(&bytes).unwrap_or_default();
                 let keys: BTreeMap<_, _> = postcard::from_bytes(&keys).unwrap_or_default();
-                self.add(keys, era)?
+                let before = self.keyring.get();
+                self.add(keys, era)?;
+                return Ok(self.reread(&before).then_some(KeysDone::Returned));
             }
             KeyJob::Erase(erased) => self.erase(erased)?,
         }
@@ -124,6 +128,20 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             true => self.keep(new),
             false => Ok(()),
         }
+    }
+
+    /// Reads the segments whose keys have just come. Returns whether there were any.
+    fn reread(&mut self, before: &Keyring) -> bool {
+        let (now, mut any) = (self.keyring.get(), false);
+        let has_come = |it| now.keys.contains_key(&it) && !before.keys.contains_key(&it);
+        for at in 0..self.older.len() {
+            if epoch_of(&self.older[at].name).is_some_and(has_come) {
+                self.older[at] = self.segment(self.older[at].name.clone());
+                self.older[at].survey(&self.disk, |_, _| ());
+                any = true;
+            }
+        }
+        any
     }
 
     /// A file that the ledger no longer stands on is kept for as long as it may have the last copy of some page. So is its key.
