@@ -25,6 +25,6 @@ No key was lost, and no count fell.
 
 ## What is slow
 
-- After 26,000 wrong guesses through one box, a lane was too large to be written again at the switch. Its old blocks then hold up the drop until their charges are forgotten. After 12,000, `rotate` took the usual 26 s.
+- After 26,000 wrong guesses through one box, a lane was too large to be written again at the switch. Its old blocks held up the drop for 19 minutes, until their charges were forgotten. After 12,000, `rotate` took the usual 26 s.
 - A record that comes back after the hurried sweeps is rewritten only by the next usual one, or by another rotation.
 - A new fleet stays in epoch 0 for 30 days, unless its custodians give the order that the runbook asks for.
