@@ -192,13 +192,16 @@ async fn no_chip_skips_an_era_even_for_custodians_in_office_or_retired_ones_that
 
     // With a majority's hosts they can still walk chips up, era by era. The others then follow them in one step.
     for _ in 0..20 {
-        let signed = sign(reckless_order(&rig, &statuses(&admins).await), &founders);
+        // The two that were killed last may have longer copies, and no chip promises an era for copies that are not there.
+        let theirs = reckless_order(&rig, &statuses(&admins[..3]).await);
+        let signed = sign(theirs, &founders);
         for admin in &admins[..3] {
             admin.order(&signed).await.unwrap();
         }
+        // An era that does not open soon gives way to the next, with no further order.
         eventually("the chips accept", async || {
             let statuses = statuses(&admins[..3]).await;
-            statuses.iter().all(|it| it.era == signed.order.era)
+            statuses.iter().all(|it| it.era >= signed.order.era)
         })
         .await;
     }
