@@ -274,6 +274,8 @@ pub(crate) const SPARE_CHAIN_CUTS: usize = 16;
 pub(crate) const MAX_SWEEP_STEPS: u64 = 32;
 /// A ledger can tell whether a file is of its own history for at least so many terms.
 pub(crate) const KEPT_TERMS: usize = 256;
+/// Terms that are so near are of one opening. Two openings of one era come this near once in a million.
+pub(crate) const NEAR_TERMS: u64 = 1024;
 /// A start whose segments are old or gone replays at most so much of a log's chain, and fetches the rest as segments.
 pub(crate) const MAX_REPLAYED_BYTES: u64 = 768 << 20;
 

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::base::hardware::Position;
-use crate::base::tuning::KEPT_TERMS;
+use crate::base::tuning::{KEPT_TERMS, NEAR_TERMS};
 
 /// Names a whole ledger.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,11 +47,14 @@ impl Tip {
         Some(self.term_at(at.index)? == at.term)
     }
 
-    /// For a committed entry that is too old to tell by its term. Only a reopening forks what was committed, and
-    /// that begins a new era.
+    /// For a committed entry that is too old to tell by its term. Only a reopening forks what was committed. Two
+    /// forks may share an era, but their terms then lie far apart: see `Opening::term`.
     pub(super) fn follows_in_its_era(&self, committed: Position) -> bool {
-        (self.terms.first())
-            .is_some_and(|first| committed < *first && committed.era() == first.era())
+        self.terms.first().is_some_and(|first| {
+            committed < *first
+                && committed.era() == first.era()
+                && first.term - committed.term <= NEAR_TERMS
+        })
     }
 
     pub(crate) fn term_at(&self, index: u64) -> Option<u64> {

@@ -65,14 +65,14 @@ fn a_young_segment_says_that_it_lacks_the_record() {
 }
 
 /// A box that has the record, and has then loaded the ledger of a peer which is far ahead and lacks it.
-fn reloaded(disk: &mut MemoryDisk, reopenings_missed: u32) -> Ledgers {
+fn reloaded(disk: &mut MemoryDisk, terms_missed: u64) -> Ledgers {
     let mut own = Ledgers::new();
     let (home, keys) = (own.account.home(), own.keys.clone());
     let head = own.home().head_of(own.account).to_bytes();
     own.logs[home].shed_everything(disk, &keys);
     assert!(own.has_the_record(disk));
 
-    let term = own.home().tip().through.term + 1 + first_term(reopenings_missed);
+    let term = own.home().tip().through.term + 1 + terms_missed;
     let index = 100_000;
     let peer = Origin::new(&keys, home, Position { term, index }, 1);
     let row = Row::new(Key::of(own.account), &head, segments::Record::MISSING);
@@ -89,7 +89,7 @@ fn reloaded(disk: &mut MemoryDisk, reopenings_missed: u32) -> Ledgers {
 #[test]
 fn a_box_that_has_missed_a_reopening_keeps_the_file_with_its_own_copy_but_does_not_believe_it() {
     let disk = &mut MemoryDisk::default();
-    let mut own = reloaded(disk, 1);
+    let mut own = reloaded(disk, first_term(1));
     assert!(!own.has_the_record(disk));
     let names = disk.list().unwrap();
     let names = names.iter().filter_map(|it| segments::Name::parse(it));
@@ -115,4 +115,13 @@ fn a_box_that_is_too_far_behind_for_that_block_keeps_its_own_copy_too() {
         "it stands on its peer's segment alone"
     );
     assert!(own.home().store.gaps().is_empty());
+}
+
+/// See `journal/bugs/two-forks-share-an-era.md`.
+#[test]
+fn a_record_from_another_opening_of_the_same_era_is_not_believed() {
+    for apart in [1 << 16, 1 << 30] {
+        let disk = &mut MemoryDisk::default();
+        assert!(!reloaded(disk, apart).has_the_record(disk));
+    }
 }
