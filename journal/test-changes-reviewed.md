@@ -234,9 +234,28 @@ A script then looked for every test that a bug's file names. Those that were ren
 Five bugs have lost some or all of their tests with their mechanism: `saving-stampede`, `torn-block`, `news-names-the-wrong-key`, `partly-done-hides-the-password` and `submit-misleads`.
 Two lost a test when reopening changed, and have no direct successor: `detours-speak-for-any-seat`, whose fix is still in the code, and `reopening-drafted-to-fail`.
 
-## Changes that nobody has reviewed
+## From the last TPM tests to epochs and moves
 
-- On TPMs, `a_record_of_an_abandoned_fork_does_not_pass_for_one_of_the_same_version` now ends at the refusal of the rolled-back marks. Ageing restarts the boxes, so no fork begins there. On stand-ins it is unchanged.
-- On TPMs, `a_stale_minority_woken_beside_a_majority_restored_to_the_same_moment_serves_nobody` accepts an order that is refused as it is submitted.
-- Two of the simulator's sweeps run all their seeds and are expected to fail, in three seeds and no other: 906 and 1066 on five boxes, and 33 of the resizings.
-- The scene `torn_writes` now tears segments and blocks.
+Reviewed by someone who wrote none of these changes, by reading. The changes in the last column have had no second reader.
+
+| change | as strict? | done about it |
+|---|---|---|
+| `2fb7156b`, `e90748b2`: on TPMs an inexact order may be refused as it is submitted | Yes. That refusal's words are demanded, three boxes must refuse, and no chip may promise the era. | Nothing. |
+| `e90748b2`: on TPMs the test of an abandoned fork's record ends at the refusal of old marks | **No, on TPMs.** No record is planted there. Stand-ins run it whole, on the same store. | Not restored: ageing takes restarts, after which a TPM allows no fork. |
+| `ac3f2339`: a second signing, if no sound voter has the order's copy | Stricter than 0.1.0's three. But **it excused any seed,** even one in which an honest box lost its copy. | Not yet narrowed. It should need a hostile host, a tampered disk or a box's objection to uncounted chips. |
+| `ac3f2339`: 200 seeds that skip the first attacks | Yes. The first 1,000 are unchanged, and all must pass. A rare situation may now be reached by the new ones alone. | Nothing. |
+| `7aee1de7`: the host's forgeries | Yes. Each that named something gone has a successor, and `Stored` and `Survey` are added. | Nothing. |
+| `ledgers_agree` | Yes. Every box must give five digests, all alike. | Nothing. |
+| `torn_writes` | Yes. A kind of file that meets no write is an error. | Nothing. |
+| `age` | Stricter: it also waits for a fold in each log, and a window after it. | Nothing. |
+| `missing.rs` | Stricter. But the fix that it tests [believed too much](bugs/two-forks-share-an-era.md). | The ledger is mended. |
+| The two tests of `seems_to_vote` wait after a link | Yes. The assertions are the same, and a new test covers the wait. | Nothing. |
+| The help's groups, the lending rates, the links of a shared fill | Yes. The product changed, and the figures are still exact. | Nothing. |
+| `own_change` for `maybe_changed`, in both clients | Yes, and the stories now limit when `maybe_changed` may come. | Nothing. |
+| A receipt that cannot be removed is put back | Yes, with the command's test, in which the removal still fails. | Nothing. |
+| `pages.rs`: a first read may come from the cache | Yes. It opens only by cached names. No file may stay open. | Nothing. |
+| `turns.rs`, `races.rs`: a write is answered once it is fenced | Yes. The answers are the same and come sooner. Resets rest twice as long, by design. | Nothing. |
+| The simulator reads each disk with its own chip's keys. Its sweeps, and the gateway's test of a valid flood, must now pass. | Stricter. | Nothing. |
+| New: the gateway's storms in virtual time, whose bounds were loosened before they landed | They demand 3,300 served of a possible 3,600, 96% of newcomers served or told, and a backlog under 30 ms. The first one's name says "every". | Nothing. |
+| New: a rotation's wear, and the simulator's check of epochs | Wear is exact, at four writes. The check spares a staged fork's box only while it does not serve, as the check of agreement does, and any run with a copied chip. | Nothing. |
+| `no_chip_skips_an_era…`, which timed out once under load | The test was wrong. It gave three boxes an order for the freshest copies of all five, and those killed last can have longer ones. With a longer copy on box 3 it failed in the same way. | It names the three's own copies, and then passed twice with that longer copy. Its wait also allows for an era that has already given way to the next. No refusal that it demands has changed. |
