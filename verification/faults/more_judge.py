@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
+import feature_judge
 import judge as frozen
 import lies
 from judge import GRACE, UNSERVED, show
@@ -16,9 +17,10 @@ from judge import GRACE, UNSERVED, show
 Line = dict[str, Any]
 Finding = tuple[str, bool, Line, str]
 load = frozen.load
-PROMISES = {"2 everyone gets all ten": "copies pepper", "4 commit before compare": "share", "5 acknowledged means safe": "closed",
+PROMISES = {"2 everyone gets all ten": "copies pepper receipt", "4 commit before compare": "share", "5 acknowledged means safe": "closed",
             "5 any majority serves everyone": "timetable",
-            "7 the exact key": "forged borrowed attack", "8 nothing to test offline": "envelopes", "0 the run tested enough": "effort"}
+            "7 the exact key": "forged borrowed attack", "8 nothing to test offline": "envelopes",
+            "N epochs, scopes and events": "epochs scope unseen invented sequence gap", "0 the run tested enough": "effort"}
 # An owner's call met the flood if boxes answered this many attacks on the account in the seconds before it.
 ATTACKS, ATTACKS_WITHIN_S = 25, 5
 # A call's deadline, and a little for the client's own timer.
@@ -107,9 +109,10 @@ def judge(record: list[Line]) -> tuple[list[tuple[str, float, str]], Counter[str
     told = [call for call in lines["call"] if "-story-" in call["account"]]
     findings = [*of_shares(lines["attempt"]), *of_flood(lines["call"], lines["attack"]), *(of_effort(told) if lines["stories"] and told else [])]
     findings += of_timetable(lines["call"], lines["scene"], lines["dark"])
+    findings += feature_judge.findings(lines)
     # A hostile gateway can forge the hint that a pass is bad.
     known = [without_effect(line) if (line.get("role"), line.get("result"), line["line"]) == ("hostile", "denied", "call") and "-story-" in line["account"] else line
-             for line in record if line.get("role") != "misled"]
+             for line in record if line.get("role") != "misled" and not feature_judge.is_out_of_scope(line)]
     for attempts in tries.values():
         findings += of_attempts(attempts, lines["dark"])
         known += as_calls(attempts)
@@ -128,5 +131,6 @@ def judge(record: list[Line]) -> tuple[list[tuple[str, float, str]], Counter[str
 
 
 def doctor(record: list[Line]) -> Iterator[tuple[str, int, int]]:
-    yield from frozen.doctor([line for line in record if "-story-" not in line.get("account", "")])
+    yield from frozen.doctor([line for line in record if "-story-" not in line.get("account", "") and not feature_judge.is_out_of_scope(line)])
+    yield from feature_judge.doctor(record)
     yield from lies.tell(record, lambda lines: Counter(check for check, *_ in judge(lines)[0]))
