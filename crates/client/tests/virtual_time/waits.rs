@@ -285,6 +285,26 @@ fn an_app_hears_of_no_lost_majority_while_a_connected_site_has_its_call() {
     }
 }
 
+/// See `journal/bugs/cut-site-says-no-majority.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_app_hears_of_no_lost_majority_when_a_second_cut_site_notices_late() {
+    for seed in 0..225 {
+        let mut world = World::new(seed, NONE, at_home());
+        world.mood = Box::new(move |gateway, now| match gateway.site {
+            HOME if now < ms(100 * (seed / 15)) => Mood::Cut,
+            0 if now < ms(100 * (seed % 15)) => Mood::Cut,
+            HOME | 0 => Mood::Says(Hint::NoMajority),
+            _ if now < ms(2200) => Mood::Cut,
+            _ => Mood::Serving,
+        });
+        world.wait_for_key();
+        let told = &world.seen.obstacles;
+        let is_true = told.iter().all(|(_, it)| *it != Obstacle::NoMajority);
+        assert!(is_true, "known issue: {told:?}");
+    }
+}
+
 #[test]
 fn a_majority_that_is_lost_under_a_call_is_told_within_two_seconds() {
     for noticed in (100..1700).step_by(100).map(ms) {
