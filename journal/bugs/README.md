@@ -305,3 +305,4 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A benchmark's record could miss a short outage](outage-counted-after-the-kills.md)
 - [The benchmark's changes and resets were all refused](bench-makes-no-changes.md)
 - [`merge` failed on a history with a byte order mark](merge-and-byte-order-marks.md)
+- [Each load machine prepared the lean calls of all of them](lean-calls-for-every-machine.md)

@@ -23,9 +23,10 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use self::switchboard::Switchboard;
 use super::driver::{Clients, Driver, clients};
 use super::lock;
+use super::part::Part;
 use super::people::Person;
 use super::schedule::WARM_UP_S;
-use super::workload::{Phase, Way};
+use super::workload::{Phase, Way, Workload};
 use crate::folder::AccountService;
 use crate::machine;
 
@@ -64,9 +65,7 @@ impl Lean {
         expected: impl Iterator<Item = Person>,
     ) -> Result<(Self, Vec<Runtime>)> {
         let (file, workload, began) = (driver.fleet(), &driver.workload, Instant::now());
-        let in_phase = |phase: &Phase| phase.visits() * phase.seconds as f64;
-        let visits = workload.phases.iter().map(in_phase).sum::<f64>()
-            + workload.phases[0].visits() * WARM_UP_S;
+        let visits = visits(workload, driver.part, driver.sites());
         let capsules = capsules(&file, ((visits * 1.01) as usize).min(MOST_PREPARED))?;
         let (credentials, bytes) =
             credentials(&driver.tokens, expected.take(MOST_PREPARED).collect());
@@ -127,6 +126,13 @@ impl Lean {
     }
 }
 
+/// How many people this part plays, with those of the warm-up.
+fn visits(workload: &Workload, part: Part, sites: usize) -> f64 {
+    let rate = |it: &Phase| it.visits() * part.shares(&it.shares(sites)).iter().sum::<f64>();
+    let in_phase = |phase: &Phase| rate(phase) * phase.seconds as f64;
+    workload.phases.iter().map(in_phase).sum::<f64>() + rate(&workload.phases[0]) * WARM_UP_S
+}
+
 /// One thread, which sleeps for a [`ROUND`] whenever it has run out of work.
 fn in_rounds() -> Result<Runtime> {
     Ok(Builder::new_multi_thread()
@@ -177,6 +183,15 @@ mod tests {
 
     use super::*;
     use crate::bench::people::{People, Typed};
+
+    #[test]
+    fn a_machine_prepares_only_its_own_part_of_the_calls() {
+        let text = "seed = 1\naccounts = 9\n[[phase]]\nname = 'a'\nseconds = 8\nrecoveries = 800";
+        let workload = Workload::parse(text).unwrap();
+        let (eighth, seconds) = (Part::parse("1/2", Some(3)).unwrap(), 8.0 + WARM_UP_S);
+        assert_eq!(visits(&workload, Part::WHOLE, 4), 800.0 * seconds);
+        assert_eq!(visits(&workload, eighth, 4), 100.0 * seconds);
+    }
 
     #[test]
     fn a_shortcut_proves_only_the_right_password_with_a_new_share_each_time_and_checks_the_box() {
