@@ -5,6 +5,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 
 ## Lost data, forked logs and wrong answers
 
+- [A start leaves a whole ledger for a later one with gaps](start-jumps-to-fetched-blocks.md) \*
 - [After a power cut, a box restarts on less than it had flushed](restart-falls-behind-its-flush.md)
 - [Two leaders committed different entries at one index](stale-voters.md)
 - [News of a commit outlived a rollback](commit-of-an-earlier-era.md)

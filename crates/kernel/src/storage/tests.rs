@@ -353,6 +353,21 @@ fn a_peers_late_bytes_are_written_over_a_block_that_the_box_has_made_only_once_i
     assert!(copy.worker.survey(name, 0, 1).damaged_pages().is_empty());
 }
 
+/// See `journal/bugs/start-jumps-to-fetched-blocks.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_start_does_not_leave_a_whole_ledger_for_blocks_that_were_fetched_and_never_used() {
+    let (mut copy, mut peer) = (Copy::new(5), Copy::new(5));
+    copy.serve(20);
+    peer.serve(600);
+    for name in Vec::from_iter(peer.files().blocks()) {
+        copy.fetch(&peer, name);
+    }
+    assert!(copy.files().gaps().is_empty());
+    copy.restart();
+    assert!(copy.files().gaps().is_empty(), "known issue: it has gaps");
+}
+
 #[test]
 fn a_page_that_is_lost_stops_no_merge_and_costs_only_its_own_rows_until_any_copy_is_back() {
     let mut copy = Copy::new(5);
