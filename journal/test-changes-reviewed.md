@@ -259,3 +259,10 @@ Reviewed by someone who wrote none of these changes, by reading. The changes in 
 | New: the gateway's storms in virtual time, whose bounds were loosened before they landed | They demand 3,300 served of a possible 3,600, 96% of newcomers served or told, and a backlog under 30 ms. The first one's name says "every". | Nothing. |
 | New: a rotation's wear, and the simulator's check of epochs | Wear is exact, at four writes. The check spares a staged fork's box only while it does not serve, as the check of agreement does, and any run with a copied chip. | Nothing. |
 | `no_chip_skips_an_era…`, which timed out once under load | The test was wrong. It gave three boxes an order for the freshest copies of all five, and those killed last can have longer ones. With a longer copy on box 3 it failed in the same way. | It names the three's own copies, and then passed twice with that longer copy. Its wait also allows for an era that has already given way to the next. No refusal that it demands has changed. |
+
+## Two set-ups that rotations upset
+
+Both failed in the first whole run of CI with epoch keys, at `b19d7751`. Their seeds and their checks are unchanged.
+
+- **Seed 170 on TPMs, with amendments, forked log 3.** It cloned two chips, and its custodians granted a standing permit. The clones and one cut-off box then reopened the vault beside the running majority. A TPM cannot be cloned, which is why only fleets on TPMs get a permit. In the plot with copied chips, custodians have always signed no reopening; now they grant no permit either.
+- **The idle fleet never came close to its 25 minutes.** That seed's sweeps take seconds, so 36 of them began an epoch every few minutes, and each rotation raises the floors. The test already gave the bound its real length, and now does so for the month.

@@ -115,7 +115,8 @@ impl World {
                 }
             }
             2 if self.charter.tpm.is_some() && self.dice.chance(0.6) => Provision::StandingPermit {
-                granted: self.dice.chance(0.8),
+                // It signs for all later reopenings, and copies of chips would make a second majority for one.
+                granted: self.dice.chance(0.8) && self.plan.plot != Plot::CopiedChips,
             },
             2 => Provision::Issuers {
                 issuers: self.service.next_issuers(&mut self.dice),

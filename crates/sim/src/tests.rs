@@ -134,6 +134,9 @@ fn on_tpms_no_rollback_could_undo_an_amendment_or_more_than_its_bound() {
 fn on_tpms_an_idle_fleet_comes_close_to_25_minutes_and_never_passes_them() {
     let mut world = World::new(5, Options { tpm: true, ..FIVE });
     world.plan.tuning.rollback = hushvault_kernel::Tuning::default().rollback;
+    // This seed's sweeps take seconds. A month must still be a month, since each rotation raises the floors.
+    let month = agenda::seconds(30 * 24 * 3600);
+    world.plan.tuning.sweeps_per_epoch = month.as_secs() / world.plan.tuning.sweep.as_secs();
     let idle = agenda::seconds(52 * 60);
     world.plan.idle = Some(idle);
     let outcome = world.run().and_then(|()| world.run_for(idle));
