@@ -38,6 +38,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A sign-in could end a name beyond deletion, in a fleet with no successor](sign-in-sends-a-name-nowhere.md)
 - [A deletion said `no_account` of a name between two fleets](deletion-misses-a-name-between-fleets.md)
 - [A recovery of a later key had the id of an earlier event](recovery-hides-behind-an-earlier-one.md)
+- [A write that the tenth guess had overtaken was acknowledged](early-answer-after-a-lock.md)
 - [A tenth wrong guess stayed off the count](tenth-guess-untallied.md)
 - [A lane read one row for ever, and a wrong try stayed off the count](forgetting-never-ends.md)
 - [A quiet box kept erased records in its journal](journal-keeps-erased-records.md)

@@ -28,7 +28,9 @@ fn is_bound_to_settle(logs: &Logs, head: &Head, version: Version) -> bool {
 impl Scene<'_> {
     /// What the request does next, if it need not wait until this version is settled.
     pub(super) fn ahead_of_settling(&mut self, of: &Operation, version: Version) -> Option<Next> {
-        if !is_bound_to_settle(self.logs, &self.head, version) {
+        // A request that has waited may bring a version that has since been settled, or overtaken by a lock.
+        let is_due = self.head.in_force() == Err(NoRecord::Unsettled(version));
+        if !is_due || !is_bound_to_settle(self.logs, &self.head, version) {
             return None;
         }
         let (lines, head) = (&self.home().lines, &self.head);

@@ -62,6 +62,27 @@ fn nor_by_a_box_that_has_seen_less_of_home_than_a_lane_has() {
 }
 
 #[test]
+fn nor_if_other_boxes_fence_it_and_tally_the_tenth_guess_while_it_waits() {
+    let mut bench = Bench::enrolled();
+    (1..=9).for_each(|number| drop(bench.serve(trying(number))));
+    bench.request(trying(10));
+    bench.requests = Requests::default();
+    (0..LOGS).for_each(|lane| bench.apply(lane));
+    bench.request(bench.resetting(1));
+    bench.commit(HOME);
+    assert_eq!(bench.version(), Err(NoRecord::Unsettled(2)));
+
+    let waiting = std::mem::take(&mut bench.requests);
+    let waiting = (waiting, bench.last_id, bench.last_receipt.clone());
+    bench.serve(trying(10));
+    assert_eq!(bench.version(), Err(NoRecord::Locked));
+    (bench.requests, bench.last_id, bench.last_receipt) = waiting;
+
+    let outcome = (bench.tick()).or_else(|| (0..3 * LOGS).find_map(|at| bench.commit(at % LOGS)));
+    assert!(matches!(outcome, Some(Decision::Answer(Answer::Locked))));
+}
+
+#[test]
 fn a_write_that_overtakes_the_settling_before_it_is_not_compared() {
     let mut bench = Bench::enrolled();
     bench.hear(HOME, Command::Change(bench.reset(1, 1)));
