@@ -260,6 +260,16 @@ Reviewed by someone who wrote none of these changes, by reading. The changes in 
 | New: a rotation's wear, and the simulator's check of epochs | Wear is exact, at four writes. The check spares a staged fork's box only while it does not serve, as the check of agreement does, and any run with a copied chip. | Nothing. |
 | `no_chip_skips_an_era…`, which timed out once under load | The test was wrong. It gave three boxes an order for the freshest copies of all five, and those killed last can have longer ones. With a longer copy on box 3 it failed in the same way. | It names the three's own copies, and then passed twice with that longer copy. Its wait also allows for an era that has already given way to the next. No refusal that it demands has changed. |
 
+## Three tests that failed in the same run
+
+At `b19d7751`, on 24 cores. Nobody but their author has checked these changes.
+
+- `a_read_follows_a_name_to_its_new_file_and_leaves_none_open` counted the folder itself, which a later change holds open on purpose. It still allows no file.
+- `verification/released/make.py` killed a box of 0.1.0 after it had reported its tables saved, and, by reading, before it had written the file that names them. It now waits for that file.
+- `the_scrub_repairs_pages_that_nobody_has_asked_for` found its damaged file gone, on TPMs. The box had logged the damage; we infer that another segment replaced the file. The test now demands that log line, and a peer's very bytes in the file or its successor.
+
+`metrics_show_the_distances_and_the_tries_that_leave_their_site` failed once that day, at a load of 300. It needs five leaders that stay put. It is unchanged, and the failure did not recur in 31 runs.
+
 ## Two set-ups that rotations upset
 
 Both failed in the first whole run of CI with epoch keys, at `b19d7751`. Their seeds and their checks are unchanged.

@@ -163,6 +163,9 @@ def save_tables(fleet: Fleet) -> None:
         "the tables are saved",
         lambda: not any(sum(fleet.each("unsaved_ledger_bytes", it)) for it in WITH_TABLES),
     )
+    # The release reports that just before it writes the file which names them.
+    files = [fleet.home(box) / "disk/tables" for box in WITH_TABLES]
+    wait("they are named", lambda: all(it.exists() and it.stat().st_size for it in files))
 
 
 def wait_for_closing(fleet: Fleet) -> None:

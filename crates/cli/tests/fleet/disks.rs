@@ -431,11 +431,17 @@ async fn the_scrub_repairs_pages_that_nobody_has_asked_for() {
     })
     .await;
     let (_, path) = &old_segments(one)[3];
-    let sound = fs::read(rig.boxes()[0].disk().join(path.file_name().unwrap())).unwrap();
     let file = File::options().write(true).open(path).unwrap();
     file.write_all_at(b"damage", 5 * PAGE as u64).unwrap();
+    let is_as_a_peers = |path: &PathBuf| {
+        let mut peers = rig.boxes().iter().filter(|it| it.number != one.number);
+        let theirs = |peer: &LocalBox| fs::read(peer.disk().join(path.file_name().unwrap())).ok();
+        fs::read(path).is_ok_and(|own| peers.any(|it| theirs(it).as_ref() == Some(&own)))
+    };
+    // The page is mended in place, unless a peer's segment with another cut replaces the file.
     eventually("the damage is gone", async || {
-        fs::read(path).unwrap() == sound
+        one.log().contains("segments of log 3 are damaged")
+            && (is_as_a_peers(path) || !path.exists() && is_as_a_peers(&old_segments(one)[3].1))
     })
     .await;
 }

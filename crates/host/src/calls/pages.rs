@@ -124,7 +124,7 @@ mod tests {
         let open = std::fs::read_dir("/proc/self/fd").unwrap();
         let mut open = open.filter_map(|it| it.ok()?.path().read_link().ok());
         let folder = folder.path().canonicalize().unwrap();
-        assert!(!open.any(|it| it.starts_with(&folder)));
+        assert!(!open.any(|it| it.starts_with(&folder) && it != folder));
     }
 
     #[test]
