@@ -268,6 +268,8 @@ At `b19d7751`, on 24 cores. Nobody but their author has checked these changes.
 - `verification/released/make.py` killed a box of 0.1.0 after it had reported its tables saved, and, by reading, before it had written the file that names them. It now waits for that file.
 - `the_scrub_repairs_pages_that_nobody_has_asked_for` found its damaged file gone, on TPMs. The box had logged the damage; we infer that another segment replaced the file. The test now demands that log line, and a peer's very bytes in the file or its successor.
 
+`one_restart_does_not_void_an_order_for_a_vault_that_is_half_open` failed in that run too. Only three boxes had the named copies, and one of them was restarted 0.3 s later, before the other two had votes. So the four logs could not come to rest, and the order was never submitted. The test now lets them settle before the restart as well.
+
 `metrics_show_the_distances_and_the_tries_that_leave_their_site` failed once that day, at a load of 300. It needs five leaders that stay put. It is unchanged, and the failure did not recur in 31 runs.
 
 ## Two set-ups that rotations upset

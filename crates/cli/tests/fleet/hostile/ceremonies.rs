@@ -566,6 +566,8 @@ async fn an_order_that_is_drafted_while_four_logs_elect_is_carried_out() {
 async fn one_restart_does_not_void_an_order_for_a_vault_that_is_half_open() {
     let (rig, proposal) = half_open().await;
     let files = signed(&rig, "order", &proposal, &["heir"]);
+    // Until then, box 0 may be one of only three that have a vote in them.
+    until_four_logs_are_at_rest(&rig).await;
     rig.boxes()[0].restart().unwrap();
     until_four_logs_are_at_rest(&rig).await;
     stdout_of(submit(&rig, &files));
