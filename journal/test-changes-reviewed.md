@@ -278,3 +278,5 @@ Both failed in the first whole run of CI with epoch keys, at `b19d7751`. Their s
 
 - **Seed 170 on TPMs, with amendments, forked log 3.** It cloned two chips, and its custodians granted a standing permit. The clones and one cut-off box then reopened the vault beside the running majority. A TPM cannot be cloned, which is why only fleets on TPMs get a permit. In the plot with copied chips, custodians have always signed no reopening; now they grant no permit either.
 - **The idle fleet never came close to its 25 minutes.** That seed's sweeps take seconds, so 36 of them began an epoch every few minutes, and each rotation raises the floors. The test already gave the bound its real length, and now does so for the month.
+
+An independent review read both. The second is as strict. The first no longer tries a permit beside copied chips, which that plot never promised to survive: its custodians "sign nothing after the first opening".

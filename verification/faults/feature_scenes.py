@@ -22,7 +22,7 @@ from traffic import RIGHT, STATUS, WRITES, WRONG
 # A sweep takes up to 30 s on busy cores, and a rotation may need the rest of one and the whole of the next.
 ROTATION_S = 180
 BLOWS = ["kill", "cut", "pause", "wipe"]
-FEATURES = ["early_answers", "receipts", "scopes", "events", "rotation"]
+FEATURES = ["early_answers", "last_erasures", "receipts", "scopes", "events", "rotation"]
 
 
 class FeatureScenes(FleetScenes):
@@ -97,6 +97,21 @@ class FeatureScenes(FleetScenes):
         for kind in [*BLOWS, "power"] * 2:
             await self.duels(kind)
             await sleep(GRACE)
+
+    async def last_erasures(self) -> None:
+        """While two leaders fall behind, erasures race tenth guesses. Only one of each pair can succeed."""
+        accounts = await self.enrolled("duel", 200)
+        for _ in range(9):
+            await self.each(accounts, lambda account: account.do(*WRONG))
+
+        async def race(account: Any) -> None:
+            await sleep(account.rng.uniform(0, 8))
+            erasure = self.traffic.spawn(account.do("erase"))
+            await sleep(account.rng.uniform(0, 0.3))
+            await account.do(*WRONG)
+            await erasure
+        async with self.fleet.lagging(await self.pick(2)):
+            await self.each(accounts, race)
 
     async def terminal(self, name: str, words: list[str], typed: str, killed_after: float = 20) -> dict[str, Any]:
         """One run of a person's command, which is killed so long after it has first saved a receipt. It gives what was printed, if anything."""
