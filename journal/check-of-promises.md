@@ -4,7 +4,7 @@ An independent review, which read only the promises, the documents and `--help`,
 [check of the promises](../verification/promises/README.md), [further scenes](../verification/faults/README.md) with the faults behind the known bugs, and [the older audit](fewer-tools.md).
 Every run is below, and no limit, timing or workload was changed. All shared one machine of 32 cores with much other work. *Load* is its load average, from the least to the most that was seen.
 
-The findings and the first tables end at 9932876. [The later runs](#the-later-runs) are of 23c7c7d, 5277056, c8f0508, e3c3a5a, 4eab6a9, 66d9075, 025ebe6, 3b6fd01, 58af114 and ce35fd4. [The last](#after-the-new-store) follow 0.1.0.
+The findings and the first tables end at 9932876. [The later runs](#the-later-runs) are of 23c7c7d, 5277056, c8f0508, e3c3a5a, 4eab6a9, 66d9075, 025ebe6, 3b6fd01, 58af114 and ce35fd4. [The next](#after-the-new-store) follow 0.1.0, and [the last](#after-epochs-events-and-early-answers) end at d3641fc.
 
 ## What they found
 
@@ -313,7 +313,42 @@ Up to four runs shared six cores, on real disks. Every run is here, in the order
 
 f12b5ca has the last change to a box. Neither `faults` nor the whole of `promises` on 45 boxes ran on it.
 
+## After epochs, events and early answers
+
+An independent review, which wrote none of those features, added [six scenes](../verification/faults/README.md) and ran the frozen check unchanged. It read the source of the early answer to aim them, and wrote the fix of the first finding.
+The programs were release builds. Up to three runs shared three to fourteen cores. Every run is here, but for one start of `--stories` that could not fetch its library.
+
+| commit | tool and scenes | boxes | seed | load | stalls | calls | result |
+|---|---|---|---|---|---|---|---|
+| cdb3fa6 | `faults`, first draft: `scopes receipts events` | 5 | 1540201 | 90–290 | 0 | 31,708 | **failed:** sequence 31; scope, cost and order 4 each; receipt 12 |
+| cdb3fa6 | `faults`: `rotation early_answers` | 5 | 1540202 | 35–290 | 0 | 70,311 | passed |
+| cdb3fa6 | `faults`: `receipts scopes receipts` | 5 | 1540203 | 25–35 | 0 | 26,631 | passed |
+| b19d775 | `promises` | 15 | 1547115 | 55–145 | 5 | 87,192 | passed |
+| b19d775 | `faults`, the first 15 scenes | 15 | 1547215 | 55–145 | 3 | 119,751 | **failed:** order 1, in `lagging_leader` |
+| b19d775 | `faults`, the other 11 | 15 | 1547216 | 15–145 | 3 | 201,973 | passed |
+| b19d775 | `faults --stories 4` | 15 | 1604315 | 25–150 | 34 | 162,389 | **failed:** order 1, in `overlaps`; one reset unserved, in `sent_twice` |
+| d3641fc | `promises` | 15 | 1611115 | 25–80 | 1 | 82,575 | passed |
+| b19d775 | `faults`, as a control: `last_erasures` twice | 5 | 1612205 | 60–80 | 1 | 16,762 | **failed:** order 38 |
+| d3641fc | `faults`: `last_erasures` twice | 5 | 1613205 | 70–80 | 0 | 16,873 | passed |
+| d3641fc | `promises` | 45 | 1619145 | 25–55 | 0 | 85,055 | passed |
+| d3641fc | `faults`: the six new scenes, `lagging_leader slow_disks lost_answers` | 15 | 1619215 | 25–70 | 0 | 119,870 | passed |
+
+**No run showed an eleventh guess, a lost key or a lost write. Three showed a false answer,** which d3641fc mends. Each judge noticed every kind of lie that it was told.
+
+1. **An erasure and the tenth guess could [both succeed](bugs/early-answer-after-a-lock.md).** The frozen check missed that, and so did `early_answers`, which was written to break that very answer.
+   It kills and cuts leaders, and few of its races are of that pair. An old scene met the bug by luck. `last_erasures` was written next, and shows it in about one race of ten.
+2. **One reset reached its deadline with a majority up, which breaks promise 5 and is not mended.** It went by HTTPS and raced two others, one of which began later and was served.
+   A site was losing a fifth of its packets, and eight disks were slow. It is like [an older bug](bugs/rivals-outwait-their-deadline.md), but its cause is not shown, and no test repeats it.
+3. **Events were not in the order that was documented.** A write shows at its first commit, so a wrong guess that raced it can follow `erased` or `deleted`. That was so for 31 of 538 accounts. No event was missing.
+   The document now says so, and the boxes are unchanged. **The check was loosened to fit,** but only for a guess whose call overlapped that write's.
+4. **A typo in a change of password costs a guess under the scope `recover` alone,** where the document said `denied`. The change begins with a recovery, which that token allows. Here too the document and the check were changed.
+5. **The failures of `receipts` were the scene's.** Its person ignored "an earlier change has taken effect", and typed the old password.
+   It now also kills a run only once that has saved a receipt, since no later run can know of one that died sooner.
+6. **The flood of the stories was strong enough this time,** and all 2,170 calls of owners and bystanders were served. On 45 boxes with more cores, the tool never stalled and no call overran.
+
+d3641fc has the last change to a box. The stories and 18 of the 27 further scenes did not run on it, and no further scene ran on 45 boxes or on TPMs.
+
 ## Not covered
 
-The tools in the repository do not cover the migration from 0.1.0, which [has its own](../verification/released/README.md), a log of many partitions, a TPM's power cut with no warning, spent budgets under faults, amendments of custodians, issuers and releases, hostile hosts, renewals, or clients other than Rust's.
+The tools in the repository do not cover the migration from 0.1.0, which [has its own](../verification/released/README.md), a log of many partitions, a TPM's power cut with no warning, spent budgets under faults, amendments of custodians, issuers and releases, hostile hosts, renewals, generations, moves to another fleet, gaps in the feed, or clients other than Rust's.
 [A list](../docs/other-promises.md) names the project's own test for each promise that has no check here.

@@ -262,7 +262,7 @@ Reviewed by someone who wrote none of these changes, by reading. The changes in 
 
 ## Three tests that failed in the same run
 
-At `b19d7751`, on 24 cores. Nobody but their author has checked these changes.
+At `b19d7751`, on 24 cores. An independent review read the changes. The first two are as strict, but that no leak of the folder's handle would show. The third adds a demand, and is weaker in one way: it passes if the file is replaced, though no page was mended.
 
 - `a_read_follows_a_name_to_its_new_file_and_leaves_none_open` counted the folder itself, which a later change holds open on purpose. It still allows no file.
 - `verification/released/make.py` killed a box of 0.1.0 after it had reported its tables saved, and, by reading, before it had written the file that names them. It now waits for that file.
