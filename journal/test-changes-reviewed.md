@@ -280,3 +280,10 @@ Both failed in the first whole run of CI with epoch keys, at `b19d7751`. Their s
 - **The idle fleet never came close to its 25 minutes.** That seed's sweeps take seconds, so 36 of them began an epoch every few minutes, and each rotation raises the floors. The test already gave the bound its real length, and now does so for the month.
 
 An independent review read both. The second is as strict. The first no longer tries a permit beside copied chips, which that plot never promised to survive: its custodians "sign nothing after the first opening".
+
+## The check of torn writes, and the half-open vault
+
+Each was read by someone who did not write it.
+
+- `22ca0310` allows gaps after a restart to a box with no entry in its store or its journal. Such a box has nothing to lose, so no loss can hide there.
+- `d9667560` keeps every assertion, but no longer covers a restart before the first election. By hand, that case reopened in nine fleets of nine. That the other two boxes lacked the named copies is inferred; they may have followed a rival ballot.
