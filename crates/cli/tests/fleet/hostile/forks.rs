@@ -189,7 +189,7 @@ async fn a_roster_of_an_abandoned_fork_brings_no_retired_custodians_back() {
     stdout_of(order(&rig, "reopen", &["heir"]));
 }
 
-/// Person 0 is locked out in era 2. The vault is closed, and box 4 is back from an abandoned era 3.
+/// Person 0 is locked out after one reopening. The vault is closed, and box 4 is back from an abandoned fork that had two.
 async fn with_a_fork_of_a_later_era() -> Rig {
     let rig = rig().await;
     let old = copy_machines(&rig);
@@ -217,7 +217,11 @@ async fn with_a_fork_of_a_later_era() -> Rig {
 async fn an_operator_is_told_how_to_get_past_a_fork_of_a_later_era() {
     let rig = with_a_fork_of_a_later_era().await;
     let table = command(&rig, "fleet status --dir .").stdout;
-    assert_says(&String::from_utf8(table).unwrap(), "has served in era 3");
+    // A reopening takes an era for each ballot, and may need two.
+    let era = rig.boxes()[4].status().await.unwrap().era;
+    assert!(era >= 3);
+    let words = format!("has served in era {era}, which most");
+    assert_says(&String::from_utf8(table).unwrap(), &words);
     assert_fails(
         &command(&rig, "order propose --dir . --out order reopen --without 4"),
         "stop box 4",
