@@ -290,4 +290,4 @@ Each was read by someone who did not write it.
 
 ## An era's number
 
-`an_operator_is_told_how_to_get_past_a_fork_of_a_later_era` failed at `d9667560`. The operator was told the right thing, but of era 4, where the test had written 3. So one of its reopenings took a second ballot; the logs that were kept do not say why. It now demands the era that the box reports. Nobody else has checked that change. Five other tests still write out an era after a reopening.
+`an_operator_is_told_how_to_get_past_a_fork_of_a_later_era` failed at `d9667560`. The operator was told the right thing, but of era 4, where the test had written 3. So one of its reopenings took a second ballot; the logs that were kept do not say why. It now demands the era that the box reports. An independent review found that as strict for the message, though a wasted era now passes. A box that promises after a ballot is drafted needs a second one. Five other tests still write out an era after a reopening.
