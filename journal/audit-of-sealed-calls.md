@@ -52,7 +52,7 @@ them 40 resets with another key and 126 answers to calls that had been tampered 
 failed there for the wrong reason. They were run again with the fifth alone, and caught it. The search for secrets found a token and a reset secret that were put in its way.
 
 **Two trials of the new tools,** on five boxes with seed 99, broke no rule of safety. They had one and two resets that were not served, as
-[the first full run](../docs/audit.md#results) then had 18.
+[the first full run](../docs/testing.md#the-internal-audit) then had 18.
 
 ## The three runs
 

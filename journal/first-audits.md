@@ -1,6 +1,6 @@
 # The audits of the first version
 
-[docs/audit.md](../docs/audit.md) has the method. These runs came before sealed calls.
+[docs/testing.md](../docs/testing.md#the-internal-audit) has the method. These runs came before sealed calls.
 
 **Its last code, `f7c0eeb`, broke no rule of the audit,** in one run at peak on 45 machines and one on a single machine. Every call
 that had to be served was, and every probe held. This takes the faults at their true times: [on the planned ones](#the-final-code)

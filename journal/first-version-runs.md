@@ -27,7 +27,7 @@ The worst of three runs at `6758e66`. One line has changed since, which makes a 
 | the other sites, while it returns | 500 ms | 280 in any one second | 0 | met |
 | flood, 300,000 a second | 240 ms, owners too; under 0.01% fail | 207; owners 212 | 0.0007% | met. Enrollments took 249 |
 | 22 boxes gone, settled | 600 ms | 434 | 0 | met |
-| a power cut of all 45 at peak | nothing lost | serving after 4.5 to 8.2 s, in [three audits](../docs/audit.md) | | met |
+| a power cut of all 45 at peak | nothing lost | serving after 4.5 to 8.2 s, in [three audits](../docs/testing.md#the-internal-audit) | | met |
 | box CPU a try | 2.25 times the cryptography | 5.6 to 5.9 times | | **missed**: [why](cpu-per-try.md) |
 
 ## Conditions

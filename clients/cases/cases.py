@@ -410,7 +410,7 @@ def a_receipt_tells_a_new_phone_what_became_of_a_write(stage):
     stage.enroll()
     for outcome, *request in [("wrong 9", "erase", TYPO), ("changed", "reset_password", stage.key, PASSWORD), *WRITES]:
         relay, receipt = hold_back(stage, *request), stage.phone.ask("receipt")
-        # It is as docs/protocol.md says, so any client can take up another's.
+        # Its bytes are specified, so any client can take up another's.
         body, fleet = bytes.fromhex(receipt)[:55], bytes.fromhex(stage.fleet.file["fleet"])
         same(receipt, with_check(5, fleet, body, stage.name))
         kind = ["change_password", "replace_key", "erase", "reset_password"].index(request[0])

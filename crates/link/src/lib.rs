@@ -1,5 +1,24 @@
 //! Between gateway and box: frames on a standing TCP connection, as many to a write as are ready.
 //!
+//! After the gateway's [`greeting`](mod@greeting), each frame follows its length in 2 bytes, big-endian. The encoding is
+//! that of section 4 of `docs/protocol.md`, and a `bool` is 0 or 1. The first three lines are the handshake.
+//!
+//! ```text
+//! to the box       the gateway's Ed25519 key: [32]
+//! to the gateway   speaks, as below; then 0 if its config does not list that key's SHA-256, or 1, seat: u8, nonce: [32]
+//! to the box       the signature of "hushvault gateway proof" ‖ seat ‖ nonce: [64]
+//!
+//! to the box       0 call     number: int, call: list of [1], the pass's name: int, its expiry: int, its calls: u8, suspect: bool, deferred: bool
+//!                  1 ping     number: int
+//!
+//! to the gateway   0 speaks   the box's oldest version: int, its newest: int
+//!                  1 reply    number: int, (0 answer: [432] | 1 hint), blame
+//!                  2 state    (0 | 1 the ping's number: int), seat: u8, site: u8, room, load in percent: u8
+//!
+//! blame            0 nobody | 1 the sender | 2 a copy
+//! room             0 for everyone | 1 crowded | 2 full | 3 leaving | 4 no majority
+//! ```
+//!
 //! A gateway proves its key in a [`handshake`]. The frames after that are neither secret nor signed: all that matters
 //! in them is sealed. The two programs also share a [`queue`], and their way of writing a [`log`].
 

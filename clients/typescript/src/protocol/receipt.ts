@@ -1,4 +1,4 @@
-// A receipt: a bookmark as the text that an app stores. docs/protocol.md has the format.
+// A receipt: a bookmark as the text that an app stores. crates/client/src/machine/receipt.rs has the format.
 
 import { equalBytes, bytesToNumberBE, numberToBytesBE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";

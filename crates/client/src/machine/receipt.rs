@@ -1,4 +1,20 @@
-//! A bookmark as the text that an app stores. `docs/protocol.md` has the format.
+//! A bookmark as the text that an app stores. Every client writes the same, and `docs/protocol.md` explains the fields.
+//!
+//! ```text
+//! entry   = kind ‖ first ‖ last ‖ name ‖ date     49 bytes; versions have 4 bytes and the date 8, big-endian
+//! body    = 5 ‖ flags ‖ floor ‖ entry…            the newest first
+//! receipt = hex of: body ‖ the first 4 bytes of SHA-256("hushvault v5 receipt" ‖ fleet ‖ body ‖ account)
+//!
+//! kind    0 a change of password, 1 a new key, 2 an erasure, 3 a reset
+//! name    the try's share, or the reset's id and 16 zeros
+//! date    milliseconds since 1970, or 0
+//! flags   64 `unnamed`, 128 `latest`
+//! ```
+//!
+//! Version 4 is still read. Its check has `v4`, and its body is up to ten entries of 45 bytes, the oldest first:
+//! kind and flags ‖ version ‖ name ‖ date. There, 64 marks a try that was also sent against a lower version. An entry's
+//! version is its `last`, and also its `first`, less one if it is marked. `latest` is the newest entry's, and ten entries
+//! mean `unnamed`. The floor is 0 if there are ten, or any is a reset or marked.
 
 use hushvault_protocol::exchange::{Binding, Share};
 use hushvault_protocol::reset::ResetId;
