@@ -1,83 +1,123 @@
-//! Counts by name, in a table of fixed size. A crowd makes it forget, and never makes it blame one name for another.
+//! Counts by name, in a table that grows with use, up to a fixed size. A crowd then makes it forget, and never makes it
+//! blame one name for another.
 //!
-//! It takes no lock. Threads that race may lose a count, which spares an attacker once.
+//! It is split into small shards. Each has its own lock and doubles by itself, so growing pauses nobody.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use crate::policy::tuning::COUNTS_KEPT_S;
 
-/// A keyed hash, so that nobody can aim at a bucket.
+/// A keyed hash, so that nobody can aim at a bucket. Its low bits choose the shard, and its high bits are its tag.
 pub type Name = u64;
 
-/// One cache line. Each cell has half of a name, the second at which it was first counted, and its count.
-#[derive(Default)]
+/// One cache line. Each cell has a name's tag, the second at which it was first counted, and its count.
+#[derive(Clone, Default)]
 #[repr(align(64))]
-struct Bucket([AtomicU64; 8]);
+struct Bucket([u64; 8]);
 
-pub struct Counts(Vec<Bucket>);
+/// A tag's low bits choose the bucket.
+#[derive(Default)]
+struct Shard(Box<[Bucket]>);
+
+pub struct Counts {
+    shards: Vec<Mutex<Shard>>,
+    most_buckets: usize,
+}
 
 #[derive(Clone, Copy)]
 struct Entry {
-    tag: u32,
+    tag: u64,
     since: u32,
     count: u8,
 }
 
-/// The seconds that fit into a cell. They wrap after 194 days.
-const CLOCK: u32 = 1 << 24;
+/// That leaves 32 bits of a tag to tell the names of one bucket apart.
+const BUCKETS_OF_A_SHARD: usize = 64;
+const TAG_SHIFT: u32 = 26;
+/// The seconds that fit into a cell. They wrap after three days, which no token outlives.
+const CLOCK: u32 = 1 << (TAG_SHIFT - 8);
 
 impl Counts {
+    /// `names` is a power of two.
     pub fn new(names: usize) -> Self {
-        Self(Vec::from_iter((0..names / 8).map(|_| Bucket::default())))
+        let most_buckets = BUCKETS_OF_A_SHARD.min(names / 8);
+        Self {
+            shards: Vec::from_iter((0..names / 8 / most_buckets).map(|_| Mutex::default())),
+            most_buckets,
+        }
     }
 
     pub fn get(&self, now: Duration, name: Name) -> u8 {
-        self.find(now, name).map_or(0, |(_, entry)| entry.count)
+        find(self.shard(name).bucket(tag(name)), now, name).map_or(0, |(_, entry)| entry.count)
     }
 
     /// Gives the count before, unless the name is new. A count that was taken back leaves its name known.
     pub fn add(&self, now: Duration, name: Name, more: i8) -> Option<u8> {
-        let found = self.find(now, name);
-        let (cell, mut entry) = found.unwrap_or_else(|| {
-            let cells = self.bucket(name).iter();
-            let cell = cells.min_by_key(|cell| Entry::read(cell).worth(now));
-            let (tag, since, count) = (tag(name), now.as_secs() as u32, 0);
-            (cell.expect("it has cells"), Entry { tag, since, count })
-        });
-        entry.count = entry.count.saturating_add_signed(more);
-        entry.write(cell);
-        found.map(|(_, before)| before.count)
+        let (mut shard, tag) = (self.shard(name), tag(name));
+        if let Some((cell, before)) = find(shard.bucket(tag), now, name) {
+            let count = before.count.saturating_add_signed(more);
+            *cell = Entry { count, ..before }.bits();
+            return Some(before.count);
+        }
+        let is_live = |cell: &u64| Entry::read(*cell).life(now) > 0;
+        while shard.0.len() < self.most_buckets && shard.bucket(tag).iter().all(is_live) {
+            shard.double();
+        }
+        let cells = shard.bucket(tag).iter_mut();
+        let cell = cells.min_by_key(|cell| Entry::read(**cell).worth(now));
+        let (since, count) = (now.as_secs() as u32 % CLOCK, more.max(0) as u8);
+        *cell.expect("it has cells") = Entry { tag, since, count }.bits();
+        None
     }
 
-    fn find(&self, now: Duration, name: Name) -> Option<(&AtomicU64, Entry)> {
-        let mut entries = self.bucket(name).iter().map(|it| (it, Entry::read(it)));
-        entries.find(|(_, entry)| entry.tag == tag(name) && entry.life(now) > 0)
+    fn shard(&self, name: Name) -> MutexGuard<'_, Shard> {
+        let shard = &self.shards[name as usize % self.shards.len()];
+        shard.lock().expect("a panic ends the process")
+    }
+}
+
+impl Shard {
+    /// It has no cells if the shard was never used.
+    fn bucket(&mut self, tag: u64) -> &mut [u64] {
+        let at = (tag as usize).checked_rem(self.0.len());
+        at.map_or(&mut [], |at| &mut self.0[at].0)
     }
 
-    fn bucket(&self, name: Name) -> &[AtomicU64] {
-        &self.0[name as usize % self.0.len()].0
+    /// Each bucket splits in two, and an entry keeps its place within its bucket.
+    fn double(&mut self) {
+        let larger = vec![Bucket::default(); (2 * self.0.len()).max(1)];
+        for Bucket(cells) in std::mem::replace(&mut self.0, larger.into()) {
+            for (at, cell) in cells.into_iter().enumerate().filter(|it| it.1 != 0) {
+                self.bucket(Entry::read(cell).tag)[at] = cell;
+            }
+        }
     }
+}
+
+fn find(cells: &mut [u64], now: Duration, name: Name) -> Option<(&mut u64, Entry)> {
+    cells.iter_mut().find_map(|cell| {
+        let entry = Entry::read(*cell);
+        (entry.tag == tag(name) && entry.life(now) > 0).then_some((cell, entry))
+    })
 }
 
 /// Never zero, which marks an empty cell.
-fn tag(name: Name) -> u32 {
-    ((name >> 32) as u32).max(1)
+fn tag(name: Name) -> u64 {
+    (name >> TAG_SHIFT).max(1)
 }
 
 impl Entry {
-    fn read(cell: &AtomicU64) -> Self {
-        let bits = cell.load(Relaxed);
+    fn read(bits: u64) -> Self {
         Self {
-            tag: (bits >> 32) as u32,
-            since: bits as u32 >> 8,
+            tag: bits >> TAG_SHIFT,
+            since: (bits as u32 >> 8) % CLOCK,
             count: bits as u8,
         }
     }
 
-    fn write(self, cell: &AtomicU64) {
-        let low = self.since << 8 | u32::from(self.count);
-        cell.store(u64::from(self.tag) << 32 | u64::from(low), Relaxed);
+    fn bits(self) -> u64 {
+        self.tag << TAG_SHIFT | u64::from(self.since) << 8 | u64::from(self.count)
     }
 
     /// The seconds for which it is still kept.
@@ -97,6 +137,9 @@ impl Entry {
 
 #[cfg(test)]
 mod tests {
+    use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+    use std::ops::Range;
+
     use super::*;
 
     fn name(number: u64) -> Name {
@@ -128,5 +171,28 @@ mod tests {
         counts.add(now, name(0), 10);
         (1..256).for_each(|number| _ = counts.add(now, name(number), 1));
         assert_eq!([0, 999].map(|it| counts.get(now, name(it))), [10, 0]);
+    }
+
+    #[test]
+    fn memory_follows_the_names_that_are_kept_and_growing_forgets_none() {
+        let counts = Counts::new(1 << 16);
+        let bytes = || {
+            let shards = counts.shards.iter();
+            shards
+                .map(|it| size_of_val(&*it.lock().unwrap().0))
+                .sum::<usize>()
+        };
+        let names = |numbers: Range<u64>| {
+            numbers.map(|it| BuildHasherDefault::<DefaultHasher>::new().hash_one(it))
+        };
+        assert_eq!(bytes(), 0);
+        for hour in 0..20 {
+            let (now, few) = (Duration::from_hours(hour), 2000 * hour..2000 * (hour + 1));
+            assert!(names(few.clone()).all(|it| counts.add(now, it, 3).is_none()));
+            assert!(names(few).all(|it| counts.get(now, it) == 3));
+        }
+        assert!(bytes() < 2000 * 64, "{}", bytes());
+        names(0..1 << 18).for_each(|it| _ = counts.add(Duration::from_hours(20), it, 1));
+        assert_eq!(bytes(), 8 << 16);
     }
 }
