@@ -171,10 +171,14 @@ impl<W: WayBack> Policy<W> {
         true
     }
 
-    fn could_move(&self, label: &Label, call: &UnderWay<W>, now: Instant) -> bool {
-        label.only_box.is_none()
-            && call.tried.len() < MAX_BOXES_TRIED
-            && self.boxes.cheapest(&call.tried, call.rank, now).is_ok()
+    /// Whether another box seems to have a majority, unless too many have told this call that they lack one.
+    fn others_serve(&mut self, label: &Label, call: &UnderWay<W>, now: Instant) -> bool {
+        let except = match &call.tried[..] {
+            [.., last] if self.suspects.was_shed(label, now) => &[*last],
+            tried if tried.len() == MAX_BOXES_TRIED => return false,
+            tried => tried,
+        };
+        label.only_box.is_none() && self.boxes.cheapest(except, call.rank, now).is_ok()
     }
 
     pub(super) fn take(&mut self, label: &Label) -> Option<UnderWay<W>> {
@@ -192,8 +196,8 @@ impl<W: WayBack> Policy<W> {
         };
         self.call_seconds.observe((now - call.since).as_secs_f64());
         match reply {
-            // That was one box's word, and there was no retry to spare for the others.
-            Reply::Hint(Hint::NoMajority) if self.could_move(label, &call, now) => {
+            // That was one box's word, and the others had no time for the call, or were not asked.
+            Reply::Hint(Hint::NoMajority) if self.others_serve(label, &call, now) => {
                 self.end_with_hint(call.callers, label.id, Hint::Overload)
             }
             // A hint is not kept: the next copy of the call may fare better.

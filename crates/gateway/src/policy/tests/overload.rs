@@ -113,6 +113,30 @@ fn nobody_hears_of_no_majority_because_one_box_catches_up_while_the_others_are_b
     assert_eq!(world.ask(finish(2)).0, REFUSED);
 }
 
+/// See `journal/bugs/no-majority-in-an-overload.md`.
+#[test]
+fn a_call_that_was_shed_until_it_came_to_a_box_without_a_majority_hears_of_an_overload() {
+    let path = |boxes: Seat, lost: Option<Seat>| {
+        let mut world = World::new();
+        (0..45 - boxes).for_each(|seat| world.policy.link_down(seat, world.now));
+        world.change(0..45, |fake| fake.hint = Some(Hint::Overload));
+        if let Some(seat) = lost {
+            world.boxes[usize::from(seat)].hint = Some(Hint::NoMajority);
+        }
+        world.send(finish(1));
+        let mut last = None;
+        while let Some(call) = world.policy.under_way.values().next() {
+            last = call.tried.last().copied();
+            world.wait(1);
+        }
+        (last, world.replies())
+    };
+    for boxes in [3, 36] {
+        let (last, _) = path(boxes, None);
+        assert_eq!(path(boxes, last), (last, vec![REFUSED]));
+    }
+}
+
 /// Of a thousand such calls that have waited so long: how many are served, and how many are told that they are not.
 fn fates(call: fn(u64) -> Call, ms: u64) -> (usize, usize) {
     let lag = Lag::default();
