@@ -26,7 +26,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
@@ -180,17 +179,7 @@ fn cannot_listen(address: SocketAddr) -> String {
 
 /// Takes all the files that the system allows, and keeps some back for links and the admin port.
 fn connection_limit(config: &Config) -> usize {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    );
-    let files = getrlimit(Resource::Nofile)
-        .current
-        .map_or(usize::MAX, |files| files as usize);
+    let files = hushvault_link::files::most_open_files();
     let kept_back = config.boxes.len() + config.workers() + admin::MAX_CONNECTIONS + 256;
     files.saturating_sub(kept_back).clamp(16, MAX_CONNECTIONS)
 }

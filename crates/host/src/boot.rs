@@ -27,11 +27,11 @@ use crate::peers::{self, Addresses, Peers};
 use crate::policy::Policy;
 use crate::sockets::Port;
 use crate::stalls::{DiskWatch, PatientDisk};
+use crate::tpm;
 use crate::tuning::{
     ADMIN_CONNECTIONS, HANDSHAKES, MAX_LINKS, MIN_LINKS, OWN_FILES, PORT_PATIENCE, STOP_PATIENCE,
     TPM_PARTING,
 };
-use crate::{process, tpm};
 
 /// Runs a box until SIGTERM, which stops it gracefully, or SIGINT, which stops it at once. It takes over the
 /// process, which must exit when this returns.
@@ -255,7 +255,7 @@ async fn belong(
 
 /// Gateways get the file descriptors that nothing else can need, so they cannot starve peers or the disk.
 fn max_links(peers: usize) -> Result<usize, BoxError> {
-    let limit = process::raise_file_limit();
+    let limit = hushvault_link::files::most_open_files();
     let spare = limit.saturating_sub(OWN_FILES + 4 * peers + HANDSHAKES + ADMIN_CONNECTIONS);
     if spare < MIN_LINKS {
         Err(BoxError::FileLimit(limit))

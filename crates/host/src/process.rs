@@ -2,22 +2,6 @@
 
 use std::time::Duration;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-
-/// Raises the limit on open files as far as is allowed, and returns it.
-pub fn raise_file_limit() -> usize {
-    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let raised = setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    );
-    let limit = if raised.is_ok() { maximum } else { current };
-    limit.map_or(usize::MAX, |limit| limit as usize)
-}
-
 /// Makes this thread give way to replication when the cores are busy.
 pub fn lower_thread_priority() {
     // On Linux a priority belongs to one thread. This one is absolute, since threads inherit it.

@@ -20,9 +20,10 @@
 //! ```
 //!
 //! A gateway proves its key in a [`handshake`]. The frames after that are neither secret nor signed: all that matters
-//! in them is sealed. The two programs also share a [`queue`], and their way of writing a [`log`].
+//! in them is sealed. The two programs also share a [`queue`], a [`log`], and their limit on [`files`].
 
 pub mod dial;
+pub mod files;
 pub mod greeting;
 pub mod handshake;
 pub mod log;

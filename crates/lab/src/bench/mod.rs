@@ -65,7 +65,7 @@ const AUDIT: &str = "audit.json";
 const FINDINGS: &str = "findings.json";
 
 /// Beyond this, the calls that hold the sockets would take too much memory.
-const MOST_SOCKETS: u64 = 100_000;
+const MOST_SOCKETS: usize = 100_000;
 
 /// The runner's own files are counted generously, so a small run may work where they seem to leave none.
 const FEWEST_SOCKETS: usize = 64;
@@ -263,7 +263,7 @@ impl Bench {
         fleet: Option<&LocalFleet>,
     ) -> Result<Arc<Driver>> {
         let layout = folder.layout()?;
-        let files = machine::most_open_files().min(MOST_SOCKETS) as usize;
+        let files = machine::most_open_files().min(MOST_SOCKETS);
         let relayed = fleet.map_or(0, LocalFleet::relayed_sockets);
         let own_files =
             relayed + usize::from(shards.unwrap_or(1)) + 100 + 4 * layout.members().count();

@@ -21,11 +21,11 @@ pub use self::job::Job;
 use crate::machine;
 
 /// A waiting call is small. The client library bounds how many of them hold Argon2id's memory.
-const MOST_CALLS: u64 = 4096;
+const MOST_CALLS: usize = 4096;
 /// More than the boxes beside it can serve in good time would only spend their deadlines in queues.
-const CALLS_PER_CORE: u64 = 256;
+const CALLS_PER_CORE: usize = 256;
 /// A call that fails over has this many sockets open.
-const FILES_PER_CALL: u64 = 6;
+const FILES_PER_CALL: usize = 6;
 const LONGEST_LINE: usize = 64 << 10;
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 /// After a pause in the input, a run with a rate makes up for only so much of it.
@@ -263,8 +263,8 @@ impl Batch {
 fn calls_at_once() -> usize {
     let by_files = machine::most_open_files() / (FILES_PER_CALL + 1);
     by_files
-        .min(CALLS_PER_CORE * machine::cores() as u64)
-        .clamp(1, MOST_CALLS) as usize
+        .min(CALLS_PER_CORE * machine::cores())
+        .clamp(1, MOST_CALLS)
 }
 
 fn parse(line: &[u8]) -> Result<Value> {
