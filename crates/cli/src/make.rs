@@ -95,10 +95,10 @@ pub struct Charter {
     /// The public keys of those who issue tokens, separated by commas.
     #[arg(long, value_name = "KEYS", required = true, value_delimiter = ',', value_parser = issuer_key)]
     issuers: Vec<IssuerKey>,
-    /// How many wrong guesses the whole fleet judges before the custodians must allow more.
+    /// How many wrong guesses the whole fleet judges in one burst. That refills in three hours.
     #[arg(long, value_name = "GUESSES", default_value_t = hushvault_kernel::charter::Charter::ALLOWANCE)]
     allowance: u64,
-    /// How many accounts it deletes before they must allow more.
+    /// How many accounts it deletes in one burst. That refills in 120 days.
     #[arg(long, value_name = "ACCOUNTS", default_value_t = hushvault_kernel::charter::Charter::DELETIONS)]
     deletions: u64,
     #[command(flatten)]
