@@ -134,21 +134,25 @@ impl Chain {
         last.map_or(Position::GENESIS, |(it, _)| it.after).index
     }
 
-    /// Forgets the blocks that end by this index.
+    /// The least index that lets this block go. One that spans no entry restates what is needed after its cut.
+    pub fn expiry(block: &Name) -> u64 {
+        block.cut.index.max(block.after.index + 1)
+    }
+
+    /// Forgets the blocks that a replay after this index does not need.
     pub fn expire(&mut self, index: u64) {
-        while self.links.len() > 1
-            && self
-                .links
-                .pop_front_if(|it| it.0.cut.index <= index)
-                .is_some()
-        {}
+        self.forget_while(|it| Self::expiry(it) <= index);
+    }
+
+    fn forget_while(&mut self, can_go: impl Fn(&Name) -> bool) {
+        while self.links.len() > 1 && self.links.pop_front_if(|it| can_go(&it.0)).is_some() {}
     }
 
     /// Its file does not open. It is written again if memory has it, and otherwise the chain now begins after it.
     pub(super) fn lose(&mut self, name: Name) {
         match self.recent.iter().find(|it| it.name == name) {
             Some(block) => self.unwritten.push(block.clone()),
-            None if self.has(&name) => self.expire(name.cut.index),
+            None if self.has(&name) => self.forget_while(|it| it.cut <= name.cut),
             None => {}
         }
     }

@@ -17,6 +17,7 @@ use crate::base::tuning::{SPARE_CHAIN_CUTS, SPARE_CHAIN_LAPS, Tuning};
 use crate::disk::store::{Content, StoreJob, Survey, Task};
 use crate::frames::Checkpoint;
 use crate::ledger::Ledger;
+use crate::ledger::chain::Chain;
 use crate::ledger::history::Tip;
 use crate::segments::{Name, Partition, Segment};
 use crate::store::{Cut, Gap, Worth};
@@ -297,6 +298,6 @@ impl Files<'_> {
         // A block that the ledger has stopped needing is kept until the next flush, which a quiet log puts off.
         let freed = self.storage.needs_chain_after + 1..=ledger.needs_chain_after();
         let oldest = ledger.chain.names().next();
-        self.storage.is_overdue |= oldest.is_some_and(|it| freed.contains(&it.cut.index));
+        self.storage.is_overdue |= oldest.is_some_and(|it| freed.contains(&Chain::expiry(&it)));
     }
 }

@@ -272,6 +272,22 @@ fn a_log_that_falls_quiet_flushes_once_to_let_go_of_a_block_that_has_left_the_wi
     assert!(!copy.storage.is_overdue && !copy.names().contains(&oldest));
 }
 
+/// See `journal/bugs/killed-box-reports-a-damaged-block.md`.
+#[test]
+fn a_ledger_that_began_with_its_rows_in_segments_restarts_whole_after_each_of_its_first_entries() {
+    let (mut copy, at) = (Copy::new(1), Position { term: 2, index: 2 });
+    let (disk, keys) = (&mut copy.worker.disk, &copy.keys);
+    let (origin, ledger) = (Origin::new(keys, 0, at, 0), &mut copy.ledger);
+    (origin.write_partition(disk, keys, Partition::ALL, &[])).unwrap();
+    origin.write_block(disk, keys, ledger).unwrap();
+    for index in 2..60 {
+        copy.restart();
+        assert_eq!(copy.ledger.through(), index);
+        assert!(!copy.ledger.found_damage && copy.check().is_empty());
+        copy.serve(1);
+    }
+}
+
 #[test]
 fn a_box_that_loses_its_whole_chain_writes_all_that_it_held_again_from_memory() {
     let mut copy = Copy::new(3);
