@@ -14,9 +14,9 @@ use crate::random;
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(10);
 
-pub fn load(disk: &(impl Disk + Sync), keys: &Keys) -> [Ledger; LOGS] {
+pub fn load(disk: &(impl Disk + Sync), keys: &Keys, found: &Found) -> [Ledger; LOGS] {
     let started = Instant::now();
-    let ledgers = side_by_side(|log| Ledger::load(log, disk, keys));
+    let ledgers = side_by_side(|log| Ledger::resume(log, disk, keys, found.checkpoint(log)));
     tracing::info!(
         seconds = started.elapsed().as_secs_f32(),
         "loaded the ledger"

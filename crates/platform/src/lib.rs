@@ -301,7 +301,7 @@ impl Member {
         if let Some(old) = old {
             found = ledgers::convert(&disk, keys, (old, &mut journal)).map_err(unconverted)?;
         }
-        let ledgers = ledgers::load(&disk(), keys);
+        let ledgers = ledgers::load(&disk(), keys, &found);
         let epoch = Instant::now();
         let start = Start {
             keys: keys.clone(),

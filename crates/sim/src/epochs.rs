@@ -5,7 +5,7 @@ mod tests;
 
 use hushvault_kernel::hardware::Chip;
 use hushvault_kernel::keys::Keys;
-use hushvault_kernel::{Status, StoreWorker};
+use hushvault_kernel::{Found, Journal, Status, StoreWorker};
 use hushvault_twin::inside;
 
 use super::hardware::Hardware;
@@ -23,10 +23,16 @@ impl World {
         StoreWorker::new(machine, keys.into())
     }
 
+    /// It syncs, so give it a copy of the machine.
+    pub fn journal_of(&self, copy: &Hardware) -> Found {
+        let opened = Journal::open(copy.clone(), copy.clone(), &self.keys_of(copy), [0; 32]);
+        opened.expect("it was mended").1
+    }
+
     /// See [`inside::restart`].
-    pub fn after_a_restart(&self, machine: &Hardware, log: usize) -> (u64, usize) {
+    pub fn after_a_restart(&self, machine: &Hardware, found: &Found, log: usize) -> (u64, usize) {
         let keys = inside::keys(&self.membership).with_keyring(inside::twin(&machine.keyring()));
-        inside::restart(&keys, machine, log)
+        inside::restart(&keys, machine, log, found.checkpoint(log))
     }
 
     /// Holds the chips to what one box says that the logs have decided.

@@ -145,8 +145,10 @@ impl World {
             entropy,
             clock: reader(self.agenda.clock(), &clock_offset),
             tuning: self.plan.tuning,
+            ledgers: std::array::from_fn(|log| {
+                Ledger::resume(log, &hardware, &keys, found.checkpoint(log))
+            }),
             found,
-            ledgers: std::array::from_fn(|log| Ledger::load(log, &hardware, &keys)),
             shelf: shelf.clone(),
         };
         let engine = Engine::new(Vault::new(start, Liar::new(index, &self.hosts)));

@@ -223,7 +223,7 @@ impl World {
             &status.logs[log],
             self.machines[index].hardware.past_the_cache(),
         );
-        let (through, gaps) = self.after_a_restart(&disk, log);
+        let (through, gaps) = self.after_a_restart(&disk, &self.journal_of(&disk), log);
         let flushed = self
             .process(index)
             .engine

@@ -92,8 +92,8 @@ pub fn look_inside(keys: &Keys, call: &[u8]) -> Option<(AnswerKey, Asking)> {
 }
 
 /// How far a start from this disk would find one log's ledger, and in how many partitions it would lack a segment.
-pub fn restart(keys: &Keys, disk: &impl real::Disk, log: usize) -> (u64, usize) {
-    let ledger = Ledger::load(log, disk, keys);
+pub fn restart(keys: &Keys, disk: &impl real::Disk, log: usize, checkpoint: u64) -> (u64, usize) {
+    let ledger = Ledger::resume(log, disk, keys, checkpoint);
     (ledger.through(), ledger.store.gaps().len())
 }
 

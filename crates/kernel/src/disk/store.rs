@@ -110,7 +110,7 @@ impl<D: Disk> StoreWorker<D> {
                 self.made.extend(merged.iter().map(Segment::name));
                 Done::Merged(merged.map(Box::new))
             }
-            Task::Load => Done::Loaded(Ledger::load(log, disk, keys).into()),
+            Task::Load => Done::Loaded(Ledger::reload(log, disk, keys)?.into()),
             Task::LookUp(step) => Done::LookedUp(step.finish(disk)),
         })
     }

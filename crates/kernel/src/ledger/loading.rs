@@ -2,6 +2,7 @@
 //! up, once it has fetched a peer's chain. Damage is no error: the rest comes from peers.
 
 use std::cmp::Reverse;
+use std::io;
 
 use super::Ledger;
 use super::blocks::{Notes, may_stand_on};
@@ -12,15 +13,65 @@ use crate::keys::Keys;
 use crate::segments::{Name, Partition, Segment};
 use crate::store::Worth;
 
+/// A file of this name, and then an index, says that the box has left its own chain for one that reaches so far. Whoever
+/// forges or removes it gets no ledger that he could not get by removing blocks.
+fn reload_prefix(log: usize) -> String {
+    format!("reloaded-{log}-")
+}
+
+fn reloads(log: usize, disk: &impl Disk) -> Vec<u64> {
+    let (files, prefix) = (disk.list().unwrap_or_default(), reload_prefix(log));
+    let index = |file: &String| file.strip_prefix(&prefix)?.parse().ok();
+    files.iter().filter_map(index).collect()
+}
+
 impl Ledger {
+    /// For a start: the latest one that the box has stood on. Its journal has the entries after `checkpoint`.
+    ///
+    /// Blocks beyond a gap may have been fetched and never used. To take those would skip entries that the box has
+    /// acknowledged, and has only in its journal. If it did use them, a checkpoint, a segment or a reload shows that.
+    pub fn resume(log: usize, disk: &impl Disk, keys: &Keys, checkpoint: u64) -> Self {
+        let reached = reloads(log, disk).into_iter().fold(checkpoint, u64::max);
+        let mut ledger = Self::load(log, disk, keys);
+        loop {
+            let (from, segments) = (ledger.chain.from(), ledger.store.segments(Partition::ALL));
+            if from <= reached.max(Position::GENESIS.index)
+                || segments.iter().any(|it| from <= it.name().cut.index)
+            {
+                return ledger;
+            }
+            let earlier = Self::load_before(from, log, disk, keys);
+            if earlier.through() < reached || earlier.tip.forks_from(&ledger.tip) {
+                return ledger;
+            }
+            ledger = earlier;
+        }
+    }
+
+    /// For a box that has fetched a peer's chain, and has applied all that it can of its own. No later start goes back.
+    pub(crate) fn reload(log: usize, disk: &mut impl Disk, keys: &Keys) -> io::Result<Self> {
+        let (ledger, before) = (Self::load(log, disk, keys), reloads(log, disk));
+        let file = |index| format!("{}{index}", reload_prefix(log));
+        disk.write(&file(ledger.through()), 0, b"only the name counts\n")?;
+        disk.sync(&file(ledger.through()))?;
+        let mut others = before.into_iter().filter(|it| *it != ledger.through());
+        others.try_for_each(|it| disk.remove(&file(it)))?;
+        Ok(ledger)
+    }
+
     /// The latest one that is complete.
     pub fn load(log: usize, disk: &impl Disk, keys: &Keys) -> Self {
+        Self::load_before(u64::MAX, log, disk, keys)
+    }
+
+    fn load_before(index: u64, log: usize, disk: &impl Disk, keys: &Keys) -> Self {
         let files = disk.list().unwrap_or_default();
         let names = files.iter().filter_map(|file| Name::parse(file));
         let own = names.filter(|name| usize::from(name.log) == log);
         let (mut segments, mut blocks): (Vec<_>, Vec<_>) =
             own.partition(|it| it.partition.is_some());
         segments.sort_by_key(|it| (Reverse(it.cut), it.after));
+        blocks.retain(|it| it.cut.index < index);
         // Of two blocks that end alike, the longer restates more.
         blocks.sort_by_key(|it| (it.cut, it.after, it.size));
         let (mut found_damage, mut is_hasty) = (false, true);

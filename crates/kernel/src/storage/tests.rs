@@ -151,7 +151,11 @@ impl Copy {
     }
 
     fn restart(&mut self) {
-        self.ledger = Ledger::load(0, &self.worker.disk, &self.keys);
+        self.restart_from(u64::MAX);
+    }
+
+    fn restart_from(&mut self, checkpoint: u64) {
+        self.ledger = Ledger::resume(0, &self.worker.disk, &self.keys, checkpoint);
         self.storage = Storage::default();
         self.storage.stand_on(&self.ledger);
     }
@@ -371,7 +375,6 @@ fn a_peers_late_bytes_are_written_over_a_block_that_the_box_has_made_only_once_i
 
 /// See `journal/bugs/start-jumps-to-fetched-blocks.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_start_does_not_leave_a_whole_ledger_for_blocks_that_were_fetched_and_never_used() {
     let (mut copy, mut peer) = (Copy::new(5), Copy::new(5));
     copy.serve(20);
@@ -380,8 +383,25 @@ fn a_start_does_not_leave_a_whole_ledger_for_blocks_that_were_fetched_and_never_
         copy.fetch(&peer, name);
     }
     assert!(copy.files().gaps().is_empty());
-    copy.restart();
-    assert!(copy.files().gaps().is_empty(), "known issue: it has gaps");
+    let own = copy.ledger.through();
+    for checkpoint in [0, own] {
+        copy.restart_from(checkpoint);
+        assert!(copy.files().gaps().is_empty() && !copy.ledger.found_damage);
+        assert_eq!((copy.ledger.through(), copy.check()), (own, vec![]));
+    }
+
+    // It does once it has used them, whichever file shows that.
+    let unused = copy.worker.disk.clone();
+    copy.restart_from(own + 1);
+    assert_eq!(copy.ledger.through(), peer.ledger.through());
+    let newest = peer.names().into_iter().filter(|it| it.partition.is_some());
+    copy.fetch(&peer, newest.max_by_key(|it| it.cut).unwrap());
+    copy.restart_from(own);
+    assert_eq!(copy.ledger.through(), peer.ledger.through());
+    copy.worker.disk = unused;
+    copy.worker.run(StoreJob(0, Task::Load)).1.unwrap();
+    copy.restart_from(own);
+    assert_eq!(copy.ledger.through(), peer.ledger.through());
 }
 
 #[test]

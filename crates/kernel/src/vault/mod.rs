@@ -58,7 +58,7 @@ pub struct Start {
     pub tuning: Tuning,
     /// From `Journal::open`.
     pub found: Found,
-    /// From `Ledger::load`, which may run in parallel.
+    /// From `Ledger::resume`, which may run in parallel.
     pub ledgers: [Ledger; LOGS],
     /// An empty one, which the vault fills and calls read.
     pub shelf: Arc<Shelf>,

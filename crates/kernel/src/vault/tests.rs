@@ -26,6 +26,7 @@ fn box_with(own: Position, clock: Rc<Cell<Duration>>) -> (Vault<Policy>, Ballot,
     let (cx, found) = (
         context(3),
         Found {
+            checkpoints: Default::default(),
             salvage: Default::default(),
             recall: Default::default(),
             marks: Marks::default(),

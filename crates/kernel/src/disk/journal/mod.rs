@@ -121,6 +121,7 @@ pub struct Found {
     pub(crate) copies: [Position; LOGS],
     /// For each log, the last entry that the disk shows to be committed.
     pub(crate) committed: [Position; LOGS],
+    pub(crate) checkpoints: Box<[Position; LOGS]>,
     /// It is empty but at the start.
     pub(crate) salvage: Box<[Salvage; LOGS]>,
 }
@@ -129,6 +130,11 @@ impl Found {
     /// For each log, the freshest copy on the disk.
     pub fn copies(&self) -> [Position; LOGS] {
         self.copies
+    }
+
+    /// The index of the latest ledger that a copy of this log stands on.
+    pub fn checkpoint(&self, log: usize) -> u64 {
+        self.checkpoints[log].index
     }
 
     /// The disk holds less than the chip has acknowledged.
@@ -144,9 +150,15 @@ struct Segment {
     name: String,
     sealer: Sealer,
     head: Head,
-    /// For each log, the freshest copy that the segment holds at any point.
+    holds: Holds,
+}
+
+/// For each log, the furthest that a segment has at any point.
+#[derive(Default)]
+struct Holds {
     copies: [Position; LOGS],
     committed: [Position; LOGS],
+    checkpoints: [Position; LOGS],
 }
 
 /// Writes the logs and raises the marks. It blocks, so a box gives it a thread.
@@ -294,6 +306,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         for _ in 0..self.older.len() {
             let segment = self.older.remove(0);
             if segment
+                .holds
                 .copies
                 .iter()
                 .zip(self.found().copies)
@@ -355,7 +368,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             .current
             .iter()
             .chain(&self.older)
-            .filter(|segment| segment.copies[log] >= at);
+            .filter(|segment| segment.holds.copies[log] >= at);
         let copy = holders.find_map(|segment| segment.copy(&self.disk, log, at));
         if copy.is_none() {
             // The disk changed under us, and the next order must be drafted from what it really holds.
@@ -375,8 +388,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             sealer: sealer(&self.chip, self.fleet, &name, key),
             name,
             head: Head::default(),
-            copies: Default::default(),
-            committed: Default::default(),
+            holds: Holds::default(),
         }
     }
 
@@ -394,8 +406,9 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         Found {
             marks,
             recall,
-            copies: furthest(|segment| &segment.copies),
-            committed: furthest(|segment| &segment.committed),
+            copies: furthest(|segment| &segment.holds.copies),
+            committed: furthest(|segment| &segment.holds.committed),
+            checkpoints: furthest(|segment| &segment.holds.checkpoints).into(),
             salvage: Default::default(),
         }
     }
@@ -433,9 +446,7 @@ impl Segment {
         let frames: Vec<_> = edits.iter().zip(1..).map(seal).collect();
         disk.write(&self.name, offset, &frames.concat())?;
         disk.sync(&self.name)?;
-        edits
-            .iter()
-            .for_each(|edit| note(&mut self.copies, &mut self.committed, edit));
+        edits.iter().for_each(|edit| self.holds.note(edit));
         Ok(())
     }
 
@@ -450,12 +461,12 @@ impl Segment {
     }
 
     fn survey(&mut self, disk: &impl Disk, mut each: impl FnMut(usize, &Entry)) {
-        let (mut copies, mut committed) = Default::default();
+        let mut holds = Holds::default();
         for edit in self.edits(disk) {
-            note(&mut copies, &mut committed, &edit);
+            holds.note(&edit);
             edit.entries.iter().for_each(|it| each(edit.log.into(), it));
         }
-        (self.copies, self.committed) = (copies, committed);
+        self.holds = holds;
     }
 
     fn copy(&self, disk: &impl Disk, log: usize, at: Position) -> Option<LogCopy> {
@@ -482,10 +493,15 @@ impl Segment {
     }
 }
 
-fn note(copies: &mut [Position; LOGS], committed: &mut [Position; LOGS], edit: &Edit) {
-    raise(copies, edit);
-    let committed = &mut committed[usize::from(edit.log)];
-    *committed = edit.committed.max(*committed);
+impl Holds {
+    fn note(&mut self, edit: &Edit) {
+        let log = usize::from(edit.log);
+        raise(&mut self.copies, edit);
+        self.committed[log] = self.committed[log].max(edit.committed);
+        if let Some(base) = &edit.base {
+            self.checkpoints[log] = self.checkpoints[log].max(base.tip.through);
+        }
+    }
 }
 
 fn raise(positions: &mut [Position; LOGS], edit: &Edit) {
