@@ -2,14 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use hushvault_kernel::Sizes;
 #[cfg(target_os = "linux")]
 use hushvault_kernel::Stall;
-use hushvault_kernel::segments::{Name, PAGE};
+use hushvault_kernel::segments::Name;
 #[cfg(target_os = "linux")]
 use hushvault_lab::local::Slowness;
 use hushvault_lab::local::{Image, LocalBox};
@@ -408,42 +407,6 @@ async fn acknowledges_nothing(rig: &Rig, complaint: &str) {
         );
     }
     rig.boxes()[..2].iter().for_each(LocalBox::resume);
-}
-
-#[tokio::test]
-#[ignore = "slow"]
-async fn the_scrub_repairs_pages_that_nobody_has_asked_for() {
-    let rig = Rig::five().await;
-    let one = &rig.boxes()[2];
-    rig.people().enroll(0..PEOPLE);
-    eventually("rows are written", async || {
-        old_segments(one)
-            .iter()
-            .filter(|(it, _)| it.size > 10)
-            .count()
-            == 5
-    })
-    .await;
-    eventually("the merges are over", async || {
-        let before = files_named(one, "segment-");
-        tokio::time::sleep(Duration::from_secs(11)).await;
-        files_named(one, "segment-") == before
-    })
-    .await;
-    let (_, path) = &old_segments(one)[3];
-    let file = File::options().write(true).open(path).unwrap();
-    file.write_all_at(b"damage", 5 * PAGE as u64).unwrap();
-    let is_as_a_peers = |path: &PathBuf| {
-        let mut peers = rig.boxes().iter().filter(|it| it.number != one.number);
-        let theirs = |peer: &LocalBox| fs::read(peer.disk().join(path.file_name().unwrap())).ok();
-        fs::read(path).is_ok_and(|own| peers.any(|it| theirs(it).as_ref() == Some(&own)))
-    };
-    // The page is mended in place, unless a peer's segment with another cut replaces the file.
-    eventually("the damage is gone", async || {
-        one.log().contains("segments of log 3 are damaged")
-            && (is_as_a_peers(path) || !path.exists() && is_as_a_peers(&old_segments(one)[3].1))
-    })
-    .await;
 }
 
 #[tokio::test]

@@ -171,6 +171,41 @@ async fn a_box_is_ready_only_once_it_has_mended_a_page_in_the_middle_of_each_seg
     assert!(sound.len() == 15 && segments(one) == sound);
 }
 
+/// These rows were never in memory, so only a peer has the page.
+#[tokio::test]
+#[ignore = "slow"]
+async fn the_scrub_repairs_pages_that_nobody_has_asked_for() {
+    let _turn = turn(3).await;
+    let dir = filled(20_000);
+    let fleet = LocalFleet::start(&Options::new(PROGRAM, dir.path().join("fleet")))
+        .await
+        .unwrap();
+    let of_log_3 = |one| {
+        let all = crate::disks::segments(one).into_iter();
+        Vec::from_iter(all.filter(|(it, _)| it.log == 3))
+    };
+    eventually(
+        "the first fold has replaced the filled segment",
+        async || {
+            let is_folded = |one| matches!(&of_log_3(one)[..], [(it, _)] if it.cut.index > 2);
+            fleet.boxes().iter().all(is_folded)
+        },
+    )
+    .await;
+    let one = &fleet.boxes()[2];
+    let (_, path) = of_log_3(one).remove(0);
+    let (sound, same_file) = (fs::read(&path).unwrap(), dir.path().join("link"));
+    fs::hard_link(&path, &same_file).unwrap();
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    (file.write_all_at(b"damage", sound.len() as u64 / 2)).unwrap();
+    eventually("the damage is gone", async || {
+        fs::read(&path).unwrap() == sound
+    })
+    .await;
+    assert!(fs::read(same_file).unwrap() == sound, "it was replaced");
+    assert!(one.log().contains("segments of log 3 are damaged"));
+}
+
 #[tokio::test]
 #[ignore = "slow"]
 async fn boxes_that_share_one_copy_of_their_segments_serve_from_it() {
