@@ -257,6 +257,14 @@ tests:
       - {expr: *firing, eval_time: 6m, exp_samples: [{labels: '{alertname="PepperChanged"}', value: 1}]}
       - {expr: *firing, eval_time: 14m, exp_samples: [{labels: '{alertname="PepperChanged"}', value: 1}]}
 
+  - name: a rotation that ends raises nothing, but one that lasts two days does
+    interval: 4m
+    input_series:
+      - {series: 'hushvault_epochs_to_erase{instance="a"}', values: 1x29 0 1x750}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 49h, exp_samples: []}
+      - {expr: *firing, eval_time: 51h, exp_samples: [{labels: '{alertname="RotationStalled"}', value: 1}]}
+
   - name: probes that grow slow
     interval: 1m
     input_series:

@@ -139,6 +139,15 @@ groups:
           summary: A majority restarted, and the vault reopened under the standing permit. Find out why.
           runbook: docs/tpm.md#the-standing-permit
 
+      # It takes six hours for each billion accounts, and at most twice that.
+      - alert: RotationStalled
+        expr: max(hushvault_epochs_to_erase) > 0
+        for: 2d
+        labels: {severity: ticket}
+        annotations:
+          summary: A rotation has lasted two days. Until it ends, some chip can open old copies of disks.
+          runbook: docs/runbook.md#epochs
+
       - alert: TpmWearingFast
         expr: increase(hushvault_tpm_writes_total[1d]) > 274
         labels: {severity: ticket}

@@ -321,6 +321,14 @@ fn gauges(status: Option<&Status>, disk: &Path) -> Registry {
     );
     gauge("seat", "This box's seat", status.incarnation.seat().into());
     gauge("era", "The era that this box is in", status.era.into());
+    let epochs = &in_force.epochs;
+    gauge(
+        "epochs_to_erase",
+        "Epochs that a rotation has yet to erase from every seat's chip",
+        (epochs.wanted.max(epochs.begun.number()))
+            .saturating_sub(epochs.gone)
+            .into(),
+    );
     let permit = status.in_force.permit;
     gauge(
         "permit_uses_owed",

@@ -346,6 +346,15 @@ impl Ledger {
         lap_ago.is_some_and(|it| self.lanes_need_chain_after() < it.after.index)
     }
 
+    /// Whether the lane was too large to restate at the switch, and still needs a block from before it.
+    pub(crate) fn lane_holds_up_a_rotation(&self) -> bool {
+        let restated = self.chain.restated_after(|it| it.lanes.is_some());
+        let needed = restated.max(self.lanes_need_chain_after());
+        let oldest = self.chain.names().find(|it| it.cut.index > needed);
+        let is_restating = self.has_just_switched() || self.open.restates.lanes.is_some();
+        !is_restating && oldest.is_some_and(|it| it.epoch < self.epoch)
+    }
+
     /// Whether the segment is of this ledger's history. For one of an era that the tip has forgotten, a segment
     /// that begins at its very cut vouches.
     pub(crate) fn may_stand_on(&self, name: &Name) -> bool {

@@ -13,7 +13,8 @@ use super::lanes::{report_fence, settle, views};
 use super::tallying::{shut, tally};
 use crate::base::LOGS;
 use crate::base::tuning::{
-    LOOK_TICKS, MAX_KEPT_ROWS, MAX_LOOKED_AT, MAX_LOOKUPS, ORPHAN_TICKS, RETRY_TICKS,
+    HURRIED_AGEING, LOOK_TICKS, MAX_KEPT_ROWS, MAX_LOOKED_AT, MAX_LOOKUPS, ORPHAN_TICKS,
+    RETRY_TICKS,
 };
 use crate::context::Context;
 use crate::keys::AccountHash;
@@ -185,7 +186,11 @@ impl Lane {
         );
         (self.generation).take_if(|(seen, _)| *seen != number || after.is_none());
         let (_, since) = *self.generation.get_or_insert((number, cx.now));
-        let is_due = cx.now - since >= cx.tuning.refund_time || log.ledger.lane_chain_is_long();
+        let refund_time = match log.ledger.lane_holds_up_a_rotation() {
+            true => cx.tuning.refund_time / HURRIED_AGEING,
+            false => cx.tuning.refund_time,
+        };
+        let is_due = cx.now - since >= refund_time || log.ledger.lane_chain_is_long();
         if has_turn && is_due && after.is_some() {
             (log.proposer).commit(cx, None, Command::EndGeneration(number));
         }

@@ -1,8 +1,12 @@
 //! A box dies between a lane's ruling and the tally, or in a change. This one leads no log.
 
 use super::*;
-use crate::base::tuning::{LOOK_TICKS, ORPHAN_TICKS};
+use crate::base::keyring::Epoch;
+use crate::base::tuning::{LOOK_TICKS, MAX_RESTATED_ROWS, ORPHAN_TICKS};
+use crate::charter::amendment::CharterCommand;
+use crate::charter::epochs::Rotation;
 use crate::ledger::command::Deletion;
+use crate::ledger::lanes::LaneChange;
 use crate::ledger::rulings::NoRecord;
 
 /// A lane holds the tenth wrong try, and nobody has tallied it.
@@ -125,6 +129,40 @@ fn a_quiet_lane_drops_its_charges_in_the_end() {
     assert!(bench.logs[HOME].ledger.is_charged(account(), TryId([1; _])));
     bench.tidy_up();
     assert_eq!(bench.logs[HOME].ledger.lanes_need_chain_after(), u64::MAX);
+}
+
+/// See `journal/bugs/rotation-waits-for-old-typos.md`.
+#[test]
+fn after_a_switch_a_lane_drops_its_charges_early_only_if_they_are_too_many_to_write_again() {
+    for others in [0, MAX_RESTATED_ROWS as u64] {
+        let mut bench = Bench::enrolled();
+        bench.cx.tuning.refund_time = bench.cx.ticks(3000);
+        bench.serve(trying(1));
+        let (
+            Replica {
+                ledger, proposer, ..
+            },
+            epoch,
+        ) = (&mut bench.logs[HOME], Epoch(1 << 32));
+        for key in 0..others {
+            ledger.lanes.learn(&LaneChange::Charge {
+                generation: 0,
+                key,
+                stands: true,
+            });
+        }
+        ledger.take_unwritten();
+        let (after, step) = (ledger.in_force().decisions, Rotation::Switched(epoch));
+        let switch = CharterCommand::Rotation { after, step };
+        proposer.commit(&bench.cx, None, Command::Enact(switch.into()));
+        bench.apply(HOME);
+        assert!(bench.logs[HOME].lacks_a_key());
+        bench.logs[HOME].ledger.switch_to(epoch);
+        bench.tidy_up();
+        let ledger = &bench.logs[HOME].ledger;
+        assert_eq!(ledger.is_charged(account(), TryId([1; _])), others == 0);
+        assert!(!ledger.lane_holds_up_a_rotation());
+    }
 }
 
 /// Each `Forget` that keeps a row gives it a new index, which once made the box drop what it had read for that row.
