@@ -267,6 +267,7 @@ At `b19d7751`, on 24 cores. An independent review read the changes. The first tw
 - `a_read_follows_a_name_to_its_new_file_and_leaves_none_open` counted the folder itself, which a later change holds open on purpose. It still allows no file.
 - `verification/released/make.py` killed a box of 0.1.0 after it had reported its tables saved, and, by reading, before it had written the file that names them. It now waits for that file.
 - `the_scrub_repairs_pages_that_nobody_has_asked_for` found its damaged file gone, on TPMs. The box had logged the damage; we infer that another segment replaced the file. The test now demands that log line, and a peer's very bytes in the file or its successor.
+  **That is undone, and the set-up was wrong.** The damaged rows were still in memory, so the box merged them again, into two files of other names, while it also asked for the page. Either may win, and both are right. We first guessed that it rewrote the same name; with that demand the test failed one run of two. It now damages a filled fleet, whose rows were never in memory, and demands the sound bytes in that very file. This has had no second reader.
 
 `one_restart_does_not_void_an_order_for_a_vault_that_is_half_open` failed in that run too. Only three boxes had the named copies, and one of them was restarted 0.3 s later, before the other two had votes. So the four logs could not come to rest, and the order was never submitted. The test now lets them settle before the restart as well.
 
@@ -285,7 +286,7 @@ An independent review read both. The second is as strict. The first no longer tr
 
 Each was read by someone who did not write it.
 
-- `22ca0310` allows gaps after a restart to a box with no entry in its store or its journal. Such a box has nothing to lose, so no loss can hide there.
+- `22ca0310` allows gaps after a restart to a box with no entry in its store or its journal. Such a box has nothing to lose, so no loss can hide there. It is undone, now that [a start no longer jumps](bugs/start-jumps-to-fetched-blocks.md).
 - `d9667560` keeps every assertion, but no longer covers a restart before the first election. By hand, that case reopened in nine fleets of nine. That the other two boxes lacked the named copies is inferred; they may have followed a rival ballot.
 
 ## An era's number

@@ -84,4 +84,4 @@ The likely cause is that [many recent wrong guesses hold up the drop](epoch-keys
 
 - The first storm never began, because of [a bug in the generator](bugs/lean-calls-for-every-machine.md).
 - The second had 15 load machines and 14 gateways. Its generators were 737 ms late, so its waits are left out. Between machines a lean phone needs a socket of its own, and cost 320 to 670 µs, not 200.
-- **Most killed boxes logged `a block of log N is damaged` when they started,** for up to five logs, though nothing had touched their disks. All caught up. A box also says so when its newest blocks make no whole ledger. The cause is unknown, and may lie in `fill`.
+- **Most killed boxes logged `a block of log N is damaged` when they started,** for up to five logs, though nothing had touched their disks. All caught up. They had [removed a block that they still needed](bugs/killed-box-reports-a-damaged-block.md).

@@ -5,7 +5,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 
 ## Lost data, forked logs and wrong answers
 
-- [A start leaves a whole ledger for a later one with gaps](start-jumps-to-fetched-blocks.md) \*
+- [A start left a whole ledger for a later one with gaps](start-jumps-to-fetched-blocks.md)
+- [A killed box reported a damaged block, which it had removed itself](killed-box-reports-a-damaged-block.md)
 - [After a power cut, a box restarts on less than it had flushed](restart-falls-behind-its-flush.md)
 - [Two leaders committed different entries at one index](stale-voters.md)
 - [News of a commit outlived a rollback](commit-of-an-earlier-era.md)
@@ -154,9 +155,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A box that was far behind never caught up while a small fleet grew](newcomers-block-a-reload.md)
 - [An app hears that the vault has no majority, though it has one](cut-site-says-no-majority.md) \*
 - [Overloaded boxes say that there is no majority](overload-says-no-majority.md) \*
-- [A killed box reports a damaged block](killed-box-reports-a-damaged-block.md) \*
 - [A reset among rivals reached its deadline](a-reset-among-rivals-timed-out.md) \*
-- [A rotation waits for recent typos to age](rotation-waits-for-old-typos.md) \*
+- [A rotation waited for recent typos to age](rotation-waits-for-old-typos.md)
 - [A lane kept a row for good, because it never waited for the read](a-row-kept-for-good.md)
 - [A box whose merges were late stopped before it had handed over](stops-while-it-leads.md)
 - [A box that was losing its seat held the only named copy](leaving-box-holds-the-named-copy.md)
