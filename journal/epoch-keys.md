@@ -30,6 +30,13 @@ A TPM has room for four keys in one place, and a held-up erasure would then bloc
 - **A sweep alone does not end an epoch.** The chain keeps 1,040 entries, and a typo's charge for up to 20 minutes. So the hurried sweep takes an entry for every two steps, and a small lane is written again at the switch.
 - **We tried to shut out a thief who has the seed and the network.** He cannot ask for a key, since that takes a seated chip's signature. But he can feed a box with an empty disk a false log. Ending that means signing the log, and he would still answer phones. The threat model says so.
 
+## Why a new fleet begins in epoch 0
+
+Its key follows from the seed, so copies of disks from before the first rotation stay readable to whoever breaks a chip. The runbook therefore has custodians order a rotation right after founding. We considered doing without that order, and built neither way:
+
+- **The leader begins epoch 1 as soon as the vault opens.** That is one condition in `would_begin_an_epoch`. But the vault serves during the switch, so the first enrollments would still be written under epoch 0. And a fleet that has just been converted from 0.1.0 is in epoch 0 too: it would rewrite every disk, for six hours, right after its planned stop. Every test fleet would also spend its first 40 s in a hurried sweep, so that the short tests no longer saw a fleet at rest.
+- **The founder makes epoch 1's key with the seed.** That closes the gap, but changes the founding, the handing over of secrets and `fill`, and would need the attacks on them to be run again.
+
 ## Figures
 
 Five boxes, five gateways and the generator shared three cores and one disk, on a machine with a load of over 100. The sites were 80 ms apart. There were a million accounts, and 1,050 calls a second.
