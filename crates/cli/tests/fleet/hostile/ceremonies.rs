@@ -475,8 +475,8 @@ async fn a_reopening_may_be_submitted_again_before_its_first_commit() {
     for admin in &admins {
         admin.order(order).await.ok();
     }
-    eventually("all are in its era", async || {
-        (statuses(&admins).await.iter()).all(|it| it.era == order.order.era)
+    eventually("all have reached its era", async || {
+        (statuses(&admins).await.iter()).all(|it| it.era >= order.order.era)
     })
     .await;
     stdout_of(submit(&rig, &files));
@@ -490,6 +490,7 @@ async fn a_reopening_that_is_spent_or_unsigned_is_neither_called_carried_out_nor
     let unused = signed(&rig, "unused", "reopen", &FOUNDERS);
     stdout_of(rig.run_reopen());
     rig.all_seated().await;
+    let era = era_of(&rig.layout().admins()).await;
     assert_says(
         &stdout_of(submit(&rig, &unused)),
         "by this order or another",
@@ -505,7 +506,7 @@ async fn a_reopening_that_is_spent_or_unsigned_is_neither_called_carried_out_nor
         statuses(&rig.layout().admins())
             .await
             .iter()
-            .all(|it| it.era == 2)
+            .all(|it| it.era == era)
     );
 }
 
@@ -601,8 +602,8 @@ async fn a_closed_vaults_status_names_a_blank_chip_and_calls_no_box_silent_or_st
     swap_hardware(&rig, 4).await;
     boxes[2..4].iter().for_each(|one| one.kill());
     let mut chip = rig.folder().hold_chip(3, PATIENCE).unwrap();
-    let marks = chip.marks();
-    chip.raise(Marks { era: 2, ..marks }).unwrap();
+    let (marks, era) = (chip.marks(), chip.marks().era + 1);
+    chip.raise(Marks { era, ..marks }).unwrap();
     drop(chip);
     boxes[2..4].iter().for_each(|one| one.restart().unwrap());
 
@@ -632,6 +633,7 @@ async fn a_box_is_not_called_stranded_because_others_missed_its_era() {
     stdout_of(submit(&rig, &signed(&rig, "order", "reopen", &FOUNDERS)));
     rig.people().enroll(0..1);
     rig.people().recover(0..1, 10, Some(0));
+    let era = era_of(&rig.layout().admins()[..3]).await;
     boxes[1..3].iter().for_each(|one| one.kill());
     // Otherwise it would bring the other two into its era.
     rig.cut(0).unwrap();
@@ -641,7 +643,7 @@ async fn a_box_is_not_called_stranded_because_others_missed_its_era() {
     let table = command(&rig, "fleet status --dir .").stdout;
     let table = String::from_utf8(table).unwrap();
     assert!(!table.contains("new chip"), "{table}");
-    assert_says(&table, "has served in era 2");
+    assert_says(&table, &format!("has served in era {era},"));
 }
 
 #[tokio::test]

@@ -99,7 +99,7 @@ async fn a_box_that_starts_on_an_abandoned_fork_skips_no_guess_and_halts() {
     assert_the_fork_undoes_no_lockout(&rig, fork).await;
 }
 
-/// Stand-in chips that are put back forget the era too, so both forks have an era 2.
+/// Stand-in chips that are put back forget the era too, so both forks reopen in the same one.
 #[tokio::test]
 #[ignore = "slow"]
 async fn a_fork_with_a_reopening_of_its_own_is_no_better() {
@@ -190,7 +190,7 @@ async fn a_roster_of_an_abandoned_fork_brings_no_retired_custodians_back() {
 }
 
 /// Person 0 is locked out after one reopening. The vault is closed, and box 4 is back from an abandoned fork that had two.
-async fn with_a_fork_of_a_later_era() -> Rig {
+async fn with_a_fork_of_a_later_era() -> (Rig, u32) {
     let rig = rig().await;
     let old = copy_machines(&rig);
     for _ in 0..2 {
@@ -200,26 +200,31 @@ async fn with_a_fork_of_a_later_era() -> Rig {
     }
     // A later frame journals the commit of an earlier one.
     (0..3).for_each(|_| rig.people().recover(CROWD, 10, Some(4)));
-    let fork = copy_machines(&rig);
-    roll_back_and_reopen(&rig, &old).await;
+    let (fork, admins) = (copy_machines(&rig), rig.layout().admins());
+    let later = era_of(&admins).await;
+    eventually(
+        "a reopening takes fewer ballots than those two",
+        async || {
+            roll_back_and_reopen(&rig, &old).await;
+            era_of(&admins).await < later
+        },
+    )
+    .await;
     rig.people().lock(0);
 
     black_out(&rig, rig.boxes());
     fork.0[4].put(rig.folder(), 4);
     rig.boxes()[4].restore(&fork.1[4]).unwrap();
     rig.boxes().iter().for_each(|one| one.restart().unwrap());
-    statuses(&rig.layout().admins()).await;
-    rig
+    statuses(&admins).await;
+    (rig, later)
 }
 
 #[tokio::test]
 #[cfg_attr(feature = "tpm", ignore = "a TPM never forgets its era")]
 async fn an_operator_is_told_how_to_get_past_a_fork_of_a_later_era() {
-    let rig = with_a_fork_of_a_later_era().await;
+    let (rig, era) = with_a_fork_of_a_later_era().await;
     let table = command(&rig, "fleet status --dir .").stdout;
-    // A reopening takes an era for each ballot, and may need two.
-    let era = rig.boxes()[4].status().await.unwrap().era;
-    assert!(era >= 3);
     let words = format!("has served in era {era}, which most");
     assert_says(&String::from_utf8(table).unwrap(), &words);
     assert_fails(
@@ -234,7 +239,7 @@ async fn an_operator_is_told_how_to_get_past_a_fork_of_a_later_era() {
 #[tokio::test]
 #[cfg_attr(feature = "tpm", ignore = "a TPM never forgets its era")]
 async fn no_order_goes_back_to_a_fork_of_a_later_era_unless_people_say_so() {
-    let rig = with_a_fork_of_a_later_era().await;
+    let (rig, _) = with_a_fork_of_a_later_era().await;
     for line in ["order propose --dir . --out order reopen", "reopen --dir ."] {
         assert_fails(&command(&rig, line), "all that boxes [0, 1, 2, 3] have");
     }

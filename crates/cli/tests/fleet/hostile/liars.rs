@@ -131,6 +131,7 @@ async fn a_host_that_reports_nearly_the_last_era_does_not_close_the_vault_for_go
         )],
     );
     let advice = table(&rig, &admins);
+    let era = era_of(&rig.layout().admins()).await;
 
     power_cut(&rig).await;
     stdout_of(reopen(&rig, &admins));
@@ -138,7 +139,7 @@ async fn a_host_that_reports_nearly_the_last_era_does_not_close_the_vault_for_go
     stdout_of(rig.run_reopen());
     rig.people().recover(0..1, 10, None);
     assert!(
-        advice.contains("ready in era 1,") && !advice.contains("stranded"),
+        advice.contains(&format!("ready in era {era},")) && !advice.contains("stranded"),
         "{advice}"
     );
 }
@@ -265,7 +266,13 @@ async fn an_old_answer_or_another_boxs_never_passes_for_a_box_that_is_ready() {
         format!("fleet restart {admins} --only 2 --margin 0 --patience 1 --command false");
     assert_fails(&command(&rig, &restart), "not safe to restart box 2");
     power_cut(&rig).await;
-    assert!(stdout_of(reopen(&rig, &admins)).contains("in era 2"));
+    let closed = era_of(&rig.layout().admins()).await;
+    let said = stdout_of(reopen(&rig, &admins));
+    let era = era_of(&rig.layout().admins()).await;
+    assert!(
+        era > closed && said.ends_with(&format!("in era {era}")),
+        "{said}"
+    );
 }
 
 #[tokio::test]
@@ -414,6 +421,7 @@ async fn hosts_that_hide_a_reopening_get_no_second_one_from_the_same_command() {
     let admins = rig.layout().admins();
     let hosts = through(&rig, &Vec::from_iter(admins.iter().map(hiding)));
     power_cut(&rig).await;
+    let signed_for = format!("signed for era {},", era_of(&admins).await + 1);
     let keys = FOUNDERS.map(|it| format!("custodians/{it}.key")).join(",");
     let line =
         format!("reopen --fleet fleet.json --charter charter.json {hosts} --custodians {keys}");
@@ -422,10 +430,12 @@ async fn hosts_that_hide_a_reopening_get_no_second_one_from_the_same_command() {
     let reopening = std::thread::spawn(move || run(&mut reopen, ""));
 
     rig.all_seated().await;
+    let served = era_of(&admins).await;
     rig.boxes().iter().for_each(LocalBox::kill);
     is_hiding.store(false, Relaxed);
     power_cut(&rig).await;
-    assert_fails(&reopening.join().unwrap(), "signed for era 2");
-    assert!(statuses(&admins).await.iter().all(|it| it.marks.era <= 2));
+    assert_fails(&reopening.join().unwrap(), &signed_for);
+    let all = statuses(&admins).await;
+    assert!(all.iter().all(|it| it.marks.era <= served));
     say(&rig, &line);
 }

@@ -68,6 +68,12 @@ async fn statuses(admins: &[Admin]) -> Vec<Status> {
     statuses
 }
 
+/// The latest era that these boxes are in. Each ballot takes one, and on a slow machine an opening may take two ballots.
+async fn era_of(admins: &[Admin]) -> u32 {
+    let eras = statuses(admins).await.into_iter().map(|it| it.era);
+    eras.max().unwrap()
+}
+
 /// A counter that has never moved may be missing.
 async fn metric(admin: &Admin, name: &str) -> u64 {
     let mut value = 0;

@@ -85,6 +85,8 @@ async fn an_order_that_is_forged_short_of_signatures_or_replayed_opens_nothing()
         admin.order(&genuine).await.ok();
     }
     rig.all_seated().await;
+    let served = highest_era().await;
+    assert!(served >= genuine.order.era);
     people.mistype(0..1, 8);
     assert_all_refuse(&admins, &genuine, "opened the vault once").await;
     people.recover(0..1, 8, None);
@@ -92,7 +94,7 @@ async fn an_order_that_is_forged_short_of_signatures_or_replayed_opens_nothing()
     power_cut().await;
     assert_all_refuse(&admins, &genuine, "opened the vault once").await;
     assert_closed(&people);
-    assert_eq!(highest_era().await, genuine.order.era);
+    assert_eq!(highest_era().await, served);
 }
 
 #[tokio::test]
@@ -101,6 +103,7 @@ async fn an_order_that_comes_late_strands_no_box_that_was_cut_off() {
     let rig = Rig::five().await;
     let (people, admins) = (rig.people(), rig.layout().admins());
     people.enroll(0..1);
+    let era = era_of(&admins).await;
     rig.cut(4).unwrap();
     eventually("the box is out of touch", async || {
         !admins[4].is_ready().await
@@ -113,7 +116,7 @@ async fn an_order_that_comes_late_strands_no_box_that_was_cut_off() {
     admins[4].order(&late).await.unwrap();
     rig.heal(4).unwrap();
     rig.all_seated().await;
-    assert!(statuses(&admins).await.iter().all(|it| it.marks.era == 1));
+    assert!(statuses(&admins).await.iter().all(|it| it.marks.era == era));
     people.recover(0..1, 9, Some(4));
 }
 
@@ -150,9 +153,10 @@ async fn a_stranded_box_takes_its_seat_again_with_no_order() {
     let people = rig.people();
     people.enroll(0..40);
     people.mistype(0..1, 9);
-    strand(&rig, 4, 2);
+    let era = era_of(&rig.layout().admins()).await;
+    strand(&rig, 4, era + 1);
     let wait = std::time::Duration::from_secs(5);
-    while rig.boxes()[0].status().await.unwrap().era == 1 {
+    while rig.boxes()[0].status().await.unwrap().era == era {
         people.recover(1..40, 10, None);
     }
     tokio::time::timeout(wait, rig.all_seated()).await.unwrap();
@@ -169,8 +173,9 @@ async fn a_stranded_box_takes_its_seat_again_with_no_order() {
 async fn a_stranded_box_opens_no_vault_whose_majority_has_restarted() {
     let rig = Rig::on_files().await;
     rig.people().enroll(0..1);
+    let era = era_of(&rig.layout().admins()).await;
     rig.boxes()[2..].iter().for_each(LocalBox::kill);
-    (2..5).for_each(|number| strand(&rig, number, 2));
+    (2..5).for_each(|number| strand(&rig, number, era + 1));
     statuses(&rig.layout().admins()).await;
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     assert_closed(&rig.people());
@@ -180,13 +185,14 @@ async fn a_stranded_box_opens_no_vault_whose_majority_has_restarted() {
 #[ignore = "slow"]
 async fn a_new_chip_replaces_one_that_is_too_far_ahead_to_follow() {
     let rig = with_a_stranded_box().await;
+    let era = era_of(&rig.layout().admins()[..4]).await;
     let proposal = format!("new-chip --seat 4 --chip {}", swap_hardware(&rig, 4).await);
     let files = signed(&rig, "order", &proposal, &FOUNDERS);
     rig.people().mistype(0..1, 7);
     stdout_of(submit(&rig, &files));
     rig.all_seated().await;
     rig.people().recover(0..1, 7, Some(4));
-    assert_eq!(rig.boxes()[4].status().await.unwrap().era, 1);
+    assert_eq!(rig.boxes()[4].status().await.unwrap().era, era);
 }
 
 /// The runbook's steps, with a power cut after each. The last comes once chips have promised.
@@ -197,6 +203,7 @@ async fn one_signing_reopens_the_vault_though_the_power_fails_at_every_step() {
     let (people, admins) = (rig.people(), rig.layout().admins());
     people.enroll(0..20);
     people.mistype(0..1, 9);
+    let era = era_of(&admins).await;
     power_cut(&rig).await;
     say(&rig, "order propose --dir . --out order reopen");
     for key in FOUNDERS {
@@ -210,12 +217,12 @@ async fn one_signing_reopens_the_vault_though_the_power_fails_at_every_step() {
     let mut submit = hushvault("order submit --dir . order".split(' '));
     submit.current_dir(rig.folder().path());
     let submitting = std::thread::spawn(move || run(&mut submit, ""));
-    while !statuses(&admins).await.iter().any(|it| it.marks.era > 1) {}
+    while !statuses(&admins).await.iter().any(|it| it.marks.era > era) {}
     power_cut(&rig).await;
     stdout_of(submitting.join().unwrap());
     people.recover(0..1, 9, None);
     people.recover(1..20, 10, None);
-    assert!(statuses(&admins).await.iter().any(|it| it.era > 2));
+    assert!(era_of(&admins).await > era + 1);
 }
 
 #[tokio::test]

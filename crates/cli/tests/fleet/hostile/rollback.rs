@@ -13,6 +13,7 @@ async fn a_stale_minority_woken_beside_a_majority_restored_to_the_same_moment_se
     let (people, (majority, minority)) = (rig.people(), rig.boxes().split_at(3));
     people.enroll(0..1);
     (0..5).for_each(|number| people.recover(0..1, 10, Some(number)));
+    let era = era_of(&rig.layout().admins()).await;
     minority.iter().for_each(LocalBox::pause);
     // While a link lasts, news of the guesses would wait in the sleepers' sockets.
     for one in majority {
@@ -46,7 +47,7 @@ async fn a_stale_minority_woken_beside_a_majority_restored_to_the_same_moment_se
     );
     assert_closed(&people);
     let all = statuses(&rig.layout().admins()).await;
-    assert!(all.iter().all(|it| it.marks.era == 1));
+    assert!(all.iter().all(|it| it.marks.era == era));
     for status in &all[..3] {
         // On TPMs the order is inexact and has lapsed, so it is refused as it is submitted.
         let why = status.refused_order.as_deref();
@@ -176,10 +177,21 @@ impl FirstThree {
     }
 }
 
+/// The tools take a founding that needed a second ballot for a reopening, and then also suspect the survivors of a fork.
+async fn never_reopened() -> Rig {
+    for _ in 0..10 {
+        let rig = Rig::on_files().await;
+        if era_of(&rig.layout().admins()).await == 1 {
+            return rig;
+        }
+    }
+    panic!("no founding took one ballot")
+}
+
 #[tokio::test]
 #[ignore = "slow"]
 async fn no_order_is_drafted_signed_or_submitted_that_discards_a_commit_which_a_survivor_reports() {
-    let rig = Rig::on_files().await;
+    let rig = never_reopened().await;
     let people = rig.people();
     people.enroll(0..1);
     // The marks come first, so that the disks hold all that they name.
@@ -289,7 +301,7 @@ async fn a_leftover_blank_copy_of_a_seated_chip_gets_no_secrets() {
 #[tokio::test]
 #[ignore = "slow"]
 async fn a_survivors_commit_in_the_orders_own_era_does_not_pass_for_the_order_being_under_way() {
-    let rig = Rig::on_files().await;
+    let rig = never_reopened().await;
     let people = rig.people();
     people.enroll(0..1);
     rig.boxes().iter().for_each(LocalBox::kill);
@@ -301,7 +313,7 @@ async fn a_survivors_commit_in_the_orders_own_era_does_not_pass_for_the_order_be
     people.lock(0);
     assert_locked(&people, 0..5);
 
-    // The images are of era 1, so the order is for era 2, in which the survivors have served.
+    // The order is for the era after the images'. The survivors have served in that one, unless its ballot failed.
     let unwitnessed = three.put_back_and_sign_an_order(&rig).await;
     assert_fails(&submit(&rig, &unwitnessed), "the order would discard it");
 

@@ -65,7 +65,8 @@ async fn an_order_that_gives_up_exactness_unlocks_no_account() {
 async fn the_limit_an_order_that_gives_up_exactness_undoes_all_since_the_last_advance() {
     // The next advance is 23 minutes away.
     let rig = Rig::five().await;
-    let people = rig.people();
+    let (people, admins) = (rig.people(), rig.layout().admins());
+    let first = era_of(&admins).await;
     people.enroll(0..1);
     (0..5).for_each(|number| people.recover(0..1, 10, Some(number)));
     let old = Machines::copy(&rig);
@@ -74,23 +75,21 @@ async fn the_limit_an_order_that_gives_up_exactness_undoes_all_since_the_last_ad
     old.put_back(&rig).await;
     assert_eq!(force_order(&rig, false).await, 0);
     assert_closed(&people);
+    assert_eq!(era_of(&admins).await, first);
     stdout_of(order(&rig, GIVING_UP, &FOUNDERS));
     rig.all_seated().await;
     people.recover(0..1, 10, None);
+    let era = era_of(&admins).await;
+    assert!(era > first);
     assert_says(
         &statement(&rig, 0),
-        "in era 2.\nReopenings that gave up exactness: 1",
+        &format!("in era {era}.\nReopenings that gave up exactness: 1"),
     );
 
     // The same copies do not work twice, and they cannot hide that there was a reopening.
     people.lock(0);
     old.put_back(&rig).await;
-    assert!(
-        statuses(&rig.layout().admins())
-            .await
-            .iter()
-            .all(|status| status.era == 2)
-    );
+    assert!(statuses(&admins).await.iter().all(|it| it.era == era));
     assert_eq!(force_reopening(&rig).await, 0);
     assert_closed(&people);
 }
@@ -258,20 +257,24 @@ async fn a_box_without_marks_counts_in_no_reopening_until_it_has_served_again() 
     (0..2)
         .for_each(|number| fs::remove_file(rig.folder().home(number).join("chip.marks")).unwrap());
     crate::custodians::power_cut(&rig).await;
+    let acceptances = |one: &LocalBox| one.log().matches("accepted the ballot for era").count();
+    let at_founding = Vec::from_iter(boxes.iter().map(acceptances));
     // A box that has joined the new era looks like one that accepted, so these two are kept out until the count.
     (0..2).for_each(|number| rig.cut(number).unwrap());
     assert_eq!(force_reopening(&rig).await, 3);
     (0..2).for_each(|number| rig.heal(number).unwrap());
     rig.all_seated().await;
     for one in &boxes[..2] {
-        assert!(!one.log().contains("accepted the ballot for era 2"));
+        assert_eq!(acceptances(one), at_founding[one.number]);
         eventually("it has its marks again", async || {
             one.log().contains("has its marks again")
         })
         .await;
     }
 
-    assert_says(&boxes[2].log(), "accepted the ballot for era 2");
+    let era = era_of(&rig.layout().admins()).await;
+    let words = format!("accepted the ballot for era {era}");
+    assert_says(&boxes[2].log(), &words);
 
     people.mistype(0..1, 8);
     boxes.iter().for_each(LocalBox::kill);
