@@ -187,6 +187,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Chips that had no say were counted as exact, and every order failed](uncounted-chips-seem-exact.md)
 - [Boxes whose seats were removed stopped a reopening](removed-boxes-stop-a-reopening.md)
 - [Rival orders could leave the vault closed](rival-orders.md)
+- [A calm reopening could waste a ballot](rival-drafters.md)
 - [A stranded box does not come back by itself](stranded-box-needs-an-order.md)
 - [An order that read normally aborted boxes](order-with-a-zero-incarnation.md)
 - [After an outage, all boxes saved their tables at once](saving-stampede.md)
@@ -307,6 +308,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 ## Tests
 
 - [A port that was just leased is in use](leased-ports-in-use.md)
+- [Two tests of forks could run for ever](crowd-misses-a-log.md)
 - [A test took "not ready" for the ruling on an amendment](not-ready-is-no-ruling.md)
 - [A benchmark's record could miss a short outage](outage-counted-after-the-kills.md)
 - [The benchmark's changes and resets were all refused](bench-makes-no-changes.md)

@@ -9,6 +9,8 @@ mod agenda;
 mod ailments;
 mod amendments;
 mod app;
+#[cfg(test)]
+mod ballots;
 mod bound;
 mod changers;
 mod clients;

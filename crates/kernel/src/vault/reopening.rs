@@ -194,7 +194,10 @@ impl<H: Host> Vault<H> {
             level.len() >= [cx.charter.all_seats().count(), all.len()][usize::from(is_promised)];
         let place = all.iter().position(|it| it.incarnation == cx.me);
         let place = (place.unwrap_or_default() + era as usize) % all.len();
-        let turns = u32::from(!is_whole) + if is_promised { place as u32 } else { 0 };
+        // The charter names the first. Boxes that are still linking have heard different peers, and would draft rivals.
+        let first = era as usize % cx.charter.all_seats().count().max(1);
+        let waits = is_promised && cx.charter.all_seats().nth(first) != Some(cx.me.seat());
+        let turns = u32::from(!is_whole) + if waits { 1 + place as u32 } else { 0 };
         // That box has seen a majority, and may know the seats better than this one.
         let is_led = !is_promised && all.iter().any(|it| it.is_promised);
 
