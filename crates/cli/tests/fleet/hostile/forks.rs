@@ -1,5 +1,8 @@
 //! A rollback forks the logs. Whatever the abandoned fork left on the disks must then be worth nothing.
 
+use std::collections::BTreeSet;
+
+use hushvault_kernel::Sizes;
 use hushvault_kernel::charter::Charter;
 use hushvault_kernel::segments::Name;
 
@@ -30,15 +33,11 @@ fn copy_machines(rig: &Rig) -> (Vec<Copied>, Vec<Image>) {
     (chips.collect(), images(rig.boxes()))
 }
 
-async fn roll_back(rig: &Rig, (chips, disks): &(Vec<Copied>, Vec<Image>)) {
+async fn roll_back_and_reopen(rig: &Rig, (chips, disks): &(Vec<Copied>, Vec<Image>)) {
     black_out(rig, rig.boxes());
     (0..5).for_each(|number| chips[number].put(rig.folder(), number));
     restore(rig.boxes(), disks);
     statuses(&rig.layout().admins()).await;
-}
-
-async fn roll_back_and_reopen(rig: &Rig, old: &(Vec<Copied>, Vec<Image>)) {
-    roll_back(rig, old).await;
     stdout_of(match ON_TPMS {
         true => order(rig, GIVING_UP, &FOUNDERS),
         false => rig.run_reopen(),
@@ -52,9 +51,13 @@ async fn log_ends(rig: &Rig) -> [u64; LOGS] {
 }
 
 async fn lengthen_logs(rig: &Rig, to: [u64; LOGS]) {
+    // In one fleet of 160, some log is home to none of the crowd.
+    let mut strangers = 10_000..20_000;
     while (log_ends(rig).await.iter().zip(to)).any(|(end, to)| *end < to) {
+        assert!(!strangers.is_empty(), "some log does not grow");
         let at_box_0 = |person| with(status(person), "box", 0);
-        rig.people().ask(CROWD.map(at_box_0));
+        let people = CROWD.chain(strangers.by_ref().take(10));
+        rig.people().ask(people.map(at_box_0));
     }
 }
 
@@ -115,6 +118,22 @@ async fn a_fork_with_a_reopening_of_its_own_is_no_better() {
     assert_the_fork_undoes_no_lockout(&rig, fork).await;
 }
 
+/// Moves this box's records to old segments with no restart, after which a TPM would refuse its earlier marks.
+async fn fold_by_enrolling(rig: &Rig, one: &LocalBox) {
+    let before = one.status().await.unwrap().logs.map(|log| log.committed);
+    let bits = Sizes::of(&rig.folder().charter().unwrap()).most_bits;
+    let mut next = CROWD.end;
+    eventually("every partition has been folded", async || {
+        rig.people().enroll(next..next + 30);
+        next += 30;
+        let names = crate::disks::segments(one).into_iter().map(|(it, _)| it);
+        let new = names.filter(|it| it.is_old() && it.cut.index > before[usize::from(it.log)]);
+        let finest = new.filter(|it| it.partition.unwrap().bits() == bits);
+        BTreeSet::from_iter(finest.map(|it| (it.log, it.partition))).len() == LOGS << bits
+    })
+    .await;
+}
+
 #[tokio::test]
 #[ignore = "slow"]
 async fn a_record_of_an_abandoned_fork_does_not_pass_for_one_of_the_same_version() {
@@ -124,16 +143,16 @@ async fn a_record_of_an_abandoned_fork_does_not_pass_for_one_of_the_same_version
     let abandoned = |request| with(with(request, "password", "abandoned"), "box", 4);
     people.ask_one(abandoned(enroll(1)));
     assert_eq!(people.ask_one(abandoned(recover(1))), key_answer(1, 10));
-    crate::disks::age(&rig).await;
-    if ON_TPMS {
-        // Ageing restarts the boxes, and a TPM takes no marks from before its restarts. So no fork begins.
-        roll_back(&rig, &old).await;
-        let propose = format!("order propose --dir . --out order {GIVING_UP}");
-        return assert_fails(&command(&rig, &propose), "have lost their marks");
+    match ON_TPMS {
+        true => fold_by_enrolling(&rig, one).await,
+        false => crate::disks::age(&rig).await,
     }
+    black_out(&rig, rig.boxes());
     let records = crate::disks::segments(one).into_iter();
-    let records =
-        Vec::from_iter(records.map(|(name, file)| (name, std::fs::read(&file).unwrap(), file)));
+    let records = records.map(|(name, file)| (name, std::fs::read(&file).unwrap(), file));
+    let mut records = Vec::from_iter(records);
+    // The latest old segment has the record, so it is planted last.
+    records.sort_by_key(|(name, ..)| (name.is_old(), name.cut.index));
 
     roll_back_and_reopen(&rig, &old).await;
     people.enroll(1..2);
