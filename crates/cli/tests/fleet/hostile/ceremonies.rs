@@ -543,11 +543,15 @@ async fn half_open() -> (Rig, String) {
     panic!("no leader took the change")
 }
 
+fn is_at_rest(log: &hushvault_kernel::LogStatus) -> bool {
+    log.seated && log.leader.is_some() && !log.swapping
+}
+
 async fn until_four_logs_are_at_rest(rig: &Rig) {
     eventually("every box has its vote in the open logs", async || {
         let all = statuses(&rig.layout().admins()).await;
         let mut logs = all.iter().flat_map(|status| &status.logs[1..]);
-        logs.all(|log| log.seated && log.leader.is_some() && !log.swapping)
+        logs.all(is_at_rest)
     })
     .await;
 }
@@ -572,6 +576,29 @@ async fn one_restart_does_not_void_an_order_for_a_vault_that_is_half_open() {
     rig.boxes()[0].restart().unwrap();
     until_four_logs_are_at_rest(&rig).await;
     stdout_of(submit(&rig, &files));
+}
+
+/// Box 0 may be one of only three with a vote in the four logs, which then close again. With three restarts they must.
+#[tokio::test]
+#[ignore = "slow"]
+async fn restarts_before_a_half_open_vault_has_elected_void_no_order() {
+    for count in [1, 3] {
+        let (rig, proposal) = half_open().await;
+        let files = signed(&rig, "order", &proposal, &["heir"]);
+        let restarted = &rig.boxes()[..count];
+        restarted.iter().for_each(LocalBox::kill);
+        restarted.iter().for_each(|one| one.restart().unwrap());
+        eventually("each of the four logs is at rest or closed", async || {
+            let all = statuses(&rig.layout().admins()).await;
+            (1..LOGS).all(|log| {
+                let views = || all.iter().map(|status| &status.logs[log]);
+                views().all(is_at_rest) || views().filter(|it| it.seated).count() < 3
+            })
+        })
+        .await;
+        assert_says(&stdout_of(submit(&rig, &files)), "is carried out");
+        rig.all_seated().await;
+    }
 }
 
 #[tokio::test]

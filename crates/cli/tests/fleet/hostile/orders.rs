@@ -120,6 +120,29 @@ async fn an_order_that_comes_late_strands_no_box_that_was_cut_off() {
     people.recover(0..1, 9, Some(4));
 }
 
+/// Under a permit, two cloned stand-ins and one box that is cut off could open a second vault beside the first.
+#[tokio::test]
+async fn a_fleet_on_stand_ins_takes_no_standing_permit_though_every_custodian_signs() {
+    let rig = Rig::on_files().await;
+    let why = "only a fleet on TPMs";
+    let propose = "order propose --dir . --out order standing-permit";
+    assert_fails(&command(&rig, propose), why);
+    let amendment = Amendment {
+        fleet: rig.folder().fleet_file().unwrap().fleet,
+        serial: 1,
+        nonce: 0,
+        change: Provision::StandingPermit { granted: true },
+    };
+    let signed = sign(amendment, &rig.folder().custodians().unwrap());
+    for admin in rig.layout().admins() {
+        eventually("the box rules on it", async || {
+            let refusal = admin.amendment(&signed).await.unwrap_err();
+            refusal.to_string().contains(why)
+        })
+        .await;
+    }
+}
+
 /// As if the box had heard that a majority were willing, and they had restarted before they could promise.
 fn strand(rig: &Rig, number: usize, era: u32) {
     rig.boxes()[number].kill();
