@@ -85,33 +85,46 @@ async fn metrics_show_the_distances_and_the_tries_that_leave_their_site() {
         let values = lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap());
         values.sum::<f64>()
     };
-    eventually(
-        "box 0 has timed box 3, and leads only its own log",
-        async || {
-            let trip = sum(r#"peer_round_trip_seconds{peer="3",peer_site="3"}"#).await;
-            let mut is_settled = (0.109..0.125).contains(&trip);
-            for log in 0..5 {
-                is_settled &= sum(&format!("log_leader{{log=\"{log}\"}}")).await == f64::from(log);
-            }
-            is_settled
-        },
-    )
-    .await;
-    rig.people().enroll(0..1);
-
-    // The guesses at box 1 shut every lane but that box's, so the last must leave its site.
-    for number in [0, 1, 1, 1, 1, 1, 1, 1, 1, 0] {
-        assert_eq!(
-            rig.people().ask_one(with(guess(0), "box", number))["result"],
-            "wrong"
-        );
-    }
-    let (all, own) = (
-        sum("log_attempts_total").await,
-        sum(r#"log_attempts_total{log="0"}"#).await,
-    );
+    let leaders = async || {
+        let logs = rig.boxes()[0].status().await.unwrap().logs;
+        logs.map(|log| (log.leader, log.term))
+    };
+    let counts = async || {
+        [
+            sum("log_attempts_total").await,
+            sum(r#"log_attempts_total{log="0"}"#).await,
+            sum("log_distant_attempts_total").await,
+        ]
+    };
+    // A busy machine moves leaders, and the counts are known only for a round in which none has moved.
+    let mut people = 0..10;
+    let [all, own, distant] = loop {
+        let person = people.next().expect("the leaders never stayed put");
+        let mut settled = leaders().await;
+        eventually(
+            "box 0 has timed box 3, and leads only its own log",
+            async || {
+                let trip = sum(r#"peer_round_trip_seconds{peer="3",peer_site="3"}"#).await;
+                settled = leaders().await;
+                (0.109..0.125).contains(&trip)
+                    && settled.map(|it| it.0) == [0, 1, 2, 3, 4].map(Some)
+            },
+        )
+        .await;
+        let before = counts().await;
+        rig.people().enroll(person..person + 1);
+        // The guesses at box 1 shut every lane but that box's, so the last must leave its site.
+        for number in [0, 1, 1, 1, 1, 1, 1, 1, 1, 0] {
+            let answer = rig.people().ask_one(with(guess(person), "box", number));
+            assert_eq!(answer["result"], "wrong");
+        }
+        let after = counts().await;
+        if leaders().await == settled {
+            break [0, 1, 2].map(|at| after[at] - before[at]);
+        }
+    };
     assert!(all >= 2.0 && 0.0 < own && own < all, "{own} of {all}");
-    assert_eq!(sum("log_distant_attempts_total").await, all - own);
+    assert_eq!(distant, all - own);
     let mean = sum("log_commit_seconds_total").await / sum("log_commits_total").await;
     assert!((0.11..3.0).contains(&mean), "{mean}");
 }
