@@ -169,7 +169,7 @@ impl World {
         Ok(false)
     }
 
-    /// The one excuse for a second signing: whoever showed that copy has a tampered disk, or no say in its log.
+    /// The one excuse for a second signing: whoever showed that copy has a hostile host, a tampered disk, or no say in its log.
     fn order_names_a_useless_copy(&self) -> bool {
         let Some(signed) = self.custodians.unspent().last() else {
             return false;
@@ -177,6 +177,7 @@ impl World {
         let statuses = self.statuses();
         let sound = (0..self.machines.len()).filter(|at| self.machines[*at].tampered.is_none());
         let sound = Vec::from_iter(sound.filter_map(|at| self.status(at)));
+        let is_tampered = self.machines.iter().any(|it| it.tampered.is_some());
         (0..LOGS).any(|log| {
             let objections = statuses.iter().flat_map(|it| &it.logs[log].objection);
             let latest = objections.max_by_key(|it| it.era);
@@ -184,7 +185,7 @@ impl World {
                 it.logs[log].copy >= signed.order.copies[log]
                     && latest.is_none_or(|by| by.counted.contains(&it.incarnation.tenure()))
             };
-            !sound.iter().any(can_open)
+            (self.plan.hostile || is_tampered || latest.is_some()) && !sound.iter().any(can_open)
         })
     }
 
