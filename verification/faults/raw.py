@@ -34,7 +34,7 @@ class Links:
 
     def __init__(self, folder):
         self.addresses = [(box["host"].strip("[]"), box["port"]) for box in json.loads((folder / "layout.json").read_text())["boxes"]]
-        self.key = signing_key(folder / "spare-gateway.key")
+        self.key = signing_key(folder / "link.key")
 
     async def connect(self, box):
         reader, writer = await asyncio.open_connection(*self.addresses[box])

@@ -7,7 +7,7 @@
 //! | `factory.key`, `custodians/`, `issuer.key`, `passes.json`, `pepper.key`, `reader.key` | keys that in earnest belong to different people |
 //! | `boxes/N/` | all that box N needs: copy it to its machine and run `hushvault-box --config config.toml` |
 //! | `gateways/N/` | the same for gateway N and `hushvault-gateway` |
-//! | `spare-gateway.key` | a key that the boxes know and no gateway uses, which attacks and tests play the thief with |
+//! | `link.key` | a spare key that the boxes know, for one more gateway whose config lies here. Attacks and tests play the thief with it |
 //! | `gateway-roots.pem` | the root of the gateways' certificates |
 
 mod gateways;

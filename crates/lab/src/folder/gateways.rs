@@ -19,7 +19,6 @@ pub const PASS_SECRETS: &str = "passes.json";
 pub const CERTIFICATE: &str = "certificate.pem";
 pub const KEY: &str = "key.pem";
 pub const LINK_KEY: &str = "link.key";
-const SPARE_KEY: &str = "spare-gateway.key";
 
 impl Folder {
     pub(super) fn lay_out_gateways(&self, layout: &Layout) -> Result<()> {
@@ -47,14 +46,14 @@ impl Folder {
     pub fn gateway_ids(&self, layout: &Layout) -> Result<Vec<GatewayId>> {
         let key = |number| self.home_of(Member::Gateway(number)).join(LINK_KEY);
         let keys = (0..layout.gateways.len()).map(key);
-        keys.chain([self.0.join(SPARE_KEY)])
+        keys.chain([self.0.join(LINK_KEY)])
             .map(|path| id_of(&path))
             .collect()
     }
 
     /// A key that the boxes know, and no gateway uses.
     pub fn spare_gateway_key(&self) -> Result<LinkKey> {
-        files::read(&self.0.join(SPARE_KEY))
+        files::read(&self.0.join(LINK_KEY))
     }
 
     /// The programs of release 0.1.0 have no keys, and refuse a config that names any.
