@@ -154,6 +154,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [The history checker](history-checker.md)
 - [Bugs found by simulation](bugs-found-by-simulation.md)
 - [Runs of the simulator, the models and the planted bugs](test-runs.md)
+- [A shorter `.ci/run`](shorter-ci.md)
 - [A hostile gateway in the simulator](a-hostile-gateway.md), and [load in it](load-in-the-simulator.md)
 - [A hostile host in the simulator](hostile-host.md): a ledger kept on loan gave a retired chip its seat back
 - [A model of seats, marks and reopening](model.md)

@@ -292,3 +292,22 @@ Each was read by someone who did not write it.
 ## An era's number
 
 `an_operator_is_told_how_to_get_past_a_fork_of_a_later_era` failed at `d9667560`. The operator was told the right thing, but of era 4, where the test had written 3. So one of its reopenings took a second ballot; the logs that were kept do not say why. It now demands the era that the box reports. An independent review found that as strict for the message, though a wasted era now passes. A box that promises after a ballot is drafted needs a second one. Five other tests still write out an era after a reopening.
+
+[One cause](bugs/rival-drafters.md) is since mended, and the simulator demands that a calm reopening wastes no era. The fleet tests now read the era, and demand that it rises, stays or is named, as before.
+To check them, a scratch build let half of all first ballots fail, foundings too, and ran 55 tests of ceremonies on TPMs, and three of forks twice on stand-ins. That found two faults which reading had missed:
+
+- `a_survivors_commit…` failed after a founding of two ballots, which the tools take for a reopening. They then refuse more, so the product is unchanged. That test and its sibling now found another fleet.
+- [A loop with no end](bugs/crowd-misses-a-log.md), which has nothing to do with eras.
+
+## Four narrowed tests, taken up again
+
+Nobody but their author has read these changes, or those to the eras.
+
+| narrowing | outcome |
+|---|---|
+| Seeds with cloned chips get no standing permit. | **It stays: the old set-up was wrong.** Seed 170 cloned TPMs, which no promise survives. The chips that can be cloned are stand-ins, and their fleet can have no permit. A new test on processes shows that the tool and all five boxes refuse one that every custodian has signed. |
+| The half-open vault is not restarted before its first election. | **Restored,** beside the later test, with one restart and with three. The old one waited for four logs to rest, which is not owed once a majority of their votes is gone. The new one waits until each is at rest or closed, and also demands that every box is then seated. |
+| The abandoned fork plants nothing on TPMs. | **Restored.** There the fork's records reach old segments by enrollments, with no restart, and the rest runs as on stand-ins. On both, the latest old segment is now planted last. |
+| Any seed is excused a second signing. | **Narrowed** to a hostile host, a tampered disk, or a box's objection. |
+
+`metrics_show_the_distances…` was wrong: its counts hold only if no leader moves. It now repeats its round, ten times at most, if a leader or term has changed. Its assertions are the same, and none that fails is retried.
