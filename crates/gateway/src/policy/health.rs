@@ -149,9 +149,6 @@ impl Health {
         } else {
             Duration::ZERO
         };
-        let load_percent = self.state.map_or(0, |state| state.load_percent);
-        let fill_per_s = FILL_PER_S * (f64::from(LOAD_AIMED_AT) - f64::from(load_percent));
-        let fill = fill_per_s * LOAD_WINDOW.as_secs_f64();
         let lack_of_room = match self.room() {
             Some(Room::Everyone) => Duration::ZERO,
             // A `finish` goes first there, and a deferred call is no reason to crowd another site.
@@ -161,10 +158,18 @@ impl Health {
         DISTANCE_STEP * steps
             // A queue counts twice: it is seen late, and has grown since.
             + 2 * self.queue.max(overdue).saturating_sub(PING_NOISE)
-            + PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32
+            + self.price_of_excess(now)
             + lack_of_room
             + PRICE_OF_INTRUDING * u32::from(!near && !self.has_time_to_lend())
             + PRICE_OF_OWING * u32::from(self.owes_since.is_some_and(|since| now - since > owing))
+    }
+
+    /// The part of the price that spreads calls over a site's boxes.
+    pub fn price_of_excess(&self, now: Instant) -> Duration {
+        let load_percent = self.state.map_or(0, |state| state.load_percent);
+        let fill_per_s = FILL_PER_S * (f64::from(LOAD_AIMED_AT) - f64::from(load_percent));
+        let fill = fill_per_s * LOAD_WINDOW.as_secs_f64();
+        PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32
     }
 
     fn load(&self, now: Instant) -> f64 {

@@ -1,7 +1,7 @@
 //! Which box gets a call.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hushvault_link::Room;
 use hushvault_link::queue::Rank;
@@ -100,7 +100,7 @@ impl Boxes {
         let (seat, left, room) = self.runs[rank as usize];
         if left == 0 || self.room(seat) != room || !self.get(seat).is_some_and(Health::takes_calls)
         {
-            let seat = self.cheapest(&[], rank, now)?;
+            let seat = self.cheapest_of(|_| true, self.toll(now), rank, now)?;
             self.runs[rank as usize] = (seat, RUN, self.room(seat));
         }
         Ok(self.runs[rank as usize].0)
@@ -122,16 +122,29 @@ impl Boxes {
             }
         }
         let fits = |seat| counters.values().any(|it| it.1 == seat) && !except.contains(&seat);
-        self.cheapest_of(fits, rank, now).ok()
+        self.cheapest_of(fits, Duration::ZERO, rank, now).ok()
     }
 
     pub fn cheapest(&self, except: &[Seat], rank: Rank, now: Instant) -> Result<Seat, Hint> {
-        self.cheapest_of(|seat| !except.contains(&seat), rank, now)
+        self.cheapest_of(|seat| !except.contains(&seat), Duration::ZERO, rank, now)
+    }
+
+    /// What a new call pays for leaving a site that has time. It cancels the price that is only meant to spread calls
+    /// within the site. A call that a box has failed pays none, since sites fail whole.
+    fn toll(&self, now: Instant) -> Duration {
+        let has_time = |it: &&Health| {
+            (it.site(), it.room()) == (Some(self.site), Some(Room::Everyone))
+                && it.has_time_to_lend()
+                && it.lateness(now) < DOUBT
+        };
+        let boxes = self.links.iter().flatten().filter(has_time);
+        (boxes.map(|it| it.price_of_excess(now)).min()).unwrap_or_default()
     }
 
     fn cheapest_of(
         &self,
         fits: impl Fn(Seat) -> bool,
+        toll: Duration,
         rank: Rank,
         now: Instant,
     ) -> Result<Seat, Hint> {
@@ -140,11 +153,9 @@ impl Boxes {
         let farthest = distances.max().unwrap_or_default().min(LONGEST_DISTANCE);
         let priced = others().filter_map(|seat| {
             let health = self.get(seat).filter(|health| health.takes_calls())?;
-            Some((
-                health.price(self.is_near(seat), farthest, rank, now),
-                self.turn(seat),
-                seat,
-            ))
+            let near = self.is_near(seat);
+            let price = health.price(near, farthest, rank, now) + toll * u32::from(!near);
+            Some((price, self.turn(seat), seat))
         });
         // A box that was short of time and has fallen silent is probably only late.
         let last_word = |seat| self.get(seat)?.state.map(|state| state.room);

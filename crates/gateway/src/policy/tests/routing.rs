@@ -121,6 +121,24 @@ fn a_site_whose_boxes_have_all_just_restarted_keeps_its_calls() {
     assert_eq!(world.ask(finish(1)), (answer(), 90));
 }
 
+/// See `journal/bugs/busy-gateways-left-idle-sites.md`.
+#[test]
+fn no_rate_of_calls_takes_them_from_a_site_whose_box_has_time() {
+    let sent_far = |load_percent| {
+        let mut world = World::new();
+        (0..8).for_each(|seat| world.policy.link_down(seat, world.now));
+        world.boxes[8].load_percent = load_percent;
+        world.set_room(8..9, Room::Everyone);
+        for ms in 0..100 {
+            (30 * ms..30 * (ms + 1)).for_each(|phone| world.send(finish(phone)));
+            world.wait(1);
+        }
+        world.policy.count(Event::ForwardedFar)
+    };
+    assert_eq!(sent_far(50), 0);
+    assert!(sent_far(95) > 0);
+}
+
 #[test]
 fn a_box_that_loses_its_majority_has_its_calls_moved_at_once() {
     let mut world = World::new();
