@@ -141,7 +141,8 @@ impl Link {
             return Err(Hint::Overload);
         }
         let admission = &self.calls.admission;
-        Ok(admission.uses.arrive(admission.now(), &envelope, report))
+        let priority = admission.uses.arrive(admission.now(), &envelope, report);
+        Ok(lock(&self.gateway.copies).charge(priority))
     }
 
     async fn write(&self, mut writer: WriteHalf<'_>) -> Option<()> {
