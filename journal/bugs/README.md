@@ -245,6 +245,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A late gateway refuses without regard to passes](a-late-gateway-refuses-blindly.md)
 - [Gateways collapsed in a storm](gateways-collapsed-in-a-storm.md)
 - [Busy sites traded their calls](busy-sites-traded-their-calls.md)
+- [Gateways aborted as an overload ended](gateways-aborted-after-an-overload.md)
 - [A busy gateway sent calls away from a box that had time](busy-gateways-left-idle-sites.md)
 - [Much used tokens ranked as people](used-tokens-ranked-as-people.md)
 - [Apps were told of no majority in an overload](no-majority-in-an-overload.md)

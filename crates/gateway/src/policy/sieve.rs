@@ -156,7 +156,10 @@ impl Rates {
         // People go on returning for seconds after an overload, and should not keep newcomers waiting.
         let for_returning = (room_for(LAG_AIMED_AT / 4) - self.new).max(room * SHARE_OF_RETURNS);
         let for_new = room - for_returning.min(self.returning);
-        let share = |room: f64, coming: f64| (room / coming).clamp(FINEST_MESH, 1.0);
+        let share = |room: f64, coming: f64| match coming > room {
+            true => (room / coming).max(FINEST_MESH),
+            false => 1.0,
+        };
         (
             share(for_new, self.new),
             share(for_returning, self.returning),

@@ -134,6 +134,29 @@ fn a_stall_in_a_storm_costs_little_more_than_its_own_time() {
     );
 }
 
+/// See `journal/bugs/gateways-aborted-after-an-overload.md`.
+#[test]
+fn the_filters_shares_stay_in_range_whatever_comes_or_stays_away() {
+    // Each period has five bits: whether new and returning opens come, whether each are served, and whether all wait.
+    for periods in 0..1 << 15 {
+        let (mut sieve, mut now) = (sieve::Sieve::default(), Instant::now());
+        sieve.revise(true, now);
+        for period in [periods, periods >> 5, periods >> 10] {
+            let bit = |at: u32| period >> at & 1 == 1;
+            let waited = 2 * LAG * bit(4).into();
+            for kind in (0..2).filter(|kind| bit(*kind)) {
+                sieve.note_wait(waited);
+                (0..9).for_each(|_| sieve.count(kind == 1, waited, bit(2 + kind)));
+            }
+            now += SIEVE_PERIOD;
+            sieve.revise(true, now);
+            let shares = sieve.mesh().map(|it| [it.served, it.heard, it.returned]);
+            let is_share = |it: &f64| (FINEST_MESH..=1.0).contains(it);
+            assert!(shares.iter().flatten().all(is_share), "{shares:?}");
+        }
+    }
+}
+
 /// See `journal/bugs/a-late-gateway-refuses-blindly.md`.
 #[test]
 fn copies_whose_answers_would_fill_the_core_twice_get_nobody_refused() {
