@@ -43,6 +43,9 @@ pub struct Crowd {
     /// In the present second, for the trace.
     served: usize,
     longest_wait: Duration,
+    /// Each with the machine that answered.
+    #[cfg(test)]
+    pub waits: Vec<(usize, Duration)>,
 }
 
 /// One box's admission, and whom it has let in.
@@ -228,6 +231,8 @@ impl World {
         {
             self.crowd.retries.remove(&(at, person));
             self.crowd.served += 1;
+            #[cfg(test)]
+            self.crowd.waits.push((machine, now - arrived));
             self.crowd.longest_wait = self.crowd.longest_wait.max(now - arrived);
         }
         true

@@ -7,6 +7,8 @@
 mod crowd;
 mod processor;
 mod uplink;
+#[cfg(test)]
+mod waits;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -82,6 +84,17 @@ impl World {
     /// Takes the place of the storm. The few calls that the history follows go on as in any other seed.
     pub fn run_under_load(&mut self) -> Checked {
         self.note("a crowd loaded the fleet");
+        self.enroll_crowd()?;
+        let outages = [(); OUTAGES].map(|()| self.plan_outage());
+        self.run_for(FIRST_CALM)?;
+        for (outage, absence) in outages {
+            self.lose_a_minority(outage, absence)?;
+            self.run_for(TO_CATCH_UP)?;
+        }
+        self.disperse_crowd()
+    }
+
+    fn enroll_crowd(&mut self) -> Checked {
         let enrollments = crowd::ACCOUNTS
             .map(|account| self.call(account, Op::Enroll, Manner::default(), seconds(5)));
         let enrollments: Vec<_> = enrollments.collect();
@@ -92,13 +105,7 @@ impl World {
         })?;
         self.operator.at_large = true;
         self.gather_crowd(enrollments[0]);
-        let outages = [(); OUTAGES].map(|()| self.plan_outage());
-        self.run_for(FIRST_CALM)?;
-        for (outage, absence) in outages {
-            self.lose_a_minority(outage, absence)?;
-            self.run_for(TO_CATCH_UP)?;
-        }
-        self.disperse_crowd()
+        Ok(())
     }
 
     /// A box that may fall silent for this span: the one preferred, or under load the next that leaves a majority.
