@@ -15,9 +15,10 @@ pub(super) struct Inbox {
     batches: VecDeque<Bytes>,
     bytes: usize,
     next_entry: Duration,
-    /// The boxes of this site that had a batch in the last entry, and those that have one here.
-    regulars: BTreeSet<Seat>,
+    /// The boxes of this site that have a batch here.
     arrived: BTreeSet<Seat>,
+    /// Those that had one in the last entry, and have sent none for this beat. One that missed the last does not count.
+    awaited: BTreeSet<Seat>,
 }
 
 impl Inbox {
@@ -25,6 +26,9 @@ impl Inbox {
     pub fn receive(&mut self, cx: &Context, from: Seat, batch: Bytes) {
         if cx.is_in_this_site(from) {
             self.arrived.insert(from);
+            if cx.now + cx.tuning.batch / 2 >= self.next_entry {
+                self.awaited.remove(&from);
+            }
         }
         if self.bytes + batch.len() <= MAX_INBOX_BYTES && batch.len() <= ENTRY_BYTES {
             self.bytes += batch.len();
@@ -39,7 +43,7 @@ impl Inbox {
     /// A neighbour's batch that just missed an entry would wait a whole beat, so a regular is given a little longer.
     fn cuts_at(&self, cx: &Context) -> Duration {
         self.next_entry
-            + if self.regulars.is_subset(&self.arrived) {
+            + if self.awaited.is_empty() {
                 Duration::ZERO
             } else {
                 cx.tuning.batch / 4
@@ -51,7 +55,7 @@ impl Inbox {
             return;
         }
         self.next_entry = cx.host.next_beat(cx, Duration::ZERO);
-        self.regulars = std::mem::take(&mut self.arrived);
+        self.awaited = std::mem::take(&mut self.arrived);
         let has_room = |node: &Node| {
             node.raw.raft.uncommitted_size() < MAX_UNCOMMITTED_BYTES && !node.is_choked()
         };
@@ -68,5 +72,29 @@ impl Inbox {
             // If Raft drops it, the boxes send their batches again.
             let _ = node.raw.propose(Vec::new(), entry);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::context;
+
+    #[test]
+    fn a_box_that_has_missed_one_beat_is_waited_for_at_the_next() {
+        let (mut inbox, mut cx) = (Inbox::default(), context(3));
+        let (mut node, beat) = (Node::new(&cx, 0, 1, Default::default()), cx.tuning.batch);
+        inbox.cut_entries(&cx, &mut node);
+        for last_beat in [Duration::ZERO, beat] {
+            cx.situation.now = last_beat;
+            inbox.cut_entries(&cx, &mut node);
+            cx.situation.now += beat / 12;
+            inbox.receive(&cx, 0, Bytes::new());
+        }
+        assert_eq!(inbox.wake_at(&cx), Some(2 * beat + beat / 4));
+        cx.situation.now += beat;
+        inbox.receive(&cx, 0, Bytes::new());
+        inbox.cut_entries(&cx, &mut node);
+        assert_eq!(inbox.wake_at(&cx), None, "both batches have left");
     }
 }
