@@ -5,7 +5,7 @@ import { OBSTACLES, Stop, type Failure, type Obstacle } from "./outcome.js";
 import { onAbort, type Platform } from "./platform/platform.js";
 
 /** An election takes less, and should not alarm anyone. */
-const TELL_AFTER_MS = 1500;
+export const TELL_AFTER_MS = 1500;
 
 const rank = (obstacle?: Obstacle) => Object.keys(OBSTACLES).indexOf(obstacle ?? "");
 
@@ -41,7 +41,10 @@ export class Call {
   readonly #ended = new AbortController();
   #endsAt = Infinity;
   #cancelDeadline = () => {};
+  /** The gravest, but for a lost majority. */
   #obstacle?: Obstacle;
+  #hasNoMajority = false;
+  #cancelLoss = () => {};
   /** What the phone itself waits for, which no answer from a box removes. */
   #ownObstacle?: Obstacle;
   #told?: Obstacle;
@@ -64,6 +67,7 @@ export class Call {
   }
 
   end(why: Obstacle): void {
+    this.#cancelLoss();
     this.#ended.abort(new CallEnded(why));
   }
 
@@ -116,17 +120,31 @@ export class Call {
   /** A box has answered, so whatever stood in the way is gone. */
   gotThrough(): void {
     this.#obstacle = undefined;
+    this.loseMajorityAt(Infinity);
+  }
+
+  /** Replaces the last such time. */
+  loseMajorityAt(at: number): void {
+    this.#cancelLoss();
+    const waitMs = at - this.#platform.now();
+    this.#hasNoMajority = waitMs <= 0;
+    if (waitMs > 0 && waitMs < Infinity && !this.signal.aborted)
+      this.#cancelLoss = this.#platform.after(waitMs, () => this.loseMajorityAt(-Infinity));
+    this.#tell();
+  }
+
+  get #reason(): Obstacle | undefined {
+    const isGravest = this.#hasNoMajority && rank("no_majority") > rank(this.#obstacle);
+    return this.#ownObstacle ?? (isGravest ? "no_majority" : this.#obstacle);
   }
 
   #endIn(ms: number): void {
     this.#endsAt = this.#platform.now() + ms;
-    this.#cancelDeadline = this.#after(Math.max(ms, 0), () =>
-      this.end(this.#ownObstacle ?? this.#obstacle ?? "unreachable"),
-    );
+    this.#cancelDeadline = this.#after(Math.max(ms, 0), () => this.end(this.#reason ?? "unreachable"));
   }
 
   #tell(): void {
-    const obstacle = this.#ownObstacle ?? this.#obstacle;
+    const obstacle = this.#reason;
     if (!this.#mayTell || !obstacle || rank(obstacle) <= rank(this.#told)) return;
     this.#told = obstacle;
     // An app's listener that throws must not end a call whose proof has left.

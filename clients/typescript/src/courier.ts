@@ -4,7 +4,7 @@
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import { RetryBudget } from "./budget.js";
-import type { Call } from "./call.js";
+import { TELL_AFTER_MS, type Call } from "./call.js";
 import type { Settings } from "./options.js";
 import { Stop, type Obstacle } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
@@ -14,6 +14,7 @@ import type { Fleet } from "./protocol/fleet.js";
 import type { Answer } from "./protocol/messages.js";
 import { MAX_REPLY, PATH, RETURNED, pack, takingWaits, unpackReply, type Hint } from "./protocol/packet.js";
 import { join } from "./protocol/primitives.js";
+import { ENOUGH_WITNESSES, Witnesses } from "./witnesses.js";
 
 /** Until a round trip has been measured, the link is taken for a poor one. */
 const UNMEASURED_MS = 300;
@@ -30,8 +31,6 @@ const PROBE = { everyMs: 1000, forMs: 15_000 };
 /** After so much silence the gateways are probed in turn. It outlasts an election, and leaves time for some twenty. */
 const SEARCH = { afterMs: 3000, everyMs: 250 };
 const MOST_AT_ONCE = 3;
-/** One gateway may lie about the pass or the fleet. When this many sites agree, asking on is useless. */
-const ENOUGH_WITNESSES = 3;
 const AFTER_OVERLOAD_MS = { first: 100, longest: 1600 };
 /** The app hears at once if a gateway asks for a wait this long. */
 const WAIT_WORTH_TELLING_MS = 500;
@@ -89,6 +88,11 @@ export class Courier {
     let packet = pack(credentials, id, sealed.bytes, onlyBox);
     const posts = new Set<Post>();
     const said = new Map<string, Obstacle>();
+    const witnesses = new Witnesses(this.fleet.sites);
+    const acknowledged = (gateway: string) => {
+      witnesses.serves(gateway, this.platform.now());
+      call.loseMajorityAt(witnesses.lostAt);
+    };
     let [stalls, overloads] = [0, 0];
     /** While a retry waits for its turn, this is when it comes. */
     let dueAt: number | undefined = this.platform.now();
@@ -100,7 +104,7 @@ export class Courier {
     try {
       for (;;) {
         if (dueAt !== undefined && dueAt <= this.platform.now()) {
-          this.#send(posts, { ...sealed, id }, packet);
+          this.#send(posts, { ...sealed, id }, packet, acknowledged);
           // If every gateway has been silent, it is the link that is slow.
           const slack = stalls < this.#tour.length ? 1 : 1.5;
           [dueAt, stalledAt] = [undefined, this.platform.now() + this.#patienceMs * slack];
@@ -138,7 +142,11 @@ export class Courier {
           search = this.#search(credentials, pauseMs);
         } else if (post && result && typeof result !== "number") {
           if (typeof result !== "string") return this.#answered(post.gateway, result, call);
-          call.met(result);
+          if (result === "no_majority") {
+            witnesses.hasNoMajority(post.gateway, this.platform.now(), this.#timeToReplyMs);
+          } else if (result !== "overload") witnesses.fails(post.gateway);
+          call.loseMajorityAt(witnesses.lostAt);
+          call.met(result === "no_majority" ? "no_answer" : result);
           if (this.#isHopeless(said.set(post.gateway, result), result)) throw new Stop(result);
           // A gateway lets a refused call in if it comes back patiently, so it gets two chances.
           if (result !== "overload" || overloads % 2 === 1) this.#leave(post.gateway);
@@ -269,6 +277,12 @@ export class Courier {
     return 410 + this.#commitMs + 4 * Math.min(UNMEASURED_MS, ...this.#roundTripsMs.values());
   }
 
+  /** How long any other site may take over its first word, with a handshake. */
+  get #timeToReplyMs(): number {
+    const roundTripMs = Math.min(UNMEASURED_MS, ...this.#roundTripsMs.values()) + this.#commitMs / 2;
+    return Math.min(Math.max(500, 4 * roundTripMs), TELL_AFTER_MS);
+  }
+
   #isHopeless(said: Map<string, Obstacle>, obstacle: Obstacle): boolean {
     // The file's `nearest` leads to one of its sites, so it is no further witness. With no sites, its word will do.
     const sites = this.fleet.sites.filter((gateways) => gateways.length > 0);
@@ -277,12 +291,16 @@ export class Courier {
     return isLasting && witnesses >= Math.min(ENOUGH_WITNESSES, sites.length);
   }
 
-  #send(posts: Set<Post>, sealed: SealedCall, packet: Uint8Array): void {
+  #send(posts: Set<Post>, sealed: SealedCall, packet: Uint8Array, acknowledged: (by: string) => void): void {
     // The first post is never given up: if answers are merely slow, it is the one that will bring one.
     const [, second] = posts;
     if (second && posts.size === MOST_AT_ONCE && posts.delete(second)) second.stop.abort();
     const [gateway, stop] = [this.#tour[0]!, new AbortController()];
-    const result = this.#post(gateway, packet, stop.signal, () => (post.isAcknowledged = true)).then(
+    const onHead = (isOk: boolean) => {
+      post.isAcknowledged = true;
+      if (isOk && !stop.signal.aborted) acknowledged(gateway);
+    };
+    const result = this.#post(gateway, packet, stop.signal, onHead).then(
       (reply) => this.#read(sealed, reply),
       (): Obstacle => "unreachable",
     );
@@ -313,13 +331,13 @@ export class Courier {
     gateway: string,
     packet: Uint8Array,
     signal: AbortSignal,
-    onHead = () => {},
+    onHead: (isOk: boolean) => void = () => {},
   ): Promise<Uint8Array> {
     const sentAt = this.platform.now();
     const body = packet as Uint8Array<ArrayBuffer>;
     const request = { method: "POST", body, signal, credentials: "omit", redirect: "error" } as const;
     const response = await this.platform.fetch(gateway + PATH, { ...request, referrerPolicy: "no-referrer" });
-    onHead();
+    onHead(response.ok);
     const reply = await readAtMost(MAX_REPLY, response);
     if (response.status !== 200) throw new Error(`HTTP ${response.status}`);
     const earlierMs = this.#roundTripsMs.get(gateway) ?? Infinity;

@@ -48,7 +48,15 @@ export const ANSWER = {
   tooManyChanges: join(14, 5),
   otherKey: join(14, 6),
 };
-export const HINT = { working: 0, noMajority: 1, overload: 2, unreadable: 4, badPass: 5, expiredPass: 7 };
+export const HINT = {
+  working: 0,
+  noMajority: 1,
+  overload: 2,
+  unreadable: 4,
+  badPass: 5,
+  noBox: 6,
+  expiredPass: 7,
+};
 
 /** An answer, a hint's number, a timed `overload`, a whole response, or a failure of the network. */
 export type Reply = Uint8Array | number | { waitMs: number } | Response | "silence" | "reset";

@@ -84,6 +84,28 @@ test("the app hears of no majority within two seconds, and the call still ends w
   assert.deepEqual([told, outcome.result], [[["no_majority", 1500]], "wrong"]);
 });
 
+test("the app hears of no lost majority from two sites that are cut off, while the others elect leaders", async () => {
+  for (let noticedMs = 100; noticedMs < 1800; noticedMs += 100) {
+    const cut = box(ANSWER.exchange(1), HINT.noMajority);
+    const [fleet, told] = [new FakeFleet([cut, cut, working(), working(), working()]), [] as string[]];
+    fleet.bodyMs = ({ kind, site }) =>
+      kind === "finish" ? Math.max(1, (site < 2 ? noticedMs : 2200) - fleet.now) : 0;
+    const { result } = await recover(fleet, { onObstacle: (obstacle) => told.push(obstacle) });
+    assert.deepEqual([result, told.includes("no_majority")], ["wrong", false]);
+  }
+});
+
+test("a lost majority is told within two seconds, though too few sites are left to prove it", async () => {
+  for (const gone of ["silence", "reset", HINT.noBox] as const) {
+    for (let other = 0; other < 5; other++) {
+      const left = () => HINT.noMajority;
+      const [fleet, told] = [new FakeFleet(always(gone).with(0, left).with(other, left)), new Map()];
+      await recover(fleet, { onObstacle: (obstacle) => told.set(obstacle, fleet.now) });
+      assert.ok(told.get("no_majority") <= 2000, `${gone}, ${other}: ${[...told].join()}`);
+    }
+  }
+});
+
 test("the app hears of silence within two seconds, though no site is named", async () => {
   const [fleet, told] = [new FakeFleet(always("silence")), [] as [string, number][]];
   await recover(fleet, { site: undefined, onObstacle: (obstacle) => told.push([obstacle, fleet.now]) });

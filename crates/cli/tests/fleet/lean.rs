@@ -103,7 +103,7 @@ async fn lean_phones_go_round_a_silent_gateway_beside_some_real_ones() {
         assert!(phase["results"][result].as_u64() > Some(0), "{result}");
     }
     assert!(phase["real_phones"]["count"].as_u64() > Some(0));
-    // No hedge comes before 100 ms. Without one, those of the first second would wait for over two.
+    // Going elsewhere takes 30 ms and four round trips. Otherwise those of the first second would wait for over two.
     let wait_ms = report["series"][0]["site_p99_ms"][0].as_f64().unwrap();
     assert!((100.0..2000.0).contains(&wait_ms), "{wait_ms}");
 }

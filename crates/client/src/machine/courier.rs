@@ -3,7 +3,6 @@
 //! Everything here acts on what gateways say in the clear, which anyone can forge. So it may choose where and
 //! when to send the same bytes again, and give a reason for a failure. It can conclude nothing.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +15,9 @@ use hushvault_protocol::wire::{Answer, Hint, Reply};
 use super::datagrams::Datagrams;
 use super::https::Https;
 use super::lookout::Lookout;
-use super::timing::{Distances, TELL_AFTER, WAIT_WORTH_TELLING, Work};
+use super::timing::{Distances, WAIT_WORTH_TELLING, Work, time_to_reply};
 use super::tour::{Setback, Tour};
+use super::witnesses::Witnesses;
 use super::{Event, Failure, Fleet, GatewayId, Turn, earliest};
 use crate::{Credentials, Obstacle, Options};
 
@@ -37,9 +37,7 @@ pub struct Call {
     pub sent_at: Duration,
     /// The longest that a gateway has told it to wait. From then on its packets say so, and let new calls go first.
     told_to_wait: Option<Duration>,
-    /// The site that last said that it is working on the call, and when.
-    taken: Option<(usize, Duration)>,
-    sites_without_majority: BTreeSet<usize>,
+    witnesses: Witnesses,
 }
 
 /// A reply, as far as it matters to the choice of gateway.
@@ -107,6 +105,7 @@ pub struct Courier {
     /// As the last answer told them.
     distances: Distances,
     call: Option<Call>,
+    /// The gravest, but for a lost majority.
     obstacle: Obstacle,
     /// The sites that have found the pass or the seal bad.
     rejected_by: Vec<usize>,
@@ -170,8 +169,7 @@ impl Courier {
             distances: self.distances,
             sent_at: turn.now,
             told_to_wait: None,
-            taken: None,
-            sites_without_majority: BTreeSet::new(),
+            witnesses: Witnesses::default(),
         };
         if let Some(datagrams) = &mut self.datagrams {
             datagrams.begin(&call, turn);
@@ -195,6 +193,7 @@ impl Courier {
     /// While the person is still typing, a lost packet costs no wait.
     pub fn set_preparing(&mut self, is_preparing: bool) {
         self.https.is_preparing = is_preparing;
+        (self.datagrams.iter_mut()).for_each(|it| it.is_preparing = is_preparing);
     }
 
     /// Sends the next call to another site.
@@ -208,16 +207,21 @@ impl Courier {
     }
 
     /// The best reason so far why the last call has no answer.
-    pub fn obstacle(&self) -> Obstacle {
-        self.obstacle
+    pub fn obstacle(&self, now: Duration) -> Obstacle {
+        match self.majority_lost_at() {
+            Some(at) if at <= now => Obstacle::NoMajority,
+            _ => self.obstacle,
+        }
     }
 
-    /// Until when word of a lost majority may only be that of sites which are cut off, since another has the call.
-    pub fn doubts_until(&self) -> Option<Duration> {
-        let call = self.call.as_ref()?;
-        let ((site, at), lost) = (call.taken?, &call.sites_without_majority);
-        let is_proven = lost.contains(&site) || lost.len() >= self.sites_to_give_up;
-        (self.obstacle == Obstacle::NoMajority && !is_proven).then_some(at + TELL_AFTER)
+    /// When that reason becomes a lost majority, unless more is heard. Zero if it is proven.
+    pub fn majority_lost_at(&self) -> Option<Duration> {
+        let witnesses = &self.call.as_ref()?.witnesses;
+        let sites = (witnesses.without_majority()).filter(|site| self.no_witness != Some(*site));
+        match sites.count() >= self.sites_to_give_up {
+            true => Some(Duration::ZERO),
+            false => witnesses.uncontested_at(),
+        }
     }
 
     pub fn is_hopeless(&self) -> bool {
@@ -256,7 +260,11 @@ impl Courier {
                 self.https
                     .connected(connection, timed, self.call.as_ref(), turn)
             }
-            Event::Acknowledged(connection) => self.https.acknowledged(connection),
+            Event::Acknowledged(connection) => {
+                let gateway = self.https.acknowledged(connection)?;
+                self.call.as_mut()?.witnesses.serves(gateway.site, turn.now);
+                self.obstacle = self.obstacle.max(Obstacle::NoAnswer);
+            }
             Event::Response { connection, bytes } => {
                 let (gateway, took) = self.https.responded(connection, turn.now)?;
                 // What is no reply at all comes from something that is no gateway, such as a captive portal.
@@ -328,12 +336,15 @@ impl Courier {
             Reply::Hint(hint) if id == call.id || id == call.probe_id => hint,
             Reply::Answer(_) | Reply::Hint(_) => return None,
         };
+        if let Hint::Working | Hint::Overload = hint {
+            let rest = Reply::wait_in(bytes).unwrap_or_default();
+            call.witnesses.serves(from.site, now + rest * 3 / 2);
+        } else if hint == Hint::NoBox {
+            call.witnesses.fails(from.site);
+        }
         let refused = Heard::Setback(Setback::Refused);
         let (obstacle, heard) = match hint {
-            Hint::Working if id == call.id => {
-                call.taken = Some((from.site, now));
-                (Obstacle::NoAnswer, Heard::Working)
-            }
+            Hint::Working if id == call.id => (Obstacle::NoAnswer, Heard::Working),
             Hint::Working => (Obstacle::NoAnswer, Heard::Ready),
             // A gateway says this while it starts or stops, when its neighbour in the same site would serve.
             Hint::NoBox if self.only_box.is_none() => {
@@ -341,8 +352,13 @@ impl Courier {
             }
             Hint::GaveUp | Hint::NoBox => (Obstacle::NoAnswer, refused),
             Hint::NoMajority => {
-                call.sites_without_majority.insert(from.site);
-                (Obstacle::NoMajority, refused)
+                let (link, trips) = match &self.datagrams {
+                    Some(datagrams) if !self.https.is_in_use() => (datagrams.own_link(), 1),
+                    _ => (self.https.own_link(), 3),
+                };
+                let next_takes = time_to_reply(link, trips, call.distances);
+                call.witnesses.has_no_majority(from.site, now, next_takes);
+                (Obstacle::NoAnswer, refused)
             }
             Hint::Overload => {
                 let wait = Reply::wait_in(bytes);

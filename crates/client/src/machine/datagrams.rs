@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::courier::{Call, Heard};
 use super::lookout::Lookout;
 use super::timing::{
-    COPY_SPACING, LATE_PROBE, LOSSY, UNMEASURED, doubled, hedge_delay, patience, stall,
+    COPY_SPACING, HEAD_START, LATE_PROBE, LOSSY, UNMEASURED, doubled, hedge_delay, patience, stall,
 };
 use super::tour::{Setback, Tour};
 use super::{Effect, GatewayId, Turn, earliest};
@@ -22,6 +22,8 @@ pub struct Datagrams {
     copies: u8,
     /// No site was named, so the first call probes them all.
     must_locate: bool,
+    has_scouted: bool,
+    pub is_preparing: bool,
     /// Otherwise some gateways take only HTTPS.
     reach_all: bool,
     sockets: Vec<Socket>,
@@ -34,6 +36,8 @@ pub struct Datagrams {
     has_hedged: bool,
     followed_a_probe: bool,
     was_ignored: bool,
+    /// The gateway that last answered an `open`, and what that took beyond a round trip: its boxes may be far, or busy.
+    way_to_a_box: Option<(GatewayId, Duration)>,
     visit: Visit,
     /// From the end of a preparation to the next call.
     pub lookout: Option<Lookout>,
@@ -67,6 +71,7 @@ struct Visit {
     heard_at: Option<Duration>,
     call_arrived: bool,
     has_probed: bool,
+    scouts: usize,
     hedges: usize,
 }
 
@@ -79,6 +84,8 @@ impl Datagrams {
             home,
             copies,
             must_locate,
+            has_scouted: false,
+            is_preparing: false,
             sockets,
             path: Path::Unknown,
             answers_pass: None,
@@ -86,6 +93,7 @@ impl Datagrams {
             has_hedged: false,
             followed_a_probe: false,
             was_ignored: false,
+            way_to_a_box: None,
             visit,
             lookout: None,
         }
@@ -100,6 +108,10 @@ impl Datagrams {
 
     pub fn move_on(&mut self) {
         self.tour.move_on();
+    }
+
+    pub fn own_link(&self) -> Duration {
+        self.tour.nearest().unwrap_or_default()
     }
 
     pub fn begin(&mut self, call: &Call, turn: &mut Turn) {
@@ -125,6 +137,7 @@ impl Datagrams {
         };
         self.advance(call, turn);
         if std::mem::take(&mut self.must_locate) {
+            self.has_scouted = true;
             self.tour
                 .other_sites()
                 .into_iter()
@@ -151,7 +164,7 @@ impl Datagrams {
         if self.wait_in_silence(call).is_some() {
             return Some(self.leave_at(call));
         }
-        let probe_at = earliest([self.probe_at(call), self.hedge_at(call)]);
+        let probe_at = earliest([self.scout_at(), self.probe_at(call), self.hedge_at(call)]);
         earliest([
             Some(self.send_at(call)),
             self.copy_at(),
@@ -189,6 +202,11 @@ impl Datagrams {
             self.visit.has_probed = true;
             self.send(self.tour.current(), call.probe(), turn);
         }
+        if turn.is_past(self.scout_at()) {
+            (self.has_scouted, self.visit.scouts) = (true, 1);
+            let next = self.tour.elsewhere().next();
+            next.inspect(|gateway| self.send(*gateway, call.probe(), turn));
+        }
         if turn.is_past(self.hedge_at(call)) {
             self.hedge(call, turn);
         }
@@ -209,8 +227,11 @@ impl Datagrams {
             self.answers_pass = Some(true);
         }
         if let Some(asked_at) = socket.asked_at.filter(|_| call.times_the_link(heard)) {
-            self.tour
-                .measured(gateway, turn.now.saturating_sub(asked_at));
+            let took = turn.now.saturating_sub(asked_at);
+            self.tour.measured(gateway, took);
+            if heard == Heard::Answer && gateway == self.tour.current() {
+                self.way_to_a_box = Some((gateway, took.saturating_sub(self.round_trip())));
+            }
         }
         let is_current = gateway == self.tour.current() && self.visit.sends > 0;
         let is_silent = self
@@ -350,11 +371,20 @@ impl Datagrams {
         (visit.sends > 0 && !visit.probing && !visit.has_probed && at > visit.begins).then_some(at)
     }
 
+    /// A new phone cannot tell a dead site from a far one. If its person is waiting, it soon probes another site, whose
+    /// reply comes first only if the phone's own is silent.
+    fn scout_at(&self) -> Option<Duration> {
+        let is_due = !self.has_scouted && !self.is_preparing && self.tour.nearest().is_none();
+        Some(self.unanswered_since.filter(|_| is_due)? + HEAD_START)
+    }
+
     fn hedge_at(&self, call: &Call) -> Option<Duration> {
         // An acknowledgement buys the time of the box's work and no more: the site may die, or the gateway lie.
         let is_first = self.visit.hedges == 0 && !self.has_hedged;
         let may_be_overdue = is_first && call.is_finish() && self.visit.call_arrived;
-        let worked_at = may_be_overdue.then(|| self.visit.begins + call.work);
+        let way = (self.way_to_a_box).filter(|(gateway, _)| *gateway == self.tour.current());
+        let work = call.work + way.map_or(Duration::ZERO, |(_, time)| time);
+        let worked_at = may_be_overdue.then(|| self.visit.begins + work);
         Some(earliest([self.unanswered_since, worked_at])? + hedge_delay(self.tour.round_trip()))
     }
 
@@ -396,7 +426,11 @@ impl Datagrams {
         };
         let is_unheard = self.visit.hedges == 0 && !self.visit.call_arrived;
         let neighbour = self.tour.neighbour().filter(|_| is_unheard);
-        let elsewhere = self.tour.elsewhere().cycle().nth(self.visit.hedges);
+        let elsewhere = self
+            .tour
+            .elsewhere()
+            .cycle()
+            .nth(self.visit.scouts + self.visit.hedges);
         self.visit.hedges += 1;
         self.unanswered_since = None;
         for gateway in neighbour.into_iter().chain(elsewhere) {

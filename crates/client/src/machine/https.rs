@@ -95,6 +95,14 @@ impl Https {
         self.tour.move_on();
     }
 
+    pub fn own_link(&self) -> Duration {
+        self.tour.nearest().unwrap_or_default()
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.connections.iter().any(|it| it.state == State::Warm)
+    }
+
     /// With `racing`, the same call has just left by datagram. A network that has needed HTTPS gets it at once.
     pub fn begin(&mut self, call: &Call, racing: bool, turn: &mut Turn) {
         let current = self.tour.current();
@@ -187,11 +195,12 @@ impl Https {
     }
 
     /// It never postpones the move from a gateway that does not answer, so a false one gains nothing over silence.
-    pub fn acknowledged(&mut self, id: ConnectionId) {
+    pub fn acknowledged(&mut self, id: ConnectionId) -> Option<GatewayId> {
         if self.here().any(|connection| connection.id == id) && self.visit.awaits_acknowledgement {
             self.visit.awaits_acknowledgement = false;
             self.visit.posts = POSTS;
         }
+        self.find(id).map(|connection| connection.gateway)
     }
 
     /// Frees the connection, whichever call it had carried. Gives its gateway, and the time of a warm post.

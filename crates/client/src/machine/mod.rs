@@ -28,6 +28,7 @@ mod search;
 mod session;
 mod timing;
 mod tour;
+mod witnesses;
 
 use std::collections::VecDeque;
 use std::time::Duration;

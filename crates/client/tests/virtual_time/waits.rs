@@ -35,6 +35,10 @@ fn https_only() -> Options {
     }
 }
 
+fn both_ways(seeds: u64) -> impl Iterator<Item = (u64, Options)> {
+    (0..seeds).flat_map(|seed| [(seed, at_home()), (seed, https_only())])
+}
+
 /// The longest wait, over moments at which the phone's own site may fall into this mood.
 fn worst_wait(mood: Mood, options: &Options) -> Duration {
     let wait = |from| {
@@ -163,6 +167,20 @@ fn a_refused_connection_moves_the_datagrams_on_when_nothing_else_says_that_a_sit
 }
 
 #[test]
+fn a_new_phone_leaves_a_silent_site_after_one_probe_elsewhere() {
+    for (link, round_trip) in steady() {
+        let mut world = World::new(1, link, at_home());
+        world.mood = Box::new(|gateway, _| match gateway.site {
+            HOME => Mood::Off,
+            _ => Mood::Serving,
+        });
+        let wait = world.wait_for_key();
+        assert_eq!(wait, ms(30) + (round_trip + ms(80)) * 3 + COMMIT + ms(1));
+        assert_eq!(world.seen.calls.len(), 2);
+    }
+}
+
+#[test]
 fn a_phone_does_not_knock_at_every_gateway_of_a_large_dead_site() {
     let mut file = fleet_file();
     file.sites[HOME] = vec![file.sites[HOME][0].clone(); 12];
@@ -219,6 +237,18 @@ fn without_a_site_the_phone_finds_the_nearest() {
 }
 
 #[test]
+fn a_gateway_whose_boxes_are_in_another_site_causes_no_hedge() {
+    let mut world = World::usual();
+    world.conduct = Box::new(|vault, call| {
+        let queue = ms(if is_finish(call) { 60 } else { 0 });
+        let (takes, reply) = vault.serve(call);
+        vec![(takes + queue + ms(100), reply)]
+    });
+    assert!(world.wait_for_key() < ms(400));
+    assert_eq!(world.seen.calls.len(), 2);
+}
+
+#[test]
 fn a_wrong_password_is_sent_to_two_boxes_at_most() {
     for (link, _) in steady() {
         for options in [at_home(), https_only()] {
@@ -271,8 +301,8 @@ fn an_outage_is_told_within_two_seconds_waited_out_with_probes_and_left_soon_aft
 /// See `journal/bugs/cut-site-says-no-majority.md`.
 #[test]
 fn an_app_hears_of_no_lost_majority_while_a_connected_site_has_its_call() {
-    for seed in 0..40 {
-        let mut world = World::new(seed, NONE, at_home());
+    for (seed, options) in both_ways(40) {
+        let mut world = World::new(seed, NONE, options);
         world.mood = Box::new(|gateway, now| match gateway.site {
             HOME | 0 => Mood::Says(Hint::NoMajority),
             // The others are electing leaders.
@@ -287,10 +317,9 @@ fn an_app_hears_of_no_lost_majority_while_a_connected_site_has_its_call() {
 
 /// See `journal/bugs/cut-site-says-no-majority.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn an_app_hears_of_no_lost_majority_when_a_second_cut_site_notices_late() {
-    for seed in 0..225 {
-        let mut world = World::new(seed, NONE, at_home());
+    for (seed, options) in both_ways(225) {
+        let mut world = World::new(seed, NONE, options);
         world.mood = Box::new(move |gateway, now| match gateway.site {
             HOME if now < ms(100 * (seed / 15)) => Mood::Cut,
             0 if now < ms(100 * (seed % 15)) => Mood::Cut,
@@ -301,7 +330,50 @@ fn an_app_hears_of_no_lost_majority_when_a_second_cut_site_notices_late() {
         world.wait_for_key();
         let told = &world.seen.obstacles;
         let is_true = told.iter().all(|(_, it)| *it != Obstacle::NoMajority);
-        assert!(is_true, "known issue: {told:?}");
+        assert!(is_true, "seed {seed}: {told:?}");
+    }
+}
+
+#[test]
+fn a_call_that_leaves_a_cut_site_for_slow_or_busy_ones_ends_with_their_reason() {
+    for (mood, reason) in [
+        (Mood::Cut, Obstacle::NoAnswer),
+        (Mood::Says(Hint::Overload), Obstacle::Overload),
+        (Mood::Asks(3000), Obstacle::Overload),
+    ] {
+        for seed in 0..10 {
+            let mut world = World::new(seed, NONE, at_home());
+            world.mood = Box::new(move |gateway, _| match gateway.site {
+                HOME => Mood::Says(Hint::NoMajority),
+                _ => mood,
+            });
+            let outcome = world.recover(PASSWORD);
+            let (Outcome::Refused { reason: last } | Outcome::Unknown { reason: last }) = outcome
+            else {
+                panic!("{outcome:?}")
+            };
+            let told = &world.seen.obstacles;
+            assert_eq!([last, told.last().unwrap().1], [reason; 2], "{told:?}");
+        }
+    }
+}
+
+#[test]
+fn a_lost_majority_is_told_within_two_seconds_though_too_few_sites_are_left_to_prove_it() {
+    for mood in [Mood::Off, Mood::Paused, Mood::Dead, Mood::Says(Hint::NoBox)] {
+        for (seed, options) in both_ways(40) {
+            let mut world = World::new(seed, NONE, options);
+            world.mood = Box::new(move |gateway, _| {
+                match [HOME, seed as usize % 5].contains(&gateway.site) {
+                    true => Mood::Says(Hint::NoMajority),
+                    false => mood,
+                }
+            });
+            let _ = world.recover(PASSWORD);
+            let told = world.seen.obstacles.last().unwrap();
+            let is_prompt = told.0 <= ms(2000) && told.1 == Obstacle::NoMajority;
+            assert!(is_prompt, "{mood:?}, seed {seed}: {told:?}");
+        }
     }
 }
 

@@ -72,14 +72,15 @@ impl Errand {
             (None, _) => {}
         }
         if now >= self.deadline || state.courier.is_hopeless() {
+            let obstacle = state.courier.obstacle(now);
             state.courier.stop();
-            return Some(Err(state.courier.obstacle()));
+            return Some(Err(obstacle));
         }
         if self.open_at.take_if(|at| *at <= now).is_some() {
             self.open(state, turn);
         }
         if self.tell_at.take_if(|at| *at <= now).is_some() {
-            turn.emit(Effect::Obstacle(state.courier.obstacle()));
+            turn.emit(Effect::Obstacle(state.courier.obstacle(now)));
         }
         state.courier.advance(turn);
         None

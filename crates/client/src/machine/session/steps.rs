@@ -20,7 +20,7 @@ impl State {
     /// Takes whichever steps are due: recalling, opening, stretching beside it, and finishing once both are done.
     pub(super) fn advance(&mut self, turn: &mut Turn) -> Option<Ending> {
         if turn.is_past(self.running.as_ref()?.deadline()) || self.courier.is_hopeless() {
-            let reason = self.courier.obstacle();
+            let reason = self.courier.obstacle(turn.now);
             // It takes several sites to deny a call, even at its deadline.
             return Some(match self.courier.is_hopeless() || self.is_in_doubt() {
                 true => self.fail(reason),
@@ -216,7 +216,7 @@ impl State {
         let (running, call, obstacle) = (
             self.running.as_ref()?,
             self.courier.call()?,
-            self.courier.obstacle(),
+            self.courier.obstacle(Duration::ZERO),
         );
         let silence = if obstacle <= Obstacle::NoAnswer {
             TELL_SILENCE_AFTER
@@ -226,18 +226,18 @@ impl State {
         let after = TELL_AFTER * u32::from(!call.must_wait_long());
         let due = Some((running.started + after).max(call.sent_at + silence));
         let told = running.retries.told;
-        let doubt = (self.courier.doubts_until()).filter(|_| told >= Some(Obstacle::NoAnswer));
-        due.max(doubt).filter(|_| told < Some(obstacle))
+        match self.courier.majority_lost_at() {
+            _ if told < Some(obstacle) => due,
+            Some(at) if told < Some(Obstacle::NoMajority) => due.max(Some(at)),
+            _ => None,
+        }
     }
 
     fn tell(&mut self, turn: &mut Turn) {
         if turn.is_past(self.tell_at())
             && let Some(running) = &mut self.running
         {
-            let obstacle = match self.courier.doubts_until() > Some(turn.now) {
-                true => Obstacle::NoAnswer,
-                false => self.courier.obstacle(),
-            };
+            let obstacle = self.courier.obstacle(turn.now);
             turn.emit(Effect::Obstacle(*running.retries.told.insert(obstacle)));
         }
     }
