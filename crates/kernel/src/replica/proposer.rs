@@ -123,8 +123,12 @@ impl Proposer {
     /// at most twice a beat.
     pub fn hurry(&mut self, cx: &Context) {
         if self.hurried + cx.tuning.batch / 2 <= cx.now {
-            (self.closes, self.hurried) = (cx.now, cx.now);
+            self.close_at_next_poll(cx);
         }
+    }
+
+    pub fn close_at_next_poll(&mut self, cx: &Context) {
+        (self.closes, self.hurried) = (cx.now, cx.now);
     }
 
     /// What was proposed last rests on a token or ticket that ends then.

@@ -60,6 +60,10 @@ pub(super) fn copy_ahead(cx: &Context, logs: &mut Logs, head: &Head, id: TryId) 
         if !tallies.has(id) && over.is_none_or(|over| tallies.has(over)) {
             let copy = Command::HoldCopy(HoldCopy { account, id, over });
             logs[named].proposer.commit(cx, None, copy);
+            // Or another box's batch would tell that lane of the hold first, and let the answer overtake the copy.
+            if logs[named].consensus.reach(cx) >= Reach::LedElsewhere {
+                logs[named].proposer.close_at_next_poll(cx);
+            }
         }
     }
 }

@@ -6,6 +6,7 @@ use crate::ledger::command::Tally;
 use crate::ledger::rule::NoPardon;
 use crate::ledger::tallies::WrongTry;
 use crate::requests::lanes::pardon;
+use crate::requests::tallying::copy_ahead;
 
 impl Bench {
     /// Another box has this lane judge a try.
@@ -127,6 +128,17 @@ fn a_hedge_that_is_tallied_in_another_site_spares_the_owners_lane() {
         }
         assert_eq!(bench.open_lanes(), [4]);
     }
+}
+
+#[test]
+fn a_copy_waits_for_no_beat_though_a_batch_has_just_been_hurried() {
+    let mut bench = after_five_typos();
+    bench.hold(HOME, 6);
+    let head = bench.head();
+    bench.logs[4].proposer.hurry(&bench.cx);
+    bench.logs[4].proposer.close_if_due(&mut bench.cx);
+    copy_ahead(&bench.cx, &mut bench.logs, &head, TryId([6; _]));
+    assert_eq!(bench.logs[4].proposer.wake_at(), Some(bench.cx.now));
 }
 
 #[test]
