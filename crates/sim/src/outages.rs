@@ -10,6 +10,7 @@ use super::Options;
 use super::agenda::{millis, seconds};
 use super::ailments::Ailment;
 use super::clients::{Guess, Manner, Op};
+use super::process::Input;
 use super::tests::FIVE;
 use super::world::{Checked, World};
 
@@ -129,6 +130,46 @@ fn assert_all_serve(map: Map, per_site: usize) {
     let outages = Outage::all(per_site).into_par_iter();
     let failures: String = outages.filter_map(run).collect();
     assert!(failures.is_empty(), "{map:?}\n{failures}");
+}
+
+/// Box 0's thread gets no core for so long. Like a real one, it then polls before it has read its links.
+fn be_late(world: &mut World, span: Duration) -> Checked {
+    world.process(0).backlog = Some(vec![Input::Poll]);
+    world.run_for(span)?;
+    world.resume(0);
+    world.run_for(millis(2))
+}
+
+fn even_fleet() -> Checked<World> {
+    settled(Box::leak(Box::new(Map::even(SITES, 80))), 0, 1)
+}
+
+#[test]
+fn a_box_whose_own_thread_was_late_does_not_say_that_there_is_no_majority() -> Checked {
+    let mut world = even_fleet()?;
+    world.call_each_within(DEADLINE, vec![(0, Op::Enroll, 0)], true)?;
+    for late in [450, 1500].map(millis) {
+        let call = world.call(0, Op::Try(Guess::Right), Manner::only_at(0), DEADLINE);
+        world.run_for(millis(40))?;
+        be_late(&mut world, late)?;
+        world.run_for(seconds(3))?;
+        assert_eq!(world.clients.calls[call].result, Some(Got::Key));
+        assert!(!world.watch.refused.contains(&call), "after {late:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_box_that_is_cut_off_refuses_within_half_a_second_even_if_it_misses_every_other_tick() -> Checked
+{
+    let mut world = even_fleet()?;
+    world.network.cut(&world.ways_around(&[0]));
+    let end = world.now() + millis(500);
+    while world.now() < end {
+        be_late(&mut world, millis(40))?;
+    }
+    assert!(!world.process(0).engine.vault.takes_requests());
+    Ok(())
 }
 
 #[test]

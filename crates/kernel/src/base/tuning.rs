@@ -212,6 +212,8 @@ pub(crate) const MAX_JITTER_TERMS: usize = 6;
 pub(crate) const CLOSE_TICKS: u32 = 8;
 pub(crate) const INTERRUPTED_TICKS: u32 = 50;
 pub(crate) const OUT_TICKS: u32 = 150;
+/// A box listens for so many ticks of its own before it finds itself cut off, however long the silence has been by the clock.
+pub(crate) const LISTENING_TICKS: u32 = 6;
 /// How much longer than Raft's own 20 to 40 ticks a leader waits for the last few of its majority.
 /// With 23 boxes left any one of them can silence it, and every hiccup would cost five elections.
 pub(crate) const HICCUP_TICKS: u32 = 40;
@@ -311,6 +313,8 @@ const _: () = {
     assert!(
         CLOSE_TICKS < election && 2 * election < INTERRUPTED_TICKS && INTERRUPTED_TICKS < OUT_TICKS
     );
+    // Listening delays no refusal, even at a box that misses every other tick.
+    assert!(CLOSE_TICKS + 2 * LISTENING_TICKS <= election);
     // A candidate has its answers before it stands again.
     assert!(LONGEST_TRIP_TICKS < election);
     assert!(3 * ANNOUNCE_TICKS <= JOIN_MEMORY_TICKS);

@@ -26,7 +26,7 @@ use self::rotating::Begun;
 use self::wear::Wear;
 pub use self::welcoming::Unwelcome;
 use crate::base::hardware::{Position, Recall};
-use crate::base::tuning::{ANNOUNCE_TICKS, Tuning};
+use crate::base::tuning::{ANNOUNCE_TICKS, LISTENING_TICKS, Tuning};
 use crate::base::{LOGS, RequestId, Seat};
 use crate::charter::amendment::Tenure;
 use crate::charter::order::{Incarnation, Roster};
@@ -97,6 +97,8 @@ pub struct Vault<H> {
     /// What this box last asked of the leaders.
     last_join: Option<Join>,
     next_tick: Duration,
+    /// For so many ticks in a row it has missed nearly all its leaders.
+    silent_ticks: u32,
     next_announcement: Duration,
     halted: Option<String>,
     /// Those that have said so on their present links.
@@ -144,6 +146,7 @@ impl<H: Host> Vault<H> {
             joiners: Joiners::default(),
             last_join: None,
             next_tick: now,
+            silent_ticks: 0,
             next_announcement: now,
             halted: None,
             halted_peers: BTreeSet::new(),
@@ -363,11 +366,11 @@ impl<H: Host> Vault<H> {
     }
 
     /// An election in one log only makes its clients wait. Silence in nearly all means that this box is the
-    /// one cut off, and its clients should go elsewhere at once.
+    /// one cut off, and its clients should go elsewhere at once. But a thread that was late must first read its links.
     fn takes_part(&self) -> bool {
         self.halted.is_none()
             && self.logs_in_touch(Touch::Out) == LOGS
-            && self.logs_in_touch(Touch::Late) > 1
+            && (self.logs_in_touch(Touch::Late) > 1 || self.silent_ticks < LISTENING_TICKS)
             && self.is_seated()
     }
 
@@ -404,6 +407,10 @@ impl<H: Host> Vault<H> {
             let last_step = if number == 0 { ended } else { u32::MAX };
             log.tick(&mut self.cx, &self.joiners, last_step, ruled);
         }
+        self.silent_ticks = match self.logs_in_touch(Touch::Close) {
+            0 | 1 => self.silent_ticks.saturating_add(1),
+            _ => 0,
+        };
         self.watch_rotation();
         self.tick_keys();
         // An amendment of an abandoned fork must not spread to the other logs.
