@@ -21,6 +21,12 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// A box that is short of CPU tells this one, so that phones send fewer second copies.
+    pub const SLOWEST: Self = Self {
+        nearest: Duration::MAX,
+        farthest: Duration::MAX,
+    };
+
     pub fn to_bytes(self) -> [u8; 3] {
         let steps = |time: Duration, most: u8| {
             time.as_millis().div_ceil(STEP_MS.into()).min(most.into()) as u8

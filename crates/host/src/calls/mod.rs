@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use hushvault_link::{Blame, Room, SILENCE_S, State};
+use hushvault_protocol::pace::Pace;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
 use tokio::task::JoinHandle;
@@ -33,7 +34,7 @@ use crate::policy::admission::Rank;
 use crate::process;
 use crate::sockets::Port;
 use crate::stalls::DiskWatch;
-use crate::tuning::{DISK_READERS, DRAIN_POLL, LAST_ARRIVALS};
+use crate::tuning::{BUSY_PERCENT, DISK_READERS, DRAIN_POLL, LAST_ARRIVALS};
 
 pub struct Calls {
     seat: u8,
@@ -119,6 +120,9 @@ impl Calls {
         opened: Result<Call, Ending>,
     ) -> Option<(Rank, Delivery, Call)> {
         let call = match opened {
+            Ok(call) if self.admission.load_percent() >= BUSY_PERCENT => {
+                call.with_pace(Pace::SLOWEST)
+            }
             Ok(call) => call,
             Err(ending) => {
                 delivery.priority.blame = Blame::Sender;
