@@ -95,6 +95,11 @@ impl Ledger {
         stored.as_of.index + self.window() * 3 / 4 < self.through()
     }
 
+    /// Whether a read that was not ageing after that entry may have used up a quarter of its spare time.
+    pub(crate) fn reads_have_aged_since(&self, index: u64) -> bool {
+        index + self.window() / 16 <= self.through()
+    }
+
     /// A recent entry since which the account has not changed. It is not the very latest if it need not be, since the
     /// box that takes a ticket may be a little behind this one.
     fn true_since(&self, stored: &Stored) -> u64 {

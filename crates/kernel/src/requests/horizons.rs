@@ -76,7 +76,7 @@ impl Requests {
         for (log, at) in decided.awaited(home) {
             self.decided[log].insert((at, scene.request_id));
         }
-        Stage::Decided(decided)
+        Stage::Decided(decided.into())
     }
 
     pub(super) fn wait_for_this_box(
@@ -86,14 +86,14 @@ impl Requests {
         matched: Matched,
     ) -> Stage {
         self.catching_up[lane].insert((Position::default(), scene.request_id));
-        Stage::CatchingUp(CatchingUp {
+        Stage::CatchingUp(Box::new(CatchingUp {
             matched,
             horizon: *scene.logs[lane].ledger.horizon(),
             home: match lane == scene.account.home() {
                 true => HomeCommit::Seen,
                 false => HomeCommit::Unasked,
             },
-        })
+        }))
     }
 
     /// Something that the request proposed has committed in this log.

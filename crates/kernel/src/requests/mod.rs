@@ -33,6 +33,7 @@ mod trying;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::zip;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -297,8 +298,9 @@ impl<'a> Scene<'a> {
     }
 }
 
+/// It is kept small, since the map moves its neighbours at each step.
 struct Open {
-    request: Request,
+    request: Box<Request>,
     since: Duration,
     stage: Stage,
 }
@@ -306,8 +308,8 @@ struct Open {
 /// What a request waits for: after [`Next::Await`], [`Next::Settle`] or [`Next::Queue`], [`Next::CatchUp`] and [`Next::Decide`].
 enum Stage {
     Awaiting(usize),
-    CatchingUp(CatchingUp),
-    Decided(Decided),
+    CatchingUp(Box<CatchingUp>),
+    Decided(Box<Decided>),
 }
 
 #[derive(Default)]
@@ -323,6 +325,8 @@ pub(crate) struct Requests {
     queued: BTreeMap<RequestId, usize>,
     /// The last amendment that the open requests have been checked against.
     serial: u32,
+    /// Where each log stood when their reads were last renewed.
+    renewed: [u64; LOGS],
     witnesses: Witnesses,
 }
 
@@ -346,7 +350,7 @@ impl Requests {
             return request.end(cx, request_id, Decision::Unread);
         };
         let next = self.begin(scene, &request);
-        self.go_on(scene, request, since, next);
+        self.go_on(scene, request.into(), since, next);
     }
 
     /// Takes the next step of a request that has waited.
@@ -478,7 +482,7 @@ impl Requests {
         self.resume((cx, logs), (request_id, open), step);
     }
 
-    fn go_on(&mut self, scene: &mut Scene, mut request: Request, since: Duration, next: Next) {
+    fn go_on(&mut self, scene: &mut Scene, mut request: Box<Request>, since: Duration, next: Next) {
         let (request_id, account, home) =
             (scene.request_id, request.account, request.account.home());
         let next = match next {
@@ -531,18 +535,20 @@ impl Requests {
         let in_force = newest_in_force(logs);
         if std::mem::replace(&mut self.serial, in_force.serial()) != in_force.serial() {
             self.witnesses = Witnesses::default();
-            self.give_up(cx, Hint::GaveUp, |_, open| {
-                open.request.is_retired(in_force)
-            });
+            self.give_up(cx, Hint::GaveUp, |request| request.is_retired(in_force));
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context, logs: &mut Logs) {
         self.end_the_retired(cx, logs);
-        self.give_up(cx, Hint::GaveUp, |cx, open| {
-            cx.is_out_of_patience(PATIENCE_TICKS, open.since)
-        });
-        (self.open.values_mut()).for_each(|open| open.request.renew_read(logs));
+        // The ids are in the order of arrival.
+        while let Some(oldest) = self.open.first_entry()
+            && cx.is_out_of_patience(PATIENCE_TICKS, oldest.get().since)
+        {
+            let (request_id, Open { request, .. }) = oldest.remove_entry();
+            request.end(cx, request_id, Decision::Hint(Hint::GaveUp));
+        }
+        self.renew_reads(logs);
         self.wake_the_fenced(cx, logs);
         logs.iter_mut().for_each(|log| log.ledger.lines.tick());
         for (request_id, home) in std::mem::take(&mut self.queued) {
@@ -566,15 +572,23 @@ impl Requests {
         self.tick_horizons(cx, logs);
     }
 
+    /// A storm keeps thousands open, so they are looked through only once some log has moved far enough to matter.
+    fn renew_reads(&mut self, logs: &Logs) {
+        if zip(logs, self.renewed).any(|(log, at)| log.ledger.reads_have_aged_since(at)) {
+            self.renewed = logs.each_ref().map(|log| log.ledger.through());
+            (self.open.values_mut()).for_each(|open| open.request.renew_read(logs));
+        }
+    }
+
     /// The box has stopped serving, and its callers should go elsewhere.
     pub fn dismiss(&mut self, cx: &mut Context) {
-        self.give_up(cx, Hint::NoMajority, |_, _| true);
+        self.give_up(cx, Hint::NoMajority, |_| true);
         (self.catching_up, self.decided, self.settling) = Default::default();
     }
 
     /// A command that has left this box may still commit. A hint promises nothing else.
-    fn give_up(&mut self, cx: &mut Context, why: Hint, over: impl Fn(&Context, &Open) -> bool) {
-        let ended = self.open.extract_if(.., |_, open| over(cx, open));
+    fn give_up(&mut self, cx: &mut Context, why: Hint, over: impl Fn(&Request) -> bool) {
+        let ended = self.open.extract_if(.., |_, open| over(&open.request));
         for (request_id, Open { request, .. }) in ended.collect::<Vec<_>>() {
             request.end(cx, request_id, Decision::Hint(why));
         }

@@ -65,3 +65,18 @@ fn a_right_try_waits_for_the_tally_of_a_hold_that_a_lane_has_forgotten() {
     bench.logs[HOME].proposer.barrier(None);
     assert_eq!(bench.commit(HOME).and_then(guesses_left), Some(4));
 }
+
+#[test]
+fn the_read_of_a_request_that_waits_never_gets_as_old_as_the_window() {
+    let mut bench = Bench::enrolled();
+    bench.request(trying(RIGHT));
+    let window = crate::store::Sizes::of(&bench.cx.charter).window;
+    for _ in 0..3 * window {
+        let home = &mut bench.logs[HOME].ledger;
+        home.begin_next_entry();
+        home.end_entry();
+        let read = &bench.requests.open[&bench.last_id].request.stored;
+        assert!(home.through() - read.as_of.index <= window * 7 / 8);
+        bench.requests.tick(&mut bench.cx, &mut bench.logs);
+    }
+}
