@@ -65,10 +65,10 @@ impl Ledger {
         older: &[u8],
         write: Option<(TryId, bool)>,
     ) -> Option<Head> {
-        let latest = self.store.get(Key::of(account)).map(|row| row.head);
+        let latest = self.store.head(Key::of(account));
         let mut head = Head::from_bytes(account, self.stamp(), latest.unwrap_or(older))?;
         if let Some((id, was_done)) = write.filter(|_| head.has_older_writes()) {
-            let is_done = was_done || self.store.get(Key::of_write(account, id)).is_some();
+            let is_done = was_done || self.store.head(Key::of_write(account, id)).is_some();
             head.older_write = is_done.then_some(id);
         }
         Some(head)
@@ -86,8 +86,7 @@ impl Ledger {
 
     /// The same with no read, if it has changed lately. It knows only of its latest writes.
     pub(crate) fn recent_head(&self, account: AccountHash) -> Option<Head> {
-        let row = self.store.get(Key::of(account))?;
-        Head::from_bytes(account, self.stamp(), row.head)
+        Head::from_bytes(account, self.stamp(), self.store.head(Key::of(account))?)
     }
 
     /// Whether memory could soon lack some change since that read.
@@ -103,7 +102,7 @@ impl Ledger {
     /// A recent entry since which the account has not changed. It is not the very latest if it need not be, since the
     /// box that takes a ticket may be a little behind this one.
     fn true_since(&self, stored: &Stored) -> u64 {
-        match self.store.get(Key::of(stored.account)) {
+        match self.store.head(Key::of(stored.account)) {
             Some(_) => self.through(),
             None => (self.through().saturating_sub(self.window() / 2)).max(stored.as_of.index),
         }

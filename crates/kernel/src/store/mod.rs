@@ -125,10 +125,7 @@ impl Store {
     /// The row, if it has changed lately. On every box that includes the last `Sizes::window` entries.
     /// Its record may be `AsBefore`.
     pub fn get(&self, key: Key) -> Option<Row<'_>> {
-        let part = &self.parts[Partition::of(key, self.bits()).number()];
-        let frozen = part.frozen.iter().rev().take_while(|it| it.cut > self.from);
-        let tables = std::iter::once(&part.table).chain(frozen.map(|it| &*it.table));
-        let mut rows = tables.filter_map(|table| table.get(key));
+        let mut rows = self.newest_first(key);
         let mut row = rows.next()?;
         while row.record == Record::AsBefore
             && let Some(older) = rows.next()
@@ -136,6 +133,18 @@ impl Store {
             row = row.over(older);
         }
         Some(row)
+    }
+
+    /// That row's head, which spares the search of older tables for its record.
+    pub fn head(&self, key: Key) -> Option<&[u8]> {
+        Some(self.newest_first(key).next()?.head)
+    }
+
+    fn newest_first(&self, key: Key) -> impl Iterator<Item = Row<'_>> {
+        let part = &self.parts[Partition::of(key, self.bits()).number()];
+        let frozen = part.frozen.iter().rev().take_while(|it| it.cut > self.from);
+        let tables = std::iter::once(&part.table).chain(frozen.map(|it| &*it.table));
+        tables.filter_map(move |table| table.get(key))
     }
 
     /// Only while an entry is applied.
