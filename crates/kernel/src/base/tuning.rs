@@ -156,6 +156,8 @@ pub(crate) const LOOK_TICKS: u64 = 12;
 pub(crate) const RETRY_TICKS: u64 = 36;
 /// About so many rows in one look, which is twice what ten times peak brings.
 pub(crate) const MAX_LOOKED_AT: usize = 1 << 15;
+/// A box that does not lead the lane takes an eighth of the rows that are due, or so many, which takes a few milliseconds.
+pub(crate) const MIN_LOOKED_AT: usize = 1 << 11;
 /// With more rows that are still needed, a lane forgets nothing until some have been dealt with.
 pub(crate) const MAX_KEPT_ROWS: usize = 1024;
 /// Untallied holds and unsettled fences that a lane takes over from release 0.1.0. They go into one command.

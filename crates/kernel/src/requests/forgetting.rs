@@ -13,8 +13,8 @@ use super::lanes::{report_fence, settle, views};
 use super::tallying::{shut, tally};
 use crate::base::LOGS;
 use crate::base::tuning::{
-    HURRIED_AGEING, LOOK_TICKS, MAX_KEPT_ROWS, MAX_LOOKED_AT, MAX_LOOKUPS, ORPHAN_TICKS,
-    RETRY_TICKS,
+    HURRIED_AGEING, LOOK_TICKS, MAX_KEPT_ROWS, MAX_LOOKED_AT, MAX_LOOKUPS, MIN_LOOKED_AT,
+    ORPHAN_TICKS, RETRY_TICKS,
 };
 use crate::context::Context;
 use crate::keys::AccountHash;
@@ -144,7 +144,12 @@ impl Lane {
                     .filter(|it| looked < it.changed && it.changed <= due),
             );
             rows.sort_unstable_by_key(|it: &LaneHead| (it.changed, it.account));
-            let last = rows.get(MAX_LOOKED_AT).map_or(due, |it| it.changed);
+            // A turn begins with seconds of rows, which all at once would hold up this thread.
+            let most = match log.consensus.leads() {
+                true => MAX_LOOKED_AT,
+                false => (rows.len() / 8).clamp(MIN_LOOKED_AT, MAX_LOOKED_AT),
+            };
+            let last = rows.get(most).map_or(due, |it| it.changed);
             rows.retain(|it| it.changed <= last);
             self.looked_through = rows.last().map_or(looked, |it| it.changed);
             rows.retain(|it| !self.needed.contains_key(&it.account));
