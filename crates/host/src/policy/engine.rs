@@ -72,9 +72,11 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
         }
     }
 
-    /// One that is taken shows that gateways are using this box.
+    /// One that is taken shows that gateways are using this box. The test is too dear to make twice for each.
     fn note_request(&mut self) {
-        if self.vault.takes_requests() {
+        let (at, policy) = (self.vault.situation(), self.vault.host().borrow());
+        let is_noted = (policy.last_request).is_some_and(|last| at.now < last + at.tuning.tick / 8);
+        if !is_noted && self.vault.takes_requests() {
             self.policy().last_request = Some(self.vault.now());
         }
     }
