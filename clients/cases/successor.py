@@ -24,6 +24,15 @@ def enroll_in_the_old(stage: Stage) -> None:
     same(stage.other.rust("enroll", stage.name, password=PASSWORD, key=stage.key, deadline_ms=60_000), "enrolled 10")
 
 
+def cut_a_move_off(stage: Stage) -> None:
+    relay = stage.relay()
+    calls: dict[str, bytes] = {}
+    relay.holds = lambda call_id: calls.setdefault("parking", call_id) != call_id
+    new_phone(stage, relay.file, deadline_ms=SHORT_MS)
+    same(stage.phone.ask("move", PASSWORD).split()[0], "unknown")
+    same([fleet.rust("status", stage.name) for fleet in (stage.other, stage.fleet)], ["invalid", "no_account"])
+
+
 @case
 def a_move_takes_the_key_and_the_count_to_the_successor(stage: Stage) -> None:
     enroll_in_the_old(stage)
@@ -50,16 +59,22 @@ def a_new_phone_finishes_a_move_that_was_cut_off_before_the_successor_heard_of_i
     for scope in ("recover move", "enroll recover change erase reset"):
         new_phone(stage, scope=scope)
         stage.expect("denied", "move", PASSWORD)
-    relay = stage.relay()
-    calls: dict[str, bytes] = {}
-    relay.holds = lambda call_id: calls.setdefault("parking", call_id) != call_id
-    new_phone(stage, relay.file, deadline_ms=SHORT_MS)
-    same(stage.phone.ask("move", PASSWORD).split()[0], "unknown")
-    same([fleet.rust("status", stage.name) for fleet in (stage.other, stage.fleet)], ["invalid", "no_account"])
+    cut_a_move_off(stage)
+    stage.new_phone()
+    stage.expect("invalid", "enroll", NEW_PASSWORD, "11" * 32)
     new_phone(stage, scope="status")
     stage.expect("active 10", "status")
     new_phone(stage)
     stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+
+
+@case
+def a_phone_that_holds_the_key_of_a_move_that_was_cut_off_needs_no_old_fleet(stage: Stage) -> None:
+    enroll_in_the_old(stage)
+    cut_a_move_off(stage)
+    stage.new_phone()
+    stage.expect("enrolled 10", "enroll", NEW_PASSWORD, stage.key)
+    stage.expect(f"key {stage.key} 10", "recover", NEW_PASSWORD)
 
 
 @case

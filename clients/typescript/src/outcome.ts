@@ -84,6 +84,8 @@ const OBJECTIONS: Record<Objection, string> = {
   pepper_check: "a record needs a pepper check if the fleet has a pepper, and only then; update the app",
   moved: "this account has moved to another fleet; update the app",
   voucher: "the predecessor's root or voucher is false; check the fleet file",
+  parked:
+    "a key is on its way to this name from another fleet; use an app that names that fleet, or have the name deleted",
 };
 
 /** An app that logs its outcomes, with Node's `console.log` or as JSON, must not log the backup key. */

@@ -231,7 +231,8 @@ export class Run {
         return sent.copies === 1 || kind === "reset" ? { result: "no_account" } : this.#overtaken(attempt);
       case "invalid":
         session.tickets.drop();
-        if (sent.copies === 1 || answer.objection === "other_key") return objected(answer.objection);
+        if (sent.copies === 1 || answer.objection === "other_key" || answer.objection === "parked")
+          return objected(answer.objection);
         if (!name || answer.objection !== "too_many_changes") throw new Stop("overtaken");
         // Every copy under this version has the same flaw, and a recall shows whether an earlier one did more.
         return (await this.#recall(attempt, sent)) ?? objected(answer.objection);

@@ -32,7 +32,7 @@ const DENIALS = [
 // prettier-ignore
 const OBJECTIONS = [
   "malformed", "other_ticket", "share", "verifier", "cost", "too_many_changes", "other_key", "pepper_check",
-  "moved", "voucher",
+  "moved", "voucher", "parked",
 ] as const;
 
 export type Purpose = (typeof PURPOSES)[number];

@@ -190,7 +190,7 @@ pub struct Enrollment {
     /// The erasure that the client knows of, if any.
     pub version: Version,
     pub record: Box<Sealed>,
-    /// Whether it may take the place of a parked record.
+    /// Whether its scope lets it take the place of a parked record. In a command, that record holds the same key too.
     pub may_evict: bool,
 }
 

@@ -3,7 +3,8 @@
 //! Leaving is an erasure after which the name never enrolls again. So once it is settled, every guess is on the count and
 //! no lane compares another. Only then is there a voucher, and only a voucher brings a parked record into force.
 //!
-//! A parked record may be the only copy of a key. So whatever evicts one needs a scope for that, and draws on the budget for deletions.
+//! A parked record may be the only copy of a key. So it gives way only to a step from its own predecessor, or to an
+//! enrollment of the same key. Either needs a scope for that, and draws on the budget for deletions.
 
 use hushvault_protocol::moving::Destination;
 use hushvault_protocol::{GUESSES, Version};
@@ -67,6 +68,19 @@ impl Head {
         matches!(self.transit, Some(Transit::Parked(..)))
     }
 
+    /// Whether the step would evict a record that is parked for a predecessor which its phone has not asked.
+    pub fn is_parked_against(&self, step: &Step) -> bool {
+        let asked = match *step {
+            Step::Park(new, _) => Some(new.voucher.0),
+            Step::Arrive {
+                record: Some(_), ..
+            } => return false,
+            Step::Arrive { from, .. } => Some(from),
+            Step::Leave { .. } => None,
+        };
+        matches!(self.transit, Some(Transit::Parked(it)) if Some(it.voucher.0) != asked)
+    }
+
     pub fn has_left(&self) -> bool {
         matches!(self.transit, Some(Transit::Left(_)))
     }
@@ -86,7 +100,7 @@ impl Head {
             ) => {
                 matches!(transit, Some(Transit::Parked(parked)) if parked.voucher == (*from, *to))
             }
-            _ if self.is_parked() && !may_evict => false,
+            _ if self.is_parked() && !may_evict || self.is_parked_against(step) => false,
             (
                 Step::Leave {
                     from, enrollment, ..

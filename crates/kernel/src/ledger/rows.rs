@@ -133,18 +133,24 @@ impl Ledger {
 
     /// The latest record, settled or not. `head` must have come from `stored` just now.
     pub(crate) fn found(&self, head: &Head, stored: &Stored) -> Option<Box<Found>> {
-        let segments::Record::Some(record) = self.row_from(stored)?.record else {
-            return None;
-        };
+        let record = self.record(stored)?;
         let carried = (!head.has_older_writes()).then(|| TicketHead {
             index: self.true_since(stored),
             bytes: head.to_bytes().to_vec(),
         });
         Some(Box::new(Found {
             version: head.record.filter(|_| !head.is_parked())?,
-            record: postcard::from_bytes(record).ok()?,
+            record,
             head: carried.unwrap_or_default(),
         }))
+    }
+
+    /// It may be a parked one, which no exchange must use.
+    pub(crate) fn record(&self, stored: &Stored) -> Option<Record> {
+        let segments::Record::Some(record) = self.row_from(stored)?.record else {
+            return None;
+        };
+        postcard::from_bytes(record).ok()
     }
 
     /// `proposed` is the record that the command brings, if it has one and that opens.

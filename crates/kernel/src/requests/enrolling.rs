@@ -1,5 +1,6 @@
 //! An enrollment: one command in the account's home log.
 
+use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::{Answer, Hint, Objection};
 
 use super::{Decision, Next, Scene};
@@ -13,13 +14,13 @@ pub(super) fn begin(enrollment: &Enrollment, scene: &mut Scene) -> Next {
     {
         return Next::Reply(Decision::Hint(Hint::Overload));
     }
-    scene.propose_at_home(Command::Enroll(enrollment.clone()))
+    propose(enrollment, scene, false)
 }
 
 pub(super) fn ruled(enrollment: &Enrollment, scene: &mut Scene, ruling: Ruling) -> Next {
     let Ruling::Enrollment(enrolling) = ruling else {
         // It has helped to settle a change that was in its way.
-        return scene.propose_at_home(Command::Enroll(enrollment.clone()));
+        return propose(enrollment, scene, false);
     };
     match enrolling {
         Enrolling::Enrolled(guesses_left) => Answer::Enrolled { guesses_left }.into(),
@@ -28,12 +29,36 @@ pub(super) fn ruled(enrollment: &Enrollment, scene: &mut Scene, ruling: Ruling) 
             Next::Decide(scene.with_record(|first| Decision::Taken(first, guesses_left)))
         }
         // That record has gone already.
-        Enrolling::Taken(..) => scene.propose_at_home(Command::Enroll(enrollment.clone())),
+        Enrolling::Taken(..) => propose(enrollment, scene, false),
         Enrolling::Vacant(version) => Answer::Vacant { version }.into(),
         Enrolling::Barred(why) => why.into(),
         Enrolling::Left => Answer::Invalid(Objection::Moved).into(),
-        Enrolling::Parked => Answer::Exists.into(),
+        Enrolling::Parked => meet_the_parked(enrollment, scene),
         Enrolling::Full => Answer::AllowanceSpent.into(),
         Enrolling::Unreadable => Next::Reply(Decision::Hint(Hint::GaveUp)),
     }
+}
+
+/// A phone that holds the parked key loses nothing by enrolling it. That is its way on if the predecessor is lost.
+fn meet_the_parked(enrollment: &Enrollment, scene: &mut Scene) -> Next {
+    let parked = scene.home().record(&scene.stored);
+    let own = (enrollment.record).open_proposed(&scene.cx.keys, scene.account);
+    let version = scene.head.vacant_version();
+    match parked.zip(own).filter(|_| scene.head.is_parked()) {
+        None => Next::Reply(Decision::Hint(Hint::GaveUp)),
+        Some((parked, own)) if !parked.body.reset_check.is(&own.body.reset_check) => {
+            Answer::Invalid(Objection::Parked).into()
+        }
+        _ if !enrollment.may_evict => Answer::Denied(Denial::OutOfScope).into(),
+        // No two parked records share a version, so the command can evict no other.
+        _ if enrollment.version != version => Answer::Vacant { version }.into(),
+        _ => propose(enrollment, scene, true),
+    }
+}
+
+fn propose(enrollment: &Enrollment, scene: &mut Scene, may_evict: bool) -> Next {
+    scene.propose_at_home(Command::Enroll(Enrollment {
+        may_evict,
+        ..enrollment.clone()
+    }))
 }

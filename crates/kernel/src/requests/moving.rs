@@ -38,6 +38,9 @@ impl Moving {
             }
             *enrollment = Some(scene.cx.keys.enrollment(account, id));
         }
+        if step.iter().any(|it| scene.head.is_parked_against(it)) {
+            return Answer::Invalid(Objection::Parked).into();
+        }
         match step.filter(|step| scene.head.is_due(step, self.may_evict)) {
             Some(step) if scene.home().can_take(&scene.head, &step) => {
                 let order = least_needed_first(scene.cx, scene.logs, &scene.head, TryId([0; _]));

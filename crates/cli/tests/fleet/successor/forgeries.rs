@@ -127,7 +127,9 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
     assert_spent(old, Budget::Allowance, 7).await;
 
     let over_the_only_copy = with(enroll(0), "credentials", within(new, "enroll"));
-    assert_eq!(new.people().ask_one(over_the_only_copy)["result"], "exists");
+    assert_eq!(new.people().ask_one(over_the_only_copy)["result"], "denied");
+    let refused = new.people().ask_one(with(enroll(0), "key", key(1)));
+    assert_eq!(refused["reason"], Objection::Parked.to_string());
 
     // Both fleets lose power while the key is in neither.
     for rig in [old, new] {

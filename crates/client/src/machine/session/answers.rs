@@ -263,7 +263,9 @@ impl State {
             }
             // The box has seen that this reset is not done, and that the record in force holds another key. Every copy
             // names its version, and has the same mismatch, or an earlier one, which nothing can replace any more.
-            (Deed::Reset(_), Answer::Invalid(flaw @ Objection::OtherKey)) => {
+            // Likewise for an enrollment, and the record that is parked.
+            (Deed::Reset(_), Answer::Invalid(flaw @ Objection::OtherKey))
+            | (Deed::Enroll(_), Answer::Invalid(flaw @ Objection::Parked)) => {
                 self.ticket = None;
                 self.settle(Outcome::Invalid {
                     reason: flaw.to_string(),

@@ -2,6 +2,7 @@
 
 use hushvault_protocol::GUESSES;
 use hushvault_protocol::moving::Destination;
+use hushvault_protocol::reset::ResetSecret;
 
 use super::*;
 use crate::base::hardware::Position;
@@ -31,55 +32,92 @@ impl Bench {
     }
 }
 
-/// For each write that could take a parked record's place: whether that record still arrives, and the first event.
-fn intrusions(may_evict: bool) -> [(bool, Option<Kind>); 4] {
-    let arrive = |record| {
-        taking(Step::Arrive {
-            record,
-            from: FROM,
-            guesses_left: GUESSES,
-        })
-    };
-    std::array::from_fn(|number| {
-        let mut bench = Bench::empty();
-        bench.serve(taking(bench.parking(TO)));
-        let mut intrusion = match number {
-            0 => bench.enrolling(),
-            1 => taking(bench.parking(Destination([1; _]))),
-            2 => arrive(None),
-            _ => taking(Step::Leave {
-                to: TO,
-                from: 0,
-                enrollment: None,
-            }),
-        };
-        match &mut intrusion {
-            Operation::Enroll(it) => it.may_evict = may_evict,
-            Operation::Move(it) => it.may_evict = may_evict,
-            _ => unreachable!(),
-        }
-        bench.serve(intrusion);
-        bench.serve(arrive(Some(TO)));
-        let feed = bench.logs[HOME].ledger.events_after(Position::GENESIS);
-        let first = feed.events.first().map(|(_, events)| events[0].kind);
-        (bench.head().in_force() == Ok(1), first)
+fn arriving(record: Option<Destination>, from: Lineage) -> Operation {
+    taking(Step::Arrive {
+        record,
+        from,
+        guesses_left: GUESSES,
     })
+}
+
+fn scoped(mut write: Operation, may_evict: bool) -> Operation {
+    match &mut write {
+        Operation::Enroll(it) => it.may_evict = may_evict,
+        Operation::Move(it) => it.may_evict = may_evict,
+        _ => unreachable!(),
+    }
+    write
+}
+
+/// For a write on a name whose record is parked: its answer, whether that record still arrives, and the first event.
+fn intrude(write: Operation, may_evict: bool) -> (Decision, (bool, Option<Kind>)) {
+    let mut bench = Bench::empty();
+    bench.serve(taking(bench.parking(TO)));
+    bench.shed();
+    let heard = bench.serve(scoped(write, may_evict));
+    bench.serve(arriving(Some(TO), FROM));
+    let feed = bench.logs[HOME].ledger.events_after(Position::GENESIS);
+    let first = feed.events.first().map(|(_, events)| events[0].kind);
+    (heard, (bench.head().in_force() == Ok(1), first))
 }
 
 #[test]
 fn only_a_token_that_could_lock_the_account_evicts_a_parked_record_and_the_feed_shows_it() {
-    assert_eq!(intrusions(false), [(true, Some(Kind::Enrolled)); 4]);
-    assert_eq!(intrusions(true), [(false, Some(Kind::Erased)); 4]);
+    let bench = Bench::empty();
+    let later_copy = taking(bench.parking(Destination([1; _])));
+    for write in [bench.enrolling(), later_copy, arriving(None, FROM)] {
+        assert_eq!(
+            intrude(write.clone(), false).1,
+            (true, Some(Kind::Enrolled))
+        );
+        assert_eq!(intrude(write, true).1, (false, Some(Kind::Erased)));
+    }
 }
 
 /// See journal/bugs/parked-copy-is-evicted.md.
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_move_that_was_cut_off_outlasts_an_enrollment_by_an_app_that_names_no_predecessor() {
-    assert!(
-        intrusions(true)[0].0,
-        "known issue: the new fleet cannot tell whether the old one is gone"
-    );
+fn a_move_that_was_cut_off_outlasts_every_app_that_does_not_name_its_predecessor() {
+    let (bench, other) = (Bench::empty(), Lineage([9; _]));
+    let (Operation::Enroll(mut enrollment), Step::Park(mut parking, record)) =
+        (bench.enrolling(), bench.parking(Destination([1; _])))
+    else {
+        unreachable!()
+    };
+    let mut other_key = record.open_proposed(&bench.cx.keys, account()).unwrap();
+    other_key.body.reset_check = ResetSecret::new([1; _]).check();
+    *enrollment.record = other_key.seal_proposed(&bench.cx.keys, account());
+    parking.voucher.0 = other;
+    let onwards = Step::Leave {
+        to: TO,
+        from: 0,
+        enrollment: None,
+    };
+    for write in [
+        Operation::Enroll(enrollment),
+        taking(onwards),
+        taking(Step::Park(parking, record)),
+        arriving(None, other),
+    ] {
+        let (heard, left) = intrude(write, true);
+        assert_eq!(left, (true, Some(Kind::Enrolled)));
+        assert!(matches!(
+            heard,
+            Decision::Answer(Answer::Invalid(Objection::Parked))
+        ));
+    }
+}
+
+#[test]
+fn an_enrollment_of_the_parked_key_that_is_held_back_evicts_no_later_copy() {
+    let mut bench = Bench::empty();
+    let later = Destination([1; _]);
+    bench.serve(taking(bench.parking(TO)));
+    let Operation::Enroll(held_back) = scoped(bench.enrolling(), true) else {
+        unreachable!()
+    };
+    bench.serve(scoped(taking(bench.parking(later)), true));
+    bench.commit_alone(HOME, Command::Enroll(held_back));
+    assert!(bench.head().is_parked());
 }
 
 #[test]
