@@ -46,6 +46,14 @@ def a_typo_costs_one_guess_and_the_right_password_none(stage):
 
 
 @case
+def a_typo_in_a_change_that_the_scope_does_not_allow_costs_no_guess(stage):
+    stage.enroll()
+    stage.new_phone(credentials=stage.fleet.credentials(stage.name, "--scope", "recover"))
+    stage.expect("denied", "change_password", TYPO, NEW_PASSWORD)
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+
+
+@case
 def a_password_that_was_called_wrong_costs_no_second_guess_until_the_record_changes(stage):
     stage.enroll()
     stage.expect("wrong 9", "recover", NEW_PASSWORD)

@@ -58,6 +58,7 @@ def a_new_phone_finishes_a_move_that_was_cut_off_before_the_successor_heard_of_i
     enroll_in_the_old(stage)
     for scope in ("recover move", "enroll recover change erase reset"):
         new_phone(stage, scope=scope)
+        stage.expect("denied", "move", TYPO)
         stage.expect("denied", "move", PASSWORD)
     cut_a_move_off(stage)
     stage.new_phone()

@@ -29,9 +29,7 @@ def is_out_of_scope(line: Line) -> bool:
     role: str = line.get("role", "")
     if not role.startswith(SCOPED):
         return False
-    # A change of password begins with a recovery, and may end there.
-    op = "recover" if line["op"] == "change_password" and line["result"] in ("wrong", "locked", "no_account") else line["op"]
-    return not NEEDS[op] <= set(role.removeprefix(SCOPED).split(","))
+    return not NEEDS[line["op"]] <= set(role.removeprefix(SCOPED).split(","))
 
 
 def owed(calls: list[Line]) -> Counter[str]:

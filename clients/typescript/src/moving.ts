@@ -83,6 +83,8 @@ export class Moving {
   async move(password: string, recover: Here, status: Here, signal?: AbortSignal): Promise<Outcome> {
     const version = await this.#locate(false, signal);
     if (typeof version === "number") {
+      this.old.checkScope("move");
+      this.next.checkScope("enroll");
       const found = await recover();
       if (found.result === "key") {
         const handing = this.#handOver(password, found.key, version, signal);

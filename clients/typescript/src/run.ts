@@ -62,6 +62,7 @@ export class Run {
     // It may be cut off before its write leaves, and `resume` must not then give it another's result.
     if (name !== "recover" && it?.isLatest && !names(it, this.#inDoubt?.name))
       await receipts.save({ ...it, isLatest: false }, this.call);
+    if (name === "change" && !this.#isRepeat) this.session.checkScope("change");
     // An older ticket could pass it off as earlier than a reset that ended before it, whose password would then stay.
     if (resets) tickets.drop();
     const typo = !this.#isRepeat && memory.typos.find(this.#intent.current);

@@ -5,7 +5,7 @@ import { toFailure, type Call } from "./call.js";
 import { Courier } from "./courier.js";
 import { Memory } from "./memory.js";
 import type { Settings } from "./options.js";
-import { Stop, type Failure, type Outcome, type Wrong } from "./outcome.js";
+import { Stop, denied, type Failure, type Outcome, type Wrong } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
 import type { Credentials } from "./protocol/credentials.js";
 import { isSameCost, isValidCost, liesWithin, orDearer } from "./protocol/fleet.js";
@@ -43,6 +43,11 @@ export class Session {
     this.credentials = credentials;
     // A ticket stands for the token that it was opened with.
     this.tickets.drop();
+  }
+
+  /** A change of password and a move begin with a recovery. A typo in that must cost no guess if the rest would be denied. */
+  checkScope(word: string): void {
+    if (this.credentials.scope?.includes(word) === false) throw new Stop(denied("out_of_scope"));
   }
 
   termsFor(field: Field): Terms {

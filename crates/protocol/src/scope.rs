@@ -79,6 +79,14 @@ impl Scope {
         self.has_any(ENROLL)
     }
 
+    pub fn may_change(self) -> bool {
+        self.has_any(CHANGE)
+    }
+
+    pub fn may_leave(self) -> bool {
+        self.has_any(MOVE)
+    }
+
     /// A parked record may be a key's only copy. So only a token that could lock the account may put another in its place.
     pub fn may_evict(self) -> bool {
         self.has_any(RECOVER | CHANGE | ERASE | DELETE)

@@ -250,6 +250,11 @@ pub fn check_claims(token: &str, fleet: &FleetId, account: &AccountId) -> Result
     }
 }
 
+/// What a token claims to allow, so that a client need not begin what a box would deny halfway.
+pub fn claimed_scope(token: &str) -> Result<Scope, Denial> {
+    decode_json::<Claims>(Parts::of(token)?.claims)?.scope()
+}
+
 struct Parts<'a> {
     signed: &'a str,
     header: &'a str,

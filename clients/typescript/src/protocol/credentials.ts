@@ -5,7 +5,14 @@ import type { Owner } from "./fleet.js";
 import type { Denial } from "./messages.js";
 import { Pepper } from "./pepper.js";
 
-export type Credentials = { pass: Uint8Array; passKey: Uint8Array; pepper?: Pepper; token: string };
+export type Credentials = {
+  pass: Uint8Array;
+  passKey: Uint8Array;
+  pepper?: Pepper;
+  token: string;
+  /** What the token claims to allow, unless that is everything. */
+  scope?: string[];
+};
 
 const MAX_TOKEN = 1500;
 
@@ -17,15 +24,17 @@ export function parseCredentials(word: string, owner: Owner): Credentials | Deni
   const [, pass, token, claims] =
     /^([\w-]{64}|[\w-]{107})~([\w-]+\.([\w-]+)\.[\w-]+)$/.exec(word.trim()) ?? [];
   if (!pass || !token || !claims || token.length > MAX_TOKEN) return "malformed";
+  let words: string[] | undefined;
   try {
     const json = new TextDecoder("utf-8", { fatal: true }).decode(fromBase64Url(claims));
-    const { sub, aud } = JSON.parse(json) as Record<string, unknown>;
+    const { sub, aud, scope } = JSON.parse(json) as Record<string, unknown>;
     if (![aud].flat().includes(bytesToHex(owner.fleet))) return "other_fleet";
     if (sub !== owner.account) return "other_account";
+    if (typeof scope === "string") words = scope.split(" ");
   } catch {
     return "malformed";
   }
   const bytes = fromBase64Url(pass);
   const pepper = bytes.length > 48 ? new Pepper(bytes.slice(48), owner) : undefined;
-  return { pass: bytes.slice(0, 16), passKey: bytes.slice(16, 48), pepper, token };
+  return { pass: bytes.slice(0, 16), passKey: bytes.slice(16, 48), pepper, token, scope: words };
 }

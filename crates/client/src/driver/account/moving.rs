@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use hushvault_protocol::Version;
 use hushvault_protocol::moving::{Destination, Move, Predecessor, Voucher, Whereabouts};
+use hushvault_protocol::scope::Scope;
 use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::Objection;
 use tokio::time::timeout;
@@ -80,6 +81,8 @@ impl Account {
         let Place::Old(version) = self.locate(false).await? else {
             return Ok(());
         };
+        self.side(Side::Old).check_scope(Scope::may_leave)?;
+        self.side(Side::New).check_scope(Scope::may_enroll)?;
         let recover = AppRequest::Recover {
             password: password.clone().into(),
         };

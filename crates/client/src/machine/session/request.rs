@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hushvault_protocol::Version;
 use hushvault_protocol::reset::ResetId;
+use hushvault_protocol::scope::Scope;
 use hushvault_protocol::wire::Purpose;
 
 use super::{Asked, State};
@@ -187,6 +188,7 @@ impl State {
         // A write will take over the bookmark's name, so it first asks what became of that one.
         let cleared = (self.memory.bookmark().map(|it| it.floor)).filter(|_| !operation.writes());
         let may_begin = !operation.writes() || self.begin_a_write(&operation, attempt.as_ref());
+        let needs_scope = operation.goal == Goal::ChangePassword && attempt.is_none();
         self.running = Some(Running {
             operation,
             step: subject.map_or(Step::Acting, Step::Recalling),
@@ -202,6 +204,9 @@ impl State {
             },
             retries: Retries::default(),
         });
+        if needs_scope && let Err(denial) = self.check_scope(Scope::may_change) {
+            return Some(Ending::With(denial.into()));
+        }
         (!may_begin).then(|| self.fail(Obstacle::NotSaved))
     }
 
