@@ -221,6 +221,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A repeated reset on an erased account never got an answer](stale-reset-never-ends.md)
 - [Two wrong tries could report the same count](recalled-try-shares-a-count.md)
 - [A call could lose every race on an account that others kept rewriting](writes-that-lose-every-race.md)
+- [A copy of a recovery at a lagging box ended its rest](a-lagging-box-upsets-a-rest.md)
 - [Calls that race a write reached their deadline on slow disks](rivals-outwait-their-deadline.md)
 - [One lapsed turn jammed an account's line](abandoned-places-jam-the-line.md)
 - [Recoveries reached their deadline on an account that was reset again and again](recoveries-lose-to-resets.md)

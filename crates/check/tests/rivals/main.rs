@@ -1,6 +1,7 @@
-//! Exhaustive models of the kernel's `ledger/lines.rs`, for three phones. Rests only delay, and are left out.
+//! Exhaustive models of the kernel's `ledger/lines.rs` and `ledger/rests.rs`, for up to three phones.
 
 mod resets;
+mod rests;
 mod turns;
 
 use std::collections::HashSet;

@@ -276,8 +276,8 @@ impl Rewrite {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Wait {
     Place(Place),
-    /// That writes rest for this recovery, after each version up to this one.
-    Rest(TryId, Version),
+    /// That writes rest for this recovery.
+    Rest(TryId),
     /// A reset's `open` waits for this version.
     Open(Version),
     /// This recovery has had its verdict.

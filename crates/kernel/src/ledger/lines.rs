@@ -85,7 +85,8 @@ impl Lines {
         }
         self.edit(head, |line, now| match wait.1 {
             Wait::Place(place) => line.take_place(head, place, now),
-            Wait::Rest(id, through) => line.rest.ask(id, through, now),
+            // The next write may be on its way already.
+            Wait::Rest(id) => (line.rest).ask(id, head.latest_version().saturating_add(1), now),
             Wait::EndRest(id) => line.rest.end(id),
             Wait::Open(version) => line.awaited = line.awaited.max(version),
         });

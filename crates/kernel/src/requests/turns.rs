@@ -117,8 +117,7 @@ impl Scene<'_> {
         };
         if is_just_behind(attempt.version, latest) && !std::mem::replace(&mut self.has_asked, true)
         {
-            // The next write may be on its way already.
-            self.tell_the_line(Wait::Rest(attempt.try_id, latest + 1));
+            self.tell_the_line(Wait::Rest(attempt.try_id));
         }
         next.filter(|next| self.goes_first && *next > attempt.version)?;
         self.next_ticket(false)

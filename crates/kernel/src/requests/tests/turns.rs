@@ -285,6 +285,24 @@ fn a_rest_ends_when_all_its_recoveries_have_their_verdicts_and_their_copies_get_
     assert_eq!(phones.run(ROUND), [(4, Changed)]);
 }
 
+/// See journal/bugs/a-lagging-box-upsets-a-rest.md.
+#[test]
+fn a_copy_of_a_recovery_at_a_box_that_lags_does_not_end_its_rest() {
+    let mut phones = Phones::new();
+    for phone in 1..=3 {
+        phones.change(phone, phone.into(), false);
+        assert_eq!(phones.run(ROUND), [(phone, Changed)]);
+    }
+    phones.recover(5, 3, true);
+    assert_eq!(phones.run(1), [(5, Ticket(4, false))]);
+    let late = Wait::Rest(TryId([5; _]));
+    phones
+        .bench
+        .commit_alone(HOME, Command::Wait((account(), late)));
+    phones.reset(4, 4, 7);
+    assert_eq!(phones.run(REST_TICKS - ROUND), []);
+}
+
 /// See journal/bugs/abandoned-places-jam-the-line.md.
 #[test]
 fn places_that_are_left_behind_when_a_turn_lapses_get_no_turns() {
