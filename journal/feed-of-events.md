@@ -37,3 +37,12 @@ Release builds, on an AMD EPYC with IFMA whose load was 50 to 180 on 32 cores. F
 | every box | lost in the noise | the first round of `cost_of_applying_a_try`, alternately: 2.4, 2.5 and 2.5 µs a try without events, and 3.1, 1.9 and 2.8 with |
 
 The effect on the wait was not measured, nor the delay on the world's map.
+
+## A `wrong` after `erased`
+
+[An independent check](check-of-promises.md) saw that order. It is kept, because it is what happened. A write shows at its first commit, and lanes go on comparing until their fences. Such a guess is counted, and the count outlives the erasure, so the owner must hear of it.
+
+- To show the write when it settles would put the events in the expected order. But its caller is answered before that, and a host that held the settling back could hide an erasure from the feed.
+- To drop the `wrong` would hide a guess.
+
+A reader should take only `enrolled` to mean that a record exists again.

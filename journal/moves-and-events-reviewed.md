@@ -2,7 +2,7 @@
 
 An independent review read the code, followed the docs, and attacked up to three local fleets of five boxes.
 
-**Found.** [A wrong root lost the key](bugs/wrong-root-loses-the-key.md). [A narrow token evicted a parked copy](bugs/parked-copy-is-evicted.md), which is open in part. [A stranger reset a count](bugs/stranger-resets-a-count.md).
+**Found.** [A wrong root lost the key](bugs/wrong-root-loses-the-key.md). [A narrow token evicted a parked copy](bugs/parked-copy-is-evicted.md). [A stranger reset a count](bugs/stranger-resets-a-count.md).
 [A sign-in ended a name](bugs/sign-in-sends-a-name-nowhere.md). [A deletion missed one](bugs/deletion-misses-a-name-between-fleets.md). [A recovery hid](bugs/recovery-hides-behind-an-earlier-one.md). The model has neither scopes nor names with no record, and four of the six lay there.
 
 | also tried | result |
@@ -16,7 +16,7 @@ An independent review read the code, followed the docs, and attacked up to three
 
 **Left as it is.**
 
-- An app that skips a fleet hears `no_account` for whoever has not moved, and can enroll the same password with ten guesses. The runbook says to finish one move before the next.
+- An app that skips a fleet hears `no_account` for whoever has not moved, and can enroll the same password with ten guesses. That is [a limit](bugs/a-fleet-that-is-left-out.md).
 - With two fleets, an enrollment outside its scope may hear `exists` or `no_account`, and not `denied`.
 - A file that names the wrong successor is told that the name was taken.
 

@@ -34,7 +34,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [After a rollback of some logs, accounts answered no try](uneven-rollback.md)
 - [The old fleet said `locked` of an account that had moved](deleted-after-leaving.md)
 - [A move with a wrong root in the app's file lost the key](wrong-root-loses-the-key.md)
-- [A token that could only enroll destroyed a key in mid-move, with no event](parked-copy-is-evicted.md) \*
+- [An enrollment destroyed a key in mid-move](parked-copy-is-evicted.md)
+- [An app that leaves out a name's fleet gives it ten more guesses](a-fleet-that-is-left-out.md) \*
 - [A stranger's record in the successor gave an erased name ten new guesses](stranger-resets-a-count.md)
 - [A sign-in could end a name beyond deletion, in a fleet with no successor](sign-in-sends-a-name-nowhere.md)
 - [A deletion said `no_account` of a name between two fleets](deletion-misses-a-name-between-fleets.md)
@@ -53,6 +54,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 ## Clients
 
 - [A repeated write claimed a record that the phone had seen go](repeat-claims-a-record-that-is-gone.md)
+- [A typo cost a guess in a change that could never be made](a-typo-outside-the-scope.md)
 - [A receipt answered for another call](receipt-answers-for-another-call.md)
 - [A write that might yet arrive hid an earlier one from `resume`](not-yet-hides-a-change.md)
 - [`resume` pointed to a password that it had found not to be in force](earlier-change-of-a-live-change.md)

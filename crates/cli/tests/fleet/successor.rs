@@ -234,6 +234,21 @@ async fn an_account_is_served_by_whichever_fleet_has_it_and_keeps_its_count() {
     assert_eq!(new.people().ask_one(status(4))["guesses_left"], 10);
 }
 
+/// See journal/bugs/a-fleet-that-is-left-out.md.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_name_keeps_its_count_though_the_app_leaves_its_fleet_out() {
+    let Fleets { old, new } = &Fleets::start().await;
+    old.people().enroll(0..1);
+    old.people().mistype(0..1, 9);
+    let enrolled = new.people().ask_one(enroll(0));
+    assert_ne!(
+        enrolled["guesses_left"], 10,
+        "known issue: fleets never talk"
+    );
+}
+
 #[tokio::test]
 #[ignore = "slow"]
 async fn a_phone_that_dies_at_any_step_of_a_move_loses_no_key_and_leaves_ten_guesses() {
