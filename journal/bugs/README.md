@@ -190,6 +190,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Boxes whose seats were removed stopped a reopening](removed-boxes-stop-a-reopening.md)
 - [Rival orders could leave the vault closed](rival-orders.md)
 - [A calm reopening could waste a ballot](rival-drafters.md)
+- [A retired chip that still ran could keep the vault closed](retired-chip-hides-a-promise.md)
 - [A stranded box does not come back by itself](stranded-box-needs-an-order.md)
 - [An order that read normally aborted boxes](order-with-a-zero-incarnation.md)
 - [After an outage, all boxes saved their tables at once](saving-stampede.md)

@@ -16,13 +16,11 @@ use crate::frames::Stance;
 pub(super) struct Canvass(BTreeMap<Seat, (Stance, Duration)>);
 
 impl Canvass {
-    /// A host can send a box's old stance again, and that must not hide its new one.
+    /// A host can send a box's old stance again, or a retired chip's by a detour. Neither must hide the seat's new one.
     pub fn heard(&mut self, cx: &Situation, stance: Stance) {
         let seat = stance.incarnation.seat();
-        if self
-            .of(cx, seat)
-            .is_none_or(|it| it.step() <= stance.step())
-        {
+        let rank = |it: &Stance| (it.incarnation.tenure().generation, it.step());
+        if self.of(cx, seat).is_none_or(|it| rank(it) <= rank(&stance)) {
             self.0.insert(seat, (stance, cx.now));
         }
     }

@@ -6,7 +6,7 @@ use crate::charter::order::{Order, OrderError, SignedOrder};
 use crate::charter::permit::Permit;
 use crate::fixtures::order;
 use crate::frames::{Stance, Support};
-use crate::vault::canvass::draft;
+use crate::vault::canvass::{Canvass, draft};
 
 const OLDER: Position = Position { index: 5, ..NAMED };
 
@@ -161,6 +161,24 @@ fn a_chip_promises_only_while_a_majority_are_willing() {
     );
     assert!(!promises(&mut scene, 0, stance(0, 2, false)), "so is that");
     assert!(promises(&mut scene, 1, stance(1, 2, false)));
+}
+
+/// See `journal/bugs/retired-chip-hides-a-promise.md`.
+#[test]
+fn a_retired_chip_that_still_runs_does_not_hide_the_promise_of_its_successor() {
+    let (cx, retired) = (context(3), stance(1, 5, false));
+    let successor = Stance {
+        incarnation: incarnation(1, 1, 0),
+        ..stance(1, 4, true)
+    };
+    for stances in [[&retired, &successor], [&successor, &retired]] {
+        let mut canvass = Canvass::default();
+        for stance in stances {
+            canvass.heard(&cx, stance.clone());
+        }
+        let heard = canvass.of(&cx, 1).map(|it| it.incarnation);
+        assert_eq!(heard, Some(successor.incarnation));
+    }
 }
 
 #[test]
