@@ -12,7 +12,7 @@ The gains are computed from that run's logs.
 |---|---|
 | The models run beside the simulator. They ran after it, and one search kept a single core busy for two minutes. | 156 s of the first phase |
 | The slow tests of `check` and `kernel` race no clock, and join the models. Those of the host, gateway, client and lab move to a shorter queue. | `slow` falls from 836 to 671 s |
-| `install` compiles in the first phase, with one build folder for its three programs. It compiled their dependencies three times, on four cores. | 650 s of the longest queue, for about 50 more in the first phase |
+| `install` compiles in the first phase, with one build folder for its three programs. It compiled their dependencies three times, on four cores. | 650 s of the longest queue, for about 60 more in the first phase. Measured: 1,900 s of CPU to compile, and then 12 s |
 | `probes` moves to that queue. | the audit's falls from 756 to about 615 s |
 
 That comes to about 1,400 s, so **the target is missed.** Every stage on fleets has as many cores of its own as before.
