@@ -27,6 +27,7 @@ use super::agenda::{millis, seconds};
 use super::changers::Deed;
 use super::clients::{Call, Op, RIGHT, account_id, stretch};
 use super::phone::{Envelope, Proven};
+use super::sites::Sites;
 use super::watch::broken;
 use super::world::{Checked, Happening, World};
 
@@ -44,6 +45,8 @@ pub struct Apps {
     pub reset_recalls: BTreeSet<usize>,
     /// The tries of which an app has heard that they had no effect, and never will.
     pub dead: BTreeSet<Share>,
+    /// If so, calls go through these, and not through the usual gateway.
+    pub sites: Option<Sites>,
 }
 
 struct Phone {
@@ -91,6 +94,7 @@ pub enum AppEvent {
     Start,
     Timer,
     Connected(ConnectionId),
+    Acknowledged(ConnectionId),
     Heard(Way, Vec<u8>),
 }
 
@@ -124,7 +128,16 @@ impl Apps {
             recalls: BTreeMap::new(),
             reset_recalls: BTreeSet::new(),
             dead: BTreeSet::new(),
+            sites: None,
         }
+    }
+
+    #[cfg(test)]
+    pub fn give_each_site_a_gateway(&mut self) {
+        let mut file = FleetFile::clone(self.fleet.file());
+        file.sites = vec![file.sites[0].clone(); 5];
+        self.fleet = Arc::new(Fleet::new(file).expect("the file is sound"));
+        self.sites = Some(Sites::default());
     }
 
     pub fn recalled(&self, envelope: usize) -> Option<Share> {
@@ -145,7 +158,7 @@ impl World {
             .iter()
             .position(|one| one.account == account && one.state == State::Idle);
         let phone = idle
-            .filter(|_| self.dice.chance(0.8))
+            .filter(|_| self.dice.chance(0.8) && self.apps.sites.is_none())
             .unwrap_or_else(|| self.new_phone(account));
         let own = &mut self.apps.phones[phone];
         own.state = State::Calling { call, again: false };
@@ -169,6 +182,7 @@ impl World {
             copies: 1,
             ..Options::default()
         };
+        let options = (self.apps.sites.as_ref()).map_or(options, |it| it.options.clone());
         let (credentials, mut random) = (
             self.service.credentials(account, &mut self.dice),
             self.dice.generator(),
@@ -217,6 +231,7 @@ impl World {
                 connection,
                 timed: true,
             },
+            (&AppEvent::Acknowledged(connection), _) => Event::Acknowledged(connection),
             (&AppEvent::Heard(Way::Datagram(gateway), ref bytes), _) => {
                 Event::Datagram { gateway, bytes }
             }
@@ -226,6 +241,9 @@ impl World {
         };
         phone.session.handle(now, event, &mut phone.random);
         while let Some(effect) = self.apps.phones[index].session.next_effect() {
+            if self.connects_to_a_site(index, &effect) {
+                continue;
+            }
             match effect {
                 Effect::Datagram { gateway, bytes } => {
                     self.take_packet(index, Way::Datagram(gateway), &bytes)?
@@ -264,8 +282,9 @@ impl World {
         let packet = Packet::decode(bytes).ok_or("the client sent something that is no packet")?;
         let id = packet.label.id;
         if packet.piece.is_empty() {
-            self.tell_app(
+            self.acknowledge(
                 index,
+                way,
                 AppEvent::Heard(way, Reply::Hint(Hint::Working).encode(id)),
             );
             return Ok(());
@@ -283,7 +302,10 @@ impl World {
             }
         };
         self.apps.senders.insert(envelope, (index, id, Some(way)));
-        self.post(envelope);
+        match self.apps.sites {
+            Some(_) => self.take_at_its_site(index, (envelope, id), way),
+            None => self.post(envelope),
+        }
         Ok(())
     }
 
@@ -401,6 +423,14 @@ impl World {
         })
     }
 
+    pub fn app_hears_by(&mut self, way: Way, envelope: usize, reply: &Reply) -> Checked {
+        self.apps
+            .senders
+            .entry(envelope)
+            .and_modify(|it| it.2 = Some(way));
+        self.app_hears(envelope, reply)
+    }
+
     /// A post gets one response. A datagram may get any number.
     pub fn app_hears(&mut self, envelope: usize, reply: &Reply) -> Checked {
         let Some((index, id, way)) = self.apps.senders.get_mut(&envelope) else {
@@ -460,6 +490,7 @@ impl World {
         let (got, guesses_left, key) = match outcome {
             // A second reset would be another call.
             Outcome::Unknown { .. } if matches!(op, Op::Reset(_)) => (Got::Unknown, None, None),
+            Outcome::Unknown { .. } if self.apps.sites.is_some() => (Got::Unknown, None, None),
             // So would these, after this. An erasure is never made anew.
             Outcome::Unknown {
                 reason: Obstacle::MaybeChanged | Obstacle::OwnChange,

@@ -40,7 +40,7 @@ impl Beliefs {
     }
 
     pub fn learn(&mut self, account: usize, op: Op, result: Got, key: [u8; 32]) {
-        let Some(at) = account.checked_sub(FIRST_ACCOUNT) else {
+        let Some(at) = (account.checked_sub(FIRST_ACCOUNT)).filter(|at| *at < self.0.len()) else {
             return;
         };
         if matches!(result, Got::Enrolled | Got::Changed | Got::Key) {

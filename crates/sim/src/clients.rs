@@ -12,6 +12,7 @@ use hushvault_protocol::wire::Reply;
 use hushvault_protocol::{AccountId, EnrollmentId};
 
 use super::agenda::{millis, seconds};
+use super::app::Way;
 use super::changers::{Beliefs, Deed};
 use super::phone::{Envelope, Opened, Progress};
 use super::service::Token;
@@ -98,6 +99,8 @@ pub enum ClientEvent {
     Retry(usize),
     /// To this envelope.
     Reply(usize, Reply),
+    /// The same, to an app by this way.
+    ReplyBy(Way, usize, Reply),
     GiveUp(usize),
 }
 
@@ -175,6 +178,9 @@ impl World {
                 return self.app_hears(envelope, &reply);
             }
             ClientEvent::Reply(envelope, reply) => return self.hear(envelope, &reply),
+            ClientEvent::ReplyBy(way, envelope, reply) => {
+                return self.app_hears_by(way, envelope, &reply);
+            }
             ClientEvent::GiveUp(call) => {
                 let got = if self.clients.calls[call].progress.in_doubt {
                     Got::Unknown

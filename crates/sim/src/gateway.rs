@@ -176,6 +176,9 @@ impl World {
     }
 
     pub fn reply(&mut self, delivery: usize, reply: Reply) -> Checked {
+        if self.replies_through_a_site(delivery, &reply) {
+            return Ok(());
+        }
         let envelope = self.gateway.deliveries[delivery].envelope;
         if self.misbehaves() {
             match self.dice.below(4) {

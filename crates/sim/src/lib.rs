@@ -36,9 +36,12 @@ mod process;
 mod records;
 mod resizing;
 mod retiring;
+#[cfg(test)]
+mod rivals;
 mod rolling;
 mod seals;
 mod service;
+mod sites;
 mod staged;
 mod tamper;
 mod tearing;
