@@ -163,9 +163,8 @@ impl Lines {
             let waits = |it: &Waiter| {
                 it.key == Some(key) && !head.is_changing_by(it.id) && !line.has_overwritten(it)
             };
-            let others = line.waiting.iter().filter(|it| waits(it)).count()
-                + usize::from(line.awaited == made);
-            line.outlived != Some((key, made)) && others > usize::from(line.outlived.is_none())
+            line.outlived != Some((key, made))
+                && (line.awaited == made || line.waiting.iter().any(waits))
         })
     }
 

@@ -26,11 +26,6 @@ impl Resetting {
     pub(super) fn begin(&self, scene: &mut Scene) -> Next {
         match &self.change {
             Some(_) if let Some(next) = self.turn(scene) => next,
-            // Its phone was asked to show that it is still there. Only others need wait for that to commit.
-            Some(_) if scene.head.has_made(self.id, self.of.version) => {
-                scene.take_place(self.write());
-                Answer::Changed.into()
-            }
             Some(change) => {
                 // Should it lose, it is in line already. Should it win, the line knows its key.
                 scene.take_place(self.write());
