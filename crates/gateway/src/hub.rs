@@ -70,19 +70,17 @@ impl Hub {
     }
 
     pub fn deliver(&self, deliveries: Vec<Delivery<Way>>) {
-        let mut datagrams = Vec::with_capacity(deliveries.len());
         let mut deliveries = deliveries.into_iter().peekable();
         while let Some(delivery) = deliveries.next() {
             let bytes = delivery.reply.encode_with_wait(delivery.id, delivery.wait);
             let twin = deliveries.next_if(|next| are_twins(&delivery, next));
             match delivery.way {
                 Way::Datagram(path) if twin.is_some() => self.ports.send_twice(path, bytes),
-                Way::Datagram(path) => datagrams.push((path, bytes)),
+                Way::Datagram(path) => self.ports.send(path, &bytes),
                 // The phone may have gone.
                 Way::Request(request) => drop(request.send(bytes)),
             }
         }
-        self.ports.send_all(datagrams);
     }
 
     pub fn wake_pump(&self) {

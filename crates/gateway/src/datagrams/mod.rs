@@ -1,7 +1,5 @@
-//! The datagram port: several sockets on one address, read and written in batches.
+//! The datagram port: several sockets on one address, read in batches.
 
-#[cfg(target_os = "linux")]
-mod batch;
 #[cfg(target_os = "linux")]
 mod filter;
 
@@ -29,8 +27,6 @@ pub struct ReturnPath {
     /// A NAT lets a reply in only from the address that was asked, and a host may have several.
     asked: Option<IpAddr>,
 }
-
-pub type Datagram = (ReturnPath, Vec<u8>);
 
 /// Empty if the gateway takes no datagrams.
 #[derive(Default)]
@@ -88,20 +84,7 @@ impl Ports {
     }
 
     /// A reply that cannot be sent is lost like any other, and the phone asks again.
-    pub fn send_all(&self, mut replies: Vec<Datagram>) {
-        let origin = |(path, _): &Datagram| (path.socket, path.asked);
-        replies.sort_by_key(origin);
-        let alike = replies.chunk_by(|one, other| origin(one) == origin(other));
-        for replies in alike.flat_map(|it| it.chunks(BATCH_SIZE)) {
-            match origin(&replies[0]) {
-                #[cfg(target_os = "linux")]
-                (socket, Some(asked)) => batch::send(&self.0[socket].socket, asked, replies),
-                _ => replies.iter().for_each(|it| self.send(it.0, &it.1)),
-            }
-        }
-    }
-
-    fn send(&self, path: ReturnPath, contents: &[u8]) {
+    pub fn send(&self, path: ReturnPath, contents: &[u8]) {
         let _ = self.transmit(path, contents, None);
     }
 
@@ -195,7 +178,6 @@ impl Reader {
 
 #[cfg(test)]
 mod tests {
-    use std::net::Ipv4Addr;
     use std::time::Duration;
 
     use super::*;
@@ -219,41 +201,6 @@ mod tests {
             let mut room = [0; 64];
             let length = phone.recv(&mut room).unwrap();
             assert_eq!(&room[..length], expected.as_bytes());
-        }
-    }
-
-    #[test]
-    fn each_reply_of_a_batch_comes_from_the_address_asked_though_others_cannot_be_sent() {
-        let plain: fn(Ipv4Addr) -> IpAddr = IpAddr::V4;
-        let mapped: fn(Ipv4Addr) -> IpAddr = |it| it.to_ipv6_mapped().into();
-        for (any, form) in [("0.0.0.0:0", plain), ("[::]:0", mapped)] {
-            let ports = match Ports::bind(any.parse().unwrap(), 2) {
-                Err(error) if error.raw_os_error() == Some(libc::EAFNOSUPPORT) => continue,
-                ports => ports.unwrap(),
-            };
-            let phone = UdpSocket::bind("127.0.0.1:0").unwrap();
-            (phone.set_read_timeout(Some(Duration::from_secs(30)))).unwrap();
-            let asked = |number: u8| Ipv4Addr::new(127, 0, 0, 2 + number / 80);
-            let reply = |number: u8| {
-                // Nothing can be sent to port 0.
-                let port =
-                    phone.local_addr().unwrap().port() * u16::from(!number.is_multiple_of(5));
-                let path = ReturnPath {
-                    socket: usize::from(number % 2),
-                    phone: (form(Ipv4Addr::LOCALHOST), port).into(),
-                    asked: Some(form(asked(number))),
-                };
-                (path, vec![number])
-            };
-            ports.send_all((0..100).map(reply).collect());
-            let mut numbers = [(); 80].map(|()| {
-                let mut number = [0];
-                let (_, from) = phone.recv_from(&mut number).unwrap();
-                assert_eq!(from.ip(), asked(number[0]));
-                number[0]
-            });
-            numbers.sort();
-            assert!(numbers.into_iter().eq((0..100).filter(|it| it % 5 > 0)));
         }
     }
 }
