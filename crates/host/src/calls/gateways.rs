@@ -10,7 +10,7 @@ use tokio::sync::{SetOnce, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::lock;
-use crate::policy::admission::{CopyDebt, GatewayNumber};
+use crate::policy::admission::GatewayNumber;
 use crate::tuning::{IDLE_CREDIT, LINKS_OF_A_GATEWAY};
 
 #[derive(Default)]
@@ -27,7 +27,6 @@ pub struct Gateway {
     pub number: GatewayNumber,
     /// Each hears of its own calls' wait, so one that floods does not send the others away.
     pub room: watch::Sender<Room>,
-    pub copies: Mutex<CopyDebt>,
     /// Oldest first. A link ends when its sender is dropped.
     links: Mutex<Vec<oneshot::Sender<()>>>,
     revoked: SetOnce<()>,
@@ -69,7 +68,6 @@ impl Gateway {
             id,
             number,
             room: watch::Sender::new(Room::NoMajority),
-            copies: Mutex::default(),
             links: Mutex::default(),
             revoked: SetOnce::new(),
             paid_until: Instant::now().into(),

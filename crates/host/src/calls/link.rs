@@ -141,8 +141,7 @@ impl Link {
             return Err(Hint::Overload);
         }
         let admission = &self.calls.admission;
-        let priority = admission.uses.arrive(admission.now(), &envelope, report);
-        Ok(lock(&self.gateway.copies).charge(priority))
+        Ok(admission.uses.arrive(admission.now(), &envelope, report))
     }
 
     async fn write(&self, mut writer: WriteHalf<'_>) -> Option<()> {

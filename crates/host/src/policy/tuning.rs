@@ -144,9 +144,6 @@ pub const HOSTILE_CALLS: u8 = 44;
 pub const HOSTILE_FINISHES: u8 = 12;
 /// A call of which one box has had this many copies is being replayed.
 pub const HOSTILE_COPIES: u8 = 3;
-/// So is any copy from a gateway that has sent more than one for so many new calls. It may save up for so many.
-pub const CALLS_FOR_A_COPY: u32 = 8;
-pub const COPIES_SAVED: u32 = 256;
 /// An account with this many tokens is being flooded. A person signs in on a device or two.
 pub const FLOODED_TOKENS: u8 = 4;
 /// What a box admits is work for all 45. Its own spare time therefore says too little, and a quiet

@@ -14,4 +14,4 @@ mod uses;
 
 pub use hushvault_link::queue::Rank;
 pub use shares::{GatewayNumber, Pressure, Shares};
-pub use uses::{CopyDebt, Priority, Uses};
+pub use uses::{Priority, Uses};

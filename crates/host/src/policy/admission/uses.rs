@@ -10,8 +10,8 @@ use super::Rank;
 use super::counts::{Counts, Name};
 use crate::kernel::calls::Caller;
 use crate::policy::tuning::{
-    BUDGET_CALLS, CALLS_FOR_A_COPY, COPIES_SAVED, COUNTED_CALLS, COUNTED_SENDERS, FLOODED_TOKENS,
-    HOSTILE_CALLS, HOSTILE_COPIES, HOSTILE_FINISHES, USUAL_CALLS,
+    BUDGET_CALLS, COUNTED_CALLS, COUNTED_SENDERS, FLOODED_TOKENS, HOSTILE_CALLS, HOSTILE_COPIES,
+    HOSTILE_FINISHES, USUAL_CALLS,
 };
 
 pub struct Uses {
@@ -33,7 +33,6 @@ pub struct Priority {
     pub blame: Blame,
     is_open: bool,
     is_copy: bool,
-    pass: u8,
     /// What a refusal takes back: the delivery, unless it had sunk, and the token's charges.
     charged: (Option<Name>, [Option<Name>; 2]),
 }
@@ -47,7 +46,6 @@ impl Priority {
             blame: Blame::Nobody,
             is_open: rank != Rank::Finishing,
             is_copy: false,
-            pass: 0,
             charged: (None, [None; _]),
         }
     }
@@ -69,33 +67,9 @@ impl Priority {
         (self.rank, self.charged.0) = (self.rank.max(rank), None);
     }
 
-    fn take_for_a_replay(&mut self) {
-        (self.hostile_sender, self.blame) = (Some(self.pass), Blame::Copy);
-    }
-
     fn condemn(&mut self, sender: Name) {
         self.sink(Rank::Deferred);
         (self.hostile_sender, self.blame) = (Some(sender as u8), Blame::Sender);
-    }
-}
-
-/// One gateway's copies, beyond what its new calls have earned.
-///
-/// Phones' hedges seldom meet at one box. Without this bound, each box would serve each overheard call three times.
-#[derive(Default)]
-pub struct CopyDebt(u32);
-
-impl CopyDebt {
-    pub fn charge(&mut self, mut priority: Priority) -> Priority {
-        if !priority.is_copy {
-            self.0 = self.0.saturating_sub(1);
-        } else if priority.hostile_sender.is_none() {
-            match self.0 < CALLS_FOR_A_COPY * COPIES_SAVED {
-                true => self.0 += CALLS_FOR_A_COPY,
-                false => priority.take_for_a_replay(),
-            }
-        }
-        priority
     }
 }
 
@@ -125,7 +99,6 @@ impl Uses {
             hostile_sender: report.is_suspect.then_some(pass as u8),
             is_open: matches!(envelope, Envelope::Open(_)),
             is_copy: copies > 0,
-            pass: pass as u8,
             charged: (Some(call), [None; _]),
             ..Priority::of(report.rank(envelope))
         };
@@ -135,7 +108,7 @@ impl Uses {
             priority.sink(Rank::Deferred);
         }
         if copies >= HOSTILE_COPIES {
-            priority.take_for_a_replay();
+            (priority.hostile_sender, priority.blame) = (Some(pass as u8), Blame::Copy);
         }
         priority.judge(pass, calls);
         priority
@@ -364,22 +337,6 @@ mod tests {
         assert_eq!(ranks, [Finishing, Finishing, Deferred, Deferred]);
         assert_eq!([0, 1].map(|at| copies[at].freshness.calls), [1, 2]);
         assert!(copies[3].hostile_sender.is_some() && copies[3].blame == Blame::Copy);
-    }
-
-    #[test]
-    fn a_gateways_copies_are_hostile_beyond_its_share_and_its_new_calls_never() {
-        let (uses, mut debt) = (Uses::default(), CopyDebt::default());
-        let mut hostile = |senders: std::ops::Range<u64>| {
-            let calls = senders.map(|it| debt.charge(finish(it, 0).sealed_at(NOW, &uses)));
-            let calls = calls.filter(|it| it.hostile_sender.is_some());
-            calls
-                .inspect(|it| assert_eq!(it.blame, Blame::Copy))
-                .count()
-        };
-        assert_eq!([(); 3].map(|()| hostile(0..1000)), [0, 1000 - 256, 1000]);
-        // Replays that are known as such take nothing from the hedges of the gateway's people.
-        assert_eq!([1000..1800, 0..1000].map(&mut hostile), [0, 1000]);
-        assert_eq!([1000..1100, 1100..1101].map(hostile), [0, 1]);
     }
 
     #[test]
