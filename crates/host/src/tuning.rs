@@ -84,6 +84,8 @@ pub const LINKS_OF_A_GATEWAY: usize = 4;
 /// New calls that one thread takes together: about a millisecond's work in vectors, and three without. A longer
 /// queue is spread over threads.
 pub const CALLS_IN_A_BATCH: usize = 32;
+/// A flood fills every batch, and a person waits for several. So many still fill the vectors.
+pub const CALLS_IN_A_FLOODS_BATCH: usize = 8;
 /// Calls that it takes back from the vault in the same round. Each is a tenth of that work.
 pub const OUTCOMES_IN_A_ROUND: usize = 256;
 /// Calls on all links together. It bounds the memory that they can hold.

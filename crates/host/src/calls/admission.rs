@@ -15,7 +15,7 @@ use crate::handle::VaultHandle;
 use crate::kernel::calls::Call;
 use crate::metrics::Metrics;
 use crate::policy::admission::{Rank, Shares, Uses};
-use crate::tuning::{CALLS_IN_A_BATCH, LOAD_SPAN, QUEUE_GLANCE};
+use crate::tuning::{CALLS_IN_A_BATCH, CALLS_IN_A_FLOODS_BATCH, LOAD_SPAN, QUEUE_GLANCE};
 use crate::{lock, process};
 
 pub struct Waiting {
@@ -69,15 +69,18 @@ impl Admission {
 
     pub async fn next_batch(&self) -> Vec<(Rank, Waiting)> {
         loop {
-            let batch = {
+            let (batch, most) = {
                 let (mut queue, now) = (lock(&self.queue), self.now());
                 self.refuse_overdue(&mut queue);
-                let batch = std::iter::from_fn(|| queue.pop(now)).take(CALLS_IN_A_BATCH);
-                let batch = Vec::from_iter(batch);
+                let most = match queue.is_flooded(now) {
+                    true => CALLS_IN_A_FLOODS_BATCH,
+                    false => CALLS_IN_A_BATCH,
+                };
+                let batch = Vec::from_iter(std::iter::from_fn(|| queue.pop(now)).take(most));
                 self.tell_room(&queue);
-                batch
+                (batch, most)
             };
-            if batch.len() == CALLS_IN_A_BATCH {
+            if batch.len() == most {
                 self.has_work.notify_one();
             }
             if !batch.is_empty() {

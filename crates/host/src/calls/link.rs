@@ -249,6 +249,23 @@ mod tests {
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn batches_are_short_only_while_hostile_calls_exceed_their_rate() {
+        let link = link();
+        let admission = &link.calls.admission;
+        for (hostile, sizes) in [(1, &[32, 8][..]), (20, &[8; 5]), (0, &[32, 8])] {
+            for nth in 0..40 {
+                let mut priority = Priority::of(Rank::Opening);
+                priority.hostile_sender = (nth < hostile).then_some(nth);
+                admission.enter(Delivery::new(&link, 0, &[], priority), None);
+            }
+            for size in sizes {
+                assert_eq!(admission.next_batch().await.len(), *size);
+            }
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+    }
+
     #[tokio::test]
     async fn a_call_that_is_opened_queued_again_and_shed_keeps_its_rank_when_it_returns() {
         let (link, open) = (link(), [1; 1 + 1120 + 256 + 16]);

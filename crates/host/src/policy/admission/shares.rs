@@ -93,6 +93,11 @@ impl<T> Shares<T> {
         true
     }
 
+    /// Whether hostile calls come faster than they may be served.
+    pub fn is_flooded(&self, now: Duration) -> bool {
+        self.hostile_until > now + LONGEST_WAIT / 4
+    }
+
     pub fn is_empty(&self) -> bool {
         self.waiting == 0
     }
