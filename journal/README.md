@@ -102,7 +102,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Forgotten passwords](forgotten-passwords.md) draw on all lanes' allowance
 - [Admission](admission.md), and [the same without connections](admission-without-connections.md)
 - [One queue in place of six gates](one-queue.md), and what else was taken out
-- [Two replayed calls starved everyone](replayed-calls.md)
+- [Two replayed calls starved everyone](replayed-calls.md); and [floods that fill a core](floods-that-fill-a-core.md)
 - [What kept the fleet down after an outage](after-an-outage.md)
 - [The client's failover](client-failover.md), when it spoke to boxes
 - [The client's timers](client-timers.md): racing datagrams against HTTPS

@@ -76,3 +76,18 @@ By HTTPS, X25519 is about a tenth of a profile, and no other function of the pro
 ## A wrong guess
 
 We took segmentation to be invisible to every receiver. A socket that asks for joined datagrams gets both answers as one, and `examples/load.rs` had asked without knowing. It lost every try. No client library asks.
+
+## A third attempt
+
+**Both aims are still missed, and a try costs no less.** The method is that of the second attempt.
+
+| | µs by datagram, 3,400 a second | µs by HTTPS, 810 a second |
+|---|---|---|
+| before | 73, 74, 71 | 389, 367, 368 |
+| with `sendmmsg`, which was [taken back](refusing-once.md#a-second-attempt) | 71, 74, 74 | 359, 377, 408 |
+| and with link-time optimisation, as the box has | 68, 72, 73 | 331, 371, 385 |
+
+The last was 1 to 8% cheaper than the build that ran beside it. `deploy/build` does not use it for the gateway, since it lengthens the build.
+
+Profiles on a busy machine are flat. By datagram, the kernel takes three fifths of the pump's time, and `sendmsg` alone a third. Even with all of our own code free, a try would cost about 43 µs at this rate.
+By HTTPS the kernel takes 43%, the C library 12% and the handshake's curves about 12%. That is some 250 µs before any HTTP or TLS record is parsed, so 220 needs fewer connections.

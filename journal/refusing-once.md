@@ -87,3 +87,19 @@ Fewer copies would turn hedges away, so we left it.
 - **With no floor under the share that is served,** refusals again took all the time.
 - **A backlog of 6 ms, and taking the best period for the capacity** ("Steady the filter's controller"), overshot. It served 7,800 to 9,300 at 3 times. We chose 4 ms in a model with a shared core and stalls.
 - A profile showed that a gateway's first handshake seeds TLS's random numbers, from timing jitter. That fell on the first moment of an overload, and is now done at the start.
+
+## A second attempt
+
+The same fleet and kind of machine, with `4000x2,13500x3,19000x4,40500x6,54000x3` and 400,000 accounts, three times each in turn.
+
+| tries served a second | 20,700 offered (median, ms) | 42,500 | 57,000 |
+|---|---|---|---|
+| before | 16,194 (152); 14,780 (168); 13,884 (180) | 12,211; 8,787; 9,137 | 4,983; 4,531; 7,303 |
+| with `sendmmsg` | 15,056 (155); 15,190 (173); 15,204 (167) | 12,476; 12,030; 9,082 | |
+| and with [calls kept in their site](bugs/busy-gateways-left-idle-sites.md) | 18,832 (119); 18,047 (121); 18,792 (122) | 11,154; 10,743; 13,205 | 11,557; 6,662; 5,148 |
+
+- The best rate rose by nearly a quarter, and the rate in a deep overload hardly moved. **So 42,500 now get 59 to 70% of the best, and 57,000, which is three times the new limit, 27 to 61%. The target is missed.**
+- There the kernel takes 76% of the gateways' time, and no function of ours over 2%. In a loop of C on loopback, reading a header took 1.0 µs and sending a refusal 4.5, or 3.6 with `sendmmsg`. The target allows 1.4 for both.
+- In the worse runs, phones that heard too late connected, and the HTTP threads took 10 to 19% of the core. That was not mended.
+- "Send a gateway's replies in batches" is within the noise, so it was taken back; the last row was not run again without it. It needed `unsafe`. `nix` 0.32 offers the call, but reads uninitialised memory when asked how many were sent.
+- After the old build's third run the audit got no answers. That fits [an abort of the gateways](bugs/gateways-aborted-after-an-overload.md), which was mended since, but no log was kept. No other run had a violation.
