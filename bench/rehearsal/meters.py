@@ -20,6 +20,8 @@ NET_COUNTS = {
 }
 SERVER_COUNTS = re.compile(r"^hushvault_(\w+_(?:total|sum|count)(?:\{.*\})?) (\S+)", re.MULTILINE)
 LOG_LEADERS = re.compile(r"^hushvault_log_leader\{.*\} (\d+)", re.MULTILINE)
+# Each is added up over the logs.
+GAUGES = ("ready", "log_seated", "log_segment_bytes", "log_ledger_bytes", "log_memory_bytes", "disk_free_bytes", "rebuild_seconds_left")
 NAP_S = 0.01
 LONGEST_STALL = "longest stall, ms"
 
@@ -92,6 +94,8 @@ def of_server(server, metrics):
             yield (f"thread {name}: cores", thread.name), running_ns / 1e9
             yield (f"thread {name}: waiting for a core", thread.name), waiting_ns / 1e9
             yield (f"thread {name}: wake-ups", thread.name), slices
+        for name, total in re.findall(r"^(\w+_bytes): (\d+)", Path(f"/proc/{pid}/io").read_text(), re.MULTILINE):
+            yield (f"disk: {name}", pid), int(total)
     for name, total in SERVER_COUNTS.findall(metrics):
         yield (name, pid), float(total)
 
@@ -104,6 +108,8 @@ def metrics_of(server):
 
 def held(server, metrics):
     yield "logs led", LOG_LEADERS.findall(metrics).count(server.folder.name)
+    for name in GAUGES:
+        yield name, sum(map(float, re.findall(rf"^hushvault_{name}(?:{{.*}})? (\S+)", metrics, re.MULTILINE)))
     with suppress(OSError):
         process = Path(f"/proc/{server.process.pid}")
         yield "resident MiB", int((process / "statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE") >> 20

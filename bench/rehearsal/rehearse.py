@@ -62,8 +62,10 @@ class Run:
         scale = self.options.account_scale
         records = max(int(self.workload["accounts"] * scale + 0.5), self.options.records)
         words = ["--dir", fleet, "--accounts", max(records, self.options.ledger), "--records", records]
-        words += ["--account-scale", scale, "--mistyped", self.options.mistyped, "--boxes", *number]
-        self.hushvault("fill", self.options.workload, *words)
+        words += ["--account-scale", scale, "--mistyped", self.options.mistyped]
+        # Release 0.1.0 has neither option.
+        words += [f"--{name}={share}" for name in ("young", "bare") if (share := getattr(self.options, name))]
+        self.hushvault("fill", self.options.workload, *words, "--boxes", *number)
 
     def hear(self, name):
         return self.board.read(self.judge, name, JUDGE)
@@ -102,7 +104,9 @@ def be_server(run):
         if is_box and any(fault.kind == "restore" for fault in mine):
             server.take_image(run.work / "image")
         if is_box and options.cold:
-            drop_page_cache(server.disk)
+            server.starts_cold = True
+            os.sync()
+            server.drop_page_cache()
         board.post("prepared")
         start = run.hear("start")
         with faults.cutting(cuts if can_cut else [], start, run.addresses, server.times):
@@ -121,13 +125,6 @@ def be_server(run):
         run.hear("collected")
     shutil.rmtree(fleet)
     return True
-
-
-def drop_page_cache(disk):
-    os.sync()
-    for path in disk.iterdir():
-        with suppress(FileNotFoundError), path.open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def allow_large_socket_buffers():
@@ -187,8 +184,7 @@ def be_judge(run):
     run.tell(f"the load starts at {start} and lasts {run.seconds} s")
     if run.options.rotate_at is not None:
         faults.sleep_until(start + run.options.rotate_at)
-        run.hushvault("rotate", "--dir", fleet)
-        run.tell(f"the rotation ended {time.time() - start:.0f} s into the load")
+        rotate(run, fleet, start)
     closing = [fault for fault in run.faults if run.workload.get("soak") and faults.closes_the_vault(fault, run.members)]
     reopenings = [reopen(run, fleet, start, fault) for fault in closing]
     faults.sleep_until(start + run.seconds)
@@ -215,6 +211,15 @@ def be_judge(run):
     # Long enough for the others to read the last post.
     faults.sleep_until(collected + 5)
     return passed
+
+
+def rotate(run, fleet, start):
+    """Many recent wrong guesses hold up its end. The waits are worth reporting all the same."""
+    try:
+        run.hushvault("rotate", "--dir", fleet, timeout=start + run.seconds - time.time())
+        run.tell(f"the rotation ended {time.time() - start:.0f} s into the load")
+    except subprocess.TimeoutExpired:
+        run.tell("the rotation had not ended when the load did")
 
 
 def reopen(run, fleet, start, fault):
@@ -292,7 +297,9 @@ def parse_options():
     add("--ledger", default=0, type=int, metavar="ACCOUNTS", help="pad the ledger to this size, with no records")
     add("--records", default=0, type=int, metavar="ACCOUNTS", help="give records to some of the padding too, up to so many in all")
     add("--mistyped", default=0, type=float, metavar="SHARE", help="of the padding, with one wrong guess each")
-    add("--cold", action="store_true", help="drop each box's files from the page cache before the load")
+    add("--young", type=float, metavar="SHARE", help="as for `hushvault fill`")
+    add("--bare", type=float, metavar="SHARE", help="likewise")
+    add("--cold", action="store_true", help="drop a box's files from the page cache before the load, and whenever it stops")
     add("--check-one-in", default=1, type=int, metavar="N", help="check all the calls on one account in N")
     add("--patience", default=120, type=int, metavar="SECONDS", help="the limit on each stage but the load")
     add("--set", action="append", default=[], metavar="FIELD=VALUE", help="add to every box's config")

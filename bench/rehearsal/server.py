@@ -27,6 +27,7 @@ class Server:
         self.config, self.disk = folder / "config.toml", folder / "disk"
         self.process = self.image = self.host = self.cores = self.absent_since = None
         self.lock, self.holds, self.stopped = threading.Lock(), Counter(), False
+        self.starts_cold = False
         # The exit statuses of unprovoked deaths, and the spans in which it was certainly dead or frozen.
         self.crashes, self.absences = [], []
         # Each fault's number, and when it truly began and ended here.
@@ -130,6 +131,13 @@ class Server:
         self.process.kill()
         self.process.wait()
         self.stopped = True
+        if self.starts_cold:
+            self.drop_page_cache()
+
+    def drop_page_cache(self):
+        for path in self.disk.glob("*"):
+            with suppress(FileNotFoundError), path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def notice_crash(self):
         """A box may refuse to start on a full disk."""
