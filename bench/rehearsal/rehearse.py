@@ -24,8 +24,8 @@ from server import Server
 
 # Time for every machine to hear of the start, for the generators to warm up, and for apps to prepare.
 LEAD_S = 12
-# Lean phones also make their calls before the clock starts.
-LEAN_LEAD_S = 30
+# Lean phones also make their calls before the clock starts, and get a tenth of the load's time besides.
+LEAN_LEAD_S = 20
 CLOCK_MARGIN_MS = 5
 SOCKET_BUFFER = 16 << 20
 # The judge's stages that one wait for it may span.
@@ -179,7 +179,7 @@ def be_judge(run):
     found(run, fleet)
     spread_ms = clocks.spread_ms(run.generators)
     board.read_all(run.generators + run.servers, "prepared")
-    start = int(time.time()) + (LEAN_LEAD_S if run.options.lean else LEAD_S)
+    start = int(time.time()) + (LEAN_LEAD_S + run.seconds // 10 if run.options.lean else LEAD_S)
     board.post("start", start)
     run.tell(f"the load starts at {start} and lasts {run.seconds} s")
     if run.options.rotate_at is not None:
