@@ -97,6 +97,8 @@ pub const IMPORT_TICKS: u32 = 200;
 pub const IMPORT_STAGGER_TICKS: u32 = 25;
 /// Files that one log fetches at once, each with one request on its way. Five logs' fill a round trip of 100 ms at 250 MB/s.
 pub const TRANSFERS: usize = 10;
+/// They come from so many boxes of other sites. With Linux's usual buffers, one link of 80 ms carries 25 to 50 MB/s.
+pub const FAR_LENDERS: usize = 4;
 /// The replies to so many requests fit in one link's queue.
 pub const REQUESTS_PER_PEER: usize = 28;
 /// In one reply, so that it fits in a frame.

@@ -27,8 +27,12 @@ impl Asking {
             source.put_last(peer);
         }
         if self.turn.is_none() {
+            let number = match want {
+                Want::Segments { number, .. } => number,
+                Want::Blocks { .. } => 0,
+            };
             let Some(peer) = source
-                .linked(cx)
+                .linked_in_turn(cx, number)
                 .into_iter()
                 .find(|it| !self.tried.contains(it))
             else {

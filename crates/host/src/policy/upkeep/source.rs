@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::kernel::{Seat, Situation};
 use crate::policy::context::Context;
-use crate::policy::tuning::{IMPORT_STAGGER_TICKS, IMPORT_TICKS};
+use crate::policy::tuning::{FAR_LENDERS, IMPORT_STAGGER_TICKS, IMPORT_TICKS};
 
 pub(super) struct Source {
     pub log: usize,
@@ -53,6 +53,16 @@ impl Source {
         let mut linked = self.peers.clone();
         linked.retain(|seat| cx.linked.contains(seat));
         linked.sort_by_key(|seat| trips.get(seat).copied() > usual);
+        linked
+    }
+
+    /// The same, but the best few in other sites take turns to come first, by this number. They are of the better half.
+    pub fn linked_in_turn(&self, cx: &Context, number: usize) -> Vec<Seat> {
+        let mut linked = self.linked(cx);
+        let far = Vec::from_iter((0..linked.len()).filter(|at| !cx.is_in_this_site(linked[*at])));
+        if let Some(turn) = number.checked_rem(FAR_LENDERS.min(far.len() / 2)) {
+            linked.swap(far[0], far[turn]);
+        }
         linked
     }
 

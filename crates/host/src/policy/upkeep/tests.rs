@@ -120,6 +120,30 @@ fn the_middle_seats_are_asked_first_and_neighbours_before_all_others() {
 }
 
 #[test]
+fn an_importer_spreads_a_logs_partitions_over_the_idlest_box_of_each_other_site() {
+    let (cx, mut shared) = (one_of_45(18), Shared::default());
+    let mut source = Source::new(&cx, 0);
+    let mut lenders = [0, 1, 2, 3].map(|number| {
+        let (mut asking, bits, through) = (Asking::default(), 2, 9);
+        loop {
+            let want = Want::Segments {
+                bits,
+                number,
+                through,
+            };
+            asking.poll(&mut shared.at(&cx), &mut source, want);
+            let asked = sent_to(&mut shared)[0];
+            assert!(asking.answered(&cx, asked, false));
+            if !cx.is_in_this_site(asked) {
+                return asked;
+            }
+        }
+    });
+    lenders.sort_unstable();
+    assert_eq!(lenders, [5, 14, 32, 41]);
+}
+
+#[test]
 fn a_peer_that_is_silent_or_never_done_has_one_turn_and_is_then_asked_last() {
     for is_silent in [true, false] {
         let (mut cx, mut shared) = (one_of_45(18), Shared::default());
