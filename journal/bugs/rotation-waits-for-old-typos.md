@@ -4,7 +4,7 @@
 
 **Cause.** A lane with more than `MAX_RESTATED_ROWS` rows and charges is not written again at the switch. So its old blocks stayed until both generations of charges had ended, after ten minutes each.
 
-**Fix.** While such a lane needs a block of the old epoch, its generations end after one minute. So it holds a rotation up for two minutes at most.
+**Fix.** While such a lane needs a block of the old epoch, its generations end after one minute. So it holds a rotation up for two minutes at most. After 150,000 wrong guesses on three boxes, `rotate` took 64 s, and without the fix it had not returned after 240. That is one run each.
 We did not raise the limit: a full lane has 1.8 million charges, and every box's vault thread would sort and write them in the same entry.
 
 A rotation that lasts two days, for any reason, now raises the alert `RotationStalled`.
