@@ -45,3 +45,16 @@ A field of the charter would have done too, but would have changed every fleet's
 a site rebuilt, and 289 while it was merely away, and traffic between sites rose only from 14 to 26 MB a second. **Our estimate of the time was wrong.** We gave the
 workload 450 s for the rebuild, and after 500 it had three quarters of the ledger, all of them placeholders, at about 12 MB a second a box. So the run says little about the pace. We did not find out what held it back, or how much the second site's
 restart cost it. The next run needs a longer last phase.
+
+## Four lenders for each log
+
+On 15 separate machines at peak, a wiped site of three took 233 s for 19.4 GB, which is 83 MB/s a box. Its last two logs ran alone at 23 MB/s each, with the CPU idle. Each came from one lender, over one link of 80 ms. A lender with clients allows a log 25 MB/s, and an asker moves on only when it is refused, which a link that slow seldom brings about.
+
+Now a log's partitions are asked of four distant boxes in turn. With 7.1 GB a box, at peak, and **one run each**:
+
+| | the three boxes were seated after | MB/s, by the last | p99 in the first 20 s | in the next 30 s |
+|---|---|---|---|---|
+| one lender | 76, 60, 76 s | 94 | 385 ms | 375 ms |
+| four | 55, 48, 55 s | 130 | 387 ms | 549 ms |
+
+The 549 may be a cost of this. But a machine was starved by its host, and both runs had over 420 ms at other times. **The target of 200 is still missed.** In mid-flow the rate was 155 to 215, and the receivers' store threads took 1 to 1.4 of their two cores. No segment is fetched until the chain has come, and a finished log's share of the rate goes unused.
