@@ -124,7 +124,7 @@ impl Relay {
             fed.extend(
                 neighbours
                     .into_iter()
-                    .take((self.site.len() / 2).max(2))
+                    .take(self.site.len() / 2)
                     .chain([&self.me]),
             );
             (self.round_due, self.awaited) = (None, fed.clone());
