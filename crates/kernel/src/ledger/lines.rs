@@ -7,7 +7,8 @@
 //! Resets may come faster than they settle. Those with one key, pepper and cost share a turn, and most of them
 //! need never be stored.
 //!
-//! No ruling depends on a line, and none is saved. A box only holds its own callers back by it, and not for long.
+//! No ruling depends on a line, and none is saved. By it a box holds its own callers back, and not for long, or tells
+//! such a reset `changed`: see "Rival writes" in `docs/proofs.md`.
 //! So a line that is lost, full or out of step with other boxes' makes a race, and the lanes and step 1 decide that.
 
 use std::collections::{BTreeMap, VecDeque};
