@@ -10,15 +10,17 @@ const TYPING: Duration = ms(3000);
 
 /// A prepared phone 70 ms from a site whose commits take so long.
 fn phone(commit: Duration) -> World {
+    let (nearest, farthest) = (commit, commit * 2);
+    phone_told(Pace { nearest, farthest }, commit)
+}
+
+fn phone_told(pace: Pace, commit: Duration) -> World {
     let link = Link {
         round_trip_ms: 70..=70,
         ..NONE
     };
     let mut world = World::new(1, link, at_home());
-    world.vault.pace = Pace {
-        nearest: commit,
-        farthest: commit * 2,
-    };
+    world.vault.pace = pace;
     world.conduct = Box::new(move |vault, call| {
         let (takes, reply) = vault.serve(call);
         vec![(
@@ -41,6 +43,13 @@ fn a_right_password_goes_to_one_site_however_far_that_is_from_the_others() {
         assert_eq!(world.wait_for_key(), ms(70 + commit + 15));
         assert_eq!(world.seen.finishes_at.len(), 1, "{commit} ms");
     }
+}
+
+#[test]
+fn a_busy_box_gets_half_a_second_before_its_call_goes_to_a_second_site() {
+    let mut world = phone_told(Pace::SLOWEST, ms(440));
+    world.wait_for_key();
+    assert_eq!(world.seen.finishes_at.len(), 1);
 }
 
 #[test]
