@@ -158,17 +158,6 @@ impl Ledger {
         *horizon = std::array::from_fn(|log| horizon[log].max(seen[log]));
     }
 
-    /// Brings an entry's rows into the processor's cache. In so short a loop the misses overlap.
-    pub(crate) fn warm<'a>(&self, commands: impl Iterator<Item = &'a Committed<Command>>) {
-        for command in commands {
-            if let Some(attempt) = command.attempt() {
-                std::hint::black_box(self.lanes.get(attempt.account));
-            } else if let Some((account, _)) = command.needs_head() {
-                std::hint::black_box(self.store.head(crate::segments::Key::of(account)));
-            }
-        }
-    }
-
     /// The only way in for a command. It takes the next of its batch's `heads`, if it needs one.
     pub(crate) fn rule_on<'a>(
         &mut self,

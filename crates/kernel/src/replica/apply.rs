@@ -77,7 +77,6 @@ impl Replica {
             if self.stopped_before.is_some() {
                 break;
             }
-            (self.ledger).warm(batches.iter().flat_map(|batch| &batch.commands));
             self.ledger.begin_entry(at);
             for Batch {
                 origin,
