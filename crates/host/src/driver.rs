@@ -117,18 +117,11 @@ impl Driver {
             inputs.extend(std::iter::from_fn(|| self.inputs.try_recv().ok()).take(VAULT_QUEUE));
             requests
                 .extend(std::iter::from_fn(|| self.requests.try_recv().ok()).take(ROUNDS_QUEUE));
-            let has_news = !inputs.is_empty();
             inputs.drain(..).for_each(|input| self.take(input));
             self.tell_of_stall();
             requests.drain(..).for_each(|it| self.take_request(it));
-            let is_full =
-                has_news || is_due || set_for.is_none_or(|at| at <= self.engine.vault.now());
-            let effects = if is_full {
-                self.admission.note_pressure(&self.engine);
-                self.engine.poll()
-            } else {
-                self.engine.poll_requests()
-            };
+            self.admission.note_pressure(&self.engine);
+            let effects = self.engine.poll();
             if let Some(format) = self.engine.vault.format() {
                 marker.raise(format)?;
             }
@@ -142,9 +135,7 @@ impl Driver {
             {
                 reply.send(()).ok();
             }
-            if is_full {
-                self.member.follow(&self.engine.vault);
-            }
+            self.member.follow(&self.engine.vault);
             let wake_at = self.engine.wake_at();
             let wait = wake_at.saturating_sub(self.engine.vault.now());
             is_due = wait.is_zero();

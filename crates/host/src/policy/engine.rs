@@ -87,11 +87,6 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
         self.policy().take_effects()
     }
 
-    pub fn poll_requests(&mut self) -> Vec<Effect> {
-        self.vault.poll_requests();
-        self.policy().take_effects()
-    }
-
     pub fn wake_at(&self) -> Duration {
         let relay = self.vault.host().borrow().relay.wake_at();
         let relay = relay.filter(|_| !self.vault.has_halted());

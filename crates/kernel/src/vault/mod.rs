@@ -254,13 +254,6 @@ impl<H: Host> Vault<H> {
         }
     }
 
-    /// It does for a poll, before `wake_at`, if nothing but requests has come since the last.
-    pub fn poll_requests(&mut self) {
-        if self.halted.is_none() && self.logs.iter().all(Replica::is_usable) {
-            (self.requests).poll(&mut self.cx, &mut self.logs, Default::default());
-        }
-    }
-
     pub fn host(&self) -> &H {
         &self.cx.host
     }
