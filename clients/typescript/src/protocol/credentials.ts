@@ -36,5 +36,11 @@ export function parseCredentials(word: string, owner: Owner): Credentials | Deni
   }
   const bytes = fromBase64Url(pass);
   const pepper = bytes.length > 48 ? new Pepper(bytes.slice(48), owner) : undefined;
-  return { pass: bytes.slice(0, 16), passKey: bytes.slice(16, 48), pepper, token, scope: words };
+  return {
+    pass: bytes.slice(0, 16),
+    passKey: bytes.slice(16, 48),
+    pepper,
+    token,
+    ...(words && { scope: words }),
+  };
 }
