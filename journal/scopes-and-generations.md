@@ -15,7 +15,11 @@ A budget ten times as large would let an insider destroy ten times as many keys 
 
 `batch --resume` takes only deletions and statuses. A try that is made again by a new process could cost a second guess.
 
-**A million deletions have not been run to the end.** One run, with the Python example making the credentials, was stopped after 685,756.
+**A million deletions took 16 minutes,** at 1,035 a second, with `batch --dir` on a filled fleet of 1.1 million accounts. Three boxes 80 ms apart, their gateways, the job and 0.2% of peak's load were debug builds, and shared three cores with simulations.
+The job was killed after 33,629, and resumed. 355 ended `refused` or `unknown`, and a third run made those in 5 s. A sample of 2,000 was `active` before, and one of 20,000 `locked` after.
+The load's 111,037 calls showed no violation. The cores were full, so its p99 was 2.8 s, and 11 calls failed. That shows that the job completes, and says nothing of waits beside peak.
+
+An earlier run, with the Python example making the credentials, was stopped after 685,756.
 Five boxes 80 ms apart, their gateways, the job and 2% of peak's load shared three cores of an overloaded machine. The job was killed after 30,339, resumed, and made 930 a second.
 Six ended `refused` or `unknown`, while another benchmark ran on those cores, and were left for the next run. The load was stopped too, so there is no report of its waits.
 
