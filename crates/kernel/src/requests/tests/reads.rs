@@ -80,3 +80,19 @@ fn the_read_of_a_request_that_waits_never_gets_as_old_as_the_window() {
         bench.requests.tick(&mut bench.cx, &mut bench.logs);
     }
 }
+
+#[test]
+fn a_tickets_head_that_is_old_when_it_comes_outlasts_the_wait_for_its_commit() {
+    let mut bench = Bench::enrolled();
+    let finish = bench.under_a_ticket(trying(RIGHT)).unwrap();
+    bench.serve(trying(1));
+    for _ in 0..crate::store::Sizes::of(&bench.cx.charter).window {
+        bench.logs[HOME].ledger.begin_next_entry();
+        bench.logs[HOME].ledger.end_entry();
+    }
+    bench.tick();
+    assert!(bench.send(finish).is_none() && bench.tick().is_none());
+    let home = &bench.logs[HOME].ledger;
+    assert!(!home.is_ageing(&bench.requests.open[&bench.last_id].request.stored));
+    assert_eq!(bench.commit(HOME).and_then(guesses_left), Some(9));
+}
