@@ -57,8 +57,8 @@ def as_they_took_effect(calls: list[Line], events: list[Line]) -> list[str]:
         at, left = len(kinds), event.get("guesses_left", 0)
         tries = [call for call in calls if call["op"] in TRIES and (call["result"] in DOUBT or (call["result"], call.get("guesses_left")) == ("wrong", left))]
         while event["event"] in ("wrong", "locked") and at and kinds[at - 1] in ("erased", "deleted"):
-            writes = [call for call in calls if call["op"] in CAUSES[kinds[at - 1]]]
-            if not any(write["start"] < end(each) and each["start"] < end(write) for write in writes for each in tries):
+            writes = [call for call in calls if call["op"] in CAUSES[kinds[at - 1]] and call["result"] in DOUBT | {"locked", kinds[at - 1]}]
+            if not any(write["start"] < end(each) and each["start"] < end(write) for write in writes for each in tries if each is not write):
                 break
             at -= 1
         kinds[at:] = ["locked"] if event["event"] == "locked" else [event["event"], *kinds[at:]]  # a lock overtakes that write
