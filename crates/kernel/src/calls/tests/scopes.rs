@@ -1,5 +1,7 @@
 //! A token's scope, against a client that sends whatever it likes under whichever ticket it can get.
 
+use hushvault_protocol::fleet::RootKey;
+use hushvault_protocol::moving::{Destination, Move, Predecessor};
 use hushvault_protocol::scope::Scope;
 
 use super::*;
@@ -107,6 +109,35 @@ fn each_scope_lets_exactly_its_own_operations_reach_the_vault() {
             .unwrap();
         assert_eq!(scene.possible_within(scope), words);
         assert!(scene.allows(&scene.opening_within(scope, Purpose::Status)));
+    }
+}
+
+/// The libraries deny these unsent, so their cases never ask a box.
+#[test]
+fn a_record_is_parked_or_leaves_only_within_its_scope() {
+    let scene = Scene::new();
+    let park = Move::Park {
+        id: EnrollmentId([1; _]),
+        from: Predecessor {
+            fleet: scene.keys.fleet(),
+            root: RootKey([1; _]),
+        },
+        version: 1,
+        record: scene.record(RIGHT),
+    };
+    let leave = Move::Leave {
+        version: 1,
+        to: Destination([1; _]),
+        secret: Some(ResetSecret::new([1; _])),
+    };
+    for (word, allowed) in [("enroll", [true, false]), ("move", [false, true])] {
+        let scope = format!("recover change erase reset delete {word}");
+        let open = scene.opening_within(scope.parse().unwrap(), Purpose::Move);
+        let Answer::Ticket(ticket) = answer(&open, scene.deliver(&open.bytes)) else {
+            panic!("there is no ticket")
+        };
+        let seal = |step: &Move| ticket.seal(&Finish::Move(ana(), step.clone()), rand::random());
+        assert_eq!([&park, &leave].map(|it| scene.allows(&seal(it))), allowed);
     }
 }
 
