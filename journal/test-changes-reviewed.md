@@ -267,7 +267,7 @@ At `b19d7751`, on 24 cores. An independent review read the changes. The first tw
 - `a_read_follows_a_name_to_its_new_file_and_leaves_none_open` counted the folder itself, which a later change holds open on purpose. It still allows no file.
 - `verification/released/make.py` killed a box of 0.1.0 after it had reported its tables saved, and, by reading, before it had written the file that names them. It now waits for that file.
 - `the_scrub_repairs_pages_that_nobody_has_asked_for` found its damaged file gone, on TPMs. The box had logged the damage; we infer that another segment replaced the file. The test now demands that log line, and a peer's very bytes in the file or its successor.
-  **That is undone, and the set-up was wrong.** The damaged rows were still in memory, so the box merged them again, into two files of other names, while it also asked for the page. Either may win, and both are right. We first guessed that it rewrote the same name; with that demand the test failed one run of two. It now damages a filled fleet, whose rows were never in memory, and demands the sound bytes in that very file. This has had no second reader.
+  **That is undone, and the set-up was wrong.** The damaged rows were still in memory, so the box merged them again, into two files of other names, while it also asked for the page. Either may win, and both are right. We first guessed that it rewrote the same name; with that demand the test failed one run of two. It now damages a filled fleet, whose rows were never in memory, and demands the sound bytes in that very file. [A second reader](#the-last-days-changes) agrees.
 
 `one_restart_does_not_void_an_order_for_a_vault_that_is_half_open` failed in that run too. Only three boxes had the named copies, and one of them was restarted 0.3 s later, before the other two had votes. So the four logs could not come to rest, and the order was never submitted. The test now lets them settle before the restart as well.
 
@@ -301,7 +301,7 @@ To check them, a scratch build let half of all first ballots fail, foundings too
 
 ## Four narrowed tests, taken up again
 
-Nobody but their author has read these changes, or those to the eras.
+The next section reviews these changes, and those to the eras.
 
 | narrowing | outcome |
 |---|---|
@@ -311,3 +311,34 @@ Nobody but their author has read these changes, or those to the eras.
 | Any seed is excused a second signing. | **Narrowed** to a hostile host, a tampered disk, or a box's objection. |
 
 `metrics_show_the_distances…` was wrong: its counts hold only if no leader moves. It now repeats its round, ten times at most, if a leader or term has changed. Its assertions are the same, and none that fails is retried.
+
+## The last day's changes
+
+An independent review read every change to a test or a check from `7515550a` to `d4ee4d52`. Its own edits only add demands, and have had no second reader.
+
+| change | as strict? | done about it |
+|---|---|---|
+| The scrub's test, on a filled fleet | **Restored, and stricter:** the same file must get its own bytes back, and the box must log the damage. It passed twice at a load of over 70, and failed when the scrub rested for hours between passes. | Nothing. No test now has only the scrub find damage to rows that are still in memory. |
+| The half-open vault, the abandoned fork on TPMs, and the check of torn writes | Restored, by reading. | Nothing. |
+| No permit beside cloned chips | The old set-up was wrong, and the new test shows why. | Nothing. |
+| A second signing | Stricter. A tampered disk excuses it even if another box showed the copy. | Nothing. |
+| Eras are read, and not written out | Yes. Each must still stay, rise or be named. Only the simulator now notices a wasted era. The two loops repeat a set-up, and no assertion. | Nothing. |
+| `metrics_show_the_distances…` | Yes. Leaders and terms decide whether a round is repeated, and its counts never do. | Nothing. |
+| Three expected failures now pass: a start's jump, a cut site's word, and a parked copy's eviction | Stricter. A name that moves on no longer evicts a copy, and a test demands that. | Nothing. |
+| A planted bug's seeds stop at the first that catches it | Yes. That seed must pass without the bug, and a panic still does not count. Bugs on TPMs may take five times as many seeds. | Nothing. |
+| `.ci/run` has four stages of slow tests | Yes. Their lists add up to the same 272 names, and no `--skip` matches one. | Nothing. |
+| [The audit's](check-of-promises.md) order of events | **No.** The document was changed to fit the boxes, so this is a weaker promise, and not a mended test. Counts, and missing or invented events, are held as before. But the excuse was wider than it said: an erasure with a typo counted as the write that it raced, so its `wrong` could follow any later `erased`. | The write must be another call, and one that may have taken effect. A made-up record passed before, and now fails. No audit was run again. |
+| The audit's typo under the scope `recover` | Restored. But the libraries now deny a change or a move unsent, so **no test asked a box** to park a record, or let one leave, outside its scope. | `a_record_is_parked_or_leaves_only_within_its_scope`. |
+
+### What it tried on the code of that day
+
+It found nothing that loses a key, changes a count, or depends on a password before the commit. No promise has come to rest on a host, a disk or a gateway.
+
+- **`reloaded-*`.** A real box that had reloaded all five logs was restarted eleven times. Those files were removed, forged with the largest index or with no number, 64 GB long, or 2,000 in number. They lay on an old disk, or beside a peer's blocks, or the journal and segments were gone. It was seated and had given right answers within 3 s each time. A fleet also reopened on older copies with forged ones on every disk. A full disk was only read: that write waits like any other.
+- **The slowest pace.** With every box telling it, 0.1.0's client passed the test of the upgrade. But it slows a call whose busy site fails under it. In virtual time, the worst of 100 moments went from 388 to 698 ms by datagram, and from 1,057 to 1,997 ms by HTTPS alone.
+- **A site with no power** costs a phone that has only HTTPS up to 2,520 ms, at any pace. The test's bound of 1,060 covers dead, paused and cut sites, and not that.
+- **A lost majority** was told within 2 s in 34 of 36 settings. With two sites left, by HTTPS on a 300 ms link, it took 2.6 s at either pace. The app had heard a lesser reason at 1.5 s.
+- **The two clients differ,** by reading. Rust ranks `no_majority` above `overload`, and TypeScript below. So there, a call that has once heard `overload` reports that to its end, even if the majority is then lost. Swapping them is not enough, since TypeScript's witnesses ignore how long a site has told the call to wait.
+- **Admission's clock** now wraps after three days, and an account's name outlives that. By reading, a count that nothing has overwritten comes back for five minutes. That only lowers a rank, at a box so quiet that it has no queue.
+- **A wrong guess of ours:** that a ticket's old head could lapse before `renew_reads` next looks. It is renewed as its request begins to wait, and a test now says so.
+- **Only read:** the first block's expiry, hurried ageing, parked keys, rests, `LISTENING_TICKS`, the scouting probe and the canvass.
