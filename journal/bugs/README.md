@@ -18,6 +18,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A snapshot took the place of a box's own journal](snapshot-displaces-journal.md)
 - [A box dropped the record of an entry that it acknowledged while a snapshot waited](acknowledged-while-a-snapshot-waits.md)
 - [One box's damaged record replaced the good copies, in the upgrade](missing-record-spreads.md)
+- [After the upgrade, a log's takeover could be too large to commit](takeover-too-large.md)
 - [A record of an abandoned fork could fill in for a missing one](two-forks-share-an-era.md)
 - [Segments piled up beneath a record that no box had](segments-beneath-a-missing-record.md)
 - [Repeated reopenings kept the last partitions from being cut](reopenings-starve-partitions.md)

@@ -232,7 +232,7 @@ pub(crate) const LINGER_TICKS: u32 = LONGEST_TRIP_TICKS;
 
 /// The most bytes in a frame between boxes.
 pub const MAX_FRAME: usize = 4 << 20;
-/// The most in one entry. Small entries let heartbeats and other logs share a link.
+/// The most in one entry, but for a takeover. Small entries let heartbeats and other logs share a link.
 pub(crate) const ENTRY_BYTES: usize = 256 << 10;
 /// Batches that wait at a leader for an entry. More are dropped, and their boxes send them again.
 pub(crate) const MAX_INBOX_BYTES: usize = 8 << 20;
@@ -332,7 +332,7 @@ const _: () = {
         usual.tick.as_millis() * OUTCOME_TICKS as u128 <= LONGEST_WAIT_WHEN_LEAVING.as_millis()
     );
 
-    // A leader drops a batch that is larger than an entry, however often it is sent.
+    // A proposer's batch fits in an entry.
     assert!(MAX_BATCH_BYTES + 1024 <= ENTRY_BYTES);
     assert!(MAX_ENROLLMENTS * (COMMAND_BYTES + HEAD_BYTES) <= MAX_BATCH_BYTES);
     assert!(MAX_KEPT_ROWS * 40 <= MAX_BATCH_BYTES);
