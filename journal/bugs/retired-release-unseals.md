@@ -15,8 +15,10 @@ and a fleet that was down for longer would lose every key. A chip that has lost 
 
 **Test.** `a_release_runs_only_between_its_approval_and_its_retirement` has the report. `a_box_that_was_off_while_its_release_was_retired_is_named_and_unseals_nothing` is expected to fail, at its last line.
 
-**What [epoch keys](../epoch-keys.md) leave of it.** Retiring a release begins an epoch, and no box gives its key to a TPM that has not signed that it has dropped the release. So the retired release gets the seed, that chip's identity and the earlier epochs, and opens no later disk (`that_box_gets_no_later_epochs_key_until_its_tpm_has_dropped_the_release`).
+**What [epoch keys](../epoch-keys.md) leave of it.** Retiring a release begins an epoch, and no box gives its key to a TPM that has not signed that it has dropped the release. So the retired release gets the seed, that chip's identity and the earlier epochs, and opens no copy of a later disk (`that_box_gets_no_later_epochs_key_until_its_tpm_has_dropped_the_release`).
 With the identity its exploiter can ask for later keys as that seat, so a seat that `submit` goes on naming needs a new chip. With the seed he can read recorded calls, and speak as a box. Only a new fleet ends that.
+
+**With the seed and any seated box's disk or peer port, he gets later epochs' keys too.** Files of epoch 0 always open, so he can forge a ledger that approves his own release, and that box's TPM then seals its root to it. A frame from a peer does the same. [An independent review](../new-trust-reviewed.md) found that by reading, and no test shows it.
 
 **A fix for the seed may exist, so this stays open.** An independent review suggested that each TPM hold only a share of the secrets, dealt anew at each retirement, and that a box get the rest from attested peers at each start. We thought that through, and built nothing.
 
