@@ -1,13 +1,15 @@
+# shellcheck shell=sh
 # What the checks of the libraries share. They source it from the top of the repository.
 
 # Compilers are large, so they are kept from one checkout to the next. Nothing is installed on the machine.
+# shellcheck disable=SC2034 # The scripts that source this use it.
 cache=${XDG_CACHE_HOME:-$HOME/.cache}/hushvault
 target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 
 # once FOLDER COMMAND...: fills the folder by running the command in it, unless an earlier run got to the end.
 once() (
     mkdir -p "$1"
-    cd "$1"
+    cd "$1" || exit
     shift
     exec 9<.
     flock 9
@@ -21,7 +23,7 @@ once() (
 unpack() {
     apt-get --simulate install "$@" >/dev/null 2>&1 || apt-get update
     missing=$(apt-get --simulate --no-install-recommends install "$@" | awk '/^Inst/ { print $2 }')
-    fetch() { apt-get download $(printf '%s\n' "$@" $missing | sort -u); }
+    fetch() { printf '%s\n' "$@" "$missing" | sort -u | xargs apt-get download; }
     fetch "$@" || { apt-get update && fetch "$@"; }
     for package in *.deb; do dpkg -x "$package" .; done
     rm ./*.deb

@@ -16,17 +16,17 @@ PARTS = {
 WIDTH, LEFT, LONGEST, ROW = 800, 150, 580, 20
 
 
-def parse(line):
+def parse(line: str) -> tuple[str, list[tuple[str, int]]]:
     name, _, parts = line.partition("=")
     return name.strip(), [(part, int(ms)) for part, ms in map(str.split, parts.split("+"))] if parts else []
 
 
-def title(text):
+def title(text: str) -> str:
     bold, _, note = text.partition("|")
     return f'<text x="10" y="14"><tspan font-weight="bold">{escape(bold)}</tspan><tspan fill="#555">{escape(note)}</tspan></text>'
 
 
-def bar(name, parts, scale):
+def bar(name: str, parts: list[tuple[str, int]], scale: float) -> str:
     drawn, total = f'<text x="{LEFT - 8}" y="12" text-anchor="end">{escape(name)}</text>', 0
     for part, ms in parts:
         drawn += f'<rect x="{LEFT + total * scale:.1f}" width="{ms * scale:.1f}" height="15" fill="{PARTS[part][0]}"/>'
@@ -34,7 +34,7 @@ def bar(name, parts, scale):
     return drawn + f'<text x="{LEFT + total * scale + 6:.0f}" y="12">{total:,} ms</text>'
 
 
-def legend():
+def legend() -> str:
     drawn, x = "", 10
     for colour, words in PARTS.values():
         drawn += f'<rect x="{x}" y="6" width="10" height="10" fill="{colour}"/><text x="{x + 14}" y="15">{words}</text>'
@@ -42,7 +42,7 @@ def legend():
     return drawn
 
 
-def main():
+def main() -> None:
     lines = [parse(line) for line in sys.stdin if line.strip()]
     scale = LONGEST / max(sum(ms for _, ms in parts) for _, parts in lines)
     rows = [bar(name, parts, scale) if parts else title(name) for name, parts in lines] + [legend()]

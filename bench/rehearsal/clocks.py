@@ -10,13 +10,13 @@ DAY_MS = 86_400_000
 PROBES = 8
 
 
-def spread_ms(hosts):
+def spread_ms(hosts: list[str]) -> int:
     with ThreadPoolExecutor(len(hosts)) as pool:
         offsets = list(pool.map(offset_ms, hosts))
     return round(max(offsets) - min(offsets)) + 1
 
 
-def offset_ms(host):
+def offset_ms(host: str) -> float:
     """Believes the quickest probe, and takes its way out to be as long as its way back."""
     with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_ICMP) as line:
         line.connect((host, 0))
@@ -27,7 +27,7 @@ def offset_ms(host):
     return min(probes)[1]
 
 
-def probe(line, number):
+def probe(line: socket.socket, number: int) -> tuple[float, float] | None:
     checksum = ~((REQUEST << 8) + number) & 0xFFFF
     sent = time.time() * 1000
     line.send(struct.pack("!BxHxxH12x", REQUEST, checksum, number))

@@ -6,12 +6,67 @@ import shutil
 import subprocess
 import threading
 import time
-from collections import Counter, namedtuple
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
+from typing import NamedTuple, NotRequired, TypedDict
 
-Member = namedtuple("Member", "role number site host")
-Fault = namedtuple("Fault", "number kind target islands start_s end_s fields")
-Cut = namedtuple("Cut", "number hosts start_s end_s")
+# The hosts in each role.
+Site = dict[str, list[str]]
+Span = tuple[float, float]
+# A fault's number, and when it truly began and ended on one machine.
+Timing = tuple[int, float, float]
+
+
+class Fields(TypedDict):
+    """A fault as the workload's file has it."""
+
+    kind: str
+    target: str
+    seconds: float
+    at: NotRequired[float]
+    ahead_s: NotRequired[float]
+    sync_ms: NotRequired[float]
+    delay_ms: NotRequired[float]
+    loss_percent: NotRequired[float]
+
+
+class Phase(TypedDict):
+    name: str
+    seconds: int
+    fault: NotRequired[list[Fields]]
+
+
+class Workload(TypedDict):
+    seed: int
+    accounts: int
+    phase: list[Phase]
+    soak: NotRequired[bool]
+
+
+class Member(NamedTuple):
+    role: str
+    number: int
+    site: int
+    host: str
+
+
+class Fault(NamedTuple):
+    number: int
+    kind: str
+    target: str
+    islands: list[list[Member]]
+    start_s: float
+    end_s: float
+    fields: Fields
+
+
+class Cut(NamedTuple):
+    number: int
+    hosts: set[str]
+    start_s: float
+    end_s: float
+
 
 KILLS = ("kill", "restore", "wipe", "power_cut")
 # Whether each stops a packet, by whether its sender and its receiver are on the island.
@@ -23,16 +78,17 @@ OUTAGE_MARGIN_S = 1
 IP = shutil.which("ip") or shutil.which("ip", path="/usr/sbin:/sbin")
 
 
-def members_of(sites):
+def members_of(sites: list[Site]) -> Iterator[Member]:
     """The boxes and then the gateways, numbered as in the fleet's folder."""
     for role in ("boxes", "gateways"):
         placed = [(index, host) for index, site in enumerate(sites) for host in site[role]]
         yield from (Member(role, number, *place) for number, place in enumerate(placed))
 
 
-def script(workload, members):
+def script(workload: Workload, members: list[Member]) -> list[Fault]:
     """Every fault, timed on the run's clock, with the islands that it hits."""
-    dice, phase_start, planned = random.Random(workload["seed"]), 0, []
+    dice, phase_start = random.Random(workload["seed"]), 0
+    planned: list[Fault] = []
     run_s = sum(phase["seconds"] for phase in workload["phase"])
     for phase in workload["phase"]:
         for fault in phase.get("fault", []):
@@ -46,11 +102,11 @@ def script(workload, members):
     return planned
 
 
-def hit_by(fault):
+def hit_by(fault: Fault) -> list[Member]:
     return [member for island in fault.islands for member in island]
 
 
-def plan(me, members, planned):
+def plan(me: Member, members: list[Member], planned: list[Fault]) -> tuple[list[Fault], list[Cut]]:
     """What befalls this member's process, and the hosts that it cannot reach and when."""
     faults, cuts = [], []
     for fault in planned:
@@ -67,12 +123,12 @@ def plan(me, members, planned):
     return faults, cuts
 
 
-def closes_the_vault(fault, members):
-    boxes = lambda among: sum(member.role == "boxes" for member in among)
+def closes_the_vault(fault: Fault, members: list[Member]) -> bool:
+    boxes: Callable[[list[Member]], int] = lambda among: sum(member.role == "boxes" for member in among)
     return fault.kind in KILLS and 2 * boxes(hit_by(fault)) >= boxes(members)
 
 
-def marks(planned, times, start):
+def marks(planned: list[Fault], times: list[Timing], start: float) -> Iterator[dict[str, object]]:
     """As report.json has them. A fault lasts from the first machine's beginning it to the last one's ending it."""
     for fault in planned:
         spans = [(began - start, ended - start) for number, began, ended in times if number == fault.number]
@@ -81,12 +137,12 @@ def marks(planned, times, start):
         yield {"kind": fault.kind, "target": fault.target, "members": members, "start_s": min(moments), "end_s": max(moments)}
 
 
-def left_to_operator(workload, can_cut):
+def left_to_operator(workload: Workload, can_cut: bool) -> list[Fields]:
     faults = [fault for phase in workload["phase"] for fault in phase.get("fault", [])]
     return [it for it in faults if it["target"].startswith("leaders") or (it["kind"] in CUTS and not can_cut)]
 
 
-def targets(target, members, dice):
+def targets(target: str, members: list[Member], dice: random.Random) -> list[list[Member]]:
     """In groups, whose members still reach one another in a cut. No machine knows who the `leaders` are."""
     aim, _, count = target.partition(":")
     boxes = [member for member in members if member.role == "boxes"]
@@ -100,17 +156,17 @@ def targets(target, members, dice):
     return []
 
 
-def in_turn(hit, members):
+def in_turn(hit: list[Member], members: list[Member]) -> list[Member]:
     """A site's boxes, and its gateways, are as far apart as they can be."""
 
-    def progress(member):
+    def progress(member: Member) -> tuple[int, Member]:
         like = [other for other in members if (other.role, other.site) == (member.role, member.site)]
         return (2 * like.index(member) + 1) * 1000 // len(like), member
 
     return sorted(hit, key=progress)
 
 
-def outages(absences):
+def outages(absences: list[list[Span]]) -> Iterator[dict[str, object]]:
     """From the spans in which each box was dead or frozen, the history's lines for those without a majority."""
     changes = [change for spans in absences for start, end in spans for change in ((start, -1), (end, 1))]
     present, since = len(absences), None
@@ -125,30 +181,33 @@ def outages(absences):
             since = None
 
 
-def sleep_until(unix_s):
+def sleep_until(unix_s: float) -> None:
     time.sleep(max(0, unix_s - time.time()))
 
 
-def can_cut():
+def can_cut() -> bool:
     """Tries it on an address that is kept for documentation."""
     return bool(IP) and route("replace", ["192.0.2.1"]) and route("del", ["192.0.2.1"])
 
 
-def route(verb, addresses):
+def route(verb: str, addresses: Iterable[str]) -> bool:
+    assert IP
     commands = "".join(f"route {verb} blackhole {address}/32\n" for address in addresses)
-    done = subprocess.run([IP, "-force", "-batch", "-"], input=commands, text=True, capture_output=True, timeout=10)
+    done = subprocess.run([IP, "-force", "-batch", "-"], input=commands, text=True, capture_output=True, timeout=10, check=False)
     return done.returncode == 0
 
 
 @contextmanager
-def cutting(cuts, start, addresses, times):
+def cutting(cuts: list[Cut], start: float, addresses: dict[str, str], times: list[Timing]) -> Iterator[None]:
     """The machines on both sides drop what they would send across. No route outlives this.
 
     Adds to `times` when each cut began and ended."""
     changes = [(at, step, cut) for cut in cuts for at, step in ((cut.start_s, 1), (cut.end_s, -1))]
-    over, depth, failed, began = threading.Event(), Counter(), [], {}
+    over, failed = threading.Event(), []
+    depth: Counter[str] = Counter()
+    began: dict[int, float] = {}
 
-    def play():
+    def play() -> None:
         for at, step, (number, hosts, *_) in sorted(changes, key=lambda change: (change[0], -change[1])):
             if over.wait(max(0, start + at - time.time())):
                 return

@@ -7,10 +7,21 @@ import re
 import statistics
 import threading
 import time
+from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from http.client import HTTPException
 from pathlib import Path
 from urllib.request import urlopen
+
+from faults import Phase
+from server import Server
+
+# A total's name, and its source if there may be several.
+Key = tuple[str] | tuple[str, str | int]
+# Each figure's value, by second.
+Series = dict[str, dict[int, float]]
+# By group, and then by host.
+Machines = dict[str, dict[str, Series]]
 
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
@@ -27,19 +38,19 @@ LONGEST_STALL = "longest stall, ms"
 
 
 @contextmanager
-def recording(path, start, seconds, server=None):
+def recording(path: Path, start: int, seconds: int, server: Server | None = None) -> Iterator[None]:
     thread = threading.Thread(target=record, args=(path, start, seconds, server), daemon=True)
     thread.start()
     yield
     thread.join()
 
 
-def record(path, start, seconds, server):
+def record(path: Path, start: int, seconds: int, server: Server | None) -> None:
     before = None
     with path.open("a", buffering=1) as file:
         for end in range(max(0, int(time.time()) + 1 - start), seconds + 1):
             stall_s = nap_until(start + end)
-            metrics = server and metrics_of(server)
+            metrics = metrics_of(server) if server else ""
             now = dict([*machine(), *processes(), *(of_server(server, metrics) if server else [])])
             if before:
                 figures = {**gains(before, now), LONGEST_STALL: round(stall_s * 1000, 1), **(dict(held(server, metrics)) if server else {})}
@@ -47,25 +58,25 @@ def record(path, start, seconds, server):
             before = now
 
 
-def nap_until(unix_s):
+def nap_until(unix_s: float) -> float:
     """Returns the longest that a short sleep overran, which shows a machine that froze or had no core free."""
-    longest = 0
+    longest: float = 0
     while (began := time.time()) < unix_s:
         time.sleep(NAP_S)
         longest = max(longest, time.time() - began - NAP_S)
     return longest
 
 
-def gains(before, now):
+def gains(before: dict[Key, float], now: dict[Key, float]) -> dict[str, float]:
     """Totals are keyed by name and source, and the sources of one name add up."""
-    sums = {}
+    sums: dict[str, float] = {}
     for key, total in now.items():
         if (gain := total - before.get(key, total)) > 0:
             sums[key[0]] = round(sums.get(key[0], 0) + gain, 4)
     return sums
 
 
-def machine():
+def machine() -> Iterator[tuple[Key, float]]:
     for state, ticks in zip(CPU_STATES, Path("/proc/stat").read_text().split()[1:]):
         yield (f"cores: {state}",), int(ticks) / TICKS_PER_S
     snmp = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
@@ -77,7 +88,7 @@ def machine():
             yield (f"{device.parent.name}: {count}",), int((device / count).read_text())
 
 
-def processes():
+def processes() -> Iterator[tuple[Key, float]]:
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
             name, _, rest = (process / "stat").read_text().partition("(")[2].rpartition(")")
@@ -85,7 +96,7 @@ def processes():
             yield (f"cores in {name.partition('/')[0]}", process.name), ticks / TICKS_PER_S
 
 
-def of_server(server, metrics):
+def of_server(server: Server, metrics: str) -> Iterator[tuple[Key, float]]:
     pid = server.process.pid
     with suppress(OSError):
         for thread in Path(f"/proc/{pid}/task").iterdir():
@@ -100,13 +111,14 @@ def of_server(server, metrics):
         yield (name, pid), float(total)
 
 
-def metrics_of(server):
+def metrics_of(server: Server) -> str:
     with suppress(OSError, HTTPException), urlopen(f"{server.admin_url()}/metrics", timeout=0.5) as answer:
-        return answer.read().decode()
+        page: bytes = answer.read()
+        return page.decode()
     return ""
 
 
-def held(server, metrics):
+def held(server: Server, metrics: str) -> Iterator[tuple[str, float]]:
     yield "logs led", LOG_LEADERS.findall(metrics).count(server.folder.name)
     for name in GAUGES:
         yield name, sum(map(float, re.findall(rf"^hushvault_{name}(?:{{.*}})? (\S+)", metrics, re.MULTILINE)))
@@ -116,41 +128,43 @@ def held(server, metrics):
         yield "open files", len(os.listdir(process / "fd"))
 
 
-def load(path):
-    """Each figure's value, by second."""
-    series = {}
+def load(path: Path) -> Series:
+    series: Series = {}
     for line in map(json.loads, path.read_text().splitlines()):
         for name, value in line["figures"].items():
             series.setdefault(name, {})[line["second"]] = value
     return series
 
 
-def save(folder, machines, slack_ms):
+def save(folder: Path, machines: Machines, slack_ms: int) -> None:
     text = json.dumps({"clock_slack_ms": slack_ms, **machines})
     (folder / "machines.json.gz").write_bytes(gzip.compress(text.encode(), compresslevel=3))
     tables = (table(group, by_host.values()) for group, by_host in machines.items())
     (folder / "machines.txt").write_text("\n".join(tables) + "\n")
 
 
-def by_phase(phases, machines):
+def values(series: Series, name: str, seconds: range) -> list[float]:
+    return [series.get(name, {}).get(second, 0) for second in seconds]
+
+
+def by_phase(phases: list[Phase], machines: Machines) -> str:
     """How busy the median and the busiest machine of each group were, whatever kept them so."""
     width, start = max(len(phase["name"]) for phase in phases), 0
     lines = [" " * width + "".join(f"{group + ': busy, stall, drops':>31}" for group in machines)]
     for phase in phases:
         seconds, line = range(start, start := start + phase["seconds"]), phase["name"].ljust(width)
-        values = lambda series, name: [series.get(name, {}).get(second, 0) for second in seconds]
         for by_host in machines.values():
-            ticks = [{state: sum(values(it, f"cores: {state}")) for state in CPU_STATES} for it in by_host.values()]
+            ticks = [{state: sum(values(it, f"cores: {state}", seconds)) for state in CPU_STATES} for it in by_host.values()]
             busy = [1 - (it["idle"] + it["iowait"]) / (sum(it.values()) or 1) for it in ticks]
-            stall = max(max(values(it, LONGEST_STALL)) for it in by_host.values())
-            drops = sum(sum(values(it, "udp: RcvbufErrors")) for it in by_host.values())
+            stall = max(max(values(it, LONGEST_STALL, seconds)) for it in by_host.values())
+            drops = sum(sum(values(it, "udp: RcvbufErrors", seconds)) for it in by_host.values())
             line += f"{statistics.median(busy):11.0%}{max(busy):5.0%}{stall:7.0f}{drops:8.0f}"
         lines.append(line)
     legend = "The median and the busiest machine's CPU; the longest stall in ms; datagrams that found a socket full."
     return "\n".join(["", *lines, legend])
 
 
-def table(title, machines):
+def table(title: str, machines: Collection[Series]) -> str:
     """Each machine's mean for a second: the least, the median, the most and their sum; then the highest second."""
     lines = [f"{title:58}" + "".join(f"{word:>11}" for word in ("least", "median", "most", "sum", "peak"))]
     for name in sorted({name for series in machines for name in series}):

@@ -14,6 +14,7 @@ import time
 import tomllib
 from contextlib import suppress
 from pathlib import Path
+from typing import Any, NoReturn, cast
 
 import clocks
 import faults
@@ -33,10 +34,11 @@ JUDGE = 3
 
 
 class Run:
-    def __init__(self, options):
+    def __init__(self, options: argparse.Namespace) -> None:
         self.options, self.began = options, time.time()
         machines = tomllib.loads(options.machines.read_text())
-        self.judge, self.sites = machines["judge"], machines["site"]
+        self.judge: str = machines["judge"]
+        self.sites: list[faults.Site] = machines["site"]
         self.members = list(faults.members_of(self.sites))
         self.servers = [member.host for member in self.members]
         self.generators = [host for site in self.sites for host in site["load"]]
@@ -45,20 +47,21 @@ class Run:
             sys.exit(f"{options.machines} must name each machine once, {options.me} among them")
         # With names in the fleet's files, a load machine would look one up for every call.
         self.addresses = {host: socket.gethostbyname(host) for host in self.servers}
-        self.workload = tomllib.loads(options.workload.read_text())
+        self.workload = cast(faults.Workload, tomllib.loads(options.workload.read_text()))
         self.seconds = sum(phase["seconds"] for phase in self.workload["phase"])
         self.faults = faults.script(self.workload, self.members)
-        self.work, self.reports = options.work / options.name, options.reports / options.name
+        self.work: Path = options.work / options.name
+        self.reports: Path = options.reports / options.name
         self.work.mkdir(parents=True, exist_ok=options.resume)
         self.on_loopback = options.me.startswith("127.")
         address = (options.me if self.on_loopback else "", options.port)
         self.board = Board(self.work / "board", options.name, address, options.patience)
 
-    def hushvault(self, *words, **how):
-        usual = {"check": True, "timeout": self.options.patience, "stdout": subprocess.DEVNULL}
-        return subprocess.run([self.options.binary, *map(str, words)], **(usual | how))
+    def hushvault(self, *words: object, check: bool = True, **how: Any) -> subprocess.CompletedProcess[Any]:
+        usual = {"timeout": self.options.patience, "stdout": subprocess.DEVNULL}
+        return subprocess.run([self.options.binary, *map(str, words)], check=check, **(usual | how))
 
-    def fill(self, fleet, *number):
+    def fill(self, fleet: Path, *number: int) -> None:
         scale = self.options.account_scale
         records = max(int(self.workload["accounts"] * scale + 0.5), self.options.records)
         words = ["--dir", fleet, "--accounts", max(records, self.options.ledger), "--records", records]
@@ -67,18 +70,18 @@ class Run:
         words += [f"--{name}={share}" for name in ("young", "bare") if (share := getattr(self.options, name))]
         self.hushvault("fill", self.options.workload, *words, "--boxes", *number)
 
-    def hear(self, name):
+    def hear(self, name: str) -> Any:
         return self.board.read(self.judge, name, JUDGE)
 
-    def unpack(self, archive, folder):
+    def unpack(self, archive: str, folder: Path) -> None:
         self.board.fetch(self.judge, archive, self.work / archive, JUDGE)
         shutil.unpack_archive(self.work / archive, folder)
 
-    def tell(self, news):
+    def tell(self, news: str) -> None:
         print(f"{time.time() - self.began:4.0f} s  {news}", flush=True)
 
 
-def be_server(run):
+def be_server(run: Run) -> bool:
     options, board = run.options, run.board
     me = run.members[run.servers.index(options.me)]
     is_box, fleet = me.role == "boxes", options.disk / options.name
@@ -109,9 +112,9 @@ def be_server(run):
             server.drop_page_cache()
         board.post("prepared")
         start = run.hear("start")
-        with faults.cutting(cuts if can_cut else [], start, run.addresses, server.times):
-            with meters.recording(board.folder / "meters.jsonl", start, run.seconds, server):
-                server.suffer(mine, start)
+        with (faults.cutting(cuts if can_cut else [], start, run.addresses, server.times),
+              meters.recording(board.folder / "meters.jsonl", start, run.seconds, server)):
+            server.suffer(mine, start)
         board.post("loaded", server.absences)
         board.post("times", server.times)
         if run.workload.get("soak"):
@@ -127,7 +130,7 @@ def be_server(run):
     return True
 
 
-def allow_large_socket_buffers():
+def allow_large_socket_buffers() -> None:
     """With the usual 200 KiB, a gateway loses datagrams whenever it waits a few milliseconds for a core."""
     for limit in (Path("/proc/sys/net/core") / name for name in ("rmem_max", "wmem_max")):
         try:
@@ -136,7 +139,7 @@ def allow_large_socket_buffers():
             print(f"going on without larger socket buffers: {error}")
 
 
-def be_generator(run):
+def be_generator(run: Run) -> bool:
     options, board = run.options, run.board
     site, hosts = next((n, site["load"]) for n, site in enumerate(run.sites) if options.me in site["load"])
     run.unpack("fleet.tar", run.work / "fleet")
@@ -153,15 +156,15 @@ def be_generator(run):
     board.post("loaded")
     run.hear("open")
     run.hushvault(*bench, "--steps", "audit")
-    zstd = ["zstd", "-1", "-T0", "-q", "--rm", *(board.folder / f"history-{n}.jsonl" for n in range(len(run.generators)))]
-    subprocess.run(zstd, check=True, timeout=options.patience)
+    histories = [board.folder / f"history-{n}.jsonl" for n in range(len(run.generators))]
+    subprocess.run(["zstd", "-1", "-T0", "-q", "--rm", *histories], check=True, timeout=options.patience)
     board.post("audited")
     passed = check_shard(run, run.hear("audited"))
     run.hear("collected")
     return passed
 
 
-def check_shard(run, conditions):
+def check_shard(run: Run, conditions: list[dict[str, object]]) -> bool:
     """Load machine N checks shard N of every machine's history: all the calls on some of the accounts."""
     name, shard = f"history-{run.generators.index(run.options.me)}.jsonl.zst", run.work / "shard.jsonl"
     pieces = {host: run.work / "pieces" / f"{host}.zst" for host in run.generators}
@@ -174,7 +177,7 @@ def check_shard(run, conditions):
     return checked.returncode == 0
 
 
-def be_judge(run):
+def be_judge(run: Run) -> bool:
     board, fleet = run.board, run.work / "fleet"
     found(run, fleet)
     spread_ms = clocks.spread_ms(run.generators)
@@ -213,7 +216,7 @@ def be_judge(run):
     return passed
 
 
-def rotate(run, fleet, start):
+def rotate(run: Run, fleet: Path, start: int) -> None:
     """Many recent wrong guesses hold up its end. The waits are worth reporting all the same."""
     try:
         run.hushvault("rotate", "--dir", fleet, timeout=start + run.seconds - time.time())
@@ -222,7 +225,7 @@ def rotate(run, fleet, start):
         run.tell("the rotation had not ended when the load did")
 
 
-def reopen(run, fleet, start, fault):
+def reopen(run: Run, fleet: Path, start: int, fault: faults.Fault) -> dict[str, object]:
     """A soak's custodians hold their ceremony as soon as a majority is back from a restart."""
     faults.sleep_until(start + fault.end_s)
     asked_s = time.time() - start
@@ -231,7 +234,7 @@ def reopen(run, fleet, start, fault):
     return {"asked_s": asked_s, "answered_s": time.time() - start, "granted": granted, "reason": None if granted else done.stderr}
 
 
-def found(run, fleet):
+def found(run: Run, fleet: Path) -> None:
     places = []
     for site in run.sites:
         for flag, role in (("--site", "boxes"), ("--gateways", "gateways")):
@@ -248,8 +251,8 @@ def found(run, fleet):
     run.board.post("founded", can_cut)
 
 
-def collect(run):
-    def from_machine(host):
+def collect(run: Run) -> None:
+    def from_machine(host: str) -> None:
         run.board.fetch(host, "meters.jsonl", run.work / "meters" / f"{host}.jsonl")
         if host in run.servers:
             role, number, *_ = run.members[run.servers.index(host)]
@@ -261,7 +264,7 @@ def collect(run):
     run.board.for_all(run.servers + run.generators, from_machine)
 
 
-def conclude(run, slack_ms):
+def conclude(run: Run, slack_ms: int) -> bool:
     hosts = {role: [it.host for it in run.members if it.role == role] for role in ("boxes", "gateways")}
     machines = {group: {host: meters.load(run.work / "meters" / f"{host}.jsonl") for host in hosts}
                 for group, hosts in (hosts | {"load": run.generators}).items()}
@@ -276,7 +279,7 @@ def conclude(run, slack_ms):
     return merged.returncode == 0
 
 
-def parse_options():
+def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("workload", type=Path)
@@ -308,17 +311,17 @@ def parse_options():
     return parser.parse_args()
 
 
-def interrupt(news):
+def interrupt(news: str) -> None:
     print(news, file=sys.stderr, flush=True)
     os.kill(os.getpid(), signal.SIGTERM)
 
 
-def give_up(number, _):
+def give_up(number: int, _: object) -> NoReturn:
     """Unwinds, so that the server is killed and its cuts are healed."""
     raise TimeoutError(f"stopped by {signal.Signals(number).name}")
 
 
-def main():
+def main() -> None:
     run = Run(parse_options())
     me = run.options.me
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)

@@ -52,7 +52,7 @@ def call(fleet, credentials, verb="recover", name=NAME, password=PASSWORD):
     command = [hushvault(), verb, "--fleet", fleet.folder / "fleet.json", f"--account={name}"]
     done = subprocess.run(
         [*command, "--password-stdin", "--json", "--deadline-ms", str(PATIENCE_S * 1000)],
-        input=password, stdout=subprocess.PIPE, text=True, env={**os.environ, "HUSHVAULT_TOKEN": credentials},
+        input=password, stdout=subprocess.PIPE, text=True, env={**os.environ, "HUSHVAULT_TOKEN": credentials}, check=False,
     )
     return json.loads(done.stdout)
 
@@ -67,7 +67,7 @@ def check(command, fleet, key):
             assert sign_in(url, f"Bearer {stolen}") == 401
 
     with replaced(fleet.folder / "pepper.key", "5a" * 32):
-        start = subprocess.run([*command, fleet.folder, "0"], capture_output=True, text=True, timeout=PATIENCE_S)
+        start = subprocess.run([*command, fleet.folder, "0"], capture_output=True, text=True, timeout=PATIENCE_S, check=False)
         assert start.returncode != 0 and "is not the one" in start.stderr, start
 
     with replaced(fleet.folder / "passes.json", json.dumps(["5a" * 32])), serving(command, fleet) as url:

@@ -158,12 +158,13 @@ class Handler(BaseHTTPRequestHandler):
 
 
 if sys.argv[2] == "delete":
-    for name in open(0, encoding="utf-8-sig"):
-        if "\0" in name:
-            sys.exit("the names are not in UTF-8; save them as that")
-        if name := name.rstrip("\n"):
-            account = names_of(name)[-1]
-            print(json.dumps({"id": name, "op": "delete", "account": account, "credentials": credentials(account, "delete")}))
+    with open(0, encoding="utf-8-sig") as lines:
+        for name in lines:
+            if "\0" in name:
+                sys.exit("the names are not in UTF-8; save them as that")
+            if name := name.rstrip("\n"):
+                account = names_of(name)[-1]
+                print(json.dumps({"id": name, "op": "delete", "account": account, "credentials": credentials(account, "delete")}))
 else:
     server = ThreadingHTTPServer(("127.0.0.1", int(sys.argv[2])), Handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()

@@ -109,7 +109,8 @@ def each_client_recovers_the_others_key_at_either_cost(stage):
         ("ana", PASSWORD, PASSWORD),
         ("zoe\u0308", "Cafe\u0301 ４１ ﬁg 한 🔑 ", "Caf\u00e9 41 fig \u1112\u1161\u11ab 🔑 "),
     ]
-    for stage.fleet in (stage.fleet, stage.other):
+    fleets = (stage.fleet, stage.other)
+    for stage.fleet in fleets:
         for stage.name, typed, retyped in spellings:
             stage.new_phone()
             stage.expect("enrolled 10", "enroll", typed, stage.key)
@@ -377,7 +378,7 @@ def hold_back(stage, *request, file=None):
     while stage.phone.ask("receipt") == receipt:
         # A change of password first recovers the key.
         passed = []
-        relay.holds = lambda call: request[0] != "change_password" or (passed.append(call), passed[0])[1] != call
+        relay.holds = lambda call, passed=passed: request[0] != "change_password" or (passed.append(call), passed[0])[1] != call
         assert stage.phone.ask(*request).split()[0] in ("unknown", "refused")
     relay.holds = lambda call: False
     return relay

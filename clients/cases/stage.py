@@ -72,10 +72,10 @@ class Fleet:
         """Has the custodians order a later fleet file, and gives it as the fleet signs it."""
         run = functools.partial(subprocess.run, cwd=self.folder, stdout=subprocess.DEVNULL, check=True)
         (self.folder / "like.json").write_text(json.dumps(like))
-        run([hushvault(), *"order propose --dir . --out order fleet-file --like like.json".split()])
+        run([hushvault(), "order", "propose", "--dir", ".", "--out", "order", "fleet-file", "--like", "like.json"])
         for custodian in range(3):
             run([hushvault(), *f"order sign --yes --fleet fleet.json --key custodians/{custodian}.key order".split()])
-        run([hushvault(), *"order submit --dir . order".split()])
+        run([hushvault(), "order", "submit", "--dir", ".", "order"])
         serial = json.loads((self.folder / "order").read_text())["amendment"]["order"]["serial"]
 
         def is_signed():

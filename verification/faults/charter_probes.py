@@ -10,7 +10,6 @@ import time
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
-
 from operator_probes import KEY, PASSWORD, ask
 from raw import Raw, with_other_pepper
 
@@ -19,7 +18,7 @@ REFUND_S = 2
 
 
 def succeeds(fleet, *words):
-    return subprocess.run([fleet.binary, *words], cwd=fleet.folder, capture_output=True).returncode == 0
+    return subprocess.run([fleet.binary, *words], cwd=fleet.folder, capture_output=True, check=False).returncode == 0
 
 
 def stated(fleet, what):

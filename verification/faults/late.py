@@ -1,6 +1,15 @@
 """A link that falls behind. Until its input closes, this holds each packet with mark 2 for longer and longer, up to a limit.
 With the argument `far` it is a long link instead, and holds each for as many STEPs as its DSCP field says."""
-import contextlib, fcntl, heapq, itertools, os, select, struct, subprocess, sys, time
+import contextlib
+import fcntl
+import heapq
+import itertools
+import os
+import select
+import struct
+import subprocess
+import sys
+import time
 
 RAMP, MOST = 0.15, 3   # seconds of delay gained in each second; and in all
 STEP = 0.002

@@ -1,11 +1,23 @@
 """More that can be done to a fleet: ailing disks, a link that falls behind, lost answers, name servers, and orders."""
-import asyncio, contextlib, os, re, shlex, shutil, socket, struct, subprocess, sys
+import asyncio
+import contextlib
+import os
+import re
+import shlex
+import shutil
+import socket
+import struct
+import subprocess
+import sys
 from pathlib import Path
-import late, network
+
+import late
+import network
 from fleet import PIPE, Fleet
 
 HOST = Path(__file__).resolve().parents[2] / "bench/rehearsal/host.c"
-SETTINGS = "clock_ahead_s disk_is_full power_was_cut notes_writes sync_ms delay_ms loss_ppm disk_hangs disk_refuses disk_tears strikes files".split()
+SETTINGS = ["clock_ahead_s", "disk_is_full", "power_was_cut", "notes_writes", "sync_ms", "delay_ms", "loss_ppm",
+            "disk_hangs", "disk_refuses", "disk_tears", "strikes", "files"]
 DISK_FAULTS = {"slow": {"sync_ms": 400}, "hung": {"disk_hangs": 1}, "full": {"disk_refuses": 1}, "tear": {"disk_tears": 1}}
 
 
@@ -13,7 +25,7 @@ class MoreFleet(Fleet):
     chip, gateways_per_site = "file", 1
 
     async def found(self, per_site, seed):
-        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", self.root / "host.so", HOST, "-ldl", "-pthread"], check=True)
+        await asyncio.to_thread(subprocess.run, ["cc", "-O2", "-shared", "-fPIC", "-o", self.root / "host.so", HOST, "-ldl", "-pthread"], check=True)
         wrapper = self.root / "hushvault"   # it adds the options that `Fleet.found` lacks
         wrapper.write_text(f'#!/bin/sh\n[ "$1" = up ] && set -- "$@" --chip {self.chip} --gateways-per-site {self.gateways_per_site}\n'
                            f'exec {shlex.quote(self.program)} "$@"\n')
@@ -154,7 +166,7 @@ class MoreFleet(Fleet):
     async def names(self):
         """Configs name their peers. The first name server is dead. The second, which this yields, gives 127.0.0.1 for every name."""
         (resolv := self.root / "resolv.conf").write_text("nameserver 127.0.0.53\nnameserver 127.0.0.54\n")
-        subprocess.run(["mount", "--bind", resolv, "/etc/resolv.conf"], check=True)
+        await asyncio.to_thread(subprocess.run, ["mount", "--bind", resolv, "/etc/resolv.conf"], check=True)
         named = lambda line: re.sub(r"127\.0\.0\.1:(\d+)", r"box-\1.vault.test:\1", line[0])
         with socket.socket(type=socket.SOCK_DGRAM) as dead:
             dead.bind(("127.0.0.53", 53))
@@ -165,7 +177,7 @@ class MoreFleet(Fleet):
             for server in self.servers:
                 self.rewrite(server, lambda text: re.sub(r"box-\d+\.vault\.test", "127.0.0.1", text))
             door.close()
-        subprocess.run(["umount", "/etc/resolv.conf"], check=True)
+        await asyncio.to_thread(subprocess.run, ["umount", "/etc/resolv.conf"], check=True)
 
     # Orders.
 

@@ -1,7 +1,13 @@
 """Further scenes. As in ../promises/scenes.py, each begins with a whole fleet and ends its own faults, and the traffic goes on."""
-import asyncio, copy, itertools, json, re, shutil
+import asyncio
+import copy
+import itertools
+import json
+import re
+import shutil
 from asyncio import sleep
 from pathlib import Path
+
 import late
 from fleet import REJOIN
 from scenes import GRACE, Scenes, both_ways
@@ -9,12 +15,16 @@ from traffic import WRITES, WRONG, Account
 
 LONG = 15   # seconds: a call that begins in the first five of a fault meets its deadline inside it
 SWEEP_S = 1   # as often as boxes can. A sweep then takes about 10 s, since its steps are committed
+USUAL_SCENES = [
+    "partial_cuts", "rebuilds", "lost_in_the_dark", "slow_disks", "hung_disks", "full_disks", "lagging_leader", "amendments",
+    "new_chip", "lost_answers", "repeated_commands", "torn_writes", "dead_name_server",
+]
+TPM_SCENES = ["kill_leaders", "majority_restarts", "power_cut", "old_files"]
 
 
 class MoreScenes(Scenes):
-    ORDER = "partial_cuts rebuilds lost_in_the_dark slow_disks hung_disks full_disks lagging_leader amendments new_chip " \
-            "lost_answers repeated_commands torn_writes dead_name_server".split()
-    ON_TPMS = "kill_leaders majority_restarts power_cut old_files".split()
+    ORDER = USUAL_SCENES
+    ON_TPMS = TPM_SCENES
     EXTRA = Scenes.ORDER + Scenes.EXTRA
     sweeps_often = False
 

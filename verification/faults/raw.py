@@ -10,10 +10,9 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing, suppress
 
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-
 import exchange
 import sealing
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 LINK_VERSION, RAW_PATIENCE_S = 3, 10
 HINTS = ("working", "no_majority", "overload", "gave_up", "unreadable", "bad_pass", "no_box", "expired_pass")

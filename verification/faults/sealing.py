@@ -4,11 +4,10 @@ import hashlib
 import json
 from pathlib import Path
 
+import exchange
 from cryptography.hazmat.primitives.asymmetric.mlkem import MLKEM768PrivateKey, MLKEM768PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-
-import exchange
 from exchange import little, mac, seal, unseal
 
 EXCHANGE, STATUS = 0, 2
