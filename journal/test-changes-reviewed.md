@@ -338,7 +338,7 @@ It found nothing that loses a key, changes a count, or depends on a password bef
 - **The slowest pace.** With every box telling it, 0.1.0's client passed the test of the upgrade. But it slows a call whose busy site fails under it. In virtual time, the worst of 100 moments went from 388 to 698 ms by datagram, and from 1,057 to 1,997 ms by HTTPS alone.
 - **A site with no power** costs a phone that has only HTTPS up to 2,520 ms, at any pace. The test's bound of 1,060 covers dead, paused and cut sites, and not that.
 - **A lost majority** was told within 2 s in 34 of 36 settings. With two sites left, by HTTPS on a 300 ms link, it took 2.6 s at either pace. The app had heard a lesser reason at 1.5 s.
-- **The two clients differ,** by reading. Rust ranks `no_majority` above `overload`, and TypeScript below. So there, a call that has once heard `overload` reports that to its end, even if the majority is then lost. Swapping them is not enough, since TypeScript's witnesses ignore how long a site has told the call to wait.
+- **The two clients differ,** by reading. Rust ranks `no_majority` above `overload`, and TypeScript below. So there, a call that has once heard `overload` reports that to its end, even if the majority is then lost. Swapping them is not enough, since TypeScript's witnesses ignore how long a site has told the call to wait. [Since mended](bugs/overload-hides-a-lost-majority.md).
 - **Admission's clock** now wraps after three days, and an account's name outlives that. By reading, a count that nothing has overwritten comes back for five minutes. That only lowers a rank, at a box so quiet that it has no queue.
 - **A wrong guess of ours:** that a ticket's old head could lapse before `renew_reads` next looks. It is renewed as its request begins to wait, and a test now says so.
 - **Only read:** the first block's expiry, hurried ageing, parked keys, rests, `LISTENING_TICKS`, the scouting probe and the canvass.

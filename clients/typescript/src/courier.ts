@@ -163,6 +163,11 @@ export class Courier {
           stalls += 1;
         }
         dueAt ??= this.platform.now() + Math.max(pauseMs, this.#budget.take(this.platform.now()));
+        if (post && (typeof result === "number" || result === "overload")) {
+          // A busy site's word outlasts the rest, and the rationed retries that then go to sites which are cut off.
+          witnesses.serves(post.gateway, dueAt + TELL_AFTER_MS);
+          call.loseMajorityAt(witnesses.lostAt);
+        }
       }
     } finally {
       search.end();

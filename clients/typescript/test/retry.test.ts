@@ -106,6 +106,34 @@ test("a lost majority is told within two seconds, though too few sites are left 
   }
 });
 
+const BUSY: Reply[] = [HINT.overload, { waitMs: 100 }, { waitMs: 3000 }];
+
+/** The obstacle that the call ends with, and the last that the app was told. */
+async function lastObstacles(fleet: FakeFleet): Promise<unknown[]> {
+  const told: string[] = [];
+  fleet.seals = false;
+  const outcome = await recover(fleet, { deadlineMs: 40_000, onObstacle: (obstacle) => told.push(obstacle) });
+  return ["obstacle" in outcome && outcome.obstacle, told.at(-1)];
+}
+
+test("a call that has met overload still hears that the majority is then lost", async () => {
+  for (const busy of BUSY) {
+    const script: Script = () => (fleet.now < 2000 ? busy : HINT.noMajority);
+    const fleet: FakeFleet = new FakeFleet(Array(5).fill(script));
+    assert.deepEqual(await lastObstacles(fleet), ["no_majority", "no_majority"], JSON.stringify(busy));
+  }
+});
+
+test("a call that leaves cut sites for busy ones ends with their reason", async () => {
+  for (const busy of BUSY) {
+    for (let other = 0; other < 5; other++) {
+      const cut = () => HINT.noMajority;
+      const fleet = new FakeFleet(always(busy).with(0, cut).with(other, cut));
+      assert.deepEqual(await lastObstacles(fleet), ["overload", "overload"], JSON.stringify([busy, other]));
+    }
+  }
+});
+
 test("the app hears of silence within two seconds, though no site is named", async () => {
   const [fleet, told] = [new FakeFleet(always("silence")), [] as [string, number][]];
   await recover(fleet, { site: undefined, onObstacle: (obstacle) => told.push([obstacle, fleet.now]) });
