@@ -334,6 +334,26 @@ fn an_app_hears_of_no_lost_majority_when_a_second_cut_site_notices_late() {
     }
 }
 
+/// See `journal/bugs/own-stack-hears-no-majority.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_app_with_its_own_stack_hears_of_no_lost_majority_from_one_cut_site() {
+    let is_misled = |has_own_stack| {
+        let mut world = World::new(0, NONE, https_only());
+        world.has_own_stack = has_own_stack;
+        world.prepare(ms(1000));
+        world.mood = Box::new(|gateway, now| match gateway.site {
+            HOME => Mood::Says(Hint::NoMajority),
+            _ if now < ms(1000 + 2200) => Mood::Cut,
+            _ => Mood::Serving,
+        });
+        assert!(world.wait_for_key() < Duration::MAX);
+        (world.seen.obstacles.iter()).any(|(_, it)| *it == Obstacle::NoMajority)
+    };
+    assert!(!is_misled(false));
+    assert!(!is_misled(true), "known issue");
+}
+
 #[test]
 fn a_call_that_leaves_a_cut_site_for_slow_or_busy_ones_ends_with_their_reason() {
     for (mood, reason) in [

@@ -159,7 +159,7 @@ pub struct World {
     pub mood: Box<dyn Fn(GatewayId, Duration) -> Mood>,
     /// How long the home site waits on purpose before it accepts a connection, and before each reply.
     pub home_dawdles: Duration,
-    /// The app's own HTTP stack does not show when a gateway has taken a connection.
+    /// The app's own HTTP stack does not show when a gateway has taken a connection, or a call.
     pub has_own_stack: bool,
     pub conduct: Conduct,
     pub stretching_takes: Duration,
@@ -522,6 +522,7 @@ impl World {
                 connection,
                 failure: Failure::TurnedAway,
             }),
+            Happening::HeadReturns(_) if self.has_own_stack => {}
             Happening::HeadReturns(connection) => self.tell(Event::Acknowledged(connection)),
             Happening::Fails(Way::Datagram(gateway)) => {
                 self.sockets.retain(|open| *open != gateway);
