@@ -48,30 +48,13 @@ async fn a_gateway_that_no_box_knows_says_so_and_serves_once_it_is_listed() {
     rig.people().enroll(0..1);
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn a_config_that_is_cut_short_revokes_nobody_and_a_whole_one_ends_a_live_link() {
     let rig = Rig::five().await;
     let (path, one) = (rig.folder().config(0), &rig.boxes()[0]);
     let mut thief = Link::to(&rig, 0).await;
-    let has_links = async |count: usize| {
-        let metrics = one.admin.metrics().await.unwrap();
-        metrics.contains(&format!("hushvault_gateway_links {count}\n"))
-    };
-    eventually("all are linked", async || has_links(6).await).await;
-
-    let whole = fs::read_to_string(&path).unwrap();
-    for length in (0..whole.trim_end().len()).rev() {
-        fs::write(&path, &whole[..length]).unwrap();
-        assert!(Config::load(&path).map_or(true, |it| it.gateways.len() == 6));
-    }
-    eventually("it warns", async || one.log().contains("the last gateways")).await;
-    assert!(has_links(6).await);
-
-    fs::write(&path, whole).unwrap();
-    let stolen = rig.folder().spare_gateway_key().unwrap().id();
-    change_list(&rig, 0, |list| list.retain(|id| *id != stolen));
     // It keeps talking, or its silence would end the link.
-    let talking = async {
+    let talking = tokio::spawn(async move {
         while thief.hear().await.is_some() {
             tokio::time::sleep(Duration::from_millis(50)).await;
             let ping = hushvault_link::ToBox::Ping(0);
@@ -79,7 +62,26 @@ async fn a_config_that_is_cut_short_revokes_nobody_and_a_whole_one_ends_a_live_l
                 .await
                 .ok();
         }
+    });
+    let has_links = async |count: usize| {
+        let metrics = one.admin.metrics().await.unwrap();
+        metrics.contains(&format!("hushvault_gateway_links {count}\n"))
     };
-    tokio::time::timeout(PATIENCE, talking).await.unwrap();
+    eventually("all are linked", async || has_links(6).await).await;
+
+    let whole = fs::read_to_string(&path).unwrap();
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    for length in (0..whole.trim_end().len()).rev() {
+        file.set_len(length as u64).unwrap();
+        assert!(Config::load(&path).map_or(true, |it| it.gateways.len() == 6));
+    }
+    eventually("it warns", async || one.log().contains("the last gateways")).await;
+    assert!(has_links(6).await && !talking.is_finished());
+
+    fs::write(&path, whole).unwrap();
+    let stolen = rig.folder().spare_gateway_key().unwrap().id();
+    change_list(&rig, 0, |list| list.retain(|id| *id != stolen));
+    let ended = tokio::time::timeout(PATIENCE, talking).await;
+    ended.unwrap().unwrap();
     assert!(has_links(5).await);
 }
