@@ -20,6 +20,35 @@ fn founders() -> Vec<Incarnation> {
     (0..3).map(|seat| incarnation(seat, 0, 0)).collect()
 }
 
+/// Log 0's leader, and the request of a box for seat 1.
+fn leader_with_a_joiner(cx: &Context, generation: u8) -> (Node, Joiners) {
+    let voters = founders().into_iter().map(Incarnation::raft_id).collect();
+    let mut node = Node::new(
+        cx,
+        0,
+        0,
+        MemoryLog::at(
+            Position::GENESIS,
+            ConfState {
+                voters,
+                ..ConfState::default()
+            },
+        ),
+    );
+    node.raw.raft.become_candidate();
+    node.raw.raft.become_leader();
+    let mut joiners = Joiners::default();
+    joiners.heard(
+        cx,
+        Join {
+            incarnation: incarnation(1, generation, 1),
+            era: 0,
+            fit: [true; LOGS],
+        },
+    );
+    (node, joiners)
+}
+
 /// Whether a leader begins to seat a box that asks for seat 1, once that seat has been given to a new chip.
 fn is_let_in(generation: u8) -> bool {
     let mut cx = context(3);
@@ -37,30 +66,7 @@ fn is_let_in(generation: u8) -> bool {
             change,
         })
         .unwrap();
-    let voters = founders().into_iter().map(Incarnation::raft_id).collect();
-    let mut node = Node::new(
-        &cx,
-        0,
-        0,
-        MemoryLog::at(
-            Position::GENESIS,
-            ConfState {
-                voters,
-                ..ConfState::default()
-            },
-        ),
-    );
-    node.raw.raft.become_candidate();
-    node.raw.raft.become_leader();
-    let mut joiners = Joiners::default();
-    joiners.heard(
-        &cx,
-        Join {
-            incarnation: incarnation(1, generation, 1),
-            era: 0,
-            fit: [true; LOGS],
-        },
-    );
+    let (mut node, joiners) = leader_with_a_joiner(&cx, generation);
     Leader::new(&mut cx, 0, node.raw.raft.term).tick(
         &mut cx,
         &mut node,
@@ -74,6 +80,24 @@ fn is_let_in(generation: u8) -> bool {
 #[test]
 fn a_leader_seats_only_the_chip_that_its_log_gives_the_seat_to() {
     assert_eq!([0, 1, 2].map(is_let_in), [false, true, false]);
+}
+
+/// The ledger may have missed that chip's retirement.
+#[test]
+fn a_leader_seats_nobody_while_its_host_keeps_its_ledger_loading() {
+    let lets_in = |is_loading| {
+        let mut cx = context(3);
+        let [ledger, ..] = Ledger::for_each_log(&cx.keys);
+        let mut log = Replica::new(&mut cx, 0, ledger, &Default::default());
+        let (node, joiners) = leader_with_a_joiner(&cx, 0);
+        log.consensus.node = node;
+        if is_loading {
+            assert!(log.files().load().is_some());
+        }
+        log.tick(&mut cx, &joiners, u32::MAX, &mut Default::default());
+        log.consensus.node.raw.raft.has_pending_conf()
+    };
+    assert_eq!([false, true].map(lets_in), [true, false]);
 }
 
 fn opening(cx: &Context, incarnations: Vec<Incarnation>) -> Opening {
