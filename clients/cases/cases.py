@@ -380,6 +380,7 @@ def hold_back(stage, *request, file=None):
         passed = []
         relay.holds = lambda call, passed=passed: request[0] != "change_password" or (passed.append(call), passed[0])[1] != call
         assert stage.phone.ask(*request).split()[0] in ("unknown", "refused")
+    wait_until(lambda: relay.held_calls, "the write reached the relay")
     relay.holds = lambda call: False
     return relay
 

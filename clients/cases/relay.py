@@ -16,7 +16,7 @@ PROBE_LENGTH = 44
 class Relay:
     """`file` is the fleet file that leads here. `tamper` gets each answer to a `finish`, and may lose it as None.
 
-    A `finish` for whose call id `holds` is true goes no further, until `release`.
+    A `finish` for whose call id `holds` is true goes no further, until `release`. Nor do its later copies.
     """
 
     def __init__(self, file):
@@ -24,6 +24,7 @@ class Relay:
         self.holds = lambda call_id: False
         self.finishes = []
         self._held = []
+        self.held_calls = set()
         self.answered = threading.Event()
         self._tls = ssl.create_default_context(cadata=file["gateway_roots"])
         self._servers = [self._serve(site[0]["url"]) for site in file["sites"]]
@@ -41,6 +42,7 @@ class Relay:
         """Delivers the last `finish` that was held, and waits for its answer."""
         while self._post(*self._held[-1])[REPLY_KIND] != ANSWER:
             time.sleep(0.05)
+        self.held_calls.clear()
 
     def _post(self, url, path, packet):
         gateway = http.client.HTTPSConnection(urllib.parse.urlsplit(url).netloc, context=self._tls)
@@ -53,8 +55,9 @@ class Relay:
         is_finish = len(packet) > PROBE_LENGTH and packet[CALL_KIND] == FINISH
         if is_finish:
             self.finishes.append(packet)
-            if self.holds(packet[CALL_ID]):
+            if packet[CALL_ID] in self.held_calls or self.holds(packet[CALL_ID]):
                 self._held.append((url, path, packet))
+                self.held_calls.add(packet[CALL_ID])
                 return None
         reply = self._post(url, path, packet)
         if is_finish and reply[REPLY_KIND] == ANSWER:
