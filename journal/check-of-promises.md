@@ -348,6 +348,40 @@ The programs were release builds. Up to three runs shared three to fourteen core
 
 d3641fc has the last change to a box. The stories and 18 of the 27 further scenes did not run on it, and no further scene ran on 45 boxes or on TPMs.
 
+## After the last fixes
+
+An independent review, which wrote none of the vault, ran both tools with new seeds, and changed neither. `verification/promises` equalled its frozen copy.
+The programs were release builds with TPM support. Up to three runs shared twelve cores of a busy machine. The disks were real, but for the first three runs at 6c5cb94, whose folders were in memory. Every run is here.
+
+| commit | tool and scenes | boxes | seed | load | stalls | calls | result |
+|---|---|---|---|---|---|---|---|
+| d4ee4d5 | `promises` | 15 | 1906115 | 40–245 | 24 | 91,622 | passed |
+| d4ee4d5 | `promises` | 45 | 1906145 | 40–245 | 66 | 109,911 | passed |
+| d4ee4d5 | `faults`, the first 15 scenes | 15 | 1906215 | 40–245 | 13 | 127,520 | passed |
+| d4ee4d5 | `faults`, the other 12 | 15 | 1906216 | 50–205 | 12 | 215,705 | passed |
+| d4ee4d5 | `faults --stories 4` | 15 | 1906315 | 80–135 | 16 | 164,677 | **failed:** four resets unserved, in `sent_twice` |
+| d4ee4d5 | `faults --chip tpm` | 5 | 1906405 | 80–130 | 0 | 19,673 | passed |
+| d4ee4d5 | `probes` | 5, 15 | | 60–135 | | | **failed:** four of 58, all of `hedge` |
+| 6c5cb94 | `promises` | 15 | 1927115 | 50–120 | 0 | 83,498 | passed |
+| 6c5cb94 | `promises` | 45 | 1927145 | 50–120 | 19 | 88,957 | passed |
+| 6c5cb94 | `faults`: `rebuilds lost_in_the_dark lagging_leader dead_name_server early_answers last_erasures events` | 15 | 1931215 | 85–125 | 0 | 104,914 | passed |
+| 6c5cb94 | `probes hedge`, as a control, beside no other run | 15 | | 105–130 | | | passed |
+
+**No run showed an eleventh guess, a lost guess, a lost write, a wrong key or a false answer.** Each judge noticed every kind of lie that it was told.
+
+1. **Four resets reached their deadline with a majority up, which breaks promise 5.** 112,493 calls were owed service. The scene and the signs are those of [the open bug](bugs/a-reset-among-rivals-timed-out.md), but no call has a trace.
+   Two were among three rivals on one account, and two among ten on another. Three came from the site that was losing packets, and each spent over 4 s on the slow disks. At least one took effect. The tool did not stall meanwhile.
+2. **On full cores, a wrong try was charged to the allowance up to 2.16 times, and 1.05 is the limit.** The first four phases had 2.16, 2.05, 1.46 and 1.30, while the generator ran up to 5 s late and 18 honest calls failed.
+   In the last two it was under 0.2 s late, and they had 1.00 and 1.01. In the control it was under 0.1 s late, and the most was 1.012.
+   So the likely cause is that late answers made phones send copies, which reached other lanes. Each lane charges its copy, and later refunds it. The probe counts before refunds, so **what stays charged in an overload was not measured.** The run's history had no violation.
+3. **Stalls excused 17 of the 31 s of `slow`** in the first run on 45 boxes, and 3 of 24 in the second.
+4. **Both checks that were loosened before are stricter again.** A typo in a change outside its scope must be `denied`. Only a write that may have taken effect excuses a late event.
+   The second came after seed 1906216 began, so its record was judged again, and passed.
+5. **[The list of other promises](../docs/other-promises.md) gave a test that is expected to fail as support for N8.** It now names that limit, and one of N27. Every test in it exists. They were not run here.
+
+6c5cb94 has the last change to a box, for [a large takeover after the upgrade](bugs/takeover-too-large.md). No scene makes one, so the runs there show only that ordinary entries are unharmed.
+The stories, TPMs and 20 of the 27 further scenes did not run on it, and no further scene ran on 45 boxes.
+
 ## Not covered
 
 The tools in the repository do not cover the migration from 0.1.0, which [has its own](../verification/released/README.md), a log of many partitions, a TPM's power cut with no warning, spent budgets under faults, amendments of custodians, issuers and releases, hostile hosts, renewals, generations, moves to another fleet, gaps in the feed, or clients other than Rust's.

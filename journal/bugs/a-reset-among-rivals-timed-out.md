@@ -4,6 +4,7 @@
 
 **How it showed.** [An independent check](../check-of-promises.md) at `b19d7751`, seed 1604315, scene `sent_twice`. One site was 300 ms late and lost 20% of its datagrams, each sync took 200 ms on eight boxes of 15, and then three leaders lagged.
 One reset of three rivals ended `unknown` after 10 s, among 101,000 calls that were owed an answer. A rival that began later was served.
+At `d4ee4d52`, with seed 1906315, four resets did so in the same scene, among 112,000 calls.
 
 **Cause.** The simulator now plays that scene with the real client, and fails likewise with no loss at all. In the eight traces that were read, no call was stuck. The commits added up:
 
