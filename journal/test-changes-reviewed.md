@@ -342,3 +342,13 @@ It found nothing that loses a key, changes a count, or depends on a password bef
 - **Admission's clock** now wraps after three days, and an account's name outlives that. By reading, a count that nothing has overwritten comes back for five minutes. That only lowers a rank, at a box so quiet that it has no queue.
 - **A wrong guess of ours:** that a ticket's old head could lapse before `renew_reads` next looks. It is renewed as its request begins to wait, and a test now says so.
 - **Only read:** the first block's expiry, hurried ageing, parked keys, rests, `LISTENING_TICKS`, the scouting probe and the canvass.
+
+## Three later changes
+
+An independent review checked `6c5cb942` and `a44062a9`.
+
+| change | as strict? |
+|---|---|
+| `a_config_that_is_cut_short…` keeps the thief's link talking from the start, and truncates the file in place | Stricter, by reading. It loads the same prefixes. The link must now be seen to live until its key is revoked, so silence can no longer pass for a revocation. |
+| A fuzzer's seed for `Wait::Rest` loses a field | Yes, by reading. The command has only one, and a test still demands that every such seed parses. |
+| The clients' relay also holds late copies of a held write | Yes. No expectation changed. Under load, Swift's case of a receipt once got `wrong 9` before the release. We sent one late copy by hand, in Node: the old relay gave that same failure, and the new one passed. That shows the race, but not that Swift's run met it. All 49 cases then passed in Node. |

@@ -142,3 +142,30 @@ After `ce35fd4` a box changed once more, in [what a recovery hears when it loses
   - At `ce35fd4`, on 11 cores of its own, the runner ran out of its 20,000 files, failed to restart a box, and gave no verdict on service. It allows each call two sockets, and in an outage one can hold six. That is not mended.
     Of its 1,546,988 calls, many failed only around the three times that the vault closed.
 - **`.ci/run`** passed from a fresh clone at `c774dc9`, in 2,011 s, on the busy machine. At `d906752` it hung in the test of a peer with another version, which still took 5 for a newer one. The test now has 6.
+
+## Planted bugs on the new store
+
+At `7515550a`, the runner caught 107 of 109: 78 within 10 seeds, and 98 within 50. These took longer, so a change that shifts the seeds could hide them.
+
+| bug | seed that caught it |
+|---|---|
+| `order-skips-eras` | 57 |
+| `tpm-start-keeps-old-marks` | 72 |
+| `order-is-never-spent` | 73 |
+| `amended-erasure-keeps-one-key` | 110 |
+| `gap-is-an-absence` | 112 |
+| `fork-lends-its-segments` | 116 |
+| `forget-sets-no-floor` | 131 |
+| `lost-record-forgotten` | 136 |
+| `enrolled-after-lockout` | 204 |
+
+Two survived 500 seeds. We changed their patches, and neither the runner nor the simulator. Only these two were then run again, on the code of `16886ef9` and later.
+
+**`gives-up-records`** failed 345 seeds, but each on a box that got no seat or a vault that did not reopen, which names no promise. By reading, a box that took the snapshot early also forgot what it had to fetch.
+Now it acknowledges the snapshot on arrival, and goes on fetching. Seeds 70 and 122 of 240 catch that, under promise 5. Few seeds stage the stalled leader that it takes.
+
+**`hostile-lent-ledger-seats`** lets a leader give seats by a ledger that its host has frozen. We guessed that the new store had removed the mechanism, and were wrong: a host can keep a ledger loading, and the staged leader still fed the retired chip its entries.
+But a retirement now changes the keys, and a box without the new key does not call itself fit. With the change of keys taken out, 8 seeds of 40 caught the old patch. By reading, hosts can hold that change back, so the guard is still needed.
+
+The patch now removes both guards, and 6 seeds of 40 catch it, first seed 4. With only the check of the key removed, all 40 pass.
+**So the old patch alone still survives the simulator,** whose plot does not hold the keys back. A new test, `a_leader_seats_nobody_while_its_host_keeps_its_ledger_loading`, fails with it.
