@@ -39,7 +39,7 @@ We added the first row after seeing the runs. The last is the one that was asked
 **The aim of four times is missed, and three times the boxes serve only 1.7 times as many** as five do on a quiet machine with a newer processor. At the limit a box gave calls about half of its core. The vault's thread took 0.21 to 0.33, and the journal 0.04 to 0.09.
 
 Those six runs had the machines that lost least to their hosts in a probe of 8 s. A first pair, with four boxes on starved machines, gave 18,200 and 38,700, and no step within 240 ms.
-**In that overload two of the new gateways aborted,** on a share of 0/0 in the sieve. That is mended.
+**In that overload two of the new gateways aborted,** on a share of 0/0 in the sieve. That is [mended](bugs/gateways-aborted-after-an-overload.md).
 
 ## 2. Peak on 45 boxes: no call failed, and the p99 is missed
 

@@ -2,6 +2,8 @@
 
 **Problem.** The target's load has never been run. The most that 32 cores have served is [about 20,000 tries a second](cpu-on-the-new-store.md). By arithmetic the storm needs 18 to 36 cores for the nine boxes that stay, 10 for gateways and 15 for the generator.
 
+These runs were [repeated on later code](the-target-again.md).
+
 ## The questions
 
 They were written before any machine was borrowed. The fleet is 15 boxes, of two cores with AVX-512 IFMA or four without, and its accounts are aged.
