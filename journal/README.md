@@ -91,6 +91,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Curve arithmetic in vectors](curves-in-vectors.md): half the cryptography for a lone call, a quarter in eights, and its safeguards
 - [The curves on AVX2](curves-on-avx2.md): the same field and proof by fused multiply-adds, at 2.5 times the library's speed
 - [A box's CPU on the new store](cpu-on-the-new-store.md): the limit against 0.1.0, and each part against its roofline
+- [The final timings](final-timings.md): the limit against 0.1.0 on equal terms, and calm waits against it and the first version
 - [A cheaper storm](a-cheaper-storm.md): fewer hedges at busy boxes, a lighter vault thread, and what gained nothing
 - [Sending each entry once to a site](relays.md)
 - [A common beat](a-common-beat.md), and half a site at a time

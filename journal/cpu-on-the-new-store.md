@@ -2,6 +2,7 @@
 
 **Problem.** The aim is four times the tries of 0.1.0 on five boxes of one core with AVX-512 IFMA, and twice without. [Rounds](calls-in-rounds.md) missed both, and were timed before the new store.
 **Without IFMA the medians now give 2.07 times, and the worst pair of runs 1.68. That meets the aim with no margin:** [a later build](#cold-records-and-calm-waits) with more accounts served 6% less.
+**[The final timings](final-timings.md), with as many accounts for both, gave 1.56 times, which misses it.**
 
 Unless a line says otherwise, figures are from a quiet AMD EPYC of family 25 (Zen 3, without IFMA), and both builds' boxes had LTO.
 

@@ -1,0 +1,74 @@
+# The final timings
+
+**Problem.** [The last comparison](cpu-on-the-new-store.md) with 0.1.0 gave the new build twice the accounts, and the box has changed since. This one times d4ee4d52 against 0.1.0 (aa270df3) on equal terms, and against the first version (764d33a).
+
+**Without IFMA the limit is 1.56 times that of 0.1.0, by the medians. The aim of twice is missed.** The three pairs gave 1.55, 1.47 and 1.85.
+
+Each comparison had a virtual machine of 32 cores that ran nothing else: an AMD EPYC of family 25, model 1 (Zen 3, without AVX-512 IFMA), whose host had other tenants.
+The builds ran in turn, three times each, and every run is below, in order. All boxes had LTO and one codegen unit, as in `deploy/build`, but stand-in chips. No run broke a promise.
+
+## The limit, against 0.1.0
+
+```sh
+hushvault limit workloads/limit.toml --out out --seconds 4 --gateway-cores 2 --account-scale 2 --rate-scale 3.2
+```
+
+That is five boxes of one core, 80 ms apart, within a p99 of 240 ms. The same tool drove 0.1.0, with `--programs` and `--rate-scale 1.6`, so each search began with a step above its limit.
+Both enrolled 600,000 accounts just before. To shorten the untimed enrollment and audit, the tool was built with twice and five times their calls at once. The generator kept up at each limit.
+
+| | 0.1.0 | d4ee4d52 | ratio of the medians |
+|---|---|---|---|
+| tries a second | 10,776; 11,834; 11,154 | 16,661; 17,424; 20,673 | 1.56 |
+| p99 there, ms | 221; 218; 208 | 207; 196; 194 | |
+| boxes' µs a try | 439; 403; 415 | 277; 260; 225 | 0.63 |
+| gateways' µs a try | 106; 101; 97 | 77; 73; 64 | 0.72 |
+| served in the first step, of 13,000 and 26,000 offered, with a p99 of 2 to 6 s | 10,025; 9,252; 10,748 | 21,889; 20,209; 24,490 | 2.18 |
+
+The tail sets the new build's limit: at the lowest rate that failed it still served over 97% of what was offered, with a p99 of 271, 1,090 and 268 ms.
+The earlier 2.07 differs at both ends. Its median for 0.1.0 was 9,722, and for the new build 20,104.
+
+### Does the enrollment just before cost it?
+
+We guessed that it leaves the store work to do. So on the second machine d4ee4d52 ran the same search both ways, in turn. 0.1.0 did not run there, so these give no ratio.
+
+| | tries a second | boxes' µs a try | the same in the step of 12,870 a second |
+|---|---|---|---|
+| enrolled | 14,536; 17,302; 23,687 | 325; 261; 202 | 331; 347; 293 |
+| `--fill` | 19,900; 18,146; 23,664 | 233; 258; 203 | 317; 334; 307 |
+
+That does not settle it. The median is 15% higher with `--fill`, but identical runs differ by 63%, and the last pair is level.
+In that pair the machine's cores waited about 1 s in all for the host's, against 2 to 4 s in the others. But the first machine waited no more than 1 s in any run, so that is not the whole cause.
+Over all nine searches the limit lies between 14,536 and 23,687, with a median of 18,146. Nothing was profiled, and the earlier build was not run again, so a small regression is neither shown nor excluded.
+
+## A tenth of peak, with real phones
+
+```sh
+sed 's/^seconds = 60/seconds = 20/' workloads/peak.toml >short.toml
+hushvault bench short.toml --out out --boxes-per-site 1 --rtt-ms 80 --rate-scale 0.1 --account-scale 0.02
+```
+
+Each version ran its own tool and phones: about 3,200 tries a second on 100,000 accounts. The five boxes were not pinned, which the older tools cannot do. None of a run's 54,000 recoveries failed.
+
+| on the first machine | 0.1.0 | d4ee4d52 |
+|---|---|---|
+| p50, ms | 93.6; 93.8; 94.0 | 93.6; 93.4; 93.0 |
+| p99 | 103; 103; 103 | 102; 102; 101 |
+| p99.9 | 187; 187; 186 | 179; 181; 181 |
+| enrollments' p99 | 189; 190; 190 | 189; 189; 188 |
+| boxes' µs a try | 904; 930; 947 | 961; 945; 893 |
+| gateways' µs a try | 233; 237; 244 | 238; 236; 225 |
+| the largest box, MiB | 87; 86; 86 | 100; 100; 100 |
+
+| on the second | the first version | d4ee4d52 |
+|---|---|---|
+| p50, ms | 169; 168; 168 | 93.8; 93.3; 93.4 |
+| p99 | 176; 175; 175 | 103; 102; 102 |
+| p99.9 | 178; 177; 178 | 180; 182; 183 |
+| enrollments' p99 | 174; 174; 174 | 189; 189; 189 |
+| boxes' µs a try | 1,498; 1,419; 1,436 | 985; 909; 932 |
+| gateways' µs a try | it has none | 243; 230; 233 |
+| the largest box, MiB | 53; 49; 50 | 99; 100; 100 |
+
+Calm waits have not grown since 0.1.0. **At this load, unpinned, the new build saves no CPU over it.** We presume that batches stay nearly empty, and that the fixed cost weighs most.
+
+Against the first version a recovery waits 75 ms less at the median, and boxes take 35% less CPU, or 19% less with the gateways counted. Enrollments' p99 is 15 ms worse, the p99.9 of recoveries 4 ms worse, and a box with few accounts is twice as large.
