@@ -10,4 +10,7 @@ The simulator shows that. The runs on many machines did not record which test ha
 **Cost.** A box that is cut off and also misses more than half of its ticks refuses later, and after 3 s at the latest.
 If so many boxes stall for over half a second that no log has a majority, the rest still say so, which is then true.
 
+**What is left.** After the fix, 57 apps heard it in [one overloaded run](../a-cheaper-storm.md#together), and six in [the storm on the world map](../the-target-again.md). Neither was traced, and no test shows it.
+Boxes may really have stalled there, and lost their majority for a moment.
+
 **Tests.** `a_box_whose_own_thread_was_late_does_not_say_that_there_is_no_majority`, and `a_box_that_is_cut_off_refuses_within_half_a_second_even_if_it_misses_every_other_tick`.
