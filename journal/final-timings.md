@@ -40,6 +40,19 @@ That does not settle it. The median is 15% higher with `--fill`, but identical r
 In that pair the machine's cores waited about 1 s in all for the host's, against 2 to 4 s in the others. But the first machine waited no more than 1 s in any run, so that is not the whole cause.
 Over all nine searches the limit lies between 14,536 and 23,687, with a median of 18,146. Nothing was profiled, and the earlier build was not run again, so a small regression is neither shown nor excluded.
 
+## The limit with IFMA
+
+**It is 3.0 times that of 0.1.0, by the medians, and the worst pair gave 2.8. The aim of four times is missed.** That would need about 118 µs a try.
+
+The machine was an idle AMD EPYC of family 26, model 2, with 32 cores, and the search was the same. The new build had 1.2 million accounts from `--fill`, and 0.1.0 had enrolled 300,000, so that an account was called about as often.
+Each search began at 57,000 or 16,000 a second. The generator kept up at each limit, and no run broke a promise.
+
+| in turn | 0.1.0 | 7515550a |
+|---|---|---|
+| tries a second | 10,341; 10,358; 10,801 | 31,842; 29,107; 30,829 |
+| boxes' µs a try | 440; 442; 427 | 155; 167; 159 |
+| gateways' µs a try | 116; 105; 98 | 64; 68; 65 |
+
 ## A tenth of peak, with real phones
 
 ```sh
