@@ -74,6 +74,21 @@ So p99 was about half as long again at size. But the two were not run alternatel
 **The two stores side by side** were `d1fe11c1` and the commit that replaced it, alternately: three boxes, 4 million aged accounts with records, 15% of peak, 10 s from an empty page cache.
 The old store took 365, 385 and 343 µs a try, and the new 319, 388 and 440. Their p99 were 150, 214 and 201 ms, against **2,330, 1,040** and 133. We did not find the cause of those two.
 
+## Three billion
+
+This ran later, once, on a release build of `6c5cb942`: `--accounts 3000000000 --records 5000000 --young 0.087 --bare 0.913 --shared`. So 5 million accounts had records, 261 million more had aged heads, and the rest were bare rows. That was 63 GB, where real ones would take 733.
+Three boxes in three sites shared one copy and one disk. The harmed box had two cores, and the others shared ten with the load, which was a tenth of peak for 15 s a scene. A soak ran on other cores.
+
+| scene | until it voted, s | p50 / p99, ms | most memory so far, MB |
+|---|---|---|---|
+| calm | | 101 / 120 | 1,371 |
+| kill, three times | 7.4, 7.3, 7.8 | 102 / 274, 102 / 271, 101 / 271 | 1,428 |
+| restore | 6.9 | 103 / 273 | 1,428 |
+
+No call failed, and none broke a promise. The fleet was first ready after 43 s. Only the machine's own page cache was emptied, and its host may have had one. The disk had no room for a wipe, and no damage was tried.
+
+A first fill was stopped half way. We had overlooked that it keeps 20 bytes of each account in memory, and the machine did not have 60 GB free. The second took about 110 minutes of CPU.
+
 ## What is still weak
 
 - After a reopening or any damage a box reads its whole disk before it is ready. Seven boxes took 62 to 91 s to start and do that for 29 GB.

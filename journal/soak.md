@@ -101,3 +101,13 @@ A sixth of the CPU went into creating files, which the stand-in chip does at eac
 
 **The second reopening took two ballots.** In the second run, log 4 never opened in the first era, and the boxes tried again 15 s later. Its leader had survived the outage with a disk that had been damaged a minute before.
 Probably the ballot named that box's copy, which it could not read back. No check bounds a reopening's time.
+
+## On 45 boxes and the new store
+
+The soak passed at its first run on `6c5cb942`, with its defaults. It had 18 cores, and its files were in memory.
+
+- There was no violation in 1,642,876 calls. None of the 774,189 owed calls failed, and the slowest took 2,050 ms.
+- Of the other 171,529, 14,986 failed. The generator dropped as many, and was 294 ms late in its worst second.
+- The three reopenings took 4.1, 3.8 and 3.5 s.
+- The largest box grew from 184 to 208 MiB, and from 119 open files to 124. Gateways did not grow.
+- In the calm afterwards, the 148 right tries after eight or nine typos had a median of 180 ms, against 93 to 96 for all others. We presume that [faults had sent their typos to other lanes](where-the-milliseconds-go.md#after-nine-typos).

@@ -169,3 +169,17 @@ But a retirement now changes the keys, and a box without the new key does not ca
 
 The patch now removes both guards, and 6 seeds of 40 catch it, first seed 4. With only the check of the key removed, all 40 pass.
 **So the old patch alone still survives the simulator,** whose plot does not hold the keys back. A new test, `a_leader_seats_nobody_while_its_host_keeps_its_ledger_loading`, fails with it.
+
+## The last checks of the new store
+
+All but the first had the box of `6c5cb942`, and shared one busy machine.
+
+- **The stages of CI that run fleets failed four ways at `d4ee4d52`,** beside three audits, at a load of up to 230. Three were [faults of tests](test-changes-reviewed.md): a silent link, a stale seed and a relay's race.
+  In the fourth, 461 calls failed in the rolling upgrade, while its generator was 3.7 s late. We put that down to the machine, which is not proved, and changed nothing.
+- **All of `.ci/run` then passed** at `a44062a9`, in 1,996 s, beside other work. The aim of 20 minutes is missed.
+- **802 new seeds passed,** from 2,000,000. On five boxes: 300 plain, 150 with hostile hosts, 100 on TPMs, 60 on the world map, 60 with resizing and 16 under load. On 15 boxes, 100, and on 45, 16; about half of those had hostile hosts.
+- **Fuzzing** gave each target 200,000 inputs. Twelve found nothing, and `ledger` found [a bug](bugs/a-sealed-block-stops-a-start.md), which is open. The corpus was not replaced.
+- **Timing** of a million tries before their commit gave |t| ≤ 2.0 in every stage. It noticed planted branches of 16 to 51 ns in three stages, and of 480 ns in the slowest.
+- **The models** that CI runs passed. The larger ones that it leaves out were not run.
+- **The README's two commands passed from a fresh clone on two cores.** The builds took 11 and 18 minutes, on cores that other work shared, and the demo 9 s. The tests took 820 s, beside a fill of 63 GB on their disk.
+- `a_fleet_goes_from_15_boxes_to_45_and_back_with_no_failed_call` once failed on `7515550a`, with all its boxes on one shared core: five typos ended `unknown`. Its log is lost. It passed in both runs of CI above.
