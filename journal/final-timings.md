@@ -42,7 +42,7 @@ Over all nine searches the limit lies between 14,536 and 23,687, with a median o
 
 ## The limit with IFMA
 
-**It is 3.0 times that of 0.1.0, by the medians, and the worst pair gave 2.8. The aim of four times is missed.** That would need about 118 µs a try.
+**It is 3.2 times that of 0.1.0, by the medians, and the worst pair gave 2.6. The aim of four times is missed.** That would need about 118 µs a try.
 
 The machine was an idle AMD EPYC of family 26, model 2, with 32 cores, and the search was the same. The new build had 1.2 million accounts from `--fill`, and 0.1.0 had enrolled 300,000, so that an account was called about as often.
 Each search began at 57,000 or 16,000 a second. The generator kept up at each limit, and no run broke a promise.
@@ -52,6 +52,14 @@ Each search began at 57,000 or 16,000 a second. The generator kept up at each li
 | tries a second | 10,341; 10,358; 10,801 | 31,842; 29,107; 30,829 |
 | boxes' µs a try | 440; 442; 427 | 155; 167; 159 |
 | gateways' µs a try | 116; 105; 98 | 64; 68; 65 |
+
+That is 3.0 times. The final box and gateway then ran under the same tool, from 41,000 or 13,000 a second. They had 30 cores, while tests ran on the other two.
+
+| in turn | 0.1.0 | 6c5cb942 |
+|---|---|---|
+| tries a second | 10,263; 10,585; 11,264 | 33,518; 33,648; 29,464 |
+| boxes' µs a try | 442; 445; 342 | 139; 147; 159 |
+| gateways' µs a try | 106; 99; 84 | 49; 56; 52 |
 
 ## A tenth of peak, with real phones
 
