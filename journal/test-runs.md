@@ -180,6 +180,6 @@ All but the first had the box of `6c5cb942`, and shared one busy machine.
 - **802 new seeds passed,** from 2,000,000. On five boxes: 300 plain, 150 with hostile hosts, 100 on TPMs, 60 on the world map, 60 with resizing and 16 under load. On 15 boxes, 100, and on 45, 16; about half of those had hostile hosts.
 - **Fuzzing** gave each target 200,000 inputs. Twelve found nothing, and `ledger` found [a bug](bugs/a-sealed-block-stops-a-start.md), which is open. The corpus was not replaced.
 - **Timing** of a million tries before their commit gave |t| ≤ 2.0 in every stage. It noticed planted branches of 16 to 51 ns in three stages, and of 480 ns in the slowest.
-- **The models** that CI runs passed. The larger ones that it leaves out were not run.
+- **The models** that CI runs passed. Of the ten larger ones that it leaves out, 6 passed, and any others were stopped after five minutes.
 - **The README's two commands passed from a fresh clone on two cores.** The builds took 11 and 18 minutes, on cores that other work shared, and the demo 9 s. The tests took 820 s, beside a fill of 63 GB on their disk, and then 445 s without it. The aim of five minutes is missed.
 - `a_fleet_goes_from_15_boxes_to_45_and_back_with_no_failed_call` once failed on `7515550a`, with all its boxes on one shared core: five typos ended `unknown`. Its log is lost. It passed in both runs of CI above.
