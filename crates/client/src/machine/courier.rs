@@ -198,8 +198,8 @@ impl Courier {
 
     /// Sends the next call to another site.
     pub fn move_on(&mut self) {
-        self.datagrams.iter_mut().for_each(Datagrams::move_on);
-        self.https.move_on();
+        self.datagrams.iter_mut().for_each(|it| it.tour.move_on());
+        self.https.tour.move_on();
     }
 
     pub fn call(&self) -> Option<&Call> {
@@ -353,8 +353,8 @@ impl Courier {
             Hint::GaveUp | Hint::NoBox => (Obstacle::NoAnswer, refused),
             Hint::NoMajority => {
                 let (link, trips) = match &self.datagrams {
-                    Some(datagrams) if !self.https.is_in_use() => (datagrams.own_link(), 1),
-                    _ => (self.https.own_link(), 3),
+                    Some(datagrams) if !self.https.is_in_use() => (datagrams.tour.own_link(), 1),
+                    _ => (self.https.tour.own_link(), 3),
                 };
                 let next_takes = time_to_reply(link, trips, call.distances);
                 call.witnesses.has_no_majority(from.site, now, next_takes);

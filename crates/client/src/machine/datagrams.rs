@@ -17,7 +17,7 @@ use super::tour::{Setback, Tour};
 use super::{Effect, GatewayId, Turn, earliest};
 
 pub struct Datagrams {
-    tour: Tour,
+    pub tour: Tour,
     home: usize,
     copies: u8,
     /// No site was named, so the first call probes them all.
@@ -104,14 +104,6 @@ impl Datagrams {
         self.path == Path::Open
             && self.answers_pass != Some(false)
             && (self.reach_all || !self.tour.has_been_round())
-    }
-
-    pub fn move_on(&mut self) {
-        self.tour.move_on();
-    }
-
-    pub fn own_link(&self) -> Duration {
-        self.tour.nearest().unwrap_or_default()
     }
 
     pub fn begin(&mut self, call: &Call, turn: &mut Turn) {

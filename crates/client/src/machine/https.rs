@@ -25,7 +25,7 @@ const MOST_CONNECTIONS: usize = 8;
 const STAY: u32 = 4;
 
 pub struct Https {
-    tour: Tour,
+    pub tour: Tour,
     /// No site was named, so the first call connects to them all and keeps the quickest.
     must_locate: bool,
     connections: Vec<Connection>,
@@ -89,14 +89,6 @@ impl Https {
             visit: Visit::default(),
             search: Search::default(),
         }
-    }
-
-    pub fn move_on(&mut self) {
-        self.tour.move_on();
-    }
-
-    pub fn own_link(&self) -> Duration {
-        self.tour.nearest().unwrap_or_default()
     }
 
     pub fn is_in_use(&self) -> bool {
