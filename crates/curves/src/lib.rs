@@ -8,7 +8,7 @@
 //! | [`Checked`] | compares it with the library at the start and on a sample of live calls |
 //! | [`trial`] | batches with hostile neighbours, for that start, the tests and the fuzzer |
 //! | `examples/bounds` | has a solver prove that no limb overflows (`.ci/bounds`) |
-//! | `examples/timing.rs` | looks for a time that depends on a secret |
+//! | `examples/constant_time.rs` | looks for a time that depends on a secret |
 //! | `tests/curves` | the published vectors, and whole tries on both paths |
 
 #[cfg(target_arch = "x86_64")]

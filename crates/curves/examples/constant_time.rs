@@ -2,7 +2,7 @@
 //!
 //! It fails if it notices a difference, or misses a planted one. The argument is the number of samples for each test.
 //! It times each kind of vector code that the processor has, or the one named after that: `IFMA`, `AVX2` or `library`.
-//! The simulator's example of this name times a whole box, on the path that a box would choose.
+//! The simulator's example `timing` times a whole box, on the path that a box would choose.
 
 #[path = "../../sim/src/timing/statistics.rs"]
 mod statistics;
