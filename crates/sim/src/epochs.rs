@@ -3,38 +3,13 @@
 #[cfg(test)]
 mod tests;
 
+use hushvault_kernel::Status;
 use hushvault_kernel::hardware::Chip;
-use hushvault_kernel::keys::Keys;
-use hushvault_kernel::{Found, Journal, Status, StoreWorker};
-use hushvault_twin::inside;
 
-use super::hardware::Hardware;
 use super::watch::broken;
 use super::world::{Checked, World};
 
 impl World {
-    /// All that whoever broke this chip would have.
-    pub fn keys_of(&self, chip: &Hardware) -> Keys {
-        Keys::new(&self.membership).with_keyring(chip.keyring())
-    }
-
-    pub fn reader_of(&self, machine: Hardware) -> StoreWorker<Hardware> {
-        let keys = self.keys_of(&machine);
-        StoreWorker::new(machine, keys.into())
-    }
-
-    /// It syncs, so give it a copy of the machine.
-    pub fn journal_of(&self, copy: &Hardware) -> Found {
-        let opened = Journal::open(copy.clone(), copy.clone(), &self.keys_of(copy), [0; 32]);
-        opened.expect("it was mended").1
-    }
-
-    /// See [`inside::restart`].
-    pub fn after_a_restart(&self, machine: &Hardware, found: &Found, log: usize) -> (u64, usize) {
-        let keys = inside::keys(&self.membership).with_keyring(inside::twin(&machine.keyring()));
-        inside::restart(&keys, machine, log, found.checkpoint(log))
-    }
-
     /// Holds the chips to what one box says that the logs have decided.
     pub fn check_epochs(&mut self, status: &Status) -> Checked {
         let (in_force, epochs) = (&status.in_force, &status.in_force.epochs);

@@ -20,6 +20,10 @@ use super::dice::Dice;
 /// The contents of a disk, by file name.
 pub type Image = BTreeMap<String, Vec<u8>>;
 
+/// A file's bytes, which copies of a machine share until one of them writes.
+pub type File = Rc<Vec<u8>>;
+type Files = BTreeMap<Rc<str>, File>;
+
 /// Whether it is one of that log's blocks or segments.
 pub fn is_of_log(file: &str, log: usize) -> bool {
     Name::parse(file).is_some_and(|name| usize::from(name.log) == log)
@@ -36,14 +40,14 @@ struct State {
     keyring: Keyring,
     /// As a TPM that lost power with no warning: the true marks, which the operator may have kept back.
     inexact: Option<[Position; LOGS]>,
-    files: Image,
-    unsynced: BTreeMap<String, Unsynced>,
+    files: Files,
+    unsynced: BTreeMap<Rc<str>, Unsynced>,
     /// Files whose removal a power cut may still undo.
-    removed: Image,
+    removed: Files,
     /// While they are collected: the machine as it was before each sync that had something to keep.
     mid_write: Option<Vec<Hardware>>,
     /// What is really on the disk, for files whose sync has failed. The cache shows more, until it is dropped.
-    beneath_cache: Image,
+    beneath_cache: Files,
     /// Whether a sync that fails loses its writes, as on Linux. Otherwise the box only died before it.
     loses_writes: bool,
     /// How many more operations succeed, if a failure is due.
@@ -60,7 +64,7 @@ struct Identity {
 #[derive(Clone)]
 struct Unsynced {
     /// `None` if not even the file's name is durable.
-    durable: Option<Vec<u8>>,
+    durable: Option<File>,
     writes: Vec<(usize, Vec<u8>)>,
 }
 
@@ -74,7 +78,7 @@ impl Hardware {
                 floor: Arc::default(),
             }),
             Marks::default(),
-            Image::new(),
+            Files::new(),
         )
     }
 
@@ -87,7 +91,7 @@ impl Hardware {
         copy
     }
 
-    fn assemble(identity: Rc<Identity>, marks: Marks, files: Image) -> Self {
+    fn assemble(identity: Rc<Identity>, marks: Marks, files: Files) -> Self {
         let state = State {
             identity,
             marks,
@@ -95,9 +99,9 @@ impl Hardware {
             inexact: None,
             files,
             unsynced: BTreeMap::new(),
-            removed: Image::new(),
+            removed: Files::new(),
             mid_write: None,
-            beneath_cache: Image::new(),
+            beneath_cache: Files::new(),
             loses_writes: false,
             fuse: None,
         };
@@ -138,7 +142,12 @@ impl Hardware {
     }
 
     pub fn image(&self) -> Image {
-        self.0.borrow().files.clone()
+        let copy = |(name, file): (&Rc<str>, &File)| (name.to_string(), file.to_vec());
+        self.0.borrow().files.iter().map(copy).collect()
+    }
+
+    pub fn file(&self, name: &str) -> Option<File> {
+        self.0.borrow().files.get(name).cloned()
     }
 
     /// A copy of what is really on the disk.
@@ -150,7 +159,8 @@ impl Hardware {
 
     pub fn restore(&self, image: Image) {
         let mut state = self.0.borrow_mut();
-        state.files = image;
+        let files = image.into_iter();
+        state.files = files.map(|(name, it)| (name.into(), it.into())).collect();
         state.unsynced.clear();
         state.removed.clear();
         state.beneath_cache.clear();
@@ -244,7 +254,7 @@ impl Unsynced {
             .collect()
     }
 
-    fn torn(self, dice: &mut Dice) -> Vec<u8> {
+    fn torn(self, dice: &mut Dice) -> File {
         let mut file = self.durable.unwrap_or_default();
         for (offset, bytes) in dice.sample(self.writes, usize::MAX) {
             let cut = dice.within(0..=bytes.len());
@@ -255,15 +265,15 @@ impl Unsynced {
     }
 }
 
-fn overwrite(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
-    let end = offset + bytes.len();
+fn overwrite(file: &mut File, offset: usize, bytes: &[u8]) {
+    let (file, end) = (Rc::make_mut(file), offset + bytes.len());
     file.resize(file.len().max(end), 0);
     file[offset..end].copy_from_slice(bytes);
 }
 
 impl Disk for Hardware {
     fn list(&self) -> io::Result<Vec<String>> {
-        self.operate(|state| state.files.keys().cloned().collect())
+        self.operate(|state| state.files.keys().map(|it| (**it).into()).collect())
     }
 
     fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
@@ -282,13 +292,13 @@ impl Disk for Hardware {
                 durable: state.files.get(file).cloned(),
                 writes: Vec::new(),
             };
-            let unsynced = state.unsynced.entry(file.to_owned()).or_insert_with(before);
+            let unsynced = state.unsynced.entry(file.into()).or_insert_with(before);
             unsynced.writes.push((offset as usize, bytes.to_vec()));
             if let Some(beneath) = state.beneath_cache.get_mut(file) {
                 overwrite(beneath, offset as usize, bytes);
             }
             overwrite(
-                state.files.entry(file.to_owned()).or_default(),
+                state.files.entry(file.into()).or_default(),
                 offset as usize,
                 bytes,
             );
@@ -317,7 +327,7 @@ impl Disk for Hardware {
             if state.loses_writes
                 && let Some(lost) = state.unsynced.remove(file)
             {
-                let beneath = state.beneath_cache.entry(file.to_owned());
+                let beneath = state.beneath_cache.entry(file.into());
                 beneath.or_insert(lost.durable.unwrap_or_default());
             }
         })
@@ -337,7 +347,7 @@ impl Disk for Hardware {
                 .map_or(current, |unsynced| unsynced.durable);
             state
                 .removed
-                .extend(durable.map(|bytes| (file.to_owned(), bytes)));
+                .extend(durable.map(|bytes| (file.into(), bytes)));
         })
     }
 

@@ -25,6 +25,7 @@ mod fork;
 mod gateway;
 mod hardware;
 mod hostile;
+mod inspection;
 mod load;
 mod machine;
 mod network;

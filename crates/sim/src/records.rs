@@ -87,18 +87,17 @@ impl World {
 
     fn lacking(&mut self, index: usize, log: usize) -> Vec<Lack> {
         let disk = self.machines[index].hardware.past_the_cache();
-        let mut store = self.reader_of(disk);
         let files = self.process(index).engine.vault.with_files(log).2;
         let segments = files.segments(Partition::ALL);
         let flushed = files
             .blocks()
             .filter(|it| it.cut.index <= files.flushed_through());
-        let names = segments.iter().map(|it| it.name()).chain(flushed);
-        let damaged = names.filter(|it| !store.survey(*it, 0, 1).damaged_pages().is_empty());
+        let names = segments.iter().map(|it| it.name()).chain(flushed).collect();
         let gaps = files
             .gaps()
             .into_iter()
             .map(|it| Lack::Gap(log, it.partition));
+        let damaged = self.damaged_files(&disk, names).into_iter();
         damaged.map(Lack::File).chain(gaps).collect()
     }
 

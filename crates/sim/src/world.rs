@@ -25,6 +25,7 @@ use super::fork::Fork;
 use super::gateway::Gateway;
 use super::hardware::Hardware;
 use super::hostile::{Gang, HostEvent, Hosts};
+use super::inspection::Inspections;
 use super::load::Crowd;
 use super::machine::{Address, Machine};
 use super::network::Network;
@@ -43,6 +44,7 @@ pub struct World {
     pub dice: Dice,
     pub agenda: Agenda<Happening>,
     pub membership: Membership,
+    pub inspections: Inspections,
     /// Without the epochs' keys, which each chip has for itself.
     pub keys: Arc<Keys>,
     /// The same, for looking inside calls and logs.
@@ -151,6 +153,7 @@ impl World {
             apps: Apps::new(&keys),
             service: AccountService::new(issuer, &keys),
             membership,
+            inspections: Inspections::default(),
             keys,
             twin_keys,
             gateway: Gateway::default(),
