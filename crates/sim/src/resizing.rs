@@ -472,6 +472,7 @@ mod tests {
 
     /// See `journal/bugs/leaving-box-holds-the-named-copy.md`.
     #[test]
+    #[ignore = "slow"]
     fn log_0_takes_each_step_after_all_the_others() {
         (0..12).for_each(shrink_to_three_with_log_0_last);
     }

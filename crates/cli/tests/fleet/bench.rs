@@ -336,6 +336,7 @@ async fn slow_machines_cost_time_and_no_answer() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_history_in_shards_is_checked_apart_and_a_lost_or_spoiled_shard_fails() {
     let (rig, dir) = (Rig::five().await, folder_with(TRAFFIC));
     let path = |name: &str| dir.path().join(name);

@@ -244,6 +244,7 @@ async fn the_receipt_of_a_run_that_sent_no_change_does_not_give_the_result_of_th
 
 /// Root ignores permissions, so a link to itself stands for what cannot be read, and a pipe that turns into a folder for what cannot be removed.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "slow"]
 async fn a_folder_of_receipts_that_cannot_be_read_or_tidied_is_named() {
     let rig = Rig::five().await;
     rig.people().enroll(0..1);

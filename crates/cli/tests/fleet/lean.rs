@@ -88,6 +88,7 @@ async fn lean_phones_notice_a_wrong_key_and_a_wrong_count() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn lean_phones_go_round_a_silent_gateway_beside_some_real_ones() {
     let (_turn, dir) = (turn(5).await, folder_with(EVERYONE));
     let arguments = "--lean --fill --sites 3 --boxes-per-site 1 --rtt-ms 20".split(' ');

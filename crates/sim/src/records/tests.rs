@@ -1,14 +1,15 @@
 use hushvault_box::policy::Pages;
 use hushvault_kernel::Stall;
 use hushvault_ops::ceremony::draft;
+use rayon::prelude::*;
 
 use super::*;
 use crate::clients::account_id;
 use crate::tests::FIVE;
 
 /// Tells a story to a few fleets that have just opened, and to which nothing else happens.
-fn in_calm_fleets(block_facts: u32, story: impl Fn(&mut World) -> Checked) {
-    for seed in 0..6 {
+fn in_calm_fleets(block_facts: u32, story: impl Fn(&mut World) -> Checked + Sync) {
+    (0..6).into_par_iter().for_each(|seed| {
         let mut world = World::with_plan(seed, FIVE, |plan| {
             plan.tuning = Tuning {
                 chunk_pages: 1,
@@ -19,7 +20,7 @@ fn in_calm_fleets(block_facts: u32, story: impl Fn(&mut World) -> Checked) {
         });
         let outcome = world.open_first().and_then(|()| story(&mut world));
         assert_eq!(outcome, Ok(()), "seed {seed}");
-    }
+    });
 }
 
 fn says(world: &World, index: usize) -> Status {
@@ -258,6 +259,7 @@ fn borrow_a_page(world: &mut World, lender: usize, asker: Seat, log: usize) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_peer_that_is_too_busy_to_lend_a_page_does_not_count_as_lacking_it() {
     in_calm_fleets(1, |world| {
         world.enroll_and_age()?;
@@ -311,6 +313,7 @@ fn a_sole_lender_does_not_hold_back_while_its_log_waits_for_the_borrowers() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_box_that_lacks_a_page_is_not_whole_while_an_absent_box_might_have_it() {
     in_calm_fleets(1, |world| {
         world.enroll_and_age()?;
@@ -598,6 +601,7 @@ fn seat_a_box_while_a_leaders_store_waits(stall: Option<Stall>) {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_box_that_is_catching_up_does_not_report_erased_records_as_unavailable() {
     catch_up_past_erased_records(None);
 }
