@@ -61,6 +61,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Ceremonies that survive a typo](ceremonies.md), a hostile folder and years of amendments
 - [Custodians' keys in OpenSSH](openssh-keys.md)
 - [The stand-in chip's file](stand-in-chip.md)
+- [Marks in two pairs](marks-in-pairs.md): two syncs before an acknowledgement, and why not one
 - [A chip made of a TPM](tpm-chip.md), and approved releases
 - [What an operator hands to an approved release](tpm-host.md): the bus, the environment, links, a planted key, and why retiring stays unbounded
 - [The TPM chip, attacked](tpm-attacked.md): a replayed quote, a false founder, and marks that never grow old

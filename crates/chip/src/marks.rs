@@ -1,8 +1,9 @@
 //! The marks of either kind of chip, in a file. They rise about 110 times a second, which would wear a TPM out
 //! within two hours.
 //!
-//! The file begins with two copies. A change goes to one and then to the other, so a torn write spoils only one, and
-//! later damage to either undoes nothing that was acknowledged.
+//! The file has two *pairs* of copies, and the one with the most writes is current. A rise overwrites the other pair,
+//! with one sync. So a power cut leaves the former pair whole, and later damage to one copy leaves its twin.
+//! The file's first two blocks are one of each pair, and are all that release 0.1.0 reads. See journal/marks-in-pairs.md.
 //!
 //! Each copy carries a *count*, and is believed only if that is the TPM's count or the
 //! next. To advance, the chip first syncs a copy with the next count, and only then increments the TPM's counter,
@@ -44,27 +45,42 @@ pub(crate) struct MarksFile {
     path: PathBuf,
     file: File,
     key: Zeroizing<[u8; 32]>,
+    /// Where the twins of the first two blocks begin.
+    twins: usize,
     current: MarksCopy,
 }
 
 impl MarksFile {
     /// `count` is the TPM's.
-    pub fn new(path: &Path, file: File, key: &[u8; 32], count: u64) -> Result<Self> {
+    pub fn new(path: &Path, file: File, twins: usize, key: &[u8; 32], count: u64) -> Result<Self> {
         let bytes = read_small(&file).map_err(ChipError::at(path))?;
-        let blocks = bytes.chunks(BLOCK).take(2);
-        let copies = blocks.filter_map(|block| Some(unpack::<MarksCopy>(key, block)?.0));
-        let believed = copies.filter(|copy| copy.is_believed(count));
+        let from = |at: usize| bytes.get(at..).unwrap_or_default();
+        // The last of equals wins. Release 0.1.0 may have overtaken a twin that a power cut left alone.
+        let places = [twins, twins + BLOCK, 0, BLOCK].into_iter();
+        let copies = places.filter_map(|at| Some(unpack::<MarksCopy>(key, from(at))?.0));
+        let latest = (copies.filter(|copy| copy.is_believed(count))).max_by_key(|copy| copy.writes);
         let lost = MarksCopy {
             count,
             lost: true,
             ..MarksCopy::default()
         };
-        Ok(Self {
+        let own = Self {
             path: path.into(),
             file,
             key: Zeroizing::new(*key),
-            current: believed.max_by_key(|copy| copy.writes).unwrap_or(lost),
-        })
+            twins,
+            current: latest.unwrap_or(lost),
+        };
+        // The box is about to count on this copy. It gets a twin before any write puts it, or the other pair, at risk.
+        if let Some(latest) = latest {
+            let packed = pack(key, &latest);
+            for at in own.pair_of(&latest) {
+                if !from(at).starts_with(&packed) {
+                    own.write_bytes(&[at], &packed)?;
+                }
+            }
+        }
+        Ok(own)
     }
 
     pub fn current(&self) -> &MarksCopy {
@@ -73,31 +89,49 @@ impl MarksFile {
 
     /// Like a hardware counter, the chip itself sees to it that nothing goes down.
     pub fn raise(&mut self, to: Marks) -> Result<()> {
-        self.update(|MarksCopy { marks, .. }| {
-            marks.era = marks.era.max(to.era);
-            marks.logs = std::array::from_fn(|log| marks.logs[log].max(to.logs[log]));
+        let from = self.current.marks;
+        let marks = Marks {
+            era: from.era.max(to.era),
+            logs: std::array::from_fn(|log| from.logs[log].max(to.logs[log])),
+        };
+        if marks.era > from.era {
+            // An operator may still go back to release 0.1.0, which needs it in both of its copies.
+            return self.update(|copy| copy.marks = marks);
+        }
+        self.write_pair(MarksCopy {
+            marks,
+            ..self.current
         })
     }
 
-    /// Durable in both copies when it returns. The first to be written is the older, or the damaged one.
+    /// For what seldom changes. It is durable in both pairs when this returns.
     pub fn update(&mut self, change: impl FnOnce(&mut MarksCopy)) -> Result<()> {
         let mut copy = self.current;
         change(&mut copy);
-        for _ in 0..2 {
-            copy.writes += 1;
-            self.write(copy.writes % 2 * BLOCK as u64, &copy)?;
-        }
+        self.write_pair(copy)?;
+        self.write_pair(copy)
+    }
+
+    fn write_pair(&mut self, mut copy: MarksCopy) -> Result<()> {
+        copy.writes = self.current.writes + 1;
+        self.write_bytes(&self.pair_of(&copy), &pack(&self.key, &copy))?;
         self.current = copy;
         Ok(())
     }
 
-    pub fn write(&self, offset: u64, value: &impl Serialize) -> Result<()> {
-        self.write_bytes(offset, &pack(&self.key, value))
+    fn pair_of(&self, copy: &MarksCopy) -> [usize; 2] {
+        let first = (copy.writes % 2) as usize * BLOCK;
+        [first, self.twins + first]
     }
 
-    pub fn write_bytes(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.file
-            .write_all_at(bytes, offset)
+    pub fn write(&self, at: usize, value: &impl Serialize) -> Result<()> {
+        self.write_bytes(&[at], &pack(&self.key, value))
+    }
+
+    /// With one sync, so a power cut can spoil all these places.
+    pub fn write_bytes(&self, places: &[usize], bytes: &[u8]) -> Result<()> {
+        (places.iter())
+            .try_for_each(|at| self.file.write_all_at(bytes, *at as u64))
             .and_then(|()| self.file.sync_data())
             .map_err(ChipError::at(&self.path))
     }

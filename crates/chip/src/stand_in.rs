@@ -2,12 +2,13 @@
 //!
 //! | offset | holds |
 //! |---|---|
-//! | 0, 4096 | the two copies of the marks |
+//! | 0, 4096 | two copies of the marks |
 //! | 2048, 6144 | two copies of the salt of its claim, written at its first start |
 //! | 8192 | the device: its keys and certificates, written by the factory |
 //! | after it | the membership, written once |
 //! | 65536 | in a founder, a block for each seat, with the claim that it gave the secrets to |
-//! | 1114112, 1179648 | two copies of the epochs' keys, which each change overwrites |
+//! | 1114112, 1118208 | a twin of each copy of the marks |
+//! | 1122304, 1187840 | two copies of the epochs' keys, which each change overwrites |
 //!
 //! The factory writes the device in the clear. A box that has a [`ChipKey`] seals it at its first start, and then seals
 //! the rest too, so a copy of the file gives nothing. Root on the running machine has that key as well.
@@ -47,8 +48,9 @@ const SALTS: [usize; 2] = [BLOCK / 2, BLOCK + BLOCK / 2];
 pub(crate) const CLAIMS: usize = 16 * BLOCK;
 
 /// Past the last seat's claim.
-pub(crate) const KEYRINGS: [usize; 2] =
-    [CLAIMS + 256 * BLOCK, CLAIMS + 256 * BLOCK + KEYRING_BYTES];
+pub(crate) const TWINS: usize = CLAIMS + 256 * BLOCK;
+
+pub(crate) const KEYRINGS: [usize; 2] = [TWINS + 2 * BLOCK, TWINS + 2 * BLOCK + KEYRING_BYTES];
 const KEYRING_BYTES: usize = 64 * MAX_EPOCH_KEYS;
 
 /// In the place of a format, it says that the device and the membership are sealed.
@@ -86,7 +88,7 @@ impl ChipKey {
 pub(crate) struct StandIn {
     pub marks: MarksFile,
     pub keyring: Keyring,
-    membership_offset: u64,
+    membership_offset: usize,
     key: Option<ChipKey>,
 }
 
@@ -106,7 +108,7 @@ impl HeldChip {
         };
         let (device, rest): (Device, _) = take(path, opener, rest)?;
         let clear = file.try_clone().map_err(ChipError::at(path))?;
-        let mut marks = MarksFile::new(path, file, CHECKSUM, 0)?;
+        let mut marks = MarksFile::new(path, file, TWINS, CHECKSUM, 0)?;
         let membership = match marks.current() {
             copy if copy.count == JOINED => Some(take(path, opener, rest)?.0),
             copy if copy.lost => return Err(damaged()),
@@ -125,12 +127,12 @@ impl HeldChip {
             replace(path, &clear, &sealed).map_err(ChipError::at(path))?;
             return Self::stand_in(path, key, patience);
         }
-        // Only one copy may have these marks, and the box is about to count on them.
+        // The last run may have ended between the two pairs of an update.
         marks.update(|_| ())?;
         let mut stand_in = StandIn {
             marks,
             keyring: Keyring::default(),
-            membership_offset: (bytes.len() - rest.len()) as u64,
+            membership_offset: bytes.len() - rest.len(),
             key,
         };
         stand_in.mend_keyring(path, &bytes)?;
@@ -150,7 +152,7 @@ impl StandIn {
         let copies = SALTS.map(|at| Some(unpack::<[u8; 32]>(CHECKSUM, bytes.get(at..)?)?.0));
         let salt = copies[0].or(copies[1]).unwrap_or_else(crate::random);
         for (at, _) in SALTS.iter().zip(copies).filter(|(_, it)| it.is_none()) {
-            self.marks.write(*at as u64, &salt)?;
+            self.marks.write(*at, &salt)?;
         }
         let key = self.key.as_ref().map(|key| &*key.0);
         let secrets = Zeroizing::new(encode(&(salt, &device.sealing_key, key)));
@@ -171,7 +173,7 @@ impl StandIn {
     pub fn keep(&mut self, keyring: &Keyring) -> Result<()> {
         let copy = self.copy_of(keyring);
         for at in KEYRINGS {
-            until_room(|| self.marks.write_bytes(at as u64, &copy))?;
+            until_room(|| self.marks.write_bytes(&[at], &copy))?;
         }
         self.keyring = keyring.clone();
         Ok(())

@@ -1,6 +1,7 @@
 //! The stand-in. The TPM's tests need the lab's emulator, and are in `crates/cli/tests/fleet/hostile/tpm`.
 
 pub mod fixtures;
+mod pairs;
 
 use std::fs;
 use std::time::Duration;
@@ -13,6 +14,9 @@ use self::fixtures::{TestChip, membership};
 use super::*;
 use crate::files::{CHECKSUM, pack};
 use crate::marks::BLOCK;
+use crate::stand_in::TWINS;
+
+const COPIES: [usize; 4] = [0, BLOCK, TWINS, TWINS + BLOCK];
 
 fn marks(era: u32, index: u64) -> Marks {
     Marks {
@@ -27,49 +31,6 @@ fn marks_survive_a_restart_and_never_go_down() {
     chip.hold().unwrap().raise(marks(2, 9)).unwrap();
     chip.hold().unwrap().raise(marks(3, 4)).unwrap();
     assert_eq!(chip.hold().unwrap().marks(), marks(3, 9));
-}
-
-#[test]
-fn a_write_torn_at_any_byte_leaves_the_old_marks_or_the_new() {
-    let chip = TestChip::new(&Factory::generate());
-    for era in 1..=3 {
-        let (old, before) = (chip.hold().unwrap().marks(), fs::read(&chip.path).unwrap());
-        let new = marks(era, era.into());
-        chip.hold().unwrap().raise(new).unwrap();
-        let after = fs::read(&chip.path).unwrap();
-        for tear in (0..after.len()).filter(|at| before[*at] != after[*at]) {
-            fs::write(&chip.path, [&after[..tear], &before[tear..]].concat()).unwrap();
-            assert!([old, new].contains(&chip.hold().unwrap().marks()));
-        }
-        fs::write(&chip.path, after).unwrap();
-    }
-}
-
-#[test]
-fn damage_to_either_copy_undoes_no_marks_that_were_raised_or_read() {
-    let chip = TestChip::new(&Factory::generate());
-    let assert_keeps = |marks| {
-        let sound = fs::read(&chip.path).unwrap();
-        for copy in [0, BLOCK] {
-            let mut bytes = sound.clone();
-            bytes[copy..][..BLOCK].fill(0x55);
-            fs::write(&chip.path, bytes).unwrap();
-            assert_eq!(chip.hold().unwrap().marks(), marks);
-        }
-    };
-    chip.hold().unwrap().raise(marks(1, 1)).unwrap();
-    assert_keeps(marks(1, 1));
-
-    // The power fails between the two writes. The next start may then acknowledge on the strength of the first.
-    for (era, unwritten) in [(2, 0..BLOCK), (3, BLOCK..2 * BLOCK)] {
-        let before = fs::read(&chip.path).unwrap();
-        chip.hold().unwrap().raise(marks(era, 1)).unwrap();
-        let mut bytes = fs::read(&chip.path).unwrap();
-        bytes[unwritten.clone()].copy_from_slice(&before[unwritten]);
-        fs::write(&chip.path, bytes).unwrap();
-        let read = chip.hold().unwrap().marks();
-        assert_keeps(read);
-    }
 }
 
 #[test]
@@ -252,9 +213,9 @@ fn a_damaged_chip_is_an_error_and_never_a_blank_one() {
         places.iter().for_each(|at| bytes[*at] ^= 1);
         bytes
     };
-    let last = sound.len() - 1;
+    let last = sound[..TWINS].iter().rposition(|it| *it != 0).unwrap();
     for bytes in [
-        flipped(&[9, BLOCK + 9]),
+        flipped(&COPIES.map(|at| at + 9)),
         flipped(&[2 * BLOCK + 50]),
         flipped(&[last]),
         sound[..last].into(),

@@ -270,7 +270,8 @@ impl Default for Chips {
             .join(MEMBERSHIP.clone(), None, false)
             .unwrap();
         Self {
-            sound: fs::read(path).unwrap(),
+            // A megabyte of zeros follows, and then the marks' twins, which a start writes again.
+            sound: fs::read(path).unwrap()[..3 * SLOT].into(),
             folder,
         }
     }

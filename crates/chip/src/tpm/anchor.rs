@@ -18,7 +18,7 @@ use super::{Bus, Root};
 use crate::error::{ChipError, Result};
 use crate::files::{open_plain, sync_folder};
 use crate::lock;
-use crate::marks::{MarksCopy, MarksFile};
+use crate::marks::{BLOCK, MarksCopy, MarksFile};
 
 /// A power cut may destroy the very place in a TPM that is being written, so the promises are kept twice.
 const COPIES: [u8; 2] = [0, 1];
@@ -332,7 +332,8 @@ fn open_marks(chip: &Path, root: &Root, count: u64) -> Result<MarksFile> {
     let path = chip.with_added_extension("marks");
     let file = open_plain(&path, OFlags::RDWR | OFlags::CREATE).map_err(ChipError::at(&path))?;
     sync_folder(&path).map_err(ChipError::at(&path))?;
-    MarksFile::new(&path, file, &root.derive("hushvault 1 tpm marks"), count)
+    let key = root.derive("hushvault 1 tpm marks");
+    MarksFile::new(&path, file, 2 * BLOCK, &key, count)
 }
 
 fn key(root: &Root) -> Zeroizing<[u8; 32]> {

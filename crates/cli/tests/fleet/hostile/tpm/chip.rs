@@ -312,7 +312,7 @@ fn with_no_last_write_marks_can_be_put_back_as_far_as_the_last_advance_and_the_e
     chip.raise(marks(2, 8)).unwrap();
     drop(chip);
     let mut forged = fs::read(&path).unwrap();
-    [40, 4096 + 40].iter().for_each(|at| forged[*at] ^= 1);
+    forged.chunks_mut(4096).for_each(|copy| copy[40] ^= 1);
     for file in [forged, before, since, Vec::new()] {
         fs::write(&path, file).unwrap();
         for index in [9, 10] {
