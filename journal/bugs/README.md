@@ -158,9 +158,9 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A status went unserved among three connected sites](cut-sites-elect-again-and-again.md)
 - [A box that was far behind never caught up while a small fleet grew](newcomers-block-a-reload.md)
 - [An app hears that the vault has no majority, though it has one](cut-site-says-no-majority.md)
-- [An app with its own HTTP stack still can](own-stack-hears-no-majority.md) \*
+- [An app with its own HTTP stack still could](own-stack-hears-no-majority.md)
 - [In TypeScript, one `overload` hid a lost majority](overload-hides-a-lost-majority.md)
-- [Overloaded boxes said that there was no majority](overload-says-no-majority.md) \*
+- [Overloaded boxes said that there was no majority](overload-says-no-majority.md)
 - [A reset among rivals reached its deadline](a-reset-among-rivals-timed-out.md) \*
 - [A rotation waited for recent typos to age](rotation-waits-for-old-typos.md)
 - [A lane kept a row for good, because it never waited for the read](a-row-kept-for-good.md)

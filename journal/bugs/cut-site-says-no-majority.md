@@ -14,7 +14,7 @@ We first mended only the first, for datagrams in Rust, and the same run told 81 
 **Cost.** That time is 0.5 s, and up to 1.5 s by HTTPS over long distances. It runs beside the 1.5 s before an app is told anything. So a true loss is told later only if fewer than three sites have spoken, and one of them did so late.
 The app then hears `no_answer` at 1.5 s, and `no_majority` afterwards.
 
-**What is left.** An app's own HTTP stack hides acknowledgements. If it leaves a cut site for one that keeps its `finish` past 1.5 s, [it can still hear `no_majority`](own-stack-hears-no-majority.md).
+**What was left.** An app's own HTTP stack hides acknowledgements. If it leaves a cut site for one that keeps its `finish` past 1.5 s, [it could still hear `no_majority`](own-stack-hears-no-majority.md).
 
 **Tests.** `an_app_hears_of_no_lost_majority_when_a_second_cut_site_notices_late`, now by both ways, and `a_call_that_leaves_a_cut_site_for_slow_or_busy_ones_ends_with_their_reason`.
 `a_lost_majority_is_told_within_two_seconds_though_too_few_sites_are_left_to_prove_it` holds the other side. TypeScript has the first and the last in `retry.test.ts`.

@@ -93,6 +93,12 @@ export class Courier {
       witnesses.serves(gateway, this.platform.now());
       call.loseMajorityAt(witnesses.lostAt);
     };
+    const probeBeside = async (post: Post) => {
+      const serves = await this.#serves(post.gateway, credentials, post.stop.signal).catch(() => false);
+      if (!serves || !posts.has(post) || post.stop.signal.aborted) return;
+      witnesses.takesBack(post.gateway);
+      acknowledged(post.gateway);
+    };
     let [stalls, overloads] = [0, 0];
     /** While a retry waits for its turn, this is when it comes. */
     let dueAt: number | undefined = this.platform.now();
@@ -104,7 +110,11 @@ export class Courier {
     try {
       for (;;) {
         if (dueAt !== undefined && dueAt <= this.platform.now()) {
-          this.#send(posts, { ...sealed, id }, packet, acknowledged);
+          const sent = this.#send(posts, { ...sealed, id }, packet, acknowledged);
+          if (witnesses.areInDoubt && !isFinish(sealed)) {
+            const cancel = this.platform.after(this.#hedgeMs, () => void probeBeside(sent));
+            sent.stop.signal.addEventListener("abort", cancel);
+          }
           // If every gateway has been silent, it is the link that is slow.
           const slack = stalls < this.#tour.length ? 1 : 1.5;
           [dueAt, stalledAt] = [undefined, this.platform.now() + this.#patienceMs * slack];
@@ -130,7 +140,7 @@ export class Courier {
         }
         let pauseMs = 0;
         const [post, result] = heard ?? [];
-        if (post) posts.delete(post);
+        if (post && posts.delete(post)) post.stop.abort();
         if (post && typeof result === "number") {
           call.met("overload", result >= WAIT_WORTH_TELLING_MS);
           packet = pack(credentials, id, sealed.bytes, onlyBox ?? RETURNED);
@@ -164,6 +174,7 @@ export class Courier {
         }
         dueAt ??= this.platform.now() + Math.max(pauseMs, this.#budget.take(this.platform.now()));
         if (post && (typeof result === "number" || result === "overload")) {
+          witnesses.takesBack(post.gateway);
           // A busy site's word outlasts the rest, and the rationed retries that then go to sites which are cut off.
           witnesses.serves(post.gateway, dueAt + TELL_AFTER_MS);
           call.loseMajorityAt(witnesses.lostAt);
@@ -296,7 +307,7 @@ export class Courier {
     return isLasting && witnesses >= Math.min(ENOUGH_WITNESSES, sites.length);
   }
 
-  #send(posts: Set<Post>, sealed: SealedCall, packet: Uint8Array, acknowledged: (by: string) => void): void {
+  #send(posts: Set<Post>, sealed: SealedCall, packet: Uint8Array, acknowledged: (by: string) => void): Post {
     // The first post is never given up: if answers are merely slow, it is the one that will bring one.
     const [, second] = posts;
     if (second && posts.size === MOST_AT_ONCE && posts.delete(second)) second.stop.abort();
@@ -316,6 +327,7 @@ export class Courier {
       result: result.then((result) => [post, result]),
     };
     posts.add(post);
+    return post;
   }
 
   #read(sealed: SealedCall, bytes: Uint8Array): Answer | Obstacle | number {

@@ -1,7 +1,8 @@
 // Whether the vault has lost its majority, or only some sites have lost the vault.
 //
 // A site that is cut off says `no_majority` too. So that is believed once three sites say it, or once the next site has
-// had its time to speak, and no other has lately shown that it serves.
+// had its time to speak, and no other has lately shown that it serves. A site that works on the call must not pass for a
+// silent one, so meanwhile a late post that nothing would acknowledge gets a probe beside it.
 
 import { TELL_AFTER_MS } from "./call.js";
 
@@ -33,6 +34,16 @@ export class Witnesses {
   serves(gateway: string, at: number): void {
     const site = this.#siteOf(gateway);
     if (!this.#withoutMajority.has(site)) this.#serving.set(site, at);
+  }
+
+  /** For a passed probe or an `overload`. An acknowledgement may be older than the refusal. */
+  takesBack(gateway: string): void {
+    this.#withoutMajority.delete(this.#siteOf(gateway));
+    if (!this.areInDoubt) this.#nextDue = Infinity;
+  }
+
+  get areInDoubt(): boolean {
+    return this.#withoutMajority.size > 0;
   }
 
   /** The head of a response may be followed by a refusal. */

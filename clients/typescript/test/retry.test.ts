@@ -124,6 +124,22 @@ test("a call that has met overload still hears that the majority is then lost", 
   }
 });
 
+test("a call that outlasts the loss of a majority ends with the overload that follows", async () => {
+  const script: Script = () => (fleet.now < 2000 ? HINT.noMajority : { waitMs: 1000 });
+  const fleet: FakeFleet = new FakeFleet(Array(5).fill(script));
+  assert.equal((await lastObstacles(fleet))[0], "overload");
+});
+
+test("an open that leaves a cut site for slow ones hears of no lost majority", async () => {
+  const [fleet, told] = [new FakeFleet([() => HINT.noMajority, working(), working()]), [] as string[]];
+  fleet.scripts = fleet.scripts.map((script) => async (heard) => {
+    if (heard.kind === "open" && heard.site > 0) await fleet.sleep(2200);
+    return script(heard);
+  });
+  const { result } = await recover(fleet, { onObstacle: (obstacle) => told.push(obstacle) });
+  assert.deepEqual([result, told.includes("no_majority")], ["wrong", false]);
+});
+
 test("a call that leaves cut sites for busy ones ends with their reason", async () => {
   for (const busy of BUSY) {
     for (let other = 0; other < 5; other++) {

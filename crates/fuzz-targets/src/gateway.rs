@@ -18,7 +18,13 @@ const BOXES: u8 = 8;
 const SECRET: [u8; 32] = [7; 32];
 /// The length of a `finish`, of an `open`, of the longest call, of a probe, and of things that are none of these.
 const LENGTHS: [usize; 8] = [609, 1649, 3185, 0, 1, 398, 1157, 3200];
-const ROOMS: [Room; 4] = [Room::Everyone, Room::Full, Room::Leaving, Room::NoMajority];
+const ROOMS: [Room; 5] = [
+    Room::Everyone,
+    Room::Full,
+    Room::Leaving,
+    Room::Unready,
+    Room::NoMajority,
+];
 const HINTS: [Hint; 4] = [
     Hint::NoMajority,
     Hint::Overload,

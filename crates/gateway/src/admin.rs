@@ -28,11 +28,12 @@ pub const MAX_CONNECTIONS: usize = 64;
 const REQUEST_WITHIN: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-const ROOMS: [(&str, Option<Room>); 6] = [
+const ROOMS: [(&str, Option<Room>); 7] = [
     ("everyone", Some(Room::Everyone)),
     ("crowded", Some(Room::Crowded)),
     ("full", Some(Room::Full)),
     ("leaving", Some(Room::Leaving)),
+    ("unready", Some(Room::Unready)),
     ("no_majority", Some(Room::NoMajority)),
     ("unreachable", None),
 ];

@@ -16,7 +16,7 @@
 //!                  2 state    (0 | 1 the ping's number: int), seat: u8, site: u8, room, load in percent: u8
 //!
 //! blame            0 nobody | 1 the sender | 2 a copy
-//! room             0 for everyone | 1 crowded | 2 full | 3 leaving | 4 no majority
+//! room             0 for everyone | 1 crowded | 2 full | 3 leaving | 4 unready | 5 no majority
 //! ```
 //!
 //! A gateway proves its key in a [`handshake`]. The frames after that are neither secret nor signed: all that matters
@@ -142,8 +142,16 @@ pub enum Room {
     Full,
     /// The box is about to stop. It still answers, but new calls belong elsewhere.
     Leaving,
-    /// The box is starting, catching up, or out of touch with a majority.
+    /// The box hears a majority, but cannot serve: it is catching up, or waits for its disk or its links.
+    Unready,
+    /// The box hears no majority. It may be starting, or be the one that is cut off.
     NoMajority,
+}
+
+impl Room {
+    pub fn takes_calls(self) -> bool {
+        self < Self::Unready
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use hushvault_box::policy::admission::Shares;
 use hushvault_check::history::Got;
+use hushvault_link::Room;
 use hushvault_map::Map;
 use rayon::prelude::*;
 
@@ -169,6 +171,28 @@ fn a_box_that_is_cut_off_refuses_within_half_a_second_even_if_it_misses_every_ot
         be_late(&mut world, millis(40))?;
     }
     assert!(!world.process(0).engine.vault.takes_requests());
+    Ok(())
+}
+
+#[test]
+fn a_box_that_returns_tells_of_the_majority_before_it_serves_and_no_longer_once_cut_off() -> Checked
+{
+    let mut world = even_fleet()?;
+    world.kill(0);
+    world.run_for(seconds(2))?;
+    world.start(0)?;
+    let (mut queue, mut rooms) = (Shares::<()>::default(), Vec::new());
+    for step in 0..550 {
+        if step == 500 {
+            world.network.cut(&world.ways_around(&[0]));
+        }
+        queue.pressure = world.process(0).engine.pressure();
+        rooms.push(queue.room(Duration::ZERO, 0));
+        world.run_for(millis(10))?;
+    }
+    rooms.dedup();
+    use Room::*;
+    assert_eq!(rooms, [NoMajority, Unready, Everyone, NoMajority]);
     Ok(())
 }
 

@@ -68,6 +68,10 @@ impl Call {
         self.told_to_wait.is_some()
     }
 
+    pub fn doubts_the_majority(&self) -> bool {
+        self.witnesses.uncontested_at().is_some()
+    }
+
     pub fn must_wait_long(&self) -> bool {
         self.told_to_wait >= Some(WAIT_WORTH_TELLING)
     }
@@ -336,6 +340,9 @@ impl Courier {
             Reply::Hint(hint) if id == call.id || id == call.probe_id => hint,
             Reply::Answer(_) | Reply::Hint(_) => return None,
         };
+        if hint == Hint::Overload || (hint == Hint::Working && id == call.probe_id) {
+            call.witnesses.takes_back(from.site);
+        }
         if let Hint::Working | Hint::Overload = hint {
             let rest = Reply::wait_in(bytes).unwrap_or_default();
             call.witnesses.serves(from.site, now + rest * 3 / 2);

@@ -1,7 +1,8 @@
 //! Whether the vault has lost its majority, or only some sites have lost the vault.
 //!
 //! A site that is cut off says `no_majority` too. So that is believed once three sites say it, or once the next site has
-//! had its time to speak, and no other has lately shown that it serves.
+//! had its time to speak, and no other has lately shown that it serves. A site that works on the call must not pass for a
+//! silent one, so meanwhile a probe goes before a slow post that nothing would acknowledge.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,6 +33,12 @@ impl Witnesses {
         if !self.without_majority.contains(&site) {
             self.serving.insert(site, at);
         }
+    }
+
+    /// For a passed probe or an `overload`. An acknowledgement may be older than the refusal.
+    pub fn takes_back(&mut self, site: usize) {
+        self.without_majority.remove(&site);
+        self.next_due.take_if(|_| self.without_majority.is_empty());
     }
 
     /// The head of a response may be followed by `no_box`.

@@ -336,7 +336,6 @@ fn an_app_hears_of_no_lost_majority_when_a_second_cut_site_notices_late() {
 
 /// See `journal/bugs/own-stack-hears-no-majority.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn an_app_with_its_own_stack_hears_of_no_lost_majority_from_one_cut_site() {
     let is_misled = |has_own_stack| {
         let mut world = World::new(0, NONE, https_only());
@@ -351,7 +350,56 @@ fn an_app_with_its_own_stack_hears_of_no_lost_majority_from_one_cut_site() {
         (world.seen.obstacles.iter()).any(|(_, it)| *it == Obstacle::NoMajority)
     };
     assert!(!is_misled(false));
-    assert!(!is_misled(true), "known issue");
+    assert!(!is_misled(true));
+}
+
+/// See `journal/bugs/own-stack-hears-no-majority.md`.
+#[test]
+fn an_open_that_leaves_a_cut_site_for_slow_ones_hears_of_no_lost_majority() {
+    for (seed, options) in both_ways(10) {
+        let mut world = World::new(seed, NONE, options);
+        world.mood = Box::new(|gateway, _| match gateway.site {
+            HOME => Mood::Says(Hint::NoMajority),
+            _ => Mood::Serving,
+        });
+        world.conduct = Box::new(|vault, call| vec![(ms(2200), vault.serve(call).1)]);
+        world.wait_for_key();
+        let told = &world.seen.obstacles;
+        assert!(
+            told.iter().all(|it| it.1 != Obstacle::NoMajority),
+            "{told:?}"
+        );
+    }
+}
+
+/// See `journal/bugs/own-stack-hears-no-majority.md`.
+#[test]
+fn a_call_that_outlasts_the_loss_of_a_majority_ends_with_the_overload_that_follows() {
+    for (seed, options) in both_ways(10) {
+        let deadline = ms(40_000);
+        let mut world = World::new(
+            seed,
+            NONE,
+            Options {
+                deadline,
+                ..options
+            },
+        );
+        world.mood = Box::new(|_, now| match now < ms(2000) {
+            true => Mood::Says(Hint::NoMajority),
+            false => Mood::Asks(1000),
+        });
+        let outcome = world.recover(PASSWORD);
+        assert!(
+            matches!(
+                outcome,
+                Outcome::Refused {
+                    reason: Obstacle::Overload
+                }
+            ),
+            "{outcome:?}"
+        );
+    }
 }
 
 #[test]

@@ -63,7 +63,13 @@ impl Health {
     }
 
     pub fn takes_calls(&self) -> bool {
-        self.under_way < MAX_UNDER_WAY && self.room().is_some_and(|room| room != Room::NoMajority)
+        self.under_way < MAX_UNDER_WAY && self.room().is_some_and(Room::takes_calls)
+    }
+
+    /// Its word outlasts a short silence, which may be this gateway's own lateness.
+    pub fn tells_of_a_majority(&self, now: Instant) -> bool {
+        self.state.is_some_and(|it| it.room != Room::NoMajority)
+            && (!self.silent || now - self.heard < MAJORITY_KEPT)
     }
 
     /// Its [`Room`] does not tell. That is of our own share, which is idle while we send nothing.

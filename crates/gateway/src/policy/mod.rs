@@ -18,7 +18,7 @@ mod tables;
 mod tests;
 pub mod tuning;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -126,6 +126,8 @@ struct UnderWay<W> {
 
 pub struct Policy<W> {
     boxes: Boxes,
+    /// Those that have just stopped serving. The calls left there end once the other boxes have been heard too.
+    withdrawn: BTreeSet<Seat>,
     suspects: Suspects,
     incomplete: Expiring<Label, Incomplete<W>>,
     under_way: HashMap<Label, UnderWay<W>>,
@@ -154,6 +156,7 @@ impl<W: WayBack> Policy<W> {
     pub fn new(site: u8, boxes: usize, seed: u64, now: Instant) -> Self {
         Self {
             boxes: Boxes::new(site, boxes, seed),
+            withdrawn: BTreeSet::new(),
             suspects: Suspects::new(seed, now),
             incomplete: Expiring::new(PIECES_KEPT, MAX_INCOMPLETE),
             under_way: HashMap::new(),

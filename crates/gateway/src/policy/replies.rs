@@ -44,8 +44,9 @@ impl<W: WayBack> Policy<W> {
             ToGateway::State { ping, state } => {
                 let is_news = health.state.is_none_or(|before| before.room != state.room);
                 health.hear_state(ping, state, now);
-                if is_news && state.room == Room::NoMajority {
-                    self.move_calls(seat, Some(Hint::NoMajority), now);
+                if is_news && !state.room.takes_calls() {
+                    self.move_calls(seat, None, now);
+                    self.withdrawn.insert(seat);
                 }
             }
         }
@@ -53,7 +54,9 @@ impl<W: WayBack> Policy<W> {
 
     pub fn next_tick(&self) -> Instant {
         self.ticked
-            + if self.has_calls_under_way() || !self.held_replies.is_empty() {
+            + if !self.withdrawn.is_empty() {
+                Duration::ZERO
+            } else if self.has_calls_under_way() || !self.held_replies.is_empty() {
                 BUSY_TICK
             } else {
                 IDLE_TICK
@@ -70,6 +73,9 @@ impl<W: WayBack> Policy<W> {
         self.gate.tick(now);
         self.incomplete.expire(now);
         self.answers.expire(now);
+        for seat in std::mem::take(&mut self.withdrawn) {
+            self.move_calls(seat, Some(Hint::NoMajority), now);
+        }
         for seat in self.boxes.tick(now) {
             self.counts.add(Event::BoxFellSilent);
             // A call that no other box can take stays, since this one may yet answer it.
@@ -199,6 +205,11 @@ impl<W: WayBack> Policy<W> {
             // That was one box's word, and the others had no time for the call, or were not asked.
             Reply::Hint(Hint::NoMajority) if self.others_serve(label, &call, now) => {
                 self.end_with_hint(call.callers, label.id, Hint::Overload)
+            }
+            // A box says this whenever it does not serve, whatever the cause.
+            Reply::Hint(Hint::NoMajority) => {
+                let hint = self.boxes.why_not(Some(Room::NoMajority), now);
+                self.end_with_hint(call.callers, label.id, hint)
             }
             // A hint is not kept: the next copy of the call may fare better.
             Reply::Hint(hint) => self.end_with_hint(call.callers, label.id, hint),

@@ -94,7 +94,7 @@ impl Boxes {
             return if takes_calls {
                 Ok(seat)
             } else {
-                Err(why_not(self.room(seat)))
+                Err(self.why_not(self.room(seat), now))
             };
         }
         let (seat, left, room) = self.runs[rank as usize];
@@ -168,7 +168,19 @@ impl Boxes {
         priced
             .min()
             .map(|(.., seat)| seat)
-            .ok_or_else(|| why_not(best_room()))
+            .ok_or_else(|| self.why_not(best_room(), now))
+    }
+
+    /// What to tell a call that has found no better room than this. Nothing else says `no_majority` to a phone.
+    pub fn why_not(&self, best: Option<Room>, now: Instant) -> Hint {
+        let mut boxes = self.links.iter().flatten();
+        match best {
+            Some(Room::NoMajority) if !boxes.any(|it| it.tells_of_a_majority(now)) => {
+                Hint::NoMajority
+            }
+            Some(room) if room.takes_calls() => Hint::Overload,
+            _ => Hint::NoBox,
+        }
     }
 
     /// Breaks ties, the same way at all gateways of a site, so that light traffic meets at few boxes and is
@@ -227,12 +239,4 @@ fn lot(pass: u64, seat: Seat) -> u64 {
         27,
         0x94d0_49bb_1331_11eb,
     )
-}
-
-fn why_not(best: Option<Room>) -> Hint {
-    match best {
-        None => Hint::NoBox,
-        Some(Room::NoMajority) => Hint::NoMajority,
-        Some(_) => Hint::Overload,
-    }
 }

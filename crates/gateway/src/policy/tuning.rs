@@ -32,6 +32,8 @@ pub const IDLE_PING: Duration = ms(1000);
 pub const DOUBT: Duration = ms(20);
 /// When it is this late, its calls go elsewhere.
 pub const SILENCE: Duration = ms(75);
+/// Its word that it hears a majority stands for this long. The other boxes take longer to notice a true loss.
+pub const MAJORITY_KEPT: Duration = ms(400);
 /// When it is this late, the link is made anew, since TCP would take long to notice that a cut has healed.
 pub const HANG_UP: Duration = ms(2000);
 /// When most boxes' pings take this much longer than they might, the gateway itself is strained.

@@ -134,7 +134,7 @@ impl Link {
     fn welcome(&self, room: Room, call: &[u8], report: Report) -> Result<Priority, Hint> {
         let envelope = Envelope::of(call).ok_or(Hint::Unreadable)?;
         // A box that has yet to catch up may know only retired issuers, so it judges no token either way.
-        if room == Room::NoMajority || !self.calls.vault.initialized() {
+        if !room.takes_calls() || !self.calls.vault.initialized() {
             return Err(Hint::NoMajority);
         }
         if self.calls.under_way.load(Relaxed) >= MAX_UNDER_WAY_IN_ALL {

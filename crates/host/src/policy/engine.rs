@@ -99,6 +99,7 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
         let boxes = at.linked.len() + 1;
         Pressure {
             serving: self.vault.takes_requests() && policy.hindrance(at).is_none(),
+            hears_a_majority: self.vault.hears_a_majority(),
             backlog: (self.vault.late_attempts() * boxes) as f32 / FLEET_BACKLOG_ATTEMPTS as f32,
         }
     }

@@ -365,13 +365,20 @@ impl<H: Host> Vault<H> {
         self.takes_part() && self.logs.iter().all(Replica::is_usable)
     }
 
+    fn takes_part(&self) -> bool {
+        self.hears_a_majority() && self.logs_in_touch(Touch::Out) == LOGS && self.is_seated()
+    }
+
     /// An election in one log only makes its clients wait. Silence in nearly all means that this box is the
     /// one cut off, and its clients should go elsewhere at once. But a thread that was late must first read its links.
-    fn takes_part(&self) -> bool {
-        self.halted.is_none()
-            && self.logs_in_touch(Touch::Out) == LOGS
-            && (self.logs_in_touch(Touch::Late) > 1 || self.silent_ticks < LISTENING_TICKS)
-            && self.is_seated()
+    pub fn hears_a_majority(&self) -> bool {
+        let is_listening = self.silent_ticks < LISTENING_TICKS;
+        let at_worst = if is_listening {
+            Touch::Out
+        } else {
+            Touch::Late
+        };
+        self.halted.is_none() && self.logs_in_touch(at_worst) > 1
     }
 
     pub fn takes_requests(&self) -> bool {

@@ -9,7 +9,6 @@ use std::time::Duration;
 use hushvault_box::policy::admission::{Priority, Rank, Shares};
 use hushvault_kernel::keys::{AccountHash, TryId};
 use hushvault_kernel::{Attempt, Event, Operation, Outcome, Request, RequestId, Trying};
-use hushvault_link::Room;
 use hushvault_protocol::exchange::{Proof, Share};
 
 use super::SCALE;
@@ -176,7 +175,7 @@ impl World {
             .iter()
             .map(|(room, _)| *room)
             .min()
-            .filter(|best| *best < Room::NoMajority);
+            .filter(|best| best.takes_calls());
         rooms
             .into_iter()
             .filter(|(room, _)| Some(*room) == best)

@@ -137,6 +137,38 @@ fn a_call_that_was_shed_until_it_came_to_a_box_without_a_majority_hears_of_an_ov
     }
 }
 
+/// See `journal/bugs/overload-says-no-majority.md`.
+#[test]
+fn nobody_hears_of_no_majority_while_any_box_tells_of_one() {
+    let no_box = Reply::Hint(Hint::NoBox);
+    // A site's disks stall together, and its boxes dismiss the call one after another.
+    let mut world = World::new();
+    world.change(0..9, |fake| fake.hint = Some(Hint::NoMajority));
+    assert_eq!(world.ask(finish(1)).0, no_box);
+
+    // The gateway reaches only its own boxes. One of them is starting, and the rest catch up.
+    (9..45).for_each(|seat| world.policy.link_down(seat, world.now));
+    world.set_room(0..8, Room::Unready);
+    world.set_room(8..9, Room::NoMajority);
+    assert_eq!(world.ask(finish(2)).0, no_box);
+    world.set_room(0..8, Room::NoMajority);
+    assert_eq!(world.ask(finish(3)), (Reply::Hint(Hint::NoMajority), 0));
+}
+
+/// See `journal/bugs/overload-says-no-majority.md`.
+#[test]
+fn a_box_that_starts_while_the_others_are_late_is_believed_only_after_400_ms() {
+    let mut world = World::new();
+    (1..44).for_each(|seat| world.policy.link_down(seat, world.now));
+    world.set_room(0..1, Room::NoMajority);
+    world.load(&mut (10..), 1, 300);
+    world.boxes[44].frozen = true;
+    for hint in [Hint::NoBox, Hint::NoMajority] {
+        world.wait(200);
+        assert_eq!(world.ask(finish(1)), (Reply::Hint(hint), 0));
+    }
+}
+
 /// Of a thousand such calls that have waited so long: how many are served, and how many are told that they are not.
 fn fates(call: fn(u64) -> Call, ms: u64) -> (usize, usize) {
     let lag = Lag::default();

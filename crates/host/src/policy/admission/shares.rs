@@ -23,6 +23,7 @@ pub type GatewayNumber = u64;
 #[derive(Clone, Copy, Default)]
 pub struct Pressure {
     pub serving: bool,
+    pub hears_a_majority: bool,
     /// Its attempts that are late to commit, as a share of what it may have.
     pub backlog: f32,
 }
@@ -144,7 +145,9 @@ impl<T> Shares<T> {
     pub fn room(&self, now: Duration, gateway: GatewayNumber) -> Room {
         let queue = self.queues.get(&gateway);
         let is_behind = |rank| queue.is_some_and(|it| is_behind(it, now, rank));
-        if !self.pressure.serving {
+        if !self.pressure.serving && self.pressure.hears_a_majority {
+            Room::Unready
+        } else if !self.pressure.serving {
             Room::NoMajority
         } else if is_behind(Rank::Finishing) || self.pressure.backlog >= 1.0 {
             Room::Full
