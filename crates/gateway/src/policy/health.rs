@@ -28,6 +28,8 @@ pub struct Health {
     window: (Duration, Instant),
     /// The calls of about the last [`LOAD_WINDOW`], as of the last one.
     load: (f64, Instant),
+    /// The load that the box has told over about [`USUAL_LOAD_WINDOW`], as of its last word.
+    usual_percent: (f64, Instant),
 }
 
 impl Health {
@@ -46,6 +48,7 @@ impl Health {
             queue: Duration::ZERO,
             window: (Duration::MAX, now),
             load: (0.0, now),
+            usual_percent: (0.0, now),
         }
     }
 
@@ -108,6 +111,13 @@ impl Health {
     }
 
     pub fn hear_state(&mut self, ping: Option<u64>, state: State, now: Instant) {
+        let (usual, told_at) = self.usual_percent;
+        let age = (now - told_at).div_duration_f64(USUAL_LOAD_WINDOW);
+        let weight = self.state.map_or(1.0, |_| age.min(1.0));
+        self.usual_percent = (
+            usual + weight * (f64::from(state.load_percent) - usual),
+            now,
+        );
         if self.state.replace(state).is_none() {
             self.ping(now);
         }
@@ -176,6 +186,13 @@ impl Health {
         let fill_per_s = FILL_PER_S * (f64::from(LOAD_AIMED_AT) - f64::from(load_percent));
         let fill = fill_per_s * LOAD_WINDOW.as_secs_f64();
         PRICE_OF_EXCESS * (self.load(now) - fill).max(0.0) as u32
+    }
+
+    /// What spreads calls over other sites. It rises with our own calls at once, and with the box's load only slowly.
+    /// That word comes late, and to all gateways alike, so they would otherwise swing from site to site together.
+    pub fn price_of_crowding(&self, now: Instant) -> Duration {
+        let percents = (self.usual_percent.0 - f64::from(LOAD_OF_NO_CONCERN)).max(0.0);
+        PRICE_OF_CROWDING.mul_f64(percents * self.load(now))
     }
 
     fn load(&self, now: Instant) -> f64 {

@@ -101,9 +101,30 @@ impl Boxes {
         if left == 0 || self.room(seat) != room || !self.get(seat).is_some_and(Health::takes_calls)
         {
             let seat = self.cheapest_of(|_| true, self.toll(now), rank, now)?;
+            let seat = self.spread(seat, rank, now);
             self.runs[rank as usize] = (seat, RUN, self.room(seat));
         }
         Ok(self.runs[rank as usize].0)
+    }
+
+    /// The nearest other site may have no room for all of ours. So a call that leaves goes to any that is sound.
+    fn spread(&self, cheapest: Seat, rank: Rank, now: Instant) -> Seat {
+        if self.is_near(cheapest) {
+            return cheapest;
+        }
+        let farthest = self.farthest();
+        let priced = self.seats().filter_map(|seat| {
+            let health = self.get(seat).filter(|_| !self.is_near(seat))?;
+            let price = health.price(false, farthest, rank, now);
+            let is_sound = health.room() == Some(Room::Everyone) && price < PRICE_OF_OWING;
+            is_sound.then(|| (price + health.price_of_crowding(now), self.turn(seat), seat))
+        });
+        priced.min().map_or(cheapest, |(.., seat)| seat)
+    }
+
+    fn farthest(&self) -> Duration {
+        let distances = self.links.iter().flatten().map(Health::distance);
+        distances.max().unwrap_or_default().min(LONGEST_DISTANCE)
     }
 
     pub fn count_call(&mut self, rank: Rank) {
@@ -149,8 +170,7 @@ impl Boxes {
         now: Instant,
     ) -> Result<Seat, Hint> {
         let others = || self.seats().filter(|seat| fits(*seat));
-        let distances = self.links.iter().flatten().map(Health::distance);
-        let farthest = distances.max().unwrap_or_default().min(LONGEST_DISTANCE);
+        let farthest = self.farthest();
         let priced = others().filter_map(|seat| {
             let health = self.get(seat).filter(|health| health.takes_calls())?;
             let near = self.is_near(seat);

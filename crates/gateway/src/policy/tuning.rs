@@ -58,6 +58,10 @@ pub const LOAD_AIMED_AT: u8 = 75;
 /// The time over which that rate is averaged, and the price of each call beyond it.
 pub const LOAD_WINDOW: Duration = ms(16);
 pub const PRICE_OF_EXCESS: Duration = Duration::from_micros(400);
+/// Among boxes of other sites, each call of that time costs this for each percent by which the usual load is over so many.
+pub const PRICE_OF_CROWDING: Duration = Duration::from_micros(300);
+pub const LOAD_OF_NO_CONCERN: u8 = 50;
+pub const USUAL_LOAD_WINDOW: Duration = ms(1500);
 /// For a box that is full or leaving. Where sites are farther apart, it is a step more than the way to any.
 pub const PRICE_OF_FULL: Duration = ms(100);
 /// For a crowded box, to a call that is better off there than in another site.

@@ -139,6 +139,22 @@ fn no_rate_of_calls_takes_them_from_a_site_whose_box_has_time() {
     assert!(sent_far(95) > 0);
 }
 
+/// See `journal/the-storm-on-the-world-map.md`.
+#[test]
+fn a_site_whose_boxes_catch_up_spreads_its_calls_once_the_nearest_other_is_busy() {
+    let sent_to_the_nearest = |load_percent| {
+        let mut world = World::new();
+        (0..43).for_each(|seat| world.policy.link_down(seat, world.now));
+        world.boxes[44].queue_ms = 100;
+        world.boxes[43].load_percent = load_percent;
+        world.wait(11_000);
+        world.load(&mut (0..), 3, 500);
+        world.calls(43..44)
+    };
+    assert_eq!(sent_to_the_nearest(50), 1500);
+    assert!((150..500).contains(&sent_to_the_nearest(85)));
+}
+
 #[test]
 fn a_box_that_loses_its_majority_has_its_calls_moved_at_once() {
     let mut world = World::new();
