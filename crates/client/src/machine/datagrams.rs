@@ -23,6 +23,7 @@ pub struct Datagrams {
     /// No site was named, so the first call probes them all.
     must_locate: bool,
     has_scouted: bool,
+    has_asked_all: bool,
     pub is_preparing: bool,
     /// Otherwise some gateways take only HTTPS.
     reach_all: bool,
@@ -85,6 +86,7 @@ impl Datagrams {
             copies,
             must_locate,
             has_scouted: false,
+            has_asked_all: must_locate,
             is_preparing: false,
             sockets,
             path: Path::Unknown,
@@ -423,6 +425,12 @@ impl Datagrams {
             .elsewhere()
             .cycle()
             .nth(self.visit.scouts + self.visit.hedges);
+        // The scout is silent too, and may have gone to the farthest site, or to a dead one. The nearest replies first.
+        let is_lost = self.has_scouted && self.tour.nearest().is_none() && !self.is_preparing;
+        let elsewhere = match is_lost && !std::mem::replace(&mut self.has_asked_all, true) {
+            true => self.tour.other_sites(),
+            false => Vec::from_iter(elsewhere),
+        };
         self.visit.hedges += 1;
         self.unanswered_since = None;
         for gateway in neighbour.into_iter().chain(elsewhere) {

@@ -1,5 +1,6 @@
 //! The order in which a phone tries gateways, what it has measured of each, and its budget for moving on.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::timing::{AFTER_FAILURE, AFTER_OVERLOAD, LONGEST_ROUND_TRIP, SITE_DISTANCE};
@@ -68,8 +69,12 @@ impl Tour {
         let mut sites: Vec<_> = (0..fleet.file().sites.len())
             .filter(|site| *site != home)
             .collect();
+        // One rotation alone would give a dead site's share to the one that follows it.
         let (rotation, first) = (lot % sites.len().max(1), lot / sites.len().max(1));
         sites.rotate_left(rotation);
+        if let [_, rest @ ..] = &mut sites[..] {
+            rest.rotate_left((lot >> 8) % rest.len().max(1));
+        }
         sites.insert(0, home);
         let rounds = sites.iter().map(|site| fleet.site(*site).len()).max()?;
         let stops: Vec<_> = (0..rounds)
@@ -128,11 +133,11 @@ impl Tour {
         self.stops.iter().map(|stop| stop.gateway)
     }
 
-    /// One gateway of each other site.
+    /// One gateway of each other site, in their turn, so that no site wins all ties.
     pub fn other_sites(&self) -> Vec<GatewayId> {
         let mut gateways: Vec<_> = self.elsewhere().collect();
-        gateways.sort_by_key(|gateway| gateway.site);
-        gateways.dedup_by_key(|gateway| gateway.site);
+        let mut seen = BTreeSet::new();
+        gateways.retain(|gateway| seen.insert(gateway.site));
         gateways
     }
 

@@ -502,3 +502,22 @@ fn a_fleet_in_any_trouble_is_sent_little() {
         }
     }
 }
+
+/// See `journal/the-storm-on-the-world-map.md`.
+#[test]
+fn the_new_phones_of_two_silent_sites_ask_all_others_by_100_ms_and_spread_evenly() {
+    let mut served = [0; 5];
+    for seed in 0..300 {
+        let mut world = World::new(seed, NONE, at_home());
+        world.mood = Box::new(|gateway, _| match gateway.site {
+            HOME | 1 => Mood::Off,
+            _ => Mood::Serving,
+        });
+        world.wait_for_key();
+        let packets = &world.seen.packets;
+        let asks = |site| (packets.iter()).any(|(at, to, _)| *at <= ms(100) && to.site == site);
+        assert!((0..5).all(asks), "seed {seed}");
+        served[packets.last().unwrap().1.site] += 1;
+    }
+    assert!(served.iter().all(|phones| *phones < 125), "{served:?}");
+}
