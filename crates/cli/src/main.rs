@@ -38,6 +38,11 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
+/// The C library's took a tenth of the load generator's time. See journal/a-lean-generator.md.
+#[cfg(feature = "lab")]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A vault that gives people their chat-backup key back for a short password.
 #[derive(Parser)]
 #[command(name = "hushvault", version = version())]

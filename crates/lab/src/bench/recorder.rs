@@ -101,7 +101,7 @@ impl Recorder {
 }
 
 fn deal(files: &mut [impl Write], line: &Line) -> io::Result<()> {
-    let Some(call) = line.call() else {
+    let Some(call) = line.call().filter(|_| files.len() > 1) else {
         return files.iter_mut().try_for_each(|file| write_line(file, line));
     };
     let hash = blake3::hash(call.account.as_bytes());
