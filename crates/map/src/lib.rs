@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
+use hushvault_protocol::text;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
@@ -62,6 +63,11 @@ impl Map {
         ensure!(
             count > 0,
             "{}: `rtt_ms` needs a row for each site",
+            line(rtt_ms.span())
+        );
+        ensure!(
+            count == 1 || !rows.iter().rev().map(Vec::len).eq(1..=count),
+            "{}: `rtt_ms` is only a triangle; give each site a whole row, with 0 for itself",
             line(rtt_ms.span())
         );
         for (from, row) in rtt_ms.get_ref().iter().enumerate() {
@@ -142,15 +148,16 @@ impl FromStr for Map {
     type Err = anyhow::Error;
 
     fn from_str(name: &str) -> Result<Self> {
-        match name {
+        match name.to_ascii_lowercase().as_str() {
             "even" => Ok(Self::even(5, Self::EVEN_MS)),
             "atlantic" => Ok(Self::atlantic()),
             "world" => Ok(Self::world()),
-            path => {
-                let text = std::fs::read_to_string(path).with_context(|| {
-                    format!("a map is even, atlantic, world or a file, and {path} cannot be read")
+            _ => {
+                let bytes = std::fs::read(name).with_context(|| {
+                    format!("a map is even, atlantic, world or a file, and {name} cannot be read")
                 })?;
-                Self::from_toml(&text).with_context(|| format!("{path} is not a valid map"))
+                let text = text::decode(&bytes).with_context(|| format!("cannot read {name}"))?;
+                Self::from_toml(text).with_context(|| format!("{name} is not a valid map"))
             }
         }
     }
@@ -202,6 +209,7 @@ mod tests {
         for (name, range) in [
             ("even", (80, 80)),
             ("atlantic", (30, 165)),
+            ("Atlantic", (30, 165)),
             ("world", (65, 325)),
         ] {
             let map: Map = name.parse().unwrap();
@@ -243,6 +251,7 @@ mod tests {
             ("rtt_ms = [\n[0, 2001],\n[2001, 0]]", 2, "at most 2000"),
             ("rtt_ms = [\n[0, -5],\n[-5, 0]]", 2, "-5"),
             ("rtt_ms = [[0]]\nsites = ['a', 'b']", 2, "has 2 names"),
+            ("\nrtt_ms = [[65, 90], [145]]", 2, "a whole row"),
             ("\nrtt_ms = []", 2, "a row for each site"),
             ("\nrtt = [[0]]", 2, "unknown field"),
         ] {

@@ -493,6 +493,7 @@ mod tests {
             ("typo = 1.5", "in phase \"calm\": `typo` is 1.5"),
             ("enrollments = -1", "`enrollments` is -1"),
             ("recoveries = inf", "`recoveries` is inf"),
+            ("recoveries = 1e300", "at most 100 million"),
             ("copies = 0", "`copies` must be from 1 to 4"),
             ("way = 'pigeon'", "expected `any` or `https`"),
             ("sites = [0, 0]", "`sites` are all 0"),

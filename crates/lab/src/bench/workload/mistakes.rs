@@ -107,10 +107,10 @@ fn check_phase(phase: &Phase, enrolled: u64) -> Result<(), Mistake> {
         ("resets", phase.resets),
         ("erasures", phase.erasures),
         ("deletions", phase.deletions),
-        ("zipf", phase.zipf),
     ] {
-        not_negative(field, value)?;
+        rate(field, value)?;
     }
+    not_negative("zipf", phase.zipf)?;
     for (field, chance) in [
         ("typo", phase.typo),
         ("vanish", phase.vanish),
@@ -146,7 +146,7 @@ fn check_phase(phase: &Phase, enrolled: u64) -> Result<(), Mistake> {
 }
 
 fn check_attack(attack: &Attack, enrolled: u64) -> Result<(), Mistake> {
-    not_negative("rate", attack.rate)?;
+    rate("rate", attack.rate)?;
     not_negative("zipf", attack.zipf)?;
     between("hang_up", attack.hang_up, 0.0, 1.0)?;
     between("reuse", attack.reuse, 0.0, 1.0)?;
@@ -231,6 +231,13 @@ fn between<T: PartialOrd + Display>(
 ) -> Result<(), Mistake> {
     let what = format!("`{field}` is {value}; it must be from {least} to {most}");
     require(field, (least..=most).contains(&value), what)
+}
+
+/// Far above the bound, the time between two arrivals would round to nothing, and a phase never end.
+fn rate(field: &'static str, value: f64) -> Result<(), Mistake> {
+    not_negative(field, value)?;
+    let what = format!("`{field}` is {value:e} a second; it can be at most 100 million");
+    require(field, value <= 1e8, what)
 }
 
 fn not_negative(field: &'static str, value: f64) -> Result<(), Mistake> {
