@@ -208,6 +208,9 @@ pub struct Fill {
     /// Write one copy of the accounts, and give each box hard links to it. Damage to one of those files is then damage to all.
     #[arg(long)]
     shared: bool,
+    /// Choose passwords that cost `bench --lean` less, and the boxes the same. No earlier build knows them.
+    #[arg(long)]
+    lean: bool,
     /// Fill only these boxes' disks. With no number, only found the fleet, so that copies of the folder agree.
     #[arg(long, value_delimiter = ',', num_args = 0..=1)]
     boxes: Option<Vec<usize>>,
@@ -371,6 +374,7 @@ pub fn fill(args: Fill) -> Result<ExitCode> {
         young: args.young,
         bare: args.bare,
         shared: args.shared,
+        lean: args.lean,
         boxes: args
             .boxes
             .unwrap_or((0..folder.layout()?.boxes.len()).collect()),

@@ -18,6 +18,8 @@ mod checked;
 mod ifma;
 #[cfg(target_arch = "x86_64")]
 mod multipliers;
+#[cfg(feature = "load-tests")]
+pub mod phones;
 pub mod trial;
 
 use std::sync::LazyLock;

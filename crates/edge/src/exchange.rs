@@ -20,20 +20,29 @@ pub struct Prover {
     password: Stretched,
     x: Zeroizing<Scalar>,
     share: Share,
+    #[cfg(feature = "load-tests")]
+    order: Option<std::sync::Arc<crate::shortcuts::Order>>,
 }
 
 impl Prover {
     pub fn new(password: Stretched, entropy: &[u8; 64]) -> Self {
         #[cfg(feature = "load-tests")]
         if let Some((x, share)) = password.shortcut.as_ref().map(|it| it.share()) {
-            let x = x.into();
-            return Self { password, x, share };
+            let (x, order) = (x.into(), None);
+            return Self {
+                password,
+                x,
+                share,
+                order,
+            };
         }
         let x = Zeroizing::new(Scalar::from_bytes_mod_order_wide(entropy));
         Self {
             share: M.share(&x, &password.w0),
             password,
             x,
+            #[cfg(feature = "load-tests")]
+            order: None,
         }
     }
 
@@ -43,6 +52,17 @@ impl Prover {
 
     pub fn password(&self) -> &Stretched {
         &self.password
+    }
+
+    /// Whether a password with a shortcut has just joined a batch. Its proof is cheaper once others have joined too.
+    #[cfg(feature = "load-tests")]
+    pub fn joins_a_batch(&mut self, box_share: &Share) -> bool {
+        let has_joined = self.order.as_ref().is_some_and(|it| it.is_for(box_share));
+        let Some(shortcut) = self.password.shortcut.as_ref().filter(|_| !has_joined) else {
+            return false;
+        };
+        self.order = Some(shortcut.order(box_share, &self.x, &self.password.w1));
+        true
     }
 
     /// Answers a box's share with the client's proof.
@@ -68,7 +88,9 @@ impl Prover {
     fn z_and_v(&self, box_share: &Share) -> Result<Zeroizing<[[u8; 32]; 2]>, BadPoint> {
         #[cfg(feature = "load-tests")]
         if let Some(shortcut) = &self.password.shortcut {
-            return shortcut.z_and_v(box_share, &self.x, &self.password.w1);
+            let order = (self.order.clone().filter(|it| it.is_for(box_share)))
+                .unwrap_or_else(|| shortcut.order(box_share, &self.x, &self.password.w1));
+            return order.collect().map(Zeroizing::new);
         }
         let unmasked = Zeroizing::new(N.remove(box_share, &self.password.w0)?);
         Ok(encode_doubles(Zeroizing::new(

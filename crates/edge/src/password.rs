@@ -104,6 +104,22 @@ impl Stretched {
         self
     }
 
+    /// Another password, whose `w1` has seven bits. A shortcut multiplies by it quickly, and all else in the usual time.
+    #[cfg(feature = "load-tests")]
+    pub fn shortened(mut self) -> Self {
+        // It is even, since a phone multiplies by its half.
+        self.w1 = (self.w1[0] & 0x3e | 0x40).into();
+        self
+    }
+
+    /// Another password to a phone, and the same to a box.
+    #[cfg(feature = "load-tests")]
+    pub fn in_disguise(&self, name: &[u8]) -> Self {
+        let mut other = self.clone();
+        other.wrap_key = Root::extract(name).key(&[]);
+        other
+    }
+
     pub fn verifier(&self) -> Verifier {
         #[cfg(feature = "load-tests")]
         if let Some(shortcut) = &self.shortcut {

@@ -3,20 +3,20 @@
 //! A box gets calls that are as valid, and as different from each other, as any phone's. But a password with a
 //! [`Shortcut`] is no longer safe from a false box. So only the feature `load-tests` has this, and no app may.
 
+use std::cell::RefCell;
 use std::iter::successors;
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use curve25519_dalek::constants::{RISTRETTO_BASEPOINT_COMPRESSED, RISTRETTO_BASEPOINT_POINT as G};
-use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use hushvault_protocol::arithmetic::encode_doubles;
+use hushvault_curves::phones::{Call, Products, products};
+use hushvault_protocol::arithmetic::Bytes;
 use hushvault_protocol::exchange::{BadPoint, M, Mask, N, Share, Verifier};
-use zeroize::Zeroizing;
 
 use crate::envelope::{Capsule, Recipient};
 
-/// A password that is used again and again makes up to this many shares at once, with one inversion.
-const MOST_SHARES: usize = 64;
+/// A password that is used again and again makes this many shares at once, with one inversion.
+const SHARES_AT_ONCE: usize = 16;
 
 /// Encapsulations to one fleet's key. Each seals one `open`. When none is left, a phone makes its own.
 #[derive(Default)]
@@ -46,15 +46,10 @@ impl Capsules {
 /// The points that follow from one password alone.
 pub(crate) struct Shortcut {
     half_w0_m: RistrettoPoint,
-    w0_n: RistrettoPoint,
-    shares: Mutex<Shares>,
+    minus_w0_n: Bytes,
+    /// Those not yet used, each with its `x`.
+    shares: Mutex<Vec<(u64, Share)>>,
     pub verifier: OnceLock<Verifier>,
-}
-
-struct Shares {
-    /// Each with its `x`.
-    unused: Vec<(u64, Share)>,
-    next_batch: usize,
 }
 
 impl Shortcut {
@@ -64,11 +59,8 @@ impl Shortcut {
         let (half_w0, w0_n) = (w0.div_by_2(), masked(&N, w0));
         Self {
             half_w0_m: masked(&M, &half_w0),
-            shares: Mutex::new(Shares {
-                unused: Vec::new(),
-                next_batch: 1,
-            }),
-            w0_n,
+            shares: Mutex::default(),
+            minus_w0_n: (-w0_n).compress().0,
             verifier: OnceLock::new(),
         }
     }
@@ -76,41 +68,69 @@ impl Shortcut {
     /// An `x` of 41 bits, which is enough that no two tries on an account have the same, and its share.
     pub fn share(&self) -> (Scalar, Share) {
         let mut shares = self.shares.lock().unwrap_or_else(PoisonError::into_inner);
-        if shares.unused.is_empty() {
+        if shares.is_empty() {
             let first = rand::random::<u64>() >> 24;
-            let half = times(&first.into(), &G) + self.half_w0_m;
+            let half = RistrettoPoint::vartime_double_scalar_mul_basepoint(
+                &Scalar::ONE,
+                &self.half_w0_m,
+                &first.into(),
+            );
             let halves: Vec<_> = successors(Some(half), |half| Some(half + G))
-                .take(shares.next_batch)
+                .take(SHARES_AT_ONCE)
                 .collect();
             let encoded = RistrettoPoint::double_and_compress_batch(&halves);
-            shares.unused.extend(
+            shares.extend(
                 (first..)
                     .zip(encoded)
                     .map(|(half_x, share)| (2 * half_x, Share(share.0))),
             );
-            shares.next_batch = MOST_SHARES.min(4 * shares.next_batch);
         }
-        let (x, share) = shares.unused.pop().expect("no batch is empty");
+        let (x, share) = shares.pop().expect("no batch is empty");
         (x.into(), share)
     }
 
-    pub fn z_and_v(
-        &self,
-        box_share: &Share,
-        x: &Scalar,
-        w1: &Scalar,
-    ) -> Result<Zeroizing<[[u8; 32]; 2]>, BadPoint> {
-        let theirs = CompressedRistretto(box_share.0).decompress();
-        let unmasked = theirs.filter(|_| box_share.0 != [0; 32]).ok_or(BadPoint)? - self.w0_n;
-        Ok(encode_doubles(
-            [x, w1]
-                .map(|scalar| times(&scalar.div_by_2(), &unmasked))
-                .into(),
-        ))
+    /// Asks for `Z` and `V`.
+    pub fn order(&self, box_share: &Share, x: &Scalar, w1: &Scalar) -> Arc<Order> {
+        let order = Arc::new(Order {
+            call: Call {
+                points: [box_share.0, self.minus_w0_n],
+                scalars: [*x, *w1],
+            },
+            products: OnceLock::new(),
+        });
+        ORDERS.with_borrow_mut(|orders| orders.push(order.clone()));
+        order
     }
 }
 
-/// Its time grows with the length of the scalar.
-fn times(scalar: &Scalar, point: &RistrettoPoint) -> RistrettoPoint {
-    RistrettoPoint::vartime_double_scalar_mul_basepoint(scalar, point, &Scalar::ZERO)
+thread_local! {
+    /// Those that this thread's phones have placed since one was last collected.
+    static ORDERS: RefCell<Vec<Arc<Order>>> = RefCell::default();
+}
+
+/// One phone's part of a batch of arithmetic.
+pub(crate) struct Order {
+    call: Call,
+    products: OnceLock<Products>,
+}
+
+impl Order {
+    pub fn is_for(&self, box_share: &Share) -> bool {
+        self.call.points[0] == box_share.0
+    }
+
+    /// The first phone to come for its results computes those of the whole batch.
+    pub fn collect(&self) -> Result<[Bytes; 2], BadPoint> {
+        if self.products.get().is_none() {
+            let orders = ORDERS.take();
+            let calls = Vec::from_iter(orders.iter().map(|order| order.call));
+            for (order, products) in orders.iter().zip(products(&calls)) {
+                order.products.get_or_init(|| products);
+            }
+        }
+        // It may have been placed on another thread.
+        let products = self.products.get_or_init(|| products(&[self.call])[0]);
+        let is_identity = self.is_for(&Share([0; 32]));
+        products.filter(|_| !is_identity).ok_or(BadPoint)
+    }
 }

@@ -139,8 +139,12 @@ impl Intent {
         };
         let mut rest = Sha256::new().chain_update([goal as u8]);
         key.iter().for_each(|key| rest.update(key.expose()));
+        let folded = hash_of(current, Spelling::Folded);
         Self {
-            current: [Spelling::Nfkc, Spelling::Folded].map(|it| hash_of(current, it)),
+            current: match current {
+                Some(Secret::Typed(_)) => [hash_of(current, Spelling::Nfkc), folded],
+                _ => [folded.clone(), folded],
+            },
             new: hash_of(new, Spelling::Folded),
             rest: Hash::new(rest.finalize().into()),
         }

@@ -7,6 +7,8 @@ mod encoding;
 mod field;
 mod ladder;
 mod lone;
+#[cfg(feature = "load-tests")]
+pub mod phones;
 mod point;
 mod table;
 #[cfg(all(test, target_os = "linux"))]

@@ -40,7 +40,7 @@ impl Factors {
     }
 
     #[inline(always)]
-    fn double(&self) -> Self {
+    pub fn double(&self) -> Self {
         let [e, f, g, h] = self.0;
         let (x, y, z) = (e * f, g * h, f * g);
         let (a, b, c) = (x.carry().square(), y.carry().square(), z.carry().square());

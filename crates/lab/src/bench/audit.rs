@@ -10,7 +10,7 @@ use hushvault_protocol::GUESSES;
 use serde::{Deserialize, Serialize};
 
 use super::driver::{Driver, Queue};
-use super::people::{People, Person, Typed};
+use super::people::{Person, Typed};
 use super::timing::Timing;
 use super::workload::AttackKind;
 use crate::history::Got;
@@ -113,7 +113,10 @@ impl Auditor {
             Some(person) => self.ask(person, Typed::Right).await,
             None => {
                 self.ask(
-                    &People::newcomer(&self.run, (visit - self.sampled.len()) as u64),
+                    &self
+                        .driver
+                        .people
+                        .newcomer(&self.run, (visit - self.sampled.len()) as u64),
                     Typed::Right,
                 )
                 .await

@@ -43,7 +43,8 @@ pub fn clients<T: Clone>(
 }
 
 pub struct Phone {
-    account: Account,
+    /// It is large, and a phone is moved several times.
+    account: Box<Account>,
     is_lean: bool,
 }
 
@@ -58,7 +59,9 @@ impl Phone {
     ) -> Self {
         let account = client.account(person.account.as_str(), credentials, options);
         Self {
-            account: account.expect("the token is this account's, and the options were validated"),
+            account: Box::new(
+                account.expect("the token is this account's, and the options were validated"),
+            ),
             is_lean,
         }
     }

@@ -55,6 +55,10 @@ pub struct Filling {
     pub boxes: Vec<usize>,
     /// The other boxes get hard links to the first one's files. Damage to one of those files is then damage to all.
     pub shared: bool,
+    /// The workload's accounts get passwords that a lean phone proves more cheaply. A box's work is the same.
+    // It saves a lean phone about a sixth of its CPU. It is off because an earlier build's generator does not know those
+    // passwords. Turn it on for `bench --lean`. See journal/a-lean-generator.md.
+    pub lean: bool,
 }
 
 /// Tells `bench` which accounts it need not enroll.
@@ -64,9 +68,15 @@ pub(super) struct Filled {
     accounts: u64,
     #[serde(default)]
     past: Past,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    lean: bool,
 }
 
 impl Filled {
+    pub fn is_lean(folder: &Folder) -> bool {
+        files::read::<Self>(&folder.path().join(FILLED)).is_ok_and(|filled| filled.lean)
+    }
+
     pub fn covers(folder: &Folder, workload: &Workload, first_account: u64) -> bool {
         files::read::<Self>(&folder.path().join(FILLED)).is_ok_and(|filled| {
             filled.seed == workload.seed
@@ -95,7 +105,7 @@ impl Filling {
         );
         let layout = folder.layout()?;
         self.workload.has_room_for_writes(layout.sites())?;
-        let people = People::new(&self.workload, 0, layout.sites());
+        let people = People::new(&self.workload, 0, layout.sites()).with_short_passwords(self.lean);
         let past = self.workload.past.clone();
         let (membership, chips) = found(folder, self.accounts)?;
         files::publish(
@@ -104,6 +114,7 @@ impl Filling {
                 seed,
                 accounts,
                 past,
+                lean: self.lean,
             },
         )?;
         let chosen = chips

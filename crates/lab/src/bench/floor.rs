@@ -32,7 +32,7 @@ struct Bench {
 /// The median microseconds of a box's side of one `Open` and one `Finish`, in memory.
 /// Each is a batch of one, with the arithmetic that a box would choose on this machine.
 pub fn measure() -> Result<f64> {
-    let (fleet, person) = (FleetId(rand::random()), People::newcomer("floor", 0));
+    let (fleet, person) = (FleetId(rand::random()), People::filler(0));
     let unsealer = Unsealer::new(fleet, &rand::random(), rand::random::<[u8; 32]>().into());
     let recipient = Recipient::new(fleet, &unsealer.public_key())?;
     let binding = Binding {

@@ -117,6 +117,7 @@ impl Bench {
             young: 0.0,
             bare: 0.0,
             shared: false,
+            lean: self.lean,
             boxes: (0..layout.boxes.len()).collect(),
         };
         filling.run(&folder)
@@ -289,7 +290,8 @@ impl Bench {
         Ok(Arc::new(Driver {
             workload: self.workload.clone(),
             part,
-            people: People::new(&self.workload, self.first_account, sites),
+            people: People::new(&self.workload, self.first_account, sites)
+                .with_short_passwords(Filled::is_lean(folder)),
             sockets,
             most_sockets,
             filled: Filled::covers(folder, &self.workload, self.first_account),

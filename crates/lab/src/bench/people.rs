@@ -1,6 +1,6 @@
 //! The accounts of a run. All about them derives from the seed and a number, so nothing is stored.
 
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 
 use hushvault_client::{BackupKey, Stretched, Stretching};
 use hushvault_protocol::exchange::{Binding, Verifier};
@@ -16,12 +16,33 @@ use super::workload::{AttackKind, Workload};
 
 /// Accounts share this many stretched passwords, so that filling a fleet takes no curve arithmetic for each.
 const PASSWORDS: usize = 4096;
+/// Short ones are fewer, so that their shortcuts stay in the cache.
+const SHORT_PASSWORDS: usize = 256;
 
-static WITH_SHORTCUTS: LazyLock<Vec<Stretched>> = LazyLock::new(|| {
-    (0..PASSWORDS)
-        .map(|number| stretched(number, Typed::Right).with_shortcut())
-        .collect()
-});
+/// Lean phones disguise one of so many passwords as each wrong one. No box can tell two wrong passwords apart.
+const WRONG_PASSWORDS: u64 = 64;
+
+/// One of something for each right password, made when the first is needed.
+struct ForEachPassword<T> {
+    make: fn(Stretched) -> T,
+    /// For full passwords, and for short ones.
+    made: [OnceLock<Vec<T>>; 2],
+}
+
+impl<T> ForEachPassword<T> {
+    const fn new(make: fn(Stretched) -> T) -> Self {
+        let made = [OnceLock::new(), OnceLock::new()];
+        Self { make, made }
+    }
+
+    fn of(&self, person: &Person) -> &T {
+        let is_short = person.has_short_password;
+        let make = |number| (self.make)(stretched(number, Typed::Right, is_short));
+        let all = self.made[usize::from(is_short)]
+            .get_or_init(|| (0..person.passwords()).map(make).collect());
+        &all[person.password_number()]
+    }
+}
 
 /// The lowest numbers are attacked and the highest belong to the attackers. Below theirs are the accounts for writes.
 /// Which accounts those are depends on the seed, through their names, and so does their popularity with honest people.
@@ -39,11 +60,14 @@ pub struct People {
     /// Rank r is account `r * step + shift`, wrapped around.
     step: u64,
     shift: u64,
+    /// The accounts were filled for lean phones: see [`Stretched::shortened`].
+    have_short_passwords: bool,
 }
 
 #[derive(Clone)]
 pub struct Person {
     pub account: AccountId,
+    has_short_password: bool,
 }
 
 /// What someone types. The history shows this label in place of a password.
@@ -93,17 +117,36 @@ impl People {
             settled: !workload.past.is_empty(),
             step,
             shift: stream(seed, "popularity").random_range(0..honest),
+            have_short_passwords: false,
+        }
+    }
+
+    pub fn with_short_passwords(mut self, are_short: bool) -> Self {
+        self.have_short_passwords = are_short;
+        self
+    }
+
+    pub fn prepare_shortcuts(&self) {
+        for typed in [Typed::Right, Typed::Wrong(0)] {
+            self.enrolled(0).password_with_shortcut(typed);
         }
     }
 
     /// One of those enrolled before the clock starts.
     pub fn enrolled(&self, number: u64) -> Person {
-        Person::named(format!("{}-{}", self.seed, self.first + number))
+        self.named(format!("{}-{}", self.seed, self.first + number))
     }
 
     /// One of those whom a part enrolls during a run.
-    pub fn newcomer(run: &str, number: u64) -> Person {
-        Person::named(format!("{run}-{number}"))
+    pub fn newcomer(&self, run: &str, number: u64) -> Person {
+        self.named(format!("{run}-{number}"))
+    }
+
+    fn named(&self, name: String) -> Person {
+        Person {
+            has_short_password: self.have_short_passwords,
+            ..Person::named(name)
+        }
     }
 
     /// One of those who only take up space in a filled fleet.
@@ -159,6 +202,7 @@ impl Person {
     fn named(name: String) -> Self {
         Self {
             account: AccountId::new(name).expect("a few numbers make a short name"),
+            has_short_password: false,
         }
     }
 
@@ -171,19 +215,24 @@ impl Person {
 
     /// A hash stands in for Argon2id and the pepper, which the wait excludes. No box can tell.
     pub fn password(&self, typed: Typed) -> Stretched {
-        stretched(self.password_number(), typed)
+        stretched(self.password_number(), typed, self.has_short_password)
     }
 
     /// The same password, for a lean phone.
     pub fn password_with_shortcut(&self, typed: Typed) -> Stretched {
+        static RIGHT: ForEachPassword<Stretched> = ForEachPassword::new(Stretched::with_shortcut);
+        static WRONG: LazyLock<Vec<Stretched>> = LazyLock::new(|| {
+            let wrong = |number| stretched(0, Typed::Wrong(number), true).with_shortcut();
+            (0..WRONG_PASSWORDS).map(wrong).collect()
+        });
         match typed {
-            Typed::Right => WITH_SHORTCUTS[self.password_number()].clone(),
-            _ => self.password(typed).with_shortcut(),
+            Typed::Right => RIGHT.of(self).clone(),
+            // It is only set, and never tried.
+            Typed::New => self.password(typed),
+            Typed::Wrong(number) => {
+                WRONG[(number % WRONG_PASSWORDS) as usize].in_disguise(&number.to_le_bytes())
+            }
         }
-    }
-
-    pub fn prepare_shortcuts() {
-        LazyLock::force(&WITH_SHORTCUTS);
     }
 
     /// The record of the right password.
@@ -193,13 +242,9 @@ impl Person {
         cost: Stretching,
         pepper_check: Option<PepperCheck>,
     ) -> NewRecord {
-        static KNOWN: LazyLock<Vec<(Verifier, Stretched)>> = LazyLock::new(|| {
-            let passwords = (0..PASSWORDS).map(|number| stretched(number, Typed::Right));
-            passwords
-                .map(|password| (password.verifier(), password))
-                .collect()
-        });
-        let (verifier, password) = &KNOWN[self.password_number()];
+        static KNOWN: ForEachPassword<(Verifier, Stretched)> =
+            ForEachPassword::new(|password| (password.verifier(), password));
+        let (verifier, password) = KNOWN.of(self);
         let (key, account) = (self.key(), self.account.clone());
         NewRecord {
             verifier: verifier.clone(),
@@ -222,16 +267,24 @@ impl Person {
 
     fn password_number(&self) -> usize {
         let hash = blake3::hash(self.account.as_str().as_bytes());
-        usize::from(u16::from_le_bytes([hash.as_bytes()[2], hash.as_bytes()[3]])) % PASSWORDS
+        usize::from(u16::from_le_bytes([hash.as_bytes()[2], hash.as_bytes()[3]])) % self.passwords()
+    }
+
+    fn passwords(&self) -> usize {
+        match self.has_short_password {
+            true => SHORT_PASSWORDS,
+            false => PASSWORDS,
+        }
     }
 }
 
-fn stretched(number: usize, typed: Typed) -> Stretched {
+fn stretched(number: usize, typed: Typed, is_short: bool) -> Stretched {
     let text = format!("{number} {}", typed.label());
-    Stretched::from_output(&blake3::derive_key(
-        "hushvault bench password",
-        text.as_bytes(),
-    ))
+    let output = blake3::derive_key("hushvault bench password", text.as_bytes());
+    match is_short {
+        true => Stretched::from_output(&output).shortened(),
+        false => Stretched::from_output(&output),
+    }
 }
 
 impl Typed {

@@ -167,6 +167,14 @@ impl State {
         {
             return self.overtaken().or_else(|| self.advance(turn));
         }
+        // A lean phone goes on at its next timer, which is in its thread's next round.
+        #[cfg(feature = "load-tests")]
+        if let crate::machine::attempt::Deed::Try { typed, .. } = &mut attempt.deed
+            && held.record.is_some_and(|it| typed.joins_a_batch(&it.share))
+        {
+            running.retries.reopen_at.get_or_insert(turn.now);
+            return None;
+        }
         let finish = attempt.finish(&self.binding, held.record, &self.memory.unrefunded);
         let Some((finish, exchange)) = finish else {
             self.ticket = None;

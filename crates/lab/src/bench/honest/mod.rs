@@ -18,9 +18,9 @@ use tokio::time::sleep;
 
 use self::recovery::Recovery;
 use super::driver::{Driver, Phone};
-use super::lean::{Cast, FORESIGHT_S, Lean, ROUND};
+use super::lean::{Cast, FORESIGHT_S, HANDOVER, Lean};
 use super::lock;
-use super::people::{People, Person, Typed, stream};
+use super::people::{Person, Typed, stream};
 use super::recorder::Answer;
 use super::schedule::{Clock, PREPARE_S, arrivals};
 use super::timing::{DROPPED, Kind};
@@ -209,14 +209,19 @@ impl Honest {
 
     fn start(self: &Arc<Self>, mut caller: Caller, errand: Errand<()>, runtime: &Handle) {
         let early = self.clock.until(self.app_starts(&caller, &errand));
-        std::thread::sleep(match self.lean {
-            Some(_) if !early.is_zero() => early.max(ROUND),
-            _ => early,
-        });
-        caller.cast = (self.lean.as_ref())
-            .map(|lean| lean.cast(self.present.receiver_count()))
-            .unwrap_or_default();
-        let runtime = (self.lean.as_ref()).map_or(runtime, |it| it.runtime(caller.cast.thread));
+        let Some(lean) = &self.lean else {
+            std::thread::sleep(early);
+            return self.spawn(caller, errand, runtime);
+        };
+        if early > 2 * HANDOVER {
+            std::thread::sleep(early - HANDOVER);
+        }
+        caller.cast = lean.cast(self.present.receiver_count());
+        let runtime = lean.runtime(caller.cast.thread);
+        self.spawn(caller, errand, runtime);
+    }
+
+    fn spawn(self: &Arc<Self>, mut caller: Caller, errand: Errand<()>, runtime: &Handle) {
         let errand = match errand {
             Errand::Recover(()) => Errand::Recover(self.recovery(&mut caller)),
             Errand::Enroll => Errand::Enroll,
@@ -225,10 +230,14 @@ impl Honest {
         };
         if let Some(place) = self.admit(&caller, &errand) {
             let (this, present) = (self.clone(), self.present.subscribe());
-            // The future is large. Boxed there, it is never copied, and is freed by the thread that made it.
-            runtime.spawn(
-                async move { (Box::pin(this.attend(caller, errand, place)).await, present) },
-            );
+            runtime.spawn(async move {
+                let early = this.clock.until(this.app_starts(&caller, &errand));
+                if this.lean.is_some() && !early.is_zero() {
+                    sleep(early).await;
+                }
+                // The future is large. Boxed there, it is never copied, and is freed by the thread that made it.
+                (Box::pin(this.attend(caller, errand, place)).await, present)
+            });
         }
     }
 
@@ -295,7 +304,7 @@ impl Honest {
     fn pick_fresh(&self) -> Option<Person> {
         let fresh = self.fresh();
         let (_, number) = fresh.get(rand::random_range(0..fresh.len().max(1)))?;
-        Some(People::newcomer(&self.run, *number))
+        Some(self.driver.people.newcomer(&self.run, *number))
     }
 
     fn phone(&self, person: &Person, caller: &Caller) -> Phone {
@@ -324,7 +333,7 @@ impl Honest {
     async fn enroll(&self, caller: &Caller) -> Ending {
         self.note_lag(caller.due);
         let number = self.newcomers.fetch_add(1, Ordering::Relaxed);
-        let person = People::newcomer(&self.run, number);
+        let person = self.driver.people.newcomer(&self.run, number);
         let answer = self
             .driver
             .enroll(&mut self.phone(&person, caller), &person)

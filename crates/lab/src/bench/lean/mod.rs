@@ -33,11 +33,13 @@ use crate::machine;
 /// One person in this many has a real phone all the same. It is prime, so that each thread gets its share.
 const REAL_ONE_IN: usize = 101;
 /// A busier thread wakes less often for each call. So further ones join in only for so many calls a second,
-const CALLS_PER_THREAD: f64 = 3000.0;
+const CALLS_PER_THREAD: f64 = 5000.0;
 /// or for so many people who wait. In an outage or an overload each of those costs several times as much.
-const PEOPLE_PER_THREAD: usize = 500;
+const PEOPLE_PER_THREAD: usize = 800;
 /// Waking for each arrival, reply and timer would cost more than the work. This adds a few ms to a wait.
-pub const ROUND: Duration = Duration::from_micros(700);
+const ROUND: Duration = Duration::from_micros(700);
+/// People are handed to their threads this often, and at least this early. Each then waits there until they are due.
+pub const HANDOVER: Duration = Duration::from_millis(10);
 /// The most calls that are prepared, which is about 6 GB. Later ones do their own work.
 const MOST_PREPARED: usize = 2_000_000;
 /// Credentials are made only for calls that are due by then, or they might expire first.
@@ -69,7 +71,7 @@ impl Lean {
         let capsules = capsules(&file, ((visits * 1.01) as usize).min(MOST_PREPARED))?;
         let (credentials, bytes) =
             credentials(&driver.tokens, expected.take(MOST_PREPARED).collect());
-        Person::prepare_shortcuts();
+        driver.people.prepare_shortcuts();
         eprintln!(
             "prepared {} calls in {:.1?}, with {} MiB",
             capsules.left(),
@@ -178,7 +180,7 @@ mod tests {
     use hushvault_edge::exchange::Prover;
     use hushvault_protocol::FleetId;
     use hushvault_protocol::envelope::Unsealer;
-    use hushvault_protocol::exchange::{Binding, BoxExchange, Proof};
+    use hushvault_protocol::exchange::{Binding, BoxExchange, Proof, Share};
     use hushvault_protocol::wire::{Open, Purpose};
 
     use super::*;
@@ -195,7 +197,15 @@ mod tests {
 
     #[test]
     fn a_shortcut_proves_only_the_right_password_with_a_new_share_each_time_and_checks_the_box() {
-        let (person, mut shares) = (People::filler(0), HashSet::new());
+        let text = "seed = 1\naccounts = 9\nphase = [{ name = 'a', seconds = 1 }]";
+        let people = People::new(&Workload::parse(text).unwrap(), 0, 1);
+        for are_short in [false, true] {
+            try_shortcuts(&people.clone().with_short_passwords(are_short).enrolled(0));
+        }
+    }
+
+    fn try_shortcuts(person: &Person) {
+        let mut shares = HashSet::new();
         let binding = Binding {
             fleet: FleetId([1; 32]),
             account: person.account.clone(),
@@ -208,7 +218,15 @@ mod tests {
             .enumerate()
         {
             let exchange = BoxExchange::open(right.verifier(), &[nth as u8; 64]);
-            let prover = Prover::new(person.password_with_shortcut(typed), &[0; 64]);
+            let mut prover = Prover::new(person.password_with_shortcut(typed), &[0; 64]);
+            for bad in [Share([0; 32]), Share([1; 32])] {
+                prover.joins_a_batch(&bad);
+                assert!(prover.prove(&binding, &bad).is_err());
+            }
+            if nth % 2 == 0 {
+                let joins = [(); 2].map(|()| prover.joins_a_batch(&exchange.share()));
+                assert_eq!(joins, [true, false]);
+            }
             let (phone, proof) = prover.prove(&binding, &exchange.share()).unwrap();
             let (expected, reply) = exchange.finish(&binding, &prover.share()).unwrap();
             assert_eq!(proof.expose() == expected.expose(), typed == Typed::Right);
