@@ -16,7 +16,6 @@ use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
 
 use crate::bench::lock;
 use crate::bench::sockets::Sockets;
@@ -38,15 +37,6 @@ struct Shared {
     socket: UdpSocket,
     state: UdpSocketState,
     inboxes: Mutex<FxHashMap<IpAddr, Inbox>>,
-    outbox: Mutex<Outbox>,
-    has_mail: Notify,
-}
-
-/// What the phones have sent in this round.
-#[derive(Default)]
-struct Outbox {
-    bytes: Vec<u8>,
-    datagrams: Vec<(IpAddr, SocketAddr, Range<usize>)>,
 }
 
 #[derive(Default)]
@@ -77,42 +67,13 @@ impl Switchboard {
             socket: UdpSocket::from_std(socket.into())?,
             state,
             inboxes: Mutex::default(),
-            outbox: Mutex::default(),
-            has_mail: Notify::new(),
         });
         runtime.spawn(shared.clone().listen());
-        runtime.spawn(shared.clone().send());
         Ok(Self { shared, sockets })
     }
 }
 
 impl Shared {
-    /// Sends a round's datagrams in one go, while the kernel's code is in the cache. They are not joined, since a
-    /// gateway would then read them more cheaply than any phone's.
-    async fn send(self: Arc<Self>) {
-        loop {
-            self.has_mail.notified().await;
-            tokio::task::yield_now().await;
-            self.flush();
-        }
-    }
-
-    fn flush(&self) {
-        let Outbox { bytes, datagrams } = &mut *lock(&self.outbox);
-        for (from, to, place) in datagrams.drain(..) {
-            let transmit = Transmit {
-                destination: to,
-                ecn: None,
-                contents: &bytes[place],
-                segment_size: None,
-                src_ip: Some(from),
-            };
-            // One that cannot be sent is lost like any other.
-            let _ = self.state.try_send((&self.socket).into(), &transmit);
-        }
-        bytes.clear();
-    }
-
     async fn listen(self: Arc<Self>) {
         let mut rooms = vec![[0; ROOM]; BATCH_SIZE];
         let mut buffers = Vec::from_iter(rooms.iter_mut().map(|room| IoSliceMut::new(room)));
@@ -165,15 +126,18 @@ impl Transport for Switchboard {
 
 impl Datagrams for Line {
     fn send(&mut self, contents: &[u8]) -> io::Result<()> {
-        let Outbox { bytes, datagrams } = &mut *lock(&self.shared.outbox);
-        datagrams.push((
-            self.from,
-            self.to,
-            bytes.len()..bytes.len() + contents.len(),
-        ));
-        bytes.extend_from_slice(contents);
-        self.shared.has_mail.notify_one();
-        Ok(())
+        let transmit = Transmit {
+            destination: self.to,
+            ecn: None,
+            contents,
+            segment_size: None,
+            src_ip: Some(self.from),
+        };
+        let Shared { socket, state, .. } = &*self.shared;
+        match state.try_send(socket.into(), &transmit) {
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
+            _ => Ok(()),
+        }
     }
 
     fn poll_receive(
