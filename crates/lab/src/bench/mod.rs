@@ -77,7 +77,7 @@ pub struct Bench {
     /// Added to every account's number, so that a later run on the same fleet gets fresh accounts.
     pub first_account: u64,
     /// Most honest people have lean phones.
-    // A try then costs the generator under half of the CPU. It is off because the calls are prepared in memory, and a lean
+    // A try then costs the generator about a third of the CPU. It is off because the calls are prepared in memory, and a lean
     // phone is not told when nothing listens on a port. Turn it on to load boxes fully. See journal/a-lean-generator.md.
     pub lean: bool,
 }

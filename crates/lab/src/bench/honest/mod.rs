@@ -217,7 +217,11 @@ impl Honest {
             std::thread::sleep(early - HANDOVER);
         }
         caller.cast = lean.cast(self.present.receiver_count());
-        let runtime = lean.runtime(caller.cast.thread);
+        // A real phone shows what the rounds add to a wait only if it has no part in them.
+        let runtime = match caller.cast.is_lean {
+            true => lean.runtime(caller.cast.thread),
+            false => runtime,
+        };
         self.spawn(caller, errand, runtime);
     }
 

@@ -3,7 +3,7 @@
 //! They run the whole client library, so they retry, hedge and check answers as any phone does. They save CPU in three ways:
 //!
 //! - Their encapsulations and credentials are made before the clock starts. Each is used once.
-//! - Their passwords have the shortcut of [`hushvault_edge::shortcuts`].
+//! - Their passwords have the shortcut of [`hushvault_edge::shortcuts`], and a round's phones multiply in one batch.
 //! - Each stays on one thread, which works in rounds, and whose phones share one socket: see [`switchboard`].
 
 mod switchboard;
@@ -30,7 +30,7 @@ use super::workload::{Phase, Way, Workload};
 use crate::folder::AccountService;
 use crate::machine;
 
-/// One person in this many has a real phone all the same. It is prime, so that each thread gets its share.
+/// One person in this many has a real phone all the same. It is prime, so that each thread is spared its share.
 const REAL_ONE_IN: usize = 101;
 /// A busier thread wakes less often for each call. So further ones join in only for so many calls a second,
 const CALLS_PER_THREAD: f64 = 5000.0;
