@@ -377,7 +377,7 @@ The programs were release builds with TPM support. Up to three runs shared twelv
 3. **Stalls excused 17 of the 31 s of `slow`** in the first run on 45 boxes, and 3 of 24 in the second.
 4. **Both checks that were loosened before are stricter again.** A typo in a change outside its scope must be `denied`. Only a write that may have taken effect excuses a late event.
    The second came after seed 1906216 began, so its record was judged again, and passed.
-5. **[The list of other promises](../docs/other-promises.md) gave a test that is expected to fail as support for N8.** It now names that limit, and one of N27. Every test in it exists. They were not run here.
+5. **[The list of other promises](../verification/other-promises.md) gave a test that is expected to fail as support for N8.** It now names that limit, and one of N27. Every test in it exists. They were not run here.
 
 6c5cb94 has the last change to a box, for [a large takeover after the upgrade](bugs/takeover-too-large.md). No scene makes one, so the runs there show only that ordinary entries are unharmed.
 The stories, TPMs and 20 of the 27 further scenes did not run on it, and no further scene ran on 45 boxes.
@@ -385,4 +385,4 @@ The stories, TPMs and 20 of the 27 further scenes did not run on it, and no furt
 ## Not covered
 
 The tools in the repository do not cover the migration from 0.1.0, which [has its own](../verification/released/README.md), a log of many partitions, a TPM's power cut with no warning, spent budgets under faults, amendments of custodians, issuers and releases, hostile hosts, renewals, generations, moves to another fleet, gaps in the feed, or clients other than Rust's.
-[A list](../docs/other-promises.md) names the project's own test for each promise that has no check here.
+[A list](../verification/other-promises.md) names the project's own test for each promise that has no check here.
