@@ -175,7 +175,6 @@ async fn a_record_of_an_abandoned_fork_does_not_pass_for_one_of_the_same_version
 }
 
 #[tokio::test]
-#[cfg_attr(feature = "tpm", ignore = "on TPMs no rollback undoes an amendment")]
 #[ignore = "slow"]
 async fn a_roster_of_an_abandoned_fork_brings_no_retired_custodians_back() {
     let rig = rig().await;
@@ -241,7 +240,6 @@ async fn with_a_fork_of_a_later_era() -> (Rig, u32) {
 }
 
 #[tokio::test]
-#[cfg_attr(feature = "tpm", ignore = "a TPM never forgets its era")]
 #[ignore = "slow"]
 async fn an_operator_is_told_how_to_get_past_a_fork_of_a_later_era() {
     let (rig, era) = with_a_fork_of_a_later_era().await;
@@ -258,7 +256,6 @@ async fn an_operator_is_told_how_to_get_past_a_fork_of_a_later_era() {
 }
 
 #[tokio::test]
-#[cfg_attr(feature = "tpm", ignore = "a TPM never forgets its era")]
 #[ignore = "slow"]
 async fn no_order_goes_back_to_a_fork_of_a_later_era_unless_people_say_so() {
     let (rig, _) = with_a_fork_of_a_later_era().await;
