@@ -36,11 +36,10 @@ pub const LONG_WAIT: Duration = Duration::from_millis(500);
 const TAKES_WAITS: [u8; 2] = *b"wt";
 const WAIT_STEP: Duration = Duration::from_millis(20);
 
-/// Where a packet's fields begin, for a filter in the operating system.
+/// Where a packet's fields begin, for sorting in the operating system.
 pub mod layout {
     pub const ID: usize = BOX - size_of::<super::CallId>();
     pub const BOX: usize = PIECE - 3;
-    pub const INDEX: usize = PIECE - 2;
     pub const COUNT: usize = PIECE - 1;
     pub const PIECE: usize = super::HEADER;
     pub const END_OF_PROBE: usize = PIECE + super::MAC;
@@ -57,9 +56,9 @@ impl CallId {
         Self([TAKES_WAITS[0], TAKES_WAITS[1], a, b, c, d, e, f])
     }
 
-    /// Of a packet that was cut off before its piece.
+    /// Of a packet that may be cut off after its header.
     pub fn in_header(bytes: &[u8]) -> Option<Self> {
-        let header = <&[u8; HEADER]>::try_from(bytes).ok()?;
+        let header = bytes.first_chunk::<HEADER>()?;
         header[layout::ID..].first_chunk().copied().map(Self)
     }
 }

@@ -17,6 +17,8 @@ pub mod policy;
 mod pump;
 mod reload;
 mod rounds;
+#[cfg(target_os = "linux")]
+mod socket_option;
 mod web;
 
 use std::cell::RefCell;
@@ -180,6 +182,6 @@ fn cannot_listen(address: SocketAddr) -> String {
 /// Takes all the files that the system allows, and keeps some back for links and the admin port.
 fn connection_limit(config: &Config) -> usize {
     let files = hushvault_link::files::most_open_files();
-    let kept_back = config.boxes.len() + config.workers() + admin::MAX_CONNECTIONS + 256;
+    let kept_back = config.boxes.len() + 3 * config.workers() + admin::MAX_CONNECTIONS + 256;
     files.saturating_sub(kept_back).clamp(16, MAX_CONNECTIONS)
 }

@@ -16,7 +16,7 @@ const MAX_PASS_S: u64 = MAX_LIFETIME.as_secs() + 300;
 
 pub enum Checked<'a> {
     Junk,
-    /// There was no time to look. A call's last piece has its id, and is told so.
+    /// There was no time to look. With an id, its phone is told so.
     Shed(Option<CallId>),
     BadPass(CallId),
     ExpiredPass(CallId),

@@ -25,15 +25,15 @@ const FRESH: Duration = Duration::from_millis(10);
 const PUT_OFF: Duration = Duration::from_millis(500);
 /// The most replies that the pump sends itself in one round, and that it gives to an assistant at a time.
 const SHARE: usize = 192;
-/// The most batches of datagrams that it reads itself in one round, shared among the sockets. Each gets at least one.
-const BATCHES: usize = 8;
+/// The most turns that it takes itself in one round, shared among the workers' sockets. Each gets at least one.
+const TURNS: usize = 2;
 
 /// Links have their seats as tokens, and the datagram sockets come after this one.
 pub const WAKER: Token = Token(256);
 const FIRST_SOCKET: usize = WAKER.0 + 1;
 
 enum Job {
-    /// Read your socket until it is empty.
+    /// Read your sockets until they are empty.
     Drain,
     Deliver(Vec<Delivery<Way>>),
 }
@@ -43,9 +43,9 @@ pub struct Pump {
     poll: Poll,
     links: Vec<Option<Link>>,
     dialled: mpsc::Receiver<(Seat, Link)>,
-    /// By datagram socket: more may be waiting there.
+    /// By worker: more may be waiting in its sockets.
     unread: Vec<bool>,
-    /// One for each datagram socket, if there are several.
+    /// One for each worker, if there are several.
     assistants: Vec<mpsc::SyncSender<Job>>,
     next_assistant: usize,
     reader: Reader,
@@ -61,7 +61,7 @@ impl Pump {
         hub: Arc<Hub>,
         poll: Poll,
     ) -> io::Result<mpsc::Sender<(Seat, Link)>> {
-        let (mut assistants, sockets) = (Vec::new(), hub.ports.sockets().count());
+        let (mut assistants, workers) = (Vec::new(), hub.ports.workers());
         for (index, socket) in hub.ports.sockets().enumerate() {
             let token = Token(FIRST_SOCKET + index);
             poll.registry().register(
@@ -69,7 +69,9 @@ impl Pump {
                 token,
                 Interest::READABLE,
             )?;
-            if sockets > 1 {
+        }
+        if workers > 1 {
+            for index in 0..workers {
                 let ((jobs, inbox), hub) = (mpsc::sync_channel(16), hub.clone());
                 thread::Builder::new()
                     .name("assistant".into())
@@ -83,7 +85,7 @@ impl Pump {
             poll,
             links: Vec::new(),
             dialled,
-            unread: vec![false; sockets],
+            unread: vec![false; workers],
             assistants,
             next_assistant: 0,
             reader: Reader::new(),
@@ -123,7 +125,7 @@ impl Pump {
         let mut closed = Vec::new();
         for event in events {
             if let Some(index) = event.token().0.checked_sub(FIRST_SOCKET) {
-                self.unread[index] = true;
+                self.unread[self.hub.ports.note_readable(index)] = true;
             } else if let Some(Some(link)) = self.links.get_mut(event.token().0) {
                 link.readable |= event.is_readable() || event.is_error();
                 closed.extend(event.is_read_closed().then_some(event.token().0));
@@ -142,10 +144,9 @@ impl Pump {
     }
 
     fn read_datagrams(&mut self) {
-        let batches = BATCHES.div_ceil(self.unread.len().max(1));
+        let turns = TURNS.div_ceil(self.unread.len().max(1));
         for (index, unread) in self.unread.iter_mut().enumerate() {
-            *unread |= self.hub.ports.is_filtered(index);
-            *unread = *unread && (0..batches).all(|_| self.reader.read(&self.hub, index));
+            *unread = *unread && (0..turns).all(|_| self.reader.read(&self.hub, index));
             if *unread && let Some(assistant) = self.assistants.get(index) {
                 *unread = assistant.try_send(Job::Drain).is_err();
             }
@@ -239,7 +240,7 @@ fn each(links: &mut [Option<Link>]) -> impl Iterator<Item = (Seat, &mut Link)> {
 }
 
 /// Replies go before reading, so that a flood cannot hold up the answers of those who got through.
-fn assist(hub: &Hub, socket: usize, inbox: &mpsc::Receiver<Job>) {
+fn assist(hub: &Hub, worker: usize, inbox: &mpsc::Receiver<Job>) {
     let (mut reader, mut draining) = (Reader::new(), false);
     loop {
         match if draining {
@@ -250,7 +251,7 @@ fn assist(hub: &Hub, socket: usize, inbox: &mpsc::Receiver<Job>) {
             Some(Job::Deliver(deliveries)) => hub.deliver(deliveries),
             Some(Job::Drain) => draining = true,
             None if draining => {
-                draining = reader.read(hub, socket);
+                draining = reader.read(hub, worker);
                 hub.wake_pump();
             }
             None => return,

@@ -1,22 +1,25 @@
 //! The datagram port: several sockets on one address, read in batches.
 
 #[cfg(target_os = "linux")]
-mod filter;
+mod sorting;
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
-use std::sync::{Mutex, MutexGuard, Once};
-use std::time::{Instant, UNIX_EPOCH};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use hushvault_edge::packet::CallId;
+use hushvault_edge::packet::layout;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 
 use crate::hub::{Hub, Way};
-use crate::policy::{Caller, Intake, Mesh, Source};
+use crate::policy::{Batch, Caller, Intake, Source};
 
 /// For each socket and direction. Linux cuts it to `net.core.rmem_max` and `wmem_max`.
 const KERNEL_BUFFER: usize = 16 << 20;
+/// For the spare inbox. It holds some hundreds, so that few of them grow stale and are read for nothing.
+const SPARE_BUFFER: usize = 384 << 10;
 /// The kernel may join the datagrams of one sender, up to this size.
 const JOINED: usize = 1 << 16;
 
@@ -30,57 +33,69 @@ pub struct ReturnPath {
 
 /// Empty if the gateway takes no datagrams.
 #[derive(Default)]
-pub struct Ports(Vec<Port>);
+pub struct Ports {
+    /// By inbox, and then by worker. Where the system cannot sort datagrams, there is only the first inbox.
+    sockets: Vec<Port>,
+    /// By worker.
+    intakes: Vec<Mutex<Intake>>,
+}
 
 struct Port {
     socket: UdpSocket,
     state: UdpSocketState,
-    intake: Mutex<Intake>,
+    is_unread: AtomicBool,
 }
 
 impl Port {
-    fn intake(&self) -> MutexGuard<'_, Intake> {
-        self.intake.lock().expect("a panic ends the process")
-    }
-
-    fn sift(&self, mesh: Option<Mesh>) {
-        static WARNING: Once = Once::new();
-        #[cfg(target_os = "linux")]
-        if let Err(error) = filter::set(&self.socket, mesh) {
-            // No filter is better than one that cannot be widened.
-            let _ = filter::set(&self.socket, None);
-            WARNING.call_once(|| tracing::warn!(%error, "cannot filter datagrams in an overload"));
-        }
+    fn bind(address: SocketAddr, buffer: usize) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        socket.set_reuse_port(true)?;
+        socket.set_recv_buffer_size(buffer)?;
+        socket.set_send_buffer_size(KERNEL_BUFFER)?;
+        let state = UdpSocketState::new((&socket).into())?;
+        socket.bind(&address.into())?;
+        Ok(Self {
+            socket: socket.into(),
+            state,
+            is_unread: false.into(),
+        })
     }
 }
 
 impl Ports {
-    pub fn bind(mut address: SocketAddr, count: usize) -> io::Result<Self> {
+    pub fn bind(mut address: SocketAddr, workers: usize) -> io::Result<Self> {
         // Sharing would hide that another gateway has the port, so first see that it is free.
         address = UdpSocket::bind(address)?.local_addr()?;
-        let bind = |_| {
-            let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-            socket.set_reuse_port(true)?;
-            socket.set_recv_buffer_size(KERNEL_BUFFER)?;
-            socket.set_send_buffer_size(KERNEL_BUFFER)?;
-            let state = UdpSocketState::new((&socket).into())?;
-            socket.bind(&address.into())?;
-            Ok(Port {
-                socket: socket.into(),
-                state,
-                intake: Mutex::default(),
-            })
-        };
-        (0..count).map(bind).collect::<io::Result<_>>().map(Self)
+        let inbox = |buffer| (0..workers).map(move |_| Port::bind(address, buffer));
+        #[cfg_attr(not(target_os = "linux"), expect(unused_mut))]
+        let mut sockets = inbox(KERNEL_BUFFER).collect::<io::Result<Vec<_>>>()?;
+        #[cfg(target_os = "linux")]
+        match sorting::attach(&sockets[0].socket, workers) {
+            Ok(()) => {
+                for port in inbox(KERNEL_BUFFER).chain(inbox(SPARE_BUFFER)) {
+                    sockets.push(port?);
+                }
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot sort datagrams, so an overload will delay them all");
+            }
+        }
+        let intakes = (0..workers).map(|_| Mutex::default()).collect();
+        Ok(Self { sockets, intakes })
+    }
+
+    pub fn workers(&self) -> usize {
+        self.intakes.len()
     }
 
     pub fn sockets(&self) -> impl Iterator<Item = &UdpSocket> {
-        self.0.iter().map(|port| &port.socket)
+        self.sockets.iter().map(|port| &port.socket)
     }
 
-    /// Such a socket must be read even if nothing comes, or its filter would never widen.
-    pub fn is_filtered(&self, index: usize) -> bool {
-        self.0[index].intake().sieve.mesh().is_some()
+    /// Gives the worker whose socket it is.
+    pub fn note_readable(&self, socket: usize) -> usize {
+        self.sockets[socket].is_unread.store(true, SeqCst);
+        socket % self.workers()
     }
 
     /// A reply that cannot be sent is lost like any other, and the phone asks again.
@@ -90,7 +105,7 @@ impl Ports {
 
     /// Two datagrams in one pass through the kernel, if the network card can split them.
     pub fn send_twice(&self, path: ReturnPath, mut contents: Vec<u8>) {
-        let (length, Port { state, .. }) = (contents.len(), &self.0[path.socket]);
+        let (length, Port { state, .. }) = (contents.len(), &self.sockets[path.socket]);
         contents.extend_from_within(..);
         if state.max_gso_segments() < 2 || self.transmit(path, &contents, Some(length)).is_err() {
             (contents.chunks(length)).for_each(|one| self.send(path, one));
@@ -103,7 +118,7 @@ impl Ports {
         contents: &[u8],
         segment_size: Option<usize>,
     ) -> io::Result<()> {
-        let Port { socket, state, .. } = &self.0[path.socket];
+        let Port { socket, state, .. } = &self.sockets[path.socket];
         let transmit = Transmit {
             destination: path.phone,
             ecn: None,
@@ -123,37 +138,60 @@ impl Reader {
         Self(vec![0; BATCH_SIZE * JOINED])
     }
 
-    /// Hands one batch to the policy, and says whether more may be waiting.
-    pub fn read(&mut self, hub: &Hub, index: usize) -> bool {
-        let port @ Port { socket, state, .. } = &hub.ports.0[index];
-        let mut rooms = self.0.chunks_mut(JOINED);
+    /// Takes one turn at a worker's sockets, and says whether more may be waiting.
+    pub fn read(&mut self, hub: &Hub, worker: usize) -> bool {
+        // The pump does not wait for an assistant.
+        let Ok(mut intake) = hub.ports.intakes[worker].try_lock() else {
+            return true;
+        };
+        intake.turn(Instant::now(), |intake, batch| {
+            self.read_batch(hub, worker, intake, batch)
+        })
+    }
+
+    /// Hands one batch to the policy. If it was full, gives the wait of its last datagram.
+    fn read_batch(
+        &mut self,
+        hub: &Hub,
+        worker: usize,
+        intake: &mut Intake,
+        batch: Batch,
+    ) -> Option<Duration> {
+        let (inbox, room) = match batch {
+            Batch::Whole(inbox) => (inbox, JOINED),
+            Batch::Overdue(inbox) => (inbox, layout::PIECE),
+        };
+        let index = inbox as usize * hub.ports.workers() + worker;
+        let port = hub.ports.sockets.get(index);
+        let port = port.filter(|it| it.is_unread.swap(false, SeqCst))?;
+        let mut rooms = self.0.chunks_mut(room);
         let mut buffers: [_; BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
         let mut metas = [RecvMeta::default(); BATCH_SIZE];
-        let count = (state.recv(socket.into(), &mut buffers, &mut metas)).unwrap_or(0);
+        let count = (port
+            .state
+            .recv((&port.socket).into(), &mut buffers, &mut metas))
+        .ok()?;
+        let is_full = count == BATCH_SIZE;
+        port.is_unread.fetch_or(is_full, SeqCst);
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
-        let waited = |meta: &RecvMeta| now.saturating_sub(meta.timestamp.unwrap_or(now));
         let datagrams = || {
             metas[..count]
                 .iter()
                 .zip(&buffers)
                 .flat_map(|(meta, buffer)| {
-                    let joined = buffer[..meta.len.min(JOINED)].chunks(meta.stride.max(1));
+                    let joined = buffer[..meta.len.min(room)].chunks(meta.stride.max(1));
                     joined.map(move |datagram| (meta, datagram))
                 })
         };
         let (passes, unix_s) = (hub.passes.get(), now.as_secs());
         let check = |datagram| passes.check_datagram(datagram, unix_s);
 
-        let mut intake = port.intake();
-        // Only a full batch has a last one, and leaves any behind.
-        if intake.begin(waited(&metas[BATCH_SIZE - 1]), Instant::now()) {
-            port.sift(intake.sieve.mesh());
-        }
-        if (count == BATCH_SIZE || intake.is_short_of_time())
-            && let Some((_, whole)) = datagrams().find(|(_, it)| CallId::in_header(it).is_none())
+        if batch == Batch::Whole(inbox)
+            && (is_full || intake.is_short_of_time())
+            && let Some((_, first)) = datagrams().next()
         {
-            intake.lag.sample(&check(whole));
+            intake.lag.sample(&check(first));
         }
         let mut packets = Vec::with_capacity(count);
         for (meta, datagram) in datagrams() {
@@ -166,21 +204,59 @@ impl Reader {
                 source: Source::Datagram(meta.addr),
                 way: Way::Datagram(path),
             };
-            packets.push((intake.take(datagram, waited(meta), check), caller));
+            packets.push((intake.take(batch, datagram, caller.source, check), caller));
         }
-        drop(intake);
         if let Some(share) = hub.receive(packets) {
-            port.intake().lag.note_suspects(share);
+            intake.lag.note_suspects(share);
         }
-        count == BATCH_SIZE
+        is_full.then(|| now.saturating_sub(metas[count - 1].timestamp.unwrap_or(now)))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use hushvault_edge::packet::{CallId, Packer, RETURNED};
+    use hushvault_edge::pass::{Pass, PassSecret};
 
     use super::*;
+    use crate::policy::Inbox;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn the_system_sorts_each_datagram_into_its_inbox_at_the_worker_of_its_call() {
+        let loopback = SocketAddr::from(([127, 0, 0, 1], 0));
+        let (ports, phone) = (
+            Ports::bind(loopback, 3).unwrap(),
+            UdpSocket::bind(loopback).unwrap(),
+        );
+        let sockets = Vec::from_iter(ports.sockets());
+        phone.connect(sockets[0].local_addr().unwrap()).unwrap();
+        let credentials = &PassSecret::new([7; 32]).credentials(Pass([1; 16]), String::new());
+        let kinds = [
+            (609, None, Inbox::Finishes),
+            (609, Some(RETURNED), Inbox::Finishes),
+            (1649, None, Inbox::Opens),
+            (1649, Some(RETURNED), Inbox::Spare),
+            (0, None, Inbox::Spare),
+        ];
+        for (number, (length, only_box, inbox)) in kinds.repeat(3).into_iter().enumerate() {
+            let id = CallId((number as u64).to_be_bytes());
+            let socket = sockets[3 * inbox as usize + number % 3];
+            socket.set_nonblocking(false).unwrap();
+            (socket.set_read_timeout(Some(Duration::from_secs(30)))).unwrap();
+            let packer = Packer {
+                credentials,
+                id,
+                only_box,
+            };
+            for datagram in packer.datagrams(&vec![1; length]) {
+                phone.send(&datagram).unwrap();
+                let mut room = [0; 2000];
+                let length = socket.recv(&mut room).unwrap();
+                assert_eq!(room[..length], datagram);
+            }
+        }
+    }
 
     #[test]
     fn a_reply_that_is_sent_twice_arrives_as_two_datagrams() {

@@ -1,13 +1,11 @@
-//! What a gateway that is short of CPU does with a socket's backlog. It is decided before any MAC is checked.
+//! Whether a gateway is behind its sockets, and how much of that is a flood's doing.
 //!
-//! A phone that hears nothing for 30 ms turns to HTTPS as well, which costs more than its whole try. So the backlog is
-//! kept shorter than that, by refusing the opens at its front (a controlled delay). People are refused only for a
-//! backlog of people: a flood is checked, which costs less than a refusal, and then dropped.
+//! People are refused only for a backlog of people. A flood is checked, which costs less than a refusal, and dropped.
 
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use hushvault_edge::packet::{CallId, Packet};
+use hushvault_edge::packet::Packet;
 
 use super::tables::Forgetful;
 use super::tuning::*;
@@ -22,8 +20,6 @@ pub struct Lag {
     lots: RandomState,
     /// The datagrams of each pass.
     uses: Forgetful<1>,
-    /// By lot, the calls whose last copy was told of its refusal.
-    told: Vec<Option<CallId>>,
     /// Of all datagrams, and of those that reach the policy.
     flood_share: f64,
     suspect_share: f64,
@@ -39,7 +35,6 @@ impl Default for Lag {
             now,
             lots: RandomState::new(),
             uses: Forgetful::new(1 << 12, RATION_PERIOD, now),
-            told: vec![None; 1 << 14],
             flood_share: 0.0,
             suspect_share: 0.0,
         }
@@ -50,7 +45,7 @@ impl Lag {
     /// `waited` is of a batch's last datagram, or zero if the socket is empty. Says whether the gateway is behind.
     pub fn note(&mut self, waited: Duration, now: Instant) -> bool {
         let is_shedding = self.shedding_until > Some(now);
-        if waited < LAG / 2 {
+        if waited < LAG {
             self.late_since = None;
         } else if now - *self.late_since.get_or_insert(now) >= LAG_BORNE || is_shedding {
             self.shedding_until = Some(now + NARROW_KEPT);
@@ -80,30 +75,11 @@ impl Lag {
         waited.mul_f64(((1.0 - self.flood_share) * (1.0 - self.suspect_share)).powi(2))
     }
 
-    /// For a gateway that is behind: what to do with a datagram, unless it is to be served. Only an `open` has
-    /// several pieces.
-    pub fn shed(&self, datagram: &[u8], waited: Duration) -> Option<Checked<'static>> {
-        let packet = Packet::decode(datagram).filter(|packet| packet.count > 1)?;
-        // Some are served whatever else comes, or refusals alone could take all the time.
-        let lot = || self.lots.hash_one(packet.label.id);
-        let is_lucky = || lot().is_multiple_of(ONE_SERVED_IN) && !packet.has_returned;
-        let longest = if packet.has_returned { LAG / 2 } else { LAG };
-        // Silence would cost more than a refusal: the phone would send dozens of copies.
-        let told = (packet.index + 1 == packet.count).then_some(packet.label.id);
-        (self.of_people(waited) > longest && !is_lucky()).then_some(Checked::Shed(told))
-    }
-
     /// For a gateway that is behind: takes away the replies that no phone needs, since sending is most of its work.
     pub fn spare<'a>(&mut self, checked: Checked<'a>) -> Checked<'a> {
         match (self.is_flood(&checked), checked) {
             (true, Checked::Piece(packet)) => Checked::Surplus(packet),
             (true, Checked::Probe(_)) => Checked::Shed(None),
-            // A phone's second copy leaves before the first one's refusal arrives. A third means that it was lost.
-            (_, Checked::Shed(Some(id))) => {
-                let place = self.lots.hash_one(id) as usize % self.told.len();
-                self.told[place] = (self.told[place] != Some(id)).then_some(id);
-                Checked::Shed(self.told[place])
-            }
             (_, checked) => checked,
         }
     }

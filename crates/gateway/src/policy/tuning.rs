@@ -107,29 +107,23 @@ pub const WAIT_PERIOD: Duration = ms(100);
 
 // A gateway that is short of CPU.
 
-/// Once it has been behind a socket for `LAG_BORNE`, it refuses opens that have waited for `LAG`, but for one in so many.
-pub const LAG: Duration = ms(18);
+/// Once opens have waited for `LAG` throughout `LAG_BORNE`, it refuses those that have. With the way to a box and
+/// back, that must stay under the 25 ms after which a phone sends a second copy.
+pub const LAG: Duration = ms(9);
 pub const LAG_BORNE: Duration = ms(30);
-pub const ONE_SERVED_IN: u64 = 8;
+/// For each batch of new opens that it serves, it reads at most so many of finishes, and refuses at most so many.
+pub const BATCHES_OF_FINISHES: u32 = 8;
+pub const REFUSED_FOR_EACH_SERVED: u32 = 24;
+/// However many new opens come, probes and returns get one batch in so many turns.
+pub const TURNS_FOR_A_SPARE_ONE: u32 = 20;
+/// Their phones listen for at least twice this long.
+pub const STALE: Duration = ms(100);
+/// This is longer than the gaps between a call's first copies, and shorter than that to its repeat.
+pub const FATE_KEPT: Duration = ms(100);
 /// It judges how much of what comes is a flood by about so many batches.
 pub const LAG_SAMPLES: f64 = 32.0;
 /// More under one pass in a [`RATION_PERIOD`] are a flood. A try takes six.
 pub const DATAGRAMS_OF_A_PHONE: u32 = 48;
-/// The socket's filter is set this often, so that the shortest wait is this long.
-pub const SIEVE_PERIOD: Duration = ms(25);
-pub const LAG_AIMED_AT: Duration = ms(4);
-/// It goes by the rates of about so many periods, and widens by this much more after one in which nothing waited.
-pub const PERIODS_AVERAGED: f64 = 4.0;
-pub const GROWTH_WHEN_IDLE: f64 = 1.15;
-/// Beyond so many new opens for each that is served, the rest hear nothing. In one period, the share that is heard
-/// falls to no less than this much of what it was.
-pub const HEARD_FOR_EACH_SERVED: f64 = 12.0;
-pub const HEARD_KEPT: f64 = 0.95;
-/// The lots last for longer than the gap between two copies, and for less than a refused phone stays away.
-pub const PERIODS_OF_A_KEY: u32 = 20;
-/// What opens that return keep of the room, however many new ones come.
-pub const SHARE_OF_RETURNS: f64 = 0.05;
-pub const FINEST_MESH: f64 = 1.0 / 256.0;
 /// While it refuses datagrams, each call that it sends on earns this much of a new connection.
 pub const CONNECTION_SHARE: f64 = 0.125;
 pub const CONNECTIONS_PER_S: f64 = 200.0;

@@ -9,7 +9,6 @@ pub mod tls;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,22 +59,12 @@ pub fn save_packets(listener: &TcpListener) -> io::Result<()> {
         socket2::SockRef::from(listener).set_tcp_quickack(false)?;
         // Phones make spare connections, and close most of them unused. For this long the kernel keeps those from us.
         let seconds: libc::c_int = 1;
-        #[expect(
-            unsafe_code,
-            reason = "it reads one integer, and no crate that we use offers the option"
-        )]
-        let result = unsafe {
-            libc::setsockopt(
-                listener.as_raw_fd(),
-                libc::IPPROTO_TCP,
-                libc::TCP_DEFER_ACCEPT,
-                (&raw const seconds).cast(),
-                size_of_val(&seconds) as libc::socklen_t,
-            )
-        };
-        if result != 0 {
-            return Err(io::Error::last_os_error());
-        }
+        crate::socket_option::set(
+            listener,
+            libc::IPPROTO_TCP,
+            libc::TCP_DEFER_ACCEPT,
+            &seconds,
+        )?;
     }
     Ok(())
 }

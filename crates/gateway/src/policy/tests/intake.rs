@@ -1,4 +1,4 @@
-//! A gateway's one core behind its socket, in virtual time. The socket's filter is played by drawing lots.
+//! A gateway's one core behind its sockets, in virtual time.
 
 use hushvault_edge::packet::{RETURNED, layout};
 
@@ -8,13 +8,16 @@ use super::*;
 const SERVING: Duration = Duration::from_micros(100);
 const REFUSING: Duration = Duration::from_micros(12);
 const READING: Duration = Duration::from_micros(2);
+/// The opens that the spare inbox holds.
+const SPARE_ROOM: usize = 200;
 
 struct Core {
     intake: Intake,
     passes: Passes,
     now: Instant,
     free_at: Instant,
-    socket: VecDeque<(Instant, Vec<u8>)>,
+    /// By inbox.
+    sockets: [VecDeque<(Instant, Vec<u8>)>; 3],
     phones: u64,
 }
 
@@ -22,7 +25,9 @@ struct Core {
 struct Fates {
     served: usize,
     returned: usize,
+    finished: usize,
     told: usize,
+    /// Of a new `open`.
     longest: Duration,
 }
 
@@ -34,7 +39,7 @@ impl Core {
             passes: World::new().passes,
             now,
             free_at: now,
-            socket: VecDeque::new(),
+            sockets: Default::default(),
             phones: 0,
         }
     }
@@ -44,7 +49,8 @@ impl Core {
         let mut fates = Fates::default();
         for _ in 0..500 {
             (0..new + returning).for_each(|nth| self.arrive(nth >= new));
-            (self.socket).extend(flood.iter().map(|it| (self.now, it.clone())));
+            self.sockets[Inbox::Opens as usize]
+                .extend(flood.iter().map(|it| (self.now, it.clone())));
             self.free_at = self.free_at.max(self.now);
             self.now += Duration::from_millis(1);
             while self.free_at < self.now && self.read(&mut fates) {}
@@ -55,47 +61,50 @@ impl Core {
     fn arrive(&mut self, has_returned: bool) {
         self.phones += 1;
         let (id, only_box) = (self.phones, has_returned.then_some(RETURNED));
-        let (passes, is_heard) = match (self.intake.sieve.mesh(), (id as f64 * 0.618_034).fract()) {
-            (None, _) => (true, true),
-            (Some(mesh), lot) if has_returned => (lot < mesh.returned, lot < mesh.returned),
-            (Some(mesh), lot) => (lot < mesh.served, lot < mesh.heard),
+        let (inbox, room) = match has_returned {
+            true => (Inbox::Spare, SPARE_ROOM),
+            false => (Inbox::Opens, usize::MAX),
         };
-        if is_heard {
-            let mut piece = Call {
+        let socket = &mut self.sockets[inbox as usize];
+        if socket.len() < room {
+            let call = Call {
                 id,
                 only_box,
                 ..open(id)
-            }
-            .packets()
-            .remove(1);
-            piece.truncate(if passes { usize::MAX } else { layout::PIECE });
-            self.socket.push_back((self.now, piece));
+            };
+            socket.push_back((self.now, call.packets().remove(1)));
         }
     }
 
     fn read(&mut self, fates: &mut Fates) -> bool {
-        let batch = Vec::from_iter(self.socket.drain(..self.socket.len().min(32)));
-        let now = self.free_at;
-        let last = batch.get(31).map_or(Duration::ZERO, |(at, _)| now - *at);
-        self.intake.begin(last, now);
-        let check = |datagram| self.passes.check_datagram(datagram, 0);
-        if let Some((_, first)) = batch.iter().find(|(_, it)| it.len() > layout::PIECE) {
-            self.intake.lag.sample(&check(first));
-        }
-        for (at, datagram) in &batch {
-            fates.longest = fates.longest.max(now - *at);
-            let (count, cost) = match self.intake.take(datagram, now - *at, check) {
-                Checked::Piece(it) if it.has_returned => (&mut fates.returned, SERVING),
-                Checked::Piece(it) if it.label.id.0 != [0; 8] => (&mut fates.served, SERVING),
-                // The flood's copy is answered from the cache.
-                Checked::Piece(_) => (&mut 0, REFUSING),
-                Checked::Shed(Some(_)) => (&mut fates.told, REFUSING),
-                _ => (&mut 0, READING),
-            };
-            *count += 1;
-            self.free_at += cost;
-        }
-        batch.len() == 32
+        self.intake.turn(self.free_at, |intake, batch| {
+            let (Batch::Whole(inbox) | Batch::Overdue(inbox)) = batch;
+            let (socket, now) = (&mut self.sockets[inbox as usize], self.free_at);
+            let mut datagrams = Vec::from_iter(socket.drain(..socket.len().min(32)));
+            if batch == Batch::Whole(inbox) {
+                (intake.lag).sample(&self.passes.check_datagram(&datagrams.first()?.1, 0));
+            } else {
+                (datagrams.iter_mut()).for_each(|(_, it)| it.truncate(layout::PIECE));
+            }
+            let check = |datagram| self.passes.check_datagram(datagram, 0);
+            for (at, datagram) in &datagrams {
+                if inbox == Inbox::Opens {
+                    fates.longest = fates.longest.max(now - *at);
+                }
+                let (count, cost) = match intake.take(batch, datagram, address(1), check) {
+                    Checked::Piece(it) if it.count == 1 => (&mut fates.finished, SERVING / 2),
+                    Checked::Piece(it) if it.has_returned => (&mut fates.returned, SERVING),
+                    Checked::Piece(it) if it.label.id.0 != [0; 8] => (&mut fates.served, SERVING),
+                    // The flood's copy is answered from the cache.
+                    Checked::Piece(_) => (&mut 0, REFUSING),
+                    Checked::Shed(Some(_)) => (&mut fates.told, REFUSING),
+                    _ => (&mut 0, READING),
+                };
+                *count += 1;
+                self.free_at += cost;
+            }
+            datagrams.get(31).map(|(at, _)| now - *at)
+        })
     }
 }
 
@@ -118,8 +127,8 @@ fn a_storm_leaves_the_backlog_short_and_every_newcomer_served_or_told() {
     core.offer(3, 90, &[]);
     let fates = core.offer(3, 90, &[]);
     assert!(fates.served > 1400 && fates.returned > 2500, "{fates:?}");
-    core.offer(3, 0, &[]);
-    assert_eq!(core.intake.sieve.mesh(), None);
+    // Those who return fill the core, and keep no newcomer waiting for more than a turn.
+    assert!(fates.told == 0 && fates.longest < 50 * SERVING, "{fates:?}");
 }
 
 #[test]
@@ -134,27 +143,42 @@ fn a_stall_in_a_storm_costs_little_more_than_its_own_time() {
     );
 }
 
-/// See `journal/bugs/gateways-aborted-after-an-overload.md`.
+/// See `journal/bugs/refusals-took-all-of-a-gateway.md`.
 #[test]
-fn the_filters_shares_stay_in_range_whatever_comes_or_stays_away() {
-    // Each period has five bits: whether new and returning opens come, whether each are served, and whether all wait.
-    for periods in 0..1 << 15 {
-        let (mut sieve, mut now) = (sieve::Sieve::default(), Instant::now());
-        sieve.revise(true, now);
-        for period in [periods, periods >> 5, periods >> 10] {
-            let bit = |at: u32| period >> at & 1 == 1;
-            let waited = 2 * LAG * bit(4).into();
-            for kind in (0..2).filter(|kind| bit(*kind)) {
-                sieve.note_wait(waited);
-                (0..9).for_each(|_| sieve.count(kind == 1, waited, bit(2 + kind)));
-            }
-            now += SIEVE_PERIOD;
-            sieve.revise(true, now);
-            let shares = sieve.mesh().map(|it| [it.served, it.heard, it.returned]);
-            let is_share = |it: &f64| (FINEST_MESH..=1.0).contains(it);
-            assert!(shares.iter().flatten().all(is_share), "{shares:?}");
-        }
-    }
+fn a_gateway_that_is_behind_finishes_what_is_begun_and_never_does_nothing_but_refuse() {
+    let mut core = Core::new();
+    // To refuse them all would take more than the core.
+    core.offer(100, 0, &[]);
+    let finishes = (0..1000).map(|phone| (core.now, finish(phone).packets().remove(0)));
+    core.sockets[Inbox::Finishes as usize].extend(finishes);
+    let fates = core.offer(100, 0, &[]);
+    assert!(fates.finished == 1000 && fates.served > 1000, "{fates:?}");
+}
+
+/// Whether people who alone would take half of the core are all served, when a stall meets a flood of this packet.
+fn all_are_served_in_a_flood_of(packet: &[u8]) -> bool {
+    let (mut core, flood) = (Core::new(), vec![packet.to_vec(); 150]);
+    core.offer(5, 0, &flood);
+    core.free_at += Duration::from_millis(60);
+    let fates = core.offer(5, 0, &flood);
+    assert!(fates.longest > 4 * LAG, "{fates:?}");
+    fates.told == 0 && fates.served == 2500
+}
+
+/// See `journal/bugs/a-late-gateway-refuses-blindly.md`.
+#[test]
+fn junk_that_makes_a_gateway_late_turns_nobody_away() {
+    let mut forged = open(0).packets().remove(1);
+    *forged.last_mut().unwrap() ^= 1;
+    assert_eq!(
+        [&forged[..], b"junk"].map(all_are_served_in_a_flood_of),
+        [true; 2]
+    );
+}
+
+#[test]
+fn a_valid_pass_that_makes_a_gateway_late_turns_nobody_away() {
+    assert!(all_are_served_in_a_flood_of(&open(0).packets()[1]));
 }
 
 /// See `journal/bugs/a-late-gateway-refuses-blindly.md`.
@@ -167,16 +191,43 @@ fn copies_whose_answers_would_fill_the_core_twice_get_nobody_refused() {
     assert!(fates.longest < LAG / 2, "{fates:?}");
 }
 
+/// For a gateway that is behind, what becomes of the pieces of one call that are read so, and at such times.
+fn fates_of<const N: usize>(reads: [(u64, fn(Inbox) -> Batch, usize); N]) -> [&'static str; N] {
+    let (mut core, pieces) = (Core::new(), open(0).packets());
+    core.offer(30, 0, &[]);
+    reads.map(|(ms, batch, piece)| {
+        (core.intake).turn(core.free_at + Duration::from_millis(ms), |_, _| None);
+        let check = |datagram| core.passes.check_datagram(datagram, 0);
+        match (core.intake).take(batch(Inbox::Opens), &pieces[piece], address(1), check) {
+            Checked::Piece(_) => "taken",
+            Checked::Shed(Some(_)) => "told",
+            _ => "ignored",
+        }
+    })
+}
+
 #[test]
 fn a_refused_calls_second_copy_is_not_told_again_but_its_third_is() {
-    let mut lag = Lag::default();
-    let mut is_told = |_| {
-        matches!(
-            lag.spare(Checked::Shed(Some(CallId([1; 8])))),
-            Checked::Shed(Some(_))
-        )
-    };
-    assert_eq!([1, 2, 3].map(&mut is_told), [true, false, true]);
+    use Batch::{Overdue, Whole};
+    let fates = fates_of([
+        (0, Overdue, 0),
+        (0, Overdue, 1),
+        (25, Overdue, 0),
+        (25, Whole, 1),
+        (150, Overdue, 0),
+    ]);
+    assert_eq!(fates, ["told", "ignored", "ignored", "ignored", "told"]);
+}
+
+#[test]
+fn a_call_is_refused_only_until_all_of_it_was_taken() {
+    use Batch::{Overdue, Whole};
+    assert_eq!(
+        fates_of([(0, Whole, 0), (0, Overdue, 1)]),
+        ["taken", "told"]
+    );
+    let fates = fates_of([(0, Whole, 0), (0, Whole, 1), (25, Overdue, 0)]);
+    assert_eq!(fates, ["taken", "taken", "ignored"]);
 }
 
 #[test]

@@ -169,60 +169,6 @@ fn a_box_that_starts_while_the_others_are_late_is_believed_only_after_400_ms() {
     }
 }
 
-/// Of a thousand such calls that have waited so long: how many are served, and how many are told that they are not.
-fn fates(call: fn(u64) -> Call, ms: u64) -> (usize, usize) {
-    let lag = Lag::default();
-    let fate = |id| {
-        lag.shed(
-            &Call { id, ..call(id) }.packets().pop().unwrap(),
-            Duration::from_millis(ms),
-        )
-    };
-    let fates = Vec::from_iter((0..1000).map(fate));
-    let told = fates
-        .iter()
-        .filter(|it| matches!(it, Some(Checked::Shed(Some(_)))));
-    (fates.iter().filter(|it| it.is_none()).count(), told.count())
-}
-
-/// See `journal/bugs/refusals-took-all-of-a-gateway.md`.
-#[test]
-fn a_gateway_that_is_behind_finishes_what_is_begun_and_never_does_nothing_but_refuse() {
-    assert_eq!([fates(open, 10), fates(finish, 500)], [(1000, 0); 2]);
-    assert_eq!(fates(returning, 10), (0, 1000));
-    for ms in [20, 5000] {
-        let (served, told) = fates(open, ms);
-        assert!((60..200).contains(&served) && served + told == 1000);
-    }
-}
-
-/// Of a thousand people's late opens, how many are served after the gateway has sampled a flood of this packet.
-fn served_in_a_flood_of(packet: &[u8]) -> usize {
-    let (mut lag, passes) = (Lag::default(), World::new().passes);
-    (0..100).for_each(|_| lag.sample(&passes.check_datagram(packet, 0)));
-    let person = |id| Call { id, ..open(id) }.packets().remove(1);
-    (0..1000)
-        .filter(|id| lag.shed(&person(*id), 2 * LAG).is_none())
-        .count()
-}
-
-/// See `journal/bugs/a-late-gateway-refuses-blindly.md`.
-#[test]
-fn junk_that_makes_a_gateway_late_turns_nobody_away() {
-    let mut forged = returning(1).packets().remove(1);
-    *forged.last_mut().unwrap() ^= 1;
-    assert_eq!([&forged[..], b"junk"].map(served_in_a_flood_of), [1000; 2]);
-}
-
-#[test]
-fn a_valid_pass_that_makes_a_gateway_late_turns_nobody_away() {
-    let served = served_in_a_flood_of(&open(1).packets()[1]);
-    assert_eq!(
-        served, 1000,
-        "known issue: the flood is refused as people are"
-    );
-}
-
 /// See `journal/bugs/busy-sites-traded-their-calls.md`.
 #[test]
 fn no_call_leaves_a_full_site_for_one_that_has_no_time_to_lend() {
