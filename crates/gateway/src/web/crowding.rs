@@ -1,79 +1,91 @@
 //! Turns some new phones away before their handshake, while this gateway is short of CPU or of connections.
 //!
-//! Another site costs a phone 80 ms for each round trip, and a queue here would cost it seconds. The share that is
-//! turned away rises for as long as there is a queue, and falls when there is none, as in the BLUE algorithm. So one
-//! stall of the machine turns nearly nobody away.
+//! Another site costs a phone 80 ms for each round trip, and a queue here would cost it seconds. A turn begins only a
+//! few handshakes, and the next comes after all other work that is ready. So those who are let in are served at speed,
+//! and the excess gathers in the listener's backlog. Only a backlog that lasts is reset, so one stall of the machine
+//! turns nobody away. See `journal/three-inboxes.md`.
 
 use std::sync::Arc;
-use std::time::Duration;
-
-use tokio::time::{Instant, sleep_until};
+use std::time::{Duration, Instant};
 
 use super::Connections;
 use crate::policy::Budget;
 
-/// How often we look, and how late a look must be to show that work is waiting for a thread.
-const LOOK_EVERY: Duration = Duration::from_millis(10);
-/// What one look adds to the share, or takes from it.
-const RISE_PERCENT: u32 = 4;
-const FALL_PERCENT: u32 = 1;
-/// A flood that keeps us busy must not shut the door. It can cost a phone three more connections on average.
-const MOST_PERCENT: u32 = 75;
+/// The most that a turn lets in. It then resets at most so many, or resets could take all the time.
+const LET_IN: u32 = 4;
+const RESET: u32 = 12;
+/// For how long a backlog is borne: as a rule, and if another was reset within that time.
+const BORNE: Duration = Duration::from_millis(300);
+const BORNE_AGAIN: Duration = Duration::from_millis(30);
+/// A flood that fills the slots must not shut the door. It can cost a phone three more connections on average.
+const PERCENT_WHILE_SCARCE: u32 = 75;
+/// So few handshakes crowd nobody, whatever else keeps the machine busy.
+const ALWAYS_LET_IN_PER_S: f64 = 200.0;
 /// While people are refused by datagram, which no flood brings about, a handshake takes the place of five of them.
 const PERCENT_WHILE_SHEDDING: u32 = 90;
 const LET_IN_WHILE_SHEDDING_PER_S: f64 = 25.0;
-/// So few handshakes crowd nobody, whatever else keeps the machine busy.
-const ALWAYS_LET_IN_PER_S: f64 = 200.0;
 
 pub struct Crowding {
     connections: Arc<Connections>,
-    percent: u32,
-    /// There is none while nobody comes.
-    next_look: Option<Instant>,
+    /// Since when the backlog has not been empty, and when one was last found to have lasted.
+    waiting_since: Option<Instant>,
+    overdue_at: Option<Instant>,
+    /// The connections of this turn.
+    taken: u32,
     always_let_in: Budget,
     let_in_while_shedding: Budget,
 }
 
 impl Crowding {
-    pub fn new(connections: Arc<Connections>) -> Self {
-        let budget = |per_s| Budget::new(per_s, per_s, Instant::now().into_std());
+    pub fn new(connections: Arc<Connections>, now: Instant) -> Self {
+        let budget = |per_s| Budget::new(per_s, per_s, now);
         Self {
             connections,
-            percent: 0,
-            next_look: None,
+            waiting_since: None,
+            overdue_at: None,
+            taken: 0,
             always_let_in: budget(ALWAYS_LET_IN_PER_S),
             let_in_while_shedding: budget(LET_IN_WHILE_SHEDDING_PER_S),
         }
     }
 
-    /// Waits for the next look, and takes it. It waits for a thread like any connection.
-    pub async fn look(&mut self) {
-        let Some(due) = self.next_look else {
-            return std::future::pending().await;
-        };
-        sleep_until(due).await;
-        let is_late = due.elapsed() > LOOK_EVERY;
-        self.percent = if is_late || self.connections.are_scarce() {
-            (self.percent + RISE_PERCENT).min(MOST_PERCENT)
-        } else {
-            self.percent.saturating_sub(FALL_PERCENT)
-        };
-        self.next_look = (self.percent > 0).then(|| Instant::now() + LOOK_EVERY);
+    pub fn note_empty_backlog(&mut self) {
+        (self.waiting_since, self.taken) = (None, 0);
     }
 
-    /// It is by lot, since whoever sends the most would win any race for the places.
-    pub fn turns_away(&mut self, is_shedding: bool) -> bool {
-        self.next_look.get_or_insert(Instant::now() + LOOK_EVERY);
-        let (let_in, percent) = match is_shedding {
-            true => (&mut self.let_in_while_shedding, PERCENT_WHILE_SHEDDING),
-            false => (&mut self.always_let_in, self.percent),
+    /// Says whether other work must go first, before a new turn.
+    pub fn ends_turn(&mut self, now: Instant) -> bool {
+        let is_over = self.taken >= LET_IN + RESET * u32::from(self.is_overdue(now));
+        if is_over {
+            self.taken = 0;
+        }
+        is_over
+    }
+
+    /// Takes a connection. Scarce places go by lot, since whoever sends the most would win any race for them.
+    pub fn turns_away(&mut self, is_shedding: bool, now: Instant) -> bool {
+        self.waiting_since.get_or_insert(now);
+        self.taken += 1;
+        let loses =
+            |let_in: &mut Budget, percent| !let_in.spend(now) && rand::random_ratio(percent, 100);
+        let is_turned_away = if is_shedding {
+            loses(&mut self.let_in_while_shedding, PERCENT_WHILE_SHEDDING)
+        } else if self.taken > LET_IN {
+            self.overdue_at = Some(now);
+            loses(&mut self.always_let_in, 100)
+        } else {
+            self.connections.are_scarce() && loses(&mut self.always_let_in, PERCENT_WHILE_SCARCE)
         };
-        let is_turned_away =
-            !let_in.spend(Instant::now().into_std()) && rand::random_ratio(percent, 100);
         if is_turned_away {
             self.connections.count_turned_away();
         }
         is_turned_away
+    }
+
+    fn is_overdue(&self, now: Instant) -> bool {
+        let is_again = self.overdue_at.is_some_and(|at| now - at < BORNE);
+        let borne = if is_again { BORNE_AGAIN } else { BORNE };
+        self.waiting_since.is_some_and(|since| now - since > borne)
     }
 }
 
@@ -83,36 +95,45 @@ mod tests {
 
     use super::*;
 
-    /// Takes looks that are this late. Gives the percentage of a crowd that is then turned away.
-    async fn after(looks: u32, late_ms: u64, crowding: &mut Crowding) -> usize {
-        for _ in 0..looks {
-            crowding.turns_away(false);
-            tokio::time::advance(LOOK_EVERY + Duration::from_millis(late_ms)).await;
-            crowding.look().await;
-        }
-        (0..100_000).filter(|_| crowding.turns_away(false)).count() / 1000
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Takes a backlog, at 1 ms for each turn. Gives the percentage that is turned away.
+    fn turned_away(backlog: usize, crowding: &mut Crowding, now: &mut Instant) -> usize {
+        let take = |_: &usize| {
+            *now += MS * crowding.ends_turn(*now).into();
+            crowding.turns_away(false, *now)
+        };
+        let count = (0..backlog).filter(take).count();
+        crowding.note_empty_backlog();
+        100 * count / backlog
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_lasting_queue_turns_most_away_but_never_all_and_one_stall_turns_few() {
-        let crowding = &mut Crowding::new(Connections::new(8));
-        assert!(after(1, 500, crowding).await < 5);
-        assert_eq!(after(4, 0, crowding).await, 0);
-        assert!((72..78).contains(&after(100, 20, crowding).await));
-        tokio::time::advance(Duration::from_secs(1)).await;
-        assert!((0..200).all(|_| !crowding.turns_away(false)));
-        assert_eq!(after(80, 0, crowding).await, 0);
+    #[test]
+    fn a_lasting_queue_turns_most_away_but_never_all_and_one_stall_turns_few() {
+        let now = &mut Instant::now();
+        let crowding = &mut Crowding::new(Connections::new(8), *now);
+        // Half a second of arrivals, at half of what can be served.
+        assert_eq!(turned_away(1000, crowding, now), 0);
+        assert!((72..78).contains(&turned_away(100_000, crowding, now)));
+        assert!(turned_away(1000, crowding, now) > 60);
+        *now += 1000 * MS;
+        assert_eq!(turned_away(1000, crowding, now), 0);
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn only_connections_with_a_pass_make_a_crowd() {
-        let connections = Connections::new(8);
-        let crowding = &mut Crowding::new(connections.clone());
+    #[test]
+    fn only_connections_with_a_pass_make_a_crowd() {
+        let (connections, now) = (Connections::new(8), Instant::now());
+        let crowding = &mut Crowding::new(connections.clone(), now);
+        let mut take = || {
+            crowding.note_empty_backlog();
+            crowding.turns_away(false, now)
+        };
+        let mut percent = || (0..100_000).filter(|_| take()).count() / 1000;
         let slots: Vec<_> = (0..8).map(|_| connections.take_slot()).collect();
-        assert_eq!(after(30, 0, crowding).await, 0);
+        assert_eq!(percent(), 0);
         (0..)
             .zip(&slots)
             .for_each(|(number, slot)| slot.renew(Pass([number; 16])));
-        assert!(after(30, 0, crowding).await > 70);
+        assert!(percent() > 70);
     }
 }

@@ -11,7 +11,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -92,15 +92,24 @@ pub struct Door {
 
 impl Door {
     pub async fn serve(mut self, listener: TcpListener) {
-        let mut crowding = Crowding::new(self.connections.clone());
+        let mut crowding = Crowding::new(self.connections.clone(), Instant::now());
         loop {
+            if crowding.ends_turn(Instant::now()) {
+                tokio::task::yield_now().await;
+            }
+            let on_empty_backlog = async {
+                crowding.note_empty_backlog();
+                std::future::pending().await
+            };
             let stream = tokio::select! {
-                stream = accept(&listener) => stream,
-                () = crowding.look() => continue,
+                biased;
                 _ = self.stopping.changed() => return,
+                stream = accept(&listener) => stream,
+                never = on_empty_backlog => never,
             };
             // A proxy has done the handshakes already, and its connection carries many phones.
-            if self.tls.is_some() && crowding.turns_away(self.wait_for_time().await) {
+            if self.tls.is_some() && crowding.turns_away(self.wait_for_time().await, Instant::now())
+            {
                 // The reset sends the phone to another site.
                 let _ = stream.set_zero_linger();
                 continue;
