@@ -125,8 +125,6 @@ impl Visitor {
         )]);
         drop(body);
         if is_call && reply.is_empty() {
-            // The other requests that are ready go first, and share the pump's round.
-            tokio::task::yield_now().await;
             self.hub.wake_pump();
         }
         let response = if is_finish && reply.is_empty() {
