@@ -130,7 +130,7 @@ pub struct Policy<W> {
     incomplete: Expiring<Label, Incomplete<W>>,
     under_way: HashMap<Label, UnderWay<W>>,
     labels: HashMap<u64, Label>,
-    answers: Expiring<Label, SealedAnswer>,
+    answers: Expiring<Label, Box<SealedAnswer>>,
     /// Calls under way that no box has yet, and replies to probes, each with the time at which it is due.
     held_calls: VecDeque<(Instant, Label)>,
     held_replies: VecDeque<(Instant, Delivery<W>)>,
@@ -295,7 +295,7 @@ impl<W: WayBack> Policy<W> {
         }
         if let Some(answer) = self.answers.get_mut(&label) {
             self.counts.add(Event::Copy);
-            let reply = Reply::Answer(Box::new(*answer));
+            let reply = Reply::Answer(answer.clone());
             return self.deliver(caller, label.id, &reply);
         }
         if let Some(call) = self.incomplete.get_mut(&label) {

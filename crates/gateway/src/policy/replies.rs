@@ -215,7 +215,7 @@ impl<W: WayBack> Policy<W> {
             Reply::Hint(hint) => self.end_with_hint(call.callers, label.id, hint),
             Reply::Answer(ref answer) => {
                 self.counts.add(Event::Answered);
-                self.answers.insert(*label, **answer, now);
+                self.answers.insert(*label, answer.clone(), now);
                 self.deliver(call.callers, label.id, &reply);
             }
         }
