@@ -48,7 +48,7 @@ impl Lag {
         if waited < LAG {
             self.late_since = None;
         } else if now - *self.late_since.get_or_insert(now) >= LAG_BORNE || is_shedding {
-            self.shedding_until = Some(now + NARROW_KEPT);
+            self.shedding_until = Some(now + LAG_KEPT);
         }
         self.now = now;
         self.shedding_until > Some(now)

@@ -109,8 +109,10 @@ pub const WAIT_PERIOD: Duration = ms(100);
 
 /// Once opens have waited for `LAG` throughout `LAG_BORNE`, it refuses those that have. With the way to a box and
 /// back, that must stay under the 25 ms after which a phone sends a second copy.
-pub const LAG: Duration = ms(9);
+pub const LAG: Duration = ms(6);
 pub const LAG_BORNE: Duration = ms(30);
+/// It stops once none has been late for this long. After an overload, a stall must not have newcomers refused.
+pub const LAG_KEPT: Duration = ms(50);
 /// For each batch of new opens that it serves, it reads at most so many of finishes, and refuses at most so many.
 pub const BATCHES_OF_FINISHES: u32 = 8;
 pub const REFUSED_FOR_EACH_SERVED: u32 = 24;

@@ -19,6 +19,8 @@ struct Core {
     /// By inbox.
     sockets: [VecDeque<(Instant, Vec<u8>)>; 3],
     phones: u64,
+    /// The core is taken away for this long, five times a second.
+    stall: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -41,17 +43,18 @@ impl Core {
             free_at: now,
             sockets: Default::default(),
             phones: 0,
+            stall: Duration::ZERO,
         }
     }
 
     /// So many people come in each millisecond, for half a second.
     fn offer(&mut self, new: usize, returning: usize, flood: &[Vec<u8>]) -> Fates {
         let mut fates = Fates::default();
-        for _ in 0..500 {
+        for ms in 0..500 {
             (0..new + returning).for_each(|nth| self.arrive(nth >= new));
             self.sockets[Inbox::Opens as usize]
                 .extend(flood.iter().map(|it| (self.now, it.clone())));
-            self.free_at = self.free_at.max(self.now);
+            self.free_at = self.free_at.max(self.now) + self.stall * (ms % 200 == 0).into();
             self.now += Duration::from_millis(1);
             while self.free_at < self.now && self.read(&mut fates) {}
         }
@@ -143,6 +146,16 @@ fn a_stall_in_a_storm_costs_little_more_than_its_own_time() {
     );
 }
 
+#[test]
+fn stalls_after_a_storm_get_no_newcomer_refused() {
+    let mut core = Core::new();
+    core.offer(30, 90, &[]);
+    core.stall = Duration::from_millis(20);
+    core.offer(3, 90, &[]);
+    let fates = core.offer(3, 90, &[]);
+    assert!(fates.told == 0 && fates.longest > 2 * LAG, "{fates:?}");
+}
+
 /// See `journal/bugs/refusals-took-all-of-a-gateway.md`.
 #[test]
 fn a_gateway_that_is_behind_finishes_what_is_begun_and_never_does_nothing_but_refuse() {
@@ -195,8 +208,12 @@ fn copies_whose_answers_would_fill_the_core_twice_get_nobody_refused() {
 fn fates_of<const N: usize>(reads: [(u64, fn(Inbox) -> Batch, usize); N]) -> [&'static str; N] {
     let (mut core, pieces) = (Core::new(), open(0).packets());
     core.offer(30, 0, &[]);
+    let began = core.free_at;
     reads.map(|(ms, batch, piece)| {
-        (core.intake).turn(core.free_at + Duration::from_millis(ms), |_, _| None);
+        while core.free_at < began + Duration::from_millis(ms) {
+            core.free_at += Duration::from_millis(1);
+            core.intake.turn(core.free_at, |_, _| Some(LAG));
+        }
         let check = |datagram| core.passes.check_datagram(datagram, 0);
         match (core.intake).take(batch(Inbox::Opens), &pieces[piece], address(1), check) {
             Checked::Piece(_) => "taken",
