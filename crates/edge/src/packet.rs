@@ -5,9 +5,10 @@
 //! reply    2 ‖ call id ‖ (0 ‖ sealed answer | 1 ‖ hint ‖ perhaps a wait)
 //! ```
 
+use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-use hushvault_protocol::envelope::{MAX_CALL, SealedAnswer};
+use hushvault_protocol::envelope::MAX_CALL;
 use hushvault_protocol::format::Format;
 use hushvault_protocol::public_bytes;
 use hushvault_protocol::symmetric::mac;
@@ -64,12 +65,22 @@ impl CallId {
 }
 
 /// What the packets of one call have in common.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label {
     pub pass: Pass,
     pub id: CallId,
     /// The seat of the one box that may take the call. This is for tests and probers.
     pub only_box: Option<u8>,
+}
+
+/// A gateway hashes each label a dozen times, and a derived hash would make five writes.
+impl Hash for Label {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let mut bytes = [self.only_box.unwrap_or(ANY_BOX); 25];
+        bytes[..16].copy_from_slice(&self.pass.0);
+        bytes[16..24].copy_from_slice(&self.id.0);
+        hasher.write(&bytes);
+    }
 }
 
 /// Puts one call into packets.
@@ -170,8 +181,11 @@ pub trait ReplyExt: Sized {
 
 impl ReplyExt for Reply {
     fn encode(&self, id: CallId) -> Vec<u8> {
-        let buffer = Vec::with_capacity(size_of::<SealedAnswer>() + 16);
-        postcard::to_extend(&(Format::<2>, id, self), buffer)
+        // Serde would copy an answer byte by byte.
+        if let Self::Answer(answer) = self {
+            return [&[VERSION], &id.0[..], &[0], &answer.0].concat();
+        }
+        postcard::to_extend(&(Format::<2>, id, self), Vec::with_capacity(16))
             .expect("our own types always serialize")
     }
 

@@ -111,13 +111,14 @@ impl<const WORDS: usize> Forgetful<WORDS> {
     /// The entry and its age, unless it is too old.
     pub fn get(&mut self, hash: u64, now: Instant) -> Option<(&mut [u32; WORDS], Duration)> {
         let (clock, life) = (self.clock(now), self.life);
-        let (owner, since, words) = self.place(hash, now);
+        let (owner, since, words) = self.place(hash, clock);
         let age = Duration::from_millis(clock.wrapping_sub(*since).into());
         (*owner == fingerprint(hash) && age < life).then_some((words, age))
     }
 
     pub fn put(&mut self, hash: u64, words: [u32; WORDS], now: Instant) {
-        *self.place(hash, now) = (fingerprint(hash), self.clock(now), words);
+        let clock = self.clock(now);
+        *self.place(hash, clock) = (fingerprint(hash), clock, words);
     }
 
     /// Changes the entry, which starts as zeros. That does not make it any younger.
@@ -127,24 +128,26 @@ impl<const WORDS: usize> Forgetful<WORDS> {
         now: Instant,
         change: impl FnOnce(&mut [u32; WORDS]) -> T,
     ) -> T {
-        if self.get(hash, now).is_none() {
-            self.put(hash, [0; WORDS], now);
+        if let Some((words, _)) = self.get(hash, now) {
+            return change(words);
         }
-        change(&mut self.place(hash, now).2)
+        let mut words = [0; WORDS];
+        let result = change(&mut words);
+        self.put(hash, words, now);
+        result
     }
 
-    fn place(&mut self, hash: u64, now: Instant) -> &mut (u32, u32, [u32; WORDS]) {
-        let clock = self.clock(now);
+    /// Its own, or else an empty one, or else the oldest.
+    fn place(&mut self, hash: u64, clock: u32) -> &mut (u32, u32, [u32; WORDS]) {
         let (buckets, _) = self.places.as_chunks_mut::<WAYS>();
         let bucket = &mut buckets[hash as u32 as usize % buckets.len()];
-        let own_or_oldest = bucket.iter_mut().max_by_key(|(owner, since, _)| {
-            (
-                *owner == fingerprint(hash),
-                *owner == 0,
-                clock.wrapping_sub(*since),
-            )
-        });
-        own_or_oldest.expect("a bucket has places")
+        let own = bucket.iter().position(|it| it.0 == fingerprint(hash));
+        let age = |at: &usize| match bucket[*at] {
+            (0, ..) => u32::MAX,
+            (_, since, _) => clock.wrapping_sub(since),
+        };
+        let at = own.or_else(|| (0..WAYS).max_by_key(age));
+        &mut bucket[at.expect("a bucket has places")]
     }
 
     /// Milliseconds, which wrap after 49 days.
