@@ -123,6 +123,9 @@ async fn stream_to(address: SocketAddr) -> io::Result<TcpStream> {
         SocketAddr::V6(_) => TcpSocket::new_v6()?,
     };
     socket.set_nodelay(true)?;
+    // Most connections lose the race with datagrams. A reset ends those in the gateway's kernel, where an orderly close
+    // would have the gateway accept each one.
+    socket.set_zero_linger()?;
     // Acknowledgements then travel with the next message of the handshake, and not in packets of their own.
     #[cfg(any(target_os = "linux", target_os = "android"))]
     socket2::SockRef::from(&socket).set_tcp_quickack(false)?;
@@ -161,5 +164,20 @@ impl Datagrams for UdpSocket {
         let mut buffer = ReadBuf::new(buffer);
         ready!(self.poll_recv(context, &mut buffer))?;
         Poll::Ready(Ok(buffer.filled().len()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_connection_that_is_dropped_unused_is_reset() {
+        let gateway = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let phone = stream_to(gateway.local_addr().unwrap()).await.unwrap();
+        let (mut accepted, _) = gateway.accept().unwrap();
+        drop(phone);
+        let error = io::Read::read(&mut accepted, &mut [0]).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionReset);
     }
 }

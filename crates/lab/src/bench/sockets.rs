@@ -42,7 +42,7 @@ impl Sockets {
     }
 
     pub async fn tcp(&self, address: &str) -> io::Result<Counted<TcpStream>> {
-        self.open(tcp(address)).await
+        self.open(System::tcp(address)).await
     }
 
     pub async fn udp(&self, address: &str) -> io::Result<Counted<UdpSocket>> {
@@ -133,13 +133,6 @@ impl AsyncWrite for Counted<TcpStream> {
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         Pin::new(&mut self.socket).poll_shutdown(context)
     }
-}
-
-/// It closes with a reset, or closed connections would hold all the machine's ports for a minute each.
-async fn tcp(address: &str) -> io::Result<TcpStream> {
-    let stream = System::tcp(address).await?;
-    stream.set_zero_linger()?;
-    Ok(stream)
 }
 
 /// It takes ports in turn. The system would pick them at random, and a gateway would then take a new phone for
