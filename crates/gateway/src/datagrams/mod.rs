@@ -14,7 +14,7 @@ use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 
 use crate::hub::{Hub, Way};
-use crate::policy::{Batch, Caller, Intake, Source};
+use crate::policy::{Batch, Caller, Inbox, Intake, Source};
 
 /// For each socket and direction. Linux cuts it to `net.core.rmem_max` and `wmem_max`.
 const KERNEL_BUFFER: usize = 16 << 20;
@@ -191,7 +191,7 @@ impl Reader {
             && (is_full || intake.is_short_of_time())
             && let Some((_, first)) = datagrams().next()
         {
-            intake.lag.sample(&check(first));
+            intake.lag.sample(inbox, &check(first));
         }
         let mut packets = Vec::with_capacity(count);
         for (meta, datagram) in datagrams() {
@@ -206,7 +206,9 @@ impl Reader {
             };
             packets.push((intake.take(batch, datagram, caller.source, check), caller));
         }
-        if let Some(share) = hub.receive(packets) {
+        if let Some(share) = hub.receive(packets)
+            && inbox == Inbox::Opens
+        {
             intake.lag.note_suspects(share);
         }
         is_full.then(|| now.saturating_sub(metas[count - 1].timestamp.unwrap_or(now)))
@@ -219,7 +221,6 @@ mod tests {
     use hushvault_edge::pass::{Pass, PassSecret};
 
     use super::*;
-    use crate::policy::Inbox;
 
     #[test]
     #[cfg(target_os = "linux")]

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use hushvault_edge::packet::Packet;
 
+use super::Inbox;
 use super::tables::Forgetful;
 use super::tuning::*;
 use crate::passes::Checked;
@@ -20,7 +21,7 @@ pub struct Lag {
     lots: RandomState,
     /// The datagrams of each pass.
     uses: Forgetful<1>,
-    /// Of all datagrams, and of those that reach the policy.
+    /// Of all opens, and of those that reach the policy.
     flood_share: f64,
     suspect_share: f64,
 }
@@ -59,13 +60,15 @@ impl Lag {
         self.now < self.flooded_until
     }
 
-    /// Takes one datagram of each batch.
-    pub fn sample(&mut self, checked: &Checked) {
+    /// Takes one datagram of each batch. A flood in any inbox is noticed, but only that among opens makes opens wait.
+    pub fn sample(&mut self, inbox: Inbox, checked: &Checked) {
         let is_flood = self.is_flood(checked);
-        self.flood_share += (f64::from(is_flood) - self.flood_share) / LAG_SAMPLES;
+        if inbox == Inbox::Opens {
+            self.flood_share += (f64::from(is_flood) - self.flood_share) / LAG_SAMPLES;
+        }
     }
 
-    /// Takes the share of a batch's calls that the policy has refused as suspects.
+    /// Takes the share of a batch of opens that the policy has refused as suspects.
     pub fn note_suspects(&mut self, share: f64) {
         self.suspect_share += (share - self.suspect_share) / LAG_SAMPLES;
     }

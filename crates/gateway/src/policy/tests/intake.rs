@@ -19,6 +19,8 @@ struct Core {
     /// By inbox.
     sockets: [VecDeque<(Instant, Vec<u8>)>; 3],
     phones: u64,
+    /// So many come in each millisecond, besides those that `SERVING` allows for.
+    finishes: u64,
     /// The core is taken away for this long, five times a second.
     stall: Duration,
 }
@@ -43,6 +45,7 @@ impl Core {
             free_at: now,
             sockets: Default::default(),
             phones: 0,
+            finishes: 0,
             stall: Duration::ZERO,
         }
     }
@@ -52,8 +55,12 @@ impl Core {
         let mut fates = Fates::default();
         for ms in 0..500 {
             (0..new + returning).for_each(|nth| self.arrive(nth >= new));
-            self.sockets[Inbox::Opens as usize]
-                .extend(flood.iter().map(|it| (self.now, it.clone())));
+            let finishes =
+                Vec::from_iter((0..self.finishes).flat_map(|_| finish(self.phones).packets()));
+            for (inbox, datagrams) in [(Inbox::Opens, flood), (Inbox::Finishes, &finishes)] {
+                self.sockets[inbox as usize]
+                    .extend(datagrams.iter().map(|it| (self.now, it.clone())));
+            }
             self.free_at = self.free_at.max(self.now) + self.stall * (ms % 200 == 0).into();
             self.now += Duration::from_millis(1);
             while self.free_at < self.now && self.read(&mut fates) {}
@@ -85,7 +92,7 @@ impl Core {
             let (socket, now) = (&mut self.sockets[inbox as usize], self.free_at);
             let mut datagrams = Vec::from_iter(socket.drain(..socket.len().min(32)));
             if batch == Batch::Whole(inbox) {
-                (intake.lag).sample(&self.passes.check_datagram(&datagrams.first()?.1, 0));
+                (intake.lag).sample(inbox, &self.passes.check_datagram(&datagrams.first()?.1, 0));
             } else {
                 (datagrams.iter_mut()).for_each(|(_, it)| it.truncate(layout::PIECE));
             }
@@ -171,6 +178,7 @@ fn a_gateway_that_is_behind_finishes_what_is_begun_and_never_does_nothing_but_re
 /// Whether people who alone would take half of the core are all served, when a stall meets a flood of this packet.
 fn all_are_served_in_a_flood_of(packet: &[u8]) -> bool {
     let (mut core, flood) = (Core::new(), vec![packet.to_vec(); 150]);
+    core.finishes = 1;
     core.offer(5, 0, &flood);
     core.free_at += Duration::from_millis(60);
     let fates = core.offer(5, 0, &flood);
