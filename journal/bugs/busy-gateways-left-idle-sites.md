@@ -4,7 +4,7 @@
 
 **Cause.** A box's price grows with the calls that it has lately had, which spreads them over a site. At 10,000 calls a second from one gateway that came to 50 ms. With the gateway's own delay in the pings, it outweighed the way to another site.
 
-**Fix.** While a box of the gateway's site has room, answers on time and reports a load under 90%, a new call pays the least such price for leaving, too.
-Charging it to calls that are sent again failed `a_site_that_dies_under_load_fails_no_call`, so those pay nothing. [The figures](../refusing-once.md#a-second-attempt) have what it gains.
+**Fix.** While a box of the gateway's site has room, answers on time and reports a load under 90%, that price has no say in whether a new call leaves the site.
+The same rule for calls that are sent again failed `a_site_that_dies_under_load_fails_no_call`. [The figures](../refusing-once.md#a-second-attempt) have what it gains.
 
 **Test.** `no_rate_of_calls_takes_them_from_a_site_whose_box_has_time`.

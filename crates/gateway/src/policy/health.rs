@@ -158,6 +158,11 @@ impl Health {
 
     /// What a call would lose by going to this box. `farthest` is the distance of the fleet's farthest one.
     pub fn price(&self, near: bool, farthest: Duration, rank: Rank, now: Instant) -> Duration {
+        self.delay(near, farthest, rank, now) + self.price_of_excess(now)
+    }
+
+    /// The part of the price that does not grow with our own calls.
+    pub fn delay(&self, near: bool, farthest: Duration, rank: Rank, now: Instant) -> Duration {
         let (distance, owing) = (self.distance(), OWING.max(OWING_TRIPS * farthest));
         let steps = (distance.div_duration_f64(DISTANCE_STEP).round() as u32).max(u32::from(!near));
         let overdue = if self.awaits_pong {
@@ -174,14 +179,13 @@ impl Health {
         DISTANCE_STEP * steps
             // A queue counts twice: it is seen late, and has grown since.
             + 2 * self.queue.max(overdue).saturating_sub(PING_NOISE)
-            + self.price_of_excess(now)
             + lack_of_room
             + PRICE_OF_INTRUDING * u32::from(!near && !self.has_time_to_lend())
             + PRICE_OF_OWING * u32::from(self.owes_since.is_some_and(|since| now - since > owing))
     }
 
     /// The part of the price that spreads calls over a site's boxes.
-    pub fn price_of_excess(&self, now: Instant) -> Duration {
+    fn price_of_excess(&self, now: Instant) -> Duration {
         let load_percent = self.state.map_or(0, |state| state.load_percent);
         let fill_per_s = FILL_PER_S * (f64::from(LOAD_AIMED_AT) - f64::from(load_percent));
         let fill = fill_per_s * LOAD_WINDOW.as_secs_f64();

@@ -100,7 +100,8 @@ impl Boxes {
         let (seat, left, room) = self.runs[rank as usize];
         if left == 0 || self.room(seat) != room || !self.get(seat).is_some_and(Health::takes_calls)
         {
-            let seat = self.cheapest_of(|_| true, self.toll(now), rank, now)?;
+            let may_leave = !self.site_keeps_calls(rank, now);
+            let seat = self.cheapest_of(|seat| may_leave || self.is_near(seat), rank, now)?;
             let seat = self.spread(seat, rank, now);
             self.runs[rank as usize] = (seat, RUN, self.room(seat));
         }
@@ -143,29 +144,33 @@ impl Boxes {
             }
         }
         let fits = |seat| counters.values().any(|it| it.1 == seat) && !except.contains(&seat);
-        self.cheapest_of(fits, Duration::ZERO, rank, now).ok()
+        self.cheapest_of(fits, rank, now).ok()
     }
 
     pub fn cheapest(&self, except: &[Seat], rank: Rank, now: Instant) -> Result<Seat, Hint> {
-        self.cheapest_of(|seat| !except.contains(&seat), Duration::ZERO, rank, now)
+        self.cheapest_of(|seat| !except.contains(&seat), rank, now)
     }
 
-    /// What a new call pays for leaving a site that has time. It cancels the price that is only meant to spread calls
-    /// within the site. A call that a box has failed pays none, since sites fail whole.
-    fn toll(&self, now: Instant) -> Duration {
-        let has_time = |it: &&Health| {
-            (it.site(), it.room()) == (Some(self.site), Some(Room::Everyone))
-                && it.has_time_to_lend()
-                && it.lateness(now) < DOUBT
+    /// Whether a box of our site has time, and none elsewhere would be quicker. A call that a box has failed may leave
+    /// all the same, since sites fail whole.
+    fn site_keeps_calls(&self, rank: Rank, now: Instant) -> bool {
+        let has_time = |it: &Health| {
+            it.room() == Some(Room::Everyone) && it.has_time_to_lend() && it.lateness(now) < DOUBT
         };
-        let boxes = self.links.iter().flatten().filter(has_time);
-        (boxes.map(|it| it.price_of_excess(now)).min()).unwrap_or_default()
+        let farthest = self.farthest();
+        let delays = self.seats().filter_map(|seat| {
+            let near = self.is_near(seat);
+            let health = self
+                .get(seat)
+                .filter(|it| it.takes_calls() && (!near || has_time(it)))?;
+            Some((health.delay(near, farthest, rank, now), !near))
+        });
+        delays.min().is_some_and(|(_, is_far)| !is_far)
     }
 
     fn cheapest_of(
         &self,
         fits: impl Fn(Seat) -> bool,
-        toll: Duration,
         rank: Rank,
         now: Instant,
     ) -> Result<Seat, Hint> {
@@ -174,7 +179,7 @@ impl Boxes {
         let priced = others().filter_map(|seat| {
             let health = self.get(seat).filter(|health| health.takes_calls())?;
             let near = self.is_near(seat);
-            let price = health.price(near, farthest, rank, now) + toll * u32::from(!near);
+            let price = health.price(near, farthest, rank, now);
             Some((price, self.turn(seat), seat))
         });
         // A box that was short of time and has fallen silent is probably only late.
