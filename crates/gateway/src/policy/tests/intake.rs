@@ -212,8 +212,11 @@ fn copies_whose_answers_would_fill_the_core_twice_get_nobody_refused() {
     assert!(fates.longest < LAG / 2, "{fates:?}");
 }
 
-/// For a gateway that is behind, what becomes of the pieces of one call that are read so, and at such times.
-fn fates_of<const N: usize>(reads: [(u64, fn(Inbox) -> Batch, usize); N]) -> [&'static str; N] {
+/// When, in ms; how; and which piece of one call.
+type Read = (u64, fn(Inbox) -> Batch, usize);
+
+/// At a gateway that is behind.
+fn fates_of<const N: usize>(reads: [Read; N]) -> [&'static str; N] {
     let (mut core, pieces) = (Core::new(), open(0).packets());
     core.offer(30, 0, &[]);
     let began = core.free_at;
