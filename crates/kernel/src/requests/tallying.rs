@@ -71,16 +71,26 @@ pub(super) fn copy_ahead(cx: &Context, logs: &mut Logs, head: &Head, id: TryId) 
 /// The order in which the account can best spare its lanes. Those that its tries come from are last, and the farthest first.
 ///
 /// A phone's hedge may be tallied by a box in another site. That box sees the same history, and so spares the same lane.
+///
+/// A fault can send a typo or two to another lane, and that must not shut the owner's for good. Three show a move.
 pub(super) fn least_needed_first(cx: &Context, logs: &Logs, head: &Head, id: TryId) -> [u8; LOGS] {
     let (account, tallies) = (head.account, &head.tallies);
     let mut needs: [_; LOGS] = std::array::from_fn(|after_home| {
         let lane = (account.home() + after_home) % LOGS;
         let has_compared = logs[lane].ledger.is_charged(account, id);
         let lacks_a_copy = logs[lane].ledger.lane_view(account).held != Some(id);
-        let reports = tallies.reported_by(lane);
+        let latest = tallies.iter().skip(tallies.iter().len().saturating_sub(4));
+        let lately = latest.filter(|it| usize::from(it.lane) == lane).count();
+        let is_usual = lately + usize::from(has_compared) >= 3;
+        let uses = (
+            is_usual,
+            has_compared,
+            lacks_a_copy,
+            tallies.reported_by(lane),
+        );
         let reach = logs[lane].consensus.reach(cx);
         let nearness = Reverse((distance(cx, reach, &logs[lane]), after_home));
-        (has_compared, lacks_a_copy, reports, nearness, lane)
+        (uses, nearness, lane)
     });
     needs.sort_unstable();
     needs.map(|(.., lane)| lane as u8)

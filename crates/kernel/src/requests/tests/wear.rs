@@ -131,6 +131,21 @@ fn a_hedge_that_is_tallied_in_another_site_spares_the_owners_lane() {
 }
 
 #[test]
+fn two_typos_in_another_lane_spare_the_owners_and_three_show_a_move() {
+    for (elsewhere, last_open) in [(1, 4), (2, 4), (3, HOME)] {
+        let mut bench = Bench::enrolled();
+        for number in 1..=9 {
+            if number <= 9 - elsewhere {
+                bench.hold(4, number);
+            }
+            bench.serve(trying(number));
+            bench.tidy_up();
+        }
+        assert_eq!(bench.open_lanes(), [last_open], "{elsewhere}");
+    }
+}
+
+#[test]
 fn a_copy_waits_for_no_beat_though_a_batch_has_just_been_hurried() {
     let mut bench = after_five_typos();
     bench.hold(HOME, 6);
