@@ -9,7 +9,7 @@ import type { Settings } from "./options.js";
 import { Stop, type Obstacle } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
 import type { Credentials } from "./protocol/credentials.js";
-import { farthestCommitMs, isFinish, openAnswer, type SealedCall } from "./protocol/envelope.js";
+import { farthestCommitMs, isFinish, openAnswer, quickSites, type SealedCall } from "./protocol/envelope.js";
 import type { Fleet } from "./protocol/fleet.js";
 import type { Answer } from "./protocol/messages.js";
 import { MAX_REPLY, PATH, RETURNED, pack, takingWaits, unpackReply, type Hint } from "./protocol/packet.js";
@@ -67,6 +67,8 @@ export class Courier {
   /** The shortest seen to each gateway: the others include a handshake, a queue or a loss. */
   readonly #roundTripsMs = new Map<string, number>();
   #commitMs = LEAST_COMMIT_MS;
+  /** By the last answer, the gateways through which a worn account's try takes only one round trip between sites. */
+  #quick: string[] = [];
 
   constructor(
     private readonly platform: Platform,
@@ -265,8 +267,19 @@ export class Courier {
 
   #answered(gateway: string, answer: Answer, call: Call): Answer {
     this.#goTo(gateway);
+    this.#preferQuick();
     call.gotThrough();
     return answer;
+  }
+
+  /** One of those comes next. The phone stays where it is, since a handshake takes longer than a distant lane. */
+  #preferQuick(): void {
+    const [own, next] = this.#tour;
+    const passed = this.fleet.sites
+      .filter((it, site) => it.includes(own!) || site === this.settings.site)
+      .flat();
+    const at = this.#tour.findIndex((it) => this.#quick.includes(it) && !passed.includes(it));
+    if (at > 1 && !this.#quick.includes(next!)) [this.#tour[1], this.#tour[at]] = [this.#tour[at]!, next!];
   }
 
   #goTo(gateway: string): void {
@@ -337,6 +350,7 @@ export class Courier {
       if (typeof reply === "number") return reply;
       const answer = openAnswer(sealed, reply);
       this.#commitMs = Math.max(LEAST_COMMIT_MS, farthestCommitMs(reply) + 20);
+      this.#quick = quickSites(reply, answer).flatMap((site) => this.fleet.sites[site] ?? []);
       return answer;
     } catch {
       return "no_answer";

@@ -120,6 +120,8 @@ export class FakeFleet {
   bodyMs = (_: Heard) => 0;
   /** The first bytes of each answer's salt. */
   pace = [0x70, 0, 0];
+  /** The next, before the share of an exchange hides it. */
+  quickSites = 0;
   now = 0;
   #timers = new Set<{ at: number; then: () => void }>();
 
@@ -128,6 +130,10 @@ export class FakeFleet {
 
   /** Which gateways share a site. Without this, each has its own. */
   layout?: number[][];
+
+  #salt(answer: Uint8Array): Uint8Array {
+    return join(...this.pace, this.quickSites ^ (answer[1 + 352 + 16] ?? 0), randomBytes(12));
+  }
 
   fleet(cost = COST): Fleet {
     const layout = this.layout ?? this.scripts.map((_, site) => [site]);
@@ -225,7 +231,7 @@ export class FakeFleet {
           ? join(1, reply)
           : "waitMs" in reply
             ? join(1, HINT.overload, reply.waitMs / 20)
-            : join(0, sealAnswer(secret!, reply, join(...this.pace, randomBytes(13))));
+            : join(0, sealAnswer(secret!, reply, this.#salt(reply)));
       const bytes = join(2, packet.subarray(17, 25), rest) as Uint8Array<ArrayBuffer>;
       if (this.bodyMs(heard) === 0) return new Response(bytes);
       const start = async (stream: ReadableStreamDefaultController) => {

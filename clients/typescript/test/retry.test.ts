@@ -259,6 +259,22 @@ test("a finish is given the time that the box has told, if that is within the bo
   assert.deepEqual(await preparedTry(far([0x71, 18, 50])), [70 + 500, [0, 1]]);
 });
 
+test("a worn account leaves a silent site for one whose lane is open", async () => {
+  const fleet = new FakeFleet([
+    box(ANSWER.exchange(1), "silence"),
+    working(),
+    working(),
+    working(),
+    working(),
+  ]);
+  fleet.quickSites = 0b01001;
+  assert.equal((await recover(fleet)).result, "wrong");
+  assert.deepEqual(
+    fleet.finishes.map(({ site }) => site),
+    [0, 3],
+  );
+});
+
 /** Gateways 0 and 1 share the phone's site, and 2 is elsewhere. After `prepare`, those that `fail` do as `how` says. */
 async function typingWhile(
   fail: "own" | "site" | "none",

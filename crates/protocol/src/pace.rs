@@ -1,10 +1,11 @@
-//! How a box tells a phone how long its commits take, so that the phone's timers fit any map.
+//! How a box tells a phone how long its commits take, so that the phone's timers fit any map, and where else to go.
 //!
-//! An answer has no room for that, so the first three bytes of its salt carry it. A client may ignore them.
+//! An answer has no room for that, so the first four bytes of its salt carry it. A client may ignore them.
 
 use std::time::Duration;
 
 use crate::envelope::Salt;
+use crate::wire::Answer;
 
 const MARK: u8 = b'p';
 const STEP_MS: u64 = 10;
@@ -47,6 +48,37 @@ impl Pace {
             nearest: time(nearest),
             farthest: time(farthest),
         })
+    }
+}
+
+/// A bit for each site that leads a lane which the account has not shut. Anywhere else its try takes a second round
+/// trip. With no bit set, all sites are alike.
+///
+/// This shows an account's wear, so a byte of the box's share hides it from gateways. Only an `Exchange` tells it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct QuickSites(u8);
+
+impl QuickSites {
+    pub fn of(sites: impl IntoIterator<Item = usize>) -> Self {
+        let sites = sites.into_iter().filter(|site| *site < 8);
+        Self(sites.fold(0, |bits, site| bits | 1 << site))
+    }
+
+    pub fn include(self, site: usize) -> bool {
+        self.0 == 0 || self.0 & Self::of([site]).0 != 0
+    }
+
+    pub fn hide_in(self, salt: &mut Salt, answer: &Answer) {
+        if let Answer::Exchange { share, .. } = answer {
+            salt[3] = self.0 ^ share.0[16];
+        }
+    }
+
+    pub fn from_salt(salt: &Salt, answer: &Answer) -> Option<Self> {
+        let Answer::Exchange { share, .. } = answer else {
+            return None;
+        };
+        Pace::from_salt(salt).map(|_| Self(salt[3] ^ share.0[16]))
     }
 }
 

@@ -55,9 +55,17 @@ export function openAnswer({ answerSecret }: Pick<SealedCall, "answerSecret">, s
   return decodeAnswer(unseal(key, sealed.subarray(16)));
 }
 
+const tellsPace = ([mark, nearest = 0, farthest = 0]: Uint8Array): boolean =>
+  mark === 0x70 && nearest <= Math.min(farthest, 40) && farthest <= 80;
+
 /** The box's usual commit in its slowest log, if the answer's salt tells that, and otherwise zero. */
-export function farthestCommitMs([mark, nearest = 0, farthest = 0]: Uint8Array): number {
-  return mark === 0x70 && nearest <= Math.min(farthest, 40) && farthest <= 80 ? 10 * farthest : 0;
+export const farthestCommitMs = (salt: Uint8Array): number => (tellsPace(salt) ? 10 * salt[2]! : 0);
+
+/** The sites that lead a lane which a worn account has not shut. There are none if all sites are alike. */
+export function quickSites(salt: Uint8Array, answer: Answer): number[] {
+  if (answer.kind !== "exchange" || answer.isSameKey || !tellsPace(salt)) return [];
+  const bits = salt[3]! ^ answer.share[16]!;
+  return [0, 1, 2, 3, 4, 5, 6, 7].filter((site) => bits & (1 << site));
 }
 
 export const isFinish = ({ bytes }: SealedCall): boolean => bytes[0] === FINISH;

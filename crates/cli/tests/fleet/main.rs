@@ -33,3 +33,4 @@ mod successor;
 mod terminal;
 mod upkeep;
 mod versions;
+mod worn;

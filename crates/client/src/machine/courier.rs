@@ -9,7 +9,7 @@ use std::time::Duration;
 use hushvault_edge::envelope::SealedCall;
 use hushvault_edge::packet::{CallId, LONG_WAIT, Packer, RETURNED, ReplyExt};
 use hushvault_protocol::envelope::Envelope;
-use hushvault_protocol::pace::Pace;
+use hushvault_protocol::pace::{Pace, QuickSites};
 use hushvault_protocol::wire::{Answer, Hint, Reply};
 
 use super::datagrams::Datagrams;
@@ -105,9 +105,12 @@ pub struct Courier {
     https: Https,
     /// Whether HTTPS has a part in this call at present.
     by_https: bool,
+    /// The site that the app or the fleet file has named.
+    home: Option<usize>,
     only_box: Option<u8>,
     /// As the last answer told them.
     distances: Distances,
+    quick_sites: Option<QuickSites>,
     call: Option<Call>,
     /// The gravest, but for a lost majority.
     obstacle: Obstacle,
@@ -144,8 +147,10 @@ impl Courier {
             }),
             https: Https::new(https, known.is_none()),
             by_https: false,
+            home: known,
             only_box: options.only_box,
             distances: Distances::new(Pace::default()),
+            quick_sites: None,
             call: None,
             obstacle: Obstacle::Unreachable,
             rejected_by: Vec::new(),
@@ -298,6 +303,10 @@ impl Courier {
             }
             Event::Start(_) | Event::Timer | Event::Stretched(_) => {}
         }
+        if let Some(sites) = self.quick_sites.take() {
+            (self.datagrams.iter_mut()).for_each(|it| it.prefer(sites, self.home));
+            self.https.prefer(sites, self.home);
+        }
         answer.inspect(|_| self.stop())
     }
 
@@ -330,9 +339,9 @@ impl Courier {
         let hint = match reply {
             Reply::Answer(sealed) if id == call.id => {
                 *answer = call.sealed.answers.open(&sealed);
-                if answer.is_some() {
-                    let pace = sealed.0.first_chunk().and_then(Pace::from_salt);
-                    self.distances = Distances::new(pace.unwrap_or_default());
+                if let Some((answer, salt)) = answer.as_ref().zip(sealed.0.first_chunk()) {
+                    self.distances = Distances::new(Pace::from_salt(salt).unwrap_or_default());
+                    self.quick_sites = QuickSites::from_salt(salt, answer);
                     return Some(Heard::Answer);
                 }
                 Hint::Unreadable

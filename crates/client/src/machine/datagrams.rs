@@ -8,6 +8,8 @@
 
 use std::time::Duration;
 
+use hushvault_protocol::pace::QuickSites;
+
 use super::courier::{Call, Heard};
 use super::lookout::Lookout;
 use super::timing::{
@@ -106,6 +108,17 @@ impl Datagrams {
         self.path == Path::Open
             && self.answers_pass != Some(false)
             && (self.reach_all || !self.tour.has_been_round())
+    }
+
+    /// A ticket is good anywhere, so a phone that is away from `home` need not finish where it opened.
+    pub fn prefer(&mut self, sites: QuickSites, home: Option<usize>) {
+        let here = self.tour.current().site;
+        if let Some(quick) = self.tour.prefer(sites, home)
+            && home.is_some_and(|home| home != here)
+            && !sites.include(here)
+        {
+            self.tour.go_to(quick);
+        }
     }
 
     pub fn begin(&mut self, call: &Call, turn: &mut Turn) {

@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use hushvault_protocol::pace::QuickSites;
+
 use super::courier::{Call, Heard};
 use super::search::Search;
 use super::timing::{
@@ -89,6 +91,11 @@ impl Https {
             visit: Visit::default(),
             search: Search::default(),
         }
+    }
+
+    /// The phone stays where it is, since a handshake takes longer than a distant lane.
+    pub fn prefer(&mut self, sites: QuickSites, home: Option<usize>) {
+        self.tour.prefer(sites, home);
     }
 
     pub fn is_in_use(&self) -> bool {

@@ -68,7 +68,7 @@ impl Lookout {
             if let (Some(round_trip), None) = (far, self.rival_due) {
                 self.rival_due = Some(turn.now + clearly_under(round_trip));
                 // Not the next one, whose reply would be taken for that to a later probe.
-                gateways.extend(tour.elsewhere().last());
+                gateways.extend(tour.quick_elsewhere().last());
             }
         } else if turn.is_past(self.late_at()) {
             self.state = State::AskingOthers;

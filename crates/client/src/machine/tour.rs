@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use hushvault_protocol::pace::QuickSites;
+
 use super::timing::{AFTER_FAILURE, AFTER_OVERLOAD, LONGEST_ROUND_TRIP, SITE_DISTANCE};
 use super::{Fleet, GatewayId, Turn};
 use crate::Gateway;
@@ -48,6 +50,7 @@ pub struct Tour {
     setbacks: Setbacks,
     /// What a site that has not been measured is taken to add to the nearest one's round trip.
     other_site: Duration,
+    quick_sites: QuickSites,
 }
 
 /// When to ask the gateway that is now current, and how.
@@ -99,6 +102,7 @@ impl Tour {
             stops,
             setbacks: Setbacks::default(),
             other_site: SITE_DISTANCE,
+            quick_sites: QuickSites::default(),
         };
         let start = tour
             .stops
@@ -126,6 +130,23 @@ impl Tour {
     pub fn elsewhere(&self) -> impl Iterator<Item = GatewayId> + Clone {
         let here = self.current().site;
         self.in_turn().filter(move |gateway| gateway.site != here)
+    }
+
+    /// Those of them that would judge this account's try in one round trip.
+    pub fn quick_elsewhere(&self) -> impl Iterator<Item = GatewayId> {
+        (self.elsewhere()).filter(|gateway| self.quick_sites.include(gateway.site))
+    }
+
+    /// Makes a gateway of those sites the first elsewhere, and gives it. Not so at `home`, which a phone leaves only for a fault.
+    pub fn prefer(&mut self, sites: QuickSites, home: Option<usize>) -> Option<GatewayId> {
+        self.quick_sites = sites;
+        let first = self.elsewhere().next()?;
+        let quick = self.quick_elsewhere().find(|it| Some(it.site) != home)?;
+        if !sites.include(first.site) {
+            let [first, quick] = [first, quick].map(|gateway| self.position(gateway));
+            self.stops.swap(first, quick);
+        }
+        Some(quick)
     }
 
     /// The current one first.

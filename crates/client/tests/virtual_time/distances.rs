@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use hushvault_protocol::pace::Pace;
+use hushvault_client::Options;
+use hushvault_protocol::pace::{Pace, QuickSites};
 
 use crate::world::{HOME, Link, Mood, NONE, World, at_home, is_finish, ms};
 
@@ -66,5 +67,46 @@ fn a_site_that_dies_with_the_call_is_left_soon_after_its_answer_was_due() {
         let hedge = packets.find(|(at, to, _)| *at > TYPING && to.site != HOME);
         let after = hedge.unwrap().0 - TYPING;
         assert!(after <= ms(hedge_by), "{commit} ms: {after:?}");
+    }
+}
+
+/// The last other site, if any, that hears of a try whose account has shut every lane but those of `open`.
+fn finishes_in(open: [usize; 2], home: Mood, mut world: World, typing: Duration) -> usize {
+    world.vault.quick_sites = QuickSites::of(open);
+    if !typing.is_zero() {
+        world.prepare(typing);
+    }
+    world.mood = Box::new(move |gateway, _| match gateway.site {
+        HOME => home,
+        _ => Mood::Serving,
+    });
+    assert!(world.wait_for_key() < ms(1000));
+    let mut sites = world.seen.packets.iter().map(|(_, to, _)| to.site);
+    sites.rfind(|site| *site != HOME).unwrap_or(HOME)
+}
+
+#[test]
+fn a_worn_account_leaves_only_a_failed_site_and_for_one_whose_lane_is_open() {
+    for seed in 0..20 {
+        let phone = |https_only| {
+            World::new(
+                seed,
+                NONE,
+                Options {
+                    https_only,
+                    ..at_home()
+                },
+            )
+        };
+        for (https_only, typing) in [(false, ms(0)), (false, TYPING), (true, TYPING)] {
+            assert_eq!(
+                finishes_in([HOME, 4], Mood::Off, phone(https_only), typing),
+                4
+            );
+            assert_eq!(
+                finishes_in([3, 4], Mood::Serving, phone(https_only), typing),
+                HOME
+            );
+        }
     }
 }

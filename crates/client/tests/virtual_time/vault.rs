@@ -8,7 +8,7 @@ use hushvault_client::{AccountId, BackupKey, Password, Stretching};
 use hushvault_edge::password::NewRecordExt;
 use hushvault_protocol::envelope::{Envelope, TicketKey, Unsealer};
 use hushvault_protocol::exchange::{Binding, BoxExchange, Proof, Share};
-use hushvault_protocol::pace::Pace;
+use hushvault_protocol::pace::{Pace, QuickSites};
 use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::{
@@ -51,6 +51,7 @@ pub struct Vault {
     pub forges_its_proof: bool,
     /// What it tells phones. A test that sets this also makes the answers take so long.
     pub pace: Pace,
+    pub quick_sites: QuickSites,
     pub opens: usize,
     pub tries: Vec<Try>,
 }
@@ -121,6 +122,7 @@ impl Vault {
             refuses: &[],
             forges_its_proof: false,
             pace: Pace::default(),
+            quick_sites: QuickSites::default(),
             opens: 0,
             tries: Vec::new(),
         }
@@ -208,6 +210,7 @@ impl Vault {
         };
         let mut salt: [u8; 16] = self.random.random();
         salt[..3].copy_from_slice(&self.pace.to_bytes());
+        self.quick_sites.hide_in(&mut salt, &answer);
         (takes, Reply::Answer(key.seal(&answer, salt).into()))
     }
 

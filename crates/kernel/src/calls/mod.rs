@@ -22,7 +22,7 @@ use hushvault_curves::arithmetic;
 use hushvault_protocol::AccountId;
 use hushvault_protocol::arithmetic::only;
 use hushvault_protocol::envelope::{AnswerKey, Envelope, FinishEnvelope, Unsealed};
-use hushvault_protocol::pace::Pace;
+use hushvault_protocol::pace::{Pace, QuickSites};
 use hushvault_protocol::token::{Bearer, Denial, Issuers};
 use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose, Reply};
 use serde::Serialize;
@@ -114,6 +114,7 @@ struct Line {
     has_waited: bool,
     entropy: Zeroizing<[u8; 32]>,
     pace: Pace,
+    quick_sites: QuickSites,
 }
 
 impl Call {
@@ -149,6 +150,7 @@ impl Call {
                 has_waited: false,
                 entropy: keys.harden(&entropy, place, &digest),
                 pace: Pace::default(),
+                quick_sites: QuickSites::default(),
             };
             match message {
                 None => Err(line.ending(Answer::Invalid(Objection::Malformed))),
@@ -288,8 +290,9 @@ impl Line {
 
     fn ending(self, answer: Answer) -> Ending {
         let mut salt = self.random("answer's salt", &answer);
-        // The key is this call's own, so the other 104 bits need only tell its replays apart.
+        // The key is this call's own, so the other 96 bits need only tell its replays apart.
         salt[..3].copy_from_slice(&self.pace.to_bytes());
+        self.quick_sites.hide_in(&mut salt, &answer);
         let sealed = self.answers.seal(&answer, *salt);
         Ending {
             reply: Reply::Answer(sealed.into()),

@@ -82,6 +82,7 @@ fn answer(call: &SealedCall, step: Step) -> Answer {
 fn found(version: Version, body: NewRecord) -> Box<Found> {
     let enrollment_id = EnrollmentId([1; 16]);
     Box::new(Found {
+        quick_sites: Default::default(),
         version,
         record: Record {
             enrollment_id,

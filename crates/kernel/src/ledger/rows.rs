@@ -1,6 +1,7 @@
 //! Loads an account's head from its row, and stores what a command has made of it. Nothing here decides.
 
 use hushvault_protocol::Version;
+use hushvault_protocol::pace::QuickSites;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -22,6 +23,7 @@ pub(crate) struct Found {
     pub version: Version,
     pub record: Record,
     pub head: TicketHead,
+    pub quick_sites: QuickSites,
 }
 
 /// What spares a `finish` its read. It has no bytes if some of the account's writes have rows of their own.
@@ -142,6 +144,7 @@ impl Ledger {
             version: head.record.filter(|_| !head.is_parked())?,
             record,
             head: carried.unwrap_or_default(),
+            quick_sites: QuickSites::default(),
         }))
     }
 

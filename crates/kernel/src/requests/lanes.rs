@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use hushvault_protocol::Version;
+use hushvault_protocol::pace::QuickSites;
 
 use super::tallying::{tally, unblock};
 use crate::base::tuning::LATE_TICKS;
@@ -137,6 +138,17 @@ pub(super) fn distance(cx: &Context, reach: Reach, lane: &Replica) -> (Reach, u3
             0
         },
     )
+}
+
+/// Where a phone should go if its own site fails.
+pub(super) fn quick_sites(cx: &Context, logs: &Logs, head: &Head) -> QuickSites {
+    let is_open = |lane: &usize| !head.tallies.names(*lane as u8);
+    if (0..LOGS).all(|lane| is_open(&lane)) {
+        return QuickSites::default();
+    }
+    let open = (0..LOGS).filter(is_open).map(|lane| &logs[lane].consensus);
+    let led = open.filter(|lane| lane.reach(cx) != Reach::Lost);
+    QuickSites::of(led.filter_map(|lane| Some(cx.site_of(lane.view().leader?)?.into())))
 }
 
 /// Whether `place` would find the attempt a lane that has a leader.

@@ -46,7 +46,7 @@ pub(crate) use self::dating::Grant;
 use self::dating::Witnesses;
 pub(crate) use self::forgetting::Forgetting;
 use self::horizons::{CatchingUp, Decided, Queues};
-use self::lanes::{is_fenced, report_fence, settle};
+use self::lanes::{is_fenced, quick_sites, report_fence, settle};
 pub(crate) use self::moving::Moving;
 pub use self::reading::Read;
 pub(crate) use self::refilling::Refilling;
@@ -265,8 +265,11 @@ impl<'a> Scene<'a> {
 
     /// A decision that brings the latest record.
     fn with_record(&self, decide: impl FnOnce(Box<Found>) -> Decision) -> Decision {
-        let found = self.home().found(&self.head, &self.stored);
-        found.map_or(Decision::Hint(Hint::GaveUp), decide)
+        let Some(mut found) = self.home().found(&self.head, &self.stored) else {
+            return Decision::Hint(Hint::GaveUp);
+        };
+        found.quick_sites = quick_sites(self.cx, self.logs, &self.head);
+        decide(found)
     }
 
     fn home(&self) -> &Ledger {
