@@ -41,6 +41,8 @@ pub struct Datagrams {
     was_ignored: bool,
     /// The gateway that last answered an `open`, and what that took beyond a round trip: its boxes may be far, or busy.
     way_to_a_box: Option<(GatewayId, Duration)>,
+    /// The slowest reply to the probes just before this call.
+    slowest_probe: Option<Duration>,
     visit: Visit,
     /// From the end of a preparation to the next call.
     pub lookout: Option<Lookout>,
@@ -98,6 +100,7 @@ impl Datagrams {
             followed_a_probe: false,
             was_ignored: false,
             way_to_a_box: None,
+            slowest_probe: None,
             visit,
             lookout: None,
         }
@@ -132,7 +135,7 @@ impl Datagrams {
         self.sockets
             .iter_mut()
             .for_each(|socket| socket.asked_at = None);
-        self.lookout = None;
+        self.slowest_probe = self.lookout.take().and_then(|it| it.slowest);
         self.tour.begin_call(call.distances.other_site);
         self.unanswered_since = None;
         self.has_hedged = false;
@@ -392,7 +395,16 @@ impl Datagrams {
         let way = (self.way_to_a_box).filter(|(gateway, _)| *gateway == self.tour.current());
         let work = call.work + way.map_or(Duration::ZERO, |(_, time)| time);
         let worked_at = may_be_overdue.then(|| self.visit.begins + work);
-        Some(earliest([self.unanswered_since, worked_at])? + hedge_delay(self.tour.round_trip()))
+        Some(earliest([self.unanswered_since, worked_at])? + self.hedge_delay())
+    }
+
+    /// A gateway that has just been prompt with every probe is not busy, so its acknowledgement needs no allowance for that.
+    fn hedge_delay(&self) -> Duration {
+        let usual = hedge_delay(self.tour.round_trip());
+        let shown = self
+            .slowest_probe
+            .filter(|_| !self.visit.call_arrived && !self.has_hedged);
+        shown.map_or(usual, |it| patience(it.max(self.round_trip())).min(usual))
     }
 
     /// An acknowledgement does not postpone this, or a gateway could hold a call by lying.

@@ -21,6 +21,9 @@ pub struct Lookout {
     /// Another site that replies by then is quicker than this one has been. It is asked once.
     rival_due: Option<Duration>,
     state: State,
+    /// The longest that it has waited for a reply.
+    pub slowest: Option<Duration>,
+    asked_at: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,6 +51,8 @@ impl Lookout {
             ends_at: turn.now + PROBE_FOR,
             rival_due: None,
             state: State::Content,
+            slowest: None,
+            asked_at: turn.now,
         }
     }
 
@@ -60,7 +65,7 @@ impl Lookout {
         let mut gateways = Vec::new();
         if turn.is_past(self.probe_at()) {
             let late_at = turn.now + hedge_delay(tour.round_trip());
-            self.state = State::Asking { late_at };
+            (self.state, self.asked_at) = (State::Asking { late_at }, turn.now);
             self.next_at = late_at.max(turn.now + PROBE_INTERVAL);
             gateways.push(tour.current());
             // A site that was crowded from the start is never late. It only seems far.
@@ -93,6 +98,7 @@ impl Lookout {
         if is_ready && was_asked {
             tour.go_to(gateway);
             self.state = State::Content;
+            self.slowest = self.slowest.max(Some(now.saturating_sub(self.asked_at)));
         }
     }
 

@@ -148,6 +148,25 @@ fn a_try_that_was_acknowledged_leaves_a_killed_site_as_soon_as_its_answer_is_lat
     assert!((0..3).all(is_near), "{waits:?}");
 }
 
+/// It adds at most 130 ms, of which the way to another site is 80.
+#[test]
+fn a_near_gateway_that_was_prompt_with_every_probe_is_left_after_a_short_silence() {
+    let wait = wait_if_killed_after(NONE, ms(0));
+    assert!(wait <= COMMIT + ms(115), "{wait:?}");
+}
+
+#[test]
+fn a_near_gateway_whose_probes_have_queued_may_keep_a_call_as_long() {
+    let hedged = |seed: &u64| {
+        let mut world = World::new(*seed, NONE, at_home());
+        world.mood = Box::new(|_, _| Mood::Queued(60));
+        world.prepare(TYPING);
+        world.wait_for_key();
+        world.seen.finishes_at.len() > 1
+    };
+    assert!((0..300).filter(hedged).count() <= 3);
+}
+
 /// Before there were acknowledgements, a silent gateway held a call for 250 ms with no distance.
 #[test]
 fn a_gateway_that_acknowledges_and_drops_holds_a_near_phone_for_under_250_ms() {
