@@ -12,22 +12,18 @@ const STEP_MS: u64 = 10;
 /// Sites are at most 350 ms apart. These bounds also keep a slow box from holding a phone for long.
 const MOST_STEPS: (u8, u8) = (40, 80);
 
-/// The usual time of a commit, as one box sees it. Zero means that it has measured none.
+/// The time of a commit, as one box sees it. Zero means that it has measured none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Pace {
-    /// In its quickest log, which is what a right password waits for.
+    /// The last in its quickest log, which is what a right password waits for.
     pub nearest: Duration,
-    /// In its slowest. A write or a wrong password may wait for any.
+    /// The usual one in its slowest. A write or a wrong password may wait for any.
     pub farthest: Duration,
+    /// The box is short of CPU, so phones should send fewer second copies. The greatest `farthest` stands for this.
+    pub is_busy: bool,
 }
 
 impl Pace {
-    /// A box that is short of CPU tells this one, so that phones send fewer second copies.
-    pub const SLOWEST: Self = Self {
-        nearest: Duration::MAX,
-        farthest: Duration::MAX,
-    };
-
     pub fn to_bytes(self) -> [u8; 3] {
         let steps = |time: Duration, most: u8| {
             time.as_millis().div_ceil(STEP_MS.into()).min(most.into()) as u8
@@ -35,7 +31,10 @@ impl Pace {
         [
             MARK,
             steps(self.nearest, MOST_STEPS.0),
-            steps(self.farthest, MOST_STEPS.1),
+            match self.is_busy {
+                true => MOST_STEPS.1,
+                false => steps(self.farthest, MOST_STEPS.1 - 1),
+            },
         ]
     }
 
@@ -47,6 +46,7 @@ impl Pace {
         is_valid.then(|| Self {
             nearest: time(nearest),
             farthest: time(farthest),
+            is_busy: farthest == MOST_STEPS.1,
         })
     }
 }
@@ -90,13 +90,18 @@ mod tests {
     fn a_pace_is_rounded_up_and_bounded_and_other_bytes_are_none() {
         let pace = |ms: [u64; 2]| {
             let [nearest, farthest] = ms.map(Duration::from_millis);
-            Pace { nearest, farthest }
+            Pace {
+                nearest,
+                farthest,
+                is_busy: ms[1] == 800,
+            }
         };
         let read = |bytes: [u8; 3]| Pace::from_salt(&std::array::from_fn(|at| bytes[at % 3]));
         for (sent, got) in [
             ([0, 0], [0, 0]),
             ([81, 170], [90, 170]),
-            ([9000, 9000], [400, 800]),
+            ([9000, 9000], [400, 790]),
+            ([90, 800], [90, 800]),
         ] {
             assert_eq!(read(pace(sent).to_bytes()), Some(pace(got)));
         }

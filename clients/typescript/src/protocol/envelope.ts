@@ -58,8 +58,11 @@ export function openAnswer({ answerSecret }: Pick<SealedCall, "answerSecret">, s
 const tellsPace = ([mark, nearest = 0, farthest = 0]: Uint8Array): boolean =>
   mark === 0x70 && nearest <= Math.min(farthest, 40) && farthest <= 80;
 
-/** The box's usual commit in its slowest log, if the answer's salt tells that, and otherwise zero. */
-export const farthestCommitMs = (salt: Uint8Array): number => (tellsPace(salt) ? 10 * salt[2]! : 0);
+/** The box's usual commit in its slowest log, if the answer's salt tells that. A busy box gets four of its quickest too. */
+export function farthestCommitMs(salt: Uint8Array): number {
+  const [, nearest = 0, farthest = 0] = tellsPace(salt) ? salt : [];
+  return 10 * (farthest === 80 ? Math.max(farthest, 4 * nearest + 6) : farthest);
+}
 
 /** The sites that lead a lane which a worn account has not shut. There are none if all sites are alike. */
 export function quickSites(salt: Uint8Array, answer: Answer): number[] {

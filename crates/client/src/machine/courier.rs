@@ -31,7 +31,8 @@ pub struct Call {
     only_box: Option<u8>,
     id: CallId,
     probe_id: CallId,
-    /// What a box should take over it.
+    /// What a box should take over it, and what it may.
+    pub due: Duration,
     pub work: Duration,
     pub distances: Distances,
     pub sent_at: Duration,
@@ -174,7 +175,8 @@ impl Courier {
             only_box: self.only_box,
             id,
             probe_id,
-            work: self.distances.time_for(work),
+            due: self.distances.time_for(work),
+            work: self.distances.most_for(work),
             distances: self.distances,
             sent_at: turn.now,
             told_to_wait: None,

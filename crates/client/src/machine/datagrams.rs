@@ -13,7 +13,8 @@ use hushvault_protocol::pace::QuickSites;
 use super::courier::{Call, Heard};
 use super::lookout::Lookout;
 use super::timing::{
-    COPY_SPACING, HEAD_START, LATE_PROBE, LOSSY, UNMEASURED, doubled, hedge_delay, patience, stall,
+    COPY_SPACING, EARLIEST_HEDGE, HEAD_START, LATE_PROBE, LOSSY, UNMEASURED, doubled, hedge_delay,
+    patience, stall,
 };
 use super::tour::{Setback, Tour};
 use super::{Effect, GatewayId, Turn, earliest};
@@ -364,7 +365,11 @@ impl Datagrams {
         let patience = doubled(patience(self.round_trip()), self.tour.stalls());
         match self.visit.sends {
             0 => self.visit.begins,
-            1 => self.visit.sent_at + patience + self.work(call),
+            1 => self.visit.sent_at + patience + self.work(call).min(call.due),
+            // The gateway has just said that it is still at work.
+            sends if self.visit.call_arrived && self.visit.heard_at >= Some(self.visit.sent_at) => {
+                self.visit.sent_at + doubled(patience.max(EARLIEST_HEDGE), sends - 2)
+            }
             sends => self.visit.sent_at + doubled(patience, sends - 2),
         }
     }

@@ -67,6 +67,7 @@ pub struct Distances {
     far_commit: Duration,
     /// What another site adds to a round trip.
     pub other_site: Duration,
+    is_busy: bool,
 }
 
 impl Distances {
@@ -79,6 +80,7 @@ impl Distances {
             near_commit,
             far_commit: (COMMIT + SITE_DISTANCE).max(pace.farthest + ms(20)),
             other_site: SITE_DISTANCE + (near_commit - COMMIT),
+            is_busy: pace.is_busy,
         }
     }
 
@@ -87,6 +89,17 @@ impl Distances {
             Work::None => Duration::ZERO,
             Work::InALane => self.near_commit,
             Work::AtHome => self.far_commit,
+        }
+    }
+
+    /// How long a site that is still heard may take. A busy one gets the time for a wrong password, which a second site would
+    /// only double the work of.
+    pub fn most_for(self, work: Work) -> Duration {
+        match work {
+            Work::InALane | Work::AtHome if self.is_busy => {
+                self.time_for(work).max(self.near_commit * 4)
+            }
+            _ => self.time_for(work),
         }
     }
 }

@@ -11,8 +11,23 @@ const TYPING: Duration = ms(3000);
 
 /// A prepared phone 70 ms from a site whose commits take so long.
 fn phone(commit: Duration) -> World {
+    phone_told(pace(commit), commit)
+}
+
+fn pace(commit: Duration) -> Pace {
     let (nearest, farthest) = (commit, commit * 2);
-    phone_told(Pace { nearest, farthest }, commit)
+    Pace {
+        nearest,
+        farthest,
+        is_busy: false,
+    }
+}
+
+fn busy(commit: Duration) -> Pace {
+    Pace {
+        is_busy: true,
+        ..pace(commit)
+    }
 }
 
 fn phone_told(pace: Pace, commit: Duration) -> World {
@@ -47,16 +62,19 @@ fn a_right_password_goes_to_one_site_however_far_that_is_from_the_others() {
 }
 
 #[test]
-fn a_busy_box_gets_half_a_second_before_its_call_goes_to_a_second_site() {
-    let mut world = phone_told(Pace::SLOWEST, ms(440));
-    world.wait_for_key();
-    assert_eq!(world.seen.finishes_at.len(), 1);
+fn a_busy_box_gets_the_time_of_a_wrong_password_before_its_call_goes_to_a_second_site() {
+    for (commit, takes) in [(80, 440), (330, 1400)] {
+        let mut world = phone_told(busy(ms(commit)), ms(takes));
+        world.wait_for_key();
+        assert_eq!(world.seen.finishes_at.len(), 1);
+    }
 }
 
 #[test]
 fn a_site_that_dies_with_the_call_is_left_soon_after_its_answer_was_due() {
-    for (commit, hedge_by) in [(80, 230), (175, 320), (5000, 540)] {
-        let mut world = phone(ms(commit));
+    let calm = [(80, 230), (175, 320), (395, 540)].map(|(it, by)| (pace(ms(it)), by));
+    for (pace, hedge_by) in calm.into_iter().chain([(busy(ms(80)), 350)]) {
+        let mut world = phone_told(pace, pace.nearest);
         world.mood = Box::new(|gateway, now| match gateway.site {
             HOME if now > TYPING + ms(80) => Mood::Off,
             _ => Mood::Serving,
@@ -66,7 +84,7 @@ fn a_site_that_dies_with_the_call_is_left_soon_after_its_answer_was_due() {
         let mut packets = world.seen.packets.iter();
         let hedge = packets.find(|(at, to, _)| *at > TYPING && to.site != HOME);
         let after = hedge.unwrap().0 - TYPING;
-        assert!(after <= ms(hedge_by), "{commit} ms: {after:?}");
+        assert!(after <= ms(hedge_by), "{pace:?}: {after:?}");
     }
 }
 

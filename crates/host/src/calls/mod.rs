@@ -16,7 +16,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use hushvault_link::{Blame, Room, SILENCE_S, State};
-use hushvault_protocol::pace::Pace;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
 use tokio::task::JoinHandle;
@@ -120,9 +119,7 @@ impl Calls {
         opened: Result<Call, Ending>,
     ) -> Option<(Rank, Delivery, Call)> {
         let call = match opened {
-            Ok(call) if self.admission.load_percent() >= BUSY_PERCENT => {
-                call.with_pace(Pace::SLOWEST)
-            }
+            Ok(call) if self.admission.load_percent() >= BUSY_PERCENT => call.at_a_busy_box(),
             Ok(call) => call,
             Err(ending) => {
                 delivery.priority.blame = Blame::Sender;

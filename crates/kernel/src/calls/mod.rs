@@ -124,6 +124,12 @@ impl Call {
         self
     }
 
+    /// Its answer will tell the phone that the box is short of CPU.
+    pub fn at_a_busy_box(mut self) -> Self {
+        self.line.pace.is_busy = true;
+        self
+    }
+
     /// `entropy` must be fresh for every batch, even of the same bytes.
     pub fn unseal_all(
         keys: &Arc<Keys>,

@@ -282,11 +282,14 @@ impl<H: Host> Vault<H> {
     }
 
     pub fn pace(&self) -> Pace {
-        let times = self.logs.iter().map(|log| log.proposer.usual_commit_time());
-        let measured = times.filter(|time| !time.is_zero());
+        let last = self.logs.iter().map(|log| log.proposer.last_commit_time());
+        let nearest = last.filter(|it| !it.is_zero()).min().unwrap_or_default();
+        let usual = self.logs.iter().map(|log| log.proposer.usual_commit_time());
+        let farthest = usual.fold(nearest, Duration::max);
         Pace {
-            nearest: measured.clone().min().unwrap_or_default(),
-            farthest: measured.max().unwrap_or_default(),
+            nearest,
+            farthest,
+            is_busy: false,
         }
     }
 
