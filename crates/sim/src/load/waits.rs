@@ -1,7 +1,7 @@
 //! How far over the limit of its distances each site's crowd waits, from a box's door to its answer.
 //!
 //! ```sh
-//! cargo test -p hushvault-sim --lib table_of_waits -- --ignored --nocapture
+//! cargo test -p hushvault-sim --lib load::waits -- --ignored --nocapture
 //! ```
 
 use std::time::Duration;
@@ -52,21 +52,12 @@ fn excess(map: Map, boxes: usize, down: &[usize]) -> Vec<[Duration; 2]> {
 }
 
 #[test]
-#[ignore = "prints a table, and checks nothing"]
-fn table_of_waits() {
-    let maps = [
-        ("even", Map::even(5, Map::EVEN_MS)),
-        ("atlantic", Map::atlantic()),
-        ("world", Map::world()),
-    ];
-    let fleets: [(_, &[_]); 4] = [(15, &[]), (15, &[0]), (15, &[0, 2]), (45, &[])];
-    let cells =
-        Vec::from_iter((fleets.iter()).flat_map(|it| maps.iter().map(move |map| (it, map))));
-    let rows = cells.into_par_iter().map(|(&(boxes, down), (name, map))| {
-        let sites = excess(map.clone(), boxes, down);
-        let [p50, p99] = [0, 1].map(|at| Vec::from_iter(sites.iter().map(|it| it[at].as_millis())));
-        format!("| {boxes} | {down:?} | {name} | {p50:?} | {p99:?} |\n")
+#[ignore = "slow"]
+fn each_sites_p99_is_within_30_ms_of_its_limit_on_every_map_and_with_a_site_down() {
+    let cells = ["even", "atlantic", "world"].map(|map| [(map, &[][..]), (map, &[0])]);
+    cells.as_flattened().par_iter().for_each(|(map, down)| {
+        let sites = excess(map.parse().unwrap(), 15, down);
+        println!("{map}, without {down:?}: {sites:.0?}");
+        assert!(sites.iter().all(|[_, p99]| *p99 <= millis(30)));
     });
-    let rows: String = rows.collect();
-    println!("| boxes | sites down | map | median | p99 |\n{rows}");
 }
