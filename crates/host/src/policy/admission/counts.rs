@@ -32,8 +32,9 @@ struct Entry {
     count: u8,
 }
 
-/// That leaves 32 bits of a tag to tell the names of one bucket apart.
-const BUCKETS_OF_A_SHARD: usize = 64;
+/// The shards are then so few that their locks stay in the processor's cache. 29 bits of a tag are left to tell the
+/// names of one bucket apart.
+const BUCKETS_OF_A_SHARD: usize = 512;
 const TAG_SHIFT: u32 = 26;
 /// The seconds that fit into a cell. They wrap after three days, which no token outlives.
 const CLOCK: u32 = 1 << (TAG_SHIFT - 8);
@@ -100,6 +101,11 @@ fn find(cells: &mut [u64], now: Duration, name: Name) -> Option<(&mut u64, Entry
         let entry = Entry::read(*cell);
         (entry.tag == tag(name) && entry.life(now) > 0).then_some((cell, entry))
     })
+}
+
+/// Another name in the same bucket, which so costs no second miss of the cache.
+pub fn beside(name: Name) -> Name {
+    name ^ 1 << (Name::BITS - 1)
 }
 
 /// Never zero, which marks an empty cell.

@@ -7,7 +7,7 @@ use hushvault_link::{Blame, Freshness, Report};
 use hushvault_protocol::envelope::Envelope;
 
 use super::Rank;
-use super::counts::{Counts, Name};
+use super::counts::{Counts, Name, beside};
 use crate::kernel::calls::Caller;
 use crate::policy::tuning::{
     BUDGET_CALLS, COUNTED_CALLS, COUNTED_SENDERS, FLOODED_TOKENS, HOSTILE_CALLS, HOSTILE_COPIES,
@@ -135,7 +135,7 @@ impl Uses {
                 priority.rank = Rank::Deferred;
             }
         } else {
-            let finishes = self.name((caller.token, "finishes"));
+            let finishes = beside(token);
             let before = self.senders.add(now, finishes, is_charged.into());
             priority.charged.1[1] = is_charged.then_some(finishes);
             if before.unwrap_or(0).saturating_add(is_charged.into()) > HOSTILE_FINISHES {
