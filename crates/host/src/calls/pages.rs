@@ -1,6 +1,6 @@
 //! Reads the pages of segments that calls want. The kernel checks whatever comes back.
 //!
-//! Each read opens its file. A large fleet has 10,000 segments, and merges and repairs keep replacing them.
+//! No file stays open beyond a round. A large fleet has 10,000 segments, and merges and repairs keep replacing them.
 
 use std::fs::File;
 use std::io::IoSliceMut;
@@ -38,18 +38,23 @@ impl Pages {
         })
     }
 
-    /// Only if the page cache has it all. Otherwise it asks the disk, and does not wait.
-    pub fn read_cached(&self, extent: &Extent) -> Option<Vec<u8>> {
-        let (folder, name) = (self.opened.as_ref()?, &*extent.file);
-        let open = |flags| openat2(folder, name, flags, Mode::empty(), ResolveFlags::CACHED);
-        let file = without_readahead(open_plain_by(open, OFlags::RDONLY).ok()?);
-        let mut bytes = vec![0; extent.len];
-        let into = &mut [IoSliceMut::new(&mut bytes)];
-        let read = preadv2(&file, into, extent.offset, ReadWriteFlags::NOWAIT);
-        (read == Ok(extent.len)).then_some(bytes)
+    pub fn cached(&self) -> Cached<'_> {
+        Cached {
+            pages: self,
+            last: None,
+            bytes: Vec::new(),
+        }
     }
 
-    /// The same for the calls of a round that found nothing there. The disk is already at work on all of them, so one
+    fn open_cached(&self, name: &str) -> Option<File> {
+        let folder = self.opened.as_ref()?;
+        let open = |flags| openat2(folder, name, flags, Mode::empty(), ResolveFlags::CACHED);
+        open_plain_by(open, OFlags::RDONLY)
+            .ok()
+            .map(without_readahead)
+    }
+
+    /// For the calls of a round that found nothing cached. The disk is already at work on all of them, so one
     /// thread waits for all. What cannot be read is empty.
     ///
     /// A disk that hangs must not keep the calls. On the hint, their gateways take them to another box.
@@ -80,6 +85,31 @@ impl Pages {
     }
 }
 
+/// One round's reads from the page cache. Those that follow each other in one file share its opening.
+pub struct Cached<'a> {
+    pages: &'a Pages,
+    last: Option<(String, File)>,
+    bytes: Vec<u8>,
+}
+
+impl Cached<'_> {
+    /// Only if the page cache has it all. Otherwise it asks the disk, and does not wait.
+    pub fn read(&mut self, extent: &Extent) -> Option<&[u8]> {
+        let opened = match self.last.take().filter(|(name, _)| *name == extent.file) {
+            Some(same) => same,
+            None => (
+                extent.file.to_string(),
+                self.pages.open_cached(&extent.file)?,
+            ),
+        };
+        let (_, file) = self.last.insert(opened);
+        self.bytes.resize(extent.len, 0);
+        let into = &mut [IoSliceMut::new(&mut self.bytes)];
+        let read = preadv2(file, into, extent.offset, ReadWriteFlags::NOWAIT);
+        (read == Ok(extent.len)).then_some(&self.bytes)
+    }
+}
+
 /// No call wants the pages that follow its own.
 fn without_readahead(file: File) -> File {
     fadvise(&file, 0, None, Advice::Random).ok();
@@ -106,7 +136,7 @@ mod tests {
         let pages = Pages::new(folder.path().into(), DiskWatch::default());
         let read = pages.read(vec![extent(2, 2), extent(3, 2), extent(0, 1)]);
         assert_eq!(read.await, Ok(vec![vec![3, 4], vec![], vec![1]]));
-        assert_eq!(pages.read_cached(&extent(3, 2)), None);
+        assert_eq!(pages.cached().read(&extent(3, 2)), None);
     }
 
     #[tokio::test]
@@ -117,8 +147,12 @@ mod tests {
         for byte in [1, 2] {
             std::fs::write(&path, [byte]).unwrap();
             assert_eq!(pages.read(vec![extent(0, 1)]).await, Ok(vec![vec![byte]]));
-            let cached = pages.read_cached(&extent(0, 1));
-            assert!(cached.is_none_or(|bytes| bytes == [byte]));
+            let mut cached = pages.cached();
+            assert!(
+                cached
+                    .read(&extent(0, 1))
+                    .is_none_or(|bytes| bytes == [byte])
+            );
             std::fs::remove_file(&path).unwrap();
         }
         let open = std::fs::read_dir("/proc/self/fd").unwrap();

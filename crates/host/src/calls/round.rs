@@ -151,10 +151,12 @@ struct Disk {
 impl Disk {
     fn read(&self, readers: Vec<Reader>) -> Steps {
         let (mut steps, mut cold, mut wanted) = (Vec::new(), Vec::new(), Vec::new());
-        for (delivery, reading) in readers {
-            let extent = reading.wants();
-            if let Some(bytes) = self.calls.pages.read_cached(&extent) {
-                steps.push((delivery, reading.read(&bytes)));
+        let mut readers = Vec::from_iter(readers.into_iter().map(|it| (it.1.wants(), it)));
+        readers.sort_unstable_by(|a, b| a.0.file.cmp(&b.0.file));
+        let mut cached = self.calls.pages.cached();
+        for (extent, (delivery, reading)) in readers {
+            if let Some(bytes) = cached.read(&extent) {
+                steps.push((delivery, reading.read(bytes)));
             } else {
                 cold.push((delivery, reading));
                 wanted.push(extent);
