@@ -147,6 +147,7 @@ impl Link {
     async fn write(&self, mut writer: WriteHalf<'_>) -> Option<()> {
         let mut room = self.gateway.room.subscribe();
         room.mark_changed();
+        let mut frames = Vec::new();
         loop {
             tokio::select! {
                 Ok(()) = room.changed() => {
@@ -154,8 +155,10 @@ impl Link {
                 }
                 () = self.posted.notified() => {}
             }
-            let frames = std::mem::take(&mut *lock(&self.unsent));
+            std::mem::swap(&mut frames, &mut lock(&self.unsent));
             writer.write_all(&frames).await.ok()?;
+            frames.clear();
+            frames.shrink_to(MAX_UNSENT_BYTES);
             self.written.notify_one();
         }
     }

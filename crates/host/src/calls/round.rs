@@ -15,7 +15,7 @@ use super::admission::Waiting;
 use super::link::Delivery;
 use crate::handle::{Outcomes, VaultHandle};
 use crate::kernel::Outcome;
-use crate::kernel::calls::{Call, Reading, Requesting, Step};
+use crate::kernel::calls::{Call, Extent, Reading, Requesting, Step};
 use crate::policy::admission::Rank;
 use crate::tuning::OUTCOMES_IN_A_ROUND;
 
@@ -49,13 +49,13 @@ pub async fn work(calls: Arc<Calls>) {
             resume,
         },
     };
-    let mut outcomes = Vec::new();
+    let (mut outcomes, mut steps) = (Vec::new(), Vec::new());
     loop {
-        let (mut steps, mut batch) = (Vec::new(), None);
+        let mut batch = None;
         tokio::select! {
             biased;
             1.. = decided.recv_many(&mut outcomes, OUTCOMES_IN_A_ROUND) => {}
-            Some(read) = resumed.recv() => steps = read,
+            Some(read) = resumed.recv() => steps.extend(read),
             new = calls.admission.next_batch() => batch = Some(new),
         }
         steps.extend(std::iter::from_fn(|| resumed.try_recv().ok()).flatten());
@@ -67,7 +67,7 @@ pub async fn work(calls: Arc<Calls>) {
         if let Some(batch) = batch {
             steps.extend(worker.begin(batch));
         }
-        worker.advance(steps).await;
+        worker.advance(&mut steps).await;
         yield_now().await;
     }
 }
@@ -104,7 +104,11 @@ impl Worker {
         zip(deliveries, Call::start_all(admitted))
     }
 
-    fn take_back(&mut self, outcomes: impl Iterator<Item = (u64, Outcome)>, steps: &mut Steps) {
+    fn take_back(
+        &mut self,
+        outcomes: impl ExactSizeIterator<Item = (u64, Outcome)>,
+        steps: &mut Steps,
+    ) {
         let now = Instant::now();
         let take = |(number, outcome): (u64, Outcome)| {
             let (delivery, requesting, since) = self.requesting.remove(&number)?;
@@ -114,19 +118,21 @@ impl Worker {
             }
             Some((delivery, (requesting, outcome)))
         };
-        let (deliveries, answered): (Vec<_>, _) = outcomes.filter_map(take).unzip();
-        steps.extend(zip(deliveries, Requesting::answered_all(answered)));
+        let room = outcomes.len();
+        let mut taken = (Vec::with_capacity(room), Vec::with_capacity(room));
+        taken.extend(outcomes.filter_map(take));
+        steps.extend(zip(taken.0, Requesting::answered_all(taken.1)));
     }
 
     /// It waits only if the vault's thread is behind, and then calls should wait in the queue.
-    async fn advance(&mut self, mut steps: Steps) {
+    async fn advance(&mut self, steps: &mut Steps) {
         let (mut requests, now) = (Vec::with_capacity(steps.len()), Instant::now());
         while !steps.is_empty() {
-            let mut readers = Vec::new();
-            for (delivery, step) in steps {
+            let mut readers = Vec::with_capacity(steps.len());
+            for (delivery, step) in steps.drain(..) {
                 match step {
                     Step::End(ending) => delivery.end(ending),
-                    Step::Read(reading) => readers.push((delivery, reading)),
+                    Step::Read(reading) => readers.push((reading.wants(), (delivery, reading))),
                     Step::Request(request, requesting) => {
                         self.last_number += 1;
                         requests.push((self.last_number, request));
@@ -134,7 +140,7 @@ impl Worker {
                     }
                 }
             }
-            steps = self.disk.read(readers);
+            self.disk.read(readers, steps);
         }
         if !requests.is_empty() {
             self.vault.request(requests, self.outcomes.clone()).await;
@@ -149,9 +155,8 @@ struct Disk {
 }
 
 impl Disk {
-    fn read(&self, readers: Vec<Reader>) -> Steps {
-        let (mut steps, mut cold, mut wanted) = (Vec::new(), Vec::new(), Vec::new());
-        let mut readers = Vec::from_iter(readers.into_iter().map(|it| (it.1.wants(), it)));
+    fn read(&self, mut readers: Vec<(Extent, Reader)>, steps: &mut Steps) {
+        let (mut cold, mut wanted) = (Vec::new(), Vec::new());
         readers.sort_unstable_by(|a, b| a.0.file.cmp(&b.0.file));
         let mut cached = self.calls.pages.cached();
         for (extent, (delivery, reading)) in readers {
@@ -173,6 +178,5 @@ impl Disk {
                 }
             });
         }
-        steps
     }
 }
