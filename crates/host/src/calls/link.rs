@@ -99,6 +99,7 @@ impl Link {
     /// Gives the number of pings, and of frames with no envelope.
     fn take_frames(self: &Arc<Self>, unread: &mut &[u8]) -> Result<u32, link::BadFrame> {
         let room = *self.gateway.room.borrow();
+        (self.calls.admission.uses).prefetch_arrivals(leading_calls(unread));
         let mut idle = 0;
         while idle < IDLE_AT_ONCE
             && let Some(frame) = link::read(unread)?
@@ -179,6 +180,14 @@ impl Link {
         link::write(frame, &mut lock(&self.unsent));
         self.posted.notify_one();
     }
+}
+
+/// It ends at the first frame that is no call, since those are read only once they are paid for.
+fn leading_calls(mut unread: &[u8]) -> impl Iterator<Item = (Envelope<'_>, Report)> {
+    std::iter::from_fn(move || match link::read(&mut unread).ok()?? {
+        ToBox::Call { call, report, .. } => Some((Envelope::of(call)?, report)),
+        ToBox::Ping(_) => None,
+    })
 }
 
 impl Delivery {

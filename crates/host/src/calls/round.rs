@@ -95,6 +95,7 @@ impl Worker {
         }
         let bytes = Vec::from_iter(bytes.iter().map(Vec::as_slice));
         let opened = vault.member.unseal_all(vault.admission.clock.now(), &bytes);
+        (calls.admission.uses).prefetch_callers(opened.iter().flatten().map(|it| it.caller));
         admitted.extend(zip(sealed, opened).filter_map(|(it, call)| calls.admit(it, call)));
         let count = |(rank, delivery, call): (Rank, _, _)| {
             calls.metrics.admitted.of(rank.into()).inc();

@@ -3,6 +3,7 @@
 //!
 //! It is split into small shards. Each has its own lock and doubles by itself, so growing pauses nobody.
 
+use std::hint::black_box;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -49,6 +50,15 @@ impl Counts {
         }
     }
 
+    /// Brings these names' buckets into the processor's cache. A lock waits for every read before it, so all the locks
+    /// are taken first, and the misses then overlap. A shard that is in use is passed over.
+    pub fn prefetch(&self, names: impl Iterator<Item = Name>) {
+        let hold = |name| Some((self.mutex(name).try_lock().ok()?, tag(name)));
+        for (shard, tag) in &mut Vec::from_iter(names.filter_map(hold)) {
+            black_box(shard.bucket(*tag).first().copied());
+        }
+    }
+
     pub fn get(&self, now: Duration, name: Name) -> u8 {
         find(self.shard(name).bucket(tag(name)), now, name).map_or(0, |(_, entry)| entry.count)
     }
@@ -73,8 +83,11 @@ impl Counts {
     }
 
     fn shard(&self, name: Name) -> MutexGuard<'_, Shard> {
-        let shard = &self.shards[name as usize % self.shards.len()];
-        shard.lock().expect("a panic ends the process")
+        self.mutex(name).lock().expect("a panic ends the process")
+    }
+
+    fn mutex(&self, name: Name) -> &Mutex<Shard> {
+        &self.shards[name as usize % self.shards.len()]
     }
 }
 

@@ -84,6 +84,21 @@ impl Default for Uses {
 }
 
 impl Uses {
+    /// Makes [`Self::arrive`] quicker for these calls.
+    pub fn prefetch_arrivals<'a>(&self, calls: impl Iterator<Item = (Envelope<'a>, Report)>) {
+        let names =
+            calls.map(|(envelope, report)| (self.name(envelope.tag()), self.name(report.pass)));
+        let names = Vec::from_iter(names);
+        self.calls.prefetch(names.iter().map(|it| it.0));
+        self.senders.prefetch(names.iter().map(|it| it.1));
+    }
+
+    /// The same for [`Self::opened`].
+    pub fn prefetch_callers(&self, callers: impl Iterator<Item = Caller>) {
+        let names = callers.flat_map(|it| [it.token, it.account]);
+        self.senders.prefetch(names.map(|it| self.name(it)));
+    }
+
     /// Counts a call against its pass, before any decryption. What the gateway reports can only lower this delivery.
     pub fn arrive(&self, now: Duration, envelope: &Envelope, report: Report) -> Priority {
         let (call, pass) = (self.name(envelope.tag()), self.name(report.pass));
