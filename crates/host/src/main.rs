@@ -8,6 +8,10 @@ use std::process::ExitCode;
 use hushvault_box::Config;
 use hushvault_link::log::{Log, last_words};
 
+/// glibc's took an eighth of a busy box: see journal/every-microsecond-of-a-try.md.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const COMMIT: &str = hushvault_stamp::commit!();
 
 const USAGE: &str = "Usage: hushvault-box --config FILE [--log-json]
