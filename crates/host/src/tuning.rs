@@ -43,7 +43,7 @@ pub const MAX_REWRITTEN_BYTES: usize = 32 << 20;
 /// How many inputs may wait for the vault. Past that their senders wait.
 pub const VAULT_QUEUE: usize = 1024;
 /// Likewise for rounds of calls. This bounds the work that the vault's thread does between two looks at its peers.
-pub const ROUNDS_QUEUE: usize = 16;
+pub const ROUNDS_QUEUE: usize = 8;
 /// Connections that wait to be accepted. Linux cuts this to `net.core.somaxconn`.
 pub const LISTEN_BACKLOG: i32 = 65_535;
 /// How long to wait for a place or a file descriptor before looking again.
@@ -84,6 +84,9 @@ pub const LINKS_OF_A_GATEWAY: usize = 4;
 /// New calls that one thread takes together: about a millisecond's work in vectors, and three without. A longer
 /// queue is spread over threads.
 pub const CALLS_IN_A_BATCH: usize = 32;
+/// If that leaves more for every thread, each takes its share, up to this. A call then costs less, just when that
+/// matters. It must stay well within the wait at which a box calls itself full.
+pub const CALLS_IN_A_LONG_BATCH: usize = 128;
 /// A flood fills every batch, and a person waits for several. So many still fill the vectors.
 pub const CALLS_IN_A_FLOODS_BATCH: usize = 8;
 /// Calls that it takes back from the vault in the same round. Each is a tenth of that work.

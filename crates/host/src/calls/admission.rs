@@ -15,7 +15,9 @@ use crate::handle::VaultHandle;
 use crate::kernel::calls::Call;
 use crate::metrics::Metrics;
 use crate::policy::admission::{Rank, Shares, Uses};
-use crate::tuning::{CALLS_IN_A_BATCH, CALLS_IN_A_FLOODS_BATCH, LOAD_SPAN, QUEUE_GLANCE};
+use crate::tuning::{
+    CALLS_IN_A_BATCH, CALLS_IN_A_FLOODS_BATCH, CALLS_IN_A_LONG_BATCH, LOAD_SPAN, QUEUE_GLANCE,
+};
 use crate::{lock, process};
 
 pub struct Waiting {
@@ -67,14 +69,14 @@ impl Admission {
         }
     }
 
-    pub async fn next_batch(&self) -> Vec<(Rank, Waiting)> {
+    pub async fn next_batch(&self, workers: usize) -> Vec<(Rank, Waiting)> {
         loop {
             let (batch, most) = {
                 let (mut queue, now) = (lock(&self.queue), self.now());
                 self.refuse_overdue(&mut queue);
                 let most = match queue.is_flooded(now) {
                     true => CALLS_IN_A_FLOODS_BATCH,
-                    false => CALLS_IN_A_BATCH,
+                    false => (queue.len() / workers).clamp(CALLS_IN_A_BATCH, CALLS_IN_A_LONG_BATCH),
                 };
                 let batch = Vec::from_iter(std::iter::from_fn(|| queue.pop(now)).take(most));
                 self.tell_room(&queue);

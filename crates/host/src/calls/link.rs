@@ -272,9 +272,21 @@ mod tests {
                 admission.enter(Delivery::new(&link, 0, &[], priority), None);
             }
             for size in sizes {
-                assert_eq!(admission.next_batch().await.len(), *size);
+                assert_eq!(admission.next_batch(2).await.len(), *size);
             }
             tokio::time::advance(Duration::from_secs(1)).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_is_long_only_if_every_worker_can_have_one() {
+        for (workers, sizes) in [(1, [128, 72]), (2, [100, 50]), (8, [32, 32])] {
+            let link = link();
+            let (admission, priority) = (&link.calls.admission, Priority::of(Rank::Opening));
+            (0..200).for_each(|_| admission.enter(Delivery::new(&link, 0, &[], priority), None));
+            for size in sizes {
+                assert_eq!(admission.next_batch(workers).await.len(), size);
+            }
         }
     }
 

@@ -87,7 +87,7 @@ impl Calls {
         runtime.spawn(async move { queue.admission.watch_queue(&queue.vault).await });
         runtime.spawn(async move { load.admission.watch_load(workers).await });
         for _ in 0..workers {
-            runtime.spawn(round::work(calls.clone()));
+            runtime.spawn(round::work(calls.clone(), workers));
         }
         let accepting = runtime.spawn(ConnectionLimit::run(
             listener,

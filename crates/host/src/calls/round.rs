@@ -34,7 +34,7 @@ struct Worker {
     disk: Disk,
 }
 
-pub async fn work(calls: Arc<Calls>) {
+pub async fn work(calls: Arc<Calls>, workers: usize) {
     let vault = calls.vault.wait().await.clone();
     let ((outcomes, mut decided), (resume, mut resumed)) =
         (unbounded_channel(), unbounded_channel());
@@ -56,12 +56,12 @@ pub async fn work(calls: Arc<Calls>) {
             biased;
             1.. = decided.recv_many(&mut outcomes, OUTCOMES_IN_A_ROUND) => {}
             Some(read) = resumed.recv() => steps.extend(read),
-            new = calls.admission.next_batch() => batch = Some(new),
+            new = calls.admission.next_batch(workers) => batch = Some(new),
         }
         steps.extend(std::iter::from_fn(|| resumed.try_recv().ok()).flatten());
         // The calls that have begun come first, so that all the waiting is done in the queue, by rank.
         if batch.is_none() && outcomes.len() < OUTCOMES_IN_A_ROUND {
-            batch = calls.admission.next_batch().now_or_never();
+            batch = calls.admission.next_batch(workers).now_or_never();
         }
         worker.take_back(outcomes.drain(..), &mut steps);
         if let Some(batch) = batch {

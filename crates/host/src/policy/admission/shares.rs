@@ -99,6 +99,10 @@ impl<T> Shares<T> {
         self.hostile_until > now + LONGEST_WAIT / 4
     }
 
+    pub fn len(&self) -> usize {
+        self.waiting
+    }
+
     pub fn is_empty(&self) -> bool {
         self.waiting == 0
     }
