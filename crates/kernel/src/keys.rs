@@ -5,12 +5,13 @@ use std::sync::{Arc, PoisonError, RwLock};
 
 use aes::Aes256Enc;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
-use aes_gcm_siv::{AeadInOut, Aes256GcmSiv};
+use aes_gcm_siv::AeadInOut;
 use ed25519_dalek::SigningKey;
 use hushvault_protocol::envelope::{AnswerKey, FleetKey, TicketKey, Unsealer};
 use hushvault_protocol::exchange::Share;
 use hushvault_protocol::moving::Predecessor;
 use hushvault_protocol::reset::ResetId;
+use hushvault_protocol::symmetric::Aes256GcmSiv;
 use hushvault_protocol::wire::NewRecord;
 use hushvault_protocol::{AccountId, EnrollmentId, FleetId, public_bytes, secret_bytes};
 use serde::{Deserialize, Serialize};

@@ -1,12 +1,15 @@
 //! HKDF-SHA-256, HMAC-SHA-256 and AES-256-GCM-SIV, as the rest of the protocol uses them.
 
-use aes_gcm_siv::{AeadInOut, Aes256GcmSiv, KeyInit, Nonce};
+use aes_gcm_siv::{AeadInOut, AesGcmSiv, KeyInit, Nonce};
 use hkdf::Hkdf;
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
 use zeroize::Zeroizing;
 
 pub const TAG: usize = 16;
+
+/// The library's own alias also expands the keys for decrypting blocks, which this mode never does.
+pub type Aes256GcmSiv = AesGcmSiv<aes::Aes256Enc>;
 
 /// The HMAC of the parts, joined.
 pub fn mac(key: &[u8], parts: &[&[u8]]) -> [u8; 32] {
