@@ -10,7 +10,7 @@ use hushvault_link::log::{Log, last_words};
 
 /// glibc's took an eighth of a busy box: see journal/every-microsecond-of-a-try.md.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const COMMIT: &str = hushvault_stamp::commit!();
 
