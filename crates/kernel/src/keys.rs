@@ -7,7 +7,7 @@ use aes::Aes256Enc;
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use aes_gcm_siv::AeadInOut;
 use ed25519_dalek::SigningKey;
-use hushvault_protocol::envelope::{AnswerKey, FleetKey, TicketKey, Unsealer};
+use hushvault_protocol::envelope::{FleetKey, TicketKey, Unsealer};
 use hushvault_protocol::exchange::Share;
 use hushvault_protocol::moving::Predecessor;
 use hushvault_protocol::reset::ResetId;
@@ -286,17 +286,15 @@ impl Keys {
     /// A cloned machine repeats its entropy, and a broken one lets it be guessed. Even then, nobody without the
     /// fleet's secrets can tell what this gives, and it is the same only for the same call.
     /// A batch shares its entropy, so a call's place tells it from its copies.
-    ///
-    /// Its key and its tag name the call. Only its sender could make another with both, and would get what a replay gets.
     pub(crate) fn harden(
         &self,
         entropy: &[u8; 32],
         place: usize,
-        (key, tag): (&AnswerKey, &[u8]),
+        call: &[u8],
     ) -> Zeroizing<[u8; 32]> {
         let mut hasher = blake3::Hasher::new_keyed(&self.entropy);
         hasher.update(entropy).update(&place.to_le_bytes());
-        Zeroizing::new(hasher.update(key.expose()).update(tag).finalize().into())
+        Zeroizing::new(hasher.update(call).finalize().into())
     }
 
     /// A ticket has no room for its own key. Its contents include fresh randomness.

@@ -84,11 +84,6 @@ impl AnswerKey {
         Self(key)
     }
 
-    /// Only the call's sender and the fleet know it.
-    pub fn expose(&self) -> &[u8; 32] {
-        &self.0
-    }
-
     pub fn seal(&self, answer: &Answer, salt: Salt) -> SealedAnswer {
         SealedAnswer(seal_padded(&*self.0, salt, b"hushvault v2 answer", answer))
     }

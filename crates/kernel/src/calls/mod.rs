@@ -26,6 +26,7 @@ use hushvault_protocol::pace::{Pace, QuickSites};
 use hushvault_protocol::token::{Bearer, Denial, Issuers};
 use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose, Reply};
 use serde::Serialize;
+use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
 pub use self::answering::Requesting;
@@ -138,13 +139,12 @@ impl Call {
     ) -> Vec<Result<Self, Ending>> {
         let mut opens = unseal_opens(keys, circumstances, calls).into_iter();
         let unseal = |(place, bytes): (usize, &&[u8])| {
-            let envelope = Envelope::of(bytes).ok_or(Hint::Unreadable)?;
-            let unsealed = match envelope {
+            let unsealed = match Envelope::of(bytes).ok_or(Hint::Unreadable)? {
                 Envelope::Open(_) => opens.next().expect("each open has a result"),
                 Envelope::Finish(envelope) => unseal_finish(keys, circumstances, envelope),
             };
             let Unsealed { message, answers } = unsealed.ok_or(Hint::Unreadable)?;
-            let entropy = keys.harden(&entropy, place, (&answers, envelope.tag()));
+            let digest: [u8; 32] = Sha256::digest(bytes).into();
             let line = Line {
                 keys: keys.clone(),
                 shelf: circumstances.shelf.clone(),
@@ -154,7 +154,7 @@ impl Call {
                 grant: None,
                 goes_first: false,
                 has_waited: false,
-                entropy,
+                entropy: keys.harden(&entropy, place, &digest),
                 pace: Pace::default(),
                 quick_sites: QuickSites::default(),
             };
