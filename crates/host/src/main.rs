@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use hushvault_box::Config;
 use hushvault_link::log::{Log, last_words};
 
-/// glibc's took an eighth of a busy box: see journal/every-microsecond-of-a-try.md.
+#[cfg(feature = "jemalloc")]
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
