@@ -301,10 +301,6 @@ pub(crate) const HURRIED_ACCOUNTS_PER_S: u64 = 10_000;
 pub(crate) const HURRIED_STEPS_PER_TICK: u64 = 2;
 /// One rewrites the segments, and the next lets the spare blocks go. After these the usual pace returns.
 pub(crate) const HURRIED_SWEEPS: u64 = 4;
-/// At a switch, a lane with up to so many rows and charges writes them again.
-pub(crate) const MAX_RESTATED_ROWS: usize = 20_000;
-/// A busier one ages its charges so many times faster until those of the old epoch are gone. That leaves a minute for a refund.
-pub(crate) const HURRIED_AGEING: u32 = 10;
 
 const _: () = {
     let usual = Tuning::USUAL;

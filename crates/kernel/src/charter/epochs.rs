@@ -69,11 +69,6 @@ impl Epochs {
     pub(super) fn want_another(&mut self) {
         self.wanted = self.next();
     }
-
-    /// Whether a majority has only files of an epoch that began after the last order and the last retirement.
-    pub fn is_swept(&self) -> bool {
-        self.dropped >= self.wanted.max(self.begun.number())
-    }
 }
 
 impl InForce {

@@ -15,7 +15,6 @@ use super::{Ledger, Standing};
 use crate::base::encode;
 use crate::base::hardware::Position;
 use crate::base::keyring::Epoch;
-use crate::base::tuning::MAX_RESTATED_ROWS;
 use crate::segments::{Heads, Name, Partition, Plain, Record, Row, Segment};
 use crate::store::{Cut, Schedule};
 
@@ -80,10 +79,13 @@ impl Ledger {
             (self.progress.blocks, self.progress.digest) = (0, 0);
         }
         self.feed.begin_entry(self.tip.through, at);
-        if self.has_just_switched() {
-            self.restate_for_the_new_epoch();
-        }
         self.tip.advance(at);
+        // The window after a switch repeats what the blocks before it are needed for, so that they can go.
+        let window_began = at.index.saturating_sub(self.sizes.window);
+        if let Some(switch) = self.switches_since(window_began).max() {
+            self.open.restates.charter |= switch + 1 == at.index;
+            self.restate_some_charges();
+        }
     }
 
     /// The command has a number, so that it counts once however many boxes propose it.
@@ -160,15 +162,6 @@ impl Ledger {
     /// Between two entries.
     pub(crate) fn switch_to(&mut self, epoch: Epoch) {
         self.epoch = self.epoch.max(epoch);
-    }
-
-    /// In the entry after a switch, so that the blocks before it can go.
-    fn restate_for_the_new_epoch(&mut self) {
-        self.open.restates.charter = true;
-        if self.lanes.size() <= MAX_RESTATED_ROWS {
-            self.open.lanes.extend(self.lanes.restate());
-            self.open.restates.lanes = Some(0);
-        }
     }
 
     fn write_open_block(&mut self) {
@@ -344,15 +337,6 @@ impl Ledger {
     pub(crate) fn lane_chain_is_long(&self) -> bool {
         let lap_ago = self.chain.names().nth_back(1 << self.sizes.most_bits);
         lap_ago.is_some_and(|it| self.lanes_need_chain_after() < it.after.index)
-    }
-
-    /// Whether the lane was too large to restate at the switch, and still needs a block from before it.
-    pub(crate) fn lane_holds_up_a_rotation(&self) -> bool {
-        let restated = self.chain.restated_after(|it| it.lanes.is_some());
-        let needed = restated.max(self.lanes_need_chain_after());
-        let oldest = self.chain.names().find(|it| it.cut.index > needed);
-        let is_restating = self.has_just_switched() || self.open.restates.lanes.is_some();
-        !is_restating && oldest.is_some_and(|it| it.epoch < self.epoch)
     }
 
     /// Whether the segment is of this ledger's history. For one of an era that the tip has forgotten, a segment

@@ -15,7 +15,17 @@ use crate::keys::{AccountHash, TryId};
 
 /// The even generation and the odd one, each with its number.
 #[derive(Default)]
-pub(super) struct Charges([(u64, HashTable<u64>); 2]);
+pub(super) struct Charges([(u64, Shards); 2]);
+
+/// A generation's keys. No one entry has to move them all as they grow, or to write them all again.
+type Shards = Vec<HashTable<u64>>;
+
+const SHARDS: usize = 1024;
+
+/// A table goes by a key's lowest and highest bits.
+fn shard_of(key: u64) -> usize {
+    (key >> 32) as usize % SHARDS
+}
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Generations {
@@ -47,29 +57,31 @@ impl LaneChange {
     }
 }
 
-impl Charges {
-    pub fn size(&self) -> usize {
-        self.0.iter().map(|(_, keys)| keys.len()).sum()
-    }
+/// In order, since blocks of one name must have the same bytes on every box.
+fn restated(generation: u64, shard: &HashTable<u64>) -> impl Iterator<Item = LaneChange> + use<> {
+    let mut keys = Vec::from_iter(shard.iter().copied());
+    keys.sort_unstable();
+    keys.into_iter().map(move |key| LaneChange::Charge {
+        generation,
+        key,
+        stands: true,
+    })
+}
 
+impl Charges {
     pub fn restate(&self) -> impl Iterator<Item = LaneChange> {
-        self.0.iter().flat_map(|(generation, keys)| {
-            let mut keys = Vec::from_iter(keys);
-            keys.sort_unstable();
-            keys.into_iter().map(|key| LaneChange::Charge {
-                generation: *generation,
-                key: *key,
-                stands: true,
-            })
-        })
+        (self.0.iter())
+            .flat_map(|(number, shards)| shards.iter().flat_map(|it| restated(*number, it)))
     }
 
     pub fn set(&mut self, generation: u64, key: u64, stands: bool) {
-        let (number, keys) = &mut self.0[generation as usize % 2];
+        let (number, shards) = &mut self.0[generation as usize % 2];
         if *number < generation {
             *number = generation;
-            keys.clear();
+            shards.iter_mut().for_each(HashTable::clear);
         }
+        shards.resize_with(SHARDS, HashTable::new);
+        let keys = &mut shards[shard_of(key)];
         match keys.find_entry(key, |it| *it == key) {
             _ if *number != generation => {}
             Ok(entry) if !stands => drop(entry.remove()),
@@ -80,11 +92,32 @@ impl Charges {
 }
 
 impl Ledger {
+    /// An older one may linger in memory, on some boxes.
+    fn kept_generations(&self) -> impl Iterator<Item = &(u64, Shards)> {
+        let both = self.lanes.charges.0.iter();
+        both.filter(|(number, shards)| {
+            number + 1 >= self.standing.charges.number && !shards.is_empty()
+        })
+    }
+
     fn generation_of(&self, key: u64) -> Option<u64> {
-        let has_it = |(number, keys): &&(u64, HashTable<u64>)| {
-            number + 1 >= self.standing.charges.number && keys.find(key, |it| *it == key).is_some()
-        };
-        self.lanes.charges.0.iter().find(has_it).map(|it| it.0)
+        let mut kept = self.kept_generations();
+        let found =
+            kept.find(|(_, shards)| shards[shard_of(key)].find(key, |it| *it == key).is_some());
+        found.map(|it| it.0)
+    }
+
+    /// Any window of entries in a row that do this have every charge, so that no earlier block is needed for one.
+    pub(super) fn restate_some_charges(&mut self) {
+        let window = self.sizes.window;
+        let first = (self.through() % window) as usize;
+        let changes = self.kept_generations().flat_map(|(number, shards)| {
+            let due = shards.iter().skip(first).step_by(window as usize);
+            due.flat_map(|it| restated(*number, it))
+        });
+        for change in Vec::from_iter(changes) {
+            self.lanes.change(change);
+        }
     }
 
     /// Whether this lane has charged the try to its allowance of late, and not refunded it since.
@@ -140,9 +173,12 @@ impl Ledger {
         }
     }
 
-    /// The entry before the first charge that is still kept, if there is any.
+    /// The changes after this entry have every charge that is still kept, if there is any.
     pub(crate) fn charges_after(&self) -> Option<u64> {
         let mut oldest_first = self.standing.charges.taken.iter();
-        oldest_first.find_map(|(taken, after)| (*taken > 0).then_some(*after))
+        let made = oldest_first.find_map(|(taken, after)| (*taken > 0).then_some(*after))?;
+        let restated =
+            (self.switches_since(made)).find(|at| at + self.sizes.window <= self.through());
+        Some(restated.unwrap_or(made))
     }
 }

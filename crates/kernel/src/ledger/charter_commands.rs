@@ -26,18 +26,16 @@ impl Ledger {
         &self.in_force
     }
 
-    /// Whether the last entry has switched to a new epoch.
-    pub(super) fn has_just_switched(&self) -> bool {
+    /// The entries that have switched to a new epoch, from the latest back to this index.
+    pub(super) fn switches_since(&self, index: u64) -> impl Iterator<Item = u64> {
         let newest_first = self.charter_commands.iter().rev();
-        let mut last = newest_first.take_while(|(at, _)| *at == self.through());
-        last.any(|(_, it)| {
-            matches!(
-                it,
-                CharterCommand::Rotation {
-                    step: Rotation::Switched(_),
-                    ..
-                }
-            )
+        let since = newest_first.take_while(move |(at, _)| *at >= index);
+        since.filter_map(|(at, command)| match command {
+            CharterCommand::Rotation {
+                step: Rotation::Switched(_),
+                ..
+            } => Some(*at),
+            _ => None,
         })
     }
 

@@ -93,11 +93,6 @@ impl Lanes {
         self.rows.find(account.spread(), |it| it.account == account)
     }
 
-    /// Its rows and charges.
-    pub fn size(&self) -> usize {
-        self.rows.len() + self.charges.size()
-    }
-
     /// In an order that differs from box to box.
     pub fn rows(&self) -> impl Iterator<Item = &LaneHead> {
         self.rows.iter()

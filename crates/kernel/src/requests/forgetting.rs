@@ -13,8 +13,7 @@ use super::lanes::{report_fence, settle, views};
 use super::tallying::{shut, tally};
 use crate::base::LOGS;
 use crate::base::tuning::{
-    HURRIED_AGEING, LOOK_TICKS, MAX_KEPT_ROWS, MAX_LOOKED_AT, MAX_LOOKUPS, MIN_LOOKED_AT,
-    ORPHAN_TICKS, RETRY_TICKS,
+    LOOK_TICKS, MAX_KEPT_ROWS, MAX_LOOKED_AT, MAX_LOOKUPS, MIN_LOOKED_AT, ORPHAN_TICKS, RETRY_TICKS,
 };
 use crate::context::Context;
 use crate::keys::AccountHash;
@@ -191,11 +190,7 @@ impl Lane {
         );
         (self.generation).take_if(|(seen, _)| *seen != number || after.is_none());
         let (_, since) = *self.generation.get_or_insert((number, cx.now));
-        let refund_time = match log.ledger.lane_holds_up_a_rotation() {
-            true => cx.tuning.refund_time / HURRIED_AGEING,
-            false => cx.tuning.refund_time,
-        };
-        let is_due = cx.now - since >= refund_time || log.ledger.lane_chain_is_long();
+        let is_due = cx.now - since >= cx.tuning.refund_time || log.ledger.lane_chain_is_long();
         if has_turn && is_due && after.is_some() {
             (log.proposer).commit(cx, None, Command::EndGeneration(number));
         }

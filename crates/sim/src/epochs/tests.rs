@@ -77,7 +77,8 @@ impl World {
         self.demand("some old key is not gone", |world| {
             let epochs = world.epochs();
             let mut held = world.statuses().into_iter().map(|it| it.epochs.held);
-            world.all_ready() && epochs.is_swept() && held.all(|it| it == [epochs.gone])
+            let is_swept = epochs.dropped >= epochs.wanted.max(epochs.begun.number());
+            world.all_ready() && is_swept && held.all(|it| it == [epochs.gone])
         })
     }
 }

@@ -99,18 +99,24 @@ pub async fn erased_below(boxes: &[LocalBox], epoch: u32) {
     }
 }
 
+/// The epoch, if it began after the last order and the last retirement, and a majority has only its files.
+async fn swept_into(rig: &Rig) -> Option<u32> {
+    let epochs = rig.folder().in_force().await.unwrap().epochs;
+    (epochs.dropped >= epochs.wanted.max(epochs.begun.number())).then_some(epochs.dropped)
+}
+
 /// Returns the new epoch. A leader that is slow to get a key may skip a number.
 pub async fn swept(rig: &Rig) -> u32 {
-    let epochs = async || rig.folder().in_force().await.unwrap().epochs;
-    eventually("a majority has swept", async || epochs().await.is_swept()).await;
-    epochs().await.dropped
+    eventually("a majority has swept", async || {
+        swept_into(rig).await.is_some()
+    })
+    .await;
+    rig.folder().in_force().await.unwrap().epochs.dropped
 }
 
 pub async fn rotate(rig: &Rig) -> u32 {
     assert_says(&say(rig, "rotate --dir ."), "a majority of the boxes");
-    let epochs = rig.folder().in_force().await.unwrap().epochs;
-    assert!(epochs.is_swept());
-    epochs.dropped
+    swept_into(rig).await.expect("a majority has swept")
 }
 
 #[tokio::test]

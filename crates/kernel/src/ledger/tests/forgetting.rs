@@ -1,7 +1,10 @@
 //! What a lane does once it has forgotten. `requests/tests/orphans.rs` has what earns that.
 
 use super::*;
+use crate::base::keyring::Epoch;
 use crate::base::tuning::{CHARGES_PER_GENERATION, MAX_LANE_ROWS};
+use crate::charter::amendment::CharterCommand;
+use crate::charter::epochs::Rotation;
 use crate::ledger::Committed;
 use crate::ledger::command::Forget;
 use crate::ledger::lanes::{LaneChange, Lanes};
@@ -157,6 +160,40 @@ fn the_changes_since_the_entry_that_a_lane_names_or_a_restatement_give_that_lane
             .for_each(|it| replayed.learn(it));
         assert_eq!(sorted(&replayed), sorted(&lane.lanes));
     }
+}
+
+/// See `journal/bugs/rotation-waits-for-old-typos.md`.
+#[test]
+fn the_window_after_a_switch_has_every_charge_though_another_switch_and_refunds_come_meanwhile() {
+    let (mut ledgers, mut changes) = (Ledgers::new(), Vec::new());
+    ledgers.judge(LANE, 1);
+    ledgers.forget(LANE);
+    let charge = |number, stands| LaneChange::first_charge(account(number), id(2), stands);
+    (0..50_000).for_each(|it| ledgers.logs[LANE].lanes.learn(&charge(it, true)));
+    let (lane, keys) = (&mut ledgers.logs[LANE], &ledgers.keys);
+    let (switch, window) = (lane.through() + 1, lane.sizes.window);
+    for entry in 0..=window {
+        assert!(lane.lanes_need_chain_after() < switch);
+        lane.begin_next_entry();
+        if [0, window / 3].contains(&entry) {
+            let step = Rotation::Switched(Epoch((entry + 1) << 32));
+            let after = lane.in_force().decisions;
+            let switch = Command::Enact(CharterCommand::Rotation { after, step }.into());
+            lane.rule_on(Committed::assumed(switch), &mut std::iter::empty(), keys);
+        }
+        lane.lanes.change(charge(entry, false));
+        let own = Vec::from_iter(lane.lanes.take_changes());
+        assert!(
+            own.len() as u64 <= 2 * 50_000 / window,
+            "no entry has much to do"
+        );
+        changes.extend(own.into_iter().filter(|_| entry > 0));
+    }
+    assert_eq!(lane.lanes_need_chain_after(), switch);
+    let mut replayed = Lanes::default();
+    changes.iter().for_each(|it| replayed.learn(it));
+    assert!(replayed.restate() == lane.lanes.restate());
+    assert!(lane.is_charged(ledgers.account, id(1)));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::base::keyring::Epoch;
-use crate::base::tuning::{LOOK_TICKS, MAX_RESTATED_ROWS, ORPHAN_TICKS};
+use crate::base::tuning::{LOOK_TICKS, ORPHAN_TICKS};
 use crate::charter::amendment::CharterCommand;
 use crate::charter::epochs::Rotation;
 use crate::ledger::command::Deletion;
@@ -133,8 +133,8 @@ fn a_quiet_lane_drops_its_charges_in_the_end() {
 
 /// See `journal/bugs/rotation-waits-for-old-typos.md`.
 #[test]
-fn after_a_switch_a_lane_drops_its_charges_early_only_if_they_are_too_many_to_write_again() {
-    for others in [0, MAX_RESTATED_ROWS as u64] {
+fn a_switch_leaves_a_typo_its_time_for_a_refund_however_many_there_are() {
+    for others in [0, 50_000] {
         let mut bench = Bench::enrolled();
         bench.cx.tuning.refund_time = bench.cx.ticks(3000);
         bench.serve(trying(1));
@@ -160,8 +160,7 @@ fn after_a_switch_a_lane_drops_its_charges_early_only_if_they_are_too_many_to_wr
         bench.logs[HOME].ledger.switch_to(epoch);
         bench.tidy_up();
         let ledger = &bench.logs[HOME].ledger;
-        assert_eq!(ledger.is_charged(account(), TryId([1; _])), others == 0);
-        assert!(!ledger.lane_holds_up_a_rotation());
+        assert!(ledger.is_charged(account(), TryId([1; _])));
     }
 }
 
