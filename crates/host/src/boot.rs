@@ -27,6 +27,7 @@ use crate::peers::{self, Addresses, Peers};
 use crate::policy::Policy;
 use crate::sockets::Port;
 use crate::stalls::{DiskWatch, PatientDisk};
+use crate::stores::PacedDisk;
 use crate::tpm;
 use crate::tuning::{
     ADMIN_CONNECTIONS, HANDSHAKES, MAX_LINKS, MIN_LINKS, OWN_FILES, PORT_PATIENCE, STOP_PATIENCE,
@@ -174,7 +175,7 @@ impl Booting {
         let addresses = follow_config(config_file, &config, calls.gateways())?;
         let calls = calls.start(gateway_port, config.workers(), max_links)?;
 
-        let view = || PatientDisk::new(disk.view(), watch.clone());
+        let view = || PacedDisk::new(PatientDisk::new(disk.view(), watch.clone()));
         let started = member.start(
             view,
             marker.needs_conversion(),

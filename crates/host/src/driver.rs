@@ -14,11 +14,12 @@ use crate::alarm::Alarm;
 use crate::disk::FileDisk;
 use crate::disk_format::Marker;
 use crate::handle::{Input, Outcomes, Requested, VaultHandle};
-use crate::kernel::{Event, JournalJob, RequestId, Seat, Stall, StoreWorker};
+use crate::kernel::{Event, JournalJob, RequestId, Seat, Stall};
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
-use crate::policy::{self, Effect, Engine, Job, Notice, Policy};
+use crate::policy::{self, Effect, Engine, Notice, Policy};
 use crate::stalls::{DiskWatch, PatientDisk};
+use crate::stores::{PacedDisk, Stores};
 use crate::tuning::{ROUNDS_QUEUE, VAULT_QUEUE};
 
 pub struct Driver {
@@ -27,8 +28,7 @@ pub struct Driver {
     inputs: mpsc::Receiver<Input>,
     requests: mpsc::Receiver<Requested>,
     journal: mpsc::UnboundedSender<JournalJob>,
-    /// By log, so that merges and rebuilds use five cores, and one log's sync holds up no other.
-    stores: Vec<mpsc::UnboundedSender<Job>>,
+    stores: Stores,
     watch: DiskWatch,
     /// What the vault was last told.
     stall: Option<Stall>,
@@ -42,7 +42,7 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(
-        mut started: Started<PatientDisk<FileDisk>, Policy>,
+        mut started: Started<PacedDisk<PatientDisk<FileDisk>>, Policy>,
         watch: DiskWatch,
         member: Arc<Member>,
         metrics: Arc<Metrics>,
@@ -65,19 +65,7 @@ impl Driver {
             seconds.observe(began.elapsed().as_secs_f64());
             policy::Event::Vault(Event::Journal(done))
         })?;
-        let start = |mut store: StoreWorker<_>| {
-            let mut priority = Some(crate::process::lower_thread_priority);
-            handle.worker("store", move |job: Job| {
-                // A merge takes a core for up to half a second. Replication must not wait for that.
-                priority.take().inspect(|lower| lower());
-                job.run(&mut store)
-            })
-        };
-        let stores = started
-            .stores
-            .into_iter()
-            .map(start)
-            .collect::<io::Result<_>>()?;
+        let stores = Stores::start(started.stores, &handle)?;
         let (links, waiting) = Default::default();
         Ok((
             Self {
@@ -211,7 +199,7 @@ impl Driver {
                 }
             }
             Effect::Journal(job) => drop(self.journal.send(job)),
-            Effect::Store(job) => drop(self.stores[job.log()].send(job)),
+            Effect::Store(job) => self.stores.queue(job),
             Effect::Notice(notice) => self.report(&notice),
         }
     }

@@ -34,6 +34,7 @@ mod process;
 mod release;
 mod sockets;
 mod stalls;
+mod stores;
 mod tpm;
 mod tuning;
 

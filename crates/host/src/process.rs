@@ -16,6 +16,11 @@ pub fn cpu_time() -> Duration {
     time.try_into().unwrap_or_default()
 }
 
+pub fn thread_cpu_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.try_into().unwrap_or_default()
+}
+
 /// What a process has used, by the operating system's count.
 pub struct ProcessUsage {
     pub cpu: Duration,

@@ -40,6 +40,14 @@ pub const DISK_PATIENCE: Duration = Duration::from_secs(3);
 pub const ROOM_GLANCE: Duration = Duration::from_millis(100);
 /// So much of one file's unsynced writes is kept, to be written again if the sync finds no room.
 pub const MAX_REWRITTEN_BYTES: usize = 32 << 20;
+/// At full leisure, merges, the scrub and removals together take one part in so many of a core.
+pub const STORE_STRETCH: f32 = 16.0;
+/// A job's rests shrink to nothing over this time, since its log's next flush waits behind it.
+pub const STORE_LEISURE: Duration = Duration::from_secs(6);
+/// An urgent job waits for one rest at most.
+pub const LONGEST_STORE_REST: Duration = Duration::from_millis(50);
+/// A merge that has the time syncs after so much. The journal's sync waits for whatever the disk has been given.
+pub const STORE_SYNC_BYTES: usize = 1 << 20;
 /// How many inputs may wait for the vault. Past that their senders wait.
 pub const VAULT_QUEUE: usize = 1024;
 /// Likewise for rounds of calls. This bounds the work that the vault's thread does between two looks at its peers.

@@ -274,6 +274,10 @@ pub(crate) const RENEWAL_TIME: Duration = Duration::from_secs(300);
 /// Beyond what it needs, a log keeps so many laps of its chain for peers that have been away, or else so many blocks.
 pub(crate) const SPARE_CHAIN_LAPS: usize = 3;
 pub(crate) const SPARE_CHAIN_CUTS: usize = 16;
+/// Merges speed up as they fall behind, and run flat out once they are so many windows late. That is 25 s under load.
+pub(crate) const LEISURE_WINDOWS: u64 = 2;
+/// Or once one part in so many of `Tuning::backlog_bytes` waits for them.
+pub(crate) const LEISURE_BACKLOG_PARTS: usize = 8;
 /// A leader proposes at most so many overdue steps of a sweep at once.
 pub(crate) const MAX_SWEEP_STEPS: u64 = 32;
 /// A ledger can tell whether a file is of its own history for at least so many terms.

@@ -44,6 +44,8 @@ pub(crate) struct Context<H: ?Sized = dyn Host> {
     pub seen_elsewhere: [Position; LOGS],
     /// The floor under the time of day, as of the last request.
     pub date: Option<Date>,
+    /// The logs that have a long merge to make. It is the first one's turn.
+    pub long_merges: Vec<usize>,
     pub host: H,
 }
 
@@ -99,6 +101,7 @@ impl<H> Context<H> {
             seen: Default::default(),
             seen_elsewhere: Default::default(),
             date: None,
+            long_merges: Vec::new(),
             host,
         }
     }

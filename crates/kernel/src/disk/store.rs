@@ -20,11 +20,25 @@ impl StoreJob {
     pub fn log(&self) -> usize {
         self.0
     }
+
+    /// From 1, for a merge that has all the time that it wants, to 0 for any job that should run flat out.
+    pub fn leisure(&self) -> f32 {
+        match self.1 {
+            Task::Merge(_, leisure) => leisure,
+            _ => 0.0,
+        }
+    }
+
+    /// Whether the jobs before it should hurry for its sake.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self.1, Task::Load | Task::LookUp(_))
+    }
 }
 
 pub(crate) enum Task {
     Flush(Vec<Arc<Block>>),
-    Merge(Box<Merging>),
+    /// With its leisure.
+    Merge(Box<Merging>, f32),
     Load,
     LookUp(Step),
 }
@@ -105,7 +119,7 @@ impl<D: Disk> StoreWorker<D> {
                 self.made.extend(blocks.iter().map(|it| it.name));
                 Done::Flushed
             }
-            Task::Merge(it) => {
+            Task::Merge(it, _) => {
                 let merged = it.run(disk, keys, &HeadRules)?;
                 self.made.extend(merged.iter().map(Segment::name));
                 Done::Merged(merged.map(Box::new))

@@ -74,7 +74,7 @@ pub struct Ledger {
     pub(crate) lanes: Lanes,
     pub(crate) standing: Standing,
     tip: Tip,
-    sizes: Sizes,
+    pub(crate) sizes: Sizes,
     pub(crate) progress: Progress,
     pub(crate) chain: Chain,
     open: Open,

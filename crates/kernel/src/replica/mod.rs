@@ -192,7 +192,9 @@ impl Replica {
     }
 
     fn tend_store(&mut self, cx: &mut Context) {
-        if let Some(merge) = self.storage.tend(&mut self.ledger, &cx.tuning) {
+        self.storage.is_awaited |= self.pending.is_some();
+        let (tuning, line) = (&cx.situation.tuning, &mut cx.long_merges);
+        if let Some(merge) = self.storage.tend(&mut self.ledger, tuning, line) {
             cx.tell(Effect::Store(merge));
         }
     }

@@ -13,7 +13,9 @@ mod tests;
 use std::sync::Arc;
 
 use crate::base::hardware::Position;
-use crate::base::tuning::{SPARE_CHAIN_CUTS, SPARE_CHAIN_LAPS, Tuning};
+use crate::base::tuning::{
+    LEISURE_BACKLOG_PARTS, LEISURE_WINDOWS, SPARE_CHAIN_CUTS, SPARE_CHAIN_LAPS, Tuning,
+};
 use crate::disk::store::{Content, StoreJob, Survey, Task};
 use crate::frames::Checkpoint;
 use crate::ledger::Ledger;
@@ -36,6 +38,9 @@ pub(crate) struct Storage {
     /// Of blocks that have been found damaged, until all that they had is on the disk again.
     pub lost_bytes: u64,
     pub is_merging: bool,
+    /// Some box that is catching up waits for the merges that are due.
+    pub is_awaited: bool,
+    has_had_its_turn: bool,
     pub is_loading: bool,
     /// So much waits in memory for the disk that the ledger must take no more.
     pub is_behind: bool,
@@ -84,7 +89,12 @@ impl Storage {
     }
 
     /// Forgets what it may, and begins the next merge.
-    pub fn tend(&mut self, ledger: &mut Ledger, tuning: &Tuning) -> Option<StoreJob> {
+    pub fn tend(
+        &mut self,
+        ledger: &mut Ledger,
+        tuning: &Tuning,
+        line: &mut Vec<usize>,
+    ) -> Option<StoreJob> {
         ledger.store.shed(ledger.through());
         let is_free = !self.is_merging && !self.is_loading;
         let (bytes, merge) = ledger
@@ -103,8 +113,33 @@ impl Storage {
         {
             self.lost_bytes = 0;
         }
-        self.is_merging |= merge.is_some();
-        merge.map(|it| StoreJob(ledger.log(), Task::Merge(it.into())))
+        self.is_awaited &= bytes > 0;
+        if self.is_merging {
+            return None;
+        }
+        let sizes = ledger.sizes;
+        let late = merge.as_ref().map_or(0, |it| ledger.through() - it.cut());
+        let late = late as f32 / (LEISURE_WINDOWS * sizes.window) as f32;
+        let full = (bytes * LEISURE_BACKLOG_PARTS) as f32 / tuning.backlog_bytes as f32;
+        let leisure = (1.0 - late.max(full).max(self.is_awaited.into())).max(0.0);
+        let is_long = (merge.iter()).any(|it| it.bytes > sizes.cuts_per_fold * sizes.cut_bytes);
+        let may_begin = self.wait_in(line, ledger.log(), is_long && leisure > 0.0);
+        let merge = merge.filter(|_| may_begin)?;
+        self.is_merging = true;
+        Some(StoreJob(ledger.log(), Task::Merge(merge.into(), leisure)))
+    }
+
+    /// While they have time, the logs take turns at long merges. Five at once would each keep a log from flushing for
+    /// five times as long. Returns whether this log may go on.
+    fn wait_in(&mut self, line: &mut Vec<usize>, log: usize, needs_a_turn: bool) -> bool {
+        if self.has_had_its_turn || !needs_a_turn {
+            line.retain(|it| *it != log);
+        }
+        if needs_a_turn && !line.contains(&log) {
+            line.push(log);
+        }
+        self.has_had_its_turn = line.first() == Some(&log);
+        self.has_had_its_turn || !needs_a_turn
     }
 
     /// The blocks after this index may have the only copy of some change on this disk.
@@ -246,7 +281,9 @@ impl Files<'_> {
                 self.storage.is_overdue = true;
             }
         }
-        through <= self.ledger.store.merged_through(partition)
+        let reaches = through <= self.ledger.store.merged_through(partition);
+        self.storage.is_awaited |= !reaches;
+        reaches
     }
 
     /// The ledger stands on a segment that adds anything, learns from a block that goes on from it, and notes damage.

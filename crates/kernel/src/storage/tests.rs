@@ -123,8 +123,7 @@ impl Copy {
         }
     }
 
-    /// Flushes, merges and removes all that is due.
-    fn work(&mut self) {
+    fn flush(&mut self) {
         let (tuning, at) = (&Tuning::USUAL, self.ledger.tip().through);
         self.storage.is_overdue = true;
         let flush = self
@@ -132,7 +131,16 @@ impl Copy {
             .flush_if_due(&mut self.ledger, None, at, tuning);
         self.worker.run(flush.unwrap()).1.unwrap();
         self.storage.flushed();
-        while let Some(StoreJob(_, Task::Merge(it))) = self.storage.tend(&mut self.ledger, tuning) {
+    }
+
+    fn next_merge(&mut self, line: &mut Vec<usize>) -> Option<StoreJob> {
+        (self.storage).tend(&mut self.ledger, &Tuning::USUAL, line)
+    }
+
+    /// Flushes, merges and removes all that is due.
+    fn work(&mut self) {
+        self.flush();
+        while let Some(StoreJob(_, Task::Merge(it, _))) = self.next_merge(&mut vec![]) {
             let merged = it
                 .run(&mut self.worker.disk, &self.keys, &Counters)
                 .unwrap();
@@ -635,4 +643,52 @@ fn a_lap_of_tallies_and_a_restart() {
         replayed >> 20,
         start.elapsed()
     );
+}
+
+/// Each of its partitions is due for a long merge.
+fn with_folds_due() -> Copy {
+    let mut copy = Copy::new(0);
+    copy.serve(600);
+    copy.apply(1, false);
+    copy.work();
+    copy.apply(0, false);
+    let (partition, folds) = (Partition::ALL, true);
+    copy.ledger.cut(Cut { partition, folds });
+    copy.flush();
+    // At this scale none would count as long.
+    copy.ledger.sizes.cuts_per_fold = 0;
+    copy
+}
+
+#[test]
+fn a_long_merge_waits_for_another_logs_until_it_is_late_or_a_peer_needs_it() {
+    let mut copy = with_folds_due();
+    for _ in 0..LEISURE_WINDOWS * copy.ledger.sizes.window {
+        assert!(copy.next_merge(&mut vec![1]).is_none());
+        copy.apply(0, false);
+    }
+    assert_eq!(copy.next_merge(&mut vec![1]).unwrap().leisure(), 0.0);
+
+    let mut copy = with_folds_due();
+    let (partition, through) = (Partition::ALL, copy.ledger.through());
+    assert!(!copy.files().cut_through(Gap { partition, through }));
+    assert_eq!(copy.next_merge(&mut vec![1]).unwrap().leisure(), 0.0);
+}
+
+#[test]
+fn a_log_keeps_the_turn_for_one_merge_and_has_no_leisure_long_before_its_backlog_is_full() {
+    let (mut copy, mut line) = (with_folds_due(), vec![0, 1]);
+    assert!(copy.next_merge(&mut line).unwrap().leisure() > 0.99);
+    assert!(copy.next_merge(&mut line).is_none());
+    assert_eq!(line, [0, 1]);
+    copy.storage.is_merging = false;
+    assert!(copy.next_merge(&mut line).is_none());
+    assert_eq!(line, [1, 0]);
+
+    let tuning = Tuning {
+        backlog_bytes: 4 * copy.ledger.store.backlog(None).0,
+        ..Tuning::USUAL
+    };
+    let merge = copy.storage.tend(&mut copy.ledger, &tuning, &mut line);
+    assert_eq!((merge.unwrap().leisure(), line), (0.0, vec![1]));
 }

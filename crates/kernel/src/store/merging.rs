@@ -16,6 +16,8 @@ pub(crate) struct Merging {
     partition: Partition,
     table: Arc<Table>,
     beneath: Vec<Arc<Segment>>,
+    /// About how many it will write.
+    pub bytes: u64,
 }
 
 /// About how many of its bytes are this partition's. It may be from before a split.
@@ -52,7 +54,13 @@ impl Merging {
             partition,
             table: frozen.table.clone(),
             beneath,
+            bytes,
         }
+    }
+
+    /// The index since which it has been due.
+    pub fn cut(&self) -> u64 {
+        self.name.cut.index
     }
 
     /// `None` if it has met damage. The next plan leaves that segment out.

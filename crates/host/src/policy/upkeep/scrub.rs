@@ -86,6 +86,7 @@ impl Scrub {
                         name,
                         first,
                         stride,
+                        is_urgent: self.is_urgent(),
                     },
                 );
             }

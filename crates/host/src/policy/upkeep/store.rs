@@ -27,6 +27,7 @@ pub enum Task {
         name: Name,
         first: u64,
         stride: u64,
+        is_urgent: bool,
     },
     List,
     Remove(Vec<Name>),
@@ -48,6 +49,23 @@ impl Job {
         match self {
             Self::Vault(job) => job.log(),
             Self::Upkeep(log, _) => *log,
+        }
+    }
+
+    /// From 1, if nothing waits for it, to 0 if it should run flat out.
+    pub fn leisure(&self) -> f32 {
+        match self {
+            Self::Vault(job) => job.leisure(),
+            Self::Upkeep(..) => (!self.is_urgent()).into(),
+        }
+    }
+
+    /// Whether the jobs before it should hurry for its sake.
+    pub fn is_urgent(&self) -> bool {
+        match self {
+            Self::Vault(job) => job.is_urgent(),
+            Self::Upkeep(_, Task::Scrub { is_urgent, .. }) => *is_urgent,
+            Self::Upkeep(_, task) => !matches!(task, Task::List | Task::Remove(_)),
         }
     }
 
@@ -84,6 +102,7 @@ fn perform(store: &mut StoreWorker<impl Disk>, log: usize, task: Task) -> io::Re
             name,
             first,
             stride,
+            ..
         } => return Ok(Done::Scrubbed(store.survey(name, first, stride).into())),
         Task::List => {
             let files = disk.list()?;

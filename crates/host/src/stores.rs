@@ -1,0 +1,239 @@
+//! The stores' threads, and the pace of their background work. See `journal/pacing-the-store.md`.
+//!
+//! A merge or a scrub goes to the disk after every 256 KiB. Each time, it rests for a multiple of the CPU time that this
+//! *slice* took. The five threads' rests add up, so that together they take a small and steady share of a core and of
+//! the disk. A lower priority would not spare the disk, and would starve merges on a busy box.
+
+use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use tokio::sync::mpsc::UnboundedSender;
+
+use crate::handle::VaultHandle;
+use crate::kernel::hardware::Disk;
+use crate::kernel::{LOGS, StoreWorker};
+use crate::lock;
+use crate::policy::Job;
+use crate::process::{lower_thread_priority, thread_cpu_time};
+use crate::tuning::{LONGEST_STORE_REST, STORE_LEISURE, STORE_STRETCH, STORE_SYNC_BYTES};
+
+pub struct Stores {
+    /// By log, so that a rebuild uses five cores, and one log's sync holds up no other.
+    threads: Vec<UnboundedSender<Job>>,
+    shared: Arc<Shared>,
+}
+
+#[derive(Default)]
+struct Shared {
+    /// By log, how many urgent jobs are queued.
+    urgent: [AtomicUsize; LOGS],
+    last_rest_ends: Mutex<Option<Instant>>,
+}
+
+impl Stores {
+    pub fn start<D: Disk + Send + 'static>(
+        workers: impl IntoIterator<Item = StoreWorker<PacedDisk<D>>>,
+        vault: &VaultHandle,
+    ) -> io::Result<Self> {
+        let shared = Arc::<Shared>::default();
+        let start = |mut store: StoreWorker<PacedDisk<D>>| {
+            let (shared, mut priority) = (shared.clone(), Some(lower_thread_priority));
+            vault.worker("store", move |job: Job| {
+                priority.take().inspect(|lower| lower());
+                shared.urgent[job.log()].fetch_sub(job.is_urgent().into(), Relaxed);
+                store.disk.pace = Pace::new(shared.clone(), job.log(), job.leisure()).into();
+                job.run(&mut store)
+            })
+        };
+        let threads = workers.into_iter().map(start).collect::<io::Result<_>>()?;
+        Ok(Self { threads, shared })
+    }
+
+    pub fn queue(&self, job: Job) {
+        self.shared.urgent[job.log()].fetch_add(job.is_urgent().into(), Relaxed);
+        self.threads[job.log()].send(job).ok();
+    }
+}
+
+/// Of one job.
+struct Pace {
+    shared: Arc<Shared>,
+    log: usize,
+    leisure: f32,
+    began: Instant,
+    /// The thread's, when this slice began.
+    cpu_time: Duration,
+}
+
+impl Pace {
+    fn new(shared: Arc<Shared>, log: usize, leisure: f32) -> Self {
+        Self {
+            shared,
+            log,
+            leisure,
+            began: Instant::now(),
+            cpu_time: thread_cpu_time(),
+        }
+    }
+
+    /// `None` if the job has no time to lose.
+    fn rest_after(&self, slice: Duration, now: Instant) -> Option<Duration> {
+        let time_left = 1.0 - (now - self.began).div_duration_f32(STORE_LEISURE);
+        let stretch = STORE_STRETCH * self.leisure * time_left;
+        if stretch <= 0.0 || self.shared.urgent[self.log].load(Relaxed) > 0 {
+            return None;
+        }
+        let mut last = lock(&self.shared.last_rest_ends);
+        let others = last.map_or(Duration::ZERO, |it| it.saturating_duration_since(now));
+        let rest = LONGEST_STORE_REST.min(others + slice.mul_f32(stretch));
+        *last = Some(now + rest);
+        Some(rest)
+    }
+}
+
+/// It adds nothing until a store's thread gives it a job's pace.
+pub struct PacedDisk<D> {
+    disk: D,
+    pace: Mutex<Pace>,
+    /// Of the one file that a merge writes.
+    unsynced_bytes: usize,
+}
+
+impl<D> PacedDisk<D> {
+    pub fn new(disk: D) -> Self {
+        Self {
+            disk,
+            pace: Pace::new(Arc::default(), 0, 0.0).into(),
+            unsynced_bytes: 0,
+        }
+    }
+
+    /// Ends a slice, and says whether there was time to rest.
+    fn rest(&self) -> bool {
+        let mut pace = lock(&self.pace);
+        pace.leisure > 0.0 && {
+            let before = std::mem::replace(&mut pace.cpu_time, thread_cpu_time());
+            let rest = pace.rest_after(pace.cpu_time - before, Instant::now());
+            rest.map(std::thread::sleep).is_some()
+        }
+    }
+}
+
+impl<D: Disk> Disk for PacedDisk<D> {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.disk.list()
+    }
+
+    fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        self.rest();
+        self.disk.read(file, offset, len)
+    }
+
+    fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.rest() && self.unsynced_bytes >= STORE_SYNC_BYTES {
+            self.sync(file)?;
+        }
+        self.unsynced_bytes += bytes.len();
+        self.disk.write(file, offset, bytes)
+    }
+
+    fn sync(&mut self, file: &str) -> io::Result<()> {
+        self.unsynced_bytes = 0;
+        self.disk.sync(file)
+    }
+
+    fn remove(&mut self, file: &str) -> io::Result<()> {
+        self.rest();
+        self.disk.remove(file)
+    }
+
+    fn sync_all_instead_of(&mut self, files: usize) -> bool {
+        self.disk.sync_all_instead_of(files)
+    }
+
+    fn uncache(&mut self, file: &str) -> io::Result<()> {
+        self.disk.uncache(file)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLICE: Duration = Duration::from_micros(500);
+
+    fn slices_of_rest(pace: &Pace, now: Instant) -> Option<f32> {
+        Some(pace.rest_after(SLICE, now)?.div_duration_f32(SLICE).round())
+    }
+
+    #[test]
+    fn five_jobs_together_take_no_more_of_a_core_than_one() {
+        let (shared, now) = (Arc::<Shared>::default(), Instant::now());
+        let rests =
+            [0, 1, 2, 3, 4].map(|log| slices_of_rest(&Pace::new(shared.clone(), log, 1.0), now));
+        assert_eq!(
+            rests,
+            [1.0, 2.0, 3.0, 4.0, 5.0].map(|it| Some(it * STORE_STRETCH))
+        );
+    }
+
+    #[test]
+    fn a_job_rests_less_as_it_gets_late_and_not_at_all_before_an_urgent_one() {
+        let rest = |leisure, age, urgent_log: usize| {
+            let pace = Pace::new(Arc::default(), 0, leisure);
+            pace.shared.urgent[urgent_log].store(1, Relaxed);
+            slices_of_rest(&pace, pace.began + age)
+        };
+        assert_eq!(rest(0.5, Duration::ZERO, 1), Some(STORE_STRETCH / 2.0));
+        assert_eq!(rest(0.5, STORE_LEISURE / 2, 1), Some(STORE_STRETCH / 4.0));
+        assert_eq!(rest(1.0, STORE_LEISURE * 2, 1), None);
+        assert_eq!(rest(0.0, Duration::ZERO, 1), None);
+        assert_eq!(rest(1.0, Duration::ZERO, 0), None);
+    }
+
+    /// The bytes that each sync has taken, and then those that wait.
+    struct Syncs(Vec<usize>);
+
+    impl Disk for Syncs {
+        fn list(&self) -> io::Result<Vec<String>> {
+            unreachable!()
+        }
+
+        fn read(&self, _: &str, _: u64, _: usize) -> io::Result<Vec<u8>> {
+            unreachable!()
+        }
+
+        fn write(&mut self, _: &str, _: u64, bytes: &[u8]) -> io::Result<()> {
+            *self.0.last_mut().unwrap() += bytes.len();
+            Ok(())
+        }
+
+        fn sync(&mut self, _: &str) -> io::Result<()> {
+            self.0.push(0);
+            Ok(())
+        }
+
+        fn remove(&mut self, _: &str) -> io::Result<()> {
+            unreachable!()
+        }
+    }
+
+    #[test]
+    fn only_a_merge_that_has_the_time_syncs_as_it_goes() {
+        let part = STORE_SYNC_BYTES;
+        for (leisure, syncs) in [(0.01, vec![part; 3]), (0.0, vec![3 * part])] {
+            let mut disk = PacedDisk::new(Syncs(vec![0]));
+            // However long this machine pauses the test, the job is not late.
+            let began = Instant::now() + Duration::from_secs(600);
+            disk.pace = Pace {
+                began,
+                ..Pace::new(Arc::default(), 0, leisure)
+            }
+            .into();
+            (0..12).for_each(|_| disk.write("segment", 0, &vec![0; part / 4]).unwrap());
+            assert_eq!(disk.disk.0, syncs);
+        }
+    }
+}
