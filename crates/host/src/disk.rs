@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind};
 use std::num::NonZeroU64;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::thread;
 
 use hushvault_platform::{open_plain, sync_folder};
 use rustix::fs::OFlags;
@@ -13,6 +14,7 @@ use rustix::fs::OFlags;
 use crate::kernel::hardware::Disk;
 use crate::kernel::segments::Name;
 use crate::policy::mark_of_doubt;
+use crate::process::lower_thread_priority;
 use crate::tuning::MAX_OPEN_FILES;
 
 /// One thread's view of the folder.
@@ -125,8 +127,17 @@ impl Disk for FileDisk {
     }
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
-        self.open.remove(name);
-        unless_missing(fs::remove_file(self.folder.join(name))).map(drop)
+        let open = self.open.remove(name);
+        unless_missing(fs::remove_file(self.folder.join(name)))?;
+        // The last close frees a file. For a segment of the journal that takes 30 ms, and acknowledgements would wait.
+        if let Some(open) = open {
+            let free = move || {
+                lower_thread_priority();
+                drop(open);
+            };
+            thread::Builder::new().name("store".into()).spawn(free).ok();
+        }
+        Ok(())
     }
 
     #[cfg(target_os = "linux")]
