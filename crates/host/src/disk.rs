@@ -11,11 +11,11 @@ use std::thread;
 use hushvault_platform::{open_plain, sync_folder};
 use rustix::fs::OFlags;
 
-use crate::kernel::hardware::Disk;
+use crate::kernel::hardware::{Disk, Listing};
 use crate::kernel::segments::Name;
 use crate::policy::mark_of_doubt;
 use crate::process::lower_thread_priority;
-use crate::tuning::MAX_OPEN_FILES;
+use crate::tuning::{FILES_LISTED_AT_ONCE, MAX_OPEN_FILES};
 
 /// One thread's view of the folder.
 pub struct FileDisk {
@@ -82,15 +82,25 @@ impl FileDisk {
 
 impl Disk for FileDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        let entries = fs::read_dir(&self.folder)?.collect::<io::Result<Vec<_>>>()?;
-        let files = entries
-            .into_iter()
-            .filter(|entry| entry.file_type().is_ok_and(|it| it.is_file()));
-        let mut names: Vec<_> = files
-            .filter_map(|entry| entry.file_name().into_string().ok())
-            .collect();
+        let mut names = (self.list_in_parts().collect::<io::Result<Vec<_>>>()?).concat();
         names.sort();
         Ok(names)
+    }
+
+    fn list_in_parts(&self) -> Listing<'_> {
+        let mut entries = match fs::read_dir(&self.folder) {
+            Ok(entries) => entries.peekable(),
+            Err(error) => return Box::new(std::iter::once(Err(error))),
+        };
+        let file = |entry: fs::DirEntry| {
+            let is_file = entry.file_type().is_ok_and(|it| it.is_file());
+            entry.file_name().into_string().ok().filter(|_| is_file)
+        };
+        Box::new(std::iter::from_fn(move || {
+            entries.peek()?;
+            let part = entries.by_ref().take(FILES_LISTED_AT_ONCE);
+            Some(part.filter_map(|it| it.map(file).transpose()).collect())
+        }))
     }
 
     fn read(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
@@ -195,6 +205,20 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_listing_in_parts_has_every_file_once_though_whole_parts_are_folders() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = FileDisk::open(folder.path()).unwrap();
+        for number in 0..3 * FILES_LISTED_AT_ONCE {
+            fs::create_dir(folder.path().join(number.to_string())).unwrap();
+        }
+        for name in ["b", "a"] {
+            fs::write(folder.path().join(name), "").unwrap();
+        }
+        assert_eq!(disk.list_in_parts().count(), 4);
+        assert_eq!(disk.list().unwrap(), ["a", "b"]);
+    }
 
     #[test]
     fn a_start_trusts_the_cache_only_for_the_later_pages_of_segments_that_are_not_in_doubt() {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use tokio::time::Instant;
 
 use crate::kernel::Stall;
-use crate::kernel::hardware::Disk;
+use crate::kernel::hardware::{Disk, Listing};
 use crate::lock;
 use crate::tuning::{DISK_PATIENCE, MAX_REWRITTEN_BYTES, ROOM_GLANCE};
 
@@ -115,6 +115,13 @@ impl<D: Disk> PatientDisk<D> {
 impl<D: Disk> Disk for PatientDisk<D> {
     fn list(&self) -> io::Result<Vec<String>> {
         self.watch.during(|| self.disk.list())
+    }
+
+    fn list_in_parts(&self) -> Listing<'_> {
+        let mut parts = self.watch.during(|| self.disk.list_in_parts());
+        Box::new(std::iter::from_fn(move || {
+            self.watch.during(|| parts.next())
+        }))
     }
 
     fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::handle::VaultHandle;
-use crate::kernel::hardware::Disk;
+use crate::kernel::hardware::{Disk, Listing};
 use crate::kernel::{LOGS, StoreWorker};
 use crate::lock;
 use crate::policy::Job;
@@ -124,6 +124,10 @@ impl<D> PacedDisk<D> {
 impl<D: Disk> Disk for PacedDisk<D> {
     fn list(&self) -> io::Result<Vec<String>> {
         self.disk.list()
+    }
+
+    fn list_in_parts(&self) -> Listing<'_> {
+        Box::new(self.disk.list_in_parts().inspect(|_| _ = self.rest()))
     }
 
     fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {

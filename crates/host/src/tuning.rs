@@ -46,6 +46,8 @@ pub const STORE_STRETCH: f32 = 16.0;
 pub const STORE_LEISURE: Duration = Duration::from_secs(6);
 /// An urgent job waits for one rest at most.
 pub const LONGEST_STORE_REST: Duration = Duration::from_millis(50);
+/// Between two rests. It takes half a millisecond.
+pub const FILES_LISTED_AT_ONCE: usize = 256;
 /// A merge that has the time syncs after so much. The journal's sync waits for whatever the disk has been given.
 pub const STORE_SYNC_BYTES: usize = 1 << 20;
 /// How many inputs may wait for the vault. Past that their senders wait.

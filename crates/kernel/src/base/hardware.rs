@@ -100,9 +100,15 @@ pub type Advance = Box<dyn FnOnce() -> io::Result<()> + Send>;
 /// A power cut can spoil all of a block that is being written, and not only the new bytes.
 pub const DISK_BLOCK: usize = 4096;
 
+pub type Listing<'a> = Box<dyn Iterator<Item = io::Result<Vec<String>>> + 'a>;
+
 /// One flat folder. The operator may read, edit, copy and roll back anything in it.
 pub trait Disk {
     fn list(&self) -> io::Result<Vec<String>>;
+    /// The same in any order, a part at a time. A large fleet's folder takes 50 ms.
+    fn list_in_parts(&self) -> Listing<'_> {
+        Box::new(std::iter::once(self.list()))
+    }
     /// Returns fewer than `len` bytes only at the end of the file. A missing file is an empty one.
     fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>>;
     /// Creates the file if need be, and fills any gap with zeros.

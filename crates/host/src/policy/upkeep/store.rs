@@ -1,5 +1,6 @@
 //! What the upkeep does on a store's thread. It handles only sealed bytes, and asks the kernel whether they open.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
@@ -105,10 +106,15 @@ fn perform(store: &mut StoreWorker<impl Disk>, log: usize, task: Task) -> io::Re
             ..
         } => return Ok(Done::Scrubbed(store.survey(name, first, stride).into())),
         Task::List => {
-            let files = disk.list()?;
-            let names = files.iter().filter_map(|file| Name::parse(file));
-            let own = names.filter(|name| usize::from(name.log) == log);
-            return Ok(Done::Listed(own.collect(), files.contains(&doubt)));
+            let (mut own, mut is_marked) = (BTreeMap::new(), false);
+            for part in disk.list_in_parts() {
+                for file in part? {
+                    is_marked |= file == doubt;
+                    let name = Name::parse(&file).filter(|it| usize::from(it.log) == log);
+                    own.extend(name.map(|name| (file, name)));
+                }
+            }
+            return Ok(Done::Listed(own.into_values().collect(), is_marked));
         }
         Task::Remove(names) => names.into_iter().try_for_each(|it| store.remove(it))?,
         Task::Doubt(true) => {
