@@ -15,7 +15,7 @@ mod sizes;
 mod stack;
 mod table;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub(crate) use self::merging::Merging;
@@ -37,6 +37,8 @@ pub(crate) struct Store {
     log: usize,
     window: u64,
     parts: Vec<Part>,
+    /// The few that have frozen tables. Every tick looks at them.
+    with_frozen: BTreeSet<usize>,
     /// Memory has seen every entry after this one. Tables from before it only wait for their merges.
     from: Position,
     shelf: Arc<Shelf>,
@@ -104,6 +106,7 @@ impl Store {
                 after: from,
                 frozen: VecDeque::new(),
             }],
+            with_frozen: BTreeSet::new(),
             from,
             shelf,
             changes: Plain::default(),
@@ -203,6 +206,7 @@ impl Store {
     /// `at` is the last entry that has been applied.
     pub fn cut(&mut self, Cut { partition, folds }: Cut, at: Position, epoch: Epoch) {
         let parts = partition.parts(self.bits());
+        self.with_frozen.extend(parts.clone());
         for part in self.parts[parts].iter_mut().filter(|it| it.after < at) {
             part.table.index();
             part.frozen.push_back(Frozen {
@@ -235,6 +239,7 @@ impl Store {
                 .flat_map(|it| [it, it])
                 .map(half)
                 .collect();
+            self.with_frozen = (0..self.parts.len()).collect();
             let stacks = &mut self.shelf.write(self.log).by_partition;
             *stacks = stacks.iter().flat_map(|it| [it, it]).cloned().collect();
         }
@@ -249,16 +254,19 @@ impl Store {
     /// Forgets what it may, now that the log is applied through this index.
     pub fn shed(&mut self, through: u64) {
         let stacks = self.shelf.read(self.log);
-        for (part, stack) in self.parts.iter_mut().zip(&stacks.by_partition) {
+        self.with_frozen.retain(|number| {
+            let (part, stack) = (&mut self.parts[*number], &stacks.by_partition[*number]);
             let can_go = |it: &mut Frozen| it.cut.index + self.window <= through && it.is_in(stack);
             while part.frozen.pop_front_if(can_go).is_some() {}
-        }
+            !part.frozen.is_empty()
+        });
     }
 
     /// Calls `each` for the frozen tables that no sound segments have.
     fn unmerged<'a>(&'a self, mut each: impl FnMut(usize, &'a Frozen)) {
         let stacks = self.shelf.read(self.log);
-        for (number, (part, stack)) in self.parts.iter().zip(&stacks.by_partition).enumerate() {
+        for &number in &self.with_frozen {
+            let (part, stack) = (&self.parts[number], &stacks.by_partition[number]);
             let frozen = part.frozen.iter().filter(|it| !it.is_in(stack));
             frozen.for_each(|it| each(number, it));
         }
