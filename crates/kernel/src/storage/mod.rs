@@ -214,6 +214,10 @@ impl Files<'_> {
         }
     }
 
+    pub fn is_folding(&self) -> bool {
+        self.ledger.store.is_folding(Partition::ALL)
+    }
+
     pub fn gaps(&self) -> Vec<Gap> {
         self.ledger.store.gaps()
     }
@@ -284,6 +288,13 @@ impl Files<'_> {
         let reaches = through <= self.ledger.store.merged_through(partition);
         self.storage.is_awaited |= !reaches;
         reaches
+    }
+
+    /// For a peer that wants these accounts. Returns whether any fold of them has yet to end.
+    pub fn hurry_folds(&mut self, partition: Partition) -> bool {
+        let is_folding = self.ledger.store.is_folding(partition);
+        self.storage.is_awaited |= is_folding;
+        is_folding
     }
 
     /// The ledger stands on a segment that adds anything, learns from a block that goes on from it, and notes damage.

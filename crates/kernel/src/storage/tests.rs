@@ -670,6 +670,13 @@ fn a_long_merge_waits_for_another_logs_until_it_is_late_or_a_peer_needs_it() {
     assert_eq!(copy.next_merge(&mut vec![1]).unwrap().leisure(), 0.0);
 
     let mut copy = with_folds_due();
+    assert!(copy.files().hurry_folds(Partition::ALL));
+    assert_eq!(copy.next_merge(&mut vec![1]).unwrap().leisure(), 0.0);
+    copy.storage.is_merging = false;
+    copy.work();
+    assert!(!copy.files().hurry_folds(Partition::ALL));
+
+    let mut copy = with_folds_due();
     let (partition, through) = (Partition::ALL, copy.ledger.through());
     assert!(!copy.files().cut_through(Gap { partition, through }));
     assert_eq!(copy.next_merge(&mut vec![1]).unwrap().leisure(), 0.0);

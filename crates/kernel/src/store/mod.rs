@@ -290,6 +290,13 @@ impl Store {
         (bytes, next.map(plan))
     }
 
+    /// Whether a fold of any of these accounts is due or under way.
+    pub fn is_folding(&self, partition: Partition) -> bool {
+        let (numbers, mut any) = (partition.parts(self.bits()), false);
+        self.unmerged(|number, it| any |= it.folds && numbers.contains(&number));
+        any
+    }
+
     /// Of these accounts' changes, memory has none from this index or before that waits for a merge.
     pub fn merged_through(&self, partition: Partition) -> u64 {
         let numbers = partition.parts(self.bits());

@@ -10,13 +10,15 @@ use crate::kernel::segments::{Name, Partition};
 use crate::kernel::{Files, Gap, Seat, Situation};
 use crate::policy::context::Context;
 use crate::policy::messages::{LogMessage, Pages, Want};
-use crate::policy::tuning::{MAX_LENT_PAGES, OFFERED_BLOCKS, STANDSTILL_TICKS};
+use crate::policy::tuning::{FOLD_TICKS, MAX_LENT_PAGES, OFFERED_BLOCKS, STANDSTILL_TICKS};
 
 pub(super) struct Lender {
     log: usize,
     throttle: Throttle,
     /// The ledger's last entry while the log waits for a commit, and since when it has been that one.
     waits_at: Option<(u64, Duration)>,
+    /// Since when peers have been kept waiting for folds, until none is left.
+    folding_since: Option<Duration>,
 }
 
 impl Lender {
@@ -25,6 +27,7 @@ impl Lender {
             log,
             throttle: Throttle::default(),
             waits_at: None,
+            folding_since: None,
         }
     }
 
@@ -34,6 +37,7 @@ impl Lender {
         if self.waits_at.map(|(at, _)| at) != through {
             self.waits_at = through.map(|at| (at, cx.now));
         }
+        self.folding_since.take_if(|_| !files.is_folding());
         if self.has_waited(cx, STANDSTILL_TICKS) {
             self.throttle = Throttle::default();
         }
@@ -44,8 +48,15 @@ impl Lender {
         (self.waits_at).is_some_and(|(_, since)| !cx.within(ticks, since))
     }
 
+    /// A peer that took a segment just before its fold would miss that fold, and keep erased records until the next.
+    /// But a box whose merges are stuck may have the last copy.
+    fn folds_first(&mut self, cx: &Situation, files: &mut Files, partition: Partition) -> bool {
+        files.hurry_folds(partition)
+            && cx.within(FOLD_TICKS, *self.folding_since.get_or_insert(cx.now))
+    }
+
     pub fn offer(
-        &self,
+        &mut self,
         cx: &mut Context,
         (mut files, tidy): (Files, &Tidy),
         asker: Seat,
@@ -66,7 +77,10 @@ impl Lender {
                 // The asker begins with the last.
                 let mut names = Vec::from_iter(tidy.remnants().filter(is_of_it));
                 names.extend(files.segments(partition).iter().map(|it| it.name()));
-                (names, !reaches)
+                match self.folds_first(cx, &mut files, partition) {
+                    true => (Vec::new(), true),
+                    false => (names, !reaches),
+                }
             }
         };
         let files = names.iter().map(Name::to_string).collect();
