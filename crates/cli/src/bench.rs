@@ -36,7 +36,7 @@ pub struct Args {
     /// Write the accounts and their past straight onto the disks of a new test fleet, which is far quicker.
     #[arg(long, conflicts_with_all = ["remote", "first_account", "chip"])]
     fill: bool,
-    /// Give 99 in 100 people lean phones, which cost this machine far less and the fleet the same.
+    /// Give 99 in 100 people lean phones, which cost this machine far less and the fleet nearly the same.
     #[arg(long)]
     lean: bool,
     #[command(flatten)]

@@ -56,7 +56,7 @@ pub struct Filling {
     /// The other boxes get hard links to the first one's files. Damage to one of those files is then damage to all.
     pub shared: bool,
     /// The workload's accounts get passwords that a lean phone proves more cheaply. A box's work is the same.
-    // It saves a lean phone about a tenth of its CPU. It is off because an earlier build's generator does not know those
+    // It saves a lean phone a tenth to a quarter of its CPU. It is off because an earlier build's generator does not know those
     // passwords. Turn it on for `bench --lean`. See journal/a-lean-generator.md.
     pub lean: bool,
 }
