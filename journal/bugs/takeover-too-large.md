@@ -4,8 +4,9 @@
 
 **Cause.** A conversion may leave 37,888 rows in a lane, and all go into that one command. But a leader dropped any batch over 256 KiB. So many rows remain if another log on that disk is damaged or behind, since tallied tries then look untallied.
 
-**Fix.** A leader takes a batch of up to half a frame, and gives a large one an entry to itself. The largest takeover has 1,364,019 bytes. A lower limit on the rows would have made more disks skip a log.
+**Fix.** Only a peer's batch is held to 256 KiB. A leader's own may be larger, and then gets an entry to itself. The largest takeover has 1,364,019 bytes. A lower limit on the rows would have made more disks skip a log.
+We weighed splitting it. But boxes keep different rows until it is done, so a leader that died halfway would leave parts that its successor must undo, and that every block must store.
 
 **Cost.** None. Every other batch is smaller than an entry.
 
-**Test.** `the_largest_takeover_gets_into_an_entry`. It ends at the leader's inbox. No fleet has been run with so large an entry.
+**Test.** `the_largest_takeover_commits_and_the_fleet_serves_after_it_and_after_a_power_cut`, in the simulator. Its rows come from translated commands, and not from a converted disk.

@@ -4,10 +4,14 @@ use hushvault_protocol::GUESSES;
 use hushvault_protocol::wire::Enroll;
 
 use super::Ledger;
+use super::command::Command;
 use super::head::{Fact, Head};
+use super::lanes::{LaneChange, LaneHead};
 use super::stamps::Stamp;
+use super::takeover::Recall;
 use super::tallies::Tallied;
 use crate::base::LOGS;
+use crate::base::tuning::{MAX_CONVERTED_LANE_ROWS, MAX_KEPT_ROWS};
 use crate::charter::budget::Budget;
 use crate::keys::{AccountHash, TryId};
 
@@ -96,4 +100,21 @@ impl Ledger {
             typos => totals.refunded += u64::from(typos),
         }
     }
+}
+
+/// Translated commands that leave a lane with as many held tries as a conversion may.
+pub(crate) fn most_recalls(log: u8, rows_in_each: usize) -> Vec<Command> {
+    let row = |number: usize| {
+        let hash = blake3::hash(&number.to_le_bytes());
+        LaneChange::Row(LaneHead {
+            account: AccountHash(std::array::from_fn(|at| hash.as_bytes()[at])),
+            log,
+            held: Some(TryId([1; _])),
+            fence: 0,
+            changed: u64::MAX,
+        })
+    };
+    let rows = Vec::from_iter((0..MAX_CONVERTED_LANE_ROWS + LOGS * MAX_KEPT_ROWS).map(row));
+    let recall = |rows: &[LaneChange]| Command::Recall(Recall(rows.to_vec()));
+    rows.chunks(rows_in_each).map(recall).collect()
 }

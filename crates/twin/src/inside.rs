@@ -22,9 +22,10 @@ use crate::base::{Signature, encode};
 use crate::charter::ballot::{Ballot, Warrant};
 use crate::charter::order::SignedOrder;
 pub use crate::consensus::commit::replay::{Applied, Fork, Replay};
-use crate::frames::{Frame, Support};
+use crate::frames::{Batch, Frame, LogFrame, Support};
 use crate::keys::Keys;
 use crate::ledger::Ledger;
+use crate::ledger::facts::most_recalls;
 pub use crate::ledger::origin::Origin;
 
 /// The same value, as the other crate's type.
@@ -66,6 +67,26 @@ pub fn forged_ballot(signed: &impl Serialize, named: &impl Serialize, seat: u8) 
         voters: Default::default(),
     };
     encode(&Frame::Support(support.into()))
+}
+
+/// Frames for a leader. Once they are committed, its log awaits the largest takeover that an upgrade can need.
+pub fn proposals_of_an_upgrade(
+    origin: &impl Serialize,
+    (era, log): (u32, u8),
+    rows_in_each: usize,
+) -> Vec<Vec<u8>> {
+    let propose = |recall| {
+        let mut batch = Batch::enacting(twin(origin), Default::default(), []);
+        batch.commands.push(recall);
+        encode(&Frame::Log(
+            log,
+            LogFrame::Propose(era, encode(&batch).into()),
+        ))
+    };
+    most_recalls(log, rows_in_each)
+        .into_iter()
+        .map(propose)
+        .collect()
 }
 
 /// What a call asks for.

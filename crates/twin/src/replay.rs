@@ -226,6 +226,15 @@ impl Replay {
         Ok(applied)
     }
 
+    /// Whether that log awaits a takeover, and how many rows its lane has.
+    pub fn takeover(&self, log: usize) -> (bool, usize) {
+        let ledger = &self.logs[log].ledger;
+        (
+            ledger.next_takeover().is_some(),
+            ledger.lanes.rows().count(),
+        )
+    }
+
     /// The index of the last commit that is in every copy at or above `floor`, on whatever fork.
     pub fn kept_above(&self, log: usize, floor: Position) -> u64 {
         let Overheard {

@@ -336,6 +336,8 @@ const _: () = {
     assert!(MAX_BATCH_BYTES + 1024 <= ENTRY_BYTES);
     assert!(MAX_ENROLLMENTS * (COMMAND_BYTES + HEAD_BYTES) <= MAX_BATCH_BYTES);
     assert!(MAX_KEPT_ROWS * 40 <= MAX_BATCH_BYTES);
+    // A takeover is the leader's own, and gets an entry to itself.
+    assert!((MAX_CONVERTED_LANE_ROWS + super::LOGS * MAX_KEPT_ROWS) * 40 <= MAX_FRAME / 2);
     // No batch that is still awaited is voided by a lane's floor.
     assert!(usual.tick.as_millis() * PATIENCE_TICKS as u128 <= usual.forget_after.as_millis());
     // Entries fit in a frame, and our own bounds act before Raft's and the journal's.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::node::Node;
 use crate::base::Seat;
-use crate::base::tuning::{ENTRY_BYTES, MAX_FRAME, MAX_INBOX_BYTES, MAX_UNCOMMITTED_BYTES};
+use crate::base::tuning::{ENTRY_BYTES, MAX_INBOX_BYTES, MAX_UNCOMMITTED_BYTES};
 use crate::context::Context;
 
 #[derive(Default)]
@@ -30,8 +30,7 @@ impl Inbox {
                 self.awaited.remove(&from);
             }
         }
-        // Only a takeover can exceed `ENTRY_BYTES`, and it gets an entry to itself.
-        if self.bytes + batch.len() <= MAX_INBOX_BYTES && batch.len() <= MAX_FRAME / 2 {
+        if self.bytes + batch.len() <= MAX_INBOX_BYTES {
             self.bytes += batch.len();
             self.batches.push_back(batch);
         }
@@ -79,10 +78,7 @@ impl Inbox {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::base::encode;
     use crate::fixtures::context;
-    use crate::frames::Batch;
-    use crate::ledger::Ledger;
 
     #[test]
     fn a_box_that_has_missed_one_beat_is_waited_for_at_the_next() {
@@ -100,18 +96,5 @@ mod tests {
         inbox.receive(&cx, 0, Bytes::new());
         inbox.cut_entries(&cx, &mut node);
         assert_eq!(inbox.wake_at(&cx), None, "both batches have left");
-    }
-
-    #[test]
-    fn the_largest_takeover_gets_into_an_entry() {
-        let (mut inbox, cx) = (Inbox::default(), context(3));
-        let mut batch = Batch::enacting(cx.me, cx.seen, []);
-        let takeover = Ledger::converted_with_most_rows(&cx.keys).next_takeover();
-        batch.commands.extend(takeover);
-        let batch = Bytes::from(encode(&batch));
-        inbox.receive(&cx, 0, batch.clone());
-        assert_eq!(inbox.bytes, batch.len(), "the leader dropped its takeover");
-        inbox.cut_entries(&cx, &mut Node::new(&cx, 0, 1, Default::default()));
-        assert_eq!(inbox.bytes, 0);
     }
 }

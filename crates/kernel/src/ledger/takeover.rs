@@ -90,28 +90,3 @@ impl Ledger {
         }
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::base::tuning::{MAX_CONVERTED_LANE_ROWS, MAX_KEPT_ROWS};
-    use crate::keys::{AccountHash, Keys, TryId};
-
-    impl Ledger {
-        /// With as many rows as a conversion may leave in a lane, each as long as a row can be.
-        pub(crate) fn converted_with_most_rows(keys: &Keys) -> Self {
-            let mut ledger = Self::new(keys, 0);
-            ledger.standing.awaits_takeover = true;
-            for number in 0..(MAX_CONVERTED_LANE_ROWS + LOGS * MAX_KEPT_ROWS) as u128 {
-                ledger.lanes.learn(&LaneChange::Row(LaneHead {
-                    account: AccountHash(std::array::from_fn(|at| number.to_le_bytes()[at % 4])),
-                    log: 0,
-                    held: Some(TryId([1; _])),
-                    fence: u16::MAX,
-                    changed: u64::MAX,
-                }));
-            }
-            ledger
-        }
-    }
-}

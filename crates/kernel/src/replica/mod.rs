@@ -15,7 +15,7 @@ pub(crate) use self::orders::Reopened;
 use self::proposer::Proposer;
 pub(crate) use self::proposer::Rulings;
 use crate::base::hardware::Position;
-use crate::base::tuning::MAX_SWEEP_STEPS;
+use crate::base::tuning::{ENTRY_BYTES, MAX_SWEEP_STEPS};
 use crate::base::{LOGS, Seat};
 use crate::charter::budget::Budget;
 use crate::charter::formats::LaterFormat;
@@ -132,7 +132,9 @@ impl Replica {
             }
             LogFrame::Raft(_) => cx.notice(Notice::BadFrame(from)),
             // Once committed, an entry that does not parse would stop the log at every box, and for good.
-            LogFrame::Propose(_, batch) if !Batch::is_whole(&batch) => {
+            LogFrame::Propose(_, batch)
+                if batch.len() > ENTRY_BYTES || !Batch::is_whole(&batch) =>
+            {
                 cx.notice(Notice::BadFrame(from))
             }
             LogFrame::Propose(era, _) if era != self.consensus.view().era => {}

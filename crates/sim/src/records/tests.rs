@@ -1,6 +1,7 @@
 use hushvault_box::policy::Pages;
 use hushvault_kernel::Stall;
 use hushvault_ops::ceremony::draft;
+use hushvault_twin::inside::proposals_of_an_upgrade;
 use rayon::prelude::*;
 
 use super::*;
@@ -856,4 +857,44 @@ fn a_reopening_brings_back_a_block_that_only_the_leader_had() {
             world.demand_tallies()
         });
     }
+}
+
+/// See `journal/bugs/takeover-too-large.md`.
+#[test]
+fn the_largest_takeover_commits_and_the_fleet_serves_after_it_and_after_a_power_cut() {
+    in_calm_fleets(2048, |world| {
+        let accounts = world.enroll_some()?;
+        world.run_for(seconds(5))?;
+        let (log, status) = (
+            world.keys.hash(&account_id(accounts[0])).home(),
+            says(world, 0),
+        );
+        let leader = status.logs[log].leader.unwrap();
+        let propose = |world: &mut World, rows| {
+            for frame in proposals_of_an_upgrade(&status.incarnation, (status.era, log as u8), rows)
+            {
+                let frame = Wire::received(&world.keys, frame.into());
+                world.hand(leader.into(), Event::Frame((leader + 1) % 5, frame));
+            }
+        };
+        propose(world, 4000);
+        world.demand("the log is not taken over, with all its rows", |world| {
+            world.wiretap.replay.takeover(log) == (false, 37_888)
+        })?;
+        let tries = |guess| Vec::from_iter((0..5).map(|at| (accounts[0], Op::Try(guess), at)));
+        world.call_each(tries(Guess::Wrong), true)?;
+        world.cut_all_power();
+        world.start_and_order()?;
+        world.demand("the vault stays closed", World::all_ready)?;
+        world.call_each(tries(Guess::Right), true)?;
+        // Only a leader's own batch may exceed an entry.
+        propose(world, 10_000);
+        assert!(
+            world
+                .run_for(seconds(1))
+                .unwrap_err()
+                .contains("sent a frame that")
+        );
+        Ok(())
+    });
 }
