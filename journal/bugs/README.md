@@ -25,7 +25,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [A power cut took a fetched block as the box wrote it again](fetched-block-is-rewritten.md)
 - [A box that was far behind waited for good for a third peer](two-peers-are-too-few-to-reload.md)
 - [A torn block closed the vault for good](torn-block.md)
-- [A malformed block with a true seal stops a start](a-sealed-block-stops-a-start.md) \*
+- [A malformed block with a true seal stopped a start](a-sealed-block-stops-a-start.md)
 - [After a failed sync, a restarted box vouched for what was only in the page cache](failed-sync.md)
 - [A box that started from saved tables did not check the ledger file beneath them](ledger-beneath-tables.md)
 - [Damage to a chip's file set its counters back](chip-falls-back.md)

@@ -8,13 +8,11 @@ fn is_loaded(block: &[u8]) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "only whole rows are ever sealed")]
 fn a_sealed_block_with_half_a_row_counts_as_damaged() {
     assert!(!is_loaded(include_bytes!("short-row.bin")));
 }
 
 #[test]
-#[should_panic(expected = "a log has at most 1,024 partitions")]
 fn a_sealed_block_with_too_many_partitions_counts_as_damaged() {
     assert!(!is_loaded(include_bytes!("many-partitions.bin")));
 }

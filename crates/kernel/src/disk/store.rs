@@ -8,7 +8,7 @@ use crate::base::hardware::Disk;
 use crate::base::tuning::MAX_STORED_FRAME_BYTES;
 use crate::keys::Keys;
 use crate::ledger::Ledger;
-use crate::ledger::chain::Block;
+use crate::ledger::chain::{Block, Opened};
 use crate::ledger::head::HeadRules;
 use crate::segments::{Name, PAGE, Segment, Unreadable};
 use crate::store::{Merging, Step, Stored};
@@ -60,7 +60,7 @@ pub struct Survey {
 }
 
 pub(crate) enum Content {
-    Block(Block),
+    Block(Box<Opened>),
     Segment(Box<Segment>),
 }
 
@@ -154,7 +154,7 @@ impl<D: Disk> StoreWorker<D> {
                 .div_ceil(PAGE)
                 .max(1) as u64;
             let damaged = Vec::from_iter((0..pages).filter(|_| block.is_none()));
-            (block.map(Content::Block), damaged)
+            (block.map(|it| Content::Block(it.into())), damaged)
         } else if let Some(segment) = Segment::open(disk, keys, name) {
             let pages = segment.summary().pages();
             let damaged = match stride > 1 && !segment.is_damaged() {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::chain::{Block, Restates};
+use super::chain::{Block, Opened, Restates};
 use super::charter_commands::Enacted;
 use super::head::HeadRules;
 use super::history::Tip;
@@ -16,7 +16,7 @@ use crate::base::encode;
 use crate::base::hardware::Position;
 use crate::base::keyring::Epoch;
 use crate::segments::{Heads, Name, Partition, Plain, Record, Row, Segment};
-use crate::store::{Cut, Schedule};
+use crate::store::{Cut, Schedule, Sizes};
 
 /// All that a block has but rows.
 #[derive(Serialize, Deserialize)]
@@ -31,6 +31,16 @@ pub(super) struct Notes {
     cuts: Vec<Cut>,
     /// What its writer needed of its own chain. It is only a hint.
     pub needs_chain_after: u64,
+}
+
+impl Notes {
+    /// Whether a box could have written them into a block of that name.
+    pub fn are_possible(&self, name: &Name, sizes: &Sizes) -> bool {
+        let is_real = |it: Partition| Partition::new(it.bits(), it.number()).is_some();
+        self.tip.through == name.cut
+            && self.progress.schedule.bits <= sizes.most_bits
+            && self.cuts.iter().all(|it| is_real(it.partition))
+    }
 }
 
 /// It is the same on every box.
@@ -236,17 +246,14 @@ impl Ledger {
 /// Reading.
 impl Ledger {
     /// Learns from a block that is on this disk, if it goes on from this ledger's last entry.
-    pub(crate) fn absorb(&mut self, block: Block) -> bool {
+    pub(crate) fn absorb(&mut self, block: Opened) -> bool {
         let goes_on = self.absorb_unindexed(block);
         self.store.index(Partition::ALL);
         goes_on
     }
 
-    pub(super) fn absorb_unindexed(&mut self, block: Block) -> bool {
-        let Some((notes, rows)) = block.notes_and_rows::<Notes>() else {
-            return false;
-        };
-        let (name, own) = (block.name, self.tip.through);
+    pub(super) fn absorb_unindexed(&mut self, opened: Opened) -> bool {
+        let (name, notes, own) = (opened.block.name, &opened.notes, self.tip.through);
         let goes_on = name.after <= own && (name.cut > own || name.after == own);
         if name.log != self.log || !goes_on || notes.tip.includes(own) != Some(true) {
             return false;
@@ -256,24 +263,23 @@ impl Ledger {
         }
         self.open.after = name.after;
         self.switch_to(name.epoch);
-        self.learn_block(block.restates, notes, rows);
-        self.chain.add(block.into(), self.sizes.window);
+        self.learn_block(opened);
         true
     }
 
     /// For a block beyond a gap. The ledger is not complete until enough blocks have followed it.
-    pub(super) fn skip_to(&mut self, block: Block) {
-        if let Some((notes, rows)) = block.notes_and_rows() {
-            self.cut(Cut::EVERYTHING);
-            self.store.skip_to(block.name.after);
-            self.switch_to(block.name.epoch);
-            (self.lanes, self.open) = (Default::default(), Open::after(block.name.after));
-            self.learn_block(block.restates, notes, rows);
-            self.chain.add(block.into(), self.sizes.window);
-        }
+    pub(super) fn skip_to(&mut self, opened: Opened) {
+        let name = opened.block.name;
+        self.cut(Cut::EVERYTHING);
+        self.store.skip_to(name.after);
+        self.switch_to(name.epoch);
+        (self.lanes, self.open) = (Default::default(), Open::after(name.after));
+        self.learn_block(opened);
     }
 
-    fn learn_block(&mut self, restates: Restates, notes: Notes, mut rows: &[u8]) {
+    fn learn_block(&mut self, opened: Opened) {
+        let Opened { block, notes, .. } = opened;
+        let (restates, mut rows) = (block.restates, &block.text.text()[opened.rows_at..]);
         (self.tip, self.standing, self.progress) = (notes.tip, notes.standing, notes.progress);
         for enacted in notes
             .charter_commands
@@ -314,6 +320,7 @@ impl Ledger {
         if !self.open.cuts.is_empty() || restates.window {
             self.close_block();
         }
+        self.chain.add(block.into(), self.sizes.window);
     }
 
     /// The chain must have the changes after this index, for all but rows that have left the window. It is worked out

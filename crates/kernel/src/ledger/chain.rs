@@ -8,14 +8,15 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::blocks::Notes;
 use crate::base::encode;
 use crate::base::hardware::{Disk, Position};
 use crate::base::tuning::MAX_STORED_FRAME_BYTES;
 use crate::keys::{Keys, TAG};
-use crate::segments::{Name, Plain};
+use crate::segments::{Name, Plain, Row};
+use crate::store::Sizes;
 
 /// What a block has the whole of, so that no earlier block is needed for it.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -31,11 +32,19 @@ pub(crate) struct Block {
     pub name: Name,
     pub(super) restates: Restates,
     /// What it restates, the ledger's notes, and then rows.
-    text: Plain,
+    pub(super) text: Plain,
+}
+
+/// A block from the disk, whose seal is true and whose shape has been checked.
+pub(crate) struct Opened {
+    pub(super) block: Block,
+    pub(super) notes: Notes,
+    /// Where its rows begin.
+    pub(super) rows_at: usize,
 }
 
 impl Block {
-    pub(super) fn new(name: Name, restates: Restates, notes: &impl Serialize, rows: &[u8]) -> Self {
+    pub(super) fn new(name: Name, restates: Restates, notes: &Notes, rows: &[u8]) -> Self {
         let mut text = Plain::default();
         text.extend(&encode(&(restates, notes)));
         text.extend(rows);
@@ -47,14 +56,23 @@ impl Block {
         }
     }
 
-    pub fn open(disk: &impl Disk, keys: &Keys, name: Name) -> Option<Self> {
+    /// One that no box would write counts as damaged, though its seal is true.
+    pub fn open(disk: &impl Disk, keys: &Keys, name: Name) -> Option<Opened> {
         let len = MAX_STORED_FRAME_BYTES.min(name.size as usize);
         let sealed = disk.read(&name.to_string(), 0, len).ok()?;
         let text = Plain::unseal(&name.sealer(keys)?, [0; 12], &sealed)?;
-        Some(Self {
-            name,
-            restates: postcard::from_bytes(text.text()).ok()?,
-            text,
+        let ((restates, notes), rows): ((_, Notes), _) =
+            postcard::take_from_bytes(text.text()).ok()?;
+        let is_sound = notes.are_possible(&name, &Sizes::of(&keys.founding().charter))
+            && Row::are_all(rows, |_| true);
+        is_sound.then_some(Opened {
+            rows_at: text.text().len() - rows.len(),
+            block: Self {
+                name,
+                restates,
+                text,
+            },
+            notes,
         })
     }
 
@@ -70,12 +88,6 @@ impl Block {
         disk.remove(&file)?;
         disk.write(&file, 0, &sealed)?;
         disk.sync(&file)
-    }
-
-    pub(super) fn notes_and_rows<T: DeserializeOwned>(&self) -> Option<(T, &[u8])> {
-        let ((_, notes), rows): ((Restates, T), _) =
-            postcard::take_from_bytes(self.text.text()).ok()?;
-        Some((notes, rows))
     }
 }
 
@@ -162,12 +174,14 @@ impl Chain {
 mod tests {
     use super::*;
     use crate::fixtures::{TearingDisk, context};
+    use crate::ledger::Ledger;
 
     #[test]
     fn a_power_cut_takes_no_block_that_was_on_the_disk_before_the_box_came_to_write_it() {
         let (keys, mut disk) = (context(1).keys, TearingDisk::default());
-        let name = Name::parse("block-0-1-1-1-2-0-0").unwrap();
-        let block = Block::new(name, Restates::default(), &(), b"rows");
+        let mut ledger = Ledger::new(&keys, 0);
+        ledger.begin_next_entry();
+        let block = ledger.take_unwritten().pop().unwrap();
         block.write(&mut disk, &keys).unwrap();
         disk.syncs_left = Some(0);
         assert!(block.write(&mut disk, &keys).is_err());

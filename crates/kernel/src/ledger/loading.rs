@@ -6,7 +6,7 @@ use std::io;
 
 use super::Ledger;
 use super::blocks::{Notes, may_stand_on};
-use super::chain::Block;
+use super::chain::{Block, Opened};
 use crate::base::hardware::{Disk, Position};
 use crate::base::tuning::MAX_REPLAYED_BYTES;
 use crate::keys::Keys;
@@ -19,10 +19,34 @@ fn reload_prefix(log: usize) -> String {
     format!("reloaded-{log}-")
 }
 
-fn reloads(log: usize, disk: &impl Disk) -> Vec<u64> {
-    let (files, prefix) = (disk.list().unwrap_or_default(), reload_prefix(log));
-    let index = |file: &String| file.strip_prefix(&prefix)?.parse().ok();
-    files.iter().filter_map(index).collect()
+/// One log's files.
+struct Listing {
+    log: usize,
+    /// The newest comes first.
+    segments: Vec<Name>,
+    /// The oldest comes first.
+    blocks: Vec<Name>,
+    reloads: Vec<u64>,
+}
+
+impl Listing {
+    fn of(log: usize, disk: &impl Disk) -> Self {
+        let (files, prefix) = (disk.list().unwrap_or_default(), reload_prefix(log));
+        let names = files.iter().filter_map(|file| Name::parse(file));
+        let own = names.filter(|name| usize::from(name.log) == log);
+        let (mut segments, mut blocks): (Vec<_>, Vec<_>) =
+            own.partition(|it| it.partition.is_some());
+        segments.sort_by_key(|it| (Reverse(it.cut), it.after));
+        // Of two blocks that end alike, the longer restates more.
+        blocks.sort_by_key(|it| (it.cut, it.after, it.size));
+        let index = |file: &String| file.strip_prefix(&prefix)?.parse().ok();
+        Self {
+            log,
+            segments,
+            blocks,
+            reloads: files.iter().filter_map(index).collect(),
+        }
+    }
 }
 
 impl Ledger {
@@ -31,8 +55,9 @@ impl Ledger {
     /// Blocks beyond a gap may have been fetched and never used. To take those would skip entries that the box has
     /// acknowledged, and has only in its journal. If it did use them, a checkpoint, a segment or a reload shows that.
     pub fn resume(log: usize, disk: &impl Disk, keys: &Keys, checkpoint: u64) -> Self {
-        let reached = reloads(log, disk).into_iter().fold(checkpoint, u64::max);
-        let mut ledger = Self::load(log, disk, keys);
+        let files = Listing::of(log, disk);
+        let reached = files.reloads.iter().copied().fold(checkpoint, u64::max);
+        let mut ledger = Self::load_before(u64::MAX, &files, disk, keys);
         loop {
             let (from, segments) = (ledger.chain.from(), ledger.store.segments(Partition::ALL));
             if from <= reached.max(Position::GENESIS.index)
@@ -40,7 +65,7 @@ impl Ledger {
             {
                 return ledger;
             }
-            let earlier = Self::load_before(from, log, disk, keys);
+            let earlier = Self::load_before(from, &files, disk, keys);
             if earlier.through() < reached || earlier.tip.forks_from(&ledger.tip) {
                 return ledger;
             }
@@ -50,40 +75,36 @@ impl Ledger {
 
     /// For a box that has fetched a peer's chain, and has applied all that it can of its own. No later start goes back.
     pub(crate) fn reload(log: usize, disk: &mut impl Disk, keys: &Keys) -> io::Result<Self> {
-        let (ledger, before) = (Self::load(log, disk, keys), reloads(log, disk));
+        let files = Listing::of(log, disk);
+        let ledger = Self::load_before(u64::MAX, &files, disk, keys);
         let file = |index| format!("{}{index}", reload_prefix(log));
         disk.write(&file(ledger.through()), 0, b"only the name counts\n")?;
         disk.sync(&file(ledger.through()))?;
-        let mut others = before.into_iter().filter(|it| *it != ledger.through());
+        let mut others = files
+            .reloads
+            .into_iter()
+            .filter(|it| *it != ledger.through());
         others.try_for_each(|it| disk.remove(&file(it)))?;
         Ok(ledger)
     }
 
     /// The latest one that is complete.
     pub fn load(log: usize, disk: &impl Disk, keys: &Keys) -> Self {
-        Self::load_before(u64::MAX, log, disk, keys)
+        Self::load_before(u64::MAX, &Listing::of(log, disk), disk, keys)
     }
 
-    fn load_before(index: u64, log: usize, disk: &impl Disk, keys: &Keys) -> Self {
-        let files = disk.list().unwrap_or_default();
-        let names = files.iter().filter_map(|file| Name::parse(file));
-        let own = names.filter(|name| usize::from(name.log) == log);
-        let (mut segments, mut blocks): (Vec<_>, Vec<_>) =
-            own.partition(|it| it.partition.is_some());
-        segments.sort_by_key(|it| (Reverse(it.cut), it.after));
+    fn load_before(index: u64, files: &Listing, disk: &impl Disk, keys: &Keys) -> Self {
+        let (log, mut blocks) = (files.log, files.blocks.clone());
         blocks.retain(|it| it.cut.index < index);
-        // Of two blocks that end alike, the longer restates more.
-        blocks.sort_by_key(|it| (it.cut, it.after, it.size));
         let (mut found_damage, mut is_hasty) = (false, true);
         while let Some(last) = blocks.last() {
-            let last = Block::open(disk, keys, *last);
-            let Some((notes, _)) = last.as_ref().and_then(Block::notes_and_rows::<Notes>) else {
+            let Some(Opened { notes, .. }) = Block::open(disk, keys, *last) else {
                 found_damage |= blocks.pop().is_some();
                 continue;
             };
             let mut ledger = Self::new(keys, log);
             ledger.store.split_to(notes.progress.schedule.bits);
-            for name in &segments {
+            for name in &files.segments {
                 if may_stand_on(&notes.tip, &ledger.store, name)
                     && !ledger.store.covers(Worth::by_name(name), name, u64::MAX)
                     && let Some(segment) = Segment::open(disk, keys, *name)
@@ -136,15 +157,15 @@ impl Ledger {
         });
         for versions in Vec::from_iter(within_reach).into_iter().rev() {
             let mut longest_first = versions.iter().rev();
-            let Some(block) = longest_first.find_map(|name| Block::open(disk, keys, *name)) else {
+            let Some(opened) = longest_first.find_map(|name| Block::open(disk, keys, *name)) else {
                 self.found_damage = true;
                 continue;
             };
-            if block.name.after > self.tip.through {
-                self.skip_to(block);
+            if opened.block.name.after > self.tip.through {
+                self.skip_to(opened);
             } else {
-                (self.store).pass_over_merged(block.name.cut, last.tip.through.index);
-                self.absorb_unindexed(block);
+                (self.store).pass_over_merged(opened.block.name.cut, last.tip.through.index);
+                self.absorb_unindexed(opened);
             }
             self.store.shed(self.through());
             complete = self.is_complete().then_some(self.tip.through).or(complete);

@@ -24,10 +24,13 @@ impl Filter {
         Self(bytes)
     }
 
-    pub fn read(len: u64, mut page: impl FnMut(u64) -> Option<Plain>) -> Option<Self> {
+    pub fn read(len: u64, page: impl FnMut(u64) -> Option<Plain>) -> Option<Self> {
+        // Its length is believed only once that many pages have opened.
+        let pages = (0..len.div_ceil(TEXT_BYTES as u64)).map(page);
+        let pages = pages.collect::<Option<Vec<_>>>()?;
         let mut bytes = vec![0; len as usize];
-        for (part, number) in bytes.chunks_mut(TEXT_BYTES).zip(0..) {
-            part.copy_from_slice(&page(number)?.text()[..part.len()]);
+        for (part, page) in bytes.chunks_mut(TEXT_BYTES).zip(pages) {
+            part.copy_from_slice(&page.text()[..part.len()]);
         }
         Some(Self(bytes))
     }

@@ -65,6 +65,11 @@ impl Summary {
         1 + self.row_pages + self.filter_bytes.div_ceil(page::TEXT_BYTES as u64)
     }
 
+    /// The bound is 64 GiB, where a partition of three billion accounts has 150 MB.
+    fn is_possible(&self) -> bool {
+        (1..1 << 24).contains(&self.row_pages) && self.filter_bytes <= self.row_pages * PAGE as u64
+    }
+
     fn part_at(&self, page: u64) -> Part {
         match page {
             0 => Part::Summary,
@@ -90,7 +95,8 @@ impl Segment {
     pub fn open(disk: &impl Disk, keys: &Keys, name: Name) -> Option<Self> {
         let mut segment = Self::empty(keys, name)?;
         let summary = Plain::open(&segment.sealer, Part::Summary, &segment.read(disk, 0, 1))?;
-        segment.summary = postcard::from_bytes(summary.text()).ok()?;
+        let summary = postcard::from_bytes(summary.text()).ok();
+        segment.summary = summary.filter(Summary::is_possible)?;
         let (row_pages, bytes) = (segment.summary.row_pages, segment.summary.filter_bytes);
         let rest = segment.read(disk, row_pages, segment.summary.pages() - row_pages);
         let mut pages = rest.chunks(PAGE);

@@ -147,14 +147,14 @@ pub(super) struct Span {
 }
 
 impl Span {
+    /// One that no box would write counts as damaged, though its seal is true.
     pub fn open(sealer: &Sealer, number: u64, sealed: &[u8]) -> Option<Self> {
         let page = Plain::open(sealer, Part::Rows(number), sealed)?;
-        let header = Header::parse(page.text())?;
-        Some(Self {
-            keys: header.keys,
-            unread: Header::BYTES..Header::BYTES + header.row_bytes,
-            page,
-        })
+        let Header { keys, row_bytes } = Header::parse(page.text())?;
+        let (unread, mut last) = (Header::BYTES..Header::BYTES + row_bytes, None);
+        let is_in_place = |it: Row| keys.contains(&it.key) && last.replace(it.key) < Some(it.key);
+        let is_sound = Row::are_all(page.text().get(unread.clone())?, is_in_place);
+        is_sound.then_some(Self { keys, page, unread })
     }
 
     pub fn of_rows(keys: Range<Key>, rows: &[Row]) -> Self {

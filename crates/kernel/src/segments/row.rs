@@ -145,7 +145,14 @@ impl<'a> Row<'a> {
     #[inline]
     pub(crate) fn take(bytes: &mut &'a [u8]) -> Option<Self> {
         // To end quietly at a row that does not parse would make the rest seem absent.
-        (!bytes.is_empty()).then(|| Self::parse(bytes).expect("only whole rows are ever sealed"))
+        (!bytes.is_empty())
+            .then(|| Self::parse(bytes).expect("rows are checked as they are opened"))
+    }
+
+    /// Whether these are whole rows, and each passes.
+    pub(crate) fn are_all(mut bytes: &'a [u8], mut passes: impl FnMut(Self) -> bool) -> bool {
+        let next = || (!bytes.is_empty()).then(|| Self::parse(&mut bytes));
+        std::iter::from_fn(next).all(|row| row.is_some_and(&mut passes))
     }
 
     #[inline]

@@ -309,7 +309,7 @@ impl Files<'_> {
         match survey.content {
             Some(Content::Segment(segment)) => self.ledger.adopt(*segment),
             Some(Content::Block(block)) if self.can_absorb() && self.would_go_on(&name) => {
-                self.storage.is_overdue |= self.ledger.absorb(block)
+                self.storage.is_overdue |= self.ledger.absorb(*block)
             }
             None if self.ledger.chain.has(&name) => {
                 self.ledger.lose_block(name);

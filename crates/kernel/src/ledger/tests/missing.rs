@@ -3,7 +3,7 @@
 use super::*;
 use crate::base::hardware::{Disk, Position, first_term};
 use crate::fixtures::MemoryDisk;
-use crate::ledger::chain::Block;
+use crate::ledger::chain::{Block, Opened};
 use crate::ledger::head::HeadRules;
 use crate::ledger::origin::Origin;
 use crate::segments::{self, Key, Row};
@@ -12,7 +12,7 @@ use crate::store::Cut;
 
 impl Ledgers {
     /// The first block of that peer, which stopped one entry later than this box.
-    fn block_without_the_record(&self, peer: &Self, disk: &mut MemoryDisk) -> Block {
+    fn block_without_the_record(&self, peer: &Self, disk: &mut MemoryDisk) -> Opened {
         let (after, mut tip) = (self.home().tip().through, self.home().tip().clone());
         let index = after.index + 1;
         tip.advance(Position { index, ..after });

@@ -199,3 +199,42 @@ fn a_read_that_fails_is_no_absence_and_stops_a_merge_and_a_scrub_blames_only_its
     assert!(merged(disk, name(OLD, 2), vec![all_of(&old)], bytes(&model)).is_none());
     assert_eq!(old.scrub(disk), [70]);
 }
+
+/// It takes an epoch's key, or a bug in a writer.
+#[test]
+fn a_malformed_page_with_a_true_seal_counts_as_damaged() {
+    let (model, mut whole) = (accounts(5, &mut dice(1)), MemoryDisk::default());
+    let own = write(&mut whole, name(YOUNG, 9), &model);
+    let with_page = |page: usize, text: &[u8]| {
+        let (mut disk, mut sealed) = (whole.clone(), Vec::new());
+        let part = own.summary.part_at(page as u64);
+        Plain::seal(&own.sealer, part, &[text], &mut sealed);
+        disk.file(&own.file)[page * PAGE..][..PAGE].copy_from_slice(&sealed);
+        disk
+    };
+    for (row_pages, filter_bytes) in [(0, 0), (u64::MAX, 0), (1, u64::MAX), (1 << 23, 1 << 35)] {
+        let mut summary = own.summary;
+        (summary.row_pages, summary.filter_bytes) = (row_pages, filter_bytes);
+        let disk = with_page(0, &crate::base::encode(&summary));
+        assert!(Segment::open(&disk, keys(), own.name).is_none_or(|it| it.is_damaged()));
+    }
+    let (rows, all) = (
+        Vec::from_iter(model.values().map(RowBuf::row)),
+        partition().keys(),
+    );
+    let (a, b, both) = (rows[0], rows[1], rows[0].bytes() + rows[1].bytes());
+    for (keys, rows, row_bytes, is_sound) in [
+        (all.clone(), [a, b], both, true),
+        (all.clone(), [a, b], both - 1, false),
+        (all.clone(), [a, b], PAGE, false),
+        (all.clone(), [b, a], both, false),
+        (all.start..b.key, [a, b], both, false),
+    ] {
+        let mut text = page::Header { keys, row_bytes }.encode();
+        rows.iter()
+            .for_each(|it| it.encode(|part| text.extend(part)));
+        let disk = with_page(1, &text);
+        assert_eq!(own.get(&disk, a.key).is_ok(), is_sound);
+        assert_eq!(own.scrub(&disk).is_empty(), is_sound);
+    }
+}
