@@ -40,7 +40,12 @@ impl Peers {
         let peers = Arc::new(self);
         // Any seat may get an address later.
         for seat in (0..Seat::MAX).filter(|seat| *seat > peers.member.seat()) {
-            tokio::spawn(peers.clone().keep_dialing(seat));
+            let peers = peers.clone();
+            tokio::spawn(async move {
+                peers.addresses.awaited(seat).await;
+                // Its state takes 6 KB, and most seats never need it.
+                Box::pin(peers.keep_dialing(seat)).await
+            });
         }
         tokio::spawn(peers.clone().miss_callers());
         let (locator, callers) = (peers.clone(), 0..peers.member.seat());

@@ -45,8 +45,9 @@ pub(crate) struct Opened {
 
 impl Block {
     pub(super) fn new(name: Name, restates: Restates, notes: &Notes, rows: &[u8]) -> Self {
-        let mut text = Plain::default();
-        text.extend(&encode(&(restates, notes)));
+        let notes = encode(&(restates, notes));
+        let mut text = Plain::with_room_for(notes.len() + rows.len());
+        text.extend(&notes);
         text.extend(rows);
         let size = (text.text().len() + TAG) as u64;
         Self {

@@ -443,8 +443,8 @@ impl Segment {
             let block = if number == edits.len() { block } else { 1 };
             self.head.seal_padded(&self.sealer, edit, block)
         };
-        let frames: Vec<_> = edits.iter().zip(1..).map(seal).collect();
-        disk.write(&self.name, offset, &frames.concat())?;
+        let frames = Vec::from_iter(edits.iter().zip(1..).map(seal)).concat();
+        disk.write(&self.name, offset, &frames)?;
         disk.sync(&self.name)?;
         edits.iter().for_each(|edit| self.holds.note(edit));
         Ok(())
