@@ -38,14 +38,28 @@ impl Chunks {
         )
     }
 
-    pub fn at(&self, offset: u32) -> Row<'_> {
-        let (chunk, within) = (offset as usize / CHUNK, offset as usize % CHUNK);
-        Row::take(&mut &self.chunks[chunk].text()[within..]).expect("a row begins there")
+    pub fn push(&mut self, row: Row) -> u32 {
+        let (chunk, offset) = self.room_for(row.bytes());
+        chunk.push(&row);
+        offset
     }
 
-    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
-        let texts = self.chunks.iter().map(Plain::text);
-        texts.flat_map(|mut text| std::iter::from_fn(move || Row::take(&mut text)))
+    pub fn at(&self, offset: u32) -> Row<'_> {
+        self.with_next(offset).0
+    }
+
+    /// The row at this offset, and the offset of the next one.
+    #[inline]
+    pub fn with_next(&self, offset: u32) -> (Row<'_>, u32) {
+        let (chunk, within) = (offset as usize / CHUNK, offset as usize % CHUNK);
+        let text = self.chunks[chunk].text();
+        let mut rest = &text[within..];
+        let row = Row::take(&mut rest).expect("a row begins there");
+        let end = match rest.len() {
+            0 => CHUNK,
+            unread => text.len() - unread,
+        };
+        (row, (chunk * CHUNK + end) as u32)
     }
 
     pub fn bytes(&self) -> usize {

@@ -12,8 +12,8 @@ pub(super) struct Table {
     rows: Chunks,
     /// Where each key's latest begins, after half of its hash. With that, growing reads no row.
     offsets: HashTable<(u32, u32)>,
-    /// Later changes, from blocks. Nothing may be read until they are indexed.
-    queued: Chunks,
+    /// Where the rows from blocks begin that are yet to be indexed, and how many they are. Until then nothing may be read.
+    queued: Option<(u32, usize)>,
     /// It is then folded, since the old segment may have them.
     pub lacks_records: bool,
 }
@@ -35,40 +35,50 @@ impl Table {
     }
 
     fn assert_is_indexed(&self) {
-        assert_eq!(self.queued.bytes(), 0, "a change would be missed");
+        assert!(self.queued.is_none(), "a change would be missed");
     }
 
     /// A replay fills a thousand tables at once. To index each row as it came would miss the processor's cache twice.
     pub fn queue(&mut self, encoded: &[u8]) {
-        self.queued.room_for(encoded.len()).0.extend(encoded);
+        let (chunk, offset) = self.rows.room_for(encoded.len());
+        chunk.extend(encoded);
+        self.queued.get_or_insert((offset, 0)).1 += 1;
     }
 
     pub fn index(&mut self) {
-        let queued = std::mem::take(&mut self.queued);
-        queued.rows().for_each(|row| self.put(row));
+        let (mut offset, count) = self.queued.take().unwrap_or_default();
+        self.offsets.reserve(count, |(half, _)| hash(*half));
+        for _ in 0..count {
+            let (row, next) = self.rows.with_next(offset);
+            self.enter(row.key, std::mem::replace(&mut offset, next));
+        }
     }
 
     pub fn put(&mut self, row: Row) {
         self.assert_is_indexed();
-        let own = half(row.key);
-        let is_it = |(half, at): &(u32, u32)| *half == own && self.rows.at(*at).key == row.key;
+        let offset = self.rows.push(row);
+        self.enter(row.key, offset);
+    }
+
+    /// Makes the row at this offset its key's latest.
+    fn enter(&mut self, key: Key, mut offset: u32) {
+        let own = half(key);
+        let is_it = |(half, at): &(u32, u32)| *half == own && self.rows.at(*at).key == key;
         let entry = self
             .offsets
             .entry(hash(own), is_it, |(half, _)| hash(*half));
-        let both = match &entry {
-            Entry::Occupied(older) if row.record == Record::AsBefore => {
-                Some(RowBuf::from(row.over(self.rows.at(older.get().1))))
+        if let Entry::Occupied(older) = &entry {
+            let (row, older) = (self.rows.at(offset), self.rows.at(older.get().1));
+            if row.record == Record::AsBefore && row.over(older) != row {
+                let both = RowBuf::from(row.over(older));
+                offset = self.rows.push(both.row());
             }
-            _ => None,
-        };
-        let row = both.as_ref().map_or(row, RowBuf::row);
-        let (chunk, offset) = self.rows.room_for(row.bytes());
-        chunk.push(&row);
+        }
         entry.insert((own, offset));
     }
 
     pub fn bytes(&self) -> usize {
-        self.rows.bytes() + self.queued.bytes()
+        self.rows.bytes()
     }
 
     pub fn sorted(&self, partition: Partition) -> Vec<Row<'_>> {
