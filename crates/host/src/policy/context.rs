@@ -35,8 +35,8 @@ pub enum Duty {
 pub struct Shared {
     pub effects: Vec<Effect>,
     pub duty: Duty,
-    /// Store jobs that are not yet done.
-    pub store_backlog: usize,
+    /// Each log's store jobs that are not yet done.
+    pub store_backlog: [usize; LOGS],
     /// For each log, the peer of each request for pages that is on its way.
     pub lenders: [Vec<Seat>; LOGS],
     pub links: Links,
@@ -58,7 +58,9 @@ impl Shared {
 
 impl Context<'_> {
     pub fn push(&mut self, effect: Effect) {
-        self.shared.store_backlog += usize::from(matches!(effect, Effect::Store(_)));
+        if let Effect::Store(job) = &effect {
+            self.shared.store_backlog[job.log()] += 1;
+        }
         self.shared.effects.push(effect);
     }
 
@@ -100,8 +102,8 @@ impl Context<'_> {
     }
 
     /// Work that can wait does so while this is true.
-    pub fn store_is_busy(&self) -> bool {
-        self.shared.store_backlog > BUSY_STORE_JOBS
+    pub fn store_is_busy(&self, log: usize) -> bool {
+        self.shared.store_backlog[log] > BUSY_STORE_JOBS
     }
 
     pub fn notice(&mut self, notice: impl Into<Notice>) {

@@ -37,7 +37,7 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
             Event::Upkeep(..) if self.vault.has_halted() => {}
             Event::Upkeep(log, done) => {
                 let (policy, at, files) = self.parts(log);
-                policy.shared.store_backlog -= 1;
+                policy.shared.store_backlog[log] -= 1;
                 let cx = &mut policy.shared.at(at);
                 policy.logs[log].upkeep.done(cx, files, done);
             }
@@ -52,7 +52,7 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
             }
             kernel::Event::Request(..) => self.note_request(),
             kernel::Event::Journal(_) => self.policy().shared.links.note_syncing(false),
-            kernel::Event::Store(_) => self.policy().shared.store_backlog -= 1,
+            kernel::Event::Store(done) => self.policy().shared.store_backlog[done.log()] -= 1,
             _ => {}
         }
         self.vault.handle(event);

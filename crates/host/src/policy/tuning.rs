@@ -81,8 +81,9 @@ pub const PHASE_AGING: Duration = Duration::from_micros(100);
 
 // Storage.
 
-/// With more jobs than this at the store, work that can wait does so.
-pub const BUSY_STORE_JOBS: usize = 64;
+/// With more jobs than this at a log's store, work that can wait does so, and a lender falls silent. It has room for
+/// the requests of a whole site that rebuilds.
+pub const BUSY_STORE_JOBS: usize = 320;
 /// How long a peer has to answer a request for names or pages.
 pub const REPLY_TICKS: u32 = 40;
 /// A reply that may be queued on a slow link is awaited a tick for so many bytes. With all five logs' batches on one
@@ -95,10 +96,15 @@ pub const LATE_REPLY_TICKS: u32 = 2000;
 pub const IMPORT_TICKS: u32 = 200;
 /// It waits this much longer for each neighbour that comes before it, so that only one imports.
 pub const IMPORT_STAGGER_TICKS: u32 = 25;
-/// Files that one log fetches at once, each with one request on its way. Five logs' fill a round trip of 100 ms at 250 MB/s.
+/// Segments that one log fetches at once.
 pub const TRANSFERS: usize = 10;
 /// They come from so many boxes of other sites. With Linux's usual buffers, one link of 80 ms carries 25 to 50 MB/s.
 pub const FAR_LENDERS: usize = 4;
+/// So many requests for one file fill such a link.
+pub const REQUESTS_PER_FILE: usize = 4;
+/// One log's requests, with the jobs at its store. They fill a round trip of 350 ms at the usual rate, and bound the
+/// replies that wait in memory for a slow disk.
+pub const REQUESTS_PER_LOG: usize = 40;
 /// The replies to so many requests fit in one link's queue.
 pub const REQUESTS_PER_PEER: usize = 28;
 /// In one reply, so that it fits in a frame.
@@ -188,7 +194,9 @@ const _: () = {
     // A lender gives all that is asked for. It fits in a frame, and a box's requests fit in a link's queue.
     assert!(usual.chunk_pages <= MAX_LENT_PAGES && MAX_LENT_PAGES as usize * PAGE <= MAX_FRAME / 2);
     assert!(REQUESTS_PER_PEER * usual.chunk_pages as usize * PAGE < LINK_QUEUE_BYTES);
-    assert!(REPLY_TICKS < IMPORT_TICKS);
+    assert!(
+        REPLY_TICKS < IMPORT_TICKS && REQUESTS_PER_LOG + 9 * REQUESTS_PER_PEER < BUSY_STORE_JOBS
+    );
 
     // Nobody is hostile for using all ten guesses, and asking for the status before.
     assert!(2 * GUESSES < BUDGET_CALLS && 4 * GUESSES < HOSTILE_CALLS);

@@ -45,6 +45,12 @@ pub(crate) enum Task {
 
 pub struct StoreDone(pub(crate) usize, pub(crate) io::Result<Done>);
 
+impl StoreDone {
+    pub fn log(&self) -> usize {
+        self.0
+    }
+}
+
 pub(crate) enum Done {
     Flushed,
     Merged(Option<Box<Segment>>),

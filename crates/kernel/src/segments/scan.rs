@@ -85,14 +85,18 @@ impl Segment {
         let end = pages.end.min(self.summary.pages());
         for first in (pages.start..end).step_by(PAGES_AT_ONCE) {
             let last = end.min(first + PAGES_AT_ONCE as u64);
-            let bytes = self.read(disk, first, last - first);
-            let mut pages = bytes.chunks(PAGE);
+            let bytes = disk.read(
+                &self.file,
+                first * PAGE as u64,
+                (last - first) as usize * PAGE,
+            );
+            let mut pages = bytes.as_ref().map(|it| it.chunks(PAGE));
             for page in first..last {
                 let alone;
-                let sealed = match pages.next() {
-                    Some(sealed) => sealed,
+                let sealed = match &mut pages {
+                    Ok(pages) => pages.next().unwrap_or_default(),
                     // One bad sector fails the whole of a long read.
-                    None => {
+                    Err(_) => {
                         alone = self.read(disk, page, 1);
                         &alone[..]
                     }

@@ -13,7 +13,7 @@ use crate::kernel::segments::Name;
 use crate::kernel::{Files, Seat, Survey};
 use crate::policy::context::Context;
 use crate::policy::messages::Want;
-use crate::policy::tuning::{PEERS_BEFORE_RELOADING, TRANSFERS};
+use crate::policy::tuning::{PEERS_BEFORE_RELOADING, REQUESTS_PER_PEER};
 
 #[derive(Default)]
 pub(super) struct BlockFetch {
@@ -81,7 +81,7 @@ impl BlockFetch {
                 self.asking.start_over(cx.now);
             }
         }
-        while offer.begun.len() < TRANSFERS
+        while offer.begun.len() < REQUESTS_PER_PEER
             && let Some(name) = offer.unasked.pop_front()
         {
             transfers.start(cx, name, Some(offer.from));

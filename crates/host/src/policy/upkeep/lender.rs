@@ -98,10 +98,10 @@ impl Lender {
     /// If it is busy, the asker goes on to the next peer.
     pub fn lend(&self, cx: &mut Context, asker: Seat, pages: Pages) {
         let is_sane = pages.count <= MAX_LENT_PAGES && pages.first <= u32::MAX.into();
-        if !is_sane || Name::parse(&pages.file).is_none() || cx.store_is_busy() {
+        if !is_sane || Name::parse(&pages.file).is_none() || cx.store_is_busy(self.log) {
             return;
         }
-        match self.throttle.is_open(cx) {
+        match self.throttle.is_open(cx, 0) {
             true => cx.store(self.log, Task::Read(asker, pages)),
             false => cx.say(asker, self.log, LogMessage::Busy(pages)),
         }

@@ -68,7 +68,7 @@ impl Scrub {
 
     pub fn poll(&mut self, cx: &mut Context, files: &Files) {
         let is_due = |at: Duration| at <= cx.now || self.next_pass.is_some();
-        if !self.next_step.is_some_and(is_due) || cx.store_is_busy() {
+        if !self.next_step.is_some_and(is_due) || cx.store_is_busy(files.log()) {
             return;
         }
         if self.next_pass.is_some() || self.left.is_empty() {

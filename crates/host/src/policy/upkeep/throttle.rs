@@ -13,8 +13,9 @@ pub(super) struct Throttle {
 }
 
 impl Throttle {
-    pub fn is_open(&self, cx: &Situation) -> bool {
-        self.paid_at <= cx.now + cx.ticks(BURST_TICKS)
+    /// So many bytes are on their way, and have yet to be charged.
+    pub fn is_open(&self, cx: &Situation, coming: usize) -> bool {
+        self.paid_at + Self::cost(cx, coming) <= cx.now + cx.ticks(BURST_TICKS)
     }
 
     /// Each log fetches at a fifth of the box's rate.

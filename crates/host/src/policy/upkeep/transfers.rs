@@ -3,7 +3,7 @@
 //!
 //! It writes a peer's bytes unread, but only over pages that were of no use.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -14,17 +14,20 @@ use crate::kernel::segments::{Name, PAGE};
 use crate::kernel::{Seat, Survey};
 use crate::policy::context::Context;
 use crate::policy::messages::{LogMessage, Pages};
-use crate::policy::tuning::{REPLY_TICKS, REQUESTS_PER_PEER};
+use crate::policy::tuning::{REPLY_TICKS, REQUESTS_PER_FILE, REQUESTS_PER_LOG, REQUESTS_PER_PEER};
 
 #[derive(Default)]
 pub(super) struct Transfers {
-    all: BTreeMap<Name, Transfer>,
+    /// The oldest comes first and is served first, since neighbours can copy only whole files.
+    all: Vec<Transfer>,
     /// All that is fetched is charged to it, and waits for it.
     throttle: Throttle,
     pub ended: Vec<Ended>,
 }
 
+/// While it wants nothing and awaits nothing, the store is surveying it.
 struct Transfer {
+    name: Name,
     /// Without one, it only looks at this disk.
     peer: Option<Seat>,
     /// No other peer has been asked.
@@ -32,13 +35,16 @@ struct Transfer {
     /// At the last survey.
     damaged: Vec<u64>,
     wanted: VecDeque<Range<u64>>,
-    state: State,
+    asked: Vec<Request>,
+    /// It asks for nothing before this.
+    due: Duration,
 }
 
-enum State {
-    Surveying,
-    Due(Duration),
-    Asked(Duration, Awaited),
+struct Request {
+    peer: Seat,
+    pages: Range<u64>,
+    late_at: Duration,
+    awaited: Awaited,
 }
 
 pub(super) struct Ended {
@@ -51,30 +57,33 @@ pub(super) struct Ended {
 
 impl Transfers {
     pub fn start(&mut self, cx: &mut Context, name: Name, peer: Option<Seat>) {
-        self.all.entry(name).or_insert_with(|| {
+        if self.all.iter().all(|it| it.name != name) {
             cx.store(name.log.into(), Task::Finish(name));
-            Transfer {
+            self.all.push(Transfer {
+                name,
                 peer,
                 has_one_peer: true,
                 damaged: Vec::new(),
                 wanted: VecDeque::new(),
-                state: State::Surveying,
-            }
-        });
+                asked: Vec::new(),
+                due: cx.now,
+            });
+        }
     }
 
     pub fn surveyed(&mut self, cx: &Context, survey: Survey) {
         let (name, damaged) = (survey.name(), survey.damaged_pages());
-        let Some(transfer) = self.all.get_mut(&name) else {
+        let Some(at) = self.all.iter().position(|it| it.name == name) else {
             return;
         };
+        let transfer = &mut self.all[at];
         let was_known = |page: &u64| transfer.damaged.binary_search(page).is_ok();
         let is_stuck = damaged.iter().all(was_known);
         if is_stuck || transfer.peer.is_none() {
             let denied_by = transfer
                 .peer
                 .filter(|_| transfer.has_one_peer && !damaged.is_empty());
-            self.all.remove(&name);
+            self.all.remove(at);
             let survey = Some(survey);
             return self.ended.push(Ended {
                 name,
@@ -88,84 +97,98 @@ impl Transfers {
         // A page is asked for once, however the damage moves.
         transfer.damaged.extend(damaged);
         transfer.damaged.sort_unstable();
-        transfer.state = State::Due(cx.now);
     }
 
     pub fn poll(&mut self, cx: &mut Context, source: &mut Source) {
-        let is_lost = |_: &Name, it: &mut Transfer| match &it.state {
-            State::Asked(end, awaited) => cx.now >= *end && !awaited.may_be_on_its_way(cx),
-            _ => false,
-        };
-        for (name, silent) in self.all.extract_if(.., is_lost) {
-            silent.peer.into_iter().for_each(|it| source.put_last(it));
+        self.all.retain(|transfer| {
+            let is_lost = |it: &&Request| cx.now >= it.late_at && !it.awaited.may_be_on_its_way(cx);
+            let Some(lost) = transfer.asked.iter().find(is_lost) else {
+                return true;
+            };
+            source.put_last(lost.peer);
             self.ended.push(Ended {
-                name,
+                name: transfer.name,
                 survey: None,
                 denied_by: None,
             });
-        }
-        let asked = self
-            .all
-            .values()
-            .filter(|it| matches!(it.state, State::Asked(..)));
-        cx.shared.lenders[source.log] = asked.filter_map(|it| it.peer).collect();
-        for (name, transfer) in &mut self.all {
-            if let (State::Due(at), Some(peer)) = (&transfer.state, transfer.peer)
-                && let Some(Range { start, end }) = transfer.wanted.front().cloned()
-                && *at <= cx.now
-                && self.throttle.is_open(cx)
-                && !cx.store_is_busy()
-                && (cx.shared.lenders.iter().flatten())
-                    .filter(|it| **it == peer)
-                    .count()
-                    < REQUESTS_PER_PEER
+            false
+        });
+        let (log, asked) = (source.log, self.all.iter().flat_map(|it| &it.asked));
+        let mut coming = asked.clone().map(|it| bytes_in(&it.pages)).sum();
+        cx.shared.lenders[log] = asked.map(|it| it.peer).collect();
+        for transfer in &mut self.all {
+            while let Some(peer) = transfer.peer
+                && transfer.due <= cx.now
+                && transfer.asked.len() < REQUESTS_PER_FILE
+                && self.throttle.is_open(cx, coming)
+                && has_room(cx, log, peer)
+                && let Some(pages) = transfer.wanted.pop_front()
             {
-                cx.shared.lenders[source.log].push(peer);
-                let (file, first, count) = (name.to_string(), start, end - start);
-                let awaited = Awaited::new(cx, peer, count * PAGE as u64);
-                transfer.state = State::Asked(cx.now + cx.ticks(REPLY_TICKS), awaited);
-                cx.say(
-                    peer,
-                    source.log,
-                    LogMessage::Get(Pages { file, first, count }),
-                );
+                coming += bytes_in(&pages);
+                transfer.ask(cx, peer, pages);
             }
         }
     }
 
-    /// The transfer that waits for this reply.
-    fn asker(&mut self, from: Seat, pages: &Pages) -> Option<(Name, &mut Transfer)> {
+    /// Takes the request that this reply answers.
+    fn answered(&mut self, from: Seat, pages: &Pages) -> Option<(&mut Transfer, Range<u64>)> {
         let name = Name::parse(&pages.file)?;
-        let transfer = self.all.get_mut(&name)?;
-        let is_asked = matches!(transfer.state, State::Asked(..)) && transfer.peer == Some(from);
-        (is_asked && transfer.wanted.front()?.start == pages.first).then_some((name, transfer))
+        let transfer = self.all.iter_mut().find(|it| it.name == name)?;
+        let is_it = |it: &Request| it.peer == from && it.pages.start == pages.first;
+        let at = transfer.asked.iter().position(is_it)?;
+        let asked = transfer.asked.remove(at).pages;
+        Some((transfer, asked))
     }
 
     pub fn got(&mut self, cx: &mut Context, from: Seat, pages: &Pages, mut bytes: Bytes) {
-        let Some((name, transfer)) = self.asker(from, pages) else {
+        let Some((transfer, asked)) = self.answered(from, pages) else {
             return;
         };
-        let asked = transfer.wanted.pop_front().unwrap_or_default();
-        bytes.truncate((asked.end - asked.start) as usize * PAGE);
-        let (log, len) = (name.log.into(), bytes.len());
+        bytes.truncate(bytes_in(&asked));
+        let (name, len) = (transfer.name, bytes.len());
         match len {
-            0 => transfer.wanted.clear(),
-            _ => cx.store(log, Task::Write(name, asked.start, bytes)),
+            0 => transfer.wanted.retain(|it| it.start < asked.start),
+            _ => cx.store(name.log.into(), Task::Write(name, asked.start, bytes)),
         }
-        transfer.state = State::Due(cx.now);
-        if transfer.wanted.is_empty() {
-            transfer.state = State::Surveying;
-            cx.store(log, Task::Finish(name));
+        if transfer.wanted.is_empty() && transfer.asked.is_empty() {
+            cx.store(name.log.into(), Task::Finish(name));
         }
         self.throttle.fetched(cx, len);
     }
 
     /// Boxes write the same files, so another that is as near can go on.
     pub fn busy(&mut self, cx: &Context, source: &mut Source, from: Seat, pages: &Pages) {
-        if let Some((_, transfer)) = self.asker(from, pages) {
+        if let Some((transfer, asked)) = self.answered(from, pages) {
+            transfer.wanted.push_front(asked);
             let next = source.after_busy(cx, from);
             transfer.has_one_peer &= next == from;
-            (transfer.peer, transfer.state) = (Some(next), State::Due(cx.now + cx.tuning.tick / 4));
+            (transfer.peer, transfer.due) = (Some(next), cx.now + cx.tuning.tick / 4);
         }
     }
+}
+
+impl Transfer {
+    fn ask(&mut self, cx: &mut Context, peer: Seat, pages: Range<u64>) {
+        let (log, file) = (self.name.log.into(), self.name.to_string());
+        let (first, count) = (pages.start, pages.end - pages.start);
+        cx.say(peer, log, LogMessage::Get(Pages { file, first, count }));
+        cx.shared.lenders[log].push(peer);
+        self.asked.push(Request {
+            peer,
+            late_at: cx.now + cx.ticks(REPLY_TICKS),
+            awaited: Awaited::new(cx, peer, bytes_in(&pages) as u64),
+            pages,
+        });
+    }
+}
+
+fn bytes_in(pages: &Range<u64>) -> usize {
+    (pages.end - pages.start) as usize * PAGE
+}
+
+/// For one more request.
+fn has_room(cx: &Context, log: usize, peer: Seat) -> bool {
+    let lenders = &cx.shared.lenders;
+    lenders[log].len() + cx.shared.store_backlog[log] < REQUESTS_PER_LOG
+        && lenders.iter().flatten().filter(|it| **it == peer).count() < REQUESTS_PER_PEER
 }
