@@ -149,6 +149,7 @@ impl Ledger {
         last: &Notes,
     ) -> Option<Position> {
         let (mut complete, mut bytes) = (None, 0);
+        let needless = self.store.needless_through(last.tip.through.index);
         let versions = blocks.chunk_by(|a, b| a.after == b.after && a.cut > a.after);
         let within_reach = versions.rev().take_while(|versions| {
             let longest = versions[versions.len() - 1];
@@ -164,7 +165,7 @@ impl Ledger {
             if opened.block.name.after > self.tip.through {
                 self.skip_to(opened);
             } else {
-                (self.store).pass_over_merged(opened.block.name.cut, last.tip.through.index);
+                (self.store).pass_over_merged(opened.block.name.cut, &needless);
                 self.absorb_unindexed(opened);
             }
             self.store.shed(self.through());

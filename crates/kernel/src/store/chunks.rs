@@ -17,7 +17,9 @@ fn spare() -> MutexGuard<'static, Vec<Plain>> {
 
 #[derive(Default)]
 pub(super) struct Chunks {
-    chunks: Vec<Plain>,
+    full: Vec<Plain>,
+    /// It is kept apart, which spares each append a miss in the processor's cache.
+    last: Plain,
     bytes: usize,
 }
 
@@ -25,17 +27,15 @@ impl Chunks {
     /// Where to append a row of this length, and the offset that it will have.
     #[inline]
     pub fn room_for(&mut self, bytes: usize) -> (&mut Plain, u32) {
-        if (self.chunks.last()).is_none_or(|it| it.text().len() + bytes > CHUNK) {
+        if self.bytes == 0 || self.last.text().len() + bytes > CHUNK {
             let spare = spare().pop();
-            (self.chunks).push(spare.unwrap_or_else(|| Plain::with_room_for(CHUNK)));
+            let next = spare.unwrap_or_else(|| Plain::with_room_for(CHUNK));
+            let full = std::mem::replace(&mut self.last, next);
+            self.full.extend((self.bytes > 0).then_some(full));
         }
         self.bytes += bytes;
-        let last = self.chunks.len() - 1;
-        let offset = u32::try_from(last * CHUNK + self.chunks[last].text().len());
-        (
-            &mut self.chunks[last],
-            offset.expect("a lap is far shorter"),
-        )
+        let offset = u32::try_from(self.full.len() * CHUNK + self.last.text().len());
+        (&mut self.last, offset.expect("a lap is far shorter"))
     }
 
     pub fn push(&mut self, row: Row) -> u32 {
@@ -52,7 +52,7 @@ impl Chunks {
     #[inline]
     pub fn with_next(&self, offset: u32) -> (Row<'_>, u32) {
         let (chunk, within) = (offset as usize / CHUNK, offset as usize % CHUNK);
-        let text = self.chunks[chunk].text();
+        let text = self.full.get(chunk).unwrap_or(&self.last).text();
         let mut rest = &text[within..];
         let row = Row::take(&mut rest).expect("a row begins there");
         let end = match rest.len() {
@@ -69,9 +69,10 @@ impl Chunks {
 
 impl Drop for Chunks {
     fn drop(&mut self) {
-        if !self.chunks.is_empty() {
-            self.chunks.iter_mut().for_each(Plain::wipe);
-            spare().append(&mut self.chunks);
+        if self.bytes > 0 {
+            self.full.push(std::mem::take(&mut self.last));
+            self.full.iter_mut().for_each(Plain::wipe);
+            spare().append(&mut self.full);
         }
     }
 }

@@ -170,16 +170,16 @@ impl Store {
         (self.parts[parts].iter_mut()).for_each(|it| it.table.index());
     }
 
-    /// Before a start replays a block that ends at `cut`, on its way to the index `last`. It is spared the rows that it
-    /// would shed by then, which are half of all.
-    pub fn pass_over_merged(&mut self, cut: Position, last: u64) {
-        let stacks = self.shelf.read(self.log);
-        for (part, stack) in self.parts.iter_mut().zip(&stacks.by_partition) {
-            let is_empty = part.frozen.is_empty() && part.table.bytes() == 0;
-            if is_empty
-                && cut.index + self.window <= last
-                && stack.covers(Worth::Sound, FIRST, cut.index)
-            {
+    /// For each partition, the index through which a log that is applied through `last` needs no row in memory.
+    pub fn needless_through(&self, last: u64) -> Vec<u64> {
+        let (stacks, aged) = (self.shelf.read(self.log), last.saturating_sub(self.window));
+        Vec::from_iter(stacks.by_partition.iter().map(|it| it.reach().min(aged)))
+    }
+
+    /// Before a start replays a block that ends at `cut`. It is spared the rows that it would shed, which are half of all.
+    pub fn pass_over_merged(&mut self, cut: Position, needless_through: &[u64]) {
+        for (part, through) in self.parts.iter_mut().zip(needless_through) {
+            if cut.index <= *through && part.frozen.is_empty() && part.table.bytes() == 0 {
                 part.after = part.after.max(cut);
             }
         }
