@@ -1,5 +1,7 @@
 //! A ledger and its files against a map in memory. Heads are counters here, so no rule is involved.
 
+mod bounds;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 

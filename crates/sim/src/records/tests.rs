@@ -68,6 +68,33 @@ fn a_slow_disk_builds_no_queue_of_jobs() {
 }
 
 #[test]
+fn a_slow_and_damaged_disk_delays_no_other_boxs_calls() {
+    in_calm_fleets(1, |world| {
+        let accounts = world.enroll_and_age()?;
+        let longest_wait = |world: &mut World| {
+            let mut longest = Duration::ZERO;
+            for (account, at) in accounts.iter().zip((1..5).cycle()) {
+                let (began, right) = (world.now(), Op::Try(Guess::Right));
+                let call = world.call(*account, right, Manner::only_at(at), seconds(3));
+                while world.clients.calls[call].result.is_none() {
+                    world.run_for(millis(1))?;
+                }
+                assert_eq!(world.clients.calls[call].result, Some(Got::Key));
+                longest = longest.max(world.now() - began);
+            }
+            Checked::Ok(longest)
+        };
+        let calm = longest_wait(world)?;
+        world.process(0).holes.are_excused = true;
+        world.edit_disk(0, spoil_old_segments);
+        world.process(0).store_stalls = true;
+        let wait = longest_wait(world)?;
+        assert!(wait < calm + calm / 2, "{calm:?} became {wait:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_record_that_waits_for_its_write_is_read_from_memory_and_is_no_damage() {
     in_calm_fleets(2048, |world| {
         world.run_for(seconds(3))?;
