@@ -248,7 +248,7 @@ impl Ledger {
     /// Learns from a block that is on this disk, if it goes on from this ledger's last entry.
     pub(crate) fn absorb(&mut self, block: Opened) -> bool {
         let goes_on = self.absorb_unindexed(block);
-        self.store.index(Partition::ALL);
+        self.store.index_all();
         goes_on
     }
 
@@ -267,17 +267,15 @@ impl Ledger {
         true
     }
 
-    /// For a block beyond a gap. The ledger is not complete until enough blocks have followed it.
-    pub(super) fn skip_to(&mut self, opened: Opened) {
-        let name = opened.block.name;
+    /// Before it learns a block beyond a gap. The ledger is not complete until enough blocks have followed that.
+    pub(super) fn skip_to(&mut self, name: Name) {
         self.cut(Cut::EVERYTHING);
         self.store.skip_to(name.after);
         self.switch_to(name.epoch);
         (self.lanes, self.open) = (Default::default(), Open::after(name.after));
-        self.learn_block(opened);
     }
 
-    fn learn_block(&mut self, opened: Opened) {
+    pub(super) fn learn_block(&mut self, opened: Opened) {
         let Opened { block, notes, .. } = opened;
         let (restates, mut rows) = (block.restates, &block.text.text()[opened.rows_at..]);
         (self.tip, self.standing, self.progress) = (notes.tip, notes.standing, notes.progress);

@@ -162,16 +162,19 @@ impl Ledger {
                 self.found_damage = true;
                 continue;
             };
-            if opened.block.name.after > self.tip.through {
-                self.skip_to(opened);
+            let name = opened.block.name;
+            if name.after > self.tip.through {
+                self.skip_to(name);
+                self.store.pass_over_merged(name.cut, &needless);
+                self.learn_block(opened);
             } else {
-                (self.store).pass_over_merged(opened.block.name.cut, &needless);
+                self.store.pass_over_merged(name.cut, &needless);
                 self.absorb_unindexed(opened);
             }
             self.store.shed(self.through());
             complete = self.is_complete().then_some(self.tip.through).or(complete);
         }
-        self.store.index(Partition::ALL);
+        self.store.index_all();
         complete
     }
 }

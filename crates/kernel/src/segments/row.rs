@@ -30,6 +30,7 @@ pub struct Key {
 impl Key {
     const DISPLACED: u64 = 1;
 
+    #[inline]
     pub fn of(account: AccountHash) -> Self {
         let mut bytes = [0; 16];
         bytes[16 - HASH_BYTES..].copy_from_slice(&account.0);
