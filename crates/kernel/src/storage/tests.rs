@@ -235,6 +235,19 @@ fn rows_survive_cuts_folds_splits_late_merges_and_restarts_and_files_do_not_pile
 }
 
 #[test]
+fn a_restart_finds_every_row_in_many_partitions_and_in_blocks_that_overfill_the_trays() {
+    let mut copy = Copy::of_scale(7, 16);
+    copy.ledger.standing.totals.enrollments = 1 << 20;
+    for changes in [0, 20_000, 0] {
+        (0..150).for_each(|_| copy.apply(60, false));
+        copy.apply(changes, false);
+        copy.work();
+        copy.restart();
+        assert_eq!((copy.files().size().1, copy.check()), (128, vec![]));
+    }
+}
+
+#[test]
 fn boxes_write_the_same_files_however_late_they_merge_and_whenever_they_restart() {
     let (mut prompt, mut late) = (Copy::new(1), Copy::new(1));
     for round in 0..60 {

@@ -68,28 +68,28 @@ fn a_slow_disk_builds_no_queue_of_jobs() {
 }
 
 #[test]
+#[ignore = "slow"]
 fn a_slow_and_damaged_disk_delays_no_other_boxs_calls() {
     in_calm_fleets(1, |world| {
         let accounts = world.enroll_and_age()?;
-        let longest_wait = |world: &mut World| {
-            let mut longest = Duration::ZERO;
-            for (account, at) in accounts.iter().zip((1..5).cycle()) {
-                let (began, right) = (world.now(), Op::Try(Guess::Right));
+        let time_of_40_calls = |world: &mut World| {
+            let began = world.now();
+            for (account, at) in accounts.iter().cycle().zip((1..5).cycle()).take(40) {
+                let right = Op::Try(Guess::Right);
                 let call = world.call(*account, right, Manner::only_at(at), seconds(3));
                 while world.clients.calls[call].result.is_none() {
                     world.run_for(millis(1))?;
                 }
                 assert_eq!(world.clients.calls[call].result, Some(Got::Key));
-                longest = longest.max(world.now() - began);
             }
-            Checked::Ok(longest)
+            Checked::Ok(world.now() - began)
         };
-        let calm = longest_wait(world)?;
+        let calm = time_of_40_calls(world)?;
         world.process(0).holes.are_excused = true;
         world.edit_disk(0, spoil_old_segments);
         world.process(0).store_stalls = true;
-        let wait = longest_wait(world)?;
-        assert!(wait < calm + calm / 2, "{calm:?} became {wait:?}");
+        let wait = time_of_40_calls(world)?;
+        assert!(wait < calm + calm / 4, "{calm:?} became {wait:?}");
         Ok(())
     });
 }
@@ -888,6 +888,7 @@ fn a_reopening_brings_back_a_block_that_only_the_leader_had() {
 
 /// See `journal/bugs/takeover-too-large.md`.
 #[test]
+#[ignore = "slow"]
 fn the_largest_takeover_commits_and_the_fleet_serves_after_it_and_after_a_power_cut() {
     in_calm_fleets(2048, |world| {
         let accounts = world.enroll_some()?;
@@ -904,7 +905,17 @@ fn the_largest_takeover_commits_and_the_fleet_serves_after_it_and_after_a_power_
                 world.hand(leader.into(), Event::Frame((leader + 1) % 5, frame));
             }
         };
+        // After a real upgrade the leader has applied all of them before it acts. So it hears of their commits at once.
+        let followers = (0..5).filter(|it| *it != usize::from(leader));
+        followers
+            .clone()
+            .for_each(|it| world.process(it).backlog = Some(Vec::new()));
         propose(world, 4000);
+        world.run_for(millis(50))?;
+        world.process(leader.into()).backlog = Some(Vec::new());
+        followers.for_each(|it| world.resume(it));
+        world.run_for(millis(250))?;
+        world.resume(leader.into());
         world.demand("the log is not taken over, with all its rows", |world| {
             world.wiretap.replay.takeover(log) == (false, 37_888)
         })?;
