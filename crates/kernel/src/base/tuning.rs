@@ -246,6 +246,9 @@ pub(crate) const RAFT_UNCOMMITTED_BYTES: usize = 32 << 20;
 pub(crate) const MAX_LOG_BYTES: usize = 256 << 20;
 /// The most that a node keeps for the sake of other boxes' stores that lag.
 pub(crate) const MAX_KEPT_BYTES: usize = 192 << 20;
+/// It keeps at most so many entries for followers that lag, which is 12 s or more. One that is further behind fetches
+/// blocks, in about a second. By bytes alone, even a lightly loaded box would come to hold 80 MB.
+pub(crate) const SPARE_ENTRIES: u64 = 1024;
 /// Like `MAX_LOG_BYTES`, on Raft's outputs that wait for a sync.
 pub(crate) const MAX_HELD_READIES: usize = 10_000;
 /// More than a log can hold in memory, and so more than any frame on the disk.

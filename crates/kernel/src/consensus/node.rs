@@ -15,7 +15,7 @@ use crate::base::Seat;
 use crate::base::hardware::{Position, first_term};
 use crate::base::tuning::{
     APPENDS_IN_FLIGHT, BEHIND_ENTRIES, ELECTION_TICKS, HEARTBEAT_TICKS, HUNG_SYNC_TICKS,
-    MAX_HELD_READIES, MAX_KEPT_BYTES, MAX_LOG_BYTES, RAFT_UNCOMMITTED_BYTES,
+    MAX_HELD_READIES, MAX_KEPT_BYTES, MAX_LOG_BYTES, RAFT_UNCOMMITTED_BYTES, SPARE_ENTRIES,
 };
 use crate::charter::order::{Incarnation, OrderId};
 use crate::consensus::opening::Opening;
@@ -188,7 +188,7 @@ impl Node {
         self.saved.as_ref().map_or(0, |saved| saved.at.index)
     }
 
-    /// Forgets old entries, but for so many bytes of them.
+    /// Forgets old entries, but for so many bytes of the latest.
     pub fn trim(&mut self, bytes: usize) {
         let saved = self.saved_index();
         let awaited = if self.leads() {
@@ -196,8 +196,13 @@ impl Node {
         } else {
             u64::MAX
         };
+        let needless = saved.min(self.widely_saved).min(awaited);
         let memory = self.raw.mut_store();
-        memory.trim(saved.min(self.widely_saved).min(awaited), bytes);
+        memory.trim(needless, bytes);
+        memory.trim(
+            needless.min(memory.applied.index.saturating_sub(SPARE_ENTRIES)),
+            0,
+        );
         // A choked node hears nobody, so it would never learn that the other stores had caught up.
         memory.trim(saved, MAX_KEPT_BYTES);
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::base::LOGS;
 use crate::base::hardware::{Position, first_term};
-use crate::base::tuning::MAX_LOG_BYTES;
+use crate::base::tuning::{MAX_LOG_BYTES, SPARE_ENTRIES};
 use crate::charter::order::OrderId;
 use crate::context::Context;
 use crate::context::host::Effect;
@@ -168,6 +168,27 @@ fn a_box_keeps_what_a_majority_has_yet_to_store_but_never_chokes_on_it() {
     node.widely_saved = last - 1;
     node.trim(0);
     assert_eq!(node.memory().after(0).count(), 1);
+}
+
+#[test]
+fn a_box_keeps_only_so_many_spare_entries_however_small_they_are() {
+    let (mut cx, mut log) = empty();
+    hear(&mut cx, &mut log, 2, snapshot(false));
+    let (node, mut at) = (&mut log.consensus.node, AT);
+    for _ in 0..3 * SPARE_ENTRIES {
+        at.index += 1;
+        let payload = Payload::Batches(Default::default());
+        node.raw.mut_store().push(Entry { at, payload }.into());
+    }
+    (
+        node.saved.as_mut().unwrap().at,
+        node.raw.mut_store().applied,
+    ) = (at, at);
+    for (widely_saved, kept) in [(AT.index, 3 * SPARE_ENTRIES), (at.index, SPARE_ENTRIES)] {
+        node.widely_saved = widely_saved;
+        node.trim(usize::MAX);
+        assert_eq!(node.memory().after(0).count() as u64, kept);
+    }
 }
 
 #[test]
