@@ -248,7 +248,7 @@ impl Ledger {
     /// Learns from a block that is on this disk, if it goes on from this ledger's last entry.
     pub(crate) fn absorb(&mut self, block: Opened) -> bool {
         let goes_on = self.absorb_unindexed(block);
-        self.store.index_all();
+        self.store.index(Partition::ALL);
         goes_on
     }
 

@@ -174,7 +174,7 @@ impl Ledger {
             self.store.shed(self.through());
             complete = self.is_complete().then_some(self.tip.through).or(complete);
         }
-        self.store.index_all();
+        self.store.index(Partition::ALL);
         complete
     }
 }

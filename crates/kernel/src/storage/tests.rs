@@ -235,7 +235,7 @@ fn rows_survive_cuts_folds_splits_late_merges_and_restarts_and_files_do_not_pile
 }
 
 #[test]
-fn a_restart_finds_every_row_in_many_partitions_and_in_blocks_that_overfill_the_trays() {
+fn a_restart_finds_every_row_in_many_partitions_and_in_a_block_that_fills_many_chunks() {
     let mut copy = Copy::of_scale(7, 16);
     copy.ledger.standing.totals.enrollments = 1 << 20;
     for changes in [0, 20_000, 0] {

@@ -33,18 +33,12 @@ use crate::segments::{Key, Name, Partition, Plain, Record, Row, Segment};
 
 const FIRST: u64 = Position::GENESIS.index;
 
-/// To append to 1,024 tables by turns would miss the processor's cache for each row. So blocks' rows are first sorted
-/// into trays, each for so many partitions, and dealt out once a tray has so many bytes.
-const PARTS_PER_TRAY: usize = 32;
-const TRAY_BYTES: usize = 128 << 10;
-
 pub(crate) struct Store {
     log: usize,
     window: u64,
     parts: Vec<Part>,
     /// The few that have frozen tables. Every tick looks at them.
     with_frozen: BTreeSet<usize>,
-    trays: [Plain; 1024 / PARTS_PER_TRAY],
     /// Memory has seen every entry after this one. Tables from before it only wait for their merges.
     from: Position,
     shelf: Arc<Shelf>,
@@ -113,7 +107,6 @@ impl Store {
                 frozen: VecDeque::new(),
             }],
             with_frozen: BTreeSet::new(),
-            trays: Default::default(),
             from,
             shelf,
             changes: Plain::default(),
@@ -168,35 +161,13 @@ impl Store {
     pub fn learn(&mut self, key: Key, encoded: &[u8], cut: Position) {
         let number = Partition::of(key, self.bits()).number();
         if self.parts[number].after < cut {
-            self.parts[number].table.unindexed += 1;
-            let tray = number / PARTS_PER_TRAY;
-            self.trays[tray].extend(encoded);
-            if self.trays[tray].text().len() >= TRAY_BYTES {
-                self.deal_out(tray);
-            }
+            self.parts[number].table.queue(encoded);
         }
-    }
-
-    fn deal_out(&mut self, tray: usize) {
-        let (bits, mut rows) = (self.bits(), self.trays[tray].text());
-        while let (before, Some(row)) = (rows, Row::take(&mut rows)) {
-            let table = &mut self.parts[Partition::of(row.key, bits).number()].table;
-            table.queue(&before[..before.len() - rows.len()]);
-        }
-        self.trays[tray].wipe();
     }
 
     pub fn index(&mut self, partition: Partition) {
-        for number in partition.parts(self.bits()) {
-            self.deal_out(number / PARTS_PER_TRAY);
-            self.parts[number].table.index();
-        }
-    }
-
-    /// After the last block.
-    pub fn index_all(&mut self) {
-        self.index(Partition::ALL);
-        self.trays = Default::default();
+        let parts = partition.parts(self.bits());
+        (self.parts[parts].iter_mut()).for_each(|it| it.table.index());
     }
 
     /// For each partition, the index through which a log that is applied through `last` needs no row in memory.
@@ -208,7 +179,7 @@ impl Store {
     /// Before a start replays a block that ends at `cut`. It is spared the rows that it would shed, which are half of all.
     pub fn pass_over_merged(&mut self, cut: Position, needless_through: &[u64]) {
         for (part, through) in self.parts.iter_mut().zip(needless_through) {
-            if cut.index <= *through && part.frozen.is_empty() && part.table.is_empty() {
+            if cut.index <= *through && part.frozen.is_empty() && part.table.bytes() == 0 {
                 part.after = part.after.max(cut);
             }
         }
@@ -234,10 +205,10 @@ impl Store {
 impl Store {
     /// `at` is the last entry that has been applied.
     pub fn cut(&mut self, Cut { partition, folds }: Cut, at: Position, epoch: Epoch) {
-        self.index(partition);
         let parts = partition.parts(self.bits());
         self.with_frozen.extend(parts.clone());
         for part in self.parts[parts].iter_mut().filter(|it| it.after < at) {
+            part.table.index();
             part.frozen.push_back(Frozen {
                 bytes: part.table.bytes(),
                 folds: folds || part.table.lacks_records,

@@ -12,9 +12,8 @@ pub(super) struct Table {
     rows: Chunks,
     /// Where each key's latest begins, after half of its hash. With that, growing reads no row.
     offsets: HashTable<(u32, u32)>,
-    /// So many rows from blocks are queued, or on their way here. Nothing may be read until they are indexed.
-    pub unindexed: usize,
-    first_queued: Option<u32>,
+    /// Where the rows from blocks begin that are yet to be indexed, and how many they are. Until then nothing may be read.
+    queued: Option<(u32, usize)>,
     /// It is then folded, since the old segment may have them.
     pub lacks_records: bool,
 }
@@ -36,21 +35,18 @@ impl Table {
     }
 
     fn assert_is_indexed(&self) {
-        assert_eq!(self.unindexed, 0, "a change would be missed");
+        assert!(self.queued.is_none(), "a change would be missed");
     }
 
     /// A replay fills a thousand tables at once. To index each row as it came would miss the processor's cache twice.
     pub fn queue(&mut self, encoded: &[u8]) {
         let (chunk, offset) = self.rows.room_for(encoded.len());
         chunk.extend(encoded);
-        self.first_queued.get_or_insert(offset);
+        self.queued.get_or_insert((offset, 0)).1 += 1;
     }
 
     pub fn index(&mut self) {
-        let Some(mut offset) = self.first_queued.take() else {
-            return;
-        };
-        let count = std::mem::take(&mut self.unindexed);
+        let (mut offset, count) = self.queued.take().unwrap_or_default();
         self.offsets.reserve(count, |(half, _)| hash(*half));
         for _ in 0..count {
             let (row, next) = self.rows.with_next(offset);
@@ -79,10 +75,6 @@ impl Table {
             }
         }
         entry.insert((own, offset));
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.bytes() == 0 && self.unindexed == 0
     }
 
     pub fn bytes(&self) -> usize {
