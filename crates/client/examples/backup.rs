@@ -1,4 +1,5 @@
 //! Encrypts a chat backup, enrolls its key, changes its password, and restores it on a new phone that knows only the password.
+//! It may be killed at any moment and run again. The phones' storage is in `out/`.
 //!
 //! ```sh
 //! hushvault up --dir fleet --boxes-per-site 1 &     # wait for "ready"
@@ -6,11 +7,12 @@
 //! cargo run -p hushvault-client --example backup -- fleet/fleet.json ana
 //! ```
 
+use std::fs;
+use std::path::Path;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
-use hushvault_client::{
-    Account, BackupKey, Client, FleetFile, Obstacle, Options, Outcome, Password,
-};
+use hushvault_client::{Account, BackupKey, Client, FleetFile, Options, Outcome, Password};
 
 const CHATS: &str = "Ben: Lunch at one?\nAna: Under the plum tree.";
 
@@ -20,22 +22,23 @@ async fn main() -> Result<()> {
         bail!("usage: backup FLEET.json ACCOUNT");
     };
     let credentials = std::env::var("HUSHVAULT_TOKEN").context("set HUSHVAULT_TOKEN")?;
-    let fleet = std::fs::read(fleet).context("cannot read the fleet file")?;
+    let fleet = fs::read(fleet).context("cannot read the fleet file")?;
     let client = Client::new(FleetFile::from_json(fleet)?)?;
-    let phone = |receipts: &str| {
+    let storage = Path::new("out").join(hex::encode(name));
+    let (old, new) = (storage.join("old-phone"), storage.join("new-phone"));
+    let phone = |storage: &Path| {
         let mut account = client.account(name, credentials.parse()?, Options::default())?;
-        account.keep_receipts_in(receipts)?;
+        account.keep_receipts_in(storage)?;
         anyhow::Ok(account)
     };
-    let (old_phone, new_phone) = (|| phone("out/old-phone"), || phone("out/new-phone"));
 
-    let upload = back_up(old_phone()?, "pear-bush-52", CHATS.as_bytes()).await?;
-    change_password(old_phone()?, "pear-bush-52", "plum-tree-41").await?;
+    let upload = back_up(phone(&old)?, &old, "pear-bush-52", CHATS.as_bytes()).await?;
+    change_password(phone(&old)?, "pear-bush-52", "plum-tree-41").await?;
     println!(
         "The old phone uploads {} encrypted bytes, and is lost.",
         upload.len()
     );
-    let chats = restore(new_phone()?, ["plum-tree-14", "plum-tree-41"], &upload).await?;
+    let chats = restore(phone(&new)?, ["plum-tree-14", "plum-tree-41"], &upload).await?;
     println!(
         "The new phone has the chats back:\n{}",
         String::from_utf8(chats)?
@@ -43,35 +46,51 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
+/// The key is saved before it is sent, since an enrollment may arrive after the app has ended. A real app has it in the
+/// phone's key store.
+fn saved_key(storage: &Path) -> Result<BackupKey> {
+    let (file, draft) = (storage.join("key"), storage.join("key.new"));
+    if !fs::exists(&file)? {
+        fs::create_dir_all(storage)?;
+        fs::write(&draft, rand::random::<[u8; 32]>())?;
+        fs::rename(draft, &file)?;
+    }
+    Ok(BackupKey::new(fs::read(file)?[..].try_into()?))
+}
+
 /// Returns what to upload. The vault keeps only the key, and any storage may keep the rest.
-pub async fn back_up(mut account: Account, password: &str, chats: &[u8]) -> Result<Vec<u8>> {
-    // A real app saves this in the phone's key store first, since `Unknown` may have enrolled it.
-    let key = BackupKey::new(rand::random());
-    match account.enroll(Password::new(password), &key).await {
-        Outcome::Enrolled { guesses_left: 10 } => {}
+pub async fn back_up(
+    mut account: Account,
+    storage: &Path,
+    password: &str,
+    chats: &[u8],
+) -> Result<Vec<u8>> {
+    // There is a receipt if the app ended in the middle of a change. Asking what became of it costs no guess.
+    if let Some(receipt) = account.receipt() {
+        println!("The last run's change: {}", account.resume(&receipt).await);
+        account.acknowledge();
+    }
+    let key = saved_key(storage)?;
+    let outcome = match account.enroll(Password::new(password), &key).await {
+        // An earlier run has enrolled this key. Whichever password it left, a reset ends all doubt.
+        Outcome::Exists => account.reset_password(&key, Password::new(password)).await,
+        other => other,
+    };
+    match outcome {
+        Outcome::Enrolled { guesses_left: 10 } | Outcome::Changed => {}
         Outcome::Enrolled { guesses_left } => println!(
             "Warning: wrong passwords were tried on this account before. Tries left: {guesses_left}."
         ),
         other => bail!("{other}"),
     }
+    account.acknowledge();
     let mut sealed = chats.to_vec();
     let nonce = cipher(&key)?.seal_in_place_append_tag(Aad::empty(), &mut sealed)?;
     Ok([nonce.as_ref(), &sealed[..]].concat())
 }
 
-/// The app may be killed anywhere in this. Its next run then says what became of the change, at no cost.
-async fn change_password(mut account: Account, current: &str, new: &str) -> Result<()> {
-    let earlier = match account.receipt() {
-        Some(receipt) => Some(account.resume(&receipt).await),
-        None => None,
-    };
-    let outcome = match earlier {
-        None
-        | Some(Outcome::Unknown {
-            reason: Obstacle::NotYet,
-        }) => (account.change_password(Password::new(current), Password::new(new))).await,
-        Some(outcome) => outcome,
-    };
+pub async fn change_password(mut account: Account, current: &str, new: &str) -> Result<()> {
+    let outcome = (account.change_password(Password::new(current), Password::new(new))).await;
     println!("{outcome}");
     account.acknowledge();
     ensure!(

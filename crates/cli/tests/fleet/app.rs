@@ -8,7 +8,7 @@ mod backup;
 mod issue_token;
 
 use hushvault_client::transport::System;
-use hushvault_client::{Client, Gateway, Options, Password};
+use hushvault_client::{Client, Gateway, Options, Outcome, Password};
 
 use crate::rig::*;
 
@@ -16,6 +16,7 @@ use crate::rig::*;
 async fn the_examples_restore_a_backup_on_a_new_phone_with_a_token_from_a_jwt_library() {
     let rig = Rig::five().await;
     let (folder, name) = (rig.folder(), account(0));
+    let storage = folder.path().join("phone");
     let phone = || {
         let credentials = issue_token::issue(folder.path(), name.as_str()).unwrap();
         let client = folder.client().unwrap();
@@ -27,9 +28,36 @@ async fn the_examples_restore_a_backup_on_a_new_phone_with_a_token_from_a_jwt_li
             )
             .unwrap()
     };
-    let upload = backup::back_up(phone(), &password(0), b"lunch at one")
+    let old_phone = || {
+        let mut account = phone();
+        account
+            .keep_receipts_in(&storage)
+            .map(|()| account)
+            .unwrap()
+    };
+    let back_up = async || {
+        backup::back_up(old_phone(), &storage, &password(1), b"lunch at one")
+            .await
+            .unwrap()
+    };
+    let upload = back_up().await;
+    // The app ends before it has shown the result of a change, and is run again.
+    let [current, new] = [1, 2].map(|it| Password::new(&password(it)));
+    drop(old_phone().change_password(current, new).await);
+    assert!(old_phone().receipt().is_some());
+    back_up().await;
+    backup::change_password(old_phone(), &password(1), &password(0))
         .await
         .unwrap();
+    assert!(old_phone().receipt().is_none());
+    assert!(matches!(
+        phone().status().await,
+        Outcome::Active {
+            guesses_left: 10,
+            ..
+        }
+    ));
+
     assert!(!upload.windows(5).any(|bytes| bytes == b"lunch"));
     assert!(backup::restore(phone(), ["a typo"], &upload).await.is_err());
     let chats = backup::restore(phone(), ["a typo", &password(0)], &upload)
