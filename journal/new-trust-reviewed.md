@@ -10,7 +10,7 @@ It found no eleventh guess, lost key or revived record, and no read before the c
 ## Found
 
 1. **[A takeover could be too large to commit](bugs/takeover-too-large.md),** and its log then voided every try and write. That is mended.
-2. **The seed and one box's disk give later epochs' keys.** The threat model had named only the peer ports and gateways. This is by reading alone, and the code is unchanged.
+2. **The seed and one box's disk give later epochs' keys.** The threat model had named only the peer ports and gateways. This was by reading alone. [Approvals now need signatures,](bugs/retired-release-unseals.md) but other ways remain.
    - Files of epoch 0 always open, and a block's amendments are believed without their signatures. So a holder of the seed can write a ledger that approves his own release.
    - `Vault::approvals` passes that to the TPM before the log has confirmed the ledger. The TPM seals its root to his release, which reads the chip's keys.
    - Over a link, one `KeyFrame::Approvals` does the same, since no custodian signs it. With an empty list it erases the root for good.

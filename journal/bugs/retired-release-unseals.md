@@ -18,7 +18,17 @@ and a fleet that was down for longer would lose every key. A chip that has lost 
 **What [epoch keys](../epoch-keys.md) leave of it.** Retiring a release begins an epoch, and no box gives its key to a TPM that has not signed that it has dropped the release. So the retired release gets the seed, that chip's identity and the earlier epochs, and opens no copy of a later disk (`that_box_gets_no_later_epochs_key_until_its_tpm_has_dropped_the_release`).
 With the identity its exploiter can ask for later keys as that seat, so a seat that `submit` goes on naming needs a new chip. With the seed he can read recorded calls, and speak as a box. Only a new fleet ends that.
 
-**With the seed and any seated box's disk or peer port, he gets later epochs' keys too.** Files of epoch 0 always open, so he can forge a ledger that approves his own release, and that box's TPM then seals its root to it. A frame from a peer does the same. [An independent review](../new-trust-reviewed.md) found that by reading, and no test shows it.
+**The seed once approved releases too.** Files of epoch 0 always open, so its holder could forge a ledger, or one frame, that approved his own release. Any box's TPM then sealed its root to that, or with an empty list erased it for good. [An independent review](../new-trust-reviewed.md) found that by reading.
+Now a box changes its TPM's approvals only on custodians' signatures, which it checks from the founding charter in its chip, through each change of custodians. The tests are `the_seed_makes_no_tpm_unseal_for_a_release_that_custodians_did_not_sign_for` and `a_ledger_whose_approvals_no_custodian_signed_changes_no_tpm`. The seed and a quorum of *former* custodians' keys still pass.
+
+**With the seed and a running box, he still reads what is written later.** Signatures show that an order was given, and not that no later one was. The first of these is `the_seed_and_an_identity_that_still_has_its_seat_get_no_later_epochs_key`, which is expected to fail. The rest are by reading.
+
+- He asks for keys as the broken chip, and lies about its approvals.
+- Once that chip is retired, he shows a box a ledger that leaves the retirement out.
+- He welcomes its blank successor himself, with the approvals from before the retirement.
+- He forges a log that switches to a key of his own.
+
+Chips could anchor enough to stop each of those, but that would gain nothing. The seed also opens tickets, so one `open` with a token gives him an account's wrapped key and the means to test its password, with no epoch's key at all. And phones seal each new record to the seed. So epochs protect *copies of disks* from him, and only [a new fleet](../a-successor-fleet.md) protects a running one.
 
 **A fix for the seed may exist, so this stays open.** An independent review suggested that each TPM hold only a share of the secrets, dealt anew at each retirement, and that a box get the rest from attested peers at each start. We thought that through, and built nothing.
 

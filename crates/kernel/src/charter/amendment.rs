@@ -494,6 +494,49 @@ mod tests {
     }
 
     #[test]
+    fn approvals_count_only_if_the_founders_or_their_heirs_signed_them_for_this_fleet() {
+        use crate::charter::releases::{Measurement, Release, SignedApprovals};
+        let approval = |by, serial, releases| {
+            let (version, measurement) = (0, Measurement([1; 32]));
+            let approvals = Approvals {
+                least_version: 0,
+                releases: vec![
+                    Release {
+                        version,
+                        measurement
+                    };
+                    releases
+                ],
+            };
+            signed(by, serial, Provision::Releases(approvals))
+        };
+        let serial = |founding: &InForce, history: &[Signed<Amendment>]| {
+            Some(
+                SignedApprovals::among(history.iter())?
+                    .verify(founding)?
+                    .serial,
+            )
+        };
+        let history = [
+            approval(0, 1, 1),
+            succession(0, 2, 1),
+            approval(1, 3, 1),
+            succession(1, 4, 2),
+        ];
+        let serials = [0, 1, 2, 3, 4].map(|length| serial(&founding(), &history[..length]));
+        assert_eq!(serials, [None, Some(1), Some(1), Some(3), Some(3)]);
+        let other = InForce::at_founding(FleetId([8; 32]), founding().charter);
+        assert_eq!(serial(&other, &history), None);
+        for forged in [
+            &[approval(9, 1, 1)][..],
+            &[succession(9, 1, 9), approval(9, 2, 1)],
+            &[approval(0, 1, 0)],
+        ] {
+            assert_eq!(serial(&founding(), forged), None);
+        }
+    }
+
+    #[test]
     fn a_roster_counts_only_where_it_is_news() {
         let mut in_force = founding();
         in_force.apply(&CharterCommand::Amend(succession(0, 1, 1)));

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::charter::amendment::InForce;
-use crate::charter::order::OrderError;
+use crate::charter::amendment::{Amendment, InForce, Provision};
+use crate::charter::order::{OrderError, Signed};
 
 public_bytes! {
     /// The value that measured boot leaves in a TPM's register once it has started one release.
@@ -39,6 +39,45 @@ pub struct Release {
 pub struct DatedApprovals {
     pub serial: u32,
     pub approvals: Approvals,
+}
+
+/// Approvals as the custodians gave them. The seed is enough to forge a ledger or a frame, but not these.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SignedApprovals {
+    /// Every change of custodians before them.
+    successions: Vec<Signed<Amendment>>,
+    approvals: Box<Signed<Amendment>>,
+}
+
+impl SignedApprovals {
+    /// The latest among all of a log's amendments.
+    pub fn among<'a>(amendments: impl Iterator<Item = &'a Signed<Amendment>>) -> Option<Self> {
+        let all = Vec::from_iter(amendments);
+        let at = (all.iter()).rposition(|it| matches!(it.order.change, Provision::Releases(_)))?;
+        let successions =
+            (all[..at].iter()).filter(|it| matches!(it.order.change, Provision::Custodians { .. }));
+        Some(Self {
+            successions: successions.copied().cloned().collect(),
+            approvals: all[at].clone().into(),
+        })
+    }
+
+    /// `founding` comes from the chip, and not from a ledger.
+    pub fn verify(self, founding: &InForce) -> Option<DatedApprovals> {
+        let in_office = founding.after(None, &self.successions);
+        self.approvals.check(&in_office).ok()?;
+        let Amendment {
+            fleet,
+            serial,
+            change: Provision::Releases(approvals),
+            ..
+        } = self.approvals.order
+        else {
+            return None;
+        };
+        (fleet == founding.fleet && approvals.is_valid())
+            .then_some(DatedApprovals { serial, approvals })
+    }
 }
 
 impl Approvals {
@@ -91,7 +130,6 @@ impl InForce {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::charter::amendment::{Amendment, Provision};
 
     fn approvals(least_version: u32, versions: &[u8]) -> Approvals {
         let release = |&n| Release {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::base::keyring::{Epoch, Erased};
 use crate::base::{Signature, encode};
 use crate::charter::amendment::Tenure;
-use crate::charter::releases::DatedApprovals;
+use crate::charter::releases::SignedApprovals;
 
 /// What a box's chip has durably, and what its disk needs.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub(crate) enum KeyFrame {
     Request(KeyRequest),
     Keys(WrappedKeys),
     /// In place of keys, for a TPM that still unseals for a retired release. It may be unable to read the amendment.
-    Approvals(DatedApprovals),
+    Approvals(SignedApprovals),
 }
 
 #[derive(Serialize, Deserialize)]

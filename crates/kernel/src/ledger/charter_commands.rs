@@ -22,6 +22,13 @@ impl Ledger {
         }
     }
 
+    #[cfg(test)]
+    pub(crate) fn forge(&mut self, charter: crate::charter::Charter, command: CharterCommand) {
+        self.in_force.charter = charter;
+        self.in_force.apply(&command);
+        self.charter_commands.push((self.through(), command));
+    }
+
     pub(crate) fn in_force(&self) -> &InForce {
         &self.in_force
     }

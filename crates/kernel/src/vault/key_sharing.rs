@@ -10,8 +10,7 @@ use super::Vault;
 use crate::base::Seat;
 use crate::base::keyring::{Epoch, Erased};
 use crate::base::tuning::{HOLDING_TICKS, KEY_REQUEST_TICKS};
-use crate::charter::amendment::InForce;
-use crate::charter::releases::DatedApprovals;
+use crate::charter::releases::{DatedApprovals, SignedApprovals};
 use crate::context::host::Host;
 use crate::disk::journal::{KeyJob, KeysDone};
 use crate::frames::{Frame, Holding, KeyFrame, KeyRequest};
@@ -26,7 +25,7 @@ pub(super) struct KeySharing {
     pub job: Option<KeyJob>,
     /// The key that this box has made as leader, and has yet to store.
     pub made: Option<Epoch>,
-    /// The latest that a peer has insisted on.
+    /// The latest whose signatures this box has checked.
     approvals: Option<DatedApprovals>,
     swept_into: Epoch,
     requests: usize,
@@ -37,8 +36,13 @@ pub(super) struct KeySharing {
 impl<H: Host> Vault<H> {
     /// The releases that a TPM is to unseal for. A peer may know of later ones than this box's ledger does.
     pub fn approvals(&self) -> Option<DatedApprovals> {
-        let known = [self.in_force().approvals(), self.sharing.approvals.clone()];
-        known.into_iter().flatten().max_by_key(|it| it.serial)
+        self.sharing.approvals.clone()
+    }
+
+    fn check_approvals(&mut self, signed: SignedApprovals) {
+        let checked = signed.verify(self.cx.keys.founding());
+        let both = checked.into_iter().chain(self.sharing.approvals.take());
+        self.sharing.approvals = both.max_by_key(|it| it.serial);
     }
 
     pub(super) fn hear_key_frame(&mut self, from: Seat, frame: KeyFrame) {
@@ -50,6 +54,12 @@ impl<H: Host> Vault<H> {
     }
 
     pub(super) fn tick_keys(&mut self) {
+        let serial = |it: Option<DatedApprovals>| it.map_or(0, |it| it.serial);
+        if serial(self.in_force().approvals()) > serial(self.approvals())
+            && let Some(signed) = SignedApprovals::among(self.logs[0].ledger.amendments(0))
+        {
+            self.check_approvals(signed);
+        }
         let is_free = self.sharing.job.is_none();
         let has_rotated = self.cx.keys.keyring().newest() > Epoch::FOUNDING;
         let reviews = has_rotated && is_free && self.cx.now >= self.sharing.next_review;
@@ -133,23 +143,24 @@ impl<H: Host> Vault<H> {
             (from, KeyFrame::Request(request)) => self.give(from, request),
             (_, KeyFrame::Keys(wrapped)) => Some(KeyJob::Take(wrapped)),
             (_, KeyFrame::Approvals(theirs)) => {
-                let both = self.sharing.approvals.take().into_iter().chain([theirs]);
-                self.sharing.approvals = both.max_by_key(|it| it.serial);
+                self.check_approvals(theirs);
                 None
             }
         }
     }
 
     fn give(&mut self, to: Seat, request: KeyRequest) -> Option<KeyJob> {
-        let in_force: &InForce = self
-            .in_each_log()
-            .max_by_key(|it| (it.decisions, it.epochs.begun))?;
+        let ledgers = self.logs.iter().map(|log| &log.ledger);
+        let ledger =
+            ledgers.max_by_key(|it| (it.in_force().decisions, it.in_force().epochs.begun))?;
+        let in_force = ledger.in_force();
         let (_, chip) = in_force.keyholders().find(|(seat, _)| *seat == to)?;
         let digest = KeyRequest::digest(&request.wrap_to, request.unseals_for);
         if !chip.signed(&digest, &request.signature) {
             return None;
         }
-        if let Some(later) = (in_force.approvals()).filter(|it| it.serial > request.unseals_for) {
+        if (in_force.approvals()).is_some_and(|it| it.serial > request.unseals_for) {
+            let later = SignedApprovals::among(ledger.amendments(0))?;
             (self.cx).send(to, &Frame::Keys(KeyFrame::Approvals(later).into()));
             return None;
         }

@@ -8,7 +8,7 @@ use crate::base::hardware::{Marks, Position};
 use crate::base::{PublicKey, Signature};
 use crate::charter::amendment::{Amendment, CharterCommand, Provision};
 use crate::charter::ballot::Ballot;
-use crate::charter::order::OrderId;
+use crate::charter::order::{Order, OrderId, Signed};
 use crate::consensus::opening::Opening;
 use crate::disk::journal::{Done, Job, JournalJob, LogCopy};
 use crate::fixtures::{ballot, carried, context, incarnation};
@@ -74,6 +74,42 @@ fn a_tpms_rest_from_one_log_ends_though_the_others_go_on_advancing() {
         rests
     });
     assert_eq!(rests, [true, true, false]);
+}
+
+/// Files of epoch 0 always open, so the seed is enough to write such a ledger.
+#[test]
+fn a_ledger_whose_approvals_no_custodian_signed_changes_no_tpm() {
+    use crate::releases::{Measurement, Release};
+    let (mut vault, ..) = box_with(NAMED, Rc::default());
+    let (version, measurement) = (0, Measurement([1; 32]));
+    let approvals = Approvals {
+        least_version: 0,
+        releases: vec![Release {
+            version,
+            measurement,
+        }],
+    };
+    let mut charter = vault.in_force().charter.clone();
+    let pair = ed25519_dalek::SigningKey::from_bytes(&[66; 32]);
+    let forger = PublicKey(pair.verifying_key().to_bytes());
+    (charter.custodians, charter.threshold) = (vec![forger], 1);
+    charter.tpm = Some(TpmTerms {
+        makers: Vec::new(),
+        approvals: approvals.clone(),
+    });
+    let order = Amendment {
+        fleet: vault.cx.keys.fleet(),
+        serial: 1,
+        nonce: 0,
+        change: Provision::Releases(approvals),
+    };
+    let signature = Signature(ed25519_dalek::Signer::sign(&pair, &order.digest()).to_bytes());
+    let signatures = vec![(forger, signature)];
+    let ledger = &mut vault.logs[0].ledger;
+    ledger.forge(charter, CharterCommand::Amend(Signed { order, signatures }));
+    assert_eq!(vault.in_force().approvals().unwrap().serial, 1);
+    vault.tick_keys();
+    assert_eq!(vault.approvals(), None);
 }
 
 /// Of a box on a TPM, which gets one log's snapshot each minute.

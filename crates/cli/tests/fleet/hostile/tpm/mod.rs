@@ -2,6 +2,7 @@
 
 mod chip;
 mod endings;
+mod exploiter;
 mod founding;
 mod limit;
 mod permit;
