@@ -266,6 +266,18 @@ pub mod tests {
         assert!(!leads(&world));
     }
 
+    /// See `journal/bugs/a-reset-among-rivals-timed-out.md`.
+    #[test]
+    fn slow_disks_everywhere_excuse_no_leader_whose_links_lag() {
+        let mut world = calm_with(0, 5, |plan| plan.tuning = Default::default());
+        (world.machines.iter_mut()).for_each(|it| it.sync_time = millis(400));
+        world.keep_busy(&[0, 1, 3, 4], seconds(8)).unwrap();
+        assert_eq!(leaders(&world)[2].0, Some(2));
+        world.network.lags[2] = millis(400);
+        world.keep_busy(&[0, 1, 3, 4], seconds(7)).unwrap();
+        assert!(leaders(&world)[2].0.is_some_and(|heir| heir != 2));
+    }
+
     /// Its journal still syncs, so only its host's word shows that it could not answer for its records.
     #[test]
     fn a_leader_hands_its_log_over_while_its_store_hangs() {

@@ -20,6 +20,13 @@ use super::tuning::{AVERAGE_TICKS, MARGIN_TICKS, SILENCE_TICKS};
 )]
 pub struct Cost(u32);
 
+/// A box is graded by the worse of the two. Slow disks raise the median of the whole, and would excuse a leader that lags.
+#[derive(Clone, Copy, Default, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Costs {
+    links: Cost,
+    whole: Cost,
+}
+
 /// Best first. The gap between `Good` and `Poor` keeps a log from moving back and forth.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug)]
 pub enum Grade {
@@ -44,13 +51,36 @@ impl Cost {
         self.0 = self.0 - self.0 / AVERAGE_TICKS + Self::of_ticks(ticks).0 / AVERAGE_TICKS;
     }
 
-    pub fn plus(self, other: Self) -> Self {
+    fn plus(self, other: Self) -> Self {
         Self(self.0.saturating_add(other.0))
     }
 }
 
+impl Costs {
+    pub fn new(links: Cost, syncs: Cost) -> Self {
+        let whole = links.plus(syncs);
+        Self { links, whole }
+    }
+
+    /// Of those that are finite.
+    pub fn median(all: impl Iterator<Item = Self> + Clone) -> Self {
+        let of = |part: fn(Self) -> Cost| {
+            let mut costs = Vec::from_iter(all.clone().map(part));
+            costs.retain(|it| *it < Cost::INFINITE);
+            costs.sort_unstable();
+            (costs.iter().nth_back(costs.len() / 2).copied()).unwrap_or_default()
+        };
+        let (links, whole) = (of(|it| it.links), of(|it| it.whole));
+        Self { links, whole }
+    }
+}
+
 impl Grade {
-    pub fn of(cost: Cost, median: Cost) -> Self {
+    pub fn of(costs: Costs, median: Costs) -> Self {
+        Self::by(costs.links, median.links).max(Self::by(costs.whole, median.whole))
+    }
+
+    fn by(cost: Cost, median: Cost) -> Self {
         let margin = Cost(median.0 / 2).plus(Cost::of_ticks(MARGIN_TICKS));
         match cost {
             _ if cost <= median.plus(margin) => Self::Good,

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::costs::{Cost, Grade};
+use super::costs::{Cost, Costs, Grade};
 use super::messages::Report;
 use super::tuning::{
     LINK_REPORT_TICKS, OVERDUE_TICKS, SILENCE_TICKS, SLOW_LINK_TICKS, SOUND_LINK_TICKS,
@@ -26,13 +26,13 @@ pub struct Links {
     /// For each seat, the average round trip. It outlasts a link, so that one which keeps closing is known.
     trips: BTreeMap<Seat, Cost>,
     /// Each box's last word of its cost. That too outlasts a link, so that a box which hears few knows the median.
-    reported: BTreeMap<Seat, Cost>,
+    reported: BTreeMap<Seat, Costs>,
     /// The journal's average sync, and when the one under way began.
     syncs: Cost,
     syncing_since: Option<u64>,
     /// This box's cost and the fleet's median, as of the last tick.
-    cost: Cost,
-    median: Cost,
+    cost: Costs,
+    median: Costs,
 }
 
 #[derive(Default)]
@@ -122,23 +122,14 @@ impl Links {
         let mut trips = Vec::from_iter(direct.map(|seat| self.link_cost(*seat).max(latest(seat))));
         trips.push(Cost::default());
         trips.sort_unstable();
-        self.cost = (trips.get(at.charter.majority() - 1))
-            .map_or(Cost::INFINITE, |trip| trip.plus(self.syncs));
-
-        let reported = self.reported.values().copied();
-        let mut costs = Vec::from_iter(reported.chain([self.cost]));
-        costs.retain(|it| *it < Cost::INFINITE);
-        costs.sort_unstable();
-        self.median = costs
-            .iter()
-            .nth_back(costs.len() / 2)
-            .copied()
-            .unwrap_or_default();
+        let to_a_majority = trips.get(at.charter.majority() - 1);
+        self.cost = Costs::new(*to_a_majority.unwrap_or(&Cost::INFINITE), self.syncs);
+        self.median = Costs::median(self.reported.values().copied().chain([self.cost]));
     }
 
-    fn own_word(&self, at: &Situation) -> Cost {
+    fn own_word(&self, at: &Situation) -> Costs {
         if at.leaving {
-            Cost::INFINITE
+            Costs::new(Cost::INFINITE, self.syncs)
         } else {
             self.cost
         }

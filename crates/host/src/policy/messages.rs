@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::costs::Cost;
+use super::costs::{Cost, Costs};
 use crate::kernel::Seat;
 use crate::kernel::hardware::Position;
 
@@ -35,7 +35,7 @@ pub struct Report {
     pub echo_at: Option<Duration>,
     /// The boxes that it has sound links to.
     pub reaches: Vec<Seat>,
-    pub cost: Cost,
+    pub cost: Costs,
     /// Of this link. A box that is starved of time cannot see that by its own clock.
     pub link_cost: Cost,
 }

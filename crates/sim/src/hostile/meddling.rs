@@ -125,7 +125,7 @@ impl World {
                     echo_at: Some(Duration::from_secs(b)),
                     reaches: self.dice.bytes::<9>().map(|seat| seat % 16).into(),
                     link_cost: Cost::of_ticks(u32::MAX * u32::from(self.dice.chance(0.5))),
-                    cost: Cost::default(),
+                    cost: Default::default(),
                 });
             }
             2 => LogMessage::Ask(want),
