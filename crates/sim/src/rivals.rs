@@ -135,25 +135,25 @@ fn race(seed: u64, syncs: Duration) -> Checked<Option<(u64, Op)>> {
     Ok(unserved.map(|it| (seed, it.op)))
 }
 
-fn any_unserved(seeds: u64, syncs: Duration) -> Option<(u64, Op)> {
-    (0..seeds).into_par_iter().find_map_any(|seed| {
-        race(seed, syncs).unwrap_or_else(|it| panic!("seed {seed} FAILED: {it}"))
+/// A box syncs its journal, and then its marks.
+fn any_unserved(seeds: impl IntoParallelIterator<Item = u64>) -> Option<(u64, Op)> {
+    seeds.into_par_iter().find_map_any(|seed| {
+        race(seed, 2 * millis(200)).unwrap_or_else(|it| panic!("seed {seed} FAILED: {it}"))
     })
 }
 
+/// These seeds once failed.
 #[test]
 #[ignore = "slow"]
 fn rivals_are_all_served_while_a_site_lags_and_most_disks_are_slow() {
-    assert_eq!(any_unserved(3, millis(200)), None);
+    assert_eq!(
+        any_unserved([40, 55, 87, 105, 107, 124, 136, 158, 169]),
+        None
+    );
 }
 
 #[test]
 #[ignore = "takes minutes"]
-#[should_panic(expected = "known issue")]
-fn rivals_are_all_served_though_each_of_a_boxs_three_syncs_takes_200_ms() {
-    let unserved = any_unserved(200, 3 * millis(200));
-    assert_eq!(
-        unserved, None,
-        "known issue: writes take effect one at a time"
-    );
+fn rivals_are_all_served_on_slow_disks_in_200_seeds() {
+    assert_eq!(any_unserved(0..200), None);
 }

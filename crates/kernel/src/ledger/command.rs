@@ -303,6 +303,8 @@ pub(crate) struct Place {
     pub had_turn: bool,
     /// Its call was under way before that ticket's version took effect.
     pub has_waited: bool,
+    /// The latest version that its box knew of, settled or not.
+    pub saw: Version,
 }
 
 /// One version of an account. It names the change that a `Fence`, a `Settle` or a `Skip` is for.

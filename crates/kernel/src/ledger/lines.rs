@@ -43,6 +43,8 @@ struct Line {
     awaited: Version,
     /// The key and the version of the latest reset whose phone was still there after it had taken effect.
     outlived: Option<(TryId, Version)>,
+    /// The same of the reset that made the record in force, and until when its phone's word is expected.
+    winner: Option<(TryId, Version, u64)>,
     rest: Rest,
     /// More resets may be coming until then.
     resets_until: u64,
@@ -60,6 +62,8 @@ struct Waiter {
     called: Version,
     /// Its call was under way before this version took effect.
     before: Version,
+    /// Its box had seen no later version begin when it asked for this place.
+    saw: Version,
 }
 
 /// How a write stands in its account's line.
@@ -101,6 +105,8 @@ impl Lines {
             if head.in_force().is_err() {
                 line.outlived = None;
             }
+            let winner = line.waiting.iter().find(|it| head.has_made(it.id, version));
+            line.winner = winner.and_then(|it| Some((it.key?, version, now + TURN_TICKS)));
             line.next_turn(head, now);
         });
     }
@@ -134,6 +140,7 @@ impl Lines {
         let own = own.map(|it| it.renewed_by(write));
         match line.first {
             _ if own.is_some_and(|it| line.has_overwritten(&it)) => Turn::Overwritten,
+            _ if own.is_some_and(|it| line.will_overwrite(&it, self.now)) => Turn::Others,
             Some(first) if key.is_some() && first.key == key => Turn::Nobodys,
             Some(first) if first.id == id => Turn::Own,
             _ if own.is_some_and(|it| it.is_away()) => Turn::Nobodys,
@@ -242,7 +249,7 @@ impl Line {
     fn next_in_line(&self, head: &Head, now: u64) -> Option<usize> {
         self.waiting.iter().position(|it| {
             let is_done = head.is_changing_by(it.id) || self.has_overwritten(it);
-            it.is_kept(head, now) && !it.is_away() && !is_done
+            it.is_kept(head, now) && !it.is_away() && !is_done && !self.will_overwrite(it, now)
         })
     }
 
@@ -263,6 +270,15 @@ impl Line {
     /// phone had left by then, it would have to be the very next write: see docs/history.md.
     fn has_overwritten(&self, waiter: &Waiter) -> bool {
         (self.outlived).is_some_and(|(key, made)| waiter.key == Some(key) && waiter.before <= made)
+    }
+
+    /// It was in line so early that the winner's phone is asked for its word. That takes one commit, and a write of its
+    /// own would take two to four.
+    fn will_overwrite(&self, waiter: &Waiter, now: u64) -> bool {
+        self.winner.is_some_and(|(key, made, until)| {
+            let has_lost = waiter.saw.max(waiter.version) < made && waiter.before <= made;
+            waiter.key == Some(key) && has_lost && until > now
+        })
     }
 
     /// Those that a reset of another kind had overwritten have heard so, and would be given turns that nobody takes.
@@ -289,6 +305,7 @@ impl Line {
                 kept_until,
                 version: write.version,
                 called: 0,
+                saw: place.saw,
                 before: if place.has_waited {
                     write.version
                 } else {

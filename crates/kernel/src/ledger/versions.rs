@@ -249,7 +249,7 @@ impl Head {
         self.latest_version() < fence.min(DELETED) && self.in_force() != Err(NoRecord::Locked)
     }
 
-    pub(super) fn latest_version(&self) -> Version {
+    pub fn latest_version(&self) -> Version {
         self.past.as_ref().map_or(1, |past| past.version)
     }
 

@@ -96,6 +96,7 @@ impl Scene<'_> {
             write,
             had_turn,
             has_waited: self.has_waited,
+            saw: self.head.latest_version(),
         };
         self.has_asked = true;
         Wait::Place(place)
