@@ -161,7 +161,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [An app with its own HTTP stack still could](own-stack-hears-no-majority.md)
 - [In TypeScript, one `overload` hid a lost majority](overload-hides-a-lost-majority.md)
 - [Overloaded boxes said that there was no majority](overload-says-no-majority.md)
-- [A reset among rivals reached its deadline](a-reset-among-rivals-timed-out.md) \*
+- [A reset among rivals reached its deadline](a-reset-among-rivals-timed-out.md)
 - [A rotation waited for recent typos to age](rotation-waits-for-old-typos.md)
 - [A lane kept a row for good, because it never waited for the read](a-row-kept-for-good.md)
 - [A box whose merges were late stopped before it had handed over](stops-while-it-leads.md)

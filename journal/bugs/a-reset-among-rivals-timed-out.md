@@ -1,20 +1,18 @@
 # A reset among rivals reached its deadline
 
-**Open.**
-
 **How it showed.** [An independent check](../check-of-promises.md) at `b19d7751`, seed 1604315, scene `sent_twice`. One site was 300 ms late and lost 20% of its datagrams, each sync took 200 ms on eight boxes of 15, and then three leaders lagged.
 One reset of three rivals ended `unknown` after 10 s, among 101,000 calls that were owed an answer. A rival that began later was served.
 At `d4ee4d52`, with seed 1906315, four resets did so in the same scene, among 112,000 calls.
 
 **Cause.** The simulator now plays that scene with the real client, and fails likewise with no loss at all. In the eight traces that were read, no call was stuck. The commits added up:
 
-- A box with a stand-in chip makes [three syncs in a row](rivals-outwait-their-deadline.md), and an entry may first wait out the three before. Every majority has a slow box, so a commit takes up to 1.6 s.
+- A box with a stand-in chip made [three syncs in a row](rivals-outwait-their-deadline.md), and an entry may first wait out the three before. Every majority has a slow box, so a commit takes up to 1.6 s.
 - Writes take effect one at a time, and each needs three commits before the next can begin.
 - A reset that wins while another waits must show that its phone is still there, after the settling. So it is answered after four commits and not two, and a later rival may be answered first.
 
 That is seven commits for the second of three. The original call has no trace, so its cause is inferred.
 
-**What was tried.** Each row is 45 seeds, with about 1,760 resets among other calls. The upper and lower rows ran on different commits, so their seeds differ.
+**What was tried first.** Each row is 45 seeds, with about 1,760 resets among other calls. The upper and lower rows ran on different commits, so their seeds differ.
 
 | | calls not served | resets' p50 and p99, s |
 |---|---|---|
@@ -27,8 +25,17 @@ That is seven commits for the second of three. The original call has no trace, s
 | In 200 ms, as one would (15 seeds) | 0 | 1.5, 6.3 |
 
 The two changes to resets are in the commit "Try two ways to answer a winning reset sooner". The handover was in all six traces that were searched for it, and was wrongly taken for the cause.
-Only fewer syncs help. Each is there for a reason: two copies of the marks [outlast damage](chip-falls-back.md), and marks that overlap the journal's sync [can close the vault](early-marks-close-the-vault.md). So nothing was changed.
+From those 45 seeds we concluded that fewer syncs, and only they, would help. Both halves were wrong.
 
-**Cost.** A call that races two writes can fail with a majority up, while commits take over a second. Two of the seven were recoveries. No guess or key is lost.
+**Fix.** There were four causes. Each row adds to those above, and counts the seeds, of the same 200, in which a call was not served. The last three fixes came from those seeds' traces.
 
-**Test.** `rivals_are_all_served_though_each_of_a_boxs_three_syncs_takes_200_ms` is expected to fail. `rivals_are_all_served_while_a_site_lags_and_most_disks_are_slow` holds the last row.
+| cause | fix | seeds |
+|---|---|---|
+| Three syncs in a row. | [Marks in two pairs](../marks-in-pairs.md) leave two. | 7 |
+| Slow disks raised the median cost, and for seconds afterwards. So a leader that lagged kept its log, or was handed one. | A box's links are also graded by themselves. | 5 |
+| A reset that had lost got its next ticket with the winner, and began a write of its own. One commit later it could have heard `changed`. All eight traces that were read had this. | It waits for the winner's word, if it was in line early enough for the winner to be asked. | 1 |
+| As a leader began to lag, a candidate won its pre-vote. The voters then heard the leader again, and ignored the vote itself. The candidate's term deposed the leader all the same, and the log stood still for 2.3 s. | A vote that follows a pre-vote is always answered. | 0 |
+
+**Cost.** If the winner's phone is gone, the loser waits 2.2 s for its ticket, as behind any lapsed turn. Writes still take effect one at a time, so enough of them on slow enough disks reach any deadline.
+
+**Test.** `rivals_are_all_served_while_a_site_lags_and_most_disks_are_slow` has the seeds that failed. Each of the last three causes has its own: `slow_disks_everywhere_excuse_no_leader_whose_links_lag`, `resets_that_lose_a_race_end_with_the_winner_and_write_nothing` and `a_box_that_has_won_its_pre_vote_is_elected_though_the_leader_is_heard_again`.

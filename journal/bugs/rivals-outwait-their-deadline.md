@@ -15,7 +15,7 @@
 **Fix.**
 
 1. A write that need not wait is judged with home as its lane, and if it is right, the same command takes step 1. That is what the two commands would do in a row, which the models allow already, so they are unchanged.
-2. **This was undone.** The first copy of the marks was synced while the journal was, which [could close the vault for good](early-marks-close-the-vault.md). So a box still makes three syncs in a row.
+2. **This was undone.** The first copy of the marks was synced while the journal was, which [could close the vault for good](early-marks-close-the-vault.md). [Two pairs of copies](../marks-in-pairs.md) later saved that sync safely.
 3. A request that waits for fences looks for them at each tick.
 4. A write that must wait takes its place while it is compared.
 

@@ -147,7 +147,7 @@ fn any_unserved(seeds: impl IntoParallelIterator<Item = u64>) -> Option<(u64, Op
 #[ignore = "slow"]
 fn rivals_are_all_served_while_a_site_lags_and_most_disks_are_slow() {
     assert_eq!(
-        any_unserved([40, 55, 87, 105, 107, 124, 136, 158, 169]),
+        any_unserved([40, 55, 87, 105, 107, 108, 124, 136, 158, 169]),
         None
     );
 }

@@ -110,13 +110,12 @@ impl From<RaftFrame> for Message {
             }
             Kind::Heartbeat => MessageType::MsgHeartbeat,
             Kind::HeartbeatResponse => MessageType::MsgHeartbeatResponse,
-            Kind::RequestVote { pre, context } => {
-                message.context = context;
-                if pre {
-                    MessageType::MsgRequestPreVote
-                } else {
-                    MessageType::MsgRequestVote
-                }
+            Kind::RequestVote { pre: true, .. } => MessageType::MsgRequestPreVote,
+            // Its sender has raised its term, which will depose the leader in any case. So it is answered as an heir's
+            // is, even by a box that hears the leader again.
+            Kind::RequestVote { pre: false, .. } => {
+                message.context = raft::CAMPAIGN_TRANSFER.into();
+                MessageType::MsgRequestVote
             }
             Kind::RequestVoteResponse { pre, reject } => {
                 message.reject = reject;

@@ -79,3 +79,15 @@ fn two_boxes_that_find_each_other_unfit_do_not_split_the_vote() {
     assert!(!up[2].cx.host.is_fit_to_lead(&up[2].cx, 1));
     assert_box_1_wins_a_tie_with_box_2(up);
 }
+
+/// See `journal/bugs/a-reset-among-rivals-timed-out.md`.
+#[test]
+fn a_box_that_has_won_its_pre_vote_is_elected_though_the_leader_is_heard_again() {
+    let mut up = three_of_five();
+    for candidate in [0, 1] {
+        let raft = &mut up[candidate].log.consensus.node.raw.raft;
+        raft.campaign(raft::CAMPAIGN_ELECTION);
+        (0..10).for_each(|_| exchange(&mut up));
+        assert!(up[candidate].log.consensus.leads());
+    }
+}
