@@ -91,3 +91,40 @@ The last was 1 to 8% cheaper than the build that ran beside it. `deploy/build` d
 
 Profiles on a busy machine are flat. By datagram, the kernel takes three fifths of the pump's time, and `sendmsg` alone a third. Even with all of our own code free, a try would cost about 43 µs at this rate.
 By HTTPS the kernel takes 43%, the C library 12% and the handshake's curves about 12%. That is some 250 µs before any HTTP or TLS record is parsed, so 220 needs fewer connections.
+
+## A fourth attempt, and what stands in the way
+
+**Both aims are still missed.** The method is that of the second attempt, with four fleets at once.
+
+| | µs by datagram, 3,300 a second | its median wait, ms | µs by HTTPS, 820 a second |
+|---|---|---|---|
+| before | 74, 72 | 34.8, 33.2 | 386, 390 |
+| [three inboxes](three-inboxes.md), and both of the next two changes | 72, 71 | 34.8, 33.9 | 393, 371 |
+| without "Keep a gateway's cached answers in one ring" | 74 | 34.7 | 393 |
+| without "Wake the pump once for all the requests that are ready" | 72 | 35.0 | 380 |
+| with rounds of 2 ms from 0.15 of a core | 56 | 37.1 | 348 |
+
+Those two changes are within the noise, and were taken back. The ring saved in `malloc` what it lost in page faults.
+**Only longer rounds gain,** and they save the boxes a tenth too. But they add 3 ms to every wait, to save the time of a core that is three quarters idle. At its limit, which is what decides how many gateways a fleet needs, a try costs **42 µs by datagram and 335 by HTTPS.**
+
+Profiles with the kernel, on a busy machine of family 26:
+
+| by datagram, 3,300 a second; the roofline is 33 | µs | what would remove it |
+|---|---|---|
+| sending three datagrams | 14 | Each is needed, and no other system call is cheaper. |
+| the phone's and the box's side of loopback | 14 | A network card, which has costs of its own. |
+| reading three datagrams; the links; sleeping and polling | 18 | Most is paid once a round, so longer rounds. |
+| MACs | 3 | |
+| cache misses in the tables of passes and sources | 3 | Huge pages might save half. Not tried. |
+| the policy, allocating, hashing and copying | 22 | No function has 3 µs. Four attempts gained nothing that a run shows. |
+| not sampled: interrupts and switching threads | 10 | Longer rounds. |
+
+| by HTTPS, 810 a second; the roofline is 120 | µs | what would remove it |
+|---|---|---|
+| X25519, ECDSA on P-256, the key schedule and AES-GCM | 115 | They are aws-lc's assembly, and the cheapest that browsers take. A person connects once, so nothing can be resumed, and no ticket is sent. |
+| the phone's connection in the kernel, with its side of loopback | 109 | A trace shows 14 system calls, of which 4 send. Only an `accept` that finds nobody and a last write that fails are spare. |
+| rustls, hyper and tokio, their allocations and copies, and our handlers | 145 | An HTTP/1.1 server of our own might save half. Browsers would still need hyper, for HTTP/2. |
+| the links, the policy, and crossing to the pump and back | 110 | One thread for both might save a third. |
+| not sampled | 26 | |
+
+So a second HTTP server inside the pump would take 505 µs to about 395 there, or 380 to 300 on the quiet machine. That still misses 220, so we did not write one.

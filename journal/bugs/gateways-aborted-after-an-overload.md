@@ -6,4 +6,4 @@
 
 **Fix.** It divides only when more come than there is room for.
 
-**Test.** `the_filters_shares_stay_in_range_whatever_comes_or_stays_away`.
+That controller has since been [replaced](../three-inboxes.md), and its test went with it.

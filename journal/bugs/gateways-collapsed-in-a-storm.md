@@ -4,6 +4,6 @@
 
 **Cause.** A refusal costs a fifth of a try, and each person was refused three or four times. So the sockets overflowed. Phones that heard nothing sent dozens of datagrams and connected by HTTPS, whose threads then took half of the core.
 
-**Fix.** A filter in the kernel drops the returns that there is no room for, and few connections are accepted meanwhile. [Refusing once](../refusing-once.md) has the figures.
+**Fix.** The kernel drops the returns that there is no room for, and few connections are accepted meanwhile. [Refusing once](../refusing-once.md) has the figures.
 
 **Tests.** `a_storm_leaves_the_backlog_short_and_every_newcomer_served_or_told`, `connections_are_paced_only_while_people_are_refused_by_datagram` and `a_phone_that_was_told_to_wait_long_takes_silence_for_a_refusal`.

@@ -4,7 +4,7 @@
 
 **Cause.** A gateway held every `open` while its socket was 4 ms behind. It still checked and assembled each, and refusing cost a fifth of serving. So it never caught up.
 
-**Fix.** It refuses from the front of the backlog before any other work, and serves one `open` in eight however late it is.
+**Fix.** It refuses from the front of the backlog before any other work, and serves some opens however late it is.
 
 **A repair that failed.** We first dropped, with no word, what had waited over 40 ms. A phone that hears nothing sends dozens of datagrams, and the gateway again served almost nobody.
 
