@@ -94,6 +94,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [A box's CPU on the new store](cpu-on-the-new-store.md): the limit against 0.1.0, and each part against its roofline
 - [The final timings](final-timings.md): the limit against 0.1.0 on equal terms, and calm waits against it and the first version
 - [A cheaper storm](a-cheaper-storm.md): fewer hedges at busy boxes, a lighter vault thread, and what gained nothing
+- [Pacing the store](pacing-the-store.md): where the slowest 1% waited for merges, the scrub and a rotation
 - [Sending each entry once to a site](relays.md)
 - [A common beat](a-common-beat.md), and half a site at a time
 - [What applying a try costs](applying-a-try.md)

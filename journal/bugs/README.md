@@ -163,6 +163,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Overloaded boxes said that there was no majority](overload-says-no-majority.md)
 - [A reset among rivals reached its deadline](a-reset-among-rivals-timed-out.md)
 - [A rotation waited for recent typos to age](rotation-waits-for-old-typos.md)
+- [A rebuilt box missed a fold](rebuild-misses-a-fold.md)
 - [A lane kept a row for good, because it never waited for the read](a-row-kept-for-good.md)
 - [A box whose merges were late stopped before it had handed over](stops-while-it-leads.md)
 - [A box that was losing its seat held the only named copy](leaving-box-holds-the-named-copy.md)
