@@ -19,4 +19,4 @@ We built only the pairs. Two syncs are the least while the chip holds no entries
 
 **A wrong first plan** made the two old blocks one pair. Release 0.1.0 would have read stale marks half the time, and one torn write could have spoiled both copies of a blank chip's salt.
 
-**Tests.** `crates/chip/src/tests/pairs.rs` leaves each block of a write old, new or spoiled, starts the chip, and then damages each copy in turn.
+**Tests.** `crates/chip/src/tests/pairs.rs` leaves each block of a write old, new or spoiled, starts the chip, and then damages each copy in turn. By hand, a fleet of 0.1.0 on stand-ins was started on the new boxes, reopened by the old programs, and upgraded again, with its key and count.

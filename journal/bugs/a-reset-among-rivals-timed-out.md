@@ -36,6 +36,8 @@ From those 45 seeds we concluded that fewer syncs, and only they, would help. Bo
 | A reset that had lost got its next ticket with the winner, and began a write of its own. One commit later it could have heard `changed`. All eight traces that were read had this. | It waits for the winner's word, if it was in line early enough for the winner to be asked. | 1 |
 | As a leader began to lag, a candidate won its pre-vote. The voters then heard the leader again, and ignored the vote itself. The candidate's term deposed the leader all the same, and the log stood still for 2.3 s. | A vote that follows a pre-vote is always answered. | 0 |
 
+Then 120 seeds that had not been looked at passed too. So did the scene itself, on 15 real boxes, with both of the seeds that had failed. It ran alone, without the other scenes.
+
 **Cost.** If the winner's phone is gone, the loser waits 2.2 s for its ticket, as behind any lapsed turn. Writes still take effect one at a time, so enough of them on slow enough disks reach any deadline.
 
 **Test.** `rivals_are_all_served_while_a_site_lags_and_most_disks_are_slow` has the seeds that failed. Each of the last three causes has its own: `slow_disks_everywhere_excuse_no_leader_whose_links_lag`, `resets_that_lose_a_race_end_with_the_winner_and_write_nothing` and `a_box_that_has_won_its_pre_vote_is_elected_though_the_leader_is_heard_again`.
