@@ -85,7 +85,7 @@ fn rare_batches() -> Vec<Vec<u8>> {
         encode(&(5_u8, 3_u8, Tenure::default(), [1_u8; 32])),
         encode(&(10_u8, Some((60_u64, bearer.unwrap().issuer)), 600_u64)),
         // `Wait`, for a place, for a rest, for an `open` and to end a rest.
-        encode(&(11_u8, account, 0_u8, write, false, true)),
+        encode(&(11_u8, account, 0_u8, write, false, true, 1_u8)),
         encode(&(11_u8, account, 1_u8, write.0)),
         encode(&(11_u8, account, 2_u8, 2_u8)),
         encode(&(11_u8, account, 3_u8, write.0)),
