@@ -93,6 +93,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [The curves on AVX2](curves-on-avx2.md): the same field and proof by fused multiply-adds, at 2.5 times the library's speed
 - [A box's CPU on the new store](cpu-on-the-new-store.md): the limit against 0.1.0, and each part against its roofline
 - [The final timings](final-timings.md): the limit against 0.1.0 on equal terms, and calm waits against it and the first version
+- [Every microsecond of a try](every-microsecond-of-a-try.md): a whole box profiled, a quarter more tries, and each part against its roofline
 - [A cheaper storm](a-cheaper-storm.md): fewer hedges at busy boxes, a lighter vault thread, and what gained nothing
 - [Pacing the store](pacing-the-store.md): where the slowest 1% waited for merges, the scrub and a rotation
 - [Sending each entry once to a site](relays.md)
