@@ -47,6 +47,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Converting a disk of release 0.1.0](converting-a-disk.md), without ruling on what may not be committed
 - [Epoch keys](epoch-keys.md): kept only in chips, and erased only when a box's own disk can do without
 - [A billion accounts](a-billion-accounts.md): the store at size, what was real, and what it took
+- [The store's last targets](the-stores-last-targets.md): memory with few accounts, a wiped site, a restart, and both stores compared
 - [Epoch keys, attacked](epoch-keys-attacked.md) on real processes
 - [The store and the conversion, attacked](the-store-attacked.md) with hostile disks
 - [Using Raft](raft.md), and [keeping it in one folder](consensus-in-one-folder.md)
