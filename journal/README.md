@@ -97,6 +97,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Every microsecond of a try](every-microsecond-of-a-try.md): a whole box profiled, a quarter more tries, and each part against its roofline
 - [A cheaper storm](a-cheaper-storm.md): fewer hedges at busy boxes, a lighter vault thread, and what gained nothing
 - [Pacing the store](pacing-the-store.md): where the slowest 1% waited for merges, the scrub and a rotation
+- [The storm on the world map](the-storm-on-the-world-map.md): finding the nearest living site, spreading calls while sites return, and what a flood really adds
 - [Sending each entry once to a site](relays.md)
 - [A common beat](a-common-beat.md), and half a site at a time
 - [What applying a try costs](applying-a-try.md)
