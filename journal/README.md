@@ -120,6 +120,8 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [When the answer is late, or the whole site is](late-answers.md): a hedge for acknowledged calls, probes in a browser, and the timers that went
 - [The wait when sites fail, on three maps](sites-that-fail.md): 175 ms more, where 130 was the aim
 - [Where a right password's milliseconds go](where-the-milliseconds-go.md): two races mended, and no timer worth removing
+- [What a site's death adds](a-sites-death.md): an earlier hedge, a site whose lane is open, and a busy site told from a dead one
+- [Who waits longest in calm](who-waits-longest.md): ordinary tries, the price of a shorter beat, and which lane a late typo shuts
 - [Leaders are chosen by one cost](one-cost.md), judged against the fleet's median
 - [Leaving a slow leader](a-slow-leader.md): a try takes the quickest lane
 - [The first contact](first-contact.md): racing addresses, and no wait for DNS
