@@ -11,6 +11,7 @@ mod intake;
 mod lag;
 mod replies;
 mod routing;
+mod sieve;
 mod suspects;
 mod tables;
 #[cfg(test)]
