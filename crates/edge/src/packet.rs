@@ -41,7 +41,6 @@ const WAIT_STEP: Duration = Duration::from_millis(20);
 pub mod layout {
     pub const ID: usize = BOX - size_of::<super::CallId>();
     pub const BOX: usize = PIECE - 3;
-    pub const INDEX: usize = PIECE - 2;
     pub const COUNT: usize = PIECE - 1;
     pub const PIECE: usize = super::HEADER;
     pub const END_OF_PROBE: usize = PIECE + super::MAC;

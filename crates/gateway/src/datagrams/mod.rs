@@ -88,10 +88,6 @@ impl Ports {
         self.intakes.len()
     }
 
-    fn index(&self, inbox: Inbox, worker: usize) -> usize {
-        inbox as usize * self.workers() + worker
-    }
-
     pub fn sockets(&self) -> impl Iterator<Item = &UdpSocket> {
         self.sockets.iter().map(|port| &port.socket)
     }
@@ -148,16 +144,9 @@ impl Reader {
         let Ok(mut intake) = hub.ports.intakes[worker].try_lock() else {
             return true;
         };
-        let passing = intake.sieve.passing();
-        let has_more = intake.turn(Instant::now(), |intake, batch| {
+        intake.turn(Instant::now(), |intake, batch| {
             self.read_batch(hub, worker, intake, batch)
-        });
-        #[cfg(target_os = "linux")]
-        if passing != intake.sieve.passing() {
-            let opens = &hub.ports.sockets[hub.ports.index(Inbox::Opens, worker)];
-            sorting::sift(&opens.socket, intake.sieve.passing());
-        }
-        has_more
+        })
     }
 
     /// Hands one batch to the policy. If it was full, gives the wait of its last datagram.
@@ -172,7 +161,7 @@ impl Reader {
             Batch::Whole(inbox) => (inbox, JOINED),
             Batch::Overdue(inbox) => (inbox, layout::PIECE),
         };
-        let index = hub.ports.index(inbox, worker);
+        let index = inbox as usize * hub.ports.workers() + worker;
         let port = hub.ports.sockets.get(index);
         let port = port.filter(|it| it.is_unread.swap(false, SeqCst))?;
         let mut rooms = self.0.chunks_mut(room);
@@ -200,7 +189,7 @@ impl Reader {
 
         if batch == Batch::Whole(inbox)
             && (is_full || intake.is_short_of_time())
-            && let Some((_, first)) = datagrams().find(|(_, it)| it.len() != layout::PIECE)
+            && let Some((_, first)) = datagrams().next()
         {
             intake.lag.sample(inbox, &check(first));
         }

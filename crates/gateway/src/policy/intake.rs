@@ -6,9 +6,8 @@
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use hushvault_edge::packet::{CallId, layout};
+use hushvault_edge::packet::CallId;
 
-use super::sieve::Sieve;
 use super::tables::Forgetful;
 use super::tuning::*;
 use super::{Lag, Source};
@@ -37,7 +36,6 @@ const REFUSED: [u32; 1] = [1];
 
 pub struct Intake {
     pub lag: Lag,
-    pub sieve: Sieve,
     is_behind: bool,
     /// The wait of the opens that the last turn served, if it left any.
     waited: Option<Duration>,
@@ -53,7 +51,6 @@ impl Default for Intake {
         let now = Instant::now();
         Self {
             lag: Lag::default(),
-            sieve: Sieve::new(now),
             is_behind: false,
             waited: None,
             turns: 0,
@@ -74,15 +71,9 @@ impl Intake {
         mut read: impl FnMut(&mut Self, Batch) -> Option<Duration>,
     ) -> bool {
         self.is_behind = self.lag.note(self.waited.unwrap_or_default(), now);
-        self.sieve.revise(self.is_behind, now);
         (self.now, self.turns) = (now, self.turns.wrapping_add(1));
         let finishes_wait =
             (0..BATCHES_OF_FINISHES).all(|_| read(self, Batch::Whole(Inbox::Finishes)).is_some());
-        // Together these hold as many whole opens as one batch does otherwise.
-        let batches = (0.5 + 0.5 / self.sieve.passing()).round() as u32;
-        for _ in 1..batches {
-            read(self, Batch::Whole(Inbox::Opens));
-        }
         self.waited = self.serve(Inbox::Opens, LAG, &mut read);
         let is_busy = finishes_wait || self.waited.is_some();
         if is_busy && !self.turns.is_multiple_of(TURNS_FOR_A_SPARE_ONE) {
@@ -121,24 +112,12 @@ impl Intake {
         source: Source,
         check: impl Fn(&'a [u8]) -> Checked<'a>,
     ) -> Checked<'a> {
-        let batch = match batch {
-            Batch::Whole(inbox) if datagram.len() == layout::PIECE && self.is_behind => {
-                Batch::Overdue(inbox)
-            }
-            batch => batch,
-        };
         if !self.is_short_of_time() {
             return check(datagram);
         }
         let Some(id) = CallId::in_header(datagram) else {
             return Checked::Junk;
         };
-        // Junk counts as people do. If only its refusals did, each would make the sieve finer.
-        if let (Batch::Whole(Inbox::Opens) | Batch::Overdue(Inbox::Opens), 1) =
-            (batch, datagram[layout::INDEX])
-        {
-            self.sieve.count(matches!(batch, Batch::Whole(_)));
-        }
         let call = || self.keys.hash_one((id, source));
         match batch {
             Batch::Overdue(Inbox::Opens) => {

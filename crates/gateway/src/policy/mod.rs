@@ -11,7 +11,6 @@ mod intake;
 mod lag;
 mod replies;
 mod routing;
-mod sieve;
 mod suspects;
 mod tables;
 #[cfg(test)]

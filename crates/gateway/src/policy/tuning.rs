@@ -115,19 +115,13 @@ pub const LAG_BORNE: Duration = ms(30);
 pub const LAG_KEPT: Duration = ms(50);
 /// For each batch of new opens that it serves, it reads at most so many of finishes, and refuses at most so many.
 pub const BATCHES_OF_FINISHES: u32 = 8;
-pub const REFUSED_FOR_EACH_SERVED: u32 = 12;
+pub const REFUSED_FOR_EACH_SERVED: u32 = 24;
 /// However many new opens come, probes and returns get one batch in so many turns.
 pub const TURNS_FOR_A_SPARE_ONE: u32 = 20;
 /// Their phones listen for at least twice this long.
 pub const STALE: Duration = ms(100);
 /// This is longer than the gaps between a call's first copies, and shorter than that to its repeat.
 pub const FATE_KEPT: Duration = ms(100);
-/// The share of new opens that pass whole is set this often, to so many times the share that is served.
-pub const SIEVE_PERIOD: Duration = ms(25);
-pub const PASSING_FOR_EACH_SERVED: f64 = 1.4;
-pub const LEAST_PASSING: f64 = 0.1;
-/// From one period to the next the sieve keeps this much of its counts, and at least this much of that share.
-pub const SIEVE_KEPT: f64 = 0.8;
 /// It judges how much of what comes is a flood by about so many batches.
 pub const LAG_SAMPLES: f64 = 32.0;
 /// More under one pass in a [`RATION_PERIOD`] are a flood. A try takes six.

@@ -19,7 +19,6 @@ struct Core {
     /// By inbox.
     sockets: [VecDeque<(Instant, Vec<u8>)>; 3],
     phones: u64,
-    lot: f64,
     /// So many come in each millisecond, besides those that `SERVING` allows for.
     finishes: u64,
     /// The core is taken away for this long, five times a second.
@@ -46,7 +45,6 @@ impl Core {
             free_at: now,
             sockets: Default::default(),
             phones: 0,
-            lot: 0.0,
             finishes: 0,
             stall: Duration::ZERO,
         }
@@ -60,7 +58,8 @@ impl Core {
             let finishes =
                 Vec::from_iter((0..self.finishes).flat_map(|_| finish(self.phones).packets()));
             for (inbox, datagrams) in [(Inbox::Opens, flood), (Inbox::Finishes, &finishes)] {
-                datagrams.iter().for_each(|it| self.push(inbox, it.clone()));
+                self.sockets[inbox as usize]
+                    .extend(datagrams.iter().map(|it| (self.now, it.clone())));
             }
             self.free_at = self.free_at.max(self.now) + self.stall * (ms % 200 == 0).into();
             self.now += Duration::from_millis(1);
@@ -76,26 +75,15 @@ impl Core {
             true => (Inbox::Spare, SPARE_ROOM),
             false => (Inbox::Opens, usize::MAX),
         };
-        if self.sockets[inbox as usize].len() < room {
+        let socket = &mut self.sockets[inbox as usize];
+        if socket.len() < room {
             let call = Call {
                 id,
                 only_box,
                 ..open(id)
             };
-            let piece = call.packets().remove(1);
-            self.push(inbox, piece);
+            socket.push_back((self.now, call.packets().remove(1)));
         }
-    }
-
-    /// It plays the socket's filter too.
-    fn push(&mut self, inbox: Inbox, mut datagram: Vec<u8>) {
-        if inbox == Inbox::Opens {
-            self.lot = (self.lot + 0.618_034).fract();
-            if self.lot >= self.intake.sieve.passing() {
-                datagram.truncate(layout::PIECE);
-            }
-        }
-        self.sockets[inbox as usize].push_back((self.now, datagram));
     }
 
     fn read(&mut self, fates: &mut Fates) -> bool {
@@ -104,10 +92,7 @@ impl Core {
             let (socket, now) = (&mut self.sockets[inbox as usize], self.free_at);
             let mut datagrams = Vec::from_iter(socket.drain(..socket.len().min(32)));
             if batch == Batch::Whole(inbox) {
-                let whole = datagrams.iter().find(|it| it.1.len() != layout::PIECE);
-                if let Some((_, whole)) = whole {
-                    (intake.lag).sample(inbox, &self.passes.check_datagram(whole, 0));
-                }
+                (intake.lag).sample(inbox, &self.passes.check_datagram(&datagrams.first()?.1, 0));
             } else {
                 (datagrams.iter_mut()).for_each(|(_, it)| it.truncate(layout::PIECE));
             }
@@ -166,17 +151,6 @@ fn a_stall_in_a_storm_costs_little_more_than_its_own_time() {
         fates.served + fates.returned > 2600 && fates.served + fates.told > 14_400,
         "{fates:?}"
     );
-}
-
-#[test]
-fn the_sieve_takes_most_of_a_storms_refusals_and_a_flood_does_not_keep_it_closed() {
-    let (mut core, mut forged) = (Core::new(), open(0).packets().remove(1));
-    core.offer(30, 0, &[]);
-    assert!((0.25..0.45).contains(&core.intake.sieve.passing()));
-    forged[1] ^= 1;
-    let flood = vec![forged; 150];
-    core.offer(5, 0, &flood);
-    assert_eq!(core.offer(5, 0, &flood).told, 0);
 }
 
 #[test]
