@@ -105,7 +105,8 @@ By HTTPS the kernel takes 43%, the C library 12% and the handshake's curves abou
 | with rounds of 2 ms from 0.15 of a core | 56 | 37.1 | 348 |
 
 Those two changes are within the noise, and were taken back. The ring saved in `malloc` what it lost in page faults.
-**Only longer rounds gain,** and they save the boxes a tenth too. But they add 3 ms to every wait, to save the time of a core that is three quarters idle. At its limit, which is what decides how many gateways a fleet needs, a try costs **42 µs by datagram and 335 by HTTPS.**
+**Only longer rounds gain,** and they save the boxes a tenth too. But they add 3 ms to every wait, to save the time of a core that is three quarters idle. At its limit, which is what decides how many gateways a fleet needs, a try costs **41 to 53 µs by datagram, and 330 to 380 by HTTPS.**
+"Search a gateway's tables, hash a label and encode an answer in fewer steps" was not timed apart.
 
 Profiles with the kernel, on a busy machine of family 26:
 

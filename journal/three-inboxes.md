@@ -50,6 +50,22 @@ One run each. In parentheses is the median wait in ms, or a dash if most failed.
 
 That version refused after 9 ms, and went on refusing for 300 ms after its last late batch. So a stall after the overload sent newcomers away for seconds, which is the last p99. It now stops after 50 ms.
 
+Then three gateways on one core again, old and new in turn. The best rate is that of any step, the last included. A third pair was lost, since the host took the cores away.
+
+```sh
+bench/surge/run target/release 4000x2,17000x2,19500x2,24000x2,51000x4,4000x2,4000x3 --sites 3 --boxes-per-site 1 --box-cores 3 --gateway-cores 0.33
+```
+
+| tries served a second | 21,500 offered | 26,400 | 54,000 | of the best rate | 2 to 5 s after: median; p99 |
+|---|---|---|---|---|---|
+| before | 21,344 (109); 15,557 (143) | 18,318 (141); 16,759 (162) | 7,581; 6,192 | 36%; 35% | 111, 131; 3,420, 2,930 |
+| **now** | 21,357 (107); 18,319 (145) | 21,974 (144); 17,064 (189) | 15,356; 5,889 | 63%; 27% | 135, 143; 241, 1,050 |
+
+Those loads are only 1.1 to 1.5 and 2.3 to 3 times the best rate. **A deep overload has two states, and the new design can still fall into the worse.** In that one a third more datagrams are read, which we take for second copies,
+and phones that connect take 12% of the core. The generator was 40 to 70 ms late in every such run, and 4 in the good one. We did not find which is the cause.
+
+In [`starved-gateway.toml`](../workloads/starved-gateway.toml)'s flood, honest p99 was 180 ms before and 183 after, against 176 in calm, and no call failed. That is one run, with the sieve below.
+
 **Calm waits are 93 and 34 ms, so that target is missed.** The refused return for ten seconds, and the fleet serves them at its full rate, at which everyone waits longer. Idling would fail their calls.
 
 With everyone by HTTPS, one gateway on one core, and four fleets side by side:
@@ -62,3 +78,8 @@ With everyone by HTTPS, one gateway on one core, and four fleets side by side:
 † The generator was 0.5 to 4 s behind.
 
 A phone that is reset cannot be told for how long, and returns about a dozen times. A longer back-off would fail more people in a flood of connections, so we left it.
+
+## What failed
+
+"Have the system cut most of the opens that will be refused down to a header" added a sieve, to save one read of each refusal. Reading fell from 21% of the core to 16, where we had expected a fifth more to be served.
+But 54,000 a second got 6,806, 7,584 and 6,116, and the median at 26,000 rose to 464 ms or more. It was taken back.
