@@ -79,6 +79,12 @@ With everyone by HTTPS, one gateway on one core, and four fleets side by side:
 
 A phone that is reset cannot be told for how long, and returns about a dozen times. A longer back-off would fail more people in a flood of connections, so we left it.
 
+## Other phones in a storm
+
+One run each of the old design, and of the new with the sieve, on a busy machine. A gateway with about a seventh of a core was offered 6,000 tries a second. That generator was 6 to 7 s behind, and 95% of its people failed.
+Beside it, 59 and 60 of 60 phones of release 0.1.0 got their keys. **But all 100 phones with only HTTPS failed, under both designs.**
+We suspect that they wait behind the storm's dead connections, which are accepted only at a pace. That is not traced, and has no test.
+
 ## What failed
 
 "Have the system cut most of the opens that will be refused down to a header" added a sieve, to save one read of each refusal. Reading fell from 21% of the core to 16, where we had expected a fifth more to be served.
