@@ -1,5 +1,5 @@
 //! Encrypts a chat backup, enrolls its key, changes its password, and restores it on a new phone that knows only the password.
-//! It may be killed at any moment and run again. The phones' storage is in `out/`.
+//! It may be killed at any moment and run again, but each run's typo costs a guess. The phones' storage is in `out/`.
 //!
 //! ```sh
 //! hushvault up --dir fleet --boxes-per-site 1 &     # wait for "ready"
