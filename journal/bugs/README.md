@@ -160,6 +160,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [An app hears that the vault has no majority, though it has one](cut-site-says-no-majority.md)
 - [An app with its own HTTP stack still could](own-stack-hears-no-majority.md)
 - [In TypeScript, one `overload` hid a lost majority](overload-hides-a-lost-majority.md)
+- [One site that said `overload` twice held a phone until its deadline](one-site-says-overload-twice.md)
 - [Overloaded boxes said that there was no majority](overload-says-no-majority.md)
 - [A reset among rivals reached its deadline](a-reset-among-rivals-timed-out.md)
 - [A rotation waited for recent typos to age](rotation-waits-for-old-typos.md)

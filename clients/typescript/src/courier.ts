@@ -143,13 +143,16 @@ export class Courier {
         let pauseMs = 0;
         const [post, result] = heard ?? [];
         if (post && posts.delete(post)) post.stop.abort();
+        const isOverload = typeof result === "number" || result === "overload";
+        if (post && isOverload) witnesses.isOverloaded(post.gateway);
         if (post && typeof result === "number") {
           call.met("overload", result >= WAIT_WORTH_TELLING_MS);
           packet = pack(credentials, id, sealed.bytes, onlyBox ?? RETURNED);
           // One gateway may lie, or be short of time by itself. So its word holds only for it.
           const isFirst = overloads++ === 0 && this.#tour.length > 1;
           if (isFirst || overloads % STAY === 0) this.#leave(post.gateway);
-          pauseMs = jittered(Math.max(isFirst ? 0 : result, AFTER_OVERLOAD_MS.first));
+          const waitMs = isFirst ? 0 : Math.min(result, witnesses.longestWaitMs);
+          pauseMs = jittered(Math.max(waitMs, AFTER_OVERLOAD_MS.first));
           search.end();
           search = this.#search(credentials, pauseMs);
         } else if (post && result && typeof result !== "number") {
@@ -175,8 +178,7 @@ export class Courier {
           stalls += 1;
         }
         dueAt ??= this.platform.now() + Math.max(pauseMs, this.#budget.take(this.platform.now()));
-        if (post && (typeof result === "number" || result === "overload")) {
-          witnesses.takesBack(post.gateway);
+        if (post && isOverload) {
           // A busy site's word outlasts the rest, and the rationed retries that then go to sites which are cut off.
           witnesses.serves(post.gateway, dueAt + TELL_AFTER_MS);
           call.loseMajorityAt(witnesses.lostAt);

@@ -8,6 +8,7 @@ import { TELL_AFTER_MS } from "./call.js";
 
 /** One gateway may lie, and two sites may be cut off. When this many sites agree, asking on is useless. */
 export const ENOUGH_WITNESSES = 3;
+const ONE_SITES_WAIT_MS = 500;
 
 /** What sites have said of one call. */
 export class Witnesses {
@@ -18,6 +19,7 @@ export class Witnesses {
   #lastSaid = -Infinity;
   /** When each of the others last showed that it serves. */
   readonly #serving = new Map<number, number>();
+  readonly #overloaded = new Set<number>();
 
   constructor(sites: string[][]) {
     this.#sites = sites.filter((gateways) => gateways.length > 0);
@@ -40,6 +42,16 @@ export class Witnesses {
   takesBack(gateway: string): void {
     this.#withoutMajority.delete(this.#siteOf(gateway));
     if (!this.areInDoubt) this.#nextDue = Infinity;
+  }
+
+  isOverloaded(gateway: string): void {
+    this.#overloaded.add(this.#siteOf(gateway));
+    this.takesBack(gateway);
+  }
+
+  /** One site may lie, however often it speaks. A long wait needs the word of a second. */
+  get longestWaitMs(): number {
+    return this.#overloaded.size === 1 && this.#sites.length > 1 ? ONE_SITES_WAIT_MS : Infinity;
   }
 
   get areInDoubt(): boolean {

@@ -75,6 +75,15 @@ test("one gateway that asks for the longest wait holds nobody", async () => {
   assert.ok(fleet.now <= 151);
 });
 
+test("one gateway that asks for the longest wait at its second refusal holds nobody", async () => {
+  const fleet: FakeFleet = new FakeFleet([
+    () => (fleet.now < 20 ? HINT.overload : { waitMs: 5100 }),
+    working(),
+  ]);
+  assert.equal((await recover(fleet)).result, "wrong");
+  assert.ok(fleet.now < 3000);
+});
+
 test("the app hears of no majority within two seconds, and the call still ends well if one returns", async () => {
   const fleet: FakeFleet = new FakeFleet([
     (heard) => (fleet.now < 5000 ? HINT.noMajority : working()(heard)),

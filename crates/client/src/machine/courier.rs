@@ -381,6 +381,10 @@ impl Courier {
             Hint::Overload => {
                 let wait = Reply::wait_in(bytes);
                 call.told_to_wait = call.told_to_wait.max(wait);
+                // One site may lie, however often it speaks. A long wait needs the word of a second.
+                call.witnesses.overloaded.insert(from.site);
+                let is_alone = call.witnesses.overloaded.len() == 1 && self.sites_to_give_up > 1;
+                let wait = wait.map(|it| if is_alone { it.min(LONG_WAIT) } else { it });
                 (
                     Obstacle::Overload,
                     Heard::Setback(Setback::Overloaded(wait)),

@@ -18,6 +18,7 @@ pub struct Witnesses {
     last_said: Duration,
     /// When each of the others last showed that it serves.
     serving: BTreeMap<usize, Duration>,
+    pub overloaded: BTreeSet<usize>,
 }
 
 impl Witnesses {

@@ -242,6 +242,21 @@ fn one_site_that_asks_for_the_longest_wait_holds_nobody() {
     }
 }
 
+/// See `journal/bugs/one-site-says-overload-twice.md`.
+#[test]
+fn one_site_that_asks_for_the_longest_wait_at_its_second_refusal_holds_nobody() {
+    for mut world in worlds(10) {
+        let began = world.now;
+        world.mood = Box::new(move |gateway, now| match gateway.site {
+            HOME if now < began + ms(20) => Mood::Says(Hint::Overload),
+            HOME => Mood::Asks(5100),
+            _ => Mood::Serving,
+        });
+        let wait = world.wait_for_key();
+        assert!(wait < ms(3000), "{wait:?}");
+    }
+}
+
 #[test]
 fn a_phone_that_was_told_to_wait_long_takes_silence_for_a_refusal() {
     let mut world = World::new(1, NONE, at_home());
