@@ -29,6 +29,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [After a failed sync, a restarted box vouched for what was only in the page cache](failed-sync.md)
 - [A box that started from saved tables did not check the ledger file beneath them](ledger-beneath-tables.md)
 - [Damage to a chip's file set its counters back](chip-falls-back.md)
+- [A start could put the only durable copy of a chip's marks or keys at risk](chip-trusts-the-cache.md)
 - [Marks that were written early could close the vault for good](early-marks-close-the-vault.md)
 - [A retired issuer's key still deleted accounts](retired-issuer-outlives-its-order.md)
 - [A reopening discarded what surviving boxes had reported](reopening-ignores-survivors.md)

@@ -73,12 +73,7 @@ impl MarksFile {
         };
         // The box is about to count on this copy. It gets a twin before any write puts it, or the other pair, at risk.
         if let Some(latest) = latest {
-            let packed = pack(key, &latest);
-            for at in own.pair_of(&latest) {
-                if !from(at).starts_with(&packed) {
-                    own.write_bytes(&[at], &packed)?;
-                }
-            }
+            own.write_again(&bytes, own.pair_of(&latest), &pack(key, &latest))?;
         }
         Ok(own)
     }
@@ -128,6 +123,12 @@ impl MarksFile {
         self.write_bytes(&[at], &pack(&self.key, value))
     }
 
+    /// For a start, which has read `file`. After a failed sync, even a copy that seems sound may be only in the cache.
+    pub fn write_again(&self, file: &[u8], places: [usize; 2], bytes: &[u8]) -> Result<()> {
+        (sound_last(file, places, bytes).into_iter())
+            .try_for_each(|at| self.write_bytes(&[at], bytes))
+    }
+
     /// With one sync, so a power cut can spoil all these places.
     pub fn write_bytes(&self, places: &[usize], bytes: &[u8]) -> Result<()> {
         (places.iter())
@@ -135,4 +136,10 @@ impl MarksFile {
             .and_then(|()| self.file.sync_data())
             .map_err(ChipError::at(&self.path))
     }
+}
+
+/// The order in which a power cut never finds the only sound copy being written.
+pub(crate) fn sound_last(file: &[u8], mut places: [usize; 2], bytes: &[u8]) -> [usize; 2] {
+    places.sort_by_key(|at| file.get(*at..).is_some_and(|it| it.starts_with(bytes)));
+    places
 }

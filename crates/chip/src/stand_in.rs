@@ -199,9 +199,7 @@ impl StandIn {
             return (copies[1].is_empty().then_some(())).ok_or(ChipError::Damaged(path.into()));
         };
         let whole = self.copy_of(&keyring);
-        if !copies.iter().all(|it| it.starts_with(&whole)) {
-            self.keep(&keyring)?;
-        }
+        until_room(|| self.marks.write_again(file, KEYRINGS, &whole))?;
         self.keyring = keyring;
         Ok(())
     }

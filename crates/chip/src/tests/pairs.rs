@@ -161,3 +161,23 @@ fn the_first_release_reads_the_latest_marks_and_no_twin_hides_what_it_writes() {
         }
     }
 }
+
+/// See `journal/bugs/chip-trusts-the-cache.md`.
+#[test]
+fn a_start_writes_the_current_pair_again_though_it_reads_as_sound() {
+    let chip = TestChip::member();
+    let [.., (_, blocks)] = chip.rises();
+    let (file, never) = (chip.put(&blocks), std::time::UNIX_EPOCH);
+    file.set_modified(never).unwrap();
+    crate::marks::MarksFile::new(&chip.path, file, TWINS, CHECKSUM, 0).unwrap();
+    assert!(chip.blocks() == blocks);
+    assert_ne!(fs::metadata(&chip.path).unwrap().modified().unwrap(), never);
+}
+
+#[test]
+fn a_start_mends_a_torn_or_missing_copy_before_it_touches_the_sound_one() {
+    for (file, order) in [("okno", [2, 0]), ("ok", [2, 0]), ("nook", [0, 2])] {
+        let places = crate::marks::sound_last(file.as_bytes(), [0, 2], b"ok");
+        assert_eq!(places, order);
+    }
+}
