@@ -72,24 +72,27 @@ fn a_slow_disk_builds_no_queue_of_jobs() {
 fn a_slow_and_damaged_disk_delays_no_other_boxs_calls() {
     in_calm_fleets(1, |world| {
         let accounts = world.enroll_and_age()?;
-        let time_of_40_calls = |world: &mut World| {
-            let began = world.now();
+        let waits_of_40_calls = |world: &mut World| {
+            let (mut total, mut longest) = (Duration::ZERO, Duration::ZERO);
             for (account, at) in accounts.iter().cycle().zip((1..5).cycle()).take(40) {
-                let right = Op::Try(Guess::Right);
+                let (began, right) = (world.now(), Op::Try(Guess::Right));
                 let call = world.call(*account, right, Manner::only_at(at), seconds(3));
                 while world.clients.calls[call].result.is_none() {
                     world.run_for(millis(1))?;
                 }
                 assert_eq!(world.clients.calls[call].result, Some(Got::Key));
+                total += world.now() - began;
+                longest = longest.max(world.now() - began);
             }
-            Checked::Ok(world.now() - began)
+            Checked::Ok((total, longest))
         };
-        let calm = time_of_40_calls(world)?;
+        let calm = waits_of_40_calls(world)?;
         world.process(0).holes.are_excused = true;
         world.edit_disk(0, spoil_old_segments);
         world.process(0).store_stalls = true;
-        let wait = time_of_40_calls(world)?;
-        assert!(wait < calm + calm / 4, "{calm:?} became {wait:?}");
+        let waits = waits_of_40_calls(world)?;
+        let is_as_quick = waits.0 < calm.0 * 5 / 4 && waits.1 < calm.1 * 3 / 2;
+        assert!(is_as_quick, "{calm:?} became {waits:?}");
         Ok(())
     });
 }
