@@ -12,6 +12,7 @@ Each ran once, on five real boxes with stand-in chips.
 | Rotations begun among full and slow disks, wipes and two reopenings. None was seen to end. | The same, with 158 and 144. |
 | The scenes `merges` and `rebuilds` | No violation in 46,191 calls. |
 | An upgrade from 0.1.0 under load | All 1,229 accounts were whole. |
+| Going back to 0.1.0 twice, each time with one block of every chip spoiled, and then upgrading | All 50 keys came back after nine wrong guesses, and the tenth left none. |
 
 ## Changed tests
 
