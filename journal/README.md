@@ -204,6 +204,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [A third attack from outside](third-attack-from-outside.md): a gateway that is late on purpose, one pass on every connection, and a chosen pepper
 - [Twice the limit](twice-the-limit.md): small boxes keep 76 to 89% of their best, and a ration at the gateway was not kept
 - [The curves on AVX2, and the path to the commit, reviewed](avx2-and-the-call-path-reviewed.md)
+- [The three inboxes and the clients' new timers, reviewed](gateway-and-clients-reviewed.md): a site that held a phone, and a backlog of dead connections
 - [Paired marks, the store's pace and restated charges, reviewed](pairs-and-pacing-reviewed.md)
 - [Changed fault tests, reviewed](test-changes-reviewed.md), and [again after the split](the-split-reviewed.md)
 - The first version's [runs](first-version-runs.md), [reviews](first-reviews.md) and [audits](first-audits.md)

@@ -261,6 +261,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Much used tokens ranked as people](used-tokens-ranked-as-people.md)
 - [Apps were told of no majority in an overload](no-majority-in-an-overload.md)
 - [A flood with a fresh token for every call](fresh-token-flood.md) \*
+- [Phones with only HTTPS wait behind a storm's dead connections](https-behind-a-storm.md) \*
 
 ## Ceremonies and tools
 

@@ -290,3 +290,20 @@ fn connections_are_paced_only_while_people_are_refused_by_datagram() {
     world.wait(100);
     assert_eq!(accepted(&mut world), 1000);
 }
+
+/// See `journal/bugs/https-behind-a-storm.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_connection_behind_a_full_backlog_has_its_turn_before_its_deadline() {
+    let (mut world, mut accepted) = (World::new(), 0);
+    for _ in 0..1000 {
+        let (shed, source) = (Checked::Shed(Some(CallId([1; 8]))), address(1));
+        (world.policy).receive(shed, Caller { source, way: 1 }, world.now);
+        accepted += (0..100)
+            .filter(|_| world.policy.has_time_for_a_connection(world.now))
+            .count();
+        world.wait(10);
+    }
+    // Linux keeps so many, unless `net.core.somaxconn` is changed.
+    assert!(accepted > 4096, "known issue: {accepted} in 10 s");
+}
