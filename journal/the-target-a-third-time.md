@@ -12,3 +12,57 @@ They were written before any machine was borrowed. The fleet is 15 boxes of two 
 3. On large disks, is the p99 at peak within 10% of that with a million accounts, and does a wiped site rebuild at 200 MB/s a box? How much memory does a box take, and how soon does a killed one vote?
 
 Each box needs a machine of its own. The storm gets the last runs' 23 gateways, and 35 load machines in place of 45, since the generator is cheaper. Those that peak does not need are given back after the storms.
+
+## Method
+
+[The rehearsal](../bench/rehearsal/README.md) ran with `--lean --box-cores 0,1` on `6e0c5e6f`. We added `--lean` to its call of `hushvault fill`. The box had link-time optimisation, one codegen unit and jemalloc, with huge pages on `madvise`. **Each figure is from one run,** and the last runs were on other machines, so a small difference means nothing.
+
+- Each box, gateway and generator had a virtual machine of four cores: an AMD EPYC of family 26, model 2, with IFMA. Peak had 19 gateways and 21 load machines. The network was a tunnel, which takes CPU on every machine and adds to every hop.
+- Boxes got the machines of each site that lost least to their hosts in a probe of 6 s, and gateways the next best. The table has the cores that hosts still withheld, as the least and the most of the phases' means, in sections 1 and 2.
+
+| cores withheld, of four | the median machine | the worst |
+|---|---|---|
+| boxes | 0.03 to 0.15 | 0.3 to 1.9 |
+| gateways | 0.09 to 0.43 | 1.0 to 2.3 |
+| load | 0.06 to 0.30 | 0.6 to 2.2 |
+
+The checker judged every call of every run, and found no violation. The storm had 10 million accounts and peak 5, which fit in the page cache.
+In the median second, generators were 4 to 11 ms late at p99, but **22 to 30 ms while the storm's two sites were dead.** So 35 load machines were barely enough.
+
+## 1. Peak and a site's death: still missed
+
+This is `tenth-year-site-loss.toml`, with 34,000 calls a second. Waits are of recoveries. None failed, and no app was told `no_majority`.
+
+| ms, by site | limit | median | p99 | p99, from 9 s after site 0 died |
+|---|---|---|---|---|
+| even | 80 | 113, 113, 114, 114, 111 | 158, 147, 144, 164, 139 | 398, 205, 164, 144, 140 |
+| atlantic | 65, 40, 65, 70, 110 | 98, 72, 98, 100, 142 | 238, 120, 132, 137, 175 | 431, 236, 205, 178, 228 |
+| world | 90, 145, 145, 175, 165 | 128, 177, 180, 212, 195 | 292, 217, 293, 621, 521 | 567, 265, 261, 265, 245 |
+
+- **No site is within 30 ms, and the p99 is no better than last time.** The median alone is 30 to 38 ms over. On the even map the p99 is 59 to 84 over, a commit took 99 ms on average with syncs of 2, and the busiest box took 1.1 cores.
+  [On quiet cores at a quarter of peak](who-waits-longest.md) the median is 15 to 19 over. These runs cannot say how much of the rest is the load's, and how much the tunnel's and the hosts'.
+- On the world map the first three seconds again had a p99 of 519 to 704 ms, and the other calm ones 221 to 345. We still do not know why.
+- **A site's death adds 193 ms** on the even map: the worst 10 s had a p99 of 166 ms before, and 359 as it died. A later window had 385, which is **219** more. The target is 130, and it was 245.
+  The dead site's people, whose phones are all new, kept a median of 320 ms. On the other maps the worst 10 s had 400 and 591 ms.
+
+## 2. The storm: met on the even map, missed on the world map
+
+This is `storm-and-return.toml`.
+
+| | calls served a second | p50, ms | p99 | last time | recoveries failed | told `no_majority` |
+|---|---|---|---|---|---|---|
+| even: two sites die | 70,700 | 183 | 738 | 791 | 0 | 0 |
+| **the storm** | 76,800 | 178 | **606** | 752 | 0 | 0 |
+| they return | 76,800 | 139 | 397 | 509 | 0 | 0 |
+| 20 s later | 75,200 | 124 | 216 | 295 | 0 | 0 |
+| world: two sites die | 68,000 | 416 | **5,280** | 6,160 | **1,014, or 0.17%** | 0 |
+| **the storm** | 76,700 | 394 | **1,010** | 1,780 | **8** of 1.1 million | **1** |
+| they return | 78,300 | 296 | 1,040 | 1.8% failed | 0 | 0 |
+| 20 s later | 75,900 | 202 | 292 | 393 | 0 | 0 |
+
+In the storm a try took 179 and 188 µs, and the busiest box 1.6 and 1.9 of its two cores. Gateways shed 1,080 and 520 requests a second. Returning boxes were seated in 7 to 8 s on the even map, and 12 to 14 on the world map.
+The largest box reached 675 and 663 MiB. On the world map it was 540 last time.
+
+**The return no longer fails calls, but the deaths still do on the world map.** Nearly all that failed, with 33 enrollments, began within three seconds of them. The two orphaned logs had leaders after 1.1 s.
+But for two seconds only 19,000 to 25,000 calls were served in each, commits rose to 925 ms, and the living boxes shed up to 14,000 opens a second. Then Singapore's leader, which lived, lost its log and was elected again.
+No box lost over 0.8 cores to its host in any of those seconds. The sites die 2 s into the load, so within the slow start that peak also shows on this map. We did not part the two.
