@@ -66,3 +66,14 @@ The largest box reached 675 and 663 MiB. On the world map it was 540 last time.
 **The return no longer fails calls, but the deaths still do on the world map.** Nearly all that failed, with 33 enrollments, began within three seconds of them. The two orphaned logs had leaders after 1.1 s.
 But for two seconds only 19,000 to 25,000 calls were served in each, commits rose to 925 ms, and the living boxes shed up to 14,000 opens a second. Then Singapore's leader, which lived, lost its log and was elected again.
 No box lost over 0.8 cores to its host in any of those seconds. The sites die 2 s into the load, so within the slow start that peak also shows on this map. We did not part the two.
+
+## 3. A rotation: met for its first 90 s
+
+The load was the mix of `peak.toml` on 5 million aged accounts, on the even map, with `--rotate-at 30`. No recovery failed. The median box lost 0.12 to 0.18 cores to its host, and the worst 0.5 to 1.
+
+| | seconds | p50, ms | p99 | p99 of the worst 10 s | boxes' µs a try |
+|---|---|---|---|---|---|
+| calm | 25 | 113 | 159 | 164 | 311 |
+| rotating | 20, 25, 45 | 112, 113, 113 | 154, 152, 154 | 164, 168, 169 | 324, 350, 347 |
+
+It added nothing to the p99, and 3% to the worst window's. A like run last time added 18 to 45%. **The rotation had not ended when the load did,** so its end was not measured.
