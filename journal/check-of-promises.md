@@ -382,6 +382,32 @@ The programs were release builds with TPM support. Up to three runs shared twelv
 6c5cb94 has the last change to a box, for [a large takeover after the upgrade](bugs/takeover-too-large.md). No scene makes one, so the runs there show only that ordinary entries are unharmed.
 The stories, TPMs and 20 of the 27 further scenes did not run on it, and no further scene ran on 45 boxes.
 
+## After the paired marks and the paced store
+
+An independent review, which wrote none of the vault, ran both tools with random seeds, and changed neither. `verification/promises` equalled its frozen copy.
+The programs were release builds with TPM support, and the disks were real. Two to four runs shared six to eighteen cores of a busy machine. Every run is here.
+
+| commit | tool and scenes | boxes | seed | load | stalls | calls | result |
+|---|---|---|---|---|---|---|---|
+| 6e0c5e6 | `faults --chip tpm` | 5 | 2856458 | about 60 | 0 | 20,850 | passed |
+| 6e0c5e6 | `probes` | 5, 15 | | about 60 | | | passed, all 58 |
+| 6e0c5e6 | `promises` | 15 | 2975301 | 50–105 | 0 | 83,908 | passed |
+| 6e0c5e6 | `faults`, the first 15 scenes | 15 | 5652192 | 20–105 | 0 | 119,377 | passed |
+| 6e0c5e6 | `faults`, the next six | 15 | 5159686 | 60–170 | 4 | 106,554 | passed |
+| 6e0c5e6 | `faults`, the last six | 15 | 3115715 | 60–170 | 0 | 106,999 | passed |
+| 6e0c5e6 | `promises` | 45 | 7200267 | 60–170 | 23 | 91,147 | passed |
+| 6e0c5e6 | `faults --stories 4` | 15 | 4835464 | 50–170 | 14 | 158,444 | passed |
+
+**No run showed a broken promise.** Each judge noticed every kind of lie that it was told.
+
+1. **No reset timed out in `sent_twice`,** which had failed in the two checks before. That is one new seed.
+2. **A wrong try was charged at most 1.011 times.** The generator was under 0.1 s late, so this repeats the last check's control, and not its failure on full cores. [Copies are still charged in an overload](the-storm-on-the-world-map.md), and then refunded.
+3. **Stalls excused no unserved call, and five late ones.** Copies of the three records with stalls were judged again without those lines. One call in `ragged_pages` and four in `flooded_owners` then missed deadlines of 4 to 671 ms by 2.1 to 2.7 s. The tool that timed them had stalled meanwhile.
+4. **The stories' floods were at full strength,** with 5,955 and 3,504 hostile calls a second. All 2,170 calls of owners and bystanders were served, and none of the generator's 30,263 recoveries failed.
+5. **[The list of other promises](../verification/other-promises.md) named a test that was gone.** It now has its successor, and five new promises. Their tests exist, but were not run here.
+
+Two fixes came after 6e0c5e6, and no run has them: one for [a chip's start after a failed sync](bugs/chip-trusts-the-cache.md), and one for [a site that asks for long waits](bugs/one-site-says-overload-twice.md). No further scene ran on 45 boxes.
+
 ## Not covered
 
 The tools in the repository do not cover the migration from 0.1.0, which [has its own](../verification/released/README.md), a log of many partitions, a TPM's power cut with no warning, spent budgets under faults, amendments of custodians, issuers and releases, hostile hosts, renewals, generations, moves to another fleet, gaps in the feed, or clients other than Rust's.
