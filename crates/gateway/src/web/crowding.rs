@@ -116,6 +116,11 @@ mod tests {
         assert_eq!(turned_away(1000, crowding, now), 0);
         assert!((72..78).contains(&turned_away(100_000, crowding, now)));
         assert!(turned_away(1000, crowding, now) > 60);
+        // So few get in even from a backlog that has lasted.
+        crowding.turns_away(false, *now);
+        *now += 1000 * MS;
+        assert!((0..200).all(|_| !crowding.turns_away(false, *now)));
+        crowding.note_empty_backlog();
         *now += 1000 * MS;
         assert_eq!(turned_away(1000, crowding, now), 0);
     }

@@ -168,11 +168,15 @@ fn stalls_after_a_storm_get_no_newcomer_refused() {
 fn a_gateway_that_is_behind_finishes_what_is_begun_and_never_does_nothing_but_refuse() {
     let mut core = Core::new();
     // To refuse them all would take more than the core.
-    core.offer(100, 0, &[]);
+    let before = core.offer(100, 0, &[]);
     let finishes = (0..1000).map(|phone| (core.now, finish(phone).packets().remove(0)));
     core.sockets[Inbox::Finishes as usize].extend(finishes);
     let fates = core.offer(100, 0, &[]);
     assert!(fates.finished == 1000 && fates.served > 1000, "{fates:?}");
+    let all = [before, fates, core.offer(0, 0, &[]), core.offer(0, 0, &[])];
+    let answered: usize = all.iter().map(|it| it.served + it.told).sum();
+    // Once in 10,000 runs, two calls share a fingerprint.
+    assert!((99_999..=100_000).contains(&answered), "{all:?}");
 }
 
 /// Whether people who alone would take half of the core are all served, when a stall meets a flood of this packet.
