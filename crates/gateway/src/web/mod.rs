@@ -72,6 +72,8 @@ pub fn save_packets(listener: &TcpListener) -> io::Result<()> {
 pub async fn accept(listener: &TcpListener) -> TcpStream {
     loop {
         match listener.accept().await {
+            // In a storm most have been reset by now, and would use up the turns of those who still wait.
+            Ok((stream, _)) if stream.peer_addr().is_err() => {}
             Ok((stream, _)) => return stream,
             // Most likely we are out of files, and evicted connections are about to close.
             Err(_) => tokio::time::sleep(Duration::from_millis(5)).await,
@@ -202,5 +204,23 @@ impl Door {
         }
         connection.as_mut().graceful_shutdown();
         let _ = tokio::time::timeout(CLOSE_WITHIN, connection).await;
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// See `journal/bugs/https-behind-a-storm.md`.
+    #[tokio::test]
+    async fn connections_that_were_reset_in_the_backlog_are_passed_over() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let connect = || TcpStream::connect(listener.local_addr().unwrap());
+        for _ in 0..20 {
+            connect().await.unwrap().set_zero_linger().unwrap();
+        }
+        let live = connect().await.unwrap();
+        let taken = accept(&listener).await;
+        assert_eq!(taken.peer_addr().ok(), live.local_addr().ok());
     }
 }
