@@ -26,7 +26,7 @@ Each box needs a machine of its own. The storm gets the last runs' 23 gateways, 
 | gateways | 0.09 to 0.43 | 1.0 to 2.3 |
 | load | 0.06 to 0.30 | 0.6 to 2.2 |
 
-The checker judged every call of every run, and found no violation. The storm had 10 million accounts and peak 5, which fit in the page cache.
+The checker judged every call of seven runs, and found no violation. Its slack for clocks was 22 to 91 ms. **The eighth, on large disks, could not be judged.** The storm had 10 million accounts and peak 5, which fit in the page cache.
 In the median second, generators were 4 to 11 ms late at p99, but **22 to 30 ms while the storm's two sites were dead.** So 35 load machines were barely enough.
 
 ## 1. Peak and a site's death: still missed
@@ -77,3 +77,25 @@ The load was the mix of `peak.toml` on 5 million aged accounts, on the even map,
 | rotating | 20, 25, 45 | 112, 113, 113 | 154, 152, 154 | 164, 168, 169 | 324, 350, 347 |
 
 It added nothing to the p99, and 3% to the worst window's. A like run last time added 18 to 45%. **The rotation had not ended when the load did,** so its end was not measured.
+
+## 4. Large disks: the p99 is met and the rebuild missed, in a run that was not judged
+
+**This run failed.** One load machine was lost, and we do not know why. It had reported the end of its load, but its history went with it: 4% of the calls, on accounts that the others used too. So the checker did not run.
+The figures are from the boxes' logs and meters, and from the other 20 machines' histograms, which we added up ourselves. On those no recovery or enrollment failed, and no app was told `no_majority`.
+
+The options were again `--ledger 450000000 --young 0.58 --bare 0.42 --cold`, which gave each box 18.0 GB of segments. The load was that of section 3, for 200 s. Site 3's boxes were killed after 40 s, and site 2's wiped after 60.
+
+| | target | got | last time |
+|---|---|---|---|
+| calm p99 over 30 s, against a million accounts | within 10% | **148 against 185 ms** | 472 against 183 |
+| the median | | 113 against 116 ms | 143 against 126 |
+| a wiped site's rebuild | 200 MB/s a box | **122 to 127:** 142 to 148 s from the start | 233 s |
+| most resident memory | 4 GB | 1.63 to 1.70 GB, and 2.04 in a rebuild | 1.55 to 1.66, and 2.3 |
+| from a kill until it is seated in every log, with a cold cache | 10 s | 7.5, 7.9 and 8.2 s, of which it was held dead for 1 | 6.6, 6.6 and 10.5 |
+
+- **Large disks are not faster.** The run with a million accounts was noisier: its worst box lost 1.5 cores, against 0.4 here. Section 3's calm 159 ms, on 5 million, is the fairer match. Last time the processor was older, and the hosts withheld much more.
+- The rebuild's rate counts segments alone. By last time's 19.4 GB for the whole disk it is 131 to 137 MB/s, against 83. The first 15 to 25 s brought almost no segments, and then they came at 130 to 200 MB/s, with about one of the two cores idle. We did not find what holds them there.
+  The load and the meters ended 5 to 13 s before the rebuild did.
+- During the rebuild the p99 by site was 294, 157, 366, 149 and 152 ms. The median box lost 0.11 cores to its host, and the worst 0.3.
+
+All the runs took 155 core-hours.
