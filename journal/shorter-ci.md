@@ -21,3 +21,18 @@ That comes to about 1,400 s, so **the target is missed.** Every stage on fleets 
 
 - **A cheaper simulator.** A profile of 20 s of four sweeps is flat. Cryptography takes 41%, our code and the standard library 36%, and no function over 8%. By estimate, more optimisation would gain little more than a second build costs.
 - **Simulating at idle priority beside the fleets.** That might meet the target. But it would share their caches and hyperthreads, and a container's quota ignores priorities. A run that fails by chance costs more than three minutes.
+
+## A cheaper simulator, after all
+
+The profile was flat only by function. By caller, over a third of a run was the checks of disks, which derived the fleet's keys, copied the machine and opened each file, every time.
+
+| twelve seeds, one run each on a busy machine | CPU, s |
+|---|---|
+| before | 23.7 |
+| the checks keep their keys, share files between copies, and reread only a file that has changed | 15.4 |
+| and a build at `opt-level=3`, which only CI's long run makes | 11.6 |
+
+The fingerprint was the same in all three. The stage took 446 s on twenty shared cores, where it had taken 1,077 on 32.
+Seven planted bugs were run again, most of them of disks, and all are caught. `ready-with-holes` first survived, since its patch named only a line's number and had drifted by one.
+
+Ten tests of over 6 s also moved to the slow run, unchanged. `cargo test --workspace` then took 256 s on two cores, where it had taken 444.

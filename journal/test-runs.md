@@ -183,3 +183,7 @@ All but the first had the box of `6c5cb942`, and shared one busy machine.
 - **The models** that CI runs passed. Of the ten larger ones that it leaves out, 6 passed, and any others were stopped after five minutes.
 - **The README's two commands passed from a fresh clone on two cores.** The builds took 11 and 18 minutes, on cores that other work shared, and the demo 9 s. The tests took 820 s, beside a fill of 63 GB on their disk, and then 445 s without it. The aim of five minutes is missed.
 - `a_fleet_goes_from_15_boxes_to_45_and_back_with_no_failed_call` once failed on `7515550a`, with all its boxes on one shared core: five typos ended `unknown`. Its log is lost. It passed in both runs of CI above.
+
+## New seeds, after the paired marks and the paced store
+
+At 985e596f, 802 seeds from 3,000,000 passed: 300 plain, 60 on 15 boxes, 8 on 45, 198 with hostile hosts at those three sizes, 100 on TPMs, 60 on the world map, 60 resizing and 16 under load. The build was a release's, with the kernel's assertions.

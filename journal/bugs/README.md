@@ -262,6 +262,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../doc
 - [Apps were told of no majority in an overload](no-majority-in-an-overload.md)
 - [A flood with a fresh token for every call](fresh-token-flood.md) \*
 - [Phones with only HTTPS wait behind a storm's dead connections](https-behind-a-storm.md) \*
+- [Calls fail when two sites die in a storm on the world map](deaths-in-a-world-storm.md) \*
 
 ## Ceremonies and tools
 
