@@ -2,7 +2,7 @@
 
 **Problem.** [The last comparison](cpu-on-the-new-store.md) with 0.1.0 gave the new build twice the accounts, and the box has changed since. This one times d4ee4d52 against 0.1.0 (aa270df3) on equal terms, and against the first version (764d33a).
 
-**Without IFMA the limit is 1.56 times that of 0.1.0, by the medians. The aim of twice is missed.** The three pairs gave 1.55, 1.47 and 1.85.
+**Without IFMA the limit is 1.56 times that of 0.1.0, by the medians. The aim of twice is missed.** The three pairs gave 1.55, 1.47 and 1.85. [The last section](#again-with-jemalloc-long-rounds-and-a-paced-store) times a later box.
 
 Each comparison had a virtual machine of 32 cores that ran nothing else: an AMD EPYC of family 25, model 1 (Zen 3, without AVX-512 IFMA), whose host had other tenants.
 The builds ran in turn, three times each, and every run is below, in order. All boxes had LTO and one codegen unit, as in `deploy/build`, but stand-in chips. No run broke a promise.
@@ -93,3 +93,23 @@ Each version ran its own tool and phones: about 3,200 tries a second on 100,000 
 Calm waits have not grown since 0.1.0. **At this load, unpinned, the new build saves no CPU over it.** We presume that batches stay nearly empty, and that the fixed cost weighs most.
 
 Against the first version a recovery waits 75 ms less at the median, and boxes take 35% less CPU, or 19% less with the gateways counted. Enrollments' p99 is 15 ms worse, the p99.9 of recoveries 4 ms worse, and a box with few accounts is twice as large.
+
+## Again, with jemalloc, long rounds and a paced store
+
+**With IFMA the limit is 3.1 times that of 0.1.0, so four times is still missed. Without, it is 2.3 times, and the worst pair gave 2.2.**
+Both searches were as above, on the same kinds of processor, under [the cheaper generator](a-lean-generator.md). The new box also had the feature `jemalloc`. The generator kept up at each limit, and no run broke a promise.
+
+| in turn | 0.1.0 | new | ratio of the medians |
+|---|---|---|---|
+| **with IFMA,** e6996f0b: tries a second | 13,359; 15,826; 13,310 | 40,958; 42,978; 37,712 | 3.07 |
+| boxes' µs a try | 349; 285; 335 | 109; 99; 125 | 0.33 |
+| gateways' | 81; 65; 78 | 48; 40; 54 | 0.62 |
+| the generator's | | 106; 89; 116 | |
+| **without,** 2f433754: tries a second | 8,374; 9,084; 9,007 | 21,174; 19,700; 21,104 | 2.34 |
+| boxes' µs a try | 563; 460; 495 | 211; 236; 221 | 0.45 |
+| gateways' | 128; 106; 113 | 62; 67; 65 | 0.58 |
+| served in the first, overloaded step | 7,590; 12,303; 12,484 | 27,207; 21,812; 25,862 | 2.10 |
+| seconds that the cores waited for the host's | 21.5; 0.4; 0.4 | 3.5; 1.7; 0.5 | |
+
+The new build's own limit rose by 22% with IFMA and 21% without. **But 0.1.0, which has not changed, measured 26% higher than before on one machine, and 19% lower on the other.** We do not know why.
+Against its earlier medians the ratios would be 3.9 and 1.9. So each ratio is good only to about a fifth. With IFMA the new build again had four times the accounts.
