@@ -406,7 +406,30 @@ The programs were release builds with TPM support, and the disks were real. Two 
 4. **The stories' floods were at full strength,** with 5,955 and 3,504 hostile calls a second. All 2,170 calls of owners and bystanders were served, and none of the generator's 30,263 recoveries failed.
 5. **[The list of other promises](../verification/other-promises.md) named a test that was gone.** It now has its successor, and five new promises. Their tests exist, but were not run here.
 
-Two fixes came after 6e0c5e6, and no run has them: one for [a chip's start after a failed sync](bugs/chip-trusts-the-cache.md), and one for [a site that asks for long waits](bugs/one-site-says-overload-twice.md). No further scene ran on 45 boxes.
+Two fixes came after 6e0c5e6, and none of these runs has them: one for [a chip's start after a failed sync](bugs/chip-trusts-the-cache.md), and one for [a site that asks for long waits](bugs/one-site-says-overload-twice.md). No further scene ran on 45 boxes.
+
+## On the final programs
+
+The same review ran both tools again, unchanged and with random seeds, on release builds of e6996f0. That has both of those fixes, and one for a gateway's connections that were reset.
+For lack of time, each of three runs was split in two, and each half had its own fleet. All six shared 24 cores and real disks, at a load of 40 to 245. Every run is here.
+
+| tool and scenes | boxes | seed | stalls | calls | result |
+|---|---|---|---|---|---|
+| `promises`, the first 11 scenes | 15 | 7792610 | 70 | 56,097 | passed |
+| `promises`, the other eight | 15 | 5062242 | 2 | 32,426 | passed |
+| `promises`, the first 11 scenes | 45 | 7256263 | 32 | 63,814 | passed |
+| `promises`, the other eight | 45 | 8963121 | 5 | 40,782 | passed |
+| `faults`: `lost_in_the_dark full_disks torn_writes unsynced_blocks` | 15 | 4348120 | 8 | 40,754 | passed |
+| `faults`: `rotation merges` | 15 | 7376075 | 2 | 60,663 | passed |
+
+**No run showed a broken promise.** Each judge noticed every kind of lie that it was told.
+
+1. **Stalls excused one unserved call, and one late one.** Copies of the records were judged again without the stalls, and 18,944 more calls were then owed service.
+   On 45 boxes, in `slow`, a change of password among rivals ended `unknown` after 10 s, while two that began later were served. The tool stalled for over 8 s of those, but the call has no trace, so its cause is not known.
+   In `unsynced_blocks`, a call with a deadline of 256 ms took 3.1 s, across a stall of 3 s.
+2. **Only a whole run demands that a third of honest calls be owed service.** Counted from the records, the least here was 47%.
+
+The stories, TPMs, the probes and 21 of the 27 further scenes did not run on e6996f0, and no one fleet went through all 19 scenes of `promises`.
 
 ## Not covered
 
