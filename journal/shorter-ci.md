@@ -36,3 +36,5 @@ The fingerprint was the same in all three. The stage took 446 s on twenty shared
 Seven planted bugs were run again, most of them of disks, and all are caught. `ready-with-holes` first survived, since its patch named only a line's number and had drifted by one.
 
 Ten tests of over 6 s also moved to the slow run, unchanged. `cargo test --workspace` then took 256 s on two cores, where it had taken 444.
+
+All of `.ci/run` then passed in 1,121 s at 8d6ea45c. Most of its builds were warm, so that does not show the target met from a fresh clone.
