@@ -53,6 +53,7 @@ pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
         stretching: Stretching::CHEAP,
         pepper: None,
         block_facts: 2,
+        format: hushvault_kernel::formats::FORMATS.newest,
         test_fleet: false,
         tpm: None,
     };

@@ -136,7 +136,7 @@ mod tests {
 
     #[test]
     fn a_later_format_is_refused_and_left_alone() {
-        assert_eq!(claim_with(marker(6).as_bytes()), (false, Some(6)));
+        assert_eq!(claim_with(marker(7).as_bytes()), (false, Some(7)));
     }
 
     #[test]

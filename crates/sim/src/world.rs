@@ -126,6 +126,7 @@ impl World {
             stretching: Stretching::CHEAP,
             pepper: Some(pepper_secret().fingerprint()),
             block_facts: plan.block_facts,
+            format: hushvault_kernel::formats::FORMATS.newest,
             test_fleet: false,
             tpm: options.tpm.then(|| TpmTerms {
                 makers: Vec::new(),

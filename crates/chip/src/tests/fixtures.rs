@@ -55,6 +55,7 @@ pub fn membership(chips: &[&TestChip]) -> Membership {
         stretching: Stretching::CHEAP,
         pepper: None,
         block_facts: Charter::BLOCK_FACTS,
+        format: hushvault_kernel::formats::FORMATS.newest,
         test_fleet: false,
         tpm: None,
     };

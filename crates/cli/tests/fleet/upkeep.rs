@@ -474,7 +474,7 @@ async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone()
     rig.people().enroll(0..1);
     let one = &rig.boxes()[0];
     one.kill();
-    let words = "hushvault disk format 6";
+    let words = "hushvault disk format 7";
     let marker = format!(
         "{words} {}\n",
         &blake3::hash(words.as_bytes()).to_hex()[..16]
@@ -494,7 +494,7 @@ async fn a_disk_or_a_fleet_file_from_a_later_release_is_refused_and_left_alone()
                 .arg(rig.folder().config(0)),
             "",
         ),
-        "in format 6",
+        "in format 7",
     );
     assert!(contents() == before);
 

@@ -27,6 +27,7 @@ pub fn situation(boxes: Seat) -> Situation {
         stretching: Stretching::CHEAP,
         pepper: None,
         block_facts: 1,
+        format: crate::kernel::formats::FORMATS.newest,
         test_fleet: false,
         tpm: None,
     };

@@ -141,7 +141,7 @@ pub struct InForce {
     /// Seats whose new chip this log has yet to swap in.
     pub changing_hands: Vec<Seat>,
     /// The reports in the order files of release 0.1.0 lack it.
-    #[serde(default = "formats::at_founding")]
+    #[serde(default = "formats::unstated")]
     pub format: u16,
     #[serde(default)]
     pub permit: Permit,
@@ -171,6 +171,7 @@ impl InForce {
             revision: 0,
             readers: Vec::new(),
             epochs: Epochs::default(),
+            format: charter.format,
             charter,
             serial: 0,
             edition: None,
@@ -178,7 +179,6 @@ impl InForce {
             releases_serial: 0,
             retired: Vec::new(),
             changing_hands: Vec::new(),
-            format: formats::at_founding(),
             permit: Permit::default(),
         }
     }
@@ -435,6 +435,7 @@ mod tests {
             stretching: hushvault_protocol::fleet::Stretching::CHEAP,
             pepper: None,
             block_facts: 1,
+            format: formats::FORMATS.newest,
             test_fleet: false,
             tpm: None,
         };

@@ -7,10 +7,13 @@
 use hushvault_protocol::format::Versions;
 
 /// Those that this release knows.
-pub const FORMATS: Versions = Versions::only(5);
+pub const FORMATS: Versions = Versions {
+    oldest: 5,
+    newest: 6,
+};
 
-/// In force until an amendment raises it. A fleet of release 0.1.0 comes to it from format 4 in one planned stop.
-pub(super) fn at_founding() -> u16 {
+/// That of a charter which names none. A fleet of release 0.1.0 comes to it from format 4 in one planned stop.
+pub(super) fn unstated() -> u16 {
     5
 }
 

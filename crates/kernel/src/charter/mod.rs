@@ -5,6 +5,7 @@ pub mod amendment;
 pub mod ballot;
 pub mod budget;
 pub mod edition;
+mod encoding;
 pub mod epochs;
 pub mod formats;
 pub mod order;
@@ -23,6 +24,7 @@ use crate::base::Seat;
 pub use crate::base::{PublicKey, Signature};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Charter {
     /// By seat. The founders' are sorted by site, and none is vacant.
     pub seats: Vec<SeatHolder>,
@@ -45,6 +47,9 @@ pub struct Charter {
     pub pepper: Option<PepperFingerprint>,
     /// How many facts close a block of the ledger. Every box must cut its blocks alike.
     pub block_facts: u32,
+    /// The format that the fleet was founded in. [`amendment::InForce::format`] is the one to go by.
+    #[serde(default = "formats::unstated")]
+    pub format: u16,
     /// The fleet's seed is public, so that tools can write its disks. It protects nothing.
     // `fill` can then write accounts, where enrolling 600 million would take three and a half days, by arithmetic. It
     // is off because anyone can read such a fleet's keys. Only `fill` should set it. See journal/filling-a-fleet.md and
@@ -111,6 +116,10 @@ impl Charter {
         rule(
             distinct(self.seats.iter().map(|seat| &seat.chip)),
             "a chip can hold only one seat",
+        )?;
+        rule(
+            formats::FORMATS.includes(self.format),
+            "this release does not know its format",
         )?;
         self.validate_all_but_seats()
     }

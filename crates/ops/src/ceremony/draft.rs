@@ -317,6 +317,7 @@ mod tests {
             stretching: Stretching::CHEAP,
             pepper: None,
             block_facts: 8,
+            format: hushvault_kernel::formats::FORMATS.newest,
             test_fleet: false,
             tpm: None,
         }

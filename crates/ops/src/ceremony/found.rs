@@ -46,6 +46,7 @@ pub fn charter(
         stretching,
         pepper,
         block_facts: Charter::BLOCK_FACTS,
+        format: hushvault_kernel::formats::FORMATS.newest,
         test_fleet: false,
         tpm: None,
     };

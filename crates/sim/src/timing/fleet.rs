@@ -107,6 +107,7 @@ impl Fleet {
             stretching: Stretching::CHEAP,
             pepper: None,
             block_facts: 4096,
+            format: hushvault_kernel::formats::FORMATS.newest,
             test_fleet: false,
             tpm: None,
         };
