@@ -116,9 +116,10 @@ def a_strangers_record_that_comes_and_goes_in_the_successor_resets_no_count(stag
 
 @case
 def a_name_that_has_left_with_no_record_and_not_arrived_is_deleted(stage: Stage) -> None:
-    credentials = [stage.fleet.credentials(stage.name, "--scope", "status"), stage.other.credentials(stage.name)]
-    stage.new_phone({**stage.fleet.file, "predecessor": stage.other.file}, ",".join(credentials))
-    stage.expect("no_account", "enroll", PASSWORD, stage.key)
+    relay = stage.relay()
+    relay.holds = lambda _: True
+    new_phone(stage, relay.file, deadline_ms=SHORT_MS)
+    same(stage.phone.ask("enroll", PASSWORD, stage.key).split()[0], "unknown")
     same(stage.other.rust("status", stage.name), "invalid")
     new_phone(stage, scope="delete")
     stage.expect("locked", "delete")

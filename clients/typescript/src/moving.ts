@@ -1,5 +1,5 @@
 // An account whose fleet file names a predecessor, by section 11 of docs/protocol.md: which of the two fleets a call
-// goes to, and the move between them.
+// goes to, and the move between them. `#locate` is that section's first table, and `route` its second.
 
 import { equalBytes } from "@noble/curves/utils.js";
 import { Call, during, toFailure } from "./call.js";
@@ -15,14 +15,27 @@ import type { Session } from "./session.js";
 
 /** How long an account that the old fleet has waits for the new one, which alone can show that claim to be outdated. */
 const NEW_FLEETS_SAY_MS = 2000;
+/** How long an outcome waits for a notice to reach the new fleet. The next call tries again. */
+const NOTICE_MS = 3000;
+/** A call follows an account that is erased or moves under it, but not for ever. */
+const MOST_LOOKS = 3;
 
 const TAKEN = "this name is taken or locked in the new fleet, so the key stays in the old one";
-const EVICTED =
-  "this account has left the old fleet, and something else has taken its name in the new one; enroll under a new name";
+const ASTRAY =
+  "this account has left the old fleet, but not for this one, or its place here is gone; check that the fleet file names the right successor";
 const UNSPELLABLE = "a new record cannot have this password; change it, and then move";
 
-/** A number is the record's version in the old fleet. For `nowhere`, that fleet will say whether the name is locked. */
-type Place = number | "nowhere" | "new" | "taken";
+type Place =
+  /** The old fleet has its record. Or neither has one, and the old fleet has its count. */
+  | { is: "old" | "nowhere"; version: number }
+  /** It has arrived, or can never do so. */
+  | { is: "new" }
+  /** The old fleet has locked it. */
+  | { is: "locked" }
+  /** The old fleet has no record and has handed none over, and the new one has the name without its count. */
+  | { is: "unvouched"; hasRecord: boolean }
+  /** It has left with no record, and this call cannot make it arrive. */
+  | { is: "between" };
 type Heard = Whereabouts | { is: "locked" };
 /** Makes a call in `Moving.session`. */
 type Here = () => Promise<Outcome>;
@@ -49,7 +62,7 @@ export class Moving {
 
   /** Says whether there is a fleet to prepare with. */
   async locateAhead(signal: AbortSignal): Promise<boolean> {
-    return this.#isLocated || typeof (await this.#locate(false, signal).catch(toFailure)) !== "object";
+    return this.#isLocated || typeof (await this.#locate(signal).catch(toFailure)) !== "object";
   }
 
   sessionOf(receipt: string): Session {
@@ -58,71 +71,141 @@ export class Moving {
 
   /** Makes the call in whichever fleet has the account. This and `move` may throw a `Stop`. */
   async route(name: string, here: Here, signal?: AbortSignal): Promise<Outcome> {
+    if (name === "enroll") return this.#enrollInTheNew(here, signal);
+    if (name === "delete") return this.#deleteInBoth(here, signal);
     // What is in doubt in the old fleet is settled there, even if another device has moved the account since.
-    if (this.shouldMove && name !== "enroll" && name !== "delete") {
-      const outcome = await here();
+    if (this.shouldMove) {
+      const outcome = await this.#callTheOld(here, true, signal);
       if (!isGone(outcome)) return outcome;
     }
-    const place = await this.#locate(name === "enroll", signal).catch((stop: unknown) => {
-      if (name !== "delete" || toFailure(stop).result !== "no_account") throw stop;
-      // The name has left with no record, and an enrollment may be on its way.
-      return this.#visitTheNew();
-    });
-    if (place === "taken" || (typeof place === "number" && name === "enroll")) return { result: "exists" };
-    const outcome = await here();
-    // A copy of the record may be parked.
-    if (name === "delete" && place !== "new" && outcome.result === "locked") {
+    for (let looks = 0; looks < MOST_LOOKS; looks++) {
+      const place = await this.#locate(signal);
+      if (this.session === this.next) return here();
+      const outcome = await this.#callTheOld(here, place.is !== "nowhere" || place.version > 0, signal);
+      if (!(place.is === "nowhere" ? hasMoved : isGone)(outcome)) return outcome;
+    }
+    throw new Stop("overtaken");
+  }
+
+  /** The name moves first, so that it keeps its count, and no older app can enroll it in the old fleet as well. */
+  async #enrollInTheNew(enroll: Here, signal?: AbortSignal): Promise<Outcome> {
+    this.next.checkScope("enroll");
+    for (let looks = 0; looks < MOST_LOOKS; looks++) {
+      const place = await this.#locate(signal);
+      switch (place.is) {
+        case "old":
+          return { result: "exists" };
+        case "unvouched":
+          return place.hasRecord ? { result: "exists" } : enroll();
+        case "new":
+          return enroll();
+        case "locked":
+          await this.#tryToCarryANotice(signal);
+          return { result: "locked" };
+        case "between":
+          this.next.checkScope("recover");
+          throw invalid(ASTRAY);
+      }
+      this.#checkTheScopesOfAMove();
+      const to = destination(this.next.owner.fleet);
+      const old = await this.#step(this.old, { step: "leave", version: place.version, to }, signal);
+      if (old.is !== "left") continue;
+      const now = await this.#arrive(old.voucher, signal).catch(toFailure);
+      if ("result" in now) return inDoubt(now);
+      if (now.is === "new") return inDoubt(await enroll());
+    }
+    throw new Stop("overtaken");
+  }
+
+  /** The old fleet comes first, since only what has not left can be locked there. */
+  async #deleteInBoth(here: Here, signal?: AbortSignal): Promise<Outcome> {
+    this.next.checkScope("delete");
+    const { is } = await this.#locate(signal);
+    if (is === "new" || is === "between") return here();
+    this.session = this.old;
+    const outcome = await this.#callTheOld(here, true, signal);
+    if (outcome.result === "locked") {
       [this.session, this.#isLocated] = [this.next, false];
       return inDoubt(await here());
     }
-    if (place === "new" || !(place === "nowhere" ? hasMoved : isGone)(outcome)) return outcome;
-    await this.#locate(false, signal);
+    if (!isGone(outcome)) return outcome;
+    await this.#locate(signal);
+    if (this.session === this.old) throw new Stop("overtaken");
     return here();
   }
 
+  /** The new fleet hears of the end of a name that `wasUsed`, since it may hold a copy, and must keep a lock. */
+  async #callTheOld(here: Here, wasUsed: boolean, signal?: AbortSignal): Promise<Outcome> {
+    const outcome = await here();
+    const hasEnded =
+      outcome.result === "wrong"
+        ? outcome.guessesLeft === 0
+        : ["erased", "locked", "no_account"].includes(outcome.result);
+    if (wasUsed && hasEnded) await this.#tryToCarryANotice(signal);
+    return outcome;
+  }
+
+  /** The call's outcome is true whether or not this gets through. */
+  async #tryToCarryANotice(signal?: AbortSignal): Promise<void> {
+    const call = new Call(this.next.platform, { ...this.settings, deadlineMs: NOTICE_MS }, signal);
+    await during(call, () => this.#carryANotice(call.signal)).catch(toFailure);
+  }
+
+  async #carryANotice(signal?: AbortSignal): Promise<void> {
+    const old = await this.#step(this.old, { step: "ask" }, signal);
+    if (old.is === "stayed")
+      await this.#step(this.next, { step: "tell", from: this.from, notice: old.notice }, signal);
+  }
+
   async move(password: string, recover: Here, status: Here, signal?: AbortSignal): Promise<Outcome> {
-    const version = await this.#locate(false, signal);
-    if (typeof version === "number") {
-      this.old.checkScope("move");
-      this.next.checkScope("enroll");
-      const found = await recover();
-      if (found.result === "key") {
-        const handing = this.#handOver(password, found.key, version, signal);
-        const failure = await handing.finally(() => found.key.fill(0));
-        if (failure) return failure;
-      } else if (!isGone(found)) return found;
-      const now = await this.#locate(false, signal);
-      if (typeof now === "number") throw now === version ? invalid(TAKEN) : new Stop("overtaken");
+    const place = await this.#locate(signal);
+    if (place.is === "old") {
+      this.#checkTheScopesOfAMove();
+      const found = await this.#callTheOld(recover, true, signal);
+      if (found.result !== "key" && !isGone(found)) return found;
+      const leave =
+        found.result === "key" &&
+        (await this.#park(password, found.key, place.version, signal).finally(() => found.key.fill(0)));
+      try {
+        const old = leave ? await this.#step(this.old, leave, signal) : undefined;
+        if (old?.is === "left") await this.#arrive(old.voucher, signal);
+        const now = await this.#locate(signal);
+        if (now.is === "old") throw now.version === place.version ? invalid(TAKEN) : new Stop("overtaken");
+      } catch (stop) {
+        if (!leave) throw stop;
+        return inDoubt(toFailure(stop));
+      }
     }
-    return inDoubt(await status());
+    return inDoubt(await this.route("status", status, signal).catch(toFailure));
+  }
+
+  /** Nothing may leave the old fleet that the new one would then deny. */
+  #checkTheScopesOfAMove(): void {
+    this.old.checkScope("move");
+    for (const word of ["enroll", "recover"]) this.next.checkScope(word);
   }
 
   /**
    * The old fleet was at `version` before it gave this key for this password. If it still is when the account leaves,
-   * then no write came between, and the parked record is a true copy.
+   * then no write came between, and the parked record is a true copy. Gives that step, if it has parked one.
    */
-  async #handOver(
+  async #park(
     password: string,
     key: Uint8Array,
     version: number,
     signal?: AbortSignal,
-  ): Promise<Outcome | undefined> {
+  ): Promise<Move | undefined> {
     if (normalised(password, "folded") === "") throw invalid(UNSPELLABLE);
     const { old, next, from } = this;
-    const [id, record] = [
-      parkingId(key, next.owner, version),
-      (await this.#stretch(password, signal)).record(key, next.owner),
-    ];
-    const parked = await this.#step(next, { step: "park", id, from, version, record }, signal);
-    if (parked.is !== "parked") return undefined;
-    try {
-      const [to, secret] = [destination(next.owner.fleet, id), resetSecret(key, old.owner)];
-      const left = await this.#step(old, { step: "leave", version, to, secret }, signal);
-      if (left.is === "left") await this.#arrive(left.voucher, signal);
-      return undefined;
-    } catch (stop) {
-      return inDoubt(toFailure(stop));
-    }
+    const id = parkingId(key, next.owner, version);
+    const record = (await this.#stretch(password, signal)).record(key, next.owner);
+    const park = () => this.#step(next, { step: "park", id, from, version, record }, signal);
+    let { is } = await park();
+    // A copy of an earlier key may be in the way.
+    if (is === "vacant") ({ is } = await this.#carryANotice(signal).then(park));
+    if (is !== "parked") return undefined;
+    const [to, secret] = [destination(next.owner.fleet, id), resetSecret(key, old.owner)];
+    return { step: "leave", version, to, secret };
   }
 
   #stretch(password: string, signal?: AbortSignal): Promise<Secrets> {
@@ -136,12 +219,9 @@ export class Moving {
     }).finally(() => job.password.fill(0));
   }
 
-  /**
-   * Finds the fleet that has the account, and finishes a move that was cut off. A name that `enrolls` moves first, so
-   * that it keeps its count, and no older app can enroll it in the old fleet as well.
-   */
-  async #locate(enrolls: boolean, signal?: AbortSignal): Promise<Place> {
-    if (this.#isLocated && this.session === this.next) return "new";
+  /** Turns to the fleet that answers for the account, and finishes a move that was cut off. */
+  async #locate(signal?: AbortSignal): Promise<Place> {
+    if (this.#isLocated && this.session === this.next) return { is: "new" };
     const [atOld, atNew] = [this.#call(signal), this.#call(signal)];
     try {
       const [fromOld, fromNew] = [this.#ask(this.old, atOld), this.#ask(this.next, atNew)];
@@ -154,18 +234,15 @@ export class Moving {
           await (isHere ? atNew.sleep(NEW_FLEETS_SAY_MS) : fromNew);
         });
       const first = await Promise.race([fromNew, patience]).catch(() => undefined);
-      if (first?.is === "arrived") return this.#settleIn("new");
-      let old = await fromOld;
-      if (old.is === "here") return this.#settleIn(old.version);
-      if ((await fromNew).is !== "vacant" && old.is === "vacant")
-        return enrolls && (await fromNew).is === "here" ? "taken" : this.#visitTheNew();
-      if (old.is === "vacant" && enrolls) {
-        const to = destination(this.next.owner.fleet);
-        old = await this.#step(this.old, { step: "leave", version: old.version, to }, signal);
-        if (old.is === "vacant") throw new Stop("overtaken");
-      }
+      if (first?.is === "arrived") return this.#settleIn({ is: "new" });
+      const old = await fromOld;
+      if (old.is === "here") return this.#settleIn({ is: "old", version: old.version });
+      const { is } = await fromNew;
       if (old.is === "left") return await this.#arrive(old.voucher, signal);
-      return this.#settleIn(old.is === "here" ? old.version : "nowhere");
+      if (old.is === "locked") return this.#settleIn(old);
+      if (old.is !== "vacant") throw new Stop("false_fleet");
+      if (is === "vacant") return this.#settleIn({ is: "nowhere", version: old.version });
+      return this.#settleIn({ is: "unvouched", hasRecord: is === "here" });
     } finally {
       for (const call of [atOld, atNew]) call.end("cancelled");
     }
@@ -173,22 +250,15 @@ export class Moving {
 
   async #arrive(voucher: Uint8Array, signal?: AbortSignal): Promise<Place> {
     const { is } = await this.#step(this.next, { step: "arrive", from: this.from, voucher }, signal);
-    // The token's scope allows no enrollment.
-    if (is === "vacant" && equalBytes(voucher.subarray(0, 16), destination(this.next.owner.fleet)))
-      throw new Stop({ result: "no_account" });
-    if (is !== "arrived" && is !== "left" && is !== "locked") throw invalid(EVICTED);
-    return this.#settleIn("new");
-  }
-
-  /** For one call only, since the name's count has not arrived. */
-  #visitTheNew(): Place {
-    [this.session, this.#isLocated] = [this.next, false];
-    return "new";
+    if (is === "arrived" || is === "left" || is === "locked") return this.#settleIn({ is: "new" });
+    if (!equalBytes(voucher.subarray(0, 16), destination(this.next.owner.fleet))) throw invalid(ASTRAY);
+    return this.#settleIn(is === "here" ? { is: "unvouched", hasRecord: true } : { is: "between" });
   }
 
   #settleIn(place: Place): Place {
-    [this.session, this.#isLocated] = [place === "new" ? this.next : this.old, place !== "nowhere"];
-    if (place === "new") {
+    this.session = ["old", "nowhere", "locked"].includes(place.is) ? this.old : this.next;
+    this.#isLocated = place.is === "old" || place.is === "new";
+    if (place.is === "new") {
       this.old.receipts.tell(Infinity);
       this.old.receipts.acknowledge();
     }
@@ -203,15 +273,20 @@ export class Moving {
   }
 
   #step({ tickets, courier, credentials, owner }: Session, move: Move, signal?: AbortSignal): Promise<Heard> {
+    let isInDoubt = false;
+    // The other steps only finish what an earlier call began.
+    const leaving = () => void (isInDoubt = move.step === "park" || move.step === "leave");
     return during(this.#call(signal), async (call) => {
       for (let agains = 0; ; agains++) {
         const opened = await tickets.open("move", credentials, call);
         if (opened.kind !== "ticket") throw new Stop("false_fleet");
         const finish = sealFinish(opened.ticket, { kind: "move", account: owner.account, move });
-        const answer = await courier.deliver(finish, credentials, call);
-        if (answer.kind !== "again") return heard(answer);
+        const answer = await courier.deliver(finish, credentials, call, leaving);
+        if (answer.kind !== "again") return answer;
         await tickets.waitOutLag(agains, call);
       }
+    }).then(heard, (stop: unknown) => {
+      throw new Stop(toFailure(stop, isInDoubt));
     });
   }
 

@@ -4,7 +4,8 @@
 //! 2. The account *leaves* the old fleet, which erases its record and from then on signs a [`Voucher`] for anyone with a token.
 //! 3. On that voucher it *arrives*: the parked record comes into force, with the guesses that were left.
 //!
-//! The fleets never talk, and neither is told of the other. Only the app's file says whose voucher counts.
+//! The fleets never talk. Of a name that has not left, the phone carries a [`Notice`], which ends a copy that is out of
+//! date and hands a lock on.
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -57,6 +58,26 @@ impl Voucher {
     }
 }
 
+/// A fleet's word that it will never give a voucher for a record of an account below some version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    /// `None` if the account is locked, which ends every version.
+    pub version: Option<Version>,
+    #[serde(with = "crate::bytes")]
+    pub signature: [u8; 64],
+}
+
+impl Notice {
+    /// What the old fleet's root signs.
+    pub fn digest(from: &FleetId, account: &AccountId, version: Option<Version>) -> [u8; 32] {
+        let hash = Sha256::new_with_prefix(b"hushvault v6 notice")
+            .chain_update(from.0)
+            .chain_update([u8::from(version.is_some())])
+            .chain_update(version.unwrap_or_default().to_be_bytes());
+        hash.chain_update(account.as_str()).finalize().into()
+    }
+}
+
 /// Each is harmless to repeat, and is answered with the account's [`Whereabouts`].
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Move {
@@ -77,9 +98,16 @@ pub enum Move {
         from: Predecessor,
         voucher: Voucher,
     },
+    /// Asks the old fleet for a notice, and changes nothing.
+    Ask,
+    /// Gives it to the new one.
+    Tell {
+        from: Predecessor,
+        notice: Notice,
+    },
 }
 
-/// Where an account that is not locked stands in one fleet, as of a moment after the call was made.
+/// Where an account stands in one fleet, as of a moment after the call was made. Only the last two can be locked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Whereabouts {
     /// No record is in force.
@@ -91,4 +119,6 @@ pub enum Whereabouts {
     Left(Voucher),
     /// From the predecessor that the call names. This is for ever too.
     Arrived,
+    /// Only to an `Ask`: it has not left.
+    Stayed(Notice),
 }

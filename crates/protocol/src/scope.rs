@@ -69,9 +69,9 @@ impl Scope {
             }
             // No box can check where to, and a name that has left is beyond deletion.
             Finish::Move(_, Move::Leave { .. }) => MOVE,
-            Finish::Move(_, Move::Park { .. }) => ENROLL,
-            // Any call finishes a move that was cut off. A count that comes with no record also needs `may_enroll`.
-            Finish::Move(_, Move::Arrive { .. }) => return true,
+            Finish::Move(_, Move::Park { .. }) => return self.may_move_in(),
+            // Any call finishes a move that was cut off. What comes with no record is weighed with `may_lock`.
+            Finish::Move(_, Move::Arrive { .. } | Move::Ask | Move::Tell { .. }) => return true,
         })
     }
 
@@ -81,6 +81,19 @@ impl Scope {
 
     pub fn may_change(self) -> bool {
         self.has_any(CHANGE)
+    }
+
+    pub fn may_delete(self) -> bool {
+        self.has_any(DELETE)
+    }
+
+    pub fn may_move_in(self) -> bool {
+        self.may_enroll() && self.has_any(RECOVER)
+    }
+
+    /// Whether it could lock a name that has no record: by a deletion, or by enrolling it and guessing.
+    pub fn may_lock(self) -> bool {
+        self.may_delete() || self.may_move_in()
     }
 
     pub fn may_leave(self) -> bool {

@@ -16,8 +16,8 @@ const PURPOSES = [
   "move",
 ] as const;
 const FINISHES = ["try", "enroll", "reset", "delete", "move"] as const;
-const STEPS = ["park", "leave", "arrive"] as const;
-const WHEREABOUTS = ["vacant", "here", "parked", "left", "arrived"] as const;
+const STEPS = ["park", "leave", "arrive", "ask", "tell"] as const;
+const WHEREABOUTS = ["vacant", "here", "parked", "left", "arrived", "stayed"] as const;
 const AIMS = ["recover", "change", "erase", "recover_again"] as const;
 // prettier-ignore
 const ANSWERS = [
@@ -65,12 +65,15 @@ export type Finish =
 export type Move =
   | { step: "park"; id: Uint8Array; from: Uint8Array; version: number; record: NewRecord }
   | { step: "leave"; version: number; to: Uint8Array; secret?: Uint8Array }
-  | { step: "arrive"; from: Uint8Array; voucher: Uint8Array };
+  | { step: "arrive"; from: Uint8Array; voucher: Uint8Array }
+  | { step: "ask" }
+  | { step: "tell"; from: Uint8Array; notice: Uint8Array };
 
 export type Whereabouts =
   | { is: "vacant"; version: number }
   | { is: "here"; version: number }
   | { is: "left"; voucher: Uint8Array }
+  | { is: "stayed"; notice: Uint8Array }
   | { is: "parked" | "arrived" };
 
 export type Ticket = { sealed: Uint8Array; key: Uint8Array };
@@ -126,6 +129,10 @@ function fieldsOfMove(move: Move): Uint8Array[] {
       return [varint(move.version), move.to, move.secret ? join(1, move.secret) : join(0)];
     case "arrive":
       return [move.from, move.voucher];
+    case "ask":
+      return [];
+    case "tell":
+      return [move.from, move.notice];
   }
 }
 
@@ -188,5 +195,9 @@ function readAnswer(reader: Reader): Answer {
 function readWhereabouts(reader: Reader): Whereabouts {
   const is = reader.oneOf(WHEREABOUTS);
   if (is === "vacant" || is === "here") return { is, version: reader.varint() };
+  if (is === "stayed") {
+    const version = reader.oneOf(["locked", "open"]) === "open" ? join(1, varint(reader.varint())) : 0;
+    return { is, notice: join(version, reader.bytes(64)) };
+  }
   return is === "left" ? { is, voucher: reader.bytes(81) } : { is };
 }

@@ -41,7 +41,7 @@ pub(super) enum Waiting {
     Record(Ticket),
     /// For an answer, or else for the record that was there first.
     Enrollment(EnrollmentId),
-    /// For an answer, or else for word that this account has left.
+    /// For an answer, or else for word that this account has left or stayed.
     Whereabouts(AccountId),
 }
 
@@ -149,6 +149,9 @@ impl Asked {
             (Waiting::Mismatch(_), Decision::Replaced(_)) => Answer::Invalid(Objection::OtherKey),
             (Waiting::Whereabouts(name), Decision::Left(to, guesses_left)) => {
                 moving::vouch(&line.keys, &name, to, guesses_left)
+            }
+            (Waiting::Whereabouts(name), Decision::Stayed(version)) => {
+                moving::give_notice(&line.keys, &name, version)
             }
             (_, Decision::Answer(answer)) => answer,
             (waiting, Decision::Unread) => {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use hushvault_protocol::Version;
 use hushvault_protocol::moving::Destination;
 use hushvault_protocol::wire::{Answer, Hint};
 
@@ -28,6 +29,8 @@ pub(crate) enum Decision {
     Taken(Box<Found>, u8),
     /// The account has left for good, with so many guesses. Nothing else earns a voucher.
     Left(Destination, u8),
+    /// It has not left, and is at this version, or else locked. Nothing else earns a notice.
+    Stayed(Option<Version>),
     Right {
         matched: Matched,
         guesses_left: u8,

@@ -80,6 +80,10 @@ impl Feed {
     pub(super) fn note_facts(&mut self, head: &Head) {
         let kinds = head.learnt.iter().filter_map(|fact| match fact {
             Fact::Enrolled | Fact::Moved(_) if head.in_force().is_ok() => Some(Kind::Enrolled),
+            Fact::Reserved if head.has_inherited_a_lock() => Some(Kind::Locked),
+            Fact::Reserved if head.learnt.iter().any(|it| matches!(it, Fact::Carried(_))) => {
+                Some(Kind::Wrong)
+            }
             Fact::Wrong(_) => Some(Kind::Wrong),
             Fact::Locked => Some(Kind::Locked),
             Fact::Deleted => Some(Kind::Deleted),
@@ -90,7 +94,8 @@ impl Feed {
         self.open.extend(kinds.map(|kind| Happening {
             account: head.account,
             kind,
-            guesses_left: head.guesses_left() * u8::from(kind != Kind::Deleted),
+            guesses_left: head.guesses_left()
+                * u8::from(!matches!(kind, Kind::Deleted | Kind::Locked)),
             try_id: [0; _],
         }));
     }

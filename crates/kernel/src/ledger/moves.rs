@@ -3,8 +3,10 @@
 //! Leaving is an erasure after which the name never enrolls again. So once it is settled, every guess is on the count and
 //! no lane compares another. Only then is there a voucher, and only a voucher brings a parked record into force.
 //!
-//! A parked record may be the only copy of a key. So it gives way only to a step from its own predecessor, or to an
-//! enrollment of the same key. Either needs a scope for that, and draws on the budget for deletions.
+//! A parked record may be the only copy of a key. So it gives way only to its own predecessor's word that no voucher will
+//! come for it, or to another record of the same key. Either draws on the budget for deletions.
+//!
+//! A name that its predecessor has locked leaves for *nowhere*. Unlike a deletion, that takes only a name with no record.
 
 use hushvault_protocol::moving::Destination;
 use hushvault_protocol::{GUESSES, Version};
@@ -19,6 +21,9 @@ use super::tallies::Tallied;
 use crate::base::LOGS;
 use crate::charter::budget::Budget;
 use crate::keys::{AccountHash, Lineage, TryId};
+
+/// The first format with [`Step::Discard`].
+pub(crate) const DISCARDS_FROM: u16 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Transit {
@@ -61,6 +66,11 @@ pub(crate) enum Step {
         from: Lineage,
         guesses_left: u8,
     },
+    /// Its proposer has checked a notice: that predecessor is at this version, or else has locked the account.
+    Discard {
+        from: Lineage,
+        below: Option<Version>,
+    },
 }
 
 impl Head {
@@ -74,7 +84,8 @@ impl Head {
             Step::Park(new, _) => Some(new.voucher.0),
             Step::Arrive {
                 record: Some(_), ..
-            } => return false,
+            }
+            | Step::Discard { .. } => return false,
             Step::Arrive { from, .. } => Some(from),
             Step::Leave { .. } => None,
         };
@@ -83,6 +94,35 @@ impl Head {
 
     pub fn has_left(&self) -> bool {
         matches!(self.transit, Some(Transit::Left(_)))
+    }
+
+    /// Leaving takes a version only if it erases a record.
+    pub fn has_left_with_no_record(&self) -> bool {
+        self.has_left() && !self.has_done(no_try(GUESSES))
+    }
+
+    pub fn has_inherited_a_lock(&self) -> bool {
+        self.has_left() && self.origin().is_some()
+    }
+
+    /// The predecessor from which its count or its lock has come.
+    pub fn origin(&self) -> Option<Lineage> {
+        match self.transit? {
+            Transit::Arrived(from) => Some(from),
+            Transit::Left(to) => {
+                Some(Lineage(*to.0.first_chunk()?)).filter(|it| nowhere(*it) == to)
+            }
+            Transit::Parked(_) => None,
+        }
+    }
+
+    /// The step that takes over a predecessor's lock.
+    pub fn inherit_a_lock(&self, from: Lineage) -> Step {
+        Step::Leave {
+            to: nowhere(from),
+            from: self.vacant_version(),
+            enrollment: None,
+        }
     }
 
     /// No step is due once it has been taken.
@@ -99,6 +139,10 @@ impl Head {
                 transit,
             ) => {
                 matches!(transit, Some(Transit::Parked(parked)) if parked.voucher == (*from, *to))
+            }
+            (Step::Discard { from, below }, transit) => {
+                matches!(transit, Some(Transit::Parked(it))
+                    if it.voucher.0 == *from && below.is_none_or(|below| it.version < below))
             }
             _ if self.is_parked() && !may_evict || self.is_parked_against(step) => false,
             (
@@ -143,6 +187,7 @@ impl Head {
         }
         let transit = match it.step {
             Step::Park(..) if !opens => return,
+            Step::Discard { .. } => return self.learn(Fact::Evicted),
             Step::Park(parking, _) => {
                 self.occupy(Fact::Enrolled);
                 Transit::Parked(parking)
@@ -192,6 +237,11 @@ impl Head {
             self.learn(Fact::Carried(Tallied { id, lane, shuts }));
         }
     }
+}
+
+/// A real destination is a hash, and so never ends in so many zeros.
+fn nowhere(from: Lineage) -> Destination {
+    Destination(std::array::from_fn(|at| *from.0.get(at).unwrap_or(&0)))
 }
 
 /// Real ids are keyed hashes, so nobody can aim for one of these.

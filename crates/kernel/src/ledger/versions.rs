@@ -168,9 +168,10 @@ impl Head {
         Fence { change, after }
     }
 
+    /// One that has come from a predecessor stays open, or an app could not tell its lock from a stranger's doing.
     pub fn closure(&self) -> Option<Closure> {
         let is_due = self.in_force() == Err(NoRecord::Locked) && !self.is_closed;
-        is_due.then_some(Closure(self.account))
+        (is_due && self.origin().is_none()).then_some(Closure(self.account))
     }
 
     /// Step 3, which says whether it was taken. If the last tallies locked the account, the change never takes effect.

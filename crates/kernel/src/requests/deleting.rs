@@ -2,9 +2,9 @@
 //!
 //! It is answered `locked` only once it is settled. Until then a box that lags could still release the key.
 
-use hushvault_protocol::wire::{Answer, Objection};
+use hushvault_protocol::wire::Answer;
 
-use super::{Next, Scene};
+use super::{Next, Scene, moving};
 use crate::ledger::command::{Command, Deletion};
 use crate::ledger::rulings::NoRecord;
 
@@ -14,9 +14,7 @@ pub(super) fn begin(scene: &mut Scene) -> Next {
 
 pub(super) fn ruled(scene: &Scene) -> Next {
     match scene.head.in_force() {
-        Err(NoRecord::NoAccount) if scene.head.has_left() => {
-            Answer::Invalid(Objection::Moved).into()
-        }
+        Err(NoRecord::NoAccount) if scene.head.has_left() => moving::gone(&scene.head).into(),
         // Its command has been applied, and only a spent budget leaves the name unlocked.
         Ok(_) | Err(NoRecord::NoAccount) => Answer::AllowanceSpent.into(),
         Err(why) => why.into(),

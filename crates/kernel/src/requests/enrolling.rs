@@ -3,7 +3,7 @@
 use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::{Answer, Hint, Objection};
 
-use super::{Decision, Next, Scene};
+use super::{Decision, Next, Scene, moving};
 use crate::ledger::command::{Command, Enrollment};
 use crate::ledger::rulings::{Enrolling, Ruling};
 
@@ -32,7 +32,7 @@ pub(super) fn ruled(enrollment: &Enrollment, scene: &mut Scene, ruling: Ruling) 
         Enrolling::Taken(..) => propose(enrollment, scene, false),
         Enrolling::Vacant(version) => Answer::Vacant { version }.into(),
         Enrolling::Barred(why) => why.into(),
-        Enrolling::Left => Answer::Invalid(Objection::Moved).into(),
+        Enrolling::Left => moving::gone(&scene.head).into(),
         Enrolling::Parked => meet_the_parked(enrollment, scene),
         Enrolling::Full => Answer::AllowanceSpent.into(),
         Enrolling::Unreadable => Next::Reply(Decision::Hint(Hint::GaveUp)),
@@ -41,14 +41,10 @@ pub(super) fn ruled(enrollment: &Enrollment, scene: &mut Scene, ruling: Ruling) 
 
 /// A phone that holds the parked key loses nothing by enrolling it. That is its way on if the predecessor is lost.
 fn meet_the_parked(enrollment: &Enrollment, scene: &mut Scene) -> Next {
-    let parked = scene.home().record(&scene.stored);
-    let own = (enrollment.record).open_proposed(&scene.cx.keys, scene.account);
     let version = scene.head.vacant_version();
-    match parked.zip(own).filter(|_| scene.head.is_parked()) {
+    match moving::holds_the_parked_key(&enrollment.record, scene) {
         None => Next::Reply(Decision::Hint(Hint::GaveUp)),
-        Some((parked, own)) if !parked.body.reset_check.is(&own.body.reset_check) => {
-            Answer::Invalid(Objection::Parked).into()
-        }
+        Some(false) => Answer::Invalid(Objection::Parked).into(),
         _ if !enrollment.may_evict => Answer::Denied(Denial::OutOfScope).into(),
         // No two parked records share a version, so the command can evict no other.
         _ if enrollment.version != version => Answer::Vacant { version }.into(),

@@ -47,7 +47,7 @@ use self::dating::Witnesses;
 pub(crate) use self::forgetting::Forgetting;
 use self::horizons::{CatchingUp, Decided, Queues};
 use self::lanes::{is_fenced, quick_sites, report_fence, settle};
-pub(crate) use self::moving::Moving;
+pub(crate) use self::moving::{Asked, Moving};
 pub use self::reading::Read;
 pub(crate) use self::refilling::Refilling;
 pub(crate) use self::resetting::Resetting;

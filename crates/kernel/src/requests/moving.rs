@@ -1,5 +1,6 @@
 //! A step of a move between fleets, if it is due, and then the account's whereabouts. It begins with a barrier at home.
 
+use hushvault_protocol::Version;
 use hushvault_protocol::moving::Whereabouts;
 use hushvault_protocol::reset::ResetSecret;
 use hushvault_protocol::wire::{Answer, Hint, Objection};
@@ -8,67 +9,138 @@ use super::tallying::least_needed_first;
 use super::{Decision, Next, Scene};
 use crate::keys::{Lineage, TryId};
 use crate::ledger::command::Command;
-use crate::ledger::moves::{Move, Step, Transit};
+use crate::ledger::head::Head;
+use crate::ledger::moves::{DISCARDS_FROM, Move, Step, Transit};
+use crate::ledger::record::Sealed;
 use crate::ledger::rulings::NoRecord;
 
 #[derive(Clone, Default)]
 pub struct Moving {
-    pub(crate) step: Option<Step>,
+    pub(crate) asked: Asked,
+    /// These two are its token's.
     pub(crate) may_evict: bool,
+    pub(crate) may_lock: bool,
     /// What earns a record's leaving.
     pub(crate) secret: Option<ResetSecret>,
     /// The predecessor that the caller's file names.
     pub(crate) from: Option<Lineage>,
 }
 
+#[derive(Clone, Default)]
+pub(crate) enum Asked {
+    #[default]
+    Whereabouts,
+    Notice,
+    Step(Step),
+    /// Whatever follows from a notice of this version, or of a lock. Its signature is checked.
+    Heed(Option<Version>),
+}
+
 impl Moving {
     pub(super) fn ruled(&self, scene: &mut Scene) -> Next {
-        let (account, mut step) = (scene.account, self.step.clone());
-        if let Some(Step::Leave {
-            from, enrollment, ..
-        }) = &mut step
-            && scene.head.in_force() == Ok(*from)
-        {
-            let Some(found) = scene.home().found(&scene.head, &scene.stored) else {
-                return Next::Reply(Decision::Hint(Hint::GaveUp));
-            };
-            let (id, check) = (&found.record.enrollment_id, &found.record.body.reset_check);
-            if !self.secret.as_ref().is_some_and(|it| check.accepts(it)) {
-                return Answer::Invalid(Objection::OtherKey).into();
-            }
-            *enrollment = Some(scene.cx.keys.enrollment(account, id));
-        }
-        if step.iter().any(|it| scene.head.is_parked_against(it)) {
+        let can_discard = scene.home().in_force().format >= DISCARDS_FROM;
+        let Some(mut step) = self.step(&scene.head, can_discard) else {
+            return self.report(scene);
+        };
+        if scene.head.is_parked_against(&step) {
             return Answer::Invalid(Objection::Parked).into();
         }
-        match step.filter(|step| scene.head.is_due(step, self.may_evict)) {
-            Some(step) if scene.home().can_take(&scene.head, &step) => {
-                let order = least_needed_first(scene.cx, scene.logs, &scene.head, TryId([0; _]));
-                scene.propose_at_home(Command::Move(Move {
-                    account,
-                    step,
-                    may_evict: self.may_evict,
-                    order,
-                }))
+        let (account, mut may_evict) = (scene.account, self.may_evict);
+        match &mut step {
+            Step::Leave {
+                from, enrollment, ..
+            } if scene.head.in_force() == Ok(*from) => {
+                let Some(found) = scene.home().found(&scene.head, &scene.stored) else {
+                    return Next::Reply(Decision::Hint(Hint::GaveUp));
+                };
+                let (id, check) = (&found.record.enrollment_id, &found.record.body.reset_check);
+                if !self.secret.as_ref().is_some_and(|it| check.accepts(it)) {
+                    return Answer::Invalid(Objection::OtherKey).into();
+                }
+                *enrollment = Some(scene.cx.keys.enrollment(account, id));
             }
-            Some(_) => Answer::AllowanceSpent.into(),
-            None => self.report(scene),
+            // Anyone can claim to have a later copy. Another key's must wait until a notice has ended this one.
+            Step::Park(_, record) if scene.head.is_parked() && can_discard => {
+                let Some(is_the_same_key) = holds_the_parked_key(record, scene) else {
+                    return Next::Reply(Decision::Hint(Hint::GaveUp));
+                };
+                may_evict &= is_the_same_key;
+            }
+            // Its host could hold it back until a copy is there.
+            Step::Park(..) if can_discard => may_evict = false,
+            _ => {}
+        }
+        if !scene.head.is_due(&step, may_evict) {
+            self.report(scene)
+        } else if !scene.home().can_take(&scene.head, &step) {
+            Answer::AllowanceSpent.into()
+        } else {
+            let order = least_needed_first(scene.cx, scene.logs, &scene.head, TryId([0; _]));
+            scene.propose_at_home(Command::Move(Move {
+                account,
+                step,
+                may_evict,
+                order,
+            }))
+        }
+    }
+
+    /// Anyone can sign as some predecessor. So a count or a lock comes only with a token that could lock the name anyway.
+    fn step(&self, head: &Head, can_discard: bool) -> Option<Step> {
+        match self.asked {
+            Asked::Whereabouts | Asked::Notice => None,
+            Asked::Step(Step::Arrive { record: None, .. }) if !self.may_lock => None,
+            Asked::Step(ref step) => Some(step.clone()),
+            Asked::Heed(below) if head.is_parked() => {
+                let from = self.from?;
+                can_discard.then_some(Step::Discard { from, below })
+            }
+            Asked::Heed(version) => {
+                let is_free = head.transit.is_none() && head.in_force() == Err(NoRecord::NoAccount);
+                let locks = version.is_none() && is_free && self.may_lock;
+                locks.then_some(head.inherit_a_lock(self.from?))
+            }
         }
     }
 
     fn report(&self, Scene { head, .. }: &Scene) -> Next {
-        let parks = |it| matches!(self.step, Some(Step::Park(own, _)) if own == it);
-        let whereabouts = match (head.in_force(), head.transit) {
+        let parks = |it| matches!(self.asked, Asked::Step(Step::Park(own, _)) if own == it);
+        let version = match head.in_force() {
             // Until a leaving is settled, a lane may compare, or hold a try that the count lacks.
-            (Err(why @ (NoRecord::Unsettled(_) | NoRecord::Locked)), _) => return why.into(),
-            (_, Some(Transit::Left(to))) => {
+            Err(why @ NoRecord::Unsettled(_)) => return why.into(),
+            Err(NoRecord::Locked) => None,
+            _ if head.has_inherited_a_lock() => None,
+            Ok(version) => Some(version),
+            Err(NoRecord::NoAccount) => Some(head.vacant_version()),
+        };
+        let whereabouts = match (version, head.transit) {
+            (Some(_), Some(Transit::Left(to))) => {
                 return Next::Decide(Decision::Left(to, head.guesses_left()));
             }
-            (_, Some(Transit::Arrived(from))) if self.from == Some(from) => Whereabouts::Arrived,
+            _ if matches!(self.asked, Asked::Notice) => {
+                return Next::Decide(Decision::Stayed(version));
+            }
+            _ if self.from.is_some() && self.from == head.origin() => Whereabouts::Arrived,
+            (None, _) => return Answer::Locked.into(),
             (_, Some(Transit::Parked(parking))) if parks(parking) => Whereabouts::Parked,
-            (Ok(version), _) => Whereabouts::Here(version),
-            (Err(NoRecord::NoAccount), _) => Whereabouts::Vacant(head.vacant_version()),
+            (Some(version), _) if head.in_force().is_ok() => Whereabouts::Here(version),
+            (Some(version), _) => Whereabouts::Vacant(version),
         };
         Answer::Whereabouts(whereabouts).into()
     }
+}
+
+/// What any other call hears of a name that has left.
+pub(super) fn gone(head: &Head) -> Answer {
+    match head.has_inherited_a_lock() {
+        true => Answer::Locked,
+        false => Answer::Invalid(Objection::Moved),
+    }
+}
+
+/// `None` if either record is not at hand. A reset check says nothing of a password.
+pub(super) fn holds_the_parked_key(record: &Sealed, scene: &Scene) -> Option<bool> {
+    let parked = (scene.home().record(&scene.stored)).filter(|_| scene.head.is_parked())?;
+    let own = record.open_proposed(&scene.cx.keys, scene.account)?;
+    Some(parked.body.reset_check.is(&own.body.reset_check))
 }

@@ -8,7 +8,7 @@ use hushvault_edge::password::NewRecordExt;
 use hushvault_kernel::charter::budget::Budget;
 use hushvault_protocol::exchange::Binding;
 use hushvault_protocol::fleet::RootKey;
-use hushvault_protocol::moving::{Destination, Move, Predecessor, Voucher, Whereabouts};
+use hushvault_protocol::moving::{Destination, Move, Notice, Predecessor, Voucher, Whereabouts};
 use hushvault_protocol::wire::{Answer, Finish, NewRecord, Objection, Purpose};
 
 use super::*;
@@ -95,10 +95,25 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
     };
     let arrive = |from, voucher| take(new, Move::Arrive { from, voucher });
 
-    assert_eq!(park(1, 1).await, Ok(Parked));
+    // A copy of another key gives way only to the old fleet's notice that it is out of date.
+    assert_eq!(park(1, 0).await, Ok(Parked));
+    assert!(matches!(park(0, 1).await, Ok(Vacant(_))));
+    let Ok(Whereabouts::Stayed(notice)) = take(old, Move::Ask).await else {
+        panic!("there is no notice")
+    };
+    let tell = |notice| take(new, Move::Tell { from, notice });
+    for version in [None, Some(2)] {
+        assert_eq!(
+            tell(Notice { version, ..notice }).await,
+            Err(Objection::Voucher)
+        );
+    }
+    assert!(matches!(tell(notice).await, Ok(Vacant(_))));
     assert_eq!(park(0, 1).await, Ok(Parked));
     assert_eq!(park(0, 1).await, Ok(Parked));
     assert!(matches!(park(1, 0).await, Ok(Vacant(_))));
+    assert!(matches!(park(1, 9).await, Ok(Vacant(_))));
+    assert!(matches!(tell(notice).await, Ok(Vacant(_))));
     assert_spent(new, Budget::Deletions, 1).await;
     fleets.count([1, 0, 1]).await;
 

@@ -6,6 +6,7 @@ use std::sync::{Mutex, PoisonError};
 use std::task::{Poll, ready};
 
 use hushvault_protocol::moving::Whereabouts;
+use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::{Answer, Objection};
 use tokio::time::{Instant, sleep};
 
@@ -58,9 +59,17 @@ pub async fn ask(
         context.waker().wake_by_ref();
         Poll::Pending
     });
-    match answer.await.map_err(failure)? {
+    let answer = answer.await.map_err(|reason| match errand.is_in_doubt() {
+        true => Outcome::Unknown { reason },
+        false => failure(reason),
+    });
+    match answer? {
         Answer::Whereabouts(whereabouts) => Ok(Some(whereabouts)),
         Answer::Locked => Ok(None),
+        Answer::Denied(denial) if errand.is_in_doubt() && denial != Denial::OutOfScope => {
+            let reason = Obstacle::Credentials;
+            Err(Outcome::Unknown { reason })
+        }
         Answer::Denied(denial) => Err(BadAccount::Token(denial).into()),
         Answer::Invalid(Objection::Malformed) => Err(invalid(OUTDATED)),
         Answer::Invalid(objection) => Err(invalid(objection)),

@@ -3,6 +3,8 @@
 //! It has a session with each, and *faces* one. A record in the new fleet counts only if it has arrived from this
 //! predecessor, or the predecessor has none. Otherwise whoever has a token could enroll a guess there, and the owner's
 //! next try would judge it.
+//!
+//! Section 11 of docs/protocol.md has two tables. `locate` is the first, and `route` the second.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -24,10 +26,14 @@ use crate::{BackupKey, BadAccount, Credentials, Obstacle, Outcome, Password, Spe
 
 /// How long an account that the old fleet has waits for the new one, which alone can show that claim to be outdated.
 const NEW_FLEETS_SAY: Duration = Duration::from_secs(2);
+/// How long an outcome waits for a notice to reach the new fleet. The next call tries again.
+const NOTICE_TIME: Duration = Duration::from_secs(3);
+/// A call follows an account that is erased or moves under it, but not for ever.
+const MOST_LOOKS: usize = 3;
 
 const TAKEN: &str =
     "this name is taken or locked in the new fleet, so the key stays in the old one";
-const EVICTED: &str = "this account has left the old fleet, and something else has taken its name in the new one; enroll under a new name";
+const ASTRAY: &str = "this account has left the old fleet, but not for this one, or its place here is gone; check that the fleet file names the right successor";
 const UNSPELLABLE: &str = "a new record cannot have this password; change it, and then move";
 const STRETCHED: &str = "a stretched password fits only one fleet; pass the typed one";
 
@@ -49,10 +55,27 @@ pub(super) struct Moving {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Place {
+    /// The old fleet has its record.
     Old(Version),
-    /// The old fleet will say whether it is locked or not enrolled.
-    Nowhere,
+    /// It has arrived, or can never do so.
     New,
+    /// Neither fleet has a record, and the old one has its count, at this version.
+    Nowhere(Version),
+    /// The old fleet has locked it.
+    Locked,
+    /// The old fleet has no record and has handed none over, and the new one has the name without its count.
+    Unvouched { has_record: bool },
+    /// It has left with no record, and this call cannot make it arrive.
+    Between,
+}
+
+impl Place {
+    fn side(self) -> Side {
+        match self {
+            Self::Old(_) | Self::Nowhere(_) | Self::Locked => Side::Old,
+            Self::New | Self::Unvouched { .. } | Self::Between => Side::New,
+        }
+    }
 }
 
 impl Account {
@@ -78,34 +101,45 @@ impl Account {
     }
 
     async fn move_record(&mut self, password: Password) -> Result<(), Outcome> {
-        let Place::Old(version) = self.locate(false).await? else {
+        let Place::Old(version) = self.locate().await? else {
             return Ok(());
         };
-        self.side(Side::Old).check_scope(Scope::may_leave)?;
-        self.side(Side::New).check_scope(Scope::may_enroll)?;
+        self.check_the_scopes_of_a_move()?;
         let recover = AppRequest::Recover {
             password: password.clone().into(),
         };
-        match self.call_here(recover).await {
+        let may_have_parked = match self.call_the_old(recover, true).await {
             Outcome::Key { key, .. } => self.hand_over(password, &key, version).await?,
             outcome if !is_gone(&outcome) => return Err(outcome),
-            _ => {}
-        }
-        match self.locate(false).await? {
-            Place::Old(now) if now == version => Err(invalid(TAKEN)),
-            Place::Old(_) => Err(failure(Obstacle::Overtaken)),
-            Place::Nowhere | Place::New => Ok(()),
-        }
+            _ => false,
+        };
+        let stop = match self.locate().await {
+            Ok(Place::Old(now)) if now == version => invalid(TAKEN),
+            Ok(Place::Old(_)) => failure(Obstacle::Overtaken),
+            Ok(_) => return Ok(()),
+            Err(stop) => stop,
+        };
+        Err(if may_have_parked {
+            in_doubt(stop)
+        } else {
+            stop
+        })
+    }
+
+    /// Nothing may leave the old fleet that the new one would then deny.
+    fn check_the_scopes_of_a_move(&mut self) -> Result<(), BadAccount> {
+        self.side(Side::Old).check_scope(Scope::may_leave)?;
+        self.side(Side::New).check_scope(Scope::may_move_in)
     }
 
     /// The old fleet was at `version` before it gave this key for this password. If it still is when the account
-    /// leaves, then no write came between, and the parked record is a true copy.
+    /// leaves, then no write came between, and the parked record is a true copy. Says whether it has parked one.
     async fn hand_over(
         &mut self,
         password: Password,
         key: &BackupKey,
         version: Version,
-    ) -> Result<(), Outcome> {
+    ) -> Result<bool, Outcome> {
         if password.flaw(Spelling::Folded).is_some() {
             return Err(invalid(UNSPELLABLE));
         }
@@ -125,109 +159,168 @@ impl Account {
             version,
             record,
         };
-        if self.step(Side::New, park).await? == Some(Whereabouts::Parked) {
-            self.show_doubts(Some((true, false)));
-            let left = self
-                .step(
-                    Side::Old,
-                    Move::Leave {
-                        version,
-                        to,
-                        secret,
-                    },
-                )
-                .await;
-            if let Some(Whereabouts::Left(voucher)) = left.map_err(in_doubt)? {
-                self.arrive(voucher).await.map_err(in_doubt)?;
-            }
+        self.show_doubts(Some((true, false)));
+        let mut heard = self.step(Side::New, park.clone()).await?;
+        // A copy of an earlier key may be in the way.
+        if matches!(heard, Some(Whereabouts::Vacant(_))) {
+            self.carry_a_notice().await?;
+            heard = self.step(Side::New, park).await?;
         }
-        Ok(())
+        if heard != Some(Whereabouts::Parked) {
+            return Ok(false);
+        }
+        let leave = Move::Leave {
+            version,
+            to,
+            secret,
+        };
+        let left = self.step(Side::Old, leave).await;
+        if let Some(Whereabouts::Left(voucher)) = left.map_err(in_doubt)? {
+            self.arrive(voucher).await.map_err(in_doubt)?;
+        }
+        Ok(true)
     }
 
     /// Makes the call in whichever fleet has the account.
     pub(super) async fn route(&mut self, request: AppRequest) -> Result<Outcome, Outcome> {
-        let (enrolls, deletes) = match &request {
+        match &request {
             _ if request.is_stretched() => return Err(invalid(STRETCHED)),
             AppRequest::Resume { receipt } => {
                 self.face_the_fleet_of(receipt);
                 return Ok(self.call_here(request).await);
             }
-            it => (
-                matches!(it, AppRequest::Enroll { .. }),
-                matches!(it, AppRequest::Delete),
-            ),
-        };
+            AppRequest::Enroll { .. } => return self.enroll_in_the_new(request).await,
+            AppRequest::Delete => return self.delete_in_both().await,
+            _ => {}
+        }
         // What is in doubt in the old fleet is settled there, even if another device has moved the account since.
-        if self.should_move() && !enrolls && !deletes {
-            let outcome = self.call_here(request.clone()).await;
+        if self.should_move() {
+            let outcome = self.call_the_old(request.clone(), true).await;
             if !is_gone(&outcome) {
                 return Ok(outcome);
             }
         }
-        let place = match self.locate(enrolls).await {
-            Ok(Place::Old(_)) if enrolls => return Ok(Outcome::Exists),
-            // The name has left with no record, and an enrollment may be on its way.
-            Err(Outcome::NoAccount) if deletes => self.visit_the_new(),
-            place => place?,
+        for _ in 0..MOST_LOOKS {
+            let place = self.locate().await?;
+            if place.side() == Side::New {
+                return Ok(self.call_here(request).await);
+            }
+            let was_used = place != Place::Nowhere(0);
+            match (place, self.call_the_old(request.clone(), was_used).await) {
+                (Place::Nowhere(_), Outcome::NoAccount) => return Ok(Outcome::NoAccount),
+                (_, outcome) if is_gone(&outcome) => {}
+                (_, outcome) => return Ok(outcome),
+            }
+        }
+        Err(failure(Obstacle::Overtaken))
+    }
+
+    /// The name moves first, so that it keeps its count, and no older app can enroll it in the old fleet as well.
+    async fn enroll_in_the_new(&mut self, request: AppRequest) -> Result<Outcome, Outcome> {
+        self.side(Side::New).check_scope(Scope::may_enroll)?;
+        for _ in 0..MOST_LOOKS {
+            let version = match self.locate().await? {
+                Place::Nowhere(version) => version,
+                Place::Old(_) | Place::Unvouched { has_record: true } => {
+                    return Ok(Outcome::Exists);
+                }
+                Place::New | Place::Unvouched { .. } => return Ok(self.call_here(request).await),
+                Place::Locked => {
+                    self.try_to_carry_a_notice().await;
+                    return Ok(Outcome::Locked);
+                }
+                Place::Between => {
+                    self.side(Side::New).check_scope(Scope::may_move_in)?;
+                    return Err(invalid(ASTRAY));
+                }
+            };
+            self.check_the_scopes_of_a_move()?;
+            let leave = Move::Leave {
+                version,
+                to: self.with_no_record(),
+                secret: None,
+            };
+            self.show_doubts(Some((true, false)));
+            if let Some(Whereabouts::Left(voucher)) = self.step(Side::Old, leave).await?
+                && self.arrive(voucher).await.map_err(in_doubt)? == Place::New
+            {
+                return Ok(in_doubt(self.call_here(request).await));
+            }
+        }
+        Err(failure(Obstacle::Overtaken))
+    }
+
+    /// The old fleet comes first, since only what has not left can be locked there.
+    async fn delete_in_both(&mut self) -> Result<Outcome, Outcome> {
+        self.side(Side::New).check_scope(Scope::may_delete)?;
+        if !matches!(self.locate().await?, Place::New | Place::Between) {
+            self.face(Side::Old, self.should_move());
+            match self.call_the_old(AppRequest::Delete, true).await {
+                Outcome::Locked => {
+                    self.face(Side::New, false);
+                    return Ok(in_doubt(self.call_here(AppRequest::Delete).await));
+                }
+                outcome if !is_gone(&outcome) => return Ok(outcome),
+                _ if self.locate().await?.side() == Side::New => {}
+                _ => return Err(failure(Obstacle::Overtaken)),
+            }
+        }
+        Ok(self.call_here(AppRequest::Delete).await)
+    }
+
+    /// The new fleet hears of the end of a name that `was_used`, since it may hold a copy, and must keep a lock.
+    async fn call_the_old(&mut self, request: AppRequest, was_used: bool) -> Outcome {
+        use Outcome::{Erased, Locked, NoAccount, Wrong};
+        let outcome = self.call_here(request).await;
+        let has_ended = match outcome {
+            Wrong { guesses_left, .. } => guesses_left == 0,
+            _ => matches!(outcome, Erased | Locked | NoAccount),
         };
-        Ok(match (place, self.call_here(request.clone()).await) {
-            // A copy of the record may be parked.
-            (Place::Old(_) | Place::Nowhere, Outcome::Locked) if deletes => {
-                self.face(Side::New, false);
-                in_doubt(self.call_here(request).await)
-            }
-            (Place::Nowhere, Outcome::NoAccount) => Outcome::NoAccount,
-            (Place::Old(_) | Place::Nowhere, outcome) if is_gone(&outcome) => {
-                self.locate(false).await?;
-                self.call_here(request).await
-            }
-            (_, outcome) => outcome,
-        })
+        if was_used && has_ended {
+            self.try_to_carry_a_notice().await;
+        }
+        outcome
+    }
+
+    /// The call's outcome is true whether or not this gets through.
+    async fn try_to_carry_a_notice(&mut self) {
+        timeout(NOTICE_TIME, self.carry_a_notice()).await.ok();
+    }
+
+    async fn carry_a_notice(&mut self) -> Result<(), Outcome> {
+        if let Some(Whereabouts::Stayed(notice)) = self.step(Side::Old, Move::Ask).await? {
+            let from = self.pair().from;
+            self.step(Side::New, Move::Tell { from, notice }).await?;
+        }
+        Ok(())
     }
 
     /// Says whether there is a fleet to prepare with.
     pub(super) async fn locate_ahead(&mut self) -> bool {
         (self.moving.as_ref()).is_none_or(|it| it.is_located)
-            || Box::pin(self.locate(false)).await.is_ok()
+            || Box::pin(self.locate()).await.is_ok()
     }
 
-    /// Faces the fleet that has the account, and finishes a move that was cut off. A name that `enrolls` moves first, so
-    /// that it keeps its count, and no older app can enroll it in the old fleet as well.
-    async fn locate(&mut self, enrolls: bool) -> Result<Place, Outcome> {
+    /// Faces the fleet that answers for the account, and finishes a move that was cut off.
+    async fn locate(&mut self) -> Result<Place, Outcome> {
         use Whereabouts::{Here, Left, Vacant};
         if self.pair().is_located && self.pair().faces == Side::New {
             return Ok(Place::New);
         }
-        let Some((old, new)) = self.ask_both().await else {
-            return Ok(self.settle_in(Place::New));
+        let place = match self.ask_both().await {
+            None => Place::New,
+            Some((Ok(Some(Here(version))), _)) => Place::Old(version),
+            Some((old, new)) => match (old?, new?) {
+                (Some(Left(voucher)), _) => return self.arrive(voucher).await,
+                (None, _) => Place::Locked,
+                (Some(Vacant(version)), Some(Vacant(_))) => Place::Nowhere(version),
+                (Some(Vacant(_)), new) => Place::Unvouched {
+                    has_record: matches!(new, Some(Here(_))),
+                },
+                _ => return Err(failure(Obstacle::FalseFleet)),
+            },
         };
-        let mut old = old?;
-        if let Some(Vacant(version)) = old {
-            if enrolls && matches!(new, Ok(Some(Here(_)))) {
-                return Err(Outcome::Exists);
-            } else if !matches!(new.clone()?, Some(Vacant(_))) {
-                return Ok(self.visit_the_new());
-            } else if enrolls {
-                let to = Destination::new(&self.side(Side::New).binding().fleet, None);
-                let secret = None;
-                old = self
-                    .step(
-                        Side::Old,
-                        Move::Leave {
-                            version,
-                            to,
-                            secret,
-                        },
-                    )
-                    .await?;
-            }
-        }
-        match old {
-            Some(Here(version)) => Ok(self.settle_in(Place::Old(version))),
-            Some(Left(voucher)) => new.map(|_| self.arrive(voucher))?.await,
-            Some(_) if enrolls => Err(failure(Obstacle::Overtaken)),
-            _ => new.map(|_| self.settle_in(Place::Nowhere)),
-        }
+        Ok(self.settle_in(place))
     }
 
     /// What the old fleet says and what the new one does, unless the account has arrived. That needs no old fleet.
@@ -266,16 +359,19 @@ impl Account {
     }
 
     async fn arrive(&mut self, voucher: Voucher) -> Result<Place, Outcome> {
+        use Whereabouts::{Arrived, Here, Left};
         let from = self.pair().from;
-        let no_record = Destination::new(&self.side(Side::New).binding().fleet, None);
-        match self.step(Side::New, Move::Arrive { from, voucher }).await? {
-            Some(Whereabouts::Arrived | Whereabouts::Left(_)) | None => {
-                Ok(self.settle_in(Place::New))
-            }
-            // The token's scope allows no enrollment.
-            Some(Whereabouts::Vacant(_)) if voucher.to == no_record => Err(Outcome::NoAccount),
-            Some(_) => Err(invalid(EVICTED)),
-        }
+        let place = match self.step(Side::New, Move::Arrive { from, voucher }).await? {
+            Some(Arrived | Left(_)) | None => Place::New,
+            _ if voucher.to != self.with_no_record() => return Err(invalid(ASTRAY)),
+            Some(Here(_)) => Place::Unvouched { has_record: true },
+            Some(_) => Place::Between,
+        };
+        Ok(self.settle_in(place))
+    }
+
+    fn with_no_record(&mut self) -> Destination {
+        Destination::new(&self.side(Side::New).binding().fleet, None)
     }
 
     async fn step(&mut self, side: Side, step: Move) -> Heard {
@@ -326,19 +422,8 @@ impl Account {
     }
 
     fn settle_in(&mut self, place: Place) -> Place {
-        let side = if place == Place::New {
-            Side::New
-        } else {
-            Side::Old
-        };
-        self.face(side, place != Place::Nowhere);
+        self.face(place.side(), matches!(place, Place::Old(_) | Place::New));
         place
-    }
-
-    /// For one call only, since the name's count has not arrived.
-    fn visit_the_new(&mut self) -> Place {
-        self.face(Side::New, false);
-        Place::New
     }
 
     fn face(&mut self, side: Side, is_located: bool) {

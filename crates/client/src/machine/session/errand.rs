@@ -26,6 +26,7 @@ pub struct Errand {
     open_at: Option<Duration>,
     tell_at: Option<Duration>,
     deadline: Duration,
+    has_sent_a_write: bool,
 }
 
 impl Errand {
@@ -38,7 +39,13 @@ impl Errand {
             open_at: Some(now),
             tell_at: Some(now + TELL_SILENCE_AFTER),
             deadline: now.saturating_add(state.options.deadline),
+            has_sent_a_write: false,
         }
+    }
+
+    /// Whether a `park` or a `leave` may have taken effect. The other steps only finish what an earlier call began.
+    pub fn is_in_doubt(&self) -> bool {
+        self.has_sent_a_write
     }
 
     pub fn wake_at(&self, session: &Session) -> Duration {
@@ -60,6 +67,7 @@ impl Errand {
         };
         match (state.courier.handle(event, turn), &self.question) {
             (Some(Answer::Ticket(ticket)), Question::Step(step)) => {
+                self.has_sent_a_write = matches!(**step, Move::Park { .. } | Move::Leave { .. });
                 let finish = Finish::Move(state.binding.account.clone(), Move::clone(step));
                 let sealed = ticket.seal(&finish, turn.bytes());
                 (state.courier).send(sealed, Work::AtHome, state.credentials.clone(), turn);

@@ -1,7 +1,7 @@
 //! The two halves of a move between fleets, each on a box of its own.
 
 use hushvault_protocol::GUESSES;
-use hushvault_protocol::moving::Destination;
+use hushvault_protocol::moving::{Destination, Whereabouts};
 use hushvault_protocol::reset::ResetSecret;
 
 use super::*;
@@ -10,14 +10,16 @@ use crate::charter::budget::Budget;
 use crate::keys::Lineage;
 use crate::ledger::feed::Kind;
 use crate::ledger::moves::{Move, Parking, Step};
-use crate::requests::Moving;
+use crate::ledger::rulings::NoRecord;
+use crate::requests::{Asked, Moving};
 
 const TO: Destination = Destination([7; _]);
 const FROM: Lineage = Lineage([8; _]);
 
 fn taking(step: Step) -> Operation {
     Operation::Move(Moving {
-        step: Some(step),
+        asked: Asked::Step(step),
+        may_lock: true,
         ..Moving::default()
     })
 }
@@ -191,4 +193,159 @@ fn a_count_that_arrives_alone_is_charged_to_the_allowance_once() {
         [7, 1]
     );
     assert_eq!(bench.head().guesses_left(), 3);
+}
+
+fn asking(asked: Asked, from: Lineage, may_lock: bool) -> Operation {
+    Operation::Move(Moving {
+        asked,
+        from: Some(from),
+        may_lock,
+        ..Moving::default()
+    })
+}
+
+impl Bench {
+    fn has_arrived_from(&mut self, from: Lineage) -> bool {
+        let heard = self.serve(asking(Asked::Whereabouts, from, false));
+        matches!(
+            heard,
+            Decision::Answer(Answer::Whereabouts(Whereabouts::Arrived))
+        )
+    }
+
+    fn feed(&self) -> Vec<(Kind, u8)> {
+        let feed = self.logs[HOME].ledger.events_after(Position::GENESIS);
+        let events = feed.events.iter().flat_map(|(_, events)| events.iter());
+        events.map(|it| (it.kind, it.guesses_left)).collect()
+    }
+
+    fn parking_another_key(&self) -> Operation {
+        let Step::Park(mut parking, record) = self.parking(Destination([1; _])) else {
+            unreachable!()
+        };
+        let mut record = record.open_proposed(&self.cx.keys, account()).unwrap();
+        (parking.version, record.body.reset_check) =
+            (Version::MAX, ResetSecret::new([1; _]).check());
+        let record = record.seal_proposed(&self.cx.keys, account()).into();
+        scoped(taking(Step::Park(parking, record)), true)
+    }
+}
+
+/// See journal/bugs/sign-in-parks-over-a-copy.md.
+#[test]
+fn no_token_parks_another_key_over_a_copy_even_if_its_host_holds_the_command_back() {
+    for is_held_back in [false, true] {
+        let mut bench = Bench::empty();
+        let owners = Command::Move(Move {
+            account: account(),
+            step: bench.parking(TO),
+            may_evict: false,
+            order: [0, 1, 2, 3, 4],
+        });
+        let mut held_back = Vec::new();
+        if is_held_back {
+            let mut host = Bench::empty();
+            host.request(host.parking_another_key());
+            host.commit(HOME);
+            host.cx.situation.now += host.cx.tuning.batch;
+            let proposer = &mut host.logs[HOME].proposer;
+            proposer.close_if_due(&mut host.cx);
+            for bytes in proposer.unsent(&host.cx, 1) {
+                held_back.extend(postcard::from_bytes::<Batch>(&bytes).unwrap().commands);
+            }
+            assert!(matches!(held_back[..], [Command::Move(_)]));
+        }
+        bench.commit_alone(HOME, owners);
+        match held_back.pop() {
+            Some(command) => bench.commit_alone(HOME, command),
+            None => drop(bench.serve(bench.parking_another_key())),
+        }
+        bench.serve(arriving(Some(TO), FROM));
+        assert_eq!(bench.head().in_force(), Ok(1));
+    }
+}
+
+/// See journal/bugs/refused-move-leaves-a-copy.md.
+#[test]
+fn a_copy_is_discarded_only_once_its_own_predecessor_is_past_it() {
+    for (from, version, stays) in [
+        (FROM, Some(1), true),
+        (Lineage([9; _]), Some(2), true),
+        (Lineage([9; _]), None, true),
+        (FROM, Some(2), false),
+        (FROM, None, false),
+    ] {
+        let mut bench = Bench::empty();
+        bench.serve(taking(bench.parking(TO)));
+        bench.shed();
+        bench.serve(asking(Asked::Heed(version), from, stays));
+        assert_eq!(bench.head().is_parked(), stays);
+        assert!(!bench.head().has_left());
+    }
+}
+
+/// See journal/bugs/lock-stays-behind.md.
+#[test]
+fn a_predecessors_lock_takes_a_free_name_or_a_copy_and_never_a_record() {
+    let locking = || asking(Asked::Heed(None), FROM, true);
+    let mut bench = Bench::empty();
+    bench.serve(taking(bench.parking(TO)));
+    bench.serve(locking());
+    bench.shed();
+    let reads = [Read::Status, Read::Locate, Read::Fate(TryId([1; _]))].map(Operation::Read);
+    for call in reads
+        .into_iter()
+        .chain([bench.enrolling(), Operation::Delete])
+    {
+        assert!(matches!(
+            bench.serve(call),
+            Decision::Answer(Answer::Locked)
+        ));
+    }
+    assert!(bench.has_arrived_from(FROM) && !bench.has_arrived_from(Lineage([9; _])));
+    let onwards = bench.serve(asking(Asked::Notice, FROM, false));
+    assert!(matches!(onwards, Decision::Stayed(None)));
+    assert_eq!(bench.feed(), [(Kind::Erased, 10), (Kind::Locked, 0)]);
+
+    let mut bench = Bench::enrolled();
+    bench.serve(locking());
+    assert_eq!(bench.head().in_force(), Ok(1));
+}
+
+/// See journal/bugs/moved-and-locked.md.
+#[test]
+fn a_name_that_is_locked_after_it_arrived_says_so_for_good() {
+    let mut bench = Bench::empty();
+    bench.serve(arriving(None, FROM));
+    for call in [Operation::Delete, Operation::Read(Read::Status)] {
+        assert!(matches!(
+            bench.serve(call),
+            Decision::Answer(Answer::Locked)
+        ));
+    }
+    assert_eq!(bench.head().in_force(), Err(NoRecord::Locked));
+    assert!(bench.has_arrived_from(FROM) && bench.head().closure().is_none());
+}
+
+/// See journal/bugs/self-signed-voucher.md.
+#[test]
+fn a_strangers_voucher_needs_a_token_that_could_lock_the_name_and_shows_in_the_feed() {
+    let count = Asked::Step(Step::Arrive {
+        record: None,
+        from: FROM,
+        guesses_left: 1,
+    });
+    for (asked, event) in [
+        (count, (Kind::Wrong, 1)),
+        (Asked::Heed(None), (Kind::Locked, 0)),
+    ] {
+        let mut bench = Bench::empty();
+        bench.serve(asking(asked.clone(), FROM, false));
+        assert_eq!(
+            (bench.head().transit, bench.head().guesses_left()),
+            (None, 10)
+        );
+        bench.serve(asking(asked, FROM, true));
+        assert_eq!(bench.feed(), [event]);
+    }
 }
