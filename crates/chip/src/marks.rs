@@ -1,9 +1,11 @@
 //! The marks of either kind of chip, in a file. They rise about 110 times a second, which would wear a TPM out
 //! within two hours.
 //!
-//! The file has two *pairs* of copies, and the one with the most writes is current. A rise overwrites the other pair,
-//! with one sync. So a power cut leaves the former pair whole, and later damage to one copy leaves its twin.
-//! The file's first two blocks are one of each pair, and are all that release 0.1.0 reads. See journal/marks-in-pairs.md.
+//! The file begins with two copies. A change goes to one and then to the other, with a sync after each. So a torn write
+//! spoils only one, and once the box acknowledges, the file holds no earlier marks that damage could bring back.
+//!
+//! Release 0.2.0 wrote each change to only one of them, and to a *twin* of it further on. The twins are read, and the
+//! first change erases them. See journal/bugs/two-spoiled-blocks-set-marks-back.md.
 //!
 //! Each copy carries a *count*, and is believed only if that is the TPM's count or the
 //! next. To advance, the chip first syncs a copy with the next count, and only then increments the TPM's counter,
@@ -29,7 +31,7 @@ pub struct MarksCopy {
     /// The copy with more writes is the current one.
     writes: u64,
     pub(crate) count: u64,
-    /// No copy was believed at some start, or a stand-in joined late. So `marks` may be lower than what the box once acknowledged.
+    /// Some start may have missed the latest copy, or a stand-in joined late. So `marks` may be lower than what the box once acknowledged.
     pub(crate) lost: bool,
     pub(crate) marks: Marks,
 }
@@ -41,39 +43,68 @@ impl MarksCopy {
     }
 }
 
+/// It follows a copy in the file. Releases 0.1.0 and 0.2.0 pass over it, and write none.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Trailer {
+    /// A stand-in has kept a keyring, so a file without one was cut short.
+    has_keyring: bool,
+}
+
 pub(crate) struct MarksFile {
     path: PathBuf,
     file: File,
     key: Zeroizing<[u8; 32]>,
-    /// Where the twins of the first two blocks begin.
-    twins: usize,
+    /// The places of the twins that are yet to be erased.
+    twins: Vec<usize>,
+    /// The place that is written last. At the start, the other may have been older or damaged.
+    second: usize,
     current: MarksCopy,
+    trailer: Trailer,
 }
 
 impl MarksFile {
-    /// `count` is the TPM's.
+    /// `count` is the TPM's, and any `twins` begin at that offset.
     pub fn new(path: &Path, file: File, twins: usize, key: &[u8; 32], count: u64) -> Result<Self> {
         let bytes = read_small(&file).map_err(ChipError::at(path))?;
-        let from = |at: usize| bytes.get(at..).unwrap_or_default();
-        // The last of equals wins. Release 0.1.0 may have overtaken a twin that a power cut left alone.
-        let places = [twins, twins + BLOCK, 0, BLOCK].into_iter();
-        let copies = places.filter_map(|at| Some(unpack::<MarksCopy>(key, from(at))?.0));
-        let latest = (copies.filter(|copy| copy.is_believed(count))).max_by_key(|copy| copy.writes);
-        let lost = MarksCopy {
-            count,
-            lost: true,
-            ..MarksCopy::default()
-        };
-        let own = Self {
+        let block = |at: usize| bytes.chunks(BLOCK).nth(at / BLOCK).unwrap_or_default();
+        let read = |at: usize| Some((at, unpack::<MarksCopy>(key, block(at))?.0));
+        let mut own = Self {
             path: path.into(),
             file,
             key: Zeroizing::new(*key),
-            twins,
-            current: latest.unwrap_or(lost),
+            twins: vec![twins, twins + BLOCK],
+            second: 0,
+            current: MarksCopy {
+                count,
+                lost: true,
+                ..MarksCopy::default()
+            },
+            trailer: Trailer::default(),
         };
-        // The box is about to count on this copy. It gets a twin before any write puts it, or the other pair, at risk.
-        if let Some(latest) = latest {
-            own.write_again(&bytes, own.pair_of(&latest), &pack(key, &latest))?;
+        own.twins.retain(|at| block(*at).iter().any(|it| *it != 0));
+        // The last of equals wins. Release 0.1.0 may have overtaken a twin that a power cut left alone.
+        let copies = [twins, twins + BLOCK, 0, BLOCK]
+            .into_iter()
+            .filter_map(read);
+        let believed = copies.filter(|(_, copy)| copy.is_believed(count));
+        let Some((at, latest)) = believed.max_by_key(|(_, copy)| copy.writes) else {
+            return Ok(own);
+        };
+        let trailer = unpack::<(MarksCopy, Trailer)>(key, block(at)).map(|((_, it), _)| it);
+        (own.current, own.trailer) = (latest, trailer.unwrap_or_default());
+        let (place, other) = (at % twins, BLOCK - at % twins);
+        own.second = place;
+        // After a failed sync the latest copy may be only in the cache, so it is written again before the other is at risk.
+        if trailer.is_none() && bytes.len() > twins {
+            // Release 0.2.0 may have had later marks in the other pair alone.
+            if read(other).or(read(twins + other)).is_none() {
+                own.current.lost = true;
+                return Ok(own);
+            }
+            own.write_again(&bytes, [place, twins + place], &pack(key, &latest))?;
+            own.twins.push(twins + place);
+        } else if read(other).is_some() {
+            own.write_bytes(at, block(at))?;
         }
         Ok(own)
     }
@@ -82,57 +113,48 @@ impl MarksFile {
         &self.current
     }
 
+    pub fn has_keyring(&self) -> bool {
+        self.trailer.has_keyring
+    }
+
+    /// The next update writes it.
+    pub fn note_keyring(&mut self) {
+        self.trailer.has_keyring = true;
+    }
+
     /// Like a hardware counter, the chip itself sees to it that nothing goes down.
     pub fn raise(&mut self, to: Marks) -> Result<()> {
-        let from = self.current.marks;
-        let marks = Marks {
-            era: from.era.max(to.era),
-            logs: std::array::from_fn(|log| from.logs[log].max(to.logs[log])),
-        };
-        if marks.era > from.era {
-            // An operator may still go back to release 0.1.0, which needs it in both of its copies.
-            return self.update(|copy| copy.marks = marks);
-        }
-        self.write_pair(MarksCopy {
-            marks,
-            ..self.current
+        self.update(|MarksCopy { marks, .. }| {
+            marks.era = marks.era.max(to.era);
+            marks.logs = std::array::from_fn(|log| marks.logs[log].max(to.logs[log]));
         })
     }
 
-    /// For what seldom changes. It is durable in both pairs when this returns.
+    /// When it returns, every copy in the file has the change.
     pub fn update(&mut self, change: impl FnOnce(&mut MarksCopy)) -> Result<()> {
         let mut copy = self.current;
         change(&mut copy);
-        self.write_pair(copy)?;
-        self.write_pair(copy)
-    }
-
-    fn write_pair(&mut self, mut copy: MarksCopy) -> Result<()> {
-        copy.writes = self.current.writes + 1;
-        self.write_bytes(&self.pair_of(&copy), &pack(&self.key, &copy))?;
+        copy.writes += 1;
+        for at in [BLOCK - self.second, self.second] {
+            self.write(at, &(copy, self.trailer))?;
+        }
+        (self.twins.iter()).try_for_each(|at| self.write_bytes(*at, &[0; BLOCK]))?;
+        self.twins.clear();
         self.current = copy;
         Ok(())
     }
 
-    fn pair_of(&self, copy: &MarksCopy) -> [usize; 2] {
-        let first = (copy.writes % 2) as usize * BLOCK;
-        [first, self.twins + first]
-    }
-
     pub fn write(&self, at: usize, value: &impl Serialize) -> Result<()> {
-        self.write_bytes(&[at], &pack(&self.key, value))
+        self.write_bytes(at, &pack(&self.key, value))
     }
 
     /// For a start, which has read `file`. After a failed sync, even a copy that seems sound may be only in the cache.
     pub fn write_again(&self, file: &[u8], places: [usize; 2], bytes: &[u8]) -> Result<()> {
-        (sound_last(file, places, bytes).into_iter())
-            .try_for_each(|at| self.write_bytes(&[at], bytes))
+        (sound_last(file, places, bytes).into_iter()).try_for_each(|at| self.write_bytes(at, bytes))
     }
 
-    /// With one sync, so a power cut can spoil all these places.
-    pub fn write_bytes(&self, places: &[usize], bytes: &[u8]) -> Result<()> {
-        (places.iter())
-            .try_for_each(|at| self.file.write_all_at(bytes, *at as u64))
+    pub fn write_bytes(&self, at: usize, bytes: &[u8]) -> Result<()> {
+        (self.file.write_all_at(bytes, at as u64))
             .and_then(|()| self.file.sync_data())
             .map_err(ChipError::at(&self.path))
     }

@@ -7,7 +7,7 @@
 //! | 8192 | the device: its keys and certificates, written by the factory |
 //! | after it | the membership, written once |
 //! | 65536 | in a founder, a block for each seat, with the claim that it gave the secrets to |
-//! | 1114112, 1118208 | a twin of each copy of the marks |
+//! | 1114112, 1118208 | zeros, where release 0.2.0 had a twin of each copy of the marks |
 //! | 1122304, 1187840 | two copies of the epochs' keys, which each change overwrites |
 //!
 //! The factory writes the device in the clear. A box that has a [`ChipKey`] seals it at its first start, and then seals
@@ -108,7 +108,7 @@ impl HeldChip {
         };
         let (device, rest): (Device, _) = take(path, opener, rest)?;
         let clear = file.try_clone().map_err(ChipError::at(path))?;
-        let mut marks = MarksFile::new(path, file, TWINS, CHECKSUM, 0)?;
+        let marks = MarksFile::new(path, file, TWINS, CHECKSUM, 0)?;
         let membership = match marks.current() {
             copy if copy.count == JOINED => Some(take(path, opener, rest)?.0),
             copy if copy.lost => return Err(damaged()),
@@ -127,8 +127,6 @@ impl HeldChip {
             replace(path, &clear, &sealed).map_err(ChipError::at(path))?;
             return Self::stand_in(path, key, patience);
         }
-        // The last run may have ended between the two pairs of an update.
-        marks.update(|_| ())?;
         let mut stand_in = StandIn {
             marks,
             keyring: Keyring::default(),
@@ -136,6 +134,10 @@ impl HeldChip {
             key,
         };
         stand_in.mend_keyring(path, &bytes)?;
+        // The last run may have ended between the two writes of an update. Nobody counts on marks that are lost.
+        if !stand_in.marks.current().lost {
+            stand_in.marks.update(|_| ())?;
+        }
         Ok(Self {
             device,
             path: path.into(),
@@ -173,8 +175,10 @@ impl StandIn {
     pub fn keep(&mut self, keyring: &Keyring) -> Result<()> {
         let copy = self.copy_of(keyring);
         for at in KEYRINGS {
-            until_room(|| self.marks.write_bytes(&[at], &copy))?;
+            until_room(|| self.marks.write_bytes(at, &copy))?;
         }
+        self.marks.note_keyring();
+        until_room(|| self.marks.update(|_| ()))?;
         self.keyring = keyring.clone();
         Ok(())
     }
@@ -196,10 +200,12 @@ impl StandIn {
             clear.or_else(|| Some(take(path, Some(self.key.as_ref()?), copy).ok()?.0))
         };
         let Some(keyring) = copies.into_iter().find_map(open) else {
-            return (copies[1].is_empty().then_some(())).ok_or(ChipError::Damaged(path.into()));
+            let never_had_one = copies[1].is_empty() && !self.marks.has_keyring();
+            return (never_had_one.then_some(())).ok_or(ChipError::Damaged(path.into()));
         };
         let whole = self.copy_of(&keyring);
         until_room(|| self.marks.write_again(file, KEYRINGS, &whole))?;
+        self.marks.note_keyring();
         self.keyring = keyring;
         Ok(())
     }

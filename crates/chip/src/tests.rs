@@ -1,7 +1,7 @@
 //! The stand-in. The TPM's tests need the lab's emulator, and are in `crates/cli/tests/fleet/hostile/tpm`.
 
 pub mod fixtures;
-mod pairs;
+mod marks;
 
 use std::fs;
 use std::time::Duration;
@@ -57,6 +57,24 @@ fn a_torn_change_of_keys_leaves_the_old_or_the_new_and_a_whole_one_leaves_no_tra
         assert_eq!(left, if has_a_trace { most } else { 1 });
         assert_eq!(has_a_trace, tear < stand_in::KEYRINGS[0] + BLOCK);
     }
+}
+
+#[test]
+fn a_file_that_is_cut_short_does_not_bring_back_the_keyring_of_a_new_chip() {
+    let chip = TestChip::member();
+    let mut keyring = Keyring::default();
+    keyring.erased.below = 3;
+    chip.hold().unwrap().keep(&keyring).unwrap();
+    let sound = fs::read(&chip.path).unwrap();
+    let [first, second] = stand_in::KEYRINGS;
+    for length in [3 * BLOCK, TWINS, first, first + 9] {
+        fs::write(&chip.path, &sound[..length]).unwrap();
+        for _ in 0..2 {
+            assert!(matches!(chip.hold(), Err(ChipError::Damaged(_))));
+        }
+    }
+    fs::write(&chip.path, &sound[..second]).unwrap();
+    assert_eq!(chip.hold().unwrap().keyring().erased, keyring.erased);
 }
 
 #[test]
@@ -213,9 +231,9 @@ fn a_damaged_chip_is_an_error_and_never_a_blank_one() {
         places.iter().for_each(|at| bytes[*at] ^= 1);
         bytes
     };
-    let last = sound[..TWINS].iter().rposition(|it| *it != 0).unwrap();
+    let last = sound.iter().rposition(|it| *it != 0).unwrap();
     for bytes in [
-        flipped(&COPIES.map(|at| at + 9)),
+        flipped(&[9, BLOCK + 9]),
         flipped(&[2 * BLOCK + 50]),
         flipped(&[last]),
         sound[..last].into(),

@@ -270,8 +270,7 @@ impl Default for Chips {
             .join(MEMBERSHIP.clone(), None, false)
             .unwrap();
         Self {
-            // A megabyte of zeros follows, and then the marks' twins, which a start writes again.
-            sound: fs::read(path).unwrap()[..3 * SLOT].into(),
+            sound: fs::read(path).unwrap(),
             folder,
         }
     }
