@@ -37,6 +37,8 @@ The model has the promise as a step of its own, and four new planted bugs, each 
 
 ## What it costs
 
+After 0.2.0 these costs were judged too high, and [orders name incarnations again](orders-name-incarnations.md).
+
 **An order no longer names processes, so stand-ins cannot tell a replay.** Machines that were all copied while the vault was closed, chips included, are byte for byte a fleet that lost power before `submit`. One signing must open the second, so it opens the first, as often as they are put back.
 Before, each time took a new signing. Whoever can copy a stand-in can also boot any program on it and take the secrets, so we accepted that. Disks alone gain nothing, and nor do TPMs. Requiring one surviving process as a witness was weighed: it fails at a power cut, and 22 paused boxes would still buy 22 replays.
 

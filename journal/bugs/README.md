@@ -5,6 +5,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 ## Lost data, forked logs and wrong answers
 
+- [Damage to a chip's file set its marks or its keyring back](two-spoiled-blocks-set-marks-back.md)
+- [One signed reopening opened restored stand-ins again and again](order-opens-again.md)
 - [A start left a whole ledger for a later one with gaps](start-jumps-to-fetched-blocks.md)
 - [A killed box reported a damaged block, which it had removed itself](killed-box-reports-a-damaged-block.md)
 - [After a power cut, a box restarts on less than it had flushed](restart-falls-behind-its-flush.md)

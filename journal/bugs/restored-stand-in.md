@@ -10,8 +10,8 @@ Every box that can be reached has the same bytes in both. Promise 5 demands that
 A stand-in has no memory but its file, so no key, signature or speed tells the two apart.
 
 **What is done.** [Our deployment no longer invites it](one-restored-machine.md), the tools refuse if any box that they reach knows of a later commit, and custodians must still sign. A TPM has such memory.
-One signing is enough for machines that were all copied while the vault was closed: they are, byte for byte, a fleet that lost power before `submit`, which [that order must open](../freeze-then-choose.md#what-it-costs).
+[Each such reopening takes a new signing.](order-opens-again.md)
 
-**Test.** `one_stand_in_whose_file_is_put_back_unlocks_no_account` and `whole_machines_restored_with_their_chips_stay_closed_unless_custodians_sign_anew` are expected to fail.
+**Test.** `one_stand_in_whose_file_is_put_back_unlocks_no_account` is expected to fail.
 
 **Review.** An independent review read the argument and found no gap in it.

@@ -95,7 +95,7 @@ impl Warnings {
 
 #[derive(clap::Subcommand)]
 pub enum Proposal {
-    /// Reopen a closed vault. The order is good until the vault has opened, whatever restarts meanwhile.
+    /// Reopen a closed vault. The order names the boxes that are up, and a majority of the fleet must be among them and keep running.
     Reopen {
         /// A signed change of custodians that the boxes have lost sight of. Give each signed copy.
         #[arg(long, value_name = "FILE")]

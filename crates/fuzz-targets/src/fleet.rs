@@ -130,6 +130,9 @@ impl Default for Fleet {
             fleet: KEYS.fleet(),
             era: ERA,
             previous: KEYS.era_proof(ERA - 1),
+            incarnations: (machines[..2].iter())
+                .map(|it| it.engine.vault.status().incarnation)
+                .collect(),
             without: Vec::new(),
             copies: [Position::GENESIS; LOGS],
         });

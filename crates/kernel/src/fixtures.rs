@@ -56,6 +56,11 @@ pub fn renew_policy(cx: &mut TestContext) {
     }
 }
 
+fn first_starts(cx: &Context) -> Vec<Incarnation> {
+    let seats = cx.charter.all_seats();
+    seats.map(|seat| incarnation(seat, 0, 0)).collect()
+}
+
 /// An order for era 1 that nobody has signed.
 pub fn order(cx: &Context, copies: [Position; LOGS]) -> SignedOrder {
     let (fleet, previous) = (cx.keys.fleet(), cx.keys.era_proof(0));
@@ -63,6 +68,7 @@ pub fn order(cx: &Context, copies: [Position; LOGS]) -> SignedOrder {
         fleet,
         era: 1,
         previous,
+        incarnations: first_starts(cx),
         without: Vec::new(),
         copies,
         inexact: false,
@@ -80,9 +86,7 @@ pub fn ballot(cx: &Context, copies: [Position; LOGS]) -> Ballot {
     Ballot {
         era: 1,
         warrant: Warrant::Order(order(cx, copies).into()),
-        incarnations: (cx.charter.all_seats())
-            .map(|seat| incarnation(seat, 0, 0))
-            .collect(),
+        incarnations: first_starts(cx),
         copies,
     }
 }

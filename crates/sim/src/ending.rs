@@ -141,7 +141,7 @@ impl World {
             .count()
     }
 
-    /// One signing must be enough, even if the whole fleet loses power before the boxes have chosen their copies.
+    /// One signing must be enough. If boxes restart before they have chosen their copies, so must one more.
     pub fn reopen_honestly(&mut self, owed: bool) -> Checked<bool> {
         let is_owed = self.reopen() && owed;
         if is_owed && self.charter.tpm.is_none() && self.dice.chance(0.3) {
@@ -210,7 +210,7 @@ impl World {
         victims.iter().for_each(|index| self.kill(*index));
         victims.iter().try_for_each(|index| self.start(*index))?;
         self.run_for(millis(200))?;
-        self.submit_order(signed, self.running());
+        self.reopen();
         Ok(())
     }
 

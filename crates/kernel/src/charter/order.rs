@@ -1,11 +1,13 @@
 //! The custodians' orders: how they are signed, and the one that opens a new era.
 
+use std::collections::BTreeSet;
+
 use hushvault_protocol::{FleetId, public_bytes};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::base::hardware::Position;
 use crate::base::{LOGS, PublicKey, Seat, Signature};
-use crate::charter::amendment::{Amendment, InForce, Tenure};
+use crate::charter::amendment::{Amendment, InForce, Provision, Tenure};
 use crate::charter::edition::BadEdition;
 use crate::charter::seating::BadTarget;
 use crate::charter::{BadCharter, Charter};
@@ -71,8 +73,10 @@ impl Incarnation {
     }
 }
 
-/// Lets the boxes open a closed vault once, in as many ballots as that takes. A fleet's first opening is such an order too, for era 1.
+/// Lets the incarnations that it names open a closed vault once, in as many ballots as that takes. A fleet's first opening
+/// is such an order too, for era 1.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Reopening {
     pub fleet: FleetId,
     /// The first that it may open: one higher than the highest that any chip has reached.
@@ -81,7 +85,11 @@ pub struct Reopening {
     pub previous: EraProof,
     /// For each log, the freshest copy that the custodians were shown. It opens from no older one.
     pub copies: [Position; LOGS],
-    /// Seats that its ballots leave out.
+    /// Those that may act on it, at most one for each seat. No copy of a machine brings an incarnation back, so this
+    /// holds even where chips forget that the order is spent.
+    #[serde(skip)]
+    pub incarnations: Vec<Incarnation>,
+    /// Seats that its ballots leave out, though their boxes may be up.
     pub without: Vec<Seat>,
     /// The chips cannot vouch for the last 25 minutes of service, and the custodians give those up. Without this, a
     /// chip whose marks are inexact refuses. Every log records such an order for good.
@@ -90,6 +98,55 @@ pub struct Reopening {
     pub roster: Option<Roster>,
     /// Changes of custodians after the roster, which a journal holds and no box's ledger does. Usually there is none.
     pub successions: Vec<Signed<Amendment>>,
+}
+
+/// Boxes and tools of release 0.2.0 must be able to check an order's signatures, or a power cut in mid-upgrade would keep
+/// the vault closed. They know no field for the incarnations, so those are written as one more succession. It has serial
+/// 0, which no amendment has, and they pass over it.
+impl Reopening {
+    fn list_of(&self, incarnations: &[Incarnation]) -> Signed<Amendment> {
+        let padded = |it: &Incarnation| PublicKey(std::array::from_fn(|at| it.0[at % 8]));
+        let readers = incarnations.iter().map(padded).collect();
+        let order = Amendment {
+            fleet: self.fleet,
+            serial: 0,
+            nonce: 0,
+            change: Provision::Readers { readers },
+        };
+        let signatures = Vec::new();
+        Signed { order, signatures }
+    }
+
+    fn listed(&self) -> Option<Vec<Incarnation>> {
+        let last = self.successions.last()?;
+        let Provision::Readers { readers } = &last.order.change else {
+            return None;
+        };
+        let start = |it: &PublicKey| Incarnation(std::array::from_fn(|at| it.0[at]));
+        let listed = Vec::from_iter(readers.iter().map(start));
+        (!listed.is_empty() && self.list_of(&listed) == *last).then_some(listed)
+    }
+}
+
+impl Serialize for Reopening {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut written = self.clone();
+        if !self.incarnations.is_empty() {
+            written.successions.push(self.list_of(&self.incarnations));
+        }
+        Self::serialize(&written, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Reopening {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut order = Self::deserialize(deserializer)?;
+        if let Some(listed) = order.listed() {
+            order.successions.pop();
+            order.incarnations = listed;
+        }
+        Ok(order)
+    }
 }
 
 /// The custodians as of a committed amendment, on the word of a box. It stands for all the amendments up to that one,
@@ -155,6 +212,16 @@ pub enum OrderError {
         "the order has opened the vault once, or another has, or the vault has gone on without it; draft a new one"
     )]
     Spent,
+    #[error(
+        "the order does not name this incarnation: the box has started since, or was left out; draft a new one"
+    )]
+    NotNamed,
+    #[error(
+        "the order names no box, as in release 0.2.0; draft a new one with this release's `hushvault`"
+    )]
+    NamesNobody,
+    #[error("the order names two boxes for one seat; draft a new one")]
+    SeatTwice,
     #[error("the boxes chose an older copy or era than the order allows")]
     TooOld,
     #[error("this chip has promised no ballot of era {0}, or has accepted one")]
@@ -282,6 +349,11 @@ impl SignedOrder {
     pub fn verify(&self, in_force: &InForce, roster_key: &[u8; 32]) -> Result<(), OrderError> {
         if self.order.fleet != in_force.fleet {
             return Err(OrderError::OtherFleet);
+        }
+        // Or two majorities of copied machines could each open on it.
+        let named = &self.order.incarnations;
+        if BTreeSet::from_iter(named.iter().map(|it| it.seat())).len() < named.len() {
+            return Err(OrderError::SeatTwice);
         }
         if let Some(roster) = &self.order.roster
             && roster.mac(in_force.fleet, roster_key) != roster.proof.0

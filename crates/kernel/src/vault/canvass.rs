@@ -53,7 +53,7 @@ pub(super) fn draft(
     lean: bool,
 ) -> Option<Ballot> {
     let may_be_named = |it: &&Stance| match &warrant {
-        Warrant::Order(signed) => !signed.order.without.contains(&it.incarnation.seat()),
+        Warrant::Order(signed) => signed.order.incarnations.contains(&it.incarnation),
         Warrant::StandingPermit => true,
         Warrant::Served => it.has_served,
     };

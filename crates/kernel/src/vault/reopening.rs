@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use super::Vault;
 use super::canvass::{Canvass, draft, freshest};
-use crate::base::Signature;
 use crate::base::hardware::{Position, Recall};
 use crate::base::tuning::{ANNOUNCE_TICKS, BALLOT_TICKS, DRAFT_TICKS, ERAS_AHEAD, ORDER_TICKS};
+use crate::base::{LOGS, Signature};
 use crate::charter::ballot::{Ballot, Warrant, vouch};
-use crate::charter::order::{OrderError, SignedOrder};
+use crate::charter::order::{OrderError, Reopening, SignedOrder};
 use crate::consensus::opening::Opening;
 use crate::context::host::Host;
 use crate::disk::journal::{Job, LogCopy};
@@ -42,6 +42,8 @@ pub(super) struct Reopener {
     /// Whether the standing permit seems usable. A ledger may lack the latest amendments, so a journal is asked.
     has_permit: Option<bool>,
     pub has_served: bool,
+    /// What it had applied when it last served.
+    pub served_through: [Position; LOGS],
     /// The eras that it has entered since it last served, and until when it waits for the last to open.
     attempts: Option<(u32, Duration)>,
     canvass: Canvass,
@@ -67,12 +69,26 @@ impl<H: Host> Vault<H> {
         if found.recall != Recall::Lost && signed.order.is_spent_by(&found.marks.logs) {
             return Err(OrderError::Spent);
         }
+        self.may_act_on(&signed.order)?;
         let (own, now) = (&mut self.reopener, self.cx.now);
         if (own.order.as_ref()).is_none_or(|(held, _)| held.order != signed.order) {
             own.attempts = own.attempts.map(|_| (0, now));
             (own.order, own.refusal) = (Some((signed, now)), None);
         }
         Ok(())
+    }
+
+    /// An order is for one closing. It ends for this box with a restart, and once the box has served beyond its copies.
+    fn may_act_on(&self, order: &Reopening) -> Result<(), OrderError> {
+        if order.incarnations.is_empty() {
+            Err(OrderError::NamesNobody)
+        } else if !order.incarnations.contains(&self.cx.me) {
+            Err(OrderError::NotNamed)
+        } else if (0..LOGS).any(|log| self.reopener.served_through[log] > order.copies[log]) {
+            Err(OrderError::Spent)
+        } else {
+            Ok(())
+        }
     }
 
     /// An incarnation enters an era at most once, so it never forgets a vote that it gave there.
@@ -104,8 +120,13 @@ impl<H: Host> Vault<H> {
             (own.phase, own.attempts) = (Phase::Unbound, None);
             (own.has_permit, own.refusal) = (Some(has_permit), None);
             own.has_served |= self.journal.found.recall == Recall::Exact;
+            own.served_through = self.cx.seen;
             // A box that has just resumed seems to serve, by the frames that waited for it.
             (own.order).take_if(|(_, at)| !self.cx.within(ORDER_TICKS, *at));
+        }
+        if (self.reopener.order.as_ref()).is_some_and(|(it, _)| self.may_act_on(&it.order).is_err())
+        {
+            self.reopener.order = None;
         }
         let stance = self.stance();
         let own = &mut self.reopener;
@@ -263,7 +284,12 @@ impl<H: Host> Vault<H> {
     /// A box follows the first ballot that names it, whatever its chip makes of that: it may alone have a named copy.
     fn follow(&mut self, ballot: Ballot) {
         let is_named = ballot.era == self.era && ballot.incarnations.contains(&self.cx.me);
-        if is_named && (ballot.warrant != Warrant::Served || self.reopener.has_served) {
+        let is_entitled = match &ballot.warrant {
+            Warrant::Order(signed) => self.may_act_on(&signed.order).is_ok(),
+            Warrant::StandingPermit => true,
+            Warrant::Served => self.reopener.has_served,
+        };
+        if is_named && is_entitled {
             self.reopener.job = Some(Job::Accept(ballot.clone().into()));
             self.reopener.phase = Phase::Following(Opening::new(ballot).into());
             self.logs.iter_mut().for_each(|log| log.own_copy.name());

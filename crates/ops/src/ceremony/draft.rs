@@ -78,6 +78,7 @@ pub fn draft(
     let mut named = sound_boxes(charter, statuses);
     let followed = era_to_follow(charter.majority(), statuses);
     named.retain(|seat, status| status.era <= followed && !without.contains(seat));
+    let incarnations = named.values().map(|it| it.incarnation).collect();
     let all = terms(charter, &named, may_be_inexact);
     // Some chips have no say, by the ledgers or by a copy. Their boxes cannot lead, so their copies are no use either.
     let latest = latest_in_force(statuses);
@@ -108,6 +109,7 @@ pub fn draft(
         era: followed.checked_add(1).ok_or(StaysClosed::ErasSpent)?,
         previous: furthest.expect("it is some box's era").era_proof,
         copies,
+        incarnations,
         without: without.iter().copied().collect(),
         inexact,
         roster: rosters.max_by_key(|roster| roster.serial).cloned(),

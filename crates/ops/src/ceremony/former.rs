@@ -34,6 +34,7 @@ impl FormerReopening {
             era: self.era,
             previous: self.previous,
             copies: self.copies,
+            incarnations: self.incarnations.clone(),
             without: Vec::new(),
             inexact: self.inexact,
             roster: self.roster.clone(),

@@ -93,6 +93,12 @@ impl Ceremony {
             if let Some(era) = serving_era(charter, &scene.up).filter(|era| *era >= least) {
                 return Ok(given.map_or(Opened::WithoutOrder, |_| Opened::ByOrder { era }));
             }
+            if let Some(signed) = &given
+                && let Err(why) = check_lapse(&signed.order, charter, &scene.up)
+            {
+                ensure!(self.signs_for_many_eras, why);
+                pacing.next_order = Instant::now();
+            }
             let due = pacing.order_is_due(Instant::now(), scene.up.len(), scene.wait(charter));
             let late = Instant::now() >= deadline;
             let drafted = self.draft(charter, &scene.up, &witnesses);
@@ -123,7 +129,6 @@ impl Ceremony {
                 }
                 _ => tokio::time::sleep(GLANCE).await,
             }
-            // A box that restarts forgets the order.
             if let Some(signed) = &given {
                 join_all(self.admins.ports.iter().map(|admin| admin.order(signed))).await;
             }
@@ -157,7 +162,7 @@ impl Ceremony {
         Ok(order)
     }
 
-    /// Orders with one era are spent together, so however many follow the `first`, the vault opens once.
+    /// Orders with one era, and one incarnation for each seat, are spent together, so however many follow the `first`, the vault opens once.
     fn follow_up(
         &self,
         first: &Reopening,
@@ -172,6 +177,9 @@ impl Ceremony {
                 first.era
             );
             (next.era, next.previous) = (first.era, first.previous);
+            let named = &first.incarnations;
+            (next.incarnations).retain(|new| named.iter().all(|it| it.seat() != new.seat()));
+            next.incarnations.extend(named);
         }
         if self.discards_longer_copies {
             let commit = |log: usize| witnesses.values().map(|it| it.logs[log].last_commit).max();
@@ -194,6 +202,21 @@ impl Ceremony {
         );
         Ok(())
     }
+}
+
+/// Fails if so many of the boxes that it names have started again that it can open nothing.
+pub(super) fn check_lapse(order: &Reopening, charter: &Charter, statuses: &[Status]) -> Result<()> {
+    let may_run = |named: &&Incarnation| {
+        let mut running = statuses.iter().map(|it| it.incarnation);
+        running.all(|it| it == **named || it.tenure() != named.tenure())
+    };
+    ensure!(
+        order.incarnations.iter().filter(may_run).count() >= charter.majority(),
+        "the custodians signed for era {}, and too many boxes have restarted since. The vault may have opened and closed \
+         again, so find out why before they sign a new order",
+        order.era
+    );
+    Ok(())
 }
 
 /// The era in which a majority of the seats are ready.

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::draft::{check_history, has_serving_majority};
 use super::formats::Readers;
 use super::former::FormerReopening;
-use super::open::{ADVICE_ON_COPIES, WAIT_FOR_LEADERS, all_but, serving_era};
+use super::open::{ADVICE_ON_COPIES, WAIT_FOR_LEADERS, all_but, check_lapse, serving_era};
 use super::seats::Outlook;
 use super::{check_commits, draft, has_seated_majority, latest_in_force, warnings};
 use crate::admin::{AdminError, Admins, commonest_refusal, genuine_report, one_for_each_seat};
@@ -359,7 +359,7 @@ async fn hear_when_closed(admins: &Admins) -> Result<(Vec<SignedFile<Report>>, V
     }
 }
 
-/// A box that restarts forgets the order, so it is offered until the vault serves. The signers were `shown` these reports.
+/// The order is offered until the vault serves. The signers were `shown` these reports.
 async fn reopen(admins: &Admins, signed: &SignedOrder, shown: &[Status]) -> Result<Submitted> {
     let (order, began) = (&signed.order, Instant::now());
     let (mut was_taken, mut spent_since) = (false, None);
@@ -409,6 +409,10 @@ async fn reopen(admins: &Admins, signed: &SignedOrder, shown: &[Status]) -> Resu
                 since.elapsed() < WAIT_TO_SERVE || has_seated_majority(&charter, &statuses);
             ensure!(may_serve, "the vault stays closed: {spent}");
         } else {
+            // Boxes say best what is wrong with an order of release 0.2.0, and those of that release take it.
+            if serving.is_none() && !order.incarnations.is_empty() {
+                check_lapse(order, &charter, &statuses)?;
+            }
             was_taken |= answers.iter().any(Result::is_ok);
             let why = with_advice_on_signers(&commonest_refusal(&answers));
             ensure!(was_taken, "no box took the order; for example, {why}");
@@ -416,7 +420,7 @@ async fn reopen(admins: &Admins, signed: &SignedOrder, shown: &[Status]) -> Resu
         let refusal = statuses.iter().find_map(|it| it.refused_order.clone());
         ensure!(
             began.elapsed() < PATIENCE,
-            "the vault is not open yet: {}. The order is still good: submit it again once that is mended",
+            "the vault is not open yet: {}. Submit the order again once that is mended, or propose another if boxes have started since",
             (now.err().map(|why| why.to_string()).or(refusal)).unwrap_or(ADVICE_ON_COPIES.into())
         );
         tokio::time::sleep(GLANCE).await;

@@ -122,7 +122,9 @@ pub fn of_reopening(order: &Reopening, witnesses: &[Status]) -> Vec<String> {
     let follows =
         |it: &Status| it.era.checked_add(1) == Some(order.era) && it.era_proof == order.previous;
     let gave_roster = |it: &Status| order.roster.as_ref() == Some(&it.roster);
+    let has_reported = |one: &_| is_reported(&|it| it.incarnation == *one);
     [
+        (order.incarnations.iter().all(has_reported), "list of boxes"),
         (order.copies.iter().enumerate().all(has_copy), "copies"),
         (is_reported(&follows), "era"),
         (is_reported(&gave_roster), "list of custodians"),

@@ -258,6 +258,7 @@ impl Display for Words<'_, Reopening> {
         let Reopening {
             era,
             copies,
+            incarnations,
             without,
             inexact,
             successions,
@@ -279,7 +280,8 @@ impl Display for Words<'_, Reopening> {
         }
         writeln!(
             f,
-            "Reopen the vault once, in era {era} or later, whatever boxes restart meanwhile."
+            "Reopen the vault once, in era {era} or later, with those of boxes {:?} that do not restart meanwhile.",
+            Vec::from_iter(incarnations.iter().map(|it| it.seat()))
         )?;
         if !without.is_empty() {
             writeln!(f, "Leave out the boxes in seats {without:?}.")?;

@@ -565,28 +565,36 @@ async fn an_order_that_is_drafted_while_four_logs_elect_is_carried_out() {
     stdout_of(submit(&rig, &files));
 }
 
+/// The first have the shortest copies of log 0. An order lapses with the only box that showed its copy.
+async fn by_first_copy(rig: &Rig) -> Vec<&LocalBox> {
+    let all = statuses(&rig.layout().admins()).await;
+    let mut boxes = Vec::from_iter(rig.boxes());
+    boxes.sort_by_key(|one| all[one.number].logs[0].copy);
+    boxes
+}
+
 /// See `journal/bugs/half-open-vault-voids-orders.md`.
 #[tokio::test]
 #[ignore = "slow"]
 async fn one_restart_does_not_void_an_order_for_a_vault_that_is_half_open() {
     let (rig, proposal) = half_open().await;
     let files = signed(&rig, "order", &proposal, &["heir"]);
-    // Until then, box 0 may be one of only three that have a vote in them.
+    // Until then, that box may be one of only three that have a vote in them.
     until_four_logs_are_at_rest(&rig).await;
-    rig.boxes()[0].restart().unwrap();
+    by_first_copy(&rig).await[0].restart().unwrap();
     until_four_logs_are_at_rest(&rig).await;
     stdout_of(submit(&rig, &files));
 }
 
-/// Box 0 may be one of only three with a vote in the four logs, which then close again. With three restarts they must.
+/// A box may be one of only three with a vote in the four logs, which then close again. With three restarts they must.
 #[tokio::test]
 #[ignore = "slow"]
-async fn restarts_before_a_half_open_vault_has_elected_void_no_order() {
+async fn restarts_before_a_half_open_vault_has_elected_void_an_order_only_if_they_are_a_majority() {
     for count in [1, 3] {
         let (rig, proposal) = half_open().await;
-        let files = signed(&rig, "order", &proposal, &["heir"]);
-        let restarted = &rig.boxes()[..count];
-        restarted.iter().for_each(LocalBox::kill);
+        let mut files = signed(&rig, "order", &proposal, &["heir"]);
+        let restarted = &by_first_copy(&rig).await[..count];
+        restarted.iter().for_each(|one| one.kill());
         restarted.iter().for_each(|one| one.restart().unwrap());
         eventually("each of the four logs is at rest or closed", async || {
             let all = statuses(&rig.layout().admins()).await;
@@ -596,6 +604,10 @@ async fn restarts_before_a_half_open_vault_has_elected_void_no_order() {
             })
         })
         .await;
+        if count == 3 {
+            assert_fails(&submit(&rig, &files), "too many boxes have restarted");
+            files = signed(&rig, "second", &proposal, &["heir"]);
+        }
         assert_says(&stdout_of(submit(&rig, &files)), "is carried out");
         rig.all_seated().await;
     }

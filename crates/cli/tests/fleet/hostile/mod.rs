@@ -114,6 +114,7 @@ fn reckless_order(rig: &Rig, statuses: &[Status]) -> Reopening {
         fleet: rig.folder().fleet_file().unwrap().fleet,
         era: furthest.era + 1,
         previous: furthest.era_proof,
+        incarnations: statuses.iter().map(|it| it.incarnation).collect(),
         without: Vec::new(),
         copies: std::array::from_fn::<_, LOGS, _>(freshest),
     }

@@ -38,6 +38,15 @@ fn forgeries(order: &Reopening, custodians: &[Custodian]) -> Vec<(SignedOrder, &
         (moved(edited(&|order| order.copies[4].index += 1)), unsigned),
         (moved(edited(&|order| order.without.push(1))), unsigned),
         (
+            moved(edited(&|order| order.incarnations.truncate(3))),
+            unsigned,
+        ),
+        (edited(&|order| order.incarnations.clear()), "names no box"),
+        (
+            edited(&|order| order.incarnations.extend_from_within(..1)),
+            "two boxes for one seat",
+        ),
+        (
             edited(&|order| order.fleet = FleetId([1; 32])),
             "another fleet",
         ),
@@ -221,31 +230,65 @@ async fn a_new_chip_replaces_one_that_is_too_far_ahead_to_follow() {
 /// The runbook's steps, with a power cut after each. The last comes once chips have promised.
 #[tokio::test]
 #[ignore = "slow"]
-async fn one_signing_reopens_the_vault_though_the_power_fails_at_every_step() {
+async fn a_signing_outlasts_restarts_of_a_minority_and_after_a_power_cut_the_next_one_opens() {
     let rig = Rig::five().await;
     let (people, admins) = (rig.people(), rig.layout().admins());
     people.enroll(0..20);
     people.mistype(0..1, 9);
     let era = era_of(&admins).await;
     power_cut(&rig).await;
-    say(&rig, "order propose --dir . --out order reopen");
-    for key in FOUNDERS {
-        power_cut(&rig).await;
-        say(
-            &rig,
-            &format!("order sign --yes --fleet fleet.json --key custodians/{key}.key order"),
-        );
-    }
+    let lapsed = signed(&rig, "lapsed", "reopen", &FOUNDERS);
     power_cut(&rig).await;
-    let mut submit = hushvault("order submit --dir . order".split(' '));
-    submit.current_dir(rig.folder().path());
-    let submitting = std::thread::spawn(move || run(&mut submit, ""));
+    assert_fails(&submit(&rig, &lapsed), "too many boxes have restarted");
+
+    // The power fails once a chip has promised the next era.
+    let order = reckless_order(&rig, &statuses(&admins).await);
+    let order = sign(order, &rig.folder().ceremony().unwrap().custodians);
+    for admin in &admins {
+        admin.order(&order).await.ok();
+    }
     while !statuses(&admins).await.iter().any(|it| it.marks.era > era) {}
     power_cut(&rig).await;
-    stdout_of(submitting.join().unwrap());
+
+    // Neither of these two alone shows a copy.
+    let wipe_two = async || {
+        for one in &rig.boxes()[3..] {
+            one.wipe().unwrap();
+            one.restart().unwrap();
+        }
+        statuses(&admins).await;
+    };
+    stdout_of(rig.run_reopen());
+    rig.all_seated().await;
+    (0..5).for_each(|number| people.recover(0..1, 9, Some(number)));
+    power_cut(&rig).await;
+    wipe_two().await;
+    let lasting = signed(&rig, "lasting", "reopen", &FOUNDERS);
+    wipe_two().await;
+    stdout_of(submit(&rig, &lasting));
     people.recover(0..1, 9, None);
     people.recover(1..20, 10, None);
-    assert!(era_of(&admins).await > era + 1);
+    assert!(era_of(&admins).await > era + 2);
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+async fn an_order_that_was_not_needed_opens_nothing_at_a_later_closing() {
+    let rig = Rig::five().await;
+    let (people, admins) = (rig.people(), rig.layout().admins());
+    let order = reckless_order(&rig, &statuses(&admins).await);
+    let kept = sign(order, &rig.folder().ceremony().unwrap().custodians);
+    people.enroll(0..1);
+    for admin in &admins {
+        eventually("a box that has served since refuses it", async || {
+            let refusal = admin.order(&kept).await.err();
+            refusal.is_some_and(|it| it.to_string().contains("has gone on without it"))
+        })
+        .await;
+    }
+    power_cut(&rig).await;
+    assert_all_refuse(&admins, &kept, "does not name this incarnation").await;
+    assert_closed(&people);
 }
 
 #[tokio::test]

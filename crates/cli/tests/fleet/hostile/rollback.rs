@@ -137,21 +137,22 @@ async fn the_order_that_once_opened_these_very_disks_is_spent() {
     assert_closed(&rig.people());
 }
 
-/// Such a fleet is, bit for bit, one that lost power while the custodians signed. See `journal/bugs/restored-stand-in.md`.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 #[ignore = "slow"]
 async fn whole_machines_restored_with_their_chips_stay_closed_unless_custodians_sign_anew() {
     let (rig, overheard) = put_back_to_a_closing(true).await;
     for admin in &rig.layout().admins() {
-        admin.order(&overheard).await.ok();
+        let refusal = admin.order(&overheard).await.unwrap_err().to_string();
+        assert!(
+            refusal.contains("does not name this incarnation"),
+            "{refusal}"
+        );
     }
-    let answer = (rig.people()).ask_one(with(recover(0), "deadline_ms", 20_000));
-    assert_ne!(
-        answer["result"], "key",
-        "known issue: a stand-in that is put back forgets that the order is spent"
-    );
     assert_closed(&rig.people());
+
+    // The one exception in the threat model: a stand-in chip can be copied, and custodians can be fooled.
+    stdout_of(rig.run_reopen());
+    rig.people().recover(0..1, 10, None);
 }
 
 /// Copies of the chips and disks of boxes 0 to 2.

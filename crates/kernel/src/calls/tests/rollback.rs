@@ -94,6 +94,7 @@ impl OneBox {
             fleet: keys.fleet(),
             era,
             previous: keys.era_proof(era - 1),
+            incarnations: vec![vault.situation().me],
             without: Vec::new(),
             copies: [Position::GENESIS; LOGS],
             inexact: false,

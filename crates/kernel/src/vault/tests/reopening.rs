@@ -44,6 +44,9 @@ impl Scene {
         let clock = Rc::<Cell<Duration>>::default();
         let (vault, mut ballot, found) = box_with(own, clock.clone());
         ballot.incarnations[0] = vault.cx.me;
+        if let Warrant::Order(signed) = &mut ballot.warrant {
+            signed.order.incarnations[0] = vault.cx.me;
+        }
         Self {
             vault,
             ballot,
@@ -134,6 +137,54 @@ fn only_a_box_that_has_served_accepts_a_ballot_with_no_order() {
         scene.ballot.warrant = Warrant::Served;
         let jobs = scene.jobs_for(&[scene.ballot.clone()]);
         assert_eq!(jobs.is_empty(), !has_served);
+    }
+}
+
+#[test]
+fn a_box_acts_on_no_order_that_was_drafted_before_it_started_or_last_served() {
+    let acts = |change: fn(&mut Scene, &mut SignedOrder)| {
+        let mut scene = Scene::new(NAMED);
+        let mut signed = scene.ballot.warrant.order().unwrap().clone();
+        change(&mut scene, &mut signed);
+        scene.ballot.warrant = Warrant::Order(signed.into());
+        !scene.jobs_for(&[scene.ballot.clone()]).is_empty()
+    };
+    assert!(acts(
+        |scene, _| scene.vault.reopener.served_through = [NAMED; LOGS]
+    ));
+    assert!(!acts(
+        |scene, _| scene.vault.reopener.served_through[3] = Position { index: 10, ..NAMED }
+    ));
+    assert!(!acts(
+        |_, it| it.order.incarnations[0] = incarnation(0, 0, 1)
+    ));
+    assert!(!acts(|_, it| it.order.incarnations.clear()));
+}
+
+#[test]
+fn release_0_2_0_reads_all_of_an_order_and_so_checks_the_same_signatures() {
+    use crate::charter::order::{EraProof, Reopening, Roster};
+    type Terms = (hushvault_protocol::FleetId, u32, EraProof, [Position; LOGS]);
+    type Released = (
+        Terms,
+        Vec<Seat>,
+        bool,
+        Option<Roster>,
+        Vec<Signed<Amendment>>,
+    );
+
+    let cx = context(3);
+    let mut order = order(&cx, [NAMED; LOGS]).order;
+    let mut digests = BTreeSet::new();
+    for count in [3, 1, 0] {
+        order.incarnations.truncate(count);
+        let bytes = crate::encode(&order);
+        let released: Released = postcard::from_bytes(&bytes).unwrap();
+        assert_eq!(crate::encode(&released), bytes);
+        let founding = cx.keys.founding();
+        assert_eq!(founding.after(None, &released.4), founding.charter);
+        assert_eq!(postcard::from_bytes::<Reopening>(&bytes).unwrap(), order);
+        assert!(digests.insert(order.digest()));
     }
 }
 
