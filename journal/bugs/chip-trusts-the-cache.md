@@ -10,4 +10,4 @@ A stand-in's keys had the same flaw, and another: a start that found the second 
 
 **Cost.** Up to four more syncs at a start.
 
-**Tests.** `a_start_writes_the_current_pair_again_though_it_reads_as_sound` and `a_start_mends_a_torn_or_missing_copy_before_it_touches_the_sound_one`. Neither plays a sync that fails.
+**Tests.** `a_start_writes_the_current_copy_again_though_it_reads_as_sound` and `a_start_mends_a_torn_or_missing_copy_before_it_touches_the_sound_one`. Neither plays a sync that fails.
