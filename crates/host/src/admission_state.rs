@@ -9,7 +9,7 @@ use crate::clock::FleetClock;
 use crate::lock;
 use crate::policy::Engine;
 use crate::policy::admission::Pressure;
-use crate::tuning::DISK_PATIENCE;
+use crate::tuning::{CONTACTS_GLANCE, DISK_PATIENCE};
 
 pub struct AdmissionState {
     epoch: Instant,
@@ -21,13 +21,14 @@ pub struct AdmissionState {
 struct Notes {
     pressure: Pressure,
     noted_at: Duration,
+    contacts_due: Duration,
 }
 
 impl AdmissionState {
     pub fn new() -> Self {
         Self {
             epoch: Instant::now(),
-            clock: FleetClock::new(),
+            clock: FleetClock::default(),
             notes: Mutex::default(),
         }
     }
@@ -50,6 +51,10 @@ impl AdmissionState {
         if let Ok(mut notes) = self.notes.try_lock() {
             notes.pressure = engine.pressure();
             notes.noted_at = self.now();
+            if notes.noted_at >= notes.contacts_due {
+                notes.contacts_due = notes.noted_at + CONTACTS_GLANCE;
+                self.clock.note_contacts(Instant::now(), engine.contacts());
+            }
         }
     }
 }

@@ -2,26 +2,44 @@
 //!
 //! A box that went by its own clock alone would deny every honest caller once that clock was an hour ahead.
 //! This guards against accidents only. An attacker has every host, and so every clock.
+//!
+//! A ping may wait in a socket for any time, and then makes its sender's clock seem slow. So a reading counts only while
+//! its link shows that it is fresh: the link is new, or has carried the echo of something that this box sent lately.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use tokio::time::Instant;
 
 use crate::kernel::Seat;
 use crate::lock;
+use crate::policy::Contacts;
 use crate::tuning::CLOCK_TOLERANCE;
 
-pub struct FleetClock {
-    began: Instant,
-    /// What each peer's clock read when this one `began`, going by the last that it told. Setting the host's
-    /// clock does not move these.
-    peers: Mutex<Peers>,
-}
+#[derive(Default)]
+pub struct FleetClock(Mutex<Heard>);
 
 #[derive(Default)]
-struct Peers {
-    by_seat: BTreeMap<Seat, Duration>,
-    sorted: Vec<Duration>,
+struct Heard {
+    readings: BTreeMap<Seat, Reading>,
+    contacts: Option<(Instant, Contacts)>,
+}
+
+struct Reading {
+    /// When its link's handshake began.
+    link: Instant,
+    told: Duration,
+    /// By the host's clock, so that setting that clock voids the reading.
+    read_at: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub struct TimeOfDay {
+    /// If it is unsure, the later of the times that it may be, so that no expired token passes.
+    pub now: SystemTime,
+    /// A majority has been heard lately, and is not evenly split. Only then may the box deny anyone.
+    pub is_sure: bool,
 }
 
 /// By the host's clock, as a box tells it to its peers.
@@ -34,44 +52,51 @@ fn since_epoch() -> Duration {
 }
 
 impl FleetClock {
-    pub fn new() -> Self {
-        Self {
-            began: Instant::now(),
-            peers: Mutex::default(),
+    pub fn heard(&self, from: Seat, link: Instant, unix_s: u32) {
+        let reading = Reading {
+            link,
+            told: Duration::from_secs(unix_s.into()),
+            read_at: since_epoch(),
+        };
+        let readings = &mut lock(&self.0).readings;
+        // A link that has been replaced may still be delivering its backlog.
+        if readings.get(&from).is_none_or(|it| it.link <= link) {
+            readings.insert(from, reading);
         }
     }
 
-    pub fn heard(&self, from: Seat, unix_s: u32) {
-        let Peers { by_seat, sorted } = &mut *lock(&self.peers);
-        by_seat.insert(
-            from,
-            Duration::from_secs(unix_s.into()).saturating_sub(self.began.elapsed()),
-        );
-        *sorted = by_seat.values().copied().collect();
-        sorted.sort_unstable();
+    pub fn link_ended(&self, from: Seat, link: Instant) {
+        (lock(&self.0).readings).retain(|seat, it| (*seat, it.link) != (from, link));
     }
 
-    pub fn now(&self) -> SystemTime {
-        let (own, sorted) = (since_epoch(), &lock(&self.peers).sorted);
-        // One peer is no majority against this box.
-        let peer = |at: usize| {
-            sorted
-                .get(at)
-                .filter(|_| sorted.len() > 1)
-                .map_or(own, |then| *then + self.began.elapsed())
+    pub fn note_contacts(&self, as_of: Instant, contacts: Contacts) {
+        lock(&self.0).contacts = Some((as_of, contacts));
+    }
+
+    /// `None` if no peer's clock can be compared with the host's.
+    pub fn now(&self) -> Option<TimeOfDay> {
+        lock(&self.0).time_of_day(since_epoch(), Instant::now())
+    }
+}
+
+impl Heard {
+    fn time_of_day(&self, own: Duration, now: Instant) -> Option<TimeOfDay> {
+        let (as_of, contacts) = self.contacts.as_ref()?;
+        let fresh = |(seat, age): &(Seat, Duration)| {
+            let reading = self.readings.get(seat)?;
+            let age = age.saturating_add(now - *as_of).min(now - reading.link);
+            let since = own.checked_sub(reading.read_at)?;
+            (age.max(since) <= contacts.fresh_for).then(|| reading.told + since)
         };
-        // The median of all is this box's own time, unless that lies outside the middle of its peers'.
-        let (low, high) = (
-            peer(sorted.len().saturating_sub(1) / 2),
-            peer(sorted.len() / 2),
-        );
-        let median = own.max(low).min(high);
-        UNIX_EPOCH
-            + if own.abs_diff(median) > CLOCK_TOLERANCE {
-                median
-            } else {
-                own
-            }
+        let mut times = Vec::from_iter(contacts.ages.iter().filter_map(fresh).chain([own]));
+        times.sort_unstable();
+        let (low, median) = (times[(times.len() - 1) / 2], times[times.len() / 2]);
+        let is_right = own.abs_diff(median) <= CLOCK_TOLERANCE;
+        let has_a_majority = times.len() >= contacts.majority;
+        (has_a_majority || times.len() > 1).then(|| TimeOfDay {
+            now: UNIX_EPOCH + if is_right { own } else { median },
+            is_sure: has_a_majority && median - low <= CLOCK_TOLERANCE,
+        })
     }
 }
 
@@ -79,25 +104,90 @@ impl FleetClock {
 mod tests {
     use super::*;
 
-    fn hours_ahead_among(peers_ahead_h: &[i32]) -> i64 {
-        let clock = FleetClock::new();
-        (0..)
-            .zip(peers_ahead_h)
-            .for_each(|(seat, by)| clock.heard(seat, unix_s().wrapping_add_signed(by * 3600)));
-        let now = clock
-            .now()
-            .duration_since(UNIX_EPOCH)
-            .unwrap()
-            .as_secs_f64();
-        ((now - f64::from(unix_s())) / 3600.0).round() as i64
+    const PAUSE: Duration = Duration::from_secs(45);
+
+    /// Of a fleet of five.
+    fn contacts(age: Duration) -> Contacts {
+        Contacts {
+            ages: (0..4).map(|seat| (seat, age)).collect(),
+            fresh_for: Duration::from_secs(5),
+            majority: 3,
+        }
     }
 
-    #[test]
-    fn a_box_goes_by_the_majority_of_the_clocks() {
-        assert_eq!(hours_ahead_among(&[]), 0);
-        assert_eq!(hours_ahead_among(&[9]), 0);
-        assert_eq!(hours_ahead_among(&[0, 0, 9, 9]), 0);
-        assert_eq!(hours_ahead_among(&[-2, -2, -2, 9]), -2);
-        assert_eq!(hours_ahead_among(&[2, 2, 2, 0]), 2);
+    fn among(peers_ahead_min: &[i32]) -> FleetClock {
+        let clock = FleetClock::default();
+        clock.note_contacts(Instant::now(), contacts(Duration::MAX));
+        hear(&clock, Instant::now(), peers_ahead_min);
+        clock
+    }
+
+    fn hear(clock: &FleetClock, link: Instant, peers_ahead_min: &[i32]) {
+        for (seat, by) in (0..).zip(peers_ahead_min) {
+            clock.heard(seat, link, unix_s().wrapping_add_signed(by * 60));
+        }
+    }
+
+    /// And whether it is sure.
+    fn minutes_ahead(clock: &FleetClock) -> Option<(i64, bool)> {
+        let time = clock.now()?;
+        let now = time.now.duration_since(UNIX_EPOCH).unwrap().as_secs_f64();
+        let minutes = (now - f64::from(unix_s())) / 60.0;
+        Some((minutes.round() as i64, time.is_sure))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_box_goes_by_the_majority_of_the_clocks() {
+        assert_eq!(minutes_ahead(&among(&[0, 0, 9, 9])), Some((0, true)));
+        assert_eq!(minutes_ahead(&among(&[-2, -2, -2, 9])), Some((-2, true)));
+        assert_eq!(minutes_ahead(&among(&[2, 2, 2, 0])), Some((2, true)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_box_that_hears_too_few_or_an_even_split_is_unsure_and_takes_the_later_time() {
+        assert_eq!(minutes_ahead(&among(&[])), None);
+        assert_eq!(minutes_ahead(&among(&[0])), Some((0, false)));
+        assert_eq!(minutes_ahead(&among(&[9])), Some((9, false)));
+        assert_eq!(minutes_ahead(&among(&[-9, -9, 0])), Some((0, false)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pings_that_waited_through_a_pause_do_not_count() {
+        let (clock, old_links) = (among(&[0; 4]), Instant::now());
+        tokio::time::advance(PAUSE).await;
+        hear(&clock, old_links, &[-1; 4]);
+        assert_eq!(minutes_ahead(&clock), None);
+        clock.note_contacts(Instant::now(), contacts(PAUSE));
+        assert_eq!(minutes_ahead(&clock), None);
+
+        hear(&clock, Instant::now(), &[0; 4]);
+        hear(&clock, old_links, &[-1; 4]);
+        (0..4).for_each(|seat| clock.link_ended(seat, old_links));
+        assert_eq!(minutes_ahead(&clock), Some((0, true)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_old_link_counts_while_it_carries_echoes_and_until_it_ends() {
+        let (clock, links) = (among(&[2; 4]), Instant::now());
+        tokio::time::advance(PAUSE).await;
+        clock.note_contacts(Instant::now(), contacts(Duration::ZERO));
+        assert_eq!(minutes_ahead(&clock), Some((2, true)));
+        (0..4).for_each(|seat| clock.link_ended(seat, links));
+        assert_eq!(minutes_ahead(&clock), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn boxes_without_a_seat_do_not_count() {
+        let clock = among(&[0, 0, 0, 0, -2, -2, -2, -2, -2, -2]);
+        assert_eq!(minutes_ahead(&clock), Some((0, true)));
+    }
+
+    /// It cannot tell whether the peers' clocks were set too.
+    #[tokio::test(start_paused = true)]
+    async fn a_box_whose_clock_is_set_waits_for_new_readings() {
+        let clock = among(&[0; 4]);
+        for own in [since_epoch() + PAUSE, since_epoch() - PAUSE] {
+            assert!(lock(&clock.0).time_of_day(own, Instant::now()).is_none());
+        }
     }
 }

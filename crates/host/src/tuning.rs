@@ -7,8 +7,9 @@ use std::time::Duration;
 use hushvault_link::{MAX_UNDER_WAY, SILENCE_S};
 use hushvault_platform::{CHIP_PATIENCE, PEER_SILENCE};
 
+use crate::kernel::Tuning;
 use crate::kernel::tuning::LONGEST_WAIT_WHEN_LEAVING;
-use crate::policy::tuning::{LINK_QUEUE_BYTES, MAX_WAITING};
+use crate::policy::tuning::{FRESH_CONTACT_TICKS, LINK_QUEUE_BYTES, MAX_WAITING};
 
 // Starting and stopping.
 
@@ -73,6 +74,8 @@ pub const MAX_ADMIN_REQUEST_BYTES: usize = 64 << 10;
 /// Pings come late and tell whole seconds, so a clock that is nearly right is better than what
 /// they say.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
+/// How often the clock is told which peers have been heard lately.
+pub const CONTACTS_GLANCE: Duration = Duration::from_millis(100);
 /// How often a box looks for new approvals to give its TPM, and counts the TPM's writes.
 pub const TPM_GLANCE: Duration = Duration::from_millis(100);
 /// How long a box that ends waits for a command that its TPM is working on.
@@ -175,7 +178,9 @@ const _: () = {
     assert!(ms(STOP_PATIENCE) < ms(CHIP_PATIENCE));
 
     // One late ping does not end a link, nor make a right clock look wrong. Pings tell whole seconds.
-    assert!(2 * ms(PING_AFTER) < ms(PEER_SILENCE) && ms(PEER_SILENCE) + 1000 < ms(CLOCK_TOLERANCE));
+    let fresh_for = ms(Tuning::USUAL.tick) * FRESH_CONTACT_TICKS as u128;
+    assert!(2 * ms(PING_AFTER) < ms(PEER_SILENCE) && ms(PEER_SILENCE) < fresh_for);
+    assert!(fresh_for + ms(PING_AFTER) + 1000 < ms(CLOCK_TOLERANCE));
     assert!(ms(FIRST_BACKOFF) <= ms(LONGEST_BACKOFF) && ms(FIRST_SPELL) <= ms(LONGEST_SPELL));
     assert!((KERNEL_UNSENT_BYTES as usize) < WRITE_BYTES && WRITE_BYTES < LINK_QUEUE_BYTES);
 

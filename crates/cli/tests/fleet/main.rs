@@ -6,6 +6,7 @@ mod bench;
 mod by_hand;
 mod changes;
 mod chips;
+mod clocks;
 mod commands;
 mod custodians;
 mod disks;

@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use hushvault_link::{Blame, Room, SILENCE_S, State};
+use hushvault_protocol::wire::{Hint, Reply};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::SetOnce;
 use tokio::task::JoinHandle;
@@ -122,7 +123,9 @@ impl Calls {
             Ok(call) if self.admission.load_percent() >= BUSY_PERCENT => call.at_a_busy_box(),
             Ok(call) => call,
             Err(ending) => {
-                delivery.priority.blame = Blame::Sender;
+                if ending.reply != Reply::Hint(Hint::GaveUp) {
+                    delivery.priority.blame = Blame::Sender;
+                }
                 delivery.end(ending);
                 return None;
             }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use futures_util::FutureExt;
+use hushvault_protocol::wire::Hint;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::yield_now;
 
@@ -15,7 +16,7 @@ use super::admission::Waiting;
 use super::link::Delivery;
 use crate::handle::{Outcomes, VaultHandle};
 use crate::kernel::Outcome;
-use crate::kernel::calls::{Call, Extent, Reading, Requesting, Step};
+use crate::kernel::calls::{Call, Ending, Extent, Reading, Requesting, Step};
 use crate::policy::admission::Rank;
 use crate::tuning::OUTCOMES_IN_A_ROUND;
 
@@ -74,7 +75,7 @@ pub async fn work(calls: Arc<Calls>, workers: usize) {
 
 impl Worker {
     fn begin(&self, batch: Vec<(Rank, Waiting)>) -> impl Iterator<Item = (Delivery, Step)> {
-        let Self { calls, vault, .. } = self;
+        let calls = &self.calls;
         let room = batch.len();
         let (mut sealed, mut bytes) = (Vec::with_capacity(room), Vec::with_capacity(room));
         let mut admitted = Vec::with_capacity(room);
@@ -94,7 +95,7 @@ impl Worker {
             }
         }
         let bytes = Vec::from_iter(bytes.iter().map(Vec::as_slice));
-        let opened = vault.member.unseal_all(vault.admission.clock.now(), &bytes);
+        let opened = self.unseal_all(&bytes);
         (calls.admission.uses).prefetch_callers(opened.iter().flatten().map(|it| it.caller));
         admitted.extend(zip(sealed, opened).filter_map(|(it, call)| calls.admit(it, call)));
         let count = |(rank, delivery, call): (Rank, _, _)| {
@@ -103,6 +104,20 @@ impl Worker {
         };
         let (deliveries, admitted): (Vec<_>, _) = admitted.into_iter().map(count).unzip();
         zip(deliveries, Call::start_all(admitted))
+    }
+
+    /// A denial is final. A box that is unsure of the time, or may have missed a new issuer, leaves it to another.
+    fn unseal_all(&self, calls: &[&[u8]]) -> Vec<Result<Call, Ending>> {
+        let give_up = || Err(Hint::GaveUp.into());
+        let Some(time) = self.vault.admission.clock.now() else {
+            return calls.iter().map(|_| give_up()).collect();
+        };
+        let opened = self.vault.member.unseal_all(time.now, calls).into_iter();
+        let unless_unsure = |call: Result<Call, Ending>| match call {
+            Err(ending) if !time.is_sure && ending.name == "denied" => give_up(),
+            call => call,
+        };
+        opened.map(unless_unsure).collect()
     }
 
     fn take_back(

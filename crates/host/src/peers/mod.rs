@@ -67,9 +67,10 @@ impl Peers {
             if name.as_str() != address {
                 name = Name::new(address.clone());
             }
+            let began = Instant::now();
             match call(&mut name, |tcp| self.member.dial(tcp, seat)).await {
                 Ok(link) => {
-                    self.carry(link).await;
+                    self.carry(link, began).await;
                     (backoff, last_complaint) = (FIRST_BACKOFF, String::new());
                 }
                 Err(error) if format!("{address} {error}") != last_complaint => {
@@ -109,11 +110,11 @@ impl Peers {
             self.metrics.failed_links.inc();
             return;
         };
-        let from = self.addresses.origin(caller);
+        let (from, began) = (self.addresses.origin(caller), Instant::now());
         let outcome = place.wait_for(from, self.greet(tcp)).await;
         drop(place);
         match outcome {
-            Some(Ok(Some(link))) => self.carry(link).await,
+            Some(Ok(Some(link))) => self.carry(link, began).await,
             Some(Ok(None) | Err(LinkError::Unwelcome(Unwelcome::NotYet))) => {}
             // Only a chip that holds a seat gets this far.
             Some(Err(
@@ -147,8 +148,8 @@ impl Peers {
         Ok(None)
     }
 
-    /// Carries frames both ways until the link ends.
-    async fn carry(&self, link: Link) {
+    /// Carries frames both ways until the link ends. Nothing on it was sent before its handshake `began`.
+    async fn carry(&self, link: Link, began: Instant) {
         let seat = link.seat();
         let (same_site, moved) = self.member.is_near(seat);
         let (delay, site) = if same_site {
@@ -175,17 +176,23 @@ impl Peers {
         self.vault.tell(Input::LinkUp(seat, outbox)).await;
         let Err(error) = tokio::select! {
             ended = send(sender, queue, wrote) => ended,
-            ended = self.deliver(seat, receiver) => ended,
+            ended = self.deliver(seat, began, receiver) => ended,
             () = retirement => Err(io::Error::other("its chip is retired, or its release too old")),
             () = moved => Err(io::Error::other("one end has turned out to be in another site")),
         };
         tracing::info!(seat, %error, "link lost");
+        self.vault.admission.clock.link_ended(seat, began);
         self.vault.tell(Input::LinkDown(seat)).await;
     }
 
-    async fn deliver(&self, from: Seat, mut receiver: Receiver) -> io::Result<Infallible> {
+    async fn deliver(
+        &self,
+        from: Seat,
+        began: Instant,
+        mut receiver: Receiver,
+    ) -> io::Result<Infallible> {
         loop {
-            let pinged = |unix_s| self.vault.admission.clock.heard(from, unix_s);
+            let pinged = |unix_s| self.vault.admission.clock.heard(from, began, unix_s);
             let frame;
             (receiver, frame) = receiver.receive(pinged).await?;
             self.vault

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::admission::Pressure;
 use super::messages::Message;
-use super::tuning::FLEET_BACKLOG_ATTEMPTS;
+use super::tuning::{FLEET_BACKLOG_ATTEMPTS, FRESH_CONTACT_TICKS};
 use super::upkeep::store::Done;
 use super::{Effect, Policy};
 use crate::kernel::host::Host;
@@ -15,6 +15,13 @@ use crate::kernel::{self, Files, LOGS, Seat, Situation, Vault};
 pub enum Event {
     Vault(kernel::Event),
     Upkeep(usize, Done),
+}
+
+/// How lately the boxes with a vote have been heard, counting the time that their words spent on the way.
+pub struct Contacts {
+    pub ages: Vec<(Seat, Duration)>,
+    pub fresh_for: Duration,
+    pub majority: usize,
 }
 
 /// The simulator wraps the policy in an `H` that lies.
@@ -101,6 +108,20 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
             serving: self.vault.takes_requests() && policy.hindrance(at).is_none(),
             hears_a_majority: self.vault.hears_a_majority(),
             backlog: (self.vault.late_attempts() * boxes) as f32 / FLEET_BACKLOG_ATTEMPTS as f32,
+        }
+    }
+
+    pub fn contacts(&self) -> Contacts {
+        let (at, policy) = (self.vault.situation(), self.vault.host().borrow());
+        let now = self.vault.now();
+        let age = |seat| match policy.shared.links.spoke_after(seat) {
+            Some(then) => (seat, now.saturating_sub(then)),
+            None => (seat, Duration::MAX),
+        };
+        Contacts {
+            ages: at.peers().map(age).collect(),
+            fresh_for: at.ticks(FRESH_CONTACT_TICKS),
+            majority: at.charter.majority(),
         }
     }
 

@@ -48,6 +48,8 @@ struct Peer {
     /// The same, and the last round trip, by clocks that count pauses too.
     heard_at: Option<(Duration, Duration)>,
     round_trip: Option<Duration>,
+    /// Its last report was sent no earlier, by our clock.
+    spoke_after: Option<Duration>,
     reaches: BTreeSet<Seat>,
     /// As its last report had it.
     link_cost: Cost,
@@ -156,6 +158,7 @@ impl Links {
         peer.heard = Some((report.sent, self.clock));
         peer.heard_at = Some((report.sent_at, now));
         peer.round_trip = report.echo_at.map(|sent| now.saturating_sub(sent));
+        peer.spoke_after = report.echo_at;
         peer.reaches = report.reaches.into_iter().collect();
         peer.link_cost = report.link_cost;
         self.reported.insert(from, report.cost);
@@ -173,6 +176,10 @@ impl Links {
 
     pub fn round_trips(&self) -> impl Iterator<Item = (Seat, Duration)> {
         (self.peers.iter()).filter_map(|(seat, it)| Some((*seat, it.round_trip?)))
+    }
+
+    pub fn spoke_after(&self, seat: Seat) -> Option<Duration> {
+        self.peers.get(&seat)?.spoke_after
     }
 
     pub fn clock(&self) -> u64 {

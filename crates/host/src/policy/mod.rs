@@ -40,7 +40,7 @@ pub use self::context::Effect;
 use self::context::{Duty, Shared};
 pub use self::costs::Cost;
 use self::costs::Grade;
-pub use self::engine::{Engine, Event};
+pub use self::engine::{Contacts, Engine, Event};
 use self::leaders::Leaders;
 pub use self::leaders::succession;
 pub use self::messages::{LogMessage, Message, Pages, Report, Want};

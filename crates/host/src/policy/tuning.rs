@@ -39,6 +39,8 @@ pub const LINK_REPORT_TICKS: u32 = 25;
 pub const SOUND_TRIP_TICKS: u32 = 25;
 /// A link is sound for this long after such a round trip. One lost report does no harm.
 pub const SOUND_LINK_TICKS: u32 = 80;
+/// A peer's word of the time counts for this long after it was sent. That outlasts a handshake and the first echo.
+pub const FRESH_CONTACT_TICKS: u32 = 300;
 /// Over a slower link than this a handover would time out. Its box is the last choice for a relay or a detour.
 pub const SLOW_LINK_TICKS: u32 = LONGEST_TRIP_TICKS + 2;
 

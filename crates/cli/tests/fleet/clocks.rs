@@ -1,0 +1,32 @@
+//! Tokens expire by the fleet's time of day, whatever happens to one box or its clock.
+
+use std::time::{Duration, SystemTime};
+
+use hushvault_protocol::wire::{Answer, Purpose};
+
+use crate::by_hand::{Link, opening};
+use crate::rig::*;
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Whether box 0 denies a token for ten minutes that was signed then. It may first say that it cannot tell.
+async fn denies(rig: &Rig, signed: SystemTime) -> bool {
+    let (issuer, file) = (rig.folder().issuer(), rig.folder().fleet_file());
+    let token = (issuer.unwrap()).mint(&file.unwrap().fleet, &account(0), signed, 10 * MINUTE);
+    let call = opening(rig, token, Purpose::Status);
+    matches!(Link::to(rig, 0).await.ask(&call).await, Answer::Denied(_))
+}
+
+#[tokio::test]
+async fn no_fresh_token_is_denied_as_all_clocks_are_set_or_one_goes_wrong() {
+    let rig = Rig::on_bad_hosts().await;
+    for one in rig.boxes() {
+        one.host().unwrap().set_clock(120).unwrap();
+    }
+    let now = || SystemTime::now() + 2 * MINUTE;
+    for ahead_s in [120, 3600, -3600] {
+        rig.boxes()[0].host().unwrap().set_clock(ahead_s).unwrap();
+        assert!(!denies(&rig, now()).await, "{ahead_s}");
+        assert!(denies(&rig, now() - 58 * MINUTE).await, "{ahead_s}");
+    }
+}
