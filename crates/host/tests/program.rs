@@ -2,6 +2,8 @@
 
 use std::process::Command;
 
+use serde_json::{Value, json};
+
 /// Production builds the package alone, so that no other package can switch on a feature in it.
 #[test]
 fn built_alone_it_has_no_other_crate_of_ours_and_no_feature_for_tests() {
@@ -43,27 +45,33 @@ fn built_with_the_workspace_it_links_no_code_for_filling_replaying_or_making_chi
     }
 }
 
+/// A package's manifest. Unlike a tree with all features, this needs no crate that the build has not fetched.
+fn manifest(name: &str) -> Value {
+    let arguments = "metadata --offline --no-deps --format-version 1".split(' ');
+    let output = Command::new(env!("CARGO"))
+        .args(arguments)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let workspace: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let mut packages = workspace["packages"].as_array().unwrap().iter();
+    packages.find(|it| it["name"] == name).unwrap().clone()
+}
+
 /// The host can name only what its own dependencies export, and these export the keys.
 #[test]
 fn the_host_depends_on_neither_the_kernel_nor_the_chip() {
-    let arguments = "tree --offline -p hushvault-box --all-features -e normal --depth 1";
-    let mut tree = Command::new(env!("CARGO"));
-    let output = tree.args(arguments.split(' ')).output().unwrap();
-    let tree = String::from_utf8_lossy(&output.stdout);
-    assert!(tree.contains("hushvault-platform"), "{output:?}");
+    let host = manifest("hushvault-box");
+    let all = host["dependencies"].as_array().unwrap().iter();
+    let linked = Vec::from_iter(all.filter(|it| it["kind"].is_null()).map(|it| &it["name"]));
+    assert!(linked.iter().any(|it| *it == "hushvault-platform"));
     for banned in ["hushvault-kernel", "hushvault-twin", "hushvault-chip"] {
-        assert!(!tree.contains(banned), "{tree}");
+        assert!(linked.iter().all(|it| *it != banned), "{banned}");
     }
 }
 
 /// Cargo unites the features that the packages of one build ask for. The README's commands build them all.
 #[test]
 fn no_other_package_can_switch_anything_on_in_the_kernel() {
-    let mut tree = Command::new(env!("CARGO"));
-    let arguments = "tree --offline --workspace --all-features --prefix none --format";
-    let output = tree.args(arguments.split(' ')).arg("{p} [{f}]").output();
-    let tree = String::from_utf8(output.unwrap().stdout).unwrap();
-    let mut kernels = tree.lines().filter(|it| it.starts_with("hushvault-kernel"));
-    assert!(kernels.clone().count() > 1, "{tree}");
-    assert!(kernels.all(|line| line.contains(" []")), "{tree}");
+    assert_eq!(manifest("hushvault-kernel")["features"], json!({}));
 }
