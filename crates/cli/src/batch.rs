@@ -35,7 +35,9 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     };
     batch.rate = args.rate;
     if let Some(path) = &args.resume {
-        let job = Job::open(path, batch.client.fleet().fleet);
+        let file = batch.client.fleet();
+        let predecessor = file.predecessor.as_ref().map(|it| it.fleet);
+        let job = Job::open(path, file.fleet, predecessor);
         batch.job = Some(
             job.with_context(|| format!("cannot resume from {}", path.display()))?
                 .into(),
