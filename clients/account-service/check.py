@@ -76,6 +76,46 @@ def check(command, fleet, key):
         assert "expired" not in outcome["reason"], outcome
 
 
+def delete(command, fleet, names):
+    """Whether the documented pipeline ends in success. It has lost its file of answers."""
+    requests = subprocess.run([*command, fleet.folder, "delete"], input=names, capture_output=True, check=False)
+    (fleet.folder / "lost.jsonl").unlink(missing_ok=True)
+    job = [hushvault(), "batch", "--fleet", fleet.folder / "fleet.json", "--resume", fleet.folder / "lost.jsonl"]
+    code = subprocess.run(job, input=requests.stdout, capture_output=True, check=False).returncode
+    assert code == requests.returncode, requests
+    return code == 0
+
+
+def check_lists(command, fleet, name):
+    assert delete(command, fleet, f"\ufeff{name}1\r\n\ufeff{name}2\r\n".encode())
+    assert not delete(command, fleet, f"{'x' * 253}\n{name}3".encode())
+    assert [fleet.rust("status", f"{name}{number}") for number in (1, 2, 3)] == ["locked"] * 3
+    for names in (b"ben \n", b"caf\xe9", b"ben\x1f1", "ana\ufeffben".encode(), "ben".encode("utf-16-le")):
+        assert not delete(command, fleet, names), names
+    with replaced(fleet.folder / "passes.json", ""):
+        assert not delete(command, fleet, b"ben")
+
+
+def check_other_fleets(command, fleet):
+    """One with no pepper, one that is down, and one with no boxes.json."""
+    without = json.dumps({**fleet.file, "pepper": None})
+    with replaced(fleet.folder / "fleet.json", without), replaced(fleet.folder / "pepper.key", "none"):
+        request = json.loads(subprocess.check_output([*command, fleet.folder, "delete"], input=b"ben"))
+        assert len(base64.urlsafe_b64decode(request["credentials"].split("~")[0])) == 48
+
+    reader, runs = fleet.folder / "reader", fleet.folder / "runs"
+    runs.write_text("")
+    reader.write_text(f"#!/bin/sh\necho >> '{runs}'\nexit 1")
+    reader.chmod(0o755)
+    with serving(["env", f"HUSHVAULT={reader}", *command], fleet) as url:
+        wait_until(lambda: sign_in(url, "nobody") == 401 and len(runs.read_text()) > 1, "the reader was run again")
+
+    shutil.rmtree(fleet.folder / "tables")
+    admins = ",".join(box["admin"] for box in fleet.boxes)
+    with replaced(fleet.folder / "boxes.json", ""), serving(["env", f"ADMINS={admins}", *command], fleet) as url:
+        assert call(fleet, sign_in(url, SESSION))["result"] == "key"
+
+
 def check_a_name_through_its_life(command, fleet, name):
     """A thief is noticed and signed out, a job deletes the account, and its owner starts again."""
     thief, owner, messages = "Bearer stolen", "Bearer new", fleet.folder / "tables/messages"
@@ -108,6 +148,10 @@ def check_a_name_through_its_life(command, fleet, name):
         assert call(fleet, sign_in(url, owner), "enroll", f"{name}\x1f1", "pear-orchard-77")["guesses_left"] == 10
         expect_messages(*story, "deleted", "enrolled")
 
+    for line, succeeds, state in [("", False, "active 10"), ("\x1f0", True, "active 10"), ("\x1f1", True, "locked")]:
+        assert delete(command, fleet, f"{name}{line}\n".encode()) == succeeds
+        assert fleet.rust("status", f"{name}\x1f1") == state
+
 
 os.environ["HUSHVAULT"] = str(hushvault())
 with Fleet.start("--cheap-stretching") as fleet:
@@ -120,4 +164,6 @@ with Fleet.start("--cheap-stretching") as fleet:
     for language, command in SERVICES.items():
         check(command, fleet, key)
         check_a_name_through_its_life(command, fleet, f"--{NAME} $({language})")
+        check_lists(command, fleet, language)
+        check_other_fleets(command, fleet)
         print(f"ok     the account service in {language}")

@@ -9,6 +9,7 @@ import { existsSync, mkdirSync, readFileSync, renameSync, writeFileSync } from "
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 import { SignJWT } from "jose";
 
@@ -19,17 +20,22 @@ const LAST_GENERATION = 99;
 const FEW_GUESSES = 5;
 
 const [folder, port] = process.argv.slice(2);
+if (port === "delete") {
+  // A pipeline ends as its last program does. `batch` calls this line invalid, and so fails.
+  process.on("exit", (code) => code && console.log(JSON.stringify({ id: "the list was not read whole" })));
+}
+
 const read = (name) => readFileSync(join(folder, name), "utf8").trim();
 const fleet = JSON.parse(read("fleet.json"));
 const issuer = createPrivateKey(read("issuer.pem"));
 const kid = Buffer.from(issuer.export({ format: "jwk" }).x, "base64url").toString("hex", 0, 8);
 const passSecret = Buffer.from(JSON.parse(read("passes.json")).at(-1), "hex");
-const pepperSecret = Buffer.from(read("pepper.key"), "hex");
+const pepperSecret = fleet.pepper && Buffer.from(read("pepper.key"), "hex");
 
 const mac = (key, ...parts) => parts.reduce((hmac, part) => hmac.update(part), createHmac("sha256", key)).digest();
 
 // With another secret, whoever enrolled could never recover.
-if (mac(pepperSecret, "hushvault v3 fingerprint").toString("hex") !== fleet.pepper?.toLowerCase()) {
+if (pepperSecret && mac(pepperSecret, "hushvault v3 fingerprint").toString("hex") !== fleet.pepper.toLowerCase()) {
   throw new Error("the pepper secret is not the one that the fleet was founded with");
 }
 
@@ -43,8 +49,10 @@ async function credentials(account, scope) {
   pass.writeUInt32BE(Math.ceil(expiry / 60));
   const passKey = mac(passSecret, "hushvault v2 pass", pass);
 
-  let pepper = mac(pepperSecret, "hushvault v3 pepper", Buffer.from(fleet.fleet, "hex"), account);
-  if (scope !== SIGN_IN_SCOPE) pepper = randomBytes(32);
+  let pepper = randomBytes(pepperSecret ? 32 : 0);
+  if (pepperSecret && scope === SIGN_IN_SCOPE) {
+    pepper = mac(pepperSecret, "hushvault v3 pepper", Buffer.from(fleet.fleet, "hex"), account);
+  }
   return `${Buffer.concat([pass, passKey, pepper]).toString("base64url")}~${token}`;
 }
 
@@ -64,14 +72,14 @@ function namesOf(person) {
   if (person === "" || Buffer.byteLength(person) > 252 || person.includes("\x1f")) {
     throw new RangeError("a name must be 1 to 252 bytes long, and hold no U+001F");
   }
-  const length = Number(get("generations", person) ?? 0);
+  const length = JSON.parse(get("generations", person) ?? "0");
   return [person, ...Array.from({ length }, (_, number) => `${person}\x1f${number + 1}`)];
 }
 
 function hushvault(command, ...rest) {
   if (command === "events") {
-    const admins = JSON.parse(read("boxes.json")).map((box) => box.admin);
-    rest.push("--admins", admins.join(), "--key", join(folder, "reader.key"));
+    const admins = process.env.ADMINS || JSON.parse(read("boxes.json")).map((box) => box.admin).join();
+    rest.push("--admins", admins, "--key", join(folder, "reader.key"));
   }
   return [process.env.HUSHVAULT ?? "hushvault", [command, "--fleet", join(folder, "fleet.json"), ...rest]];
 }
@@ -128,7 +136,35 @@ async function followEvents() {
     // Stands in for a message to the owner's devices. An event that comes again makes no second one.
     put("messages", line.id, `${person}: ${line.event}`);
   }
-  throw new Error("the events have stopped");
+}
+
+/** A line means the same generation whenever it is read, or a second run would delete the next owner's key. */
+async function deletion(line) {
+  const [, id, number] = /^([^\x1f]*)(?:\x1f(.*))?$/s.exec(line);
+  const names = namesOf(id);
+  if (number === undefined && (names.length > 1 || id !== id.trim())) {
+    throw new RangeError("it has started again, or has space around it; add U+001F and the generation that you mean");
+  }
+  const account = names.find((_, at) => String(at) === (number ?? "0"));
+  if (account === undefined) throw new RangeError("it has had no such generation");
+  return JSON.stringify({ id, op: "delete", account, credentials: await credentials(account, "delete") });
+}
+
+async function deleteAll() {
+  for await (const text of createInterface({ input: process.stdin.setEncoding("utf8") })) {
+    // Lists that were joined have a byte order mark each.
+    const line = text.replace(/^\ufeff+/, "");
+    if (/[\0\ufeff\ufffd]/.test(line)) {
+      throw new Error("the names are not in UTF-8, or a list that was joined lacks its last newline");
+    }
+    try {
+      if (line && !process.stdout.write(`${await deletion(line)}\n`)) await once(process.stdout, "drain");
+    } catch (error) {
+      if (!(error instanceof RangeError)) throw error;
+      console.error(`${JSON.stringify(line)} is not deleted: ${error.message}`);
+      process.exitCode = 1;
+    }
+  }
 }
 
 async function serve(request, response) {
@@ -145,16 +181,13 @@ async function serve(request, response) {
 }
 
 if (port === "delete") {
-  for await (const line of createInterface({ input: process.stdin })) {
-    const id = line.replace(/^\ufeff/, "");
-    if (/[\0\ufffd]/.test(id)) throw new Error("the names are not in UTF-8; save them as that");
-    if (id === "") continue;
-    const account = namesOf(id).at(-1);
-    const request = JSON.stringify({ id, op: "delete", account, credentials: await credentials(account, "delete") });
-    if (!process.stdout.write(`${request}\n`)) await once(process.stdout, "drain");
-  }
+  await deleteAll();
 } else {
   const server = createServer(serve);
   server.listen(Number(port), "127.0.0.1", () => console.log(`http://127.0.0.1:${server.address().port}`));
-  await followEvents();
+  // The reader gives up while the vault is down, which must not end the sign-ins.
+  for (;;) {
+    await followEvents();
+    await setTimeout(1000);
+  }
 }

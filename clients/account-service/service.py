@@ -3,6 +3,7 @@
 `service.py FOLDER PORT` serves sign-ins and follows the events. `service.py FOLDER delete` turns names into deletions.
 """
 
+import atexit
 import base64
 import hashlib
 import hmac
@@ -23,6 +24,16 @@ SIGN_IN_SCOPE = "enroll recover change erase reset"
 LAST_GENERATION = 99
 # Someone who gets this far must sign in again.
 FEW_GUESSES = 5
+IS_DELETING = sys.argv[2] == "delete"
+
+
+def fail_the_batch() -> None:
+    """A pipeline ends as its last program does. `batch` calls this line invalid, and so fails."""
+    print(json.dumps({"id": "the list was not read whole"}))
+
+
+if IS_DELETING:
+    atexit.register(fail_the_batch)
 
 
 def read(name: str) -> str:
@@ -32,7 +43,7 @@ def read(name: str) -> str:
 fleet = json.loads(read("fleet.json"))
 issuer = jwt.PyJWK.from_json(read("issuer.jwk"))
 pass_secret = bytes.fromhex(json.loads(read("passes.json"))[-1])
-pepper_secret = bytes.fromhex(read("pepper.key"))
+pepper_secret = bytes.fromhex(read("pepper.key")) if fleet.get("pepper") else None
 
 
 def mac(key: bytes, message: bytes) -> bytes:
@@ -40,7 +51,7 @@ def mac(key: bytes, message: bytes) -> bytes:
 
 
 # With another secret, whoever enrolled could never recover.
-if mac(pepper_secret, b"hushvault v3 fingerprint").hex() != str(fleet["pepper"]).lower():
+if pepper_secret is not None and mac(pepper_secret, b"hushvault v3 fingerprint").hex() != str(fleet["pepper"]).lower():
     sys.exit("the pepper secret is not the one that the fleet was founded with")
 
 
@@ -53,8 +64,11 @@ def credentials(account: str, scope: str) -> str:
     gateway_pass = (expiry // 60 + 1).to_bytes(4, "big") + secrets.token_bytes(12)
     pass_key = mac(pass_secret, b"hushvault v2 pass" + gateway_pass)
 
-    pepper = mac(pepper_secret, b"hushvault v3 pepper" + bytes.fromhex(fleet["fleet"]) + account.encode())
-    if scope != SIGN_IN_SCOPE:
+    if pepper_secret is None:
+        pepper = b""
+    elif scope == SIGN_IN_SCOPE:
+        pepper = mac(pepper_secret, b"hushvault v3 pepper" + bytes.fromhex(fleet["fleet"]) + account.encode())
+    else:
         pepper = secrets.token_bytes(32)
     return base64.urlsafe_b64encode(gateway_pass + pass_key + pepper).decode().rstrip("=") + "~" + token
 
@@ -81,12 +95,13 @@ def names_of(person: str) -> list[str]:
     """The name in each generation so far."""
     if not 1 <= len(person.encode()) <= 252 or "\x1f" in person:
         raise ValueError("a name must be 1 to 252 bytes long, and hold no U+001F")
-    return [person] + [f"{person}\x1f{number + 1}" for number in range(int(get("generations", person) or 0))]
+    stored = get("generations", person)
+    return [person] + [f"{person}\x1f{number + 1}" for number in range(0 if stored is None else int(stored))]
 
 
 def hushvault(command: str, *arguments: str) -> list[str]:
     if command == "events":
-        admins = ",".join(box["admin"] for box in json.loads(read("boxes.json")))
+        admins = os.environ.get("ADMINS") or ",".join(box["admin"] for box in json.loads(read("boxes.json")))
         arguments = ("--admins", admins, "--key", f"{sys.argv[1]}/reader.key", *arguments)
     return [os.environ.get("HUSHVAULT", "hushvault"), command, "--fleet", f"{sys.argv[1]}/fleet.json", *arguments]
 
@@ -136,7 +151,32 @@ def follow_events() -> None:
                         put("ended", session, line["id"])
             # Stands in for a message to the owner's devices. An event that comes again makes no second one.
             put("messages", line["id"], f"{person}: {line['event']}")
-    sys.exit("the events have stopped")
+
+
+def deletion(line: str) -> str:
+    """A line means the same generation whenever it is read, or a second run would delete the next owner's key."""
+    person, is_numbered, number = line.partition("\x1f")
+    names = {str(at): name for at, name in enumerate(names_of(person))}
+    if not is_numbered and (len(names) > 1 or person != person.strip()):
+        raise ValueError("it has started again, or has space around it; add U+001F and the generation that you mean")
+    if (account := names.get(number if is_numbered else "0")) is None:
+        raise ValueError("it has had no such generation")
+    return json.dumps({"id": person, "op": "delete", "account": account, "credentials": credentials(account, "delete")})
+
+
+def delete_all() -> bool:
+    is_whole = True
+    with open(0, encoding="utf-8") as lines:
+        # Lists that were joined have a byte order mark each.
+        for line in filter(None, (it.lstrip("\ufeff").rstrip("\n") for it in lines)):
+            if "\0" in line or "\ufeff" in line:
+                sys.exit("the names are not in UTF-8, or a list that was joined lacks its last newline")
+            try:
+                print(deletion(line))
+            except ValueError as error:
+                print(f"{line!r} is not deleted: {error}", file=sys.stderr)
+                is_whole = False
+    return is_whole
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -157,16 +197,15 @@ class Handler(BaseHTTPRequestHandler):
         self.wfile.write(answer.encode())
 
 
-if sys.argv[2] == "delete":
-    with open(0, encoding="utf-8-sig") as lines:
-        for name in lines:
-            if "\0" in name:
-                sys.exit("the names are not in UTF-8; save them as that")
-            if name := name.rstrip("\n"):
-                account = names_of(name)[-1]
-                print(json.dumps({"id": name, "op": "delete", "account": account, "credentials": credentials(account, "delete")}))
+if IS_DELETING:
+    if not delete_all():
+        sys.exit(1)
+    atexit.unregister(fail_the_batch)
 else:
     server = ThreadingHTTPServer(("127.0.0.1", int(sys.argv[2])), Handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()
     print(f"http://127.0.0.1:{server.server_port}", flush=True)
-    follow_events()
+    # The reader gives up while the vault is down, which must not end the sign-ins.
+    while True:
+        follow_events()
+        time.sleep(1)
