@@ -9,18 +9,17 @@ const fleet = parseFleet(await (await fetch("fleet.json")).text());
 const client = new Client(fleet, { fetch: view.timedFetch });
 
 // All that must outlive a restart is in `localStorage`. A real app has its key in a keystore, and its backup in a cloud.
-const save = (item: string, bytes: Uint8Array) => localStorage.setItem(item, bytes.join());
+// Another tab may start again at any time, and a screen that began under the old name must then change nothing.
+const isCurrent = (name: string) => localStorage.getItem("name") === name;
+function save(name: string, item: string, bytes: Uint8Array): void {
+  if (isCurrent(name)) localStorage.setItem(item, bytes.join());
+}
 function load(item: string): Uint8Array<ArrayBuffer> | undefined {
   const text = localStorage.getItem(item);
   return text ? Uint8Array.from(text.split(","), Number) : undefined;
 }
 
-// The name is what the app itself knows. It never comes from the account service.
-const name = localStorage.getItem("name") ?? `ana-${crypto.randomUUID().slice(0, 6)}`;
-localStorage.setItem("name", name);
-view.showName(name);
-
-async function credentials(): Promise<string> {
+async function credentials(name: string): Promise<string> {
   for (;;) {
     const response = await fetch("credentials", { method: "POST", body: name }).catch(() => undefined);
     view.notify(response?.ok ? "" : "Can't sign in. Check the network.");
@@ -30,14 +29,23 @@ async function credentials(): Promise<string> {
 }
 
 /** The password screen appears. Preparing now leaves one round trip for after the tap. */
-async function signIn(): Promise<Account> {
-  const account = client.account(name, await credentials(), {
+async function signIn(name: string): Promise<Account> {
+  const account = client.account(name, await credentials(name), {
     keepReceiptsIn: localStorage,
     onObstacle: (_, why) => view.notify(`Still trying: ${why}.`),
   });
   void view.logPreparation(() => account.prepare());
   return account;
 }
+
+/** A screen may stay open for longer than its credentials last. A denial costs no try. */
+const ask = <T extends Outcome>(name: string, account: Account, call: () => Promise<T>) =>
+  view.timed(async () => {
+    const outcome = await call();
+    if (outcome.result !== "denied") return outcome;
+    account.renew(await credentials(name));
+    return call();
+  }, wordsFor);
 
 const askNewPassword = (screen: string, account: Account) =>
   view.askPassword(screen, (text) => {
@@ -51,35 +59,35 @@ const isGone = (outcome: Outcome) =>
 
 // Each of the next three is one screen, and gives false if the vault no longer has the key.
 
-async function protect(chats: string[]): Promise<boolean> {
+async function protect(name: string, chats: string[]): Promise<boolean> {
   // The key is saved before it is sent, since an enrollment may arrive after the app has ended.
   const key = load("key") ?? crypto.getRandomValues(new Uint8Array(32));
-  save("key", key);
-  const account = await signIn();
+  save(name, "key", key);
+  const account = await signIn(name);
   for (;;) {
     const password = await askNewPassword("enroll", account);
-    const outcome = await view.timed(async () => {
+    const outcome = await ask(name, account, async () => {
       const enrolled = await account.enroll(password, key);
       // Such an enrollment has this key, but perhaps another password.
       return enrolled.result === "exists" ? account.resetPassword(key, password) : enrolled;
-    }, wordsFor);
+    });
     account.acknowledge();
     if (isGone(outcome)) return false;
     if (outcome.result === "enrolled" || outcome.result === "changed") break;
   }
-  save("backup", await encrypt(key, chats));
+  save(name, "backup", await encrypt(key, chats));
   return true;
 }
 
 /** A phone that has the key needs no old password. So whatever is in doubt, one reset that is confirmed settles it. */
-async function changePassword(key: Uint8Array): Promise<boolean> {
-  const account = await signIn();
+async function changePassword(name: string, key: Uint8Array): Promise<boolean> {
+  const account = await signIn(name);
   // There is a receipt if the app ended in the middle of a change.
   const { receipt } = account;
   let outcome = receipt ? await view.timed(() => account.resume(receipt), wordsFor) : undefined;
   while (!outcome || !(outcome.result === "changed" || isGone(outcome))) {
     const password = await askNewPassword("change", account);
-    outcome = await view.timed(() => account.resetPassword(key, password), wordsFor);
+    outcome = await ask(name, account, () => account.resetPassword(key, password));
   }
   localStorage.removeItem("is changing");
   account.acknowledge();
@@ -87,12 +95,12 @@ async function changePassword(key: Uint8Array): Promise<boolean> {
 }
 
 /** A new phone has the name and the backup, and nothing else. It keeps one `Account` through all its typos. */
-async function restore(): Promise<boolean> {
-  const account = await signIn();
+async function restore(name: string): Promise<boolean> {
+  const account = await signIn(name);
   for (;;) {
     const password = await view.askPassword("recover", (text) => void account.typed("current", text));
-    const outcome = await view.timed(() => account.recover(password), wordsFor);
-    if (outcome.result === "key") save("key", outcome.key);
+    const outcome = await ask(name, account, () => account.recover(password));
+    if (outcome.result === "key") save(name, "key", outcome.key);
     if (outcome.result === "key" || isGone(outcome)) return !isGone(outcome);
   }
 }
@@ -130,18 +138,25 @@ const CHATS = [
 ];
 
 /** What is saved decides the screen, so a restart goes on where the app was. */
-async function nextScreen(): Promise<boolean> {
+async function nextScreen(name: string): Promise<boolean> {
   const [key, backup] = [load("key"), load("backup")];
-  if (!backup) return protect(CHATS);
-  if (!key) return restore();
-  if (localStorage.getItem("is changing")) return changePassword(key);
+  if (!backup) return protect(name, CHATS);
+  if (!key) return restore(name);
+  if (localStorage.getItem("is changing")) return changePassword(name, key);
   if ((await view.showChats(await decrypt(key, backup))) === "change")
     localStorage.setItem("is changing", "yes");
   else localStorage.removeItem("key");
   return true;
 }
 
-while (await nextScreen());
-await view.showLocked();
+for (;;) {
+  // The name is what the app itself knows. It never comes from the account service.
+  const name = localStorage.getItem("name") ?? `ana-${crypto.randomUUID().slice(0, 6)}`;
+  localStorage.setItem("name", name);
+  view.showName(name);
+  if (await nextScreen(name)) continue;
+  if (isCurrent(name)) await view.showLocked();
+  if (isCurrent(name)) break;
+}
 localStorage.clear();
 location.reload();

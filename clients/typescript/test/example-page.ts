@@ -38,7 +38,8 @@ test("a person sets a password, loses the phone, recovers, and locks the account
 
   const browser = await launch();
   t.after(() => browser.close());
-  const page = await browser.newPage({ viewport: { width: 1080, height: 720 }, deviceScaleFactor: 1.5 });
+  const tabs = await browser.newContext({ viewport: { width: 1080, height: 720 }, deviceScaleFactor: 1.5 });
+  const page = await tabs.newPage();
   const [errors, workers] = [[] as Error[], [] as string[]];
   page.on("pageerror", (error) => errors.push(error));
   page.on("worker", (worker) => workers.push(worker.url()));
@@ -109,6 +110,10 @@ test("a person sets a password, loses the phone, recovers, and locks the account
   assert.match((await page.locator("#wait").textContent())!, /^\d+$/);
   if (process.argv[2]) await page.screenshot({ path: process.argv[2] });
 
+  const otherTab = await tabs.newPage();
+  await otherTab.goto(url);
+  await otherTab.getByText("gate code is 4417").waitFor();
+
   await page.evaluate("self.lacksScript = true");
   await lose();
   await prepared(3);
@@ -145,5 +150,11 @@ test("a person sets a password, loses the phone, recovers, and locks the account
   await submit(PASSWORD, "Right password");
   await page.getByText("gate code is 4417").waitFor();
   assert.equal(await page.locator("#left").textContent(), "10");
+
+  // It was opened under the first name, which is locked.
+  await otherTab.getByRole("button", { name: "Change the password" }).click();
+  await otherTab.locator("input:visible").fill("kiwi-boat-93");
+  await otherTab.keyboard.press("Enter");
+  await otherTab.getByRole("status").getByText("Your new password is set.").waitFor({ timeout: 120_000 });
   assert.deepEqual(errors, []);
 });
