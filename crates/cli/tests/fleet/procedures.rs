@@ -20,7 +20,7 @@ use crate::rig::*;
 const CHIP: &str = "var/lib/hushvault-chip/chip";
 
 /// What needs a network or root.
-const STUBS: [(&str, &str); 12] = [
+const STUBS: [(&str, &str); 15] = [
     (
         "ssh",
         r#"cd "machines/$1" && shift && DESTDIR=$PWD sh -c "$(echo "$*" | sed 's| /| ./|g')""#,
@@ -38,12 +38,22 @@ const STUBS: [(&str, &str); 12] = [
         "systemctl",
         r#"echo "$*" >> systemctl.log
         [ ! -e dies ] || [ "$1" != enable ] || kill -9 $PPID
+        [ "$1" != show ] || { [ -e crashes ] && echo $$ || echo 7; }
         [ "$1" != is-active ] || [ -e running ]"#,
     ),
     (
         "sync",
         r#"[ "$1" != -f ] || set -- .; find "$@" -type f -printf '%i\n' >> synced"#,
     ),
+    (
+        "ldd",
+        "[ ! -e bare ] || echo 'libtss2-mu.so.0 => not found'",
+    ),
+    (
+        "apt-get",
+        r#"[ "$1" != install ] || [ -e unpackaged ] || rm bare"#,
+    ),
+    ("sleep", r#"[ -n "$DESTDIR" ] || exec /bin/sleep "$@""#),
     ("useradd", ""),
     ("mountpoint", ""),
     ("systemd-creds", r#"for to; do :; done; cat > "$to""#),
@@ -305,6 +315,27 @@ fn installs_that_a_power_cut_ends_are_finished_by_running_them_again() {
     desk.run(&step("Gateways", "while read"));
     let ours = fs::read_to_string(dir.path().join("passes.json")).unwrap();
     assert_eq!(read(passes), ours);
+}
+
+#[test]
+fn a_box_gets_its_libraries_and_counts_as_installed_only_once_it_stays_up() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let a = desk.machine("a");
+    stdout_of(desk.run(
+        "hushvault make factory factory.key && cd machines/a && touch bare unpackaged crashes",
+    ));
+    assert_fails(&desk.run("./provision a"), "libtss2-mu.so.0");
+    assert!(!a.join(CHIP).exists());
+    assert_fails(
+        &desk.run("rm machines/a/unpackaged && ./provision a"),
+        "does not stay up",
+    );
+    stdout_of(desk.run("rm machines/a/crashes && echo mended > config.toml && ./provision a"));
+    assert_eq!(
+        fs::read(a.join("etc/hushvault/config.toml")).unwrap(),
+        b"mended\n"
+    );
 }
 
 #[test]
