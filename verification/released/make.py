@@ -154,6 +154,11 @@ def approve(fleet: Fleet, program: Path) -> None:
     wait("all TPMs know", lambda: all("now unseals" in it.read_text() for it in logs))
 
 
+def keeps_tables(fleet: Fleet) -> bool:
+    """Later releases have segments instead."""
+    return fleet.run("--version").split()[1] == "0.1.0"
+
+
 def save_tables(fleet: Fleet) -> None:
     for box in WITH_TABLES:
         config = fleet.home(box) / "config.toml"
@@ -200,7 +205,10 @@ def make(fleet: Fleet, out: Path, successor: Path | None, closed: bool) -> Json:
             approve(fleet, successor)
         else:
             replace_a_chip(fleet)
-        save_tables(fleet)
+        if keeps_tables(fleet):
+            save_tables(fleet)
+        else:
+            fleet.run("rotate", "--dir", fleet.folder)
     with fleet.powered():
         story.every_kind("middle")
         # An amendment ends a block in every ledger file.
@@ -245,10 +253,11 @@ def prove(fleet: Fleet, accounts: Json) -> list[Json]:
         is_open = all(it["seated"] and it["applied"] >= it["copy"]["index"] for it in logs)
         return is_open and sum(it["wrong_guesses"] for it in logs) == typos - 1
 
+    assert keeps_tables(fleet) or any(fleet.home(0).glob("disk/segment-*")), "there is no segment"
     assert sizes(BEHIND) < sizes(0), "no box is behind"
     with fleet.powered(meanwhile=lambda: wait("a hold is untallied", lacks_one_tally)):
         wait("it is tallied", lambda: sum(fleet.each("wrong_guesses")) == typos)
-        for box in range(BOXES):
+        for box in range(BOXES) if keeps_tables(fleet) else []:
             replayed = sum(fleet.each("unsaved_ledger_bytes", box))
             has_tables = 0 < replayed < sum(fleet.each("ledger_bytes", box))
             assert has_tables == (box in WITH_TABLES), f"the tables of box {box}"
@@ -258,9 +267,9 @@ def prove(fleet: Fleet, accounts: Json) -> list[Json]:
         totals += ["charged_by_erasures", "granted", "spent"]
         logs = [{name: log[name] for name in totals} for log in fleet.logs()]
         assert fleet.spent(EXTRA_WRITES) > 0
-        # A status takes more entries than usual only if it has a change to settle.
+        # A status takes more entries than usual only if it has a change to settle. 0.2.0 settles a mistyped account itself.
         usual = min(entries_for_status(fleet, "settled") for _ in range(3))
-        for name in ("early-unsettled", "late-unsettled"):
+        for name in ["early-unsettled"] * keeps_tables(fleet) + ["late-unsettled"]:
             entries = entries_for_status(fleet, name)
             print(f"A status took {entries} entries for {name}, and usually {usual}.")
             assert entries > usual, f"{name} was settled"

@@ -15,7 +15,12 @@ use crate::rig::{PATIENCE, PROGRAM, People, eventually, hushvault, succeed, turn
 
 #[tokio::test]
 async fn a_fleet_of_release_0_1_0_opens_with_every_key_count_and_budget() {
-    check(&first_release(), PROGRAM.as_ref()).await;
+    check(&kept_by("0.1.0"), PROGRAM.as_ref()).await;
+}
+
+#[tokio::test]
+async fn a_fleet_of_release_0_2_0_opens_with_every_key_count_and_budget() {
+    check(&kept_by("0.2.0"), PROGRAM.as_ref()).await;
 }
 
 #[tokio::test]
@@ -29,7 +34,7 @@ async fn a_fleet_that_the_release_has_just_made_opens_and_serves_its_client() {
 #[ignore = "slow"]
 async fn its_chips_take_an_epochs_key_and_every_account_outlives_the_rotation() {
     let _turn = turn(5).await;
-    let upgraded = Upgraded::open(&first_release()).await;
+    let upgraded = Upgraded::open(&kept_by("0.1.0")).await;
     let folder = upgraded.fleet.folder().path();
     succeed(hushvault(["rotate", "--dir"]).arg(folder), "");
     let boxes = upgraded.fleet.boxes();
@@ -45,7 +50,7 @@ async fn its_chips_take_an_epochs_key_and_every_account_outlives_the_rotation() 
 #[tokio::test]
 async fn that_releases_files_stay_until_the_reopening_and_then_open_nothing() {
     let _turn = turn(5).await;
-    let upgraded = Upgraded::open(&first_release()).await;
+    let upgraded = Upgraded::open(&kept_by("0.1.0")).await;
     let fleet = &upgraded.fleet;
     for one in fleet.boxes() {
         eventually("a box has only the new format", async || {
@@ -56,7 +61,7 @@ async fn that_releases_files_stay_until_the_reopening_and_then_open_nothing() {
     }
     fleet.boxes().iter().for_each(|one| one.kill());
     for one in fleet.boxes() {
-        let old = first_release().join(format!("test-fleet/boxes/{}/disk", one.number));
+        let old = kept_by("0.1.0").join(format!("test-fleet/boxes/{}/disk", one.number));
         let mut cp = Command::new("cp");
         succeed(cp.arg("-R").arg(old.join(".")).arg(one.disk()), "");
         one.restart().unwrap();
@@ -78,8 +83,10 @@ async fn that_releases_files_stay_until_the_reopening_and_then_open_nothing() {
     );
 }
 
-fn first_release() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../verification/released/0.1.0")
+fn kept_by(release: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../../verification/released")
+        .join(release)
 }
 
 fn copy_of(kept: &Path) -> TempDir {
