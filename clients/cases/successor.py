@@ -1,9 +1,13 @@
 """Cases for an app whose fleet file names the other fleet as its predecessor."""
 
+import functools
+import threading
 from collections.abc import Callable
 
-from cases import NEW_PASSWORD, SHORT_MS, TYPO, same
+from cases import NEW_PASSWORD, SHORT_MS, TYPO, lose, same
+from relay import Relay
 from stage import PASSWORD, Stage
+from two_fleets import KEY, Name
 
 ALL: list[Callable[[Stage], None]] = []
 
@@ -124,3 +128,52 @@ def a_name_that_has_left_with_no_record_and_not_arrived_is_deleted(stage: Stage)
     new_phone(stage, scope="delete")
     stage.expect("locked", "delete")
     stage.expect("locked", "status")
+
+
+def behind_a_relay_to_the_old(stage: Stage, **options: object) -> Relay:
+    relay = stage.relay(stage.other)
+    credentials = ",".join(fleet.credentials(stage.name) for fleet in (stage.fleet, stage.other))
+    stage.new_phone({**stage.fleet.file, "predecessor": relay.file}, credentials, **options)
+    return relay
+
+
+def tablet(stage: Stage) -> Name:
+    return Name(stage.name, stage.other, stage.fleet, stage.fleet)
+
+
+@case
+def a_deletion_follows_a_name_that_leaves_for_the_successor_meanwhile(stage: Stage) -> None:
+    relay = behind_a_relay_to_the_old(stage)
+    stage.expect("ok", "renew", tablet(stage).app(stage.fleet, stage.other, scope="delete").credentials)
+    lock, leave = threading.Lock(), functools.cache(tablet(stage).leave_bare)
+
+    def delays(_call_id: bytes) -> bool:
+        with lock:
+            leave()
+        return False
+
+    relay.holds = delays
+    stage.expect("locked", "delete")
+    same([fleet.rust("status", stage.name) for fleet in (stage.other, stage.fleet)], ["invalid", "locked"])
+
+
+@case
+def a_move_that_may_have_parked_a_copy_in_the_successor_is_not_refused(stage: Stage) -> None:
+    enroll_in_the_old(stage)
+    relay = stage.relay()
+    relay.tamper = lose
+    new_phone(stage, relay.file, deadline_ms=SHORT_MS)
+    same(stage.phone.ask("move", PASSWORD).split()[0], "unknown")
+
+
+@case
+def a_repeated_erasure_is_not_confirmed_once_the_successor_has_a_key(stage: Stage) -> None:
+    enroll_in_the_old(stage)
+    relay = behind_a_relay_to_the_old(stage, deadline_ms=SHORT_MS)
+    relay.tamper = lose
+    same(stage.phone.ask("erase", PASSWORD).split()[0], "unknown")
+    same(tablet(stage).app(stage.fleet, stage.other).ask("enroll", NEW_PASSWORD, KEY), "enrolled 10")
+    relay.tamper = lambda answer: answer
+    again = stage.phone.ask("erase", PASSWORD)
+    assert again.split()[0] in ("unknown", "refused"), again
+    stage.expect_guesses_left(10)

@@ -16,6 +16,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from subprocess import PIPE
 from typing import Any
 
 sys.dont_write_bytecode = True
@@ -102,7 +103,7 @@ TABLE = [
     row("enroll move erase_new", vacant(9), "left free", "old", **MOVED),
     row("enroll move guess", LOCKED, "left locked", "old"),
     row("enroll move lock_new", LOCKED, "left locked", "old"),
-    row("enroll move move_on", INVALID, "left left", "old"),
+    row("enroll move move_on", INVALID, "left left"),
 ]
 
 
@@ -125,13 +126,15 @@ class App:
             command, env = [hushvault(), *words.split()], os.environ | {"HUSHVAULT_TOKEN": self.credentials}
             with (
                 Path(folder, "typed").open() as stdin,
-                subprocess.Popen(command, cwd=folder, env=env, stdin=stdin, stdout=subprocess.PIPE, text=True) as tool,
+                subprocess.Popen(command, cwd=folder, env=env, stdin=stdin, stdout=PIPE, stderr=PIPE, text=True) as tool,
             ):
                 yield tool
 
     def ask(self, call: str, *fields: str) -> str:
         with self.start(call, *fields) as tool:
-            answer = json.loads(tool.communicate()[0])
+            said, complaint = tool.communicate()
+        assert said, complaint
+        answer = json.loads(said)
         shown = ("result", "key", "guesses_left") if answer["result"] == "key" else ("result", "guesses_left")
         return " ".join(str(answer[field]) for field in shown if field in answer)
 
