@@ -7,13 +7,14 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use hushvault_client::Client;
 use hushvault_client::transport::System;
-use hushvault_kernel::amendment::Provision;
+use hushvault_kernel::amendment::{Inheritance, Provision};
 use hushvault_kernel::charter::PublicKey;
 use hushvault_kernel::edition::Edition;
 use hushvault_ops::admin::{Admin, Admins};
 use hushvault_ops::ceremony::{KeyFile, OrderFile, Submitted, Words, vouch_for};
 use hushvault_ops::files::{self, Held};
 use hushvault_protocol::fleet::FleetFile;
+use hushvault_protocol::moving::Predecessor;
 use hushvault_protocol::text;
 use hushvault_protocol::token::IssuerKey;
 
@@ -144,6 +145,15 @@ pub enum Proposal {
         /// All of their public keys, separated by commas. Give none to show the events to nobody.
         #[arg(long, required = true, num_args = 0..=1, value_delimiter = ',', value_parser = crate::make::reader_key)]
         keys: Vec<PublicKey>,
+    },
+    /// Name the fleet that this one succeeds. No name then enrolls here without its count from there.
+    Predecessor {
+        /// That fleet's fleet.json.
+        #[arg(long, value_name = "FILE")]
+        file: PathBuf,
+        /// It is switched off or lost, so let those enroll who have not moved.
+        #[arg(long)]
+        gone: bool,
     },
     /// Replace the list of releases that may hold the secrets, in a fleet on TPMs.
     Releases {
@@ -349,6 +359,15 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
         }
         Proposal::StandingPermit => Provision::StandingPermit { granted: true },
         Proposal::WithdrawPermit => Provision::StandingPermit { granted: false },
+        Proposal::Predecessor { file, gone } => {
+            let FleetFile { fleet, root, .. } = files::read(&file)?;
+            let root =
+                root.context("that file has no root; give the one from its fleet's founding")?;
+            Provision::Predecessor(Inheritance {
+                from: Predecessor { fleet, root },
+                is_gone: gone,
+            })
+        }
         Proposal::Rotate => Provision::Rotate,
         Proposal::Format { to } => Provision::Format { format: to },
         Proposal::TopUp { guesses } => Provision::TopUp { guesses },

@@ -60,7 +60,7 @@ impl Issuer {
         valid: Range<Duration>,
         id: [u8; 12],
     ) -> String {
-        self.mint_scoped(fleet, account, valid, id, Scope::ALL)
+        self.mint_scoped(fleet, account, valid, id, Scope::UNSTATED)
     }
 
     /// Likewise, for only some operations.
@@ -80,7 +80,7 @@ impl Issuer {
             "exp": valid.end.as_secs(),
             "jti": BASE64.encode(id),
         });
-        if scope != Scope::ALL {
+        if scope != Scope::UNSTATED {
             claims["scope"] = scope.to_string().into();
         }
         let signed = format!(

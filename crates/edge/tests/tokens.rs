@@ -252,7 +252,7 @@ fn a_signature_whose_nonce_has_small_order_is_refused() {
 }
 
 #[test]
-fn a_scope_that_is_not_a_string_of_known_words_allows_nothing() {
+fn a_scope_that_is_not_a_string_or_list_of_known_words_allows_nothing() {
     let verify = |scope: Value| {
         let claims = json!({"sub": "ana", "aud": FLEET, "iat": 1000, "exp": 1060, "scope": scope});
         let token = sign(&json!({"alg": "EdDSA", "kid": kid(1)}), &claims);
@@ -263,6 +263,10 @@ fn a_scope_that_is_not_a_string_of_known_words_allows_nothing() {
         verify(json!("delete enroll")).unwrap(),
         "status enroll delete"
     );
+    assert_eq!(
+        verify(json!(["delete", "enroll"])),
+        verify(json!("delete enroll"))
+    );
     for bad in json!([
         null,
         "",
@@ -270,7 +274,10 @@ fn a_scope_that_is_not_a_string_of_known_words_allows_nothing() {
         "Status",
         "status,delete",
         "all",
-        ["status"],
+        [],
+        ["status", 7],
+        ["status delete"],
+        [["status"]],
         7
     ])
     .as_array()

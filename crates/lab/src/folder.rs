@@ -235,7 +235,7 @@ impl Folder {
                 .transpose()?,
             issuer: self.issuer()?,
             passes: self.pass_secret()?,
-            scope: Scope::ALL,
+            scope: Scope::UNSTATED,
         })
     }
 

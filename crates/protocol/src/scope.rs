@@ -1,4 +1,5 @@
-//! What a token allows. Its claim `scope` lists that in words with spaces between them, as in RFC 8693.
+//! What a token allows. Its claim `scope` lists that in words with spaces between them, as in RFC 8693, or
+//! as a JSON list.
 
 use std::fmt;
 use std::str::FromStr;
@@ -20,6 +21,7 @@ const ERASE: u8 = 8;
 const RESET: u8 = 16;
 const DELETE: u8 = 32;
 const MOVE: u8 = 64;
+const NO_CLAIM: u8 = 128;
 
 const WORDS: [(&str, u8); 8] = [
     ("status", 0),
@@ -33,8 +35,16 @@ const WORDS: [(&str, u8); 8] = [
 ];
 
 impl Scope {
-    /// Of a token without the claim.
     pub const ALL: Self = Self(ENROLL | RECOVER | CHANGE | ERASE | RESET | DELETE | MOVE);
+    /// Of a token without the claim. It allows everything, but from format 6 on no name leaves with it.
+    pub const UNSTATED: Self = Self(Self::ALL.0 | NO_CLAIM);
+
+    /// An unknown word is an error, so that a slip shows at once. So is no word at all.
+    pub fn of<'a>(words: impl IntoIterator<Item = &'a str>) -> Result<Self, Denial> {
+        let bit = |word| Some(WORDS.iter().find(|(name, _)| *name == word)?.1);
+        let bits = words.into_iter().map(bit).reduce(|a, b| Some(a? | b?));
+        bits.flatten().map(Self).ok_or(Denial::BadScope)
+    }
 
     /// Whether it allows any call that involves a password, and so the pepper.
     pub fn needs_the_pepper(self) -> bool {
@@ -110,15 +120,11 @@ impl Scope {
     }
 }
 
-/// An unknown word is an error, so that a slip shows at once.
 impl FromStr for Scope {
     type Err = Denial;
 
     fn from_str(words: &str) -> Result<Self, Denial> {
-        words.split(' ').try_fold(Self(0), |scope, word| {
-            let known = WORDS.iter().find(|(name, _)| *name == word);
-            Ok(Self(scope.0 | known.ok_or(Denial::BadScope)?.1))
-        })
+        Self::of(words.split(' '))
     }
 }
 

@@ -322,8 +322,14 @@ impl Claims {
     }
 
     fn scope(&self) -> Result<Scope, Denial> {
-        let parse = |words: &Value| words.as_str().ok_or(Denial::BadScope)?.parse();
-        self.scope.as_ref().map_or(Ok(Scope::ALL), parse)
+        match &self.scope {
+            None => Ok(Scope::UNSTATED),
+            Some(Value::String(words)) => words.parse(),
+            Some(Value::Array(words)) => {
+                Scope::of(words.iter().map(|it| it.as_str().unwrap_or_default()))
+            }
+            Some(_) => Err(Denial::BadScope),
+        }
     }
 
     fn account(self) -> Result<AccountId, Denial> {

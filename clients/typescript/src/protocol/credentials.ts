@@ -31,6 +31,7 @@ export function parseCredentials(word: string, owner: Owner): Credentials | Deni
     if (![aud].flat().includes(bytesToHex(owner.fleet))) return "other_fleet";
     if (sub !== owner.account) return "other_account";
     if (typeof scope === "string") words = scope.split(" ");
+    if (Array.isArray(scope)) words = scope.map(String);
   } catch {
     return "malformed";
   }

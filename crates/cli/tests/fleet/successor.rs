@@ -9,10 +9,15 @@ use hushvault_client::transport::System;
 use hushvault_client::{
     Account, BackupKey, Client, Credentials, FleetFile, Options, Outcome, Password,
 };
+use hushvault_kernel::amendment::{Inheritance, Provision};
+use hushvault_protocol::moving::Predecessor;
+use hushvault_protocol::scope::Scope;
+use hushvault_protocol::wire::Objection;
 use serde_json::{Value, json};
 use tokio::sync::Notify;
 
 use crate::by_hand::relay;
+use crate::chips::Copied;
 use crate::rig::*;
 
 pub struct Fleets {
@@ -24,6 +29,12 @@ impl Fleets {
     pub async fn start() -> Self {
         let (old, new) = Rig::two().await;
         Self { old, new }
+    }
+
+    /// The new fleet's custodians name that fleet.
+    async fn name(&self, from: Predecessor, is_gone: bool) {
+        let order = Provision::Predecessor(Inheritance { from, is_gone });
+        self.new.folder().amend(order).await.unwrap();
     }
 
     fn phone(&self, person: usize) -> Account {
@@ -40,8 +51,14 @@ impl Fleets {
         files.iter_mut().for_each(edit);
         let [old, mut file] = files;
         file.predecessor = Some(old.into());
+        let for_the_old = self
+            .old
+            .folder()
+            .account_service()
+            .unwrap()
+            .scoped(Scope::ALL);
         let credentials = Credentials {
-            predecessor: Some(self.old.credentials(person).into()),
+            predecessor: Some(for_the_old.credentials(&account(person)).into()),
             ..self.new.credentials(person)
         };
         let options = Options {
@@ -97,6 +114,14 @@ impl Fleets {
             json!([old["accounts"], new["accounts"], new["parked"]]) == json!(expected)
         })
         .await;
+    }
+}
+
+fn as_predecessor(rig: &Rig) -> Predecessor {
+    let file = rig.folder().fleet_file().unwrap();
+    Predecessor {
+        fleet: file.fleet,
+        root: file.root.unwrap(),
     }
 }
 
@@ -237,8 +262,97 @@ async fn an_account_is_served_by_whichever_fleet_has_it_and_keeps_its_count() {
 /// See journal/bugs/a-fleet-that-is-left-out.md.
 #[tokio::test]
 #[ignore = "slow"]
-#[should_panic(expected = "known issue")]
 async fn a_name_keeps_its_count_though_the_app_leaves_its_fleet_out() {
+    let fleets = Fleets::start().await;
+    let Fleets { old, new } = &fleets;
+    let objects = |answer: Value, why: Objection| assert_eq!(answer["reason"], why.to_string());
+    old.people().enroll(0..3);
+    old.people().mistype(0..1, 9);
+    old.people().lock(1);
+    assert_is(
+        fleets.phone(2).move_to_successor(typed(2)).await,
+        "active",
+        10,
+    );
+
+    // An app that names another predecessor moves nobody, and still serves those who came before the order.
+    let (from, root) = (as_predecessor(old), as_predecessor(new).root);
+    fleets.name(Predecessor { root, ..from }, false).await;
+    objects(
+        fleets.phone(0).move_to_successor(typed(0)).await.to_json(),
+        Objection::Voucher,
+    );
+    objects(
+        fleets.phone(5).enroll(typed(5), &key_of(5)).await.to_json(),
+        Objection::Voucher,
+    );
+    assert_eq!(old.people().ask_one(status(5))["result"], "no_account");
+    for (person, left) in [(0, 9), (2, 10)] {
+        assert_eq!(
+            fleets.phone(person).recover(typed(person)).await.to_json(),
+            key_answer(person, left)
+        );
+    }
+
+    fleets.name(from, false).await;
+    for answer in new.people().ask([enroll(0), enroll(1)]) {
+        objects(answer, Objection::Parked);
+    }
+    assert_is(
+        fleets.phone(0).move_to_successor(typed(0)).await,
+        "active",
+        9,
+    );
+    assert_is(
+        fleets.phone(5).enroll(typed(5), &key_of(5)).await,
+        "enrolled",
+        10,
+    );
+
+    // A named predecessor's lock comes with any token.
+    let for_the_status = |rig: &Rig| {
+        let service = rig.folder().account_service().unwrap();
+        service
+            .scoped("status".parse().unwrap())
+            .credentials(&account(1))
+    };
+    let (mut phone, mut credentials) = (fleets.phone(1), for_the_status(new));
+    credentials.predecessor = Some(for_the_status(old).into());
+    phone.renew(credentials).unwrap();
+    eventually("the lock has come", async || {
+        assert_eq!(phone.status().await.name(), "locked");
+        new.people().ask_one(status(1))["result"] == "locked"
+    })
+    .await;
+
+    // No name goes on to a third fleet past the first, which plays that part too.
+    let onwards = Fleets {
+        old: fleets.new,
+        new: fleets.old,
+    };
+    objects(
+        onwards
+            .phone(6)
+            .enroll(typed(6), &key_of(6))
+            .await
+            .to_json(),
+        Objection::Parked,
+    );
+
+    let fleets = Fleets {
+        old: onwards.new,
+        new: onwards.old,
+    };
+    fleets.name(from, true).await;
+    fleets.new.people().enroll(6..7);
+    assert_eq!(fleets.new.people().ask_one(enroll(1))["result"], "locked");
+}
+
+/// See journal/bugs/a-fleet-that-is-left-out.md.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_name_keeps_its_count_though_neither_the_app_nor_the_custodians_name_its_fleet() {
     let Fleets { old, new } = &Fleets::start().await;
     old.people().enroll(0..1);
     old.people().mistype(0..1, 9);
@@ -246,6 +360,49 @@ async fn a_name_keeps_its_count_though_the_app_leaves_its_fleet_out() {
     assert_ne!(
         enrolled["guesses_left"], 10,
         "known issue: fleets never talk"
+    );
+}
+
+/// See journal/bugs/successor-is-rolled-back.md.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_key_outlives_a_rollback_of_the_successor_to_before_its_move() {
+    let fleets @ Fleets { old, new } = &Fleets::start().await;
+    let stop = || futures_util::future::join_all(new.boxes().iter().map(|it| it.stop()));
+    let reopen = async || {
+        new.boxes().iter().for_each(|it| it.restart().unwrap());
+        new.reopen().await.unwrap();
+        new.all_seated().await;
+    };
+    old.people().enroll(0..1);
+    stop().await;
+    let machines = new.boxes().iter().map(|it| {
+        (
+            it,
+            it.image().unwrap(),
+            Copied::chip(new.folder(), it.number),
+        )
+    });
+    let machines = Vec::from_iter(machines);
+    reopen().await;
+    assert_is(
+        fleets.phone(0).move_to_successor(typed(0)).await,
+        "active",
+        10,
+    );
+    stop().await;
+    for (one, disk, chip) in machines {
+        one.restore(&disk).unwrap();
+        chip.put(new.folder(), one.number);
+    }
+    reopen().await;
+    let outcome = fleets.phone(0).recover(typed(0)).await;
+    assert!(["key", "invalid"].contains(&outcome.name()), "{outcome}");
+    assert_eq!(
+        outcome.name(),
+        "key",
+        "known issue: the old fleet has erased its record"
     );
 }
 

@@ -42,7 +42,7 @@ pub(super) fn check(
             to,
             secret,
         } => {
-            moving.secret = secret;
+            (moving.secret, moving.leaves_with_no_scope) = (secret, scope == Scope::UNSTATED);
             let enrollment = None;
             Asked::Step(Step::Leave {
                 to,

@@ -6,6 +6,7 @@
 use std::cmp::Ordering;
 
 use hushvault_protocol::FleetId;
+use hushvault_protocol::moving::Predecessor;
 use hushvault_protocol::token::Issuers;
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +60,19 @@ pub enum Provision {
     Readers { readers: Vec<PublicKey> },
     /// Begins a new epoch.
     Rotate,
+    /// Names the one fleet from which accounts may move here.
+    Predecessor(Inheritance),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inheritance {
+    pub from: Predecessor,
+    /// Until it is, any name may have a count there, and none enrolls here without its voucher.
+    pub is_gone: bool,
+}
+
+impl Inheritance {
+    const FORMAT: u16 = 6;
 }
 
 impl Order for Amendment {
@@ -255,6 +269,14 @@ impl InForce {
         if let Provision::Readers { readers } = &amendment.change {
             super::validate_readers(readers)?;
         }
+        if let Provision::Predecessor(it) = &amendment.change
+            && (self.format < Inheritance::FORMAT
+                || it.from.fleet == self.fleet
+                || PublicKey(it.from.root.0).is_anyones())
+        {
+            let why = "a predecessor must be another fleet, with a root, and needs format 6";
+            return Err(super::BadCharter(why).into());
+        }
         if let Provision::FleetFile(edition) = &amendment.change {
             edition.may_follow(self)?;
         }
@@ -372,6 +394,8 @@ impl InForce {
             }
             Provision::Seats(target) => self.aim_at(target),
             Provision::Rotate => self.epochs.want_another(),
+            // The ledger finds it among the amendments. A field here would change the reports that 0.2.0 reads.
+            Provision::Predecessor(_) => {}
         }
     }
 

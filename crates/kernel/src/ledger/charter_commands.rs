@@ -3,7 +3,9 @@
 use super::Ledger;
 use crate::base::PublicKey;
 use crate::base::hardware::Position;
-use crate::charter::amendment::{Amendment, CharterCommand, InForce, Provision, Tenure};
+use crate::charter::amendment::{
+    Amendment, CharterCommand, InForce, Inheritance, Provision, Tenure,
+};
 use crate::charter::epochs::Rotation;
 use crate::charter::order::Signed;
 use crate::ledger::Committed;
@@ -60,6 +62,17 @@ impl Ledger {
         let commands = self.charter_commands.iter();
         commands.filter_map(move |(_, command)| match command {
             CharterCommand::Amend(signed) if signed.order.serial > after => Some(signed),
+            _ => None,
+        })
+    }
+
+    /// What the custodians last said of a predecessor.
+    pub(crate) fn inheritance(&self) -> Option<Inheritance> {
+        let mut newest_first = self.charter_commands.iter().rev();
+        newest_first.find_map(|(_, command)| match command {
+            CharterCommand::Amend(it) if let Provision::Predecessor(it) = it.order.change => {
+                Some(it)
+            }
             _ => None,
         })
     }

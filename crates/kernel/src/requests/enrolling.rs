@@ -14,12 +14,21 @@ pub(super) fn begin(enrollment: &Enrollment, scene: &mut Scene) -> Next {
     {
         return Next::Reply(Decision::Hint(Hint::Overload));
     }
+    // This box may lag behind the name's arrival.
+    if moving::awaits_a_voucher(scene) {
+        return scene.barrier_at_home();
+    }
     propose(enrollment, scene, false)
 }
 
 pub(super) fn ruled(enrollment: &Enrollment, scene: &mut Scene, ruling: Ruling) -> Next {
+    if moving::awaits_a_voucher(scene)
+        && !matches!(ruling, Ruling::Enrollment(Enrolling::Enrolled(_)))
+    {
+        return Answer::Invalid(Objection::Parked).into();
+    }
     let Ruling::Enrollment(enrolling) = ruling else {
-        // It has helped to settle a change that was in its way.
+        // It has passed a barrier, or helped to settle a change that was in its way.
         return propose(enrollment, scene, false);
     };
     match enrolling {

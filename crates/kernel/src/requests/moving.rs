@@ -3,6 +3,7 @@
 use hushvault_protocol::Version;
 use hushvault_protocol::moving::Whereabouts;
 use hushvault_protocol::reset::ResetSecret;
+use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::{Answer, Hint, Objection};
 
 use super::tallying::least_needed_first;
@@ -14,15 +15,19 @@ use crate::ledger::moves::{DISCARDS_FROM, Move, Step, Transit};
 use crate::ledger::record::Sealed;
 use crate::ledger::rulings::NoRecord;
 
+/// Until this format a token with no `scope` may leave, so that an upgrade stops no move that is under way.
+const MOVE_IS_STATED_FROM: u16 = 6;
+
 #[derive(Clone, Default)]
 pub struct Moving {
     pub(crate) asked: Asked,
-    /// These two are its token's.
+    /// These three are its token's.
     pub(crate) may_evict: bool,
     pub(crate) may_lock: bool,
+    pub(crate) leaves_with_no_scope: bool,
     /// What earns a record's leaving.
     pub(crate) secret: Option<ResetSecret>,
-    /// The predecessor that the caller's file names.
+    /// The predecessor that the caller's file names, unless that is this fleet.
     pub(crate) from: Option<Lineage>,
 }
 
@@ -38,14 +43,26 @@ pub(crate) enum Asked {
 
 impl Moving {
     pub(super) fn ruled(&self, scene: &mut Scene) -> Next {
-        let can_discard = scene.home().in_force().format >= DISCARDS_FROM;
-        let Some(mut step) = self.step(&scene.head, can_discard) else {
+        let format = scene.home().in_force().format;
+        // No box can check where to. Only the account service knows whether this fleet has a successor at all.
+        if self.leaves_with_no_scope && format >= MOVE_IS_STATED_FROM {
+            return Answer::Denied(Denial::OutOfScope).into();
+        }
+        let can_discard = format >= DISCARDS_FROM;
+        let named = (scene.home().inheritance())
+            .map(|it| (scene.cx.keys.lineage(scene.account, &it.from), it.is_gone));
+        if let Some(objection) = named.and_then(|(named, _)| self.leaves_out(named, scene)) {
+            return Answer::Invalid(objection).into();
+        }
+        let is_trusted = named.is_some_and(|(it, is_gone)| self.from == Some(it) && !is_gone);
+        let Some(mut step) = self.step(&scene.head, can_discard, self.may_lock || is_trusted)
+        else {
             return self.report(scene);
         };
         if scene.head.is_parked_against(&step) {
             return Answer::Invalid(Objection::Parked).into();
         }
-        let (account, mut may_evict) = (scene.account, self.may_evict);
+        let (account, mut may_evict) = (scene.account, self.may_evict || is_trusted);
         match &mut step {
             Step::Leave {
                 from, enrollment, ..
@@ -85,11 +102,26 @@ impl Moving {
         }
     }
 
-    /// Anyone can sign as some predecessor. So a count or a lock comes only with a token that could lock the name anyway.
-    fn step(&self, head: &Head, can_discard: bool) -> Option<Step> {
+    /// Why the caller's file does not fit the predecessor that the custodians have named. What came or was parked before
+    /// their order is served as it was, so that no key is stranded.
+    fn leaves_out(&self, named: Lineage, scene: &Scene) -> Option<Objection> {
+        let (from, earlier) = match (&self.asked, scene.head.transit) {
+            (Asked::Step(Step::Park(it, _)), _) => (Some(it.voucher.0), None),
+            (_, Some(Transit::Parked(it))) => (self.from, Some(it.voucher.0)),
+            _ => (self.from, scene.head.origin()),
+        };
+        match from {
+            None => awaits_a_voucher(scene).then_some(Objection::Parked),
+            _ => (![Some(named), earlier].contains(&from)).then_some(Objection::Voucher),
+        }
+    }
+
+    /// Anyone can sign as some predecessor. Unless the custodians have named it, its count or its lock comes only with a
+    /// token that could lock the name anyway.
+    fn step(&self, head: &Head, can_discard: bool, may_lock: bool) -> Option<Step> {
         match self.asked {
             Asked::Whereabouts | Asked::Notice => None,
-            Asked::Step(Step::Arrive { record: None, .. }) if !self.may_lock => None,
+            Asked::Step(Step::Arrive { record: None, .. }) if !may_lock => None,
             Asked::Step(ref step) => Some(step.clone()),
             Asked::Heed(below) if head.is_parked() => {
                 let from = self.from?;
@@ -97,7 +129,7 @@ impl Moving {
             }
             Asked::Heed(version) => {
                 let is_free = head.transit.is_none() && head.in_force() == Err(NoRecord::NoAccount);
-                let locks = version.is_none() && is_free && self.may_lock;
+                let locks = version.is_none() && is_free && may_lock;
                 locks.then_some(head.inherit_a_lock(self.from?))
             }
         }
@@ -128,6 +160,13 @@ impl Moving {
         };
         Answer::Whereabouts(whereabouts).into()
     }
+}
+
+/// Whether the name has no record here, and may have one or a count in a predecessor that still counts.
+pub(super) fn awaits_a_voucher(scene: &Scene) -> bool {
+    scene.head.in_force() == Err(NoRecord::NoAccount)
+        && matches!(scene.head.transit, None | Some(Transit::Parked(_)))
+        && scene.home().inheritance().is_some_and(|it| !it.is_gone)
 }
 
 /// What any other call hears of a name that has left.

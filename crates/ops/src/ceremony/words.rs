@@ -113,6 +113,12 @@ fn caution(change: &Provision) -> &'static str {
             "Phones that take it stop using any address not listed, and records keep its cost for life. Confirm \
              who owns each name, and that the slowest phone can afford the cost."
         }
+        Provision::Predecessor(it) if it.is_gone => {
+            "Whoever has not moved can then enroll with ten new guesses. Check that its locks were handed on."
+        }
+        Provision::Predecessor(_) => {
+            "Its word can lock any name that has no record here. Compare its id and root with its own statement."
+        }
         Provision::Rotate => {
             "Every box rewrites its disk. Copies of the disks as they are now can then never be read or restored."
         }
@@ -177,6 +183,15 @@ impl Display for Words<'_, Amendment> {
             ),
             Provision::StandingPermit { granted: false } => {
                 writeln!(f, "withdraw the standing permit.")
+            }
+            Provision::Predecessor(it) => {
+                let terms = match it.is_gone {
+                    true => "it is gone, so a name needs no count from it",
+                    false => "no name enrolls here without its count from there",
+                };
+                let (fleet, root) = (it.from.fleet, it.from.root);
+                writeln!(f, "take accounts from this fleet only; {terms}.")?;
+                writeln!(f, "  fleet {fleet}\n  root {root}")
             }
             Provision::Rotate => writeln!(
                 f,

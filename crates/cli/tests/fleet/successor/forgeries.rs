@@ -15,7 +15,8 @@ use super::*;
 use crate::by_hand::{Link, opening};
 
 async fn take(rig: &Rig, step: Move) -> Result<Whereabouts, Objection> {
-    match answer_to(rig, rig.token(0), step).await {
+    let service = rig.folder().account_service().unwrap().scoped(Scope::ALL);
+    match answer_to(rig, service.credentials(&account(0)).token, step).await {
         Answer::Whereabouts(whereabouts) => Ok(whereabouts),
         Answer::Invalid(objection) => Err(objection),
         other => panic!("{other:?}"),
@@ -56,10 +57,7 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
         fleet,
         account: account(0),
     });
-    let from = Predecessor {
-        fleet: old_file.fleet,
-        root: old_file.root.unwrap(),
-    };
+    let from = as_predecessor(old);
     let park = |person, version| {
         let (key, pepper, cost) = (key_of(person), new.credentials(0).pepper, Stretching::CHEAP);
         let stretched = typed(person).stretch(&in_new.fleet, &account(0), pepper.as_ref(), cost);
@@ -125,8 +123,10 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
         to: Destination([0; _]),
         secret: None,
     };
-    let answer = answer_to(new, token, astray).await;
-    assert!(matches!(answer, Answer::Denied(_)), "{answer:?}");
+    for token in [token, new.token(0)] {
+        let answer = answer_to(new, token, astray.clone()).await;
+        assert!(matches!(answer, Answer::Denied(_)), "{answer:?}");
+    }
 
     assert_eq!(leave(None, 1).await, Err(Objection::OtherKey));
     assert_eq!(leave(Some(1), 1).await, Err(Objection::OtherKey));

@@ -130,8 +130,11 @@ fn a_record_is_parked_or_leaves_only_within_its_scope() {
         to: Destination([1; _]),
         secret: Some(ResetSecret::new([1; _])),
     };
-    for (word, allowed) in [("enroll", [true, false]), ("move", [false, true])] {
-        let scope = format!("recover change erase reset delete {word}");
+    for (scope, allowed) in [
+        ("recover change erase reset delete enroll", [true, false]),
+        ("recover change erase reset delete move", [false, true]),
+        ("enroll", [false, false]),
+    ] {
         let open = scene.opening_within(scope.parse().unwrap(), Purpose::Move);
         let Answer::Ticket(ticket) = answer(&open, scene.deliver(&open.bytes)) else {
             panic!("there is no ticket")
