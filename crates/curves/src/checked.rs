@@ -1,4 +1,7 @@
-//! Runs the vector code for only as long as it agrees with the library.
+//! Runs the vector code for only as long as it agrees with the library, and only where a fault costs no guess.
+//!
+//! A wrong `Y`, `Z` or `V` makes a right password wrong. Checking only the tries that fail would compare before the
+//! commit, and checking all is slower than the library alone. So the library computes those.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -38,6 +41,10 @@ pub(crate) enum Operation {
 
 impl Operation {
     pub const ALL: [Self; 4] = [Self::X25519, Self::Commitments, Self::Shares, Self::ZAndV];
+
+    fn decides_a_guess(self) -> bool {
+        matches!(self, Self::Shares | Self::ZAndV)
+    }
 }
 
 impl Checked {
@@ -73,7 +80,8 @@ impl Checked {
         if calls == 0 {
             return R::default();
         }
-        let (Some(candidate), State::Vectors) = (&self.candidate, self.state()) else {
+        let candidate = (self.candidate.as_ref()).filter(|_| !operation.decides_a_guess());
+        let (Some(candidate), State::Vectors) = (candidate, self.state()) else {
             return compute(&Library);
         };
         let found = compute(&**candidate);

@@ -78,16 +78,16 @@ fn code_that_is_wrong_from_the_start_serves_no_call() {
 #[test]
 fn empty_batches_take_no_turn_to_be_sampled() {
     let is_broken = Arc::new(AtomicBool::new(false));
-    let checked = Checked::new(Some(Box::new(Faulty(Operation::Shares, is_broken.clone()))));
+    let checked = Checked::new(Some(Box::new(Faulty(Operation::X25519, is_broken.clone()))));
     is_broken.store(true, Relaxed);
-    checked.shares(&[]);
-    second_of_two(&checked, Operation::Shares);
+    checked.x25519(&[1; 32], &[]);
+    second_of_two(&checked, Operation::X25519);
     assert_eq!(checked.state(), State::FellBack);
 }
 
 #[test]
 fn code_that_goes_wrong_later_is_caught_by_the_next_sample_and_never_used_again() {
-    for operation in Operation::ALL {
+    for operation in [Operation::X25519, Operation::Commitments] {
         let is_broken = Arc::new(AtomicBool::new(false));
         let checked = Checked::new(Some(Box::new(Faulty(operation, is_broken.clone()))));
         let right = second_of_two(&Library, operation);
@@ -100,5 +100,19 @@ fn code_that_goes_wrong_later_is_caught_by_the_next_sample_and_never_used_again(
         assert!(is_right(), "the sampled batch gets the library's result");
         assert_eq!(checked.state(), State::FellBack);
         assert!((0..=SAMPLE).all(|_| is_right()));
+    }
+}
+
+/// See `journal/bugs/a-fault-in-the-vectors-costs-guesses.md`.
+#[test]
+fn code_that_goes_wrong_later_spoils_no_password_exchange() {
+    for operation in [Operation::Shares, Operation::ZAndV] {
+        let is_broken = Arc::new(AtomicBool::new(false));
+        let checked = Checked::new(Some(Box::new(Faulty(operation, is_broken.clone()))));
+        let right = second_of_two(&Library, operation);
+        for _ in 0..2 * SAMPLE {
+            assert_eq!(second_of_two(&checked, operation), right);
+            is_broken.store(true, Relaxed);
+        }
     }
 }
