@@ -20,8 +20,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout_at};
 
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A long answer may take as long as it needs at this rate, but must not stand still for `STANDSTILL`.
+const SLOWEST_BYTES_PER_S: u32 = 16_000;
+const STANDSTILL: Duration = Duration::from_secs(5);
 const GLANCE: Duration = Duration::from_millis(200);
 const MAX_ANSWER: u64 = 4 << 20;
 /// How many characters of a refusal are shown to a person.
@@ -272,6 +276,21 @@ impl Admin {
 
     /// `call` is a method and a path.
     pub async fn send(&self, call: &str, body: &[u8]) -> Result<Vec<u8>, AdminError> {
+        self.send_allowing(Duration::ZERO, call, body).await
+    }
+
+    /// The same, for an answer that may be long. A host can draw this out for minutes, so ask others meanwhile.
+    pub(crate) async fn download(&self, call: &str, body: &[u8]) -> Result<Vec<u8>, AdminError> {
+        let per_byte = Duration::from_secs(1) / SLOWEST_BYTES_PER_S;
+        self.send_allowing(per_byte, call, body).await
+    }
+
+    async fn send_allowing(
+        &self,
+        per_byte: Duration,
+        call: &str,
+        body: &[u8],
+    ) -> Result<Vec<u8>, AdminError> {
         let (host, length) = (&self.0, body.len());
         let head = format!(
             "{call} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n"
@@ -283,20 +302,32 @@ impl Admin {
             Err(error) if error.kind() == io::ErrorKind::TimedOut => Err(AdminError::Silent)?,
             connected => connected?,
         };
-        let answer = tokio::time::timeout(PATIENCE, Self::exchange(stream, &request)).await;
-        match split(&answer.map_err(|_| AdminError::Silent)??).ok_or(AdminError::Garbled)? {
+        let answer = Self::exchange(stream, &request, per_byte).await?;
+        match split(&answer).ok_or(AdminError::Garbled)? {
             (200, body) => Ok(body),
             (503, why) => Err(AdminError::Starting(reason(why))),
             (_, why) => Err(AdminError::Refused(reason(why))),
         }
     }
 
-    async fn exchange(mut stream: TcpStream, request: &[u8]) -> io::Result<Vec<u8>> {
-        stream.write_all(request).await?;
-        let mut answer = Vec::new();
-        match stream.take(MAX_ANSWER).read_to_end(&mut answer).await? {
-            0 => Err(io::ErrorKind::UnexpectedEof.into()),
-            _ => Ok(answer),
+    async fn exchange(
+        mut stream: TcpStream,
+        request: &[u8],
+        per_byte: Duration,
+    ) -> Result<Vec<u8>, AdminError> {
+        let mut deadline = Instant::now() + PATIENCE;
+        let sent = timeout_at(deadline, stream.write_all(request)).await;
+        sent.map_err(|_| AdminError::Silent)??;
+        let (mut stream, mut answer) = (stream.take(MAX_ANSWER), Vec::new());
+        loop {
+            let read = timeout_at(deadline, stream.read_buf(&mut answer)).await;
+            match read.map_err(|_| AdminError::Silent)?? {
+                0 if answer.is_empty() => Err(io::Error::from(io::ErrorKind::UnexpectedEof))?,
+                0 => return Ok(answer),
+                bytes => {
+                    deadline = (deadline + per_byte * bytes as u32).min(Instant::now() + STANDSTILL)
+                }
+            }
         }
     }
 }
@@ -357,6 +388,31 @@ mod tests {
             () = serve => {}
         }
         heard
+    }
+
+    /// The answer comes in 25 parts of this size, over more than `PATIENCE`.
+    async fn download_in_parts(bytes: usize) -> Result<Vec<u8>, AdminError> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let admin = Admin(listener.local_addr().unwrap().to_string());
+        tokio::spawn(async move {
+            let (mut stream, _) = listener.accept().await?;
+            stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+            for _ in 0..25 {
+                stream.write_all(&vec![0; bytes]).await?;
+                tokio::time::sleep(PATIENCE / 20).await;
+            }
+            stream.shutdown().await?;
+            stream.read_to_end(&mut Vec::new()).await
+        });
+        admin.download("POST /events", &[]).await
+    }
+
+    /// See `journal/bugs/gap-beside-live-boxes.md`.
+    #[tokio::test]
+    async fn a_long_answer_crosses_a_slow_link_but_a_trickle_is_given_up() {
+        let (slow, trickle) = tokio::join!(download_in_parts(50_000), download_in_parts(1));
+        assert_eq!(slow.unwrap().len(), 1_250_000);
+        assert!(matches!(trickle, Err(AdminError::Silent)));
     }
 
     #[tokio::test]

@@ -6,7 +6,7 @@ use hushvault_kernel::charter::Signature;
 use hushvault_kernel::events::{PageKey, Question};
 use hushvault_kernel::hardware::Position;
 use hushvault_ops::admin::AdminError;
-use hushvault_ops::events::{ReaderKey, open_page};
+use hushvault_ops::events::{Cursor, Reader, ReaderKey, open_page};
 use hushvault_ops::files;
 use serde_json::{Value, json};
 
@@ -180,4 +180,46 @@ async fn only_a_named_reader_gets_a_page_and_its_host_can_neither_change_nor_age
         .await
         .unwrap();
     refused(key.seal(&for_none, file.fleet, &to), stranger).await;
+}
+
+/// See `journal/bugs/gap-beside-live-boxes.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "slow"]
+async fn a_restarted_box_makes_no_gap_while_one_that_is_paused_or_cut_off_has_the_events() {
+    let rig = Rig::five().await;
+    let file = rig.folder().fleet_file().unwrap();
+    let all = lines(&rig, &["--after", "start"]);
+    let cursor =
+        Cursor::parse(all.last().unwrap()["cursor"].as_str().unwrap(), file.fleet).unwrap();
+    rig.people().enroll(0..1);
+    // An order goes into the blocks at once, and no box applies the entries before it again.
+    (rig.folder().amend(Provision::TopUp { guesses: 1 }).await).unwrap();
+    let key = || files::read(&rig.folder().path().join("reader.key")).unwrap();
+    let (near, far) = (&rig.boxes()[0], &rig.boxes()[1]);
+    eventually("box 0 lacks the event", async || {
+        near.kill();
+        near.restart().unwrap();
+        rig.all_seated().await;
+        let mut alone = Reader::new(&file, vec![near.admin.clone()], key()).unwrap();
+        (alone.read_current(cursor).await).is_ok_and(|it| it.gap && it.events.is_empty())
+    })
+    .await;
+
+    let boxes = vec![near.admin.clone(), far.admin.clone()];
+    let mut reader = Reader::new(&file, boxes, key()).unwrap();
+    far.pause();
+    let refusal = reader.read_current(cursor).await.unwrap_err().to_string();
+    assert!(refusal.contains("may have them"), "{refusal}");
+    far.resume();
+    rig.cut(1).unwrap();
+    eventually("box 1 is out of touch", async || {
+        !far.admin.is_ready().await
+    })
+    .await;
+    eventually("the reader is served", async || {
+        let news = reader.read_current(cursor).await;
+        news.inspect(|it| assert_eq!((it.gap, it.events.len()), (false, 1)))
+            .is_ok()
+    })
+    .await;
 }

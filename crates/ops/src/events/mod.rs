@@ -37,6 +37,8 @@ use crate::admin::{Admin, AdminError, commonest_refusal};
 
 /// A box must show this often that it is up to date, so a host that cuts it off delays no event for long.
 const CONFIRM_EVERY: Duration = Duration::from_secs(2);
+/// A gap skips events for good. So a box that may have them is waited for so long, which outlasts a pause or a short cut.
+const GAP_PATIENCE: Duration = Duration::from_secs(20);
 /// So many of the longest names fit in a request to the admin port.
 const NAMES_IN_A_QUESTION: usize = 240;
 
@@ -48,12 +50,14 @@ pub struct Reader {
     /// The one that last served it in full.
     favourite: usize,
     confirmed: Option<Instant>,
+    /// Since when every page has had a gap.
+    gap_since: Option<Instant>,
 }
 
 /// What has happened since a cursor.
 #[derive(Debug)]
 pub struct News {
-    /// Some events may be missing here, and no box that answered has them.
+    /// Some events may be missing here. No box has them, or else none that has answered for 20 s.
     pub gap: bool,
     /// An account's are in order, but for its recoveries. One may come again, with the same id.
     pub events: Vec<Event>,
@@ -79,6 +83,7 @@ impl Reader {
             boxes,
             favourite: 0,
             confirmed: None,
+            gap_since: None,
         })
     }
 
@@ -87,7 +92,7 @@ impl Reader {
         let mut aliases = Vec::new();
         for names in names.chunks(NAMES_IN_A_QUESTION) {
             let question = question([Position::UNKNOWN; LOGS], false, names);
-            aliases.extend(self.ask(question).await?.aliases);
+            aliases.extend(self.ask(question).await?.page.aliases);
         }
         Ok(aliases)
     }
@@ -106,13 +111,14 @@ impl Reader {
     }
 
     async fn read_page(&mut self, Cursor(after): Cursor, is_current: bool) -> Result<News> {
-        let Page { logs, .. } = self.ask(question(after, is_current, &[])).await?;
+        let asked = Instant::now();
+        let (Page { logs, .. }, is_current) = self.ask_for_every_event(after, is_current).await?;
         if is_current {
             ensure!(
                 (0..LOGS).all(|log| after[log] <= logs[log].through),
                 "the cursor is ahead of the fleet; leave it out to read all that the boxes keep"
             );
-            self.confirmed = Some(Instant::now());
+            self.confirmed = Some(asked);
         }
         Ok(News {
             gap: logs.iter().any(|it| it.gap.is_some()),
@@ -122,48 +128,109 @@ impl Reader {
         })
     }
 
-    async fn ask(&mut self, question: Question) -> Result<Page> {
-        if let Ok(page) = self.ask_box(self.favourite, &question).await
-            && is_whole(&page)
-        {
-            return Ok(page);
+    /// Also says whether the page is current.
+    async fn ask_for_every_event(
+        &mut self,
+        after: [Position; LOGS],
+        is_current: bool,
+    ) -> Result<(Page, bool)> {
+        let mut best = self.ask(question(after, is_current, &[])).await?;
+        let is_current = is_current && !best.is_in_doubt();
+        if best.is_in_doubt() {
+            // A box that is cut off from the others can confirm nothing, but still has its events.
+            best = self
+                .ask_all(&question(after, false, &[]), Some(best))
+                .await?;
         }
-        let (favourite, page) = self.ask_all(&question).await?;
-        self.favourite = favourite;
-        Ok(page)
+        if is_whole(&best.page) {
+            self.gap_since = None;
+        }
+        ensure!(
+            !best.is_in_doubt()
+                || self.gap_since.get_or_insert_with(Instant::now).elapsed() >= GAP_PATIENCE,
+            "the boxes that answer lack some events, and one that does not answer may have them. Mend it, or leave it out of the list"
+        );
+        Ok((best.page, is_current))
     }
 
-    /// Takes each log from the box that has most of it, and waits for the rest only while there is a gap.
-    async fn ask_all(&self, question: &Question) -> Result<(usize, Page)> {
-        let ask = async |number| (number, self.ask_box(number, question).await);
-        let mut answers = FuturesUnordered::from_iter((0..self.boxes.len()).map(ask));
-        let (mut best, mut failures) = (None::<(usize, Page)>, Vec::new());
-        while !best.iter().any(|(_, page)| is_whole(page))
+    async fn ask(&mut self, question: Question) -> Result<Best> {
+        let best = self.ask_all(&question, None).await?;
+        self.favourite = best.number;
+        Ok(best)
+    }
+
+    /// Takes each log from the box that has most of it. The others are asked once the favourite has failed, has a gap
+    /// or is slow, and are waited for only while there is a gap.
+    async fn ask_all(&self, question: &Question, mut best: Option<Best>) -> Result<Best> {
+        let ask = |number| async move { (number, self.ask_box(number, question).await) };
+        let mut answers = FuturesUnordered::from_iter([ask(self.favourite)]);
+        let first = tokio::time::timeout(CONFIRM_EVERY, answers.next()).await;
+        answers.extend(
+            (0..self.boxes.len())
+                .filter(|it| *it != self.favourite)
+                .map(ask),
+        );
+        let mut answers = futures_util::stream::iter(first.ok().flatten()).chain(answers);
+        let (beyond, mut failures) = (best.is_some().then_some(question.after), Vec::new());
+        while !best.iter().any(|it| is_whole(&it.page))
             && let Some((number, answer)) = answers.next().await
         {
-            match answer {
-                Ok(mut page) => {
-                    let earlier = best.into_iter().flat_map(|(_, it)| it.logs);
-                    for (part, earlier) in page.logs.iter_mut().zip(earlier) {
-                        if earlier.gap < part.gap {
-                            *part = earlier;
-                        }
-                    }
-                    best = Some((number, page));
+            match (answer, &mut best) {
+                (Ok(page), Some(best)) => best.improve(number, page, beyond),
+                (Ok(page), None) => {
+                    best = Some(Best {
+                        number,
+                        page,
+                        has_heard_all: true,
+                    })
                 }
-                Err(failure) => failures.push(Err(failure)),
+                (Err(failure), _) => failures.push(Err(failure)),
             }
         }
-        match best {
-            Some(best) => Ok(best),
-            None => bail!("no box serves the events: {}", commonest_refusal(&failures)),
-        }
+        let Some(mut best) = best else {
+            bail!("no box serves the events: {}", commonest_refusal(&failures))
+        };
+        best.has_heard_all = (failures.iter()).all(|it| it.as_ref().is_err_and(has_no_events));
+        Ok(best)
     }
 
     async fn ask_box(&self, number: usize, question: &Question) -> Result<Page, AdminError> {
         let sealed = self.key.seal(question, self.fleet, &self.recipient);
-        let answer = self.boxes[number].send("POST /events", &sealed).await?;
+        let answer = self.boxes[number].download("POST /events", &sealed).await?;
         open_page(question, &answer).ok_or(AdminError::Forged)
+    }
+}
+
+/// A page that is put together from the boxes' answers.
+struct Best {
+    /// Of the last box that added to it.
+    number: usize,
+    page: Page,
+    has_heard_all: bool,
+}
+
+impl Best {
+    /// A page that only fills a gap must reach `beyond` the cursor, and does not show that nothing follows.
+    fn improve(&mut self, number: usize, page: Page, beyond: Option<[Position; LOGS]>) {
+        for (log, mut part) in page.logs.into_iter().enumerate() {
+            part.has_more |= beyond.is_some();
+            if part.gap < self.page.logs[log].gap && beyond.is_none_or(|it| part.through > it[log])
+            {
+                (self.number, self.page.logs[log]) = (number, part);
+            }
+        }
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        !is_whole(&self.page) && !self.has_heard_all
+    }
+}
+
+/// Events are only in the memory of a box that runs.
+fn has_no_events(failure: &AdminError) -> bool {
+    match failure {
+        AdminError::Down(error) => error.kind() == std::io::ErrorKind::ConnectionRefused,
+        other => matches!(other, AdminError::Starting(_)),
     }
 }
 
