@@ -48,23 +48,6 @@ def owed(calls: list[Line]) -> Counter[str]:
     return events
 
 
-def as_they_took_effect(calls: list[Line], events: list[Line]) -> list[str]:
-    """A write shows at its first commit, so a try that raced it may show later, though it came before."""
-    def end(call: Line) -> float:
-        return math.inf if call["result"] in DOUBT else float(call["at"])
-    kinds: list[str] = []
-    for event in events:
-        at, left = len(kinds), event.get("guesses_left", 0)
-        tries = [call for call in calls if call["op"] in TRIES and (call["result"] in DOUBT or (call["result"], call.get("guesses_left")) == ("wrong", left))]
-        while event["event"] in ("wrong", "locked") and at and kinds[at - 1] in ("erased", "deleted"):
-            writes = [call for call in calls if call["op"] in CAUSES[kinds[at - 1]] and call["result"] in DOUBT | {"locked", kinds[at - 1]}]
-            if not any(write["start"] < end(each) and each["start"] < end(write) for write in writes for each in tries if each is not write):
-                break
-            at -= 1
-        kinds[at:] = ["locked"] if event["event"] == "locked" else [event["event"], *kinds[at:]]  # a lock overtakes that write
-    return ["erased", *kinds]
-
-
 def of_account(calls: list[Line], heard: list[Line], end: float) -> Iterator[Finding]:
     events = [copies[0] for copies in grouped(heard, "id").values()]
     words = [f"wrong {event['guesses_left']}" if event["event"] == "wrong" else event["event"] for event in events]
@@ -80,8 +63,8 @@ def of_account(calls: list[Line], heard: list[Line], end: float) -> Iterator[Fin
         yield "invented", len(causes) >= (1 if kind == "recovered" else len(some)), calls[0], f"only {len(causes)} calls can explain `{kind}` in {words}"
     ordered = [event for event in events if event["event"] != "recovered"]
     counts = [event["guesses_left"] for event in ordered if event["event"] == "wrong"]
-    follows = {"erased": {"enrolled", "deleted"}, "locked": {"deleted"}, "deleted": set()}
-    steps = pairwise(as_they_took_effect(calls, ordered))
+    follows = {"erased": {"enrolled", "deleted"}, "locked": set(), "deleted": set()}
+    steps = pairwise(["erased", *(event["event"] for event in ordered)])
     in_order = counts == list(range(9, 9 - len(counts), -1)) and all(b in follows.get(a, CAUSES.keys() - {"enrolled"}) for a, b in steps)
     yield "sequence", in_order, calls[0], f"the reader heard {words}"
 

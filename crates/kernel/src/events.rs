@@ -46,7 +46,7 @@ secret_bytes! {
 pub struct Question {
     /// Asks for each log's events after this entry.
     pub after: [Position; LOGS],
-    /// The box must first have applied all that was committed before the question.
+    /// The box must first have applied all that was committed before the question, and seen those writes settled.
     pub is_current: bool,
     /// Asks for their aliases.
     pub names: Vec<AccountId>,

@@ -1,7 +1,7 @@
 //! A rollback of one log, while the others keep what they have heard of it.
 //!
 //! That breaks promises which the other checks watch, so they end here. What is left to demand is that every account
-//! which is not locked gives its key.
+//! which is not locked gives its key, and that every other stays locked.
 
 use hushvault_check::history::Got;
 use hushvault_kernel::hardware::Position;
@@ -35,11 +35,12 @@ impl World {
         else {
             return Ok(());
         };
+        let locked = ACCOUNTS.filter(|it| home(it) == log).nth(3);
         let keeper = self.running()[0].machine;
         self.call_each(
-            [quiet, changed, deleted]
+            ([quiet, changed, deleted].into_iter().chain(locked))
                 .map(|it| (it, Op::Enroll, keeper))
-                .into(),
+                .collect(),
             true,
         )?;
         self.run_for(seconds(1))?;
@@ -55,7 +56,12 @@ impl World {
             vec![(changed, change, keeper), (deleted, Op::Delete, keeper)],
             true,
         )?;
-        self.run_for(seconds(1))?;
+        for account in locked.into_iter().cycle().take(10) {
+            self.call_each(vec![(account, Op::Try(Guess::Wrong), keeper)], true)?;
+        }
+        // After the longer wait the lanes have only tombstones.
+        let wait = self.dice.pick(&[1, 12]);
+        self.run_for(seconds(wait))?;
 
         if !self.reopen_with(log, keeper, &old, copy.unwrap_or_default())? {
             return Ok(());
@@ -63,11 +69,14 @@ impl World {
         self.note("in the end, one log was rolled back");
         // Each log goes home first, so that tries take other lanes than the account's home.
         self.run_for(seconds(5))?;
-        for (account, due) in [
-            (quiet, Got::Key),
-            (changed, Got::Key),
-            (deleted, Got::Locked),
-        ] {
+        let ended = [deleted]
+            .into_iter()
+            .chain(locked)
+            .map(|it| (it, Got::Locked));
+        for (account, due) in [(quiet, Got::Key), (changed, Got::Key)]
+            .into_iter()
+            .chain(ended)
+        {
             for at in self.dice.sample(self.running(), 3) {
                 let manner = Manner::only_at(at.machine);
                 let got = self.call_alone(account, Op::Try(Guess::Right), manner)?;

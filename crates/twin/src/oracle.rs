@@ -97,6 +97,9 @@ impl Oracle {
             if row.held.is_some_and(|id| !head.tallies.has(id)) {
                 return Err("a lane forgot a try that was not tallied by its floor");
             }
+            if usize::from(row.log) == ledger.log() && !head.untold.is_empty() {
+                return Err("home forgot a write that was not settled by its floor");
+            }
             if head.lacks_cause_of(row.fence)
                 || head.in_force() == Err(NoRecord::Unsettled(row.fence))
             {

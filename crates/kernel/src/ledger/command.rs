@@ -57,6 +57,8 @@ pub(crate) enum Command {
     /// To any log. It names how many deletions have come back before it.
     RefillDeletions(u64),
     Move(Move),
+    /// To a lane that has tombstones, and so is in format 6.
+    Relocked(Box<Relocked>),
 }
 
 impl Command {
@@ -70,6 +72,7 @@ impl Command {
             Self::Wait(_) | Self::HoldCopy(_) | Self::Close(_) => false,
             Self::Forget(_) | Self::EndGeneration(_) | Self::Sweep(_) => false,
             Self::Recall(_) | Self::Takeover(_) | Self::RefillDeletions(_) => false,
+            Self::Relocked(_) => false,
         }
     }
 
@@ -160,6 +163,15 @@ pub(crate) struct Forget {
     /// By then the home logs had shown the proposer that none of the others is needed.
     pub floors: Stamps,
     pub keep: Vec<LaneHead>,
+}
+
+/// Tells a lane that home has made up for a rollback.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Relocked {
+    /// How many lists of tombstones its proposer knew of.
+    pub lists: u64,
+    /// By then all their accounts were locked at home.
+    pub floors: Stamps,
 }
 
 /// Asks a lane to take a wrong try off its allowance.

@@ -2,7 +2,7 @@
 
 use super::command::{
     Attempt, Change, Command, Deletion, Enrollment, Fence, Forget, HoldCopy, Matched, Milestone,
-    Refund, Rewrite, Tally, Wait,
+    Refund, Relocked, Rewrite, Tally, Wait,
 };
 use super::dates::Dateline;
 use super::moves::Move;
@@ -49,6 +49,7 @@ pub(crate) enum CommittedCommand {
     Recall(Committed<Recall>),
     Takeover(Committed<Takeover>),
     Move(Committed<Move>),
+    Relocked(Committed<Relocked>),
 }
 
 impl Committed<Rewrite> {
@@ -91,6 +92,7 @@ impl Committed<Command> {
             Command::Move(it) => CommittedCommand::Move(Committed(it)),
             Command::Close(it) => CommittedCommand::Close(Committed(it)),
             Command::Forget(it) => CommittedCommand::Forget(Committed(*it)),
+            Command::Relocked(it) => CommittedCommand::Relocked(Committed(*it)),
             Command::EndGeneration(it) => CommittedCommand::EndGeneration(Committed(it)),
         }
     }

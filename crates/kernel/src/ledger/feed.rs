@@ -4,7 +4,6 @@
 //! and the oldest make room for the newest. `events.rs` serves them.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use hushvault_protocol::Version;
 use serde::{Deserialize, Serialize};
@@ -43,16 +42,27 @@ pub(crate) struct Happening {
 }
 
 /// The events of one entry.
-pub(crate) type Entry = (Position, Arc<[Happening]>);
+pub(crate) type Entry = (Position, Vec<Happening>);
+
+/// An allocation for each entry would leave the heap full of holes.
+const STRETCH_BYTES: usize = FEED_BYTES / 64;
 
 #[derive(Default)]
 pub(crate) struct Feed {
-    /// It has the events of all entries after the first of these, through the second.
-    span: (Position, Position),
-    entries: VecDeque<Entry>,
+    /// The oldest first. Blocks hold no events, so entries that the ledger has learnt from those lie between two.
+    stretches: VecDeque<Stretch>,
+    /// Of all but the last.
     bytes: usize,
-    /// Of the entry that is being applied.
-    open: Vec<Happening>,
+}
+
+/// The events of all entries after one, and through another.
+#[derive(Default)]
+struct Stretch {
+    after: Position,
+    through: Position,
+    events: Vec<Happening>,
+    /// Those that have any, each with where its events end.
+    entries: Vec<(Position, usize)>,
 }
 
 /// One log's events after a reader's cursor, and through an entry.
@@ -68,7 +78,7 @@ pub struct Part<T> {
 impl Feed {
     pub(super) fn note_recovery(&mut self, account: AccountHash, id: TryId, version: Version) {
         let half = u32::from_le_bytes(std::array::from_fn(|at| id.0[at]));
-        self.open.push(Happening {
+        self.push(Happening {
             account,
             kind: Kind::Recovered,
             guesses_left: 0,
@@ -76,7 +86,7 @@ impl Feed {
         });
     }
 
-    /// A write shows at its first step, so no caller hears of it sooner. Only a lockout or a deletion can still overtake it.
+    /// All but the writes that take three steps, which are in [`super::untold`].
     pub(super) fn note_facts(&mut self, head: &Head) {
         let kinds = head.learnt.iter().filter_map(|fact| match fact {
             Fact::Enrolled | Fact::Moved(_) if head.in_force().is_ok() => Some(Kind::Enrolled),
@@ -86,47 +96,84 @@ impl Feed {
             }
             Fact::Wrong(_) => Some(Kind::Wrong),
             Fact::Locked => Some(Kind::Locked),
-            Fact::Deleted => Some(Kind::Deleted),
-            Fact::Changed { .. } => Some(Kind::Changed),
-            Fact::Erased { .. } | Fact::Evicted => Some(Kind::Erased),
+            Fact::Evicted => Some(Kind::Erased),
             _ => None,
         });
-        self.open.extend(kinds.map(|kind| Happening {
+        kinds.for_each(|kind| self.note(head, kind));
+    }
+
+    pub(super) fn note(&mut self, head: &Head, kind: Kind) {
+        self.push(Happening {
             account: head.account,
             kind,
             guesses_left: head.guesses_left()
                 * u8::from(!matches!(kind, Kind::Deleted | Kind::Locked)),
             try_id: [0; _],
-        }));
+        });
     }
 
-    /// Blocks hold no events, so the feed begins again after entries that the ledger has learnt from those.
-    pub(super) fn begin_entry(&mut self, after: Position, at: Position) {
-        if self.span.1 != after {
-            *self = Self::default();
-            self.span.0 = after;
+    fn push(&mut self, event: Happening) {
+        if let Some(last) = self.stretches.back_mut() {
+            last.events.push(event);
+            last.entries.pop_if(|(at, _)| *at == last.through);
+            last.entries.push((last.through, last.events.len()));
         }
-        self.span.1 = at;
+    }
+
+    pub(super) fn begin_entry(&mut self, after: Position, at: Position) {
+        if self.stretches.back().is_none_or(|it| it.through != after) {
+            self.begin_stretch(after);
+        }
+        (self.stretches.back_mut().into_iter()).for_each(|last| last.through = at);
     }
 
     pub(super) fn end_entry(&mut self) {
-        if self.open.is_empty() {
-            return;
+        if let Some(full) = (self.stretches.back()).filter(|it| it.bytes() >= STRETCH_BYTES) {
+            self.begin_stretch(full.through);
         }
-        self.bytes += weight(&self.open);
-        (self.entries).push_back((self.span.1, self.open.drain(..).collect()));
-        while self.bytes > FEED_BYTES
-            && let Some((at, dropped)) = self.entries.pop_front()
+    }
+
+    fn begin_stretch(&mut self, after: Position) {
+        if let Some(last) = self.stretches.back_mut() {
+            last.events.shrink_to_fit();
+            last.entries.shrink_to_fit();
+            self.bytes += last.bytes();
+        }
+        // The last may have twice the room that it uses.
+        while self.bytes + 2 * STRETCH_BYTES > FEED_BYTES
+            && let Some(dropped) = self.stretches.pop_front()
         {
-            self.bytes -= weight(&dropped);
-            self.span.0 = at;
+            self.bytes -= dropped.bytes();
         }
+        self.stretches.push_back(Stretch {
+            after,
+            through: after,
+            ..Stretch::default()
+        });
+    }
+
+    /// The size of each.
+    #[cfg(test)]
+    pub(super) fn allocations(&self) -> impl Iterator<Item = usize> {
+        self.stretches.iter().flat_map(|it| {
+            let entries = it.entries.capacity() * size_of::<(Position, usize)>();
+            [entries, it.events.capacity() * size_of::<Happening>()]
+        })
     }
 }
 
-/// With the room that the queue and the allocator take.
-fn weight(events: &[Happening]) -> usize {
-    size_of_val(events) + 3 * size_of::<Entry>()
+impl Stretch {
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&*self.events) + size_of_val(&*self.entries)
+    }
+
+    fn entries_after(&self, cursor: Position) -> impl Iterator<Item = (Position, &[Happening])> {
+        let (read, unread) =
+            (self.entries).split_at(self.entries.partition_point(|(at, _)| *at <= cursor));
+        let mut from = read.last().map_or(0, |(_, end)| *end);
+        (unread.iter())
+            .map(move |&(at, end)| (at, &self.events[std::mem::replace(&mut from, end)..end]))
+    }
 }
 
 impl Ledger {
@@ -140,29 +187,33 @@ impl Ledger {
         Some(ruling)
     }
 
-    /// It copies no event, and so costs the vault's thread little.
+    /// It ends before any entries whose events this box lacks, so that the reader can ask another for those.
     pub(crate) fn events_after(&self, cursor: Position) -> Part<Entry> {
-        let (latest, none) = (self.tip.through, VecDeque::new());
-        let (kept_after, entries) = match self.feed.span {
-            (after, through) if through == latest => (after, &self.feed.entries),
-            _ => (latest, &none),
-        };
+        let (latest, stretches) = (self.tip.through, &self.feed.stretches);
+        let first = stretches.partition_point(|it| it.through <= cursor);
+        let kept_after = stretches.get(first).map_or(latest, |it| it.after);
         let is_undone = cursor < latest && self.tip.includes(cursor) != Some(true);
-        let mut part = Part {
-            gap: (cursor < kept_after || is_undone).then_some(kept_after.max(cursor)),
-            events: Vec::new(),
-            through: latest,
-            has_more: false,
-        };
-        let mut count = 0;
-        for entry in entries.range(entries.partition_point(|(at, _)| *at <= cursor)..) {
-            part.events.push(entry.clone());
-            count += entry.1.len();
-            if count >= FEED_PAGE_EVENTS {
-                (part.through, part.has_more) = (entry.0, true);
+        let gap = (cursor < kept_after || is_undone).then_some(kept_after.max(cursor));
+        let (mut events, mut count, mut through) = (Vec::new(), 0, kept_after);
+        'page: for stretch in stretches.range(first..) {
+            if stretch.after != through {
                 break;
             }
+            for (at, of_entry) in stretch.entries_after(cursor) {
+                events.push((at, of_entry.to_vec()));
+                count += of_entry.len();
+                if count >= FEED_PAGE_EVENTS {
+                    through = at;
+                    break 'page;
+                }
+            }
+            through = stretch.through;
         }
-        part
+        Part {
+            gap,
+            events,
+            through,
+            has_more: through < latest,
+        }
     }
 }

@@ -13,6 +13,7 @@ pub(crate) use self::bytes::HeadRules;
 use super::moves::Transit;
 use super::stamps::Stamp;
 use super::tallies::{Tallied, Tallies};
+use super::untold::Untold;
 use super::versions::{DELETED, Maker, Past};
 use crate::keys::{AccountHash, TryId};
 
@@ -26,6 +27,7 @@ pub(crate) struct Head {
     pub transit: Option<Transit>,
     /// It has been locked for some minutes, and all else of it is forgotten.
     pub(super) is_closed: bool,
+    pub(super) untold: Untold,
     // The rest is not stored.
     /// Where the home log stands.
     pub(super) now: Stamp,
@@ -80,6 +82,7 @@ impl Head {
             past: None,
             transit: None,
             is_closed: false,
+            untold: Untold::default(),
             now,
             older_write: None,
             learnt: TinyVec::new(),

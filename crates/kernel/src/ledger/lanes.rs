@@ -3,6 +3,7 @@
 //! Those matter only until the account's home log shows the tally, or the change settled. So after a few seconds a
 //! lane *forgets* them, which is a pardon in bulk. In exchange it has a *floor* in each home log, and voids the
 //! commands of a box that had not read so far. `requests/forgetting.rs` earns that pardon.
+//! Of an account that is locked or deleted it keeps [a tombstone](super::tombstones).
 
 use hashbrown::HashTable;
 use hushvault_protocol::Version;
@@ -51,15 +52,45 @@ pub(crate) struct LaneView {
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(from = "StoredForgotten", into = "StoredForgotten")]
 pub(crate) struct Forgotten {
     /// No row is left that last changed in this entry or before.
     pub through: u64,
     pub floors: Stamps,
     /// The entry before the one that last gave an empty lane a row, and the last entry that changed or kept one.
     rows_between: (u64, u64),
+    /// How many lists of tombstones the lane has written.
+    pub lists: u64,
+}
+
+/// Format 5 has no field for `lists`. So that goes above `through` in one number, whose bytes are the same while it is 0.
+type StoredForgotten = (u128, Stamps, (u64, u64));
+
+impl From<Forgotten> for StoredForgotten {
+    fn from(it: Forgotten) -> Self {
+        let both = u128::from(it.lists) << u64::BITS | u128::from(it.through);
+        (both, it.floors, it.rows_between)
+    }
+}
+
+impl From<StoredForgotten> for Forgotten {
+    fn from((both, floors, rows_between): StoredForgotten) -> Self {
+        Self {
+            through: both as u64,
+            floors,
+            rows_between,
+            lists: (both >> u64::BITS) as u64,
+        }
+    }
 }
 
 impl Forgotten {
+    pub(super) fn raise_floors(&mut self, to: Stamps) {
+        for (floor, new) in self.floors.iter_mut().zip(to) {
+            *floor = new.max(*floor);
+        }
+    }
+
     /// An entry before the last change of every row, if there is any row.
     fn rows_after(&self) -> Option<u64> {
         let (after, last) = self.rows_between;
@@ -167,7 +198,7 @@ impl Ledger {
     ) -> Option<T> {
         let (home, before) = (account.home(), self.lane_head(account));
         let is_stale = self.batch.stamps[home] < self.standing.forgotten.floors[home];
-        let has_room = self.lanes.rows.len() < MAX_LANE_ROWS || before.changed != 0;
+        let has_room = self.has_room_for(&before);
         if is_stale || !has_room {
             return None;
         }
@@ -177,6 +208,18 @@ impl Ledger {
             self.put_lane_head(head);
         }
         Some(ruling)
+    }
+
+    /// Whoever looks through this lane will come to the account again.
+    pub(super) fn renew_lane_head(&mut self, account: AccountHash) {
+        let head = self.lane_head(account);
+        if self.has_room_for(&head) {
+            self.put_lane_head(head);
+        }
+    }
+
+    fn has_room_for(&self, head: &LaneHead) -> bool {
+        self.lanes.rows.len() < MAX_LANE_ROWS || head.changed != 0
     }
 
     pub(super) fn put_lane_head(&mut self, head: LaneHead) {
@@ -219,15 +262,15 @@ impl Ledger {
             return;
         }
         forgotten.through = forget.through;
-        for (floor, new) in forgotten.floors.iter_mut().zip(forget.floors) {
-            *floor = new.max(*floor);
-        }
+        forgotten.raise_floors(forget.floors);
+        self.write_tombstones(&forget);
         self.lanes.change(LaneChange::ForgotThrough(forget.through));
         for kept in &forget.keep {
             if self.lanes.get(kept.account).is_none() {
                 self.put_lane_head(*kept);
             }
         }
+        self.forget_the_told();
     }
 
     /// A box that replays the changes of all later entries has this very lane. It goes by [`super::Standing`] alone.

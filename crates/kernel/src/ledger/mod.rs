@@ -38,7 +38,11 @@ mod takeover;
 pub(crate) mod tallies;
 #[cfg(test)]
 mod tests;
+pub(crate) mod tombstones;
+mod untold;
 mod versions;
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -59,12 +63,12 @@ use self::last_tallies::{LastTallies, TallyPositions};
 use self::lines::Lines;
 use self::rulings::{Enrolling, NoRecord::Unsettled, Ruling};
 use self::stamps::{Carried, Stamp, Stamps};
-pub(crate) use self::versions::Closure;
+pub(crate) use self::versions::{Closure, DELETED};
 use crate::base::LOGS;
 use crate::base::hardware::Position;
 use crate::base::keyring::Epoch;
 use crate::charter::amendment::InForce;
-use crate::keys::Keys;
+use crate::keys::{AccountHash, Keys};
 use crate::store::{Sizes, Store};
 
 /// One log's accounts.
@@ -88,6 +92,8 @@ pub struct Ledger {
     // No ruling depends on the rest.
     last_tallies: LastTallies,
     feed: Feed,
+    /// Accounts with an [`untold`] write, each with an entry at or after its beginning.
+    untold: BTreeMap<AccountHash, u64>,
     pub(crate) lines: Lines,
     /// The latest accounts that this home log has locked or deleted, until someone takes them.
     pub(crate) newly_locked: Vec<Closure>,
@@ -136,6 +142,7 @@ impl Ledger {
             batch: Circumstances::default(),
             last_tallies: LastTallies::default(),
             feed: Feed::default(),
+            untold: BTreeMap::new(),
             lines: Lines::default(),
             newly_locked: Vec::new(),
         }
@@ -169,6 +176,7 @@ impl Ledger {
         let ruling = match carried {
             _ if self.batch.is_outdated && command.rests_on_a_token() => None,
             _ if self.must_wait_for_takeover(&command) => None,
+            _ if self.has_no_room_for(&command) => None,
             None => self.rule_without_head(command, keys),
             Some((of, carried)) => carried
                 .and_then(|carried| self.head_for(of, carried))
@@ -187,6 +195,7 @@ impl Ledger {
             }
             CommittedCommand::Fence(it) => self.raise_fence(it)?,
             CommittedCommand::Forget(it) => self.forget(it),
+            CommittedCommand::Relocked(it) => self.relocked(it),
             CommittedCommand::Recall(it) => self.recall(it),
             CommittedCommand::Takeover(it) => self.take_over(it),
             CommittedCommand::Refund(it) => self.refund(it),

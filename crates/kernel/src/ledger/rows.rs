@@ -170,7 +170,7 @@ impl Ledger {
             return ruling;
         }
         (head.learnt.iter()).for_each(|fact| self.standing.totals.count(*fact, versions));
-        self.feed.note_facts(head);
+        self.tell_of(head);
         self.put_head(head, proposed);
         if !was_locked {
             self.note_if_locked(head);
@@ -206,9 +206,11 @@ impl Ledger {
 
     /// An account's own row, which has come in a block and from no command.
     pub(crate) fn absorbed_row(&mut self, account: AccountHash, row: Row) {
-        if row.record == segments::Record::None
-            && let Some(head) = Head::from_bytes(account, Stamp::default(), row.head)
-        {
+        let Some(head) = Head::from_bytes(account, Stamp::default(), row.head) else {
+            return;
+        };
+        self.note_if_untold(&head);
+        if row.record == segments::Record::None {
             self.note_if_locked(&head);
         }
     }

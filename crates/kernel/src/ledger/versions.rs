@@ -280,11 +280,12 @@ impl Head {
     }
 
     /// The same, but a record stays in force until the change that replaces it is settled. A lane compares with it
-    /// only before its fence, and so before anybody can have heard of that change.
+    /// only before its fence, and so before anybody can have heard of that change. That is not so of one that
+    /// began in format 5, of which the feed has told already.
     pub fn review_until_settled(&self, attempt: &Attempt) -> Result<u8, Known> {
         match (self.review(attempt.version, attempt.try_id), self.maker()) {
             (Err(Known::NoRecord(NoRecord::Unsettled(_))), Some(Maker::Change { from, .. }))
-                if from == attempt.version =>
+                if from == attempt.version && !self.untold.is_empty() =>
             {
                 Ok(self.guesses_left())
             }

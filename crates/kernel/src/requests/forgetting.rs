@@ -6,9 +6,13 @@
 //!
 //! The lane's leader does this. It may be unable to, so the other boxes take turns as well.
 
+mod relocking;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use self::relocking::Relocking;
+pub(super) use self::relocking::{fence_a_lockout, may_lack_locks};
 use super::lanes::{report_fence, settle, views};
 use super::tallying::{shut, tally};
 use crate::base::LOGS;
@@ -45,8 +49,10 @@ struct Lane {
     earned: VecDeque<(Duration, Forget)>,
     /// The newer generation of charges, and when this box first saw it.
     generation: Option<(u64, Duration)>,
+    relocking: Option<Relocking>,
 }
 
+#[derive(Default)]
 struct Needed {
     next_look: u64,
     /// An orphan's head is seldom in memory.
@@ -58,9 +64,21 @@ impl Forgetting {
     pub fn tick(&mut self, cx: &Context, logs: &mut Logs) -> Vec<Step> {
         self.now += 1;
         let turn = self.now / ORPHAN_TICKS % cx.charter.seats.len() as u64;
+        // Floors of a new era would hide a rollback from a lane whose last old entries this box has yet to apply.
+        let era = logs[0].ledger.stamp().era;
+        if logs.iter().any(|log| log.ledger.stamp().era != era) {
+            return Vec::new();
+        }
         let mut unread = Vec::new();
         for (number, lane) in self.lanes.iter_mut().enumerate() {
             let has_turn = logs[number].consensus.leads() || turn == u64::from(cx.me.seat());
+            Relocking::follow(&mut lane.relocking, logs, number);
+            if let Some(relocking) = &mut lane.relocking {
+                if has_turn {
+                    unread.extend(relocking.go_on(cx, logs, number, self.now));
+                }
+                continue;
+            }
             if self.now % LOOK_TICKS == number as u64 {
                 if let Some(due) = lane.mark(&logs[number]).filter(|_| has_turn) {
                     unread.extend(lane.look(cx, logs, (number, due), self.now));
@@ -87,7 +105,9 @@ impl Forgetting {
         self.lookups = self.lookups.saturating_sub(1);
         let Ok(stored) = read else { return };
         for lane in &mut self.lanes {
-            if let Some(needed) = lane.needed.get_mut(&stored.account) {
+            let wanted = lane.relocking.iter_mut().map(|it| &mut it.wanted);
+            let all = wanted.chain([&mut lane.needed]);
+            for needed in all.filter_map(|it| it.get_mut(&stored.account)) {
                 (needed.next_look, needed.read) = (0, Some(stored.clone()));
             }
         }
@@ -203,7 +223,7 @@ fn finish(cx: &Context, logs: &mut Logs, lane: usize, head: &Head) -> bool {
     let mut is_finished = !refund_retries(cx, logs, lane, head);
     // It takes no tally, and whoever has seen that proposes no attempt.
     if head.in_force() == Err(NoRecord::Locked) {
-        return is_finished;
+        return fence_a_lockout(cx, logs, head).is_none() && is_finished;
     }
     if let Some(id) = views[lane].held {
         if tally(cx, logs, lane, head, id) {

@@ -45,6 +45,7 @@ pub(crate) use self::closing::Closing;
 pub(crate) use self::dating::Grant;
 use self::dating::Witnesses;
 pub(crate) use self::forgetting::Forgetting;
+use self::forgetting::{fence_a_lockout, may_lack_locks};
 use self::horizons::{CatchingUp, Decided, Queues};
 use self::lanes::{is_fenced, quick_sites, report_fence, settle};
 pub(crate) use self::moving::{Asked, Moving};
@@ -84,6 +85,8 @@ pub struct Request {
     pub(crate) has_waited: bool,
     /// It has asked for a place in line, or for a rest.
     has_asked: bool,
+    /// It is a barrier, and home stood here when it passed.
+    passed_at: Option<u64>,
 }
 
 impl Request {
@@ -102,6 +105,7 @@ impl Request {
             goes_first: false,
             has_waited: false,
             has_asked: false,
+            passed_at: None,
         };
         (request, receipt)
     }
@@ -173,6 +177,9 @@ impl Operation {
     }
 
     fn begin(&self, scene: &mut Scene) -> Next {
+        if may_lack_locks(scene.logs, scene.account.home()) {
+            return Next::Defer;
+        }
         report_fence(scene.cx, scene.logs, &scene.head);
         match self {
             Self::Read(read) => read.begin(scene),
@@ -195,6 +202,8 @@ enum Next {
     Settle(Version),
     /// It is another's turn. Look again at the next tick.
     Queue,
+    /// Begin again at the next tick.
+    Defer,
     /// Answer, once every lane has heard of all the wrong tries that the answer may show.
     Decide(Decision),
     /// Answer now. This is only for what shows nothing of the count.
@@ -240,6 +249,7 @@ struct Scene<'a> {
     goes_first: bool,
     has_waited: bool,
     has_asked: bool,
+    passed_at: Option<u64>,
 }
 
 impl<'a> Scene<'a> {
@@ -260,6 +270,7 @@ impl<'a> Scene<'a> {
             goes_first: of.goes_first,
             has_waited: of.has_waited,
             has_asked: of.has_asked,
+            passed_at: of.passed_at,
         })
     }
 
@@ -324,8 +335,8 @@ pub(crate) struct Requests {
     settling: [(BTreeSet<RequestId>, Position); LOGS],
     /// Those of them that have yet to see all its fences.
     fencing: BTreeMap<RequestId, Milestone>,
-    /// Those that wait in line, each with its home log.
-    queued: BTreeMap<RequestId, usize>,
+    /// Those that wait in line, or to begin again. Each has its home log, and the ruling that it goes on from.
+    queued: BTreeMap<RequestId, (usize, Ruling)>,
     /// The last amendment that the open requests have been checked against.
     serial: u32,
     /// Where each log stood when their reads were last renewed.
@@ -492,9 +503,16 @@ impl Requests {
             Next::Settle(version) => {
                 (scene.ahead_of_settling(&request.operation, version)).unwrap_or(next)
             }
+            // Nobody hears of a lockout that a rollback of home alone could undo.
+            Next::Decide(_)
+                if let Some(lane) = fence_a_lockout(scene.cx, scene.logs, &scene.head) =>
+            {
+                scene.logs[lane].proposer.barrier(Some(request_id));
+                Next::Await(lane)
+            }
             _ => next,
         };
-        request.has_asked = scene.has_asked;
+        (request.has_asked, request.passed_at) = (scene.has_asked, scene.passed_at);
         self.queued.remove(&request_id);
         self.fencing.remove(&request_id);
         if let Next::Settle(_) = next {
@@ -517,7 +535,11 @@ impl Requests {
                 Stage::Awaiting(settle(scene.cx, scene.logs, waiter, head, version))
             }
             Next::Queue => {
-                self.queued.insert(request_id, home);
+                self.queued.insert(request_id, (home, Ruling::Passed));
+                Stage::Awaiting(home)
+            }
+            Next::Defer => {
+                self.queued.insert(request_id, (home, Ruling::Void));
                 Stage::Awaiting(home)
             }
             Next::CatchUp { lane, matched } => self.wait_for_this_box(scene, lane, matched),
@@ -554,8 +576,8 @@ impl Requests {
         self.renew_reads(logs);
         self.wake_the_fenced(cx, logs);
         logs.iter_mut().for_each(|log| log.ledger.lines.tick());
-        for (request_id, home) in std::mem::take(&mut self.queued) {
-            self.ruled(cx, logs, home, request_id, Ruling::Passed);
+        for (request_id, (home, ruling)) in std::mem::take(&mut self.queued) {
+            self.ruled(cx, logs, home, request_id, ruling);
         }
         let lost = logs
             .each_ref()

@@ -78,6 +78,7 @@ struct Bench {
     cx: TestContext,
     logs: [Replica; LOGS],
     disk: MemoryDisk,
+    shelf: std::sync::Arc<crate::store::Shelf>,
     requests: Requests,
     forgetting: Forgetting,
     last_id: RequestId,
@@ -88,11 +89,13 @@ impl Bench {
     fn empty() -> Self {
         let mut cx = context(1);
         let ledgers = Ledger::for_each_log(&cx.keys);
-        let logs = ledgers.map(|ledger| Replica::new(&mut cx, 1, ledger, &Default::default()));
+        let shelf = Default::default();
+        let logs = ledgers.map(|ledger| Replica::new(&mut cx, 1, ledger, &shelf));
         Self {
             cx,
             logs,
             disk: MemoryDisk::default(),
+            shelf,
             requests: Requests::default(),
             forgetting: Forgetting::default(),
             last_id: 0,

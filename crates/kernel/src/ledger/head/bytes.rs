@@ -8,6 +8,7 @@
 //! | about 6 for each after the fifth | the lane that it names, and its stamp |
 //! | about 16, after any change | the [`Past`], and the record's version |
 //! | 5 once it has arrived from another fleet, and 17 or more while it is parked or once it has left | its `Transit` |
+//! | 1 until a write is settled, from format 6 on | what the feed has yet to tell |
 
 use hushvault_protocol::GUESSES;
 use serde::Serialize;
@@ -43,10 +44,11 @@ impl Head {
             bytes = put(bytes, &late.shuts);
         }
         bytes = self.transit.iter().fold(bytes, put);
-        match &self.past {
-            Some(past) => put(bytes, &(past, self.record.unwrap_or_default())),
-            None => bytes,
+        if let Some(past) = &self.past {
+            bytes = put(bytes, &(past, self.record.unwrap_or_default()));
+            bytes.extend((!self.untold.is_empty()).then_some(self.untold.0));
         }
+        bytes
     }
 
     /// No bytes at all are a name that has never been used.
@@ -78,6 +80,9 @@ impl Head {
         if flags & HAS_PAST != 0 {
             head.past = Some(take::<Past>(&mut bytes)?);
             version = take(&mut bytes)?;
+            if head.past.iter().any(|it| it.unsettled.is_some()) {
+                head.untold.0 = bytes.split_off_first().map_or(0, |it| *it);
+            }
         }
         head.record = (flags & HAS_RECORD != 0).then_some(version);
         head.is_closed = flags & IS_CLOSED != 0;

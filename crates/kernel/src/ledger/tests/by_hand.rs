@@ -23,6 +23,10 @@ impl Ledger {
         self.in_force = self.in_force.preview(amendment).unwrap();
     }
 
+    pub(crate) fn assume_format(&mut self, format: u16) {
+        self.in_force.format = format;
+    }
+
     pub(crate) fn begin_next_entry(&mut self) {
         let Position { term, index } = self.tip.through;
         let index = index + 1;

@@ -62,8 +62,9 @@ fn a_try_that_is_sent_again_for_a_later_record_is_another_recovery() {
 }
 
 #[test]
-fn a_deletion_shows_once_and_before_it_is_settled() {
+fn in_format_5_a_deletion_shows_once_and_before_it_is_settled() {
     let mut ledgers = Ledgers::new();
+    (ledgers.logs.iter_mut()).for_each(|it| it.assume_format(5));
     for _ in 0..2 {
         ledgers.delete();
         assert_eq!(
@@ -86,6 +87,7 @@ fn a_box_that_has_learnt_entries_from_blocks_admits_that_it_lacks_their_events()
         assert_eq!(copy.home().events_after(loaded).gap, None);
         assert_eq!(events(copy.home(), before).len(), count);
         copy.delete();
+        copy.settle(crate::ledger::DELETED);
     }
 }
 
@@ -129,4 +131,55 @@ fn the_oldest_events_make_room_and_pages_give_all_the_rest_in_order() {
         cursor = part.through;
     }
     assert!(all.ends_with(&read) && (most * 9 / 10..=most).contains(&read.len()));
+}
+
+/// See `journal/bugs/feed-says-wrong-after-deleted.md`.
+#[test]
+fn a_guess_that_raced_a_deletion_shows_before_it_and_a_tenth_in_its_stead() {
+    for (earlier, end) in [(0, Kind::Deleted), (9, Kind::Locked)] {
+        let (mut ledgers, lane) = (Ledgers::new(), |number: u64| {
+            number.saturating_sub(5) as usize
+        });
+        (0..earlier).for_each(|number| ledgers.guess(lane(number), number));
+        ledgers.judge(lane(earlier), earlier);
+        for _ in 0..2 {
+            ledgers.delete();
+            ledgers.tally(lane(earlier), earlier);
+            ledgers.settle(crate::ledger::DELETED);
+            let told = ledgers.told(ledgers.away(0));
+            assert_eq!(
+                told[1 + earlier as usize..],
+                [(Kind::Wrong, 9 - earlier as u8), (end, 0)]
+            );
+        }
+    }
+}
+
+/// See `journal/bugs/gap-beside-live-boxes.md`.
+#[test]
+fn a_box_that_catches_up_by_blocks_keeps_the_events_that_it_had() {
+    let (mut ahead, mut behind) = (Ledgers::new(), Ledgers::new());
+    let (home, before) = (ahead.away(0), ahead.home().tip.through);
+    ahead.guess(home, 0);
+    let skipped = ahead.home().tip.through;
+    behind.logs[home].leap_to(skipped.index);
+    behind.guess(home, 1);
+    let first = behind.home().events_after(Position::GENESIS);
+    assert_eq!((first.gap, first.events.len()), (None, 1));
+    assert_eq!((first.through, first.has_more), (before, true));
+    let second = behind.home().events_after(before);
+    assert_eq!((second.gap, second.events.len()), (Some(skipped), 1));
+}
+
+/// See `journal/bugs/feed-takes-five-times-its-memory.md`.
+#[test]
+fn lone_events_take_few_allocations_and_no_more_memory_than_the_bound() {
+    let ledger = &mut Ledger::new(&context(1).keys, 0);
+    for _ in 0..FEED_BYTES / size_of::<Happening>() {
+        ledger.begin_next_entry();
+        ledger.feed.note_recovery(AccountHash::unused(0), id(0), 1);
+        ledger.feed.end_entry();
+    }
+    assert!(ledger.feed.allocations().count() < 200);
+    assert!(ledger.feed.allocations().sum::<usize>() <= FEED_BYTES);
 }

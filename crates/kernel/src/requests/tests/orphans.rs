@@ -1,11 +1,13 @@
 //! A box dies between a lane's ruling and the tally, or in a change. This one leads no log.
 
 use super::*;
+use crate::base::hardware::Position;
 use crate::base::keyring::Epoch;
 use crate::base::tuning::{LOOK_TICKS, ORPHAN_TICKS};
 use crate::charter::amendment::CharterCommand;
 use crate::charter::epochs::Rotation;
-use crate::ledger::command::Deletion;
+use crate::ledger::command::{Deletion, Rewrite, Successor};
+use crate::ledger::feed::Kind;
 use crate::ledger::lanes::LaneChange;
 use crate::ledger::rulings::NoRecord;
 
@@ -182,4 +184,102 @@ fn a_tallied_try_is_let_go_though_its_head_has_left_memory() {
     bench.commit_everywhere_and_tick();
     bench.shed();
     bench.tidy_up();
+}
+
+type FirstStep = fn(&Bench) -> Command;
+
+/// Step 1 of each kind of write, and its event.
+const WRITES: [(FirstStep, Kind); 4] = [
+    (|bench| Command::Change(bench.reset(1, 7)), Kind::Changed),
+    (|bench| rewrite(bench.reset(1, 7).successor), Kind::Changed),
+    (
+        |_| {
+            rewrite(Successor::Nothing {
+                enrollment: TryId([9; _]),
+            })
+        },
+        Kind::Erased,
+    ),
+    (|_| Command::Delete(Deletion(account())), Kind::Deleted),
+];
+
+fn rewrite(successor: Successor) -> Command {
+    let (proof, id) = (Proof::new([RIGHT; _]), (account(), 1, TryId([7; _])));
+    let attempt = Attempt::new(&context(1).keys, id, &proof, &proof);
+    Command::Rewrite(Box::new(Rewrite {
+        attempt,
+        from: 1,
+        successor,
+    }))
+}
+
+impl Bench {
+    fn has_told(&self, after: Position, kind: Kind) -> usize {
+        let events = self.logs[HOME].ledger.events_after(after).events;
+        let all = events.iter().flat_map(|(_, it)| it);
+        all.filter(|it| it.kind == kind).count()
+    }
+
+    /// As a box would propose it that knows nothing of any write.
+    fn serves_the_first_record(&mut self) -> bool {
+        self.logs.iter_mut().any(|lane| {
+            let Operation::Try(Trying { attempt, .. }) = trying(RIGHT) else {
+                unreachable!()
+            };
+            let ruling = lane.ledger.assume(Command::Attempt(attempt), &self.cx.keys);
+            matches!(ruling, crate::ledger::rulings::Ruling::Right(_))
+        })
+    }
+}
+
+/// See `journal/bugs/erased-record-is-still-served.md`.
+#[test]
+fn a_write_whose_box_died_before_any_fence_is_finished_and_only_then_told() {
+    for ((write, kind), restarts) in WRITES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut bench = Bench::enrolled();
+        bench.commit_alone(HOME, write(&bench));
+        if restarts {
+            bench.shed();
+            bench.restart();
+        }
+        for _ in 0..4 * ONE_LOOK {
+            if bench.has_told(Position::GENESIS, kind) == 0 {
+                bench.look_back(1);
+                bench.commit_everywhere_and_tick();
+            }
+        }
+        assert_eq!(bench.has_told(Position::GENESIS, kind), 1);
+        assert!(!bench.serves_the_first_record(), "{kind:?}");
+    }
+}
+
+#[test]
+fn a_write_that_format_5_has_told_of_ends_its_record_and_is_not_told_again() {
+    for ((write, kind), format) in WRITES.into_iter().flat_map(|it| [(it, 5), (it, 6)]) {
+        let mut bench = Bench::enrolled();
+        bench.logs[HOME].ledger.assume_format(5);
+        bench.commit_alone(HOME, write(&bench));
+        assert!(bench.are_lanes_empty() && bench.has_told(Position::GENESIS, kind) == 1);
+        bench.logs[HOME].ledger.assume_format(format);
+        assert!(matches!(bench.serve(trying(RIGHT)), Decision::Answer(_)));
+        bench.tidy_up();
+        assert_eq!(bench.has_told(Position::GENESIS, kind), 1);
+    }
+}
+
+#[test]
+fn a_readers_barrier_waits_for_the_events_of_writes_that_may_have_been_answered() {
+    let mut bench = Bench::enrolled();
+    let mut other = account();
+    other.0[0] = 1;
+    let home = &mut bench.logs[HOME].ledger;
+    home.assume(Command::Delete(Deletion(other)), &bench.cx.keys);
+    bench.restart();
+    let barrier = || Operation::Read(Read::Barrier);
+    assert!(matches!(
+        bench.serve(barrier()),
+        Decision::Hint(Hint::GaveUp)
+    ));
+    bench.tidy_up();
+    assert!(matches!(bench.serve(barrier()), Decision::Answer(_)));
 }

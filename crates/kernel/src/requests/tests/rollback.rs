@@ -4,7 +4,9 @@ use hushvault_protocol::reset::ResetSecret;
 
 use super::*;
 use crate::base::hardware::Position;
-use crate::ledger::command::Change;
+use crate::ledger::DELETED;
+use crate::ledger::command::{Change, Deletion};
+use crate::ledger::rulings::NoRecord;
 
 const LANE: usize = HOME + 1;
 
@@ -97,18 +99,21 @@ fn a_fence_that_is_reported_late_changes_nothing() {
     assert_eq!(guesses_left(bench.serve(trying_at(3, RIGHT))), Some(10));
 }
 
+const EVERY_REQUEST: [fn(&Bench) -> Operation; 4] = [
+    |_| trying(RIGHT),
+    |_| Operation::Read(Read::Status),
+    |bench| bench.resetting(1),
+    Bench::enrolling,
+];
+
 /// Or it would take a key that no lane would ever give back.
 #[test]
-fn an_account_whose_deletion_was_undone_at_home_alone_is_locked_to_every_request() {
-    let requests: [fn(&Bench) -> Operation; _] = [
-        |_| trying(RIGHT),
-        |_| Operation::Read(Read::Status),
-        |bench| bench.resetting(1),
-        Bench::enrolling,
-    ];
-    for request in requests {
+fn an_account_whose_lockout_or_deletion_was_undone_at_home_alone_is_locked_to_every_request() {
+    // Release 0.1.0 closed an account with the higher one.
+    let versions = |request| [(request, DELETED), (request, DELETED + 1)];
+    for (request, version) in EVERY_REQUEST.into_iter().flat_map(versions) {
         for mut bench in [Bench::enrolled(), Bench::empty()] {
-            bench.keep_fences(Version::MAX - 1);
+            bench.keep_fences(version);
             let outcome = bench.serve(request(&bench));
             assert!(matches!(outcome, Decision::Answer(Answer::Locked)));
         }
@@ -147,4 +152,121 @@ fn a_fence_that_a_rollback_has_left_is_reported_with_no_request_and_then_forgott
     bench.serve(bench.resetting(1));
     bench.commit(HOME);
     assert_eq!(bench.head().in_force(), Ok(4));
+}
+
+impl Bench {
+    /// Every box has only what its blocks and segments hold.
+    pub fn restart(&mut self) {
+        for log in 0..LOGS {
+            for block in self.logs[log].ledger.take_unwritten() {
+                block.write(&mut self.disk, &self.cx.keys).unwrap();
+            }
+            let ledger = Ledger::load(log, &self.disk, &self.cx.keys);
+            assert_eq!(ledger.digest(), self.logs[log].ledger.digest());
+            self.logs[log] = Replica::new(&mut self.cx, 1, ledger, &self.shelf);
+        }
+        self.reopen();
+    }
+
+    fn reopen(&mut self) {
+        let era = self.logs[LANE].ledger.stamp().era + 1;
+        for Replica { ledger, .. } in &mut self.logs {
+            while ledger.stamp().era < era {
+                ledger.begin_next_era();
+            }
+            self.cx.seen[ledger.log()] = ledger.tip().through;
+        }
+        (self.requests, self.forgetting) = Default::default();
+    }
+
+    /// Long after the lanes have forgotten, home alone goes back to just after the enrollment.
+    fn roll_back_home(&mut self) {
+        self.tidy_up();
+        for lane in &mut self.logs[LANE..] {
+            lane.ledger.shed_everything(&mut self.disk, &self.cx.keys);
+            assert_eq!(lane.ledger.store.memory_bytes(), 0);
+        }
+        let [Replica { ledger, .. }, ..] = Self::enrolled().logs;
+        self.logs[HOME] = Replica::new(&mut self.cx, 1, ledger, &self.shelf);
+        self.reopen();
+    }
+
+    /// Like `serve`, while the box does its own work too.
+    fn serve_in_time(&mut self, operation: Operation) -> Decision {
+        let at_once = self.request(operation);
+        let round = |_| {
+            self.look_back(1);
+            self.commit_everywhere_and_tick();
+            self.outcome()
+        };
+        at_once
+            .or_else(|| (0..OUTCOME_TICKS).find_map(round))
+            .unwrap()
+    }
+}
+
+const ENDINGS: [fn(&mut Bench); 2] = [
+    |bench| (1..=10).for_each(|number| _ = bench.serve(trying(number))),
+    |bench| _ = bench.serve(Operation::Delete),
+];
+
+/// See `journal/bugs/lanes-forget-a-lockout.md`.
+#[test]
+fn a_lockout_or_deletion_outlasts_rollbacks_of_home_however_late_they_come() {
+    for (end, request) in ENDINGS
+        .iter()
+        .flat_map(|end| EVERY_REQUEST.map(|it| (end, it)))
+    {
+        let mut bench = Bench::enrolled();
+        end(&mut bench);
+        bench.tidy_up();
+        bench.restart();
+        for _ in 0..2 {
+            bench.roll_back_home();
+            let outcome = bench.serve_in_time(request(&bench));
+            assert!(matches!(outcome, Decision::Answer(Answer::Locked)));
+        }
+    }
+}
+
+#[test]
+fn nobody_hears_of_a_lockout_before_a_lane_has_its_fence() {
+    let mut bench = Bench::enrolled();
+    ENDINGS[0](&mut bench);
+    assert!((bench.logs[LANE..].iter()).any(|it| it.ledger.fence(account()) == DELETED));
+}
+
+#[test]
+fn an_account_whose_tombstones_cannot_be_read_is_not_served_until_they_can() {
+    let mut bench = Bench::enrolled();
+    bench.serve(Operation::Delete);
+    bench.roll_back_home();
+    let sound = std::mem::take(&mut bench.disk);
+    let outcome = bench.serve_in_time(trying(RIGHT));
+    assert!(matches!(outcome, Decision::Hint(Hint::GaveUp)));
+    bench.disk = sound;
+    let outcome = bench.serve_in_time(trying(RIGHT));
+    assert!(matches!(outcome, Decision::Answer(Answer::Locked)));
+}
+
+#[test]
+fn a_thousand_deletions_are_made_again_before_a_live_account_is_served() {
+    let mut bench = Bench::enrolled();
+    let others = Vec::from_iter((1..=1000u16).map(|number| {
+        let mut other = account();
+        other.0[10..].copy_from_slice(&number.to_le_bytes());
+        other
+    }));
+    let home = &mut bench.logs[HOME].ledger;
+    for other in &others {
+        home.assume(Command::Delete(Deletion(*other)), &bench.cx.keys);
+    }
+    bench.cx.seen[HOME] = home.tip().through;
+    bench.roll_back_home();
+    assert_eq!(guesses_left(bench.serve_in_time(trying(RIGHT))), Some(10));
+    let home = &bench.logs[HOME].ledger;
+    assert!((others.iter()).all(|it| !home.head_of(*it).lacks_cause_of(DELETED)));
+    bench.tidy_up();
+    let home = &bench.logs[HOME].ledger;
+    assert!((others.iter()).all(|it| home.standing(*it) == Err(NoRecord::Locked)));
 }

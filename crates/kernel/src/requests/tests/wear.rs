@@ -80,7 +80,12 @@ fn one_lane_judges_all_ten_typos_and_a_right_try_after_each_in_one_commit() {
                 .into_iter()
                 .all(|log| bench.commit(log).is_none())
         );
-        let wrong = bench.commit(HOME);
+        let mut wrong = bench.commit(HOME);
+        // A lockout also waits for its last fence.
+        if left == 0 {
+            assert!(wrong.is_none());
+            wrong = bench.commit(1);
+        }
         assert!(
             matches!(wrong, Some(Decision::Answer(Answer::Wrong { guesses_left })) if guesses_left == left)
         );

@@ -1,0 +1,88 @@
+//! What a lane keeps for good of the accounts that are locked or deleted, so that a rollback of their home log alone
+//! brings none back.
+//!
+//! As a lane forgets such an account's last fence, it writes a *tombstone* into its own store. Those go in numbered
+//! lists, with the lane's floors. They take no memory, and are read only if a home log has lost the entry at a floor:
+//! see `requests/forgetting/relocking.rs`.
+
+use serde::{Deserialize, Serialize};
+
+use super::command::{Forget, Relocked};
+use super::stamps::{Stamp, Stamps};
+use super::versions::DELETED;
+use super::{Committed, Ledger};
+use crate::base::encode;
+use crate::base::hardware::Position;
+use crate::keys::AccountHash;
+use crate::segments::{Key, Record, Row};
+use crate::store::Stored;
+
+/// So many fit in a row, beside the longest floors.
+const IN_A_LIST: usize = 14;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Tombstones {
+    /// By then each account was locked at home.
+    pub floors: Stamps,
+    pub accounts: Vec<AccountHash>,
+}
+
+impl Ledger {
+    pub(crate) fn keeps_tombstones(&self) -> bool {
+        self.in_force.format >= 6
+    }
+
+    /// For the rows that this command is about to drop.
+    pub(super) fn write_tombstones(&mut self, forget: &Forget) {
+        if !self.keeps_tombstones() {
+            return;
+        }
+        let dropped =
+            (self.lanes.rows()).filter(|it| it.fence >= DELETED && it.changed <= forget.through);
+        let mut accounts = Vec::from_iter(dropped.map(|it| it.account));
+        let is_kept = |account| (forget.keep.iter()).any(|it| it.account == account);
+        accounts.retain(|it| it.home() != self.log() && !is_kept(*it));
+        // Every box must write the same rows.
+        accounts.sort_unstable();
+        for accounts in accounts.chunks(IN_A_LIST) {
+            let (forgotten, accounts) = (self.standing.forgotten, accounts.to_vec());
+            let (key, floors) = (Key::of(self.key_of_list(forgotten.lists)), forgotten.floors);
+            let list = encode(&Tombstones { floors, accounts });
+            self.store.put(Row::new(key, &[], Record::Some(&list)));
+            self.standing.forgotten.lists += 1;
+        }
+    }
+
+    /// A list is stored like the record of an account that no name hashes to, but by a chance of one in 2^96.
+    pub(crate) fn key_of_list(&self, number: u64) -> AccountHash {
+        let mut key = AccountHash::unused(self.log());
+        // An odd factor spreads the numbers over the partitions, and gives no two the same key.
+        key.0[..8].copy_from_slice(&number.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes());
+        key.0[10..].fill(0xff);
+        key
+    }
+
+    /// `None` if it must be read, or read again.
+    pub(crate) fn tombstones(&self, key: AccountHash, read: Option<&Stored>) -> Option<Tombstones> {
+        let stored = || Some(read?.row.as_ref()?.row());
+        match self.store.get(Key::of(key)).or_else(stored)?.record {
+            Record::Some(list) => postcard::from_bytes(list).ok(),
+            _ => None,
+        }
+    }
+
+    /// Whether a rollback has taken this log's entry at a lane's floor.
+    pub(crate) fn has_lost(&self, floor: Stamp) -> bool {
+        let (now, index) = (self.stamp(), floor.index);
+        let is_of_another_era = |term| Position { term, index }.era() != floor.era;
+        floor.era < now.era
+            && index > Position::GENESIS.index
+            && (index > now.index || self.tip.term_at(index).is_some_and(is_of_another_era))
+    }
+
+    pub(super) fn relocked(&mut self, relocked: Committed<Relocked>) {
+        if relocked.lists == self.standing.forgotten.lists {
+            self.standing.forgotten.raise_floors(relocked.floors);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Keeps a lockout or a deletion through a rollback of its home log.
+//!
+//! Either gives the lanes a last fence, which they keep as [a tombstone](crate::ledger::tombstones). If home has lost
+//! the entry at such a lane's floor, its requests wait, and the lane forgets nothing more. A box goes through the lists,
+//! from the newest back to one whose floors all stand, and has home delete each account that is not locked. Then it
+//! raises the floors. Only that ends the wait, so the work outlasts any restart.
+
+use std::collections::BTreeMap;
+
+use super::Needed;
+use crate::base::LOGS;
+use crate::base::tuning::{MAX_LOOKUPS, RETRY_TICKS};
+use crate::context::Context;
+use crate::keys::AccountHash;
+use crate::ledger::DELETED;
+use crate::ledger::command::{Command, Milestone, Relocked};
+use crate::ledger::head::Head;
+use crate::ledger::rulings::NoRecord;
+use crate::ledger::tombstones::Tombstones;
+use crate::replica::Logs;
+use crate::requests::lanes::views;
+
+/// Proposes the last fences of an account that a try has just locked, unless a lane besides home has one. If so, it
+/// returns the nearest lane to wait for. A deletion has its fences from step 2.
+pub(in crate::requests) fn fence_a_lockout(
+    cx: &Context,
+    logs: &mut Logs,
+    head: &Head,
+) -> Option<usize> {
+    if head.in_force() != Err(NoRecord::Locked) {
+        return None;
+    }
+    let views = views(logs, head.account);
+    let keeps =
+        |lane: &usize| *lane != head.account.home() && logs[*lane].ledger.keeps_tombstones();
+    let lanes = Vec::from_iter((0..LOGS).filter(keeps));
+    // The tenth try stays held until some box has seen such a fence.
+    if views.iter().all(|it| it.held.is_none())
+        || lanes.iter().any(|it| views[*it].fence >= DELETED)
+    {
+        return None;
+    }
+    for &lane in &lanes {
+        (logs[lane].proposer).commit(cx, None, Command::Fence(head.fence(DELETED)));
+    }
+    (lanes.into_iter()).min_by_key(|lane| logs[*lane].consensus.reach(cx))
+}
+
+/// Whether some account of this home may lack a lock that a lane has kept, in this box's ledger at least.
+pub(in crate::requests) fn may_lack_locks(logs: &Logs, home: usize) -> bool {
+    let ledger = &logs[home].ledger;
+    logs.iter().any(|lane| {
+        let forgotten = &lane.ledger.standing.forgotten;
+        let floor = forgotten.floors[home];
+        forgotten.lists > 0 && (ledger.has_lost(floor) || ledger.stamp() < floor)
+    })
+}
+
+/// One lane's.
+pub(super) struct Relocking {
+    /// How many lists the lane had when this began.
+    lists: u64,
+    /// Those below this number are yet to be wanted.
+    next: u64,
+    /// Lists, which are in the lane's own store, and accounts, which never are.
+    pub wanted: BTreeMap<AccountHash, Needed>,
+    next_proposal: u64,
+}
+
+impl Relocking {
+    /// Begins or ends it, as the logs demand.
+    pub fn follow(relocking: &mut Option<Self>, logs: &Logs, lane: usize) {
+        let forgotten = &logs[lane].ledger.standing.forgotten;
+        let has_lost = |home: usize| logs[home].ledger.has_lost(forgotten.floors[home]);
+        let lists = forgotten.lists;
+        let begun = relocking.take().filter(|it| it.lists == lists);
+        *relocking = (lists > 0 && (0..LOGS).any(has_lost)).then(|| {
+            begun.unwrap_or(Self {
+                lists,
+                next: lists,
+                wanted: BTreeMap::new(),
+                next_proposal: 0,
+            })
+        });
+    }
+
+    /// Returns what must be read first.
+    pub fn go_on(
+        &mut self,
+        cx: &Context,
+        logs: &mut Logs,
+        lane: usize,
+        now: u64,
+    ) -> Vec<AccountHash> {
+        while self.next > 0 && self.wanted.len() < MAX_LOOKUPS / LOGS {
+            self.next -= 1;
+            self.want(logs[lane].ledger.key_of_list(self.next));
+        }
+        let mut unread = Vec::new();
+        for (account, mut needed) in std::mem::take(&mut self.wanted) {
+            let (home, read) = (&logs[account.home()].ledger, needed.read.as_ref());
+            let mut head = None;
+            if account.home() != lane {
+                head = (home.recent_head(account)).or_else(|| home.head_from(read?));
+            } else if let Some(list) = home.tombstones(account, read) {
+                self.take_list(logs, list);
+                continue;
+            }
+            if head.as_ref().is_some_and(|it| !it.lacks_cause_of(DELETED)) {
+                continue;
+            }
+            if needed.next_look <= now {
+                needed.next_look = now + RETRY_TICKS;
+                let skip = Command::Skip(Milestone {
+                    account,
+                    version: DELETED,
+                });
+                match &head {
+                    Some(head) => {
+                        (logs[account.home()].proposer).commit_with(cx, None, (skip, head))
+                    }
+                    None => unread.push(account),
+                }
+            }
+            self.wanted.insert(account, needed);
+        }
+        if self.next == 0 && self.wanted.is_empty() && self.next_proposal <= now {
+            self.next_proposal = now + RETRY_TICKS;
+            let (lists, floors) = (self.lists, logs.each_ref().map(|it| it.ledger.stamp()));
+            let relocked = Command::Relocked(Relocked { lists, floors }.into());
+            logs[lane].proposer.commit(cx, None, relocked);
+        }
+        unread
+    }
+
+    fn take_list(&mut self, logs: &Logs, Tombstones { floors, accounts }: Tombstones) {
+        let has_lost = |home: usize| logs[home].ledger.has_lost(floors[home]);
+        // Floors only rise, and pass a rollback only once that is made up for.
+        if !(0..LOGS).any(has_lost) {
+            self.next = 0;
+        }
+        (accounts.into_iter().filter(|it| has_lost(it.home()))).for_each(|it| self.want(it));
+    }
+
+    fn want(&mut self, key: AccountHash) {
+        self.wanted.entry(key).or_default();
+    }
+}
