@@ -58,6 +58,10 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 ## Clients
 
+- [A second run of a list deleted the key of a number's next owner](second-run-deletes-the-next-owner.md)
+- [A run of deletions ended in success, and had not deleted everyone](deletions-succeed-undone.md)
+- [A second tab of the example page wiped a live backup](second-tab-wipes-a-backup.md)
+- [The example services ran only beside a healthy local fleet](example-services-need-a-local-fleet.md)
 - [A repeated write claimed a record that the phone had seen go](repeat-claims-a-record-that-is-gone.md)
 - [A typo cost a guess in a change that could never be made](a-typo-outside-the-scope.md)
 - [A receipt answered for another call](receipt-answers-for-another-call.md)
@@ -155,6 +159,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 ## A majority that did not serve
 
+- [On Debian 12's kernel, one scrape of the metrics closed the vault](box-aborts-before-linux-6.4.md)
 - [A box that had no room for a new epoch's key halted](new-key-on-a-full-disk.md)
 - [A box that got a lost key back did not read its own disk again](returned-key-opens-nothing.md)
 - [A chip was retired on the vote of a box that had only just started](no-leader-after-a-step-down-to-three.md)
@@ -221,6 +226,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 ## Right passwords that were refused
 
+- [Stale pings set a box's clock back, and it denied valid tokens](stale-pings-set-the-clock.md)
 - [A start stood on segments that hid rows which it had in memory](loose-segments-after-a-start.md)
 - [Node never connected over a slow link with only IPv4](node-refused-on-a-slow-link.md)
 - [One `gateway_roots` served one client and shut out the other](gateway-roots-differ-by-client.md)
@@ -268,6 +274,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 ## Ceremonies and tools
 
+- [The documented founding installed boxes that could not start](install-leaves-a-crash-loop.md)
 - [A box's open files grew with its store](open-files-grow.md)
 - [The runbook gave an old version for links between boxes](runbook-has-an-old-link-version.md)
 - [The runbook said that a reset or a lockout ends the alert for a lost record](reset-ends-no-alert.md)
@@ -324,6 +331,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 ## Tests
 
+- [The README's test command failed on a fresh machine](readme-tests-need-other-crates.md)
 - [A port that was just leased is in use](leased-ports-in-use.md)
 - [Two tests of forks could run for ever](crowd-misses-a-log.md)
 - [A test took "not ready" for the ruling on an amendment](not-ready-is-no-ruling.md)
