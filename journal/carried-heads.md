@@ -27,7 +27,7 @@ An account that has been changed fits with two wrong tries. A kernel test counts
 ## What gets weaker
 
 - A typo is refunded only within 10 to 20 minutes, or 917,000 of its lane's wrong tries. Before, there was no limit.
-- A rollback that undoes a deletion or a tally at home alone used to be put right from the lanes. Now that works only for the last five seconds. A rollback of all five logs always lost them.
+- A rollback that undoes a deletion or a tally at home alone used to be put right from the lanes. Now that works only for the last five seconds. A rollback of all five logs always lost them. [Lockouts and deletions have since got tombstones.](bugs/lanes-forget-a-lockout.md)
 - A lane that hosts keep from forgetting stops at 917,000 rows, and declines attempts. Fences and copies stop at twice that.
 
 ## The model

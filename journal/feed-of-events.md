@@ -45,4 +45,4 @@ The effect on the wait was not measured, nor the delay on the world's map.
 - To show the write when it settles would put the events in the expected order. But its caller is answered before that, and a host that held the settling back could hide an erasure from the feed.
 - To drop the `wrong` would hide a guess.
 
-A reader should take only `enrolled` to mean that a record exists again.
+That reasoning was wrong, and [the order is since mended](bugs/feed-says-wrong-after-deleted.md).
