@@ -17,11 +17,16 @@ class Relay:
     """`file` is the fleet file that leads here. `tamper` gets each answer to a `finish`, and may lose it as None.
 
     A `finish` for whose call id `holds` is true goes no further, until `release`. Nor do its later copies.
+    While it `is_down` it passes nothing on, and only its first site answers, with the `hint` if there is one.
     """
 
     def __init__(self, file):
         self.tamper = lambda answer: answer
         self.holds = lambda call_id: False
+        self.is_down = False
+        self.hint = None
+        self._first_site = file["sites"][0][0]["url"]
+        self.turned_away = threading.Event()
         self.finishes = []
         self._held = []
         self.held_calls = set()
@@ -52,6 +57,9 @@ class Relay:
         return reply
 
     def _forward(self, url, path, packet):
+        if self.is_down:
+            self.turned_away.set()
+            return bytes([2, *packet[CALL_ID], 1, self.hint]) if self.hint and url == self._first_site else None
         is_finish = len(packet) > PROBE_LENGTH and packet[CALL_KIND] == FINISH
         if is_finish:
             self.finishes.append(packet)

@@ -82,6 +82,15 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A preparation that heard `locked` ended a doubt](a-preparation-ends-a-doubt.md)
 - [An acknowledgement waited for a call, and dropped its receipt](an-acknowledgement-waits-for-a-call.md)
 - [A receipt that could not be removed had every try refused](a-receipt-that-will-not-go.md)
+- [A damaged receipt ended a doubt that still lived](a-damaged-receipt-ends-a-doubt.md)
+- [A damaged receipt in the folder was ignored, and the key erased](a-damaged-receipt-is-ignored.md)
+- [With a predecessor, one fleet's doubts were forgotten](two-fleets-forget-a-doubt.md)
+- [With full storage, `resume` confirmed a password that never left](a-receipt-keeps-its-mark.md)
+- [A receipt had every change refused, for good](a-receipt-refuses-every-change.md)
+- [No password was named once another device had written](no-password-is-named.md)
+- [A known typo cost a second guess if an earlier try of it was in doubt](a-known-typo-costs-again.md)
+- [With a predecessor, one gateway could have a call denied](one-site-denies-an-errand.md)
+- [One site's word and the others' silence passed for a lost majority](silence-passes-for-a-lost-majority.md)
 - [A typo from another keypad was another guess](another-keypad-is-another-guess.md)
 - [TypeScript refused a fleet file with only `nearest`](a-file-with-only-nearest.md)
 - [With two writes in doubt, a person who has no key may lose a guess](a-bookmark-names-one-write.md)

@@ -17,7 +17,7 @@ A receipt no longer fits a file's name, so a folder keeps it in a file that is n
 
 The first draft dropped a dead write without a trace, and so hid another device's change behind `NotYet`. An old test caught that.
 
-**What is left.** If another device has written too, no password is named. A clock that stood still gives two calls one date.
+**What is left.** [No password was named](no-password-is-named.md) if another device had written too.
 
 **Test.** `a_person_with_no_key_learns_which_of_two_changes_in_doubt_took_effect` and `the_first_of_a_hundred_resets_in_doubt_is_named_by_its_date` in `crates/client/tests/virtual_time/bookmarks.rs`.
 In the random stories of both clients the person now goes by the date, and `MaybeChanged` fails a story in which only this phone's changes took effect.

@@ -62,3 +62,13 @@ The review accepts the argument for the change. That for the typo holds only for
 
 The second mend changed one expectation in `the_password_that_a_reset_in_doubt_may_have_replaced_is_not_tried_before_the_app_is_warned`: the repeat hears that the earlier change went through, where it heard `changed`.
 Someone who did not write it tried to keep `changed`, by making the repeat a new reset at once. TypeScript's stories then failed, since one reset took effect twice. So the change stands, and that test now also demands that nothing is written again.
+
+## Looked at again
+
+An independent review showed 2 and 3 on the programs, and asked for three more fixes to be weighed. None was built.
+
+| fix | finding |
+|---|---|
+| The second id, with `x` derived from a stored seed | It would spare the typo: a thief's every test would then be a counted guess. But each free answer, in the lanes and at home, must go by the new id, while released libraries go on recalling by share. That is a second kind of try in the ledger, and a write to the phone's disk before every recovery. So the typo is an open bug, and no limit. |
+| Save each recovery's share, and have the next process refuse once if it was counted | It only warns, and it would refuse the right password too. |
+| Have `open` tell when the record last changed, and refuse a change once if that was lately | "Once" needs the storage whose loss is the premise. Without it, every change is refused for a while, though the password is right, and the repeat after that still costs its guess. |

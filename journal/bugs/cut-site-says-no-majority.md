@@ -17,4 +17,4 @@ The app then hears `no_answer` at 1.5 s, and `no_majority` afterwards.
 **What was left.** An app's own HTTP stack hides acknowledgements. If it leaves a cut site for one that keeps its `finish` past 1.5 s, [it could still hear `no_majority`](own-stack-hears-no-majority.md).
 
 **Tests.** `an_app_hears_of_no_lost_majority_when_a_second_cut_site_notices_late`, now by both ways, and `a_call_that_leaves_a_cut_site_for_slow_or_busy_ones_ends_with_their_reason`.
-`a_lost_majority_is_told_within_two_seconds_though_too_few_sites_are_left_to_prove_it` holds the other side. TypeScript has the first and the last in `retry.test.ts`.
+A third held the other side, [until that proved a bug too](silence-passes-for-a-lost-majority.md). TypeScript has its twins in `retry.test.ts`.

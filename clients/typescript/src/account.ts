@@ -3,6 +3,7 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 import { Attempt } from "./attempt.js";
 import { Call, during, toFailure } from "./call.js";
+import { Doubts, type Timed } from "./doubts.js";
 import { Moving } from "./moving.js";
 import type { CallOptions, Settings } from "./options.js";
 import { denied } from "./outcome.js";
@@ -12,11 +13,11 @@ import { parseCredentials, type Credentials } from "./protocol/credentials.js";
 import type { Fleet, Owner, Stretching } from "./protocol/fleet.js";
 import { EMPTY, resetSecret } from "./protocol/password.js";
 import { join } from "./protocol/primitives.js";
-import { decodeReceipt } from "./protocol/receipt.js";
 import { canNormalise } from "./protocol/spelling.js";
 import { Passwords, type Request } from "./request.js";
 import { Run } from "./run.js";
 import { Session } from "./session.js";
+import { Places, storeIn } from "./store.js";
 import { weaknessOf } from "./strength.js";
 import { Typing, type Field } from "./typing.js";
 
@@ -42,6 +43,7 @@ export class Account {
   readonly #own: Session;
   /** Only if the file names a predecessor. */
   readonly #moving?: Moving;
+  readonly #doubts: Doubts;
   readonly #typing: Typing;
   readonly #cost: Stretching;
   /** The worker and its memory are kept until this aborts. */
@@ -68,21 +70,17 @@ export class Account {
     this.#typing = new Typing(platform, (field, text) => this.#session.jobFor(field, text));
     const [[forOwn, forOld], old] = [checkedEach(credentials, fleet, name), fleet.predecessor];
     const ownerIn = ({ id }: Fleet) => ({ fleet: id, account: name });
-    const settingsFor = ({ sites }: Fleet, other?: Fleet): Settings => ({
-      ...settings,
-      ...(!sites[settings.site ?? 0] && { site: undefined }),
-      ...(other && decodeReceipt(settings.storedReceipt ?? "", ownerIn(other)) && { storedReceipt: null }),
-    });
-    this.#own = new Session(platform, fleet, settingsFor(fleet, old), ownerIn(fleet), forOwn);
-    if (!old) return;
-    const inOld = new Session(
-      { ...platform, fetch: fetchOld },
-      old,
-      settingsFor(old, fleet),
-      ownerIn(old),
-      forOld!,
-    );
-    this.#moving = new Moving(inOld, this.#own, join(old.id, old.root!), settings);
+    const place = settings.keepReceiptsIn;
+    const store = typeof place === "string" ? platform.folder?.(place) : place && storeIn(place);
+    const places = new Places((old ? [fleet, old] : [fleet]).map(ownerIn), store, settings.onReceipt);
+    const sessionWith = (it: Fleet, platform: Platform, credentials: Credentials) => {
+      const site = it.sites[settings.site ?? 0] && settings.site;
+      return new Session(platform, it, { ...settings, site }, ownerIn(it), credentials, places);
+    };
+    this.#own = sessionWith(fleet, platform, forOwn);
+    const inOld = old && sessionWith(old, { ...platform, fetch: fetchOld }, forOld!);
+    this.#doubts = new Doubts(inOld ? [this.#own, inOld] : [this.#own], places, settings.storedReceipt);
+    if (inOld) this.#moving = new Moving(inOld, this.#own, join(old.id, old.root!), settings);
   }
 
   get #session(): Session {
@@ -203,7 +201,8 @@ export class Account {
 
   /** Says how many guesses are left. */
   status(options?: CallOptions): Promise<Active | Failure> {
-    return this.#route("status", (call) => this.#session.status(call), options);
+    const here = () => this.#timed(options)((call) => this.#session.status(call));
+    return this.#alone(() => this.#moving?.route("status", here, options?.signal).catch(toFailure) ?? here());
   }
 
   /** Whether the last call found the record in the fleet file's predecessor. If so, call `moveToSuccessor`. */
@@ -221,21 +220,25 @@ export class Account {
     if (!moving) return this.status(options);
     const request: Request = { ...this.#recovery(password), name: "recover" };
     const flaw = this.#flawIn(request);
-    const recover = () => this.#timed((call) => this.#carryOut(request, call), options);
-    const status = () => this.#timed((call) => this.#session.status(call), options);
-    return flaw
-      ? invalid(flaw)
-      : this.#alone(() => moving.move(password, recover, status, options?.signal).catch(toFailure));
+    if (flaw) return invalid(flaw);
+    const timed = this.#timed(options);
+    const recover = () => this.#doubts.here(moving, request, (call) => this.#carryOut(request, call), timed);
+    const status = () => timed((call) => this.#session.status(call));
+    return this.#act("move", request, () => moving.move(password, recover, status, options?.signal));
   }
 
   /** Stands for every write in doubt. An app with `onReceipt` stores this instead once it has acted on a result. */
   get receipt(): string | undefined {
-    return this.#session.receipts.text;
+    return this.#doubts.receipt;
   }
 
-  /** After `own_change`, the `Date.now()` of the call whose new password is in force. None if the password is as it was. */
+  /**
+   * After `own_change`, the `Date.now()` of the call whose new password is in force. None if the password is as it was.
+   * After `maybe_changed`, that of the latest call whose new password is known to have taken effect, if any. Older
+   * passwords are gone, but another write may have replaced that one too.
+   */
   get passwordSetAt(): number | undefined {
-    return this.#session.passwordSetAt;
+    return this.#doubts.passwordSetAt;
   }
 
   /**
@@ -243,17 +246,21 @@ export class Account {
    * says so too. If neither comes, the next process is told of that change once more, at no guess.
    */
   acknowledge(): void {
-    if (!this.#isBusy) this.#session.receipts.acknowledge();
+    if (!this.#isBusy) this.#doubts.acknowledge();
   }
 
   /** Learns what became of the write that a receipt was given for, with no password and at no guess. */
   async resume(receipt: string, options?: CallOptions): Promise<Changed | Erased | Wrong | Failure> {
-    const session = this.#moving?.sessionOf(receipt) ?? this.#own;
-    const stored = decodeReceipt(receipt, session.owner);
-    if (!stored) return invalid("the receipt is damaged, or is for another account or fleet");
-    const isInDoubt = () => true;
-    const resume = (call: Call) => session.run(() => session.resume(stored, call), isInDoubt);
-    return this.#alone(() => this.#timed(resume, options));
+    const doubts = this.#doubts;
+    if (!doubts.sessionOf(receipt))
+      return invalid("the receipt is damaged, or is for another account or fleet");
+    return this.#act("resume", undefined, () => {
+      doubts.takeUp(receipt);
+      // Writes whose names are lost may have gone to either fleet.
+      return doubts.keeper!.receipts.bookmark!.hasUnnamed
+        ? this.#route(undefined, (call) => this.#session.resume(call), options)
+        : this.#timed(options)((call) => doubts.keeper!.resume(call));
+    });
   }
 
   #reset(
@@ -278,9 +285,12 @@ export class Account {
 
   async #ask<T extends Outcome>(request: Request, options?: CallOptions): Promise<T | Failure> {
     const flaw = this.#flawIn(request);
-    return flaw
-      ? invalid(flaw)
-      : this.#route<T>(request.name, (call) => this.#carryOut(request, call), options);
+    const sound = flaw ? undefined : request;
+    return this.#act<T>(request.name, sound, async () => {
+      if ((flaw || this.#moving) && request.name !== "recover")
+        await this.#doubts.announce(sound, this.#timed(options));
+      return flaw ? invalid(flaw) : this.#route(request, (call) => this.#carryOut(request, call), options);
+    });
   }
 
   async #carryOut(request: Request, call: Call): Promise<Outcome> {
@@ -325,17 +335,24 @@ export class Account {
     return next === undefined ? undefined : weaknessOf(next, this.#settings.leastStrength)?.reason;
   }
 
-  #route<T extends Outcome>(
-    name: string,
-    run: (call: Call) => Promise<Outcome>,
-    options?: CallOptions,
-  ): Promise<T | Failure> {
-    const here = () => this.#timed(run, options);
-    return this.#alone<T>(() => this.#moving?.route(name, here, options?.signal).catch(toFailure) ?? here());
+  #act<T extends Outcome>(...call: Parameters<Doubts["during"]>): Promise<T | Failure> {
+    return this.#alone<T>(() => this.#doubts.during(...call));
   }
 
-  #timed(run: (call: Call) => Promise<Outcome>, options?: CallOptions): Promise<Outcome> {
-    return during(new Call(this.#platform, this.#settings, options?.signal), run);
+  /** A `resume` has no request. */
+  #route(
+    request: Request | undefined,
+    run: (call: Call) => Promise<Outcome>,
+    options?: CallOptions,
+  ): Promise<Outcome> {
+    const [moving, timed] = [this.#moving, this.#timed(options)];
+    if (!moving) return timed(run);
+    const here = () => this.#doubts.here(moving, request, run, timed);
+    return moving.route(request?.name ?? "resume", here, options?.signal);
+  }
+
+  #timed(options?: CallOptions): Timed {
+    return (run) => during(new Call(this.#platform, this.#settings, options?.signal), run);
   }
 
   /** One call at a time, so that a double click is not two guesses. */

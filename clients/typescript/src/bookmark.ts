@@ -43,6 +43,36 @@ export const bookmarkOf = (it: Entry): Bookmark => ({
   isLatest: true,
 });
 
+/** The `last` of writes whose receipt cannot be read, until the present version is heard. No record gets so far. */
+const UNKNOWN = 0xfffe;
+/** Stands for writes whose names are lost. No fleet has seen it. */
+const NAMELESS = new Uint8Array(16);
+
+/** Stands for a stored receipt that cannot be read. Its writes may have taken effect, and may be on their way. */
+export const ANY_WRITES: Bookmark = {
+  ...bookmarkOf({ kind: "reset", name: NAMELESS, first: 0, last: UNKNOWN, date: 0 }),
+  hasUnnamed: true,
+  isLatest: false,
+};
+
+/**
+ * The same doubts in another fleet, which knows neither the writes' names nor their versions.
+ * `isOver` says that no named write can still take effect, and `date` is that of a new password which has.
+ */
+export const carried = (it: Bookmark, isOver: boolean, date = 0): Bookmark => ({
+  ...ANY_WRITES,
+  last: isOver && it.last !== UNKNOWN ? 0 : UNKNOWN,
+  date,
+});
+
+export const namesAWrite = (it: Bookmark): boolean => writesOf(it).some((write) => !names(write, NAMELESS));
+
+/** The account is at this version, so nothing was sent against a later one. */
+export function boundBy(it: Bookmark, present: number): Bookmark {
+  const bound = <T extends Entry>(write: T) => (write.last === UNKNOWN ? { ...write, last: present } : write);
+  return { ...bound(it), earlier: it.earlier.map(bound) };
+}
+
 /** The latest first. */
 export const writesOf = ({ kind, name, first, last, date, earlier }: Bookmark): Entry[] =>
   [...earlier, { kind, name, first, last, date }].reverse();
@@ -92,7 +122,8 @@ export function verdictOn(it: Bookmark, isDone: boolean, present: number): Verdi
 }
 
 /**
- * Goes back from the `present` version, and gives nothing unless this phone's writes have made it.
+ * Goes back from the `present` version, and says whether this phone's writes have made it. If that is not known, the
+ * date is that of its latest new password which is known to have taken effect.
  *
  * A recall does not say which version a write made. But if as many are done as there are versions above the lowest that
  * they can have replaced, they made all of those.
@@ -101,18 +132,22 @@ export async function trace(
   it: Bookmark,
   present: number,
   isDone: (write: Entry) => Promise<boolean>,
-): Promise<{ passwordSetAt?: number } | undefined> {
+): Promise<{ isOwn: boolean; passwordSetAt?: number }> {
+  const done: Entry[] = [];
   let [top, makers, isAsItWas] = [present, [] as Entry[], false];
   for (const write of writesOf(it)) {
     if (write.first >= present || !(await isDone(write))) continue;
+    done.push(write);
     const base = top - makers.push(write);
     // Two processes may have sent theirs side by side, and either may have come last.
     if (makers.length > 1 && write.last > base) break;
     if (makers.some(({ first }) => first < base)) continue;
     const passwordSetAt = makers.find(setsAPassword)?.date;
     if (passwordSetAt === 0) break;
-    if (passwordSetAt) return { passwordSetAt };
+    if (passwordSetAt) return { isOwn: true, passwordSetAt };
     [top, makers, isAsItWas] = [base, [], base <= it.floor];
   }
-  return isAsItWas ? {} : undefined;
+  if (isAsItWas) return { isOwn: true };
+  done.push(...writesOf(it).filter((write) => names(write, NAMELESS)));
+  return { isOwn: false, passwordSetAt: done.find((write) => setsAPassword(write) && write.date)?.date };
 }

@@ -9,7 +9,6 @@ import { sealFinish } from "./protocol/envelope.js";
 import type { Answer, Move, Whereabouts } from "./protocol/messages.js";
 import { destination, parkingId } from "./protocol/moving.js";
 import { Secrets, jobFor, resetSecret } from "./protocol/password.js";
-import { decodeReceipt } from "./protocol/receipt.js";
 import { normalised } from "./protocol/spelling.js";
 import type { Session } from "./session.js";
 
@@ -53,7 +52,7 @@ export class Moving {
     private readonly from: Uint8Array,
     private readonly settings: Settings,
   ) {
-    this.session = old.receipts.text ? old : next;
+    this.session = next;
   }
 
   get shouldMove(): boolean {
@@ -63,10 +62,6 @@ export class Moving {
   /** Says whether there is a fleet to prepare with. */
   async locateAhead(signal: AbortSignal): Promise<boolean> {
     return this.#isLocated || typeof (await this.#locate(signal).catch(toFailure)) !== "object";
-  }
-
-  sessionOf(receipt: string): Session {
-    return decodeReceipt(receipt, this.old.owner) ? this.old : this.next;
   }
 
   /** Makes the call in whichever fleet has the account. This and `move` may throw a `Stop`. */
@@ -258,10 +253,6 @@ export class Moving {
   #settleIn(place: Place): Place {
     this.session = ["old", "nowhere", "locked"].includes(place.is) ? this.old : this.next;
     this.#isLocated = place.is === "old" || place.is === "new";
-    if (place.is === "new") {
-      this.old.receipts.tell(Infinity);
-      this.old.receipts.acknowledge();
-    }
     return place;
   }
 
@@ -304,12 +295,12 @@ function heard(answer: Answer): Heard {
 }
 
 /** The old fleet has no record, and has counted nothing for this call. */
-const isGone = (outcome: Outcome): boolean => outcome.result === "no_account" || hasMoved(outcome);
+export const isGone = (outcome: Outcome): boolean => outcome.result === "no_account" || hasMoved(outcome);
 
 const invalid = (reason: string): Stop => new Stop({ result: "invalid", reason });
 
 /** For a call of which an earlier part may have taken effect. */
-function inDoubt(outcome: Outcome): Outcome {
+export function inDoubt(outcome: Outcome): Outcome {
   if (outcome.result === "denied" && !isOutOfScope(outcome)) return toFailure(new Stop(outcome), true);
   return outcome.result === "refused" ? { ...outcome, result: "unknown" } : outcome;
 }

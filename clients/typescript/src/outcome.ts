@@ -50,7 +50,7 @@ export const OBSTACLES = {
   maybe_changed:
     "an earlier request from this device may have changed the record; its password and key may be the old ones, or any that were sent since the last confirmed change",
   not_saved:
-    "the receipt could not be saved, so the change was not sent; give the account a place for receipts that it can write to",
+    "the receipt could not be saved or read, so the request was not sent; give the account a place for receipts that it can write to",
   own_change:
     "a change from this device has taken effect, though perhaps not the last one; go on with the password that was set at the time given, or with the same as before if no time is given",
 } as const;

@@ -1,7 +1,7 @@
 // One request, by section 9 of docs/protocol.md: the rules that keep the promises, whatever the gateways do.
 
 import { fromTrueFleet, type Attempt, type Sent, type Try } from "./attempt.js";
-import { bookmarkOf, covering, keepsThePassword, names, verdictOn, type Bookmark } from "./bookmark.js";
+import { bookmarkOf, covering, keepsThePassword, verdictOn } from "./bookmark.js";
 import { toFailure, type Call } from "./call.js";
 import type { Intent } from "./memory.js";
 import { Stop, denied, hasMoved, objected, recovered, type Outcome } from "./outcome.js";
@@ -23,8 +23,6 @@ export class Run {
   readonly #date = Math.max(Date.now(), 0);
   /** It takes up an attempt that an earlier call left in doubt. */
   #isRepeat = false;
-  /** When it began, the bookmark was of the app's latest write. */
-  #knowsLatest = false;
   /** A recall has found that no write in doubt has made its password wrong, as of this version. */
   #cleared = 0;
   /** How many have left since a box last proved that it has the record. A fresh `x` earns no more. */
@@ -51,23 +49,26 @@ export class Run {
     return outcome;
   }
 
-  /** Gives an outcome if this password has been called wrong, and the record is still the same. */
   async #begin(): Promise<Outcome | undefined> {
-    const [{ receipts, tickets, memory }, { name }] = [this.session, this.request];
+    const [{ receipts, tickets }, { name }] = [this.session, this.request];
     const [it, resets] = [receipts.bookmark, name === "reset" || name === "repair"];
-    if ((resets || name === "change") && !receipts.haveAPlace) throw new Stop("not_saved");
-    [this.#isRepeat, this.#knowsLatest] = [!!this.#inDoubt, !!it?.isLatest];
+    if (name !== "recover") await this.session.announce(this.#inDoubt, this.call);
+    if ((resets || name === "change") && !receipts.places.exist) throw new Stop("not_saved");
+    this.#isRepeat = !!this.#inDoubt;
     // A write asks whatever the version, since its own name is about to take the other's place.
     if (name === "recover") this.#cleared = it?.floor ?? 0;
-    // It may be cut off before its write leaves, and `resume` must not then give it another's result.
-    if (name !== "recover" && it?.isLatest && !names(it, this.#inDoubt?.name))
-      await receipts.save({ ...it, isLatest: false }, this.call);
     if (name === "change" && !this.#isRepeat) this.session.checkScope("change");
     // An older ticket could pass it off as earlier than a reset that ended before it, whose password would then stay.
     if (resets) tickets.drop();
-    const typo = !this.#isRepeat && memory.typos.find(this.#intent.current);
+    return this.#isRepeat ? undefined : this.#recallTypo();
+  }
+
+  /** Gives an outcome if this password has been called wrong, and the record is still the same. */
+  async #recallTypo(): Promise<Outcome | undefined> {
+    const { memory, tickets, credentials } = this.session;
+    const typo = memory.typos.find(this.#intent.current);
     if (!typo) return undefined;
-    const { fate, present } = await this.#askAbout(typo.name);
+    const { fate, present } = unlessLocked(await tickets.inquire(typo.name, credentials, this.call));
     if (present > typo.first) memory.typos.forget(this.#intent.current);
     if (fate.kind !== "wrong" || present > typo.last) return undefined;
     return this.session.wasWrong(typo.name, fate.guessesLeft, present > typo.first);
@@ -77,7 +78,12 @@ export class Run {
     const { request, passwords } = this;
     for (let attempt = this.#inDoubt; ;) {
       attempt ??= request.attempt(await passwords.stretchWhileOpening());
-      const ending = await this.#settle(attempt);
+      // A box would say the same to the old `Finish`, but with the count of that day, and not whether it is dead.
+      const recalled = attempt.sent && attempt.name && (await this.#recall(attempt, attempt.sent));
+      // Its own try has had no verdict, but another with its password may have had one since. That settles nothing.
+      const typo = attempt.sent && (!recalled || recalled.result === "dead") && (await this.#recallTypo());
+      if (typo && !recalled) return typo;
+      const ending = typo || recalled || (await this.#settle(attempt));
       this.session.memory.doubts.forget(this.#intent.whole);
       this.session.receipts.strike(attempt.name);
       if (ending.result === "dead") {
@@ -99,9 +105,6 @@ export class Run {
   /** Sends the attempt until an answer settles it, or throws a `Stop`. */
   async #settle(attempt: Attempt): Promise<Ending> {
     const [{ deed }, { tickets }] = [attempt, this.session];
-    // A box would say the same to the old `Finish`, but with the count of that day, and not whether it is dead.
-    const recalled = attempt.sent && attempt.name && (await this.#recall(attempt, attempt.sent));
-    if (recalled) return recalled;
     // A reset answers no share, and goes on until its deadline.
     for (let agains = 0; this.#finishes < MOST_FINISHES || deed.kind === "reset"; agains++) {
       // A repeat seals anew too. A gateway may have kept an answer to the old `Finish`, and a reset's could count as
@@ -177,7 +180,7 @@ export class Run {
       if (hasOtherPepper && sent.first > sent.last) return toFailure(new Stop("other_pepper"));
     }
     if (isGuarded) {
-      await this.#guard(others);
+      await this.#guard();
       return this.#seal(attempt);
     }
     if (attempt.isOutdatedBy(opened)) return sent ? this.#overtaken(attempt) : { result: "dead" };
@@ -315,19 +318,22 @@ export class Run {
   }
 
   /** The try goes on if no write in doubt can have made its password wrong. Otherwise the app is told, once. */
-  async #guard(it: Bookmark): Promise<void> {
+  async #guard(): Promise<void> {
     const { receipts, memory } = this.session;
-    const { fate } = await this.#askAbout(it.name);
+    const [it, found] = await this.session.recallBookmark(this.call);
+    const { fate } = unlessLocked(found);
     const present = (this.#cleared = this.session.tickets.highestVersion);
+    // The app has been told of this version already.
+    if (present <= it.floor) return;
     const verdict = verdictOn(it, fate.kind === "changed", present);
     const hasThisPassword =
       keepsThePassword(it) || memory.doubtOf(it)?.intent.next === this.#intent.current.folded;
     if (verdict === "unchanged" || (verdict === "in_force" && hasThisPassword)) return;
     // Unless it was the latest, the person may think of a later change, which never left.
-    const isUnclear = verdict === "unsure" || (verdict === "in_force" && !this.#knowsLatest);
+    const isUnclear = verdict === "unsure" || (verdict === "in_force" && !this.session.knewLatest);
     const plain = verdict === "overtaken" ? verdict : "earlier_change";
     const obstacle = isUnclear ? await this.session.explain(present, this.call) : plain;
-    if (!obstacle) return this.#guard(receipts.bookmark!);
+    if (!obstacle) return this.#guard();
     receipts.tell(verdict === "in_force" ? Infinity : present);
     throw new Stop(obstacle);
   }
@@ -335,11 +341,10 @@ export class Run {
   #present(): Promise<number> {
     return this.session.tickets.present(this.session.credentials, this.call);
   }
+}
 
-  /** For another request's try or write, whose tenth wrong guess means only that the account is locked. */
-  async #askAbout(name: Uint8Array): Promise<Finding> {
-    const found = await this.session.tickets.inquire(name, this.session.credentials, this.call);
-    if (found.fate.kind === "wrong" && found.fate.guessesLeft === 0) throw new Stop({ result: "locked" });
-    return found;
-  }
+/** For another request's try or write, whose tenth wrong guess means only that the account is locked. */
+function unlessLocked(found: Finding): Finding {
+  if (found.fate.kind === "wrong" && found.fate.guessesLeft === 0) throw new Stop({ result: "locked" });
+  return found;
 }

@@ -1,6 +1,7 @@
 // What lasts from one call of an account to the next, and the calls that carry no password.
 
-import { hasOthers, merged, trace, verdictOn, type Bookmark } from "./bookmark.js";
+import { boundBy, hasOthers, names, trace, verdictOn, type Bookmark } from "./bookmark.js";
+import type { Attempt } from "./attempt.js";
 import { toFailure, type Call } from "./call.js";
 import { Courier } from "./courier.js";
 import { Memory } from "./memory.js";
@@ -11,8 +12,10 @@ import type { Credentials } from "./protocol/credentials.js";
 import { isSameCost, isValidCost, liesWithin, orDearer } from "./protocol/fleet.js";
 import type { Fleet, Owner, Stretching } from "./protocol/fleet.js";
 import { jobFor, newTerms, termsShown, type Job, type Terms } from "./protocol/password.js";
-import { Receipts, storeIn } from "./receipts.js";
-import { Tickets, type Opened } from "./tickets.js";
+import { Receipts } from "./receipts.js";
+import { intentOf, type Request } from "./request.js";
+import type { Places } from "./store.js";
+import { Tickets, type Finding, type Opened } from "./tickets.js";
 import type { Field } from "./typing.js";
 
 export class Session {
@@ -21,6 +24,8 @@ export class Session {
   readonly receipts: Receipts;
   memory = new Memory();
   passwordSetAt?: number;
+  /** When the app made its call, the bookmark was of its latest write. */
+  knewLatest = false;
   /** The record's, as far as is known. */
   #terms: Terms;
 
@@ -30,12 +35,11 @@ export class Session {
     private readonly settings: Settings,
     readonly owner: Owner,
     public credentials: Credentials,
+    places: Places,
   ) {
     this.courier = new Courier(platform, fleet, settings);
     this.tickets = new Tickets(platform, fleet, owner.account, this.courier);
-    const place = settings.keepReceiptsIn;
-    const store = typeof place === "string" ? platform.folder?.(place) : place && storeIn(place);
-    this.receipts = new Receipts(owner, settings, store);
+    this.receipts = new Receipts(owner, places);
     this.#terms = newTerms(fleet.stretching);
   }
 
@@ -93,12 +97,21 @@ export class Session {
       : (answer as Failure);
   }
 
-  /** Runs a call that may change what is in doubt. To make one shows that the app has had the last result. */
+  /** The attempt that an earlier call of this request has left in doubt. */
+  repeatedBy(request: Request): Attempt | undefined {
+    return this.memory.doubts.find(intentOf(request, this.credentials.pepper).whole)?.attempt;
+  }
+
+  /** A write may never leave, whatever the reason, and `resume` must not then give it an earlier one's result. */
+  async announce(repeated: Attempt | undefined, call: Call): Promise<void> {
+    const it = this.receipts.bookmark;
+    if (it?.isLatest && !names(it, repeated?.name))
+      await this.receipts.save((this.receipts.bookmark = { ...it, isLatest: false }), call);
+  }
+
+  /** Runs a call that may change what is in doubt. */
   async run(work: () => Promise<Outcome>, isInDoubt: () => boolean): Promise<Outcome> {
     try {
-      this.passwordSetAt = undefined;
-      this.receipts.acknowledge();
-      if (!this.receipts.load()) throw new Stop("not_saved");
       return await work();
     } catch (error) {
       const failure = toFailure(error, isInDoubt());
@@ -113,27 +126,38 @@ export class Session {
   async explain(present: number, call: Call): Promise<"own_change" | "maybe_changed" | undefined> {
     const [{ receipts, tickets, credentials }, it] = [this, this.receipts.bookmark];
     if (!it) return "maybe_changed";
-    const own = await trace(it, present, async ({ name }) => {
+    const { isOwn, passwordSetAt } = await trace(it, present, async ({ name }) => {
       const { fate } = await tickets.inquire(name, credentials, call, false);
       if (fate.kind !== "changed") receipts.forgetIfDead(name, present);
       return fate.kind === "changed";
     });
     if (hasOthers(it) !== hasOthers(receipts.bookmark!)) return undefined;
-    if (own && (await tickets.present(credentials, call)) > present) return undefined;
-    this.passwordSetAt = own?.passwordSetAt;
-    return own ? "own_change" : "maybe_changed";
+    if (isOwn && (await tickets.present(credentials, call)) > present) return undefined;
+    this.passwordSetAt = passwordSetAt;
+    return isOwn ? "own_change" : "maybe_changed";
+  }
+
+  /** Asks what became of the bookmark's last write. */
+  async recallBookmark(call: Call): Promise<[Bookmark, Finding]> {
+    const it = this.receipts.bookmark!;
+    const found = await this.tickets.inquire(it.name, this.credentials, call);
+    return [(this.receipts.bookmark = boundBy(it, this.tickets.highestVersion)), found];
+  }
+
+  resume(call: Call): Promise<Outcome> {
+    const isInDoubt = () => true;
+    return this.run(() => this.#resume(call), isInDoubt);
   }
 
   /** Only the app's latest write has its result given. Any other's could be taken for that of a later call. */
-  async resume(stored: Bookmark, call: Call): Promise<Outcome> {
-    const it = (this.receipts.bookmark = merged(this.receipts.bookmark, stored));
-    const { fate, present } = await this.tickets.inquire(it.name, this.credentials, call);
+  async #resume(call: Call): Promise<Outcome> {
+    const [it, { fate, present }] = await this.recallBookmark(call);
     const verdict = verdictOn(it, fate.kind === "changed", present);
     if (fate.kind === "wrong" && fate.guessesLeft === 0)
       return this.wrote(it.isLatest ? { result: "wrong", guessesLeft: 0 } : { result: "locked" });
     const isUnclear = verdict === "unsure" || (verdict === "in_force" && !it.isLatest);
     const obstacle = isUnclear ? await this.explain(present, call) : "not_yet";
-    if (!obstacle) return this.resume(this.receipts.bookmark, call);
+    if (!obstacle) return this.#resume(call);
     this.receipts.tell(verdict === "in_force" ? Infinity : present);
     if (it.isLatest && verdict === "in_force") return this.changed(it.kind);
     if (it.isLatest && verdict !== "unsure" && fate.kind === "wrong")

@@ -1,7 +1,7 @@
 // The saved bookmark: any number of writes in doubt, the places where it is kept, and the receipts of 0.1.0.
 
 import assert from "node:assert/strict";
-import { mkdtempSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, readdirSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { test, type TestContext } from "node:test";
 import { numberToBytesBE } from "@noble/curves/utils.js";
@@ -239,4 +239,91 @@ test("a receipt that cannot be removed refuses one try, and not all", async () =
   phone.restart({ keepReceiptsIn });
   for (const expected of ["refused earlier_change", "key 10", "key 10"])
     assert.equal(await phone.ask(recover(NEW)), expected);
+});
+
+test("a receipt that is damaged in its store refuses one try, and not all", async (t) => {
+  for (const damage of [
+    (it: string) => it.replace(/.$/, (digit) => (digit === "0" ? "1" : "0")),
+    (it: string) => it.slice(0, 40),
+    () => "",
+  ]) {
+    for (const keepReceiptsIn of [newStorage(), newFolder(t)]) {
+      const phone = new Phone();
+      phone.restart({ keepReceiptsIn });
+      await phone.doubt(change, "lose");
+      if (typeof keepReceiptsIn === "string") {
+        const file = `${keepReceiptsIn}/${readdirSync(keepReceiptsIn)[0]!}`;
+        writeFileSync(file, damage(readFileSync(file, "utf8")));
+      } else {
+        const key = keepReceiptsIn.key(0)!;
+        keepReceiptsIn.setItem(key.replace(phone.receipt!, damage), keepReceiptsIn.getItem(key)!);
+        keepReceiptsIn.removeItem(key);
+      }
+      // The first process ends before the person has seen anything.
+      for (const _ of [1, 2]) {
+        phone.restart({ keepReceiptsIn });
+        assert.equal(await phone.ask(recover(OLD)), "refused maybe_changed");
+      }
+      phone.account.acknowledge();
+      phone.restart({ keepReceiptsIn });
+      assert.equal(await phone.ask(recover(NEW)), "key 10");
+    }
+  }
+});
+
+test("a receipt that release 0.2.0 left in the storage is read, and a stranger's is no damage", async () => {
+  const [phone, keepReceiptsIn] = [new Phone(), newStorage()];
+  await phone.doubt(change, "lose");
+  const strangers = encodeReceipt(decodeReceipt(phone.receipt!, OWNER)!, { ...OWNER, account: "ben" });
+  for (const it of [phone.receipt, strangers]) keepReceiptsIn.setItem(`hushvault receipt ${it}`, "");
+  phone.restart({ keepReceiptsIn });
+  assert.equal(await phone.ask(resume), "changed");
+});
+
+test("a store that cannot be read does not pass for one with no receipt", async (t) => {
+  const [phone, keepReceiptsIn] = [new Phone(), newFolder(t)];
+  symlinkSync(keepReceiptsIn, keepReceiptsIn);
+  assert.ok(phone.restart({ keepReceiptsIn }).receipt);
+  assert.deepEqual(
+    [await phone.ask(resume), await phone.ask(recover(OLD))],
+    ["unknown not_saved", "refused not_saved"],
+  );
+});
+
+test("a receipt in a full storage does not answer for the change that was refused", async () => {
+  const [phone, keepReceiptsIn] = [new Phone(), newStorage()];
+  phone.restart({ keepReceiptsIn });
+  await phone.doubt(change, "lose");
+  const roomy = { ...keepReceiptsIn };
+  keepReceiptsIn.setItem = (key, value) => {
+    assert.ok(value.length <= (roomy.getItem(key)?.length ?? -1), "over the quota");
+    roomy.setItem(key, value);
+  };
+  assert.equal(await phone.ask(reset("medlar-row-9")), "refused not_saved");
+  phone.restart({ keepReceiptsIn });
+  assert.equal(await phone.ask(resume), "unknown own_change");
+});
+
+test("a reset that was sent again under its own version refuses one change, and not all", async () => {
+  const phone = new Phone();
+  await phone.doubt(reset("medlar-row-9"), "hold", isFinish);
+  await phone.doubt(reset(NEW), "lose", isFinish);
+  phone.restart({
+    storedReceipt: encodeReceipt({ ...decodeReceipt(phone.receipt!, OWNER)!, last: 2 }, OWNER),
+  });
+  for (const expected of ["refused own_change", "erased"]) {
+    assert.equal(await phone.ask((account) => account.erase(NEW)), expected);
+    phone.restart({ storedReceipt: phone.account.receipt });
+  }
+});
+
+test("a new password that took effect is named though another device has written since", async (t) => {
+  t.mock.method(Date, "now", () => 1000);
+  const phone = new Phone();
+  await phone.doubt(change, "lose");
+  phone.vault.store(NEW, NEW_KEY);
+  assert.deepEqual(
+    [await phone.ask(recover(OLD)), phone.account.passwordSetAt],
+    ["refused maybe_changed", 1000],
+  );
 });

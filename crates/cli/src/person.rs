@@ -1,7 +1,7 @@
 //! `enroll`, `recover`, `status` and the changes: what one person's phone would do.
 
 use std::fmt;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -282,10 +282,7 @@ impl Args {
             }
         };
         if let Some(folder) = self.receipt_folder() {
-            // A home that this user cannot enter holds no receipt of theirs, and must not keep them from their key.
-            if let Err(error) = account.keep_receipts_in(&folder)
-                && folder.symlink_metadata().is_ok()
-            {
+            if let Err(error) = account.keep_receipts_in(&folder) {
                 anyhow::bail!(
                     "cannot read {}: {error}. A receipt in it may spare you a guess, so mend it, or name another folder with --receipts",
                     folder.display()
@@ -341,9 +338,14 @@ impl Args {
     }
 
     fn receipt_folder(&self) -> Option<PathBuf> {
+        // A home that this user cannot enter holds no receipt of theirs, and must not keep them from their key.
+        let is_shut = |it: &PathBuf| {
+            (it.join(".").metadata()).is_err_and(|it| it.kind() == ErrorKind::PermissionDenied)
+        };
+        let home = std::env::home_dir().filter(|it| !is_shut(it));
         let state = (std::env::var_os("XDG_STATE_HOME").map(PathBuf::from))
             .filter(|it| it.is_absolute())
-            .or_else(|| Some(std::env::home_dir()?.join(".local/state")));
+            .or(home.map(|it| it.join(".local/state")));
         (self.receipts.clone()).or(state.map(|it| it.join("hushvault/receipts")))
     }
 
@@ -507,10 +509,14 @@ impl fmt::Display for Ended {
             let at =
                 UtcDateTime::from_unix_timestamp((at / 1000) as i64).unwrap_or(UtcDateTime::MAX);
             let (day, (hour, minute, second)) = (at.date(), at.as_hms());
-            write!(
-                f,
-                "\nThe password is the new one of the run on {day} at {hour:02}:{minute:02}:{second:02} UTC."
-            )?;
+            let run = format!("the run on {day} at {hour:02}:{minute:02}:{second:02} UTC");
+            match reason {
+                Obstacle::OwnChange => write!(f, "\nThe password is the new one of {run}.")?,
+                _ => write!(
+                    f,
+                    "\nThe new password of {run} has taken effect, though a later write may have replaced it."
+                )?,
+            }
         }
         match (&self.receipt, &self.outcome) {
             _ if reason == Obstacle::NotSaved => write!(f, "\nName a folder with --receipts."),

@@ -101,7 +101,7 @@ pub enum Obstacle {
     )]
     MaybeChanged,
     #[error(
-        "the receipt could not be saved, so the change was not sent; give the account a place for receipts that it can write to"
+        "the receipt could not be saved or read, so the request was not sent; give the account a place for receipts that it can write to"
     )]
     NotSaved,
     #[error(

@@ -1,37 +1,61 @@
-// Receipts in a folder, as the Rust client keeps them. Each is a file that is named by its hash. One that is half written
-// fails its check, and its write has not left.
+// Receipts in a folder, as crates/client/src/driver/receipts.rs keeps them.
 
-import { createHash } from "node:crypto";
+import { randomUUID } from "node:crypto";
 import * as fs from "node:fs";
 import { join } from "node:path";
-import type { Store } from "../receipts.js";
+import { hash, type Store, type Stored } from "../store.js";
 
-const ENDING = ".receipt";
-const fileName = (receipt: string) => createHash("sha256").update(receipt).digest("hex") + ENDING;
+const [ENDING, UNMARKED, NOTED] = [".receipt", ".unmarked.receipt", ".noted"];
 
 export const folder = (path: string): Store => ({
-  list: () =>
-    unlessGone(() => fs.readdirSync(path))
-      .filter((name) => name.endsWith(ENDING))
-      .flatMap((name) =>
-        unlessGone(() => [fs.readFileSync(join(path, name), "utf8")]).filter((it) => fileName(it) === name),
-      ),
+  list: () => list(path, []),
   add(receipt) {
     fs.mkdirSync(path, { recursive: true });
-    // The same receipt may be there already, and must stay whole.
-    sync(fs.openSync(join(path, fileName(receipt)), fs.constants.O_CREAT | fs.constants.O_WRONLY), receipt);
-    if (process.platform !== "win32") sync(fs.openSync(path, "r"));
+    const draft = `${randomUUID()}.draft`;
+    try {
+      sync(fs.openSync(join(path, draft), "wx"), receipt);
+      return rename(path, draft, hash(receipt) + ENDING);
+    } finally {
+      fs.rmSync(join(path, draft), { force: true });
+    }
   },
-  remove: (receipt) => fs.rmSync(join(path, fileName(receipt)), { force: true }),
+  unmark: (name) => (name.endsWith(UNMARKED) ? name : rename(path, name, name.replace(ENDING, UNMARKED))),
+  remove: (name) => fs.rmSync(join(path, name), { force: true }),
+  addNote: (note) => fs.writeFileSync(join(path, note + NOTED), ""),
+  hasNote: (note) => fs.existsSync(join(path, note + NOTED)),
 });
 
-function unlessGone(read: () => string[]): string[] {
+function list(path: string, gone: string[]): Stored[] {
+  const found: Stored[] = [];
+  for (const key of namesIn(path).filter((name) => name.endsWith(ENDING))) {
+    let text = "";
+    try {
+      text = fs.readFileSync(join(path, key), "utf8");
+    } catch (error) {
+      // Another process has just replaced it, with one that this listing may lack.
+      if (isGone(error) && !gone.includes(key)) return list(path, [...gone, key]);
+    }
+    const is = key === hash(text) + ENDING ? "whole" : key === hash(text) + UNMARKED ? "unmarked" : "damaged";
+    found.push({ key, text, is });
+  }
+  return found;
+}
+
+function namesIn(path: string): string[] {
   try {
-    return read();
+    return fs.readdirSync(path);
   } catch (error) {
-    if (["ENOENT", "ENOTDIR"].includes((error as NodeJS.ErrnoException).code!)) return [];
+    if (isGone(error)) return [];
     throw error;
   }
+}
+
+const isGone = (error: unknown) => ["ENOENT", "ENOTDIR"].includes((error as NodeJS.ErrnoException).code!);
+
+function rename(path: string, from: string, to: string): string {
+  fs.renameSync(join(path, from), join(path, to));
+  if (process.platform !== "win32") sync(fs.openSync(path, "r"));
+  return to;
 }
 
 function sync(file: number, text?: string): void {

@@ -4,7 +4,7 @@ import type { SealedCall } from "../protocol/envelope.js";
 import type { Fleet, Stretching } from "../protocol/fleet.js";
 import type { Open } from "../protocol/messages.js";
 import type { Job } from "../protocol/password.js";
-import type { Store } from "../receipts.js";
+import type { Store } from "../store.js";
 
 export type Fetch = (url: string, request: RequestInit) => Promise<Response>;
 

@@ -30,6 +30,9 @@ export function encodeReceipt(it: Bookmark, owner: Owner): string {
   return bytesToHex(join(body, checkOf(FORMAT, body, owner)));
 }
 
+/** All that can be checked of another account's receipt of version 5. */
+export const hasReceiptsShape = (text: string): boolean => /^05[0-9a-f]{18}([0-9a-f]{98})+$/.test(text);
+
 /** Gives nothing for text that is damaged, or is another account's. */
 export function decodeReceipt(text: string, owner: Owner): Bookmark | undefined {
   try {

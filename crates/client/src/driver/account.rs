@@ -1,5 +1,6 @@
 //! The calls that an app makes.
 
+mod doubts;
 mod errands;
 mod moving;
 
@@ -12,9 +13,10 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use tokio::time::{Instant, Sleep, sleep};
 
+use self::doubts::Steps;
 use super::receipts::Receipts;
 use super::typing::{Stretcher, Typing};
-use super::watch::{Lost, Watch};
+use super::watch::Watch;
 use super::wires::Wires;
 use crate::machine::{AppRequest, Effect, Event, Session, StretchResult};
 use crate::{BackupKey, BadAccount, Credentials, Obstacle, Outcome, Secret};
@@ -38,8 +40,7 @@ pub struct Account {
     watch: Watch,
     /// The app has taken a watch, and so may yet say that an outcome was lost.
     is_watched: bool,
-    /// The request in progress is a preparation or a status.
-    only_looks: bool,
+    doubts: doubts::Doubts,
     tell: Option<Box<dyn FnMut(Obstacle) + Send>>,
     receipts: Receipts,
     /// Only if the fleet file names a predecessor.
@@ -57,7 +58,7 @@ impl Account {
             epoch: Instant::now(),
             watch: Watch::default(),
             is_watched: false,
-            only_looks: false,
+            doubts: Default::default(),
             tell: None,
             receipts: Receipts::default(),
             moving: None,
@@ -85,6 +86,7 @@ impl Account {
     /// on every account, before anything else. Accounts and processes may share the folder, which holds no secret.
     ///
     /// Without this or [`on_receipt`](Self::on_receipt), a change of password, a reset and a repair are refused.
+    /// While the folder cannot be read, so is every call but a status.
     pub fn keep_receipts_in(&mut self, folder: impl Into<PathBuf>) -> io::Result<()> {
         self.receipts.set_folder(folder.into());
         self.save_receipts();
@@ -100,22 +102,23 @@ impl Account {
 
     /// Takes up the receipt that the app has stored. Call it before any other call.
     pub fn restore_receipt(&mut self, receipt: &str) {
-        if self.face_the_fleet_of(receipt) {
-            self.session.restore_receipt(receipt);
-        }
+        self.take_up(receipt);
         self.show_doubts(None);
     }
 
     /// There is none if every write is settled. An app that stores receipts itself stores this in place of the last,
     /// once the person has seen the outcome.
     pub fn receipt(&self) -> Option<String> {
-        self.session.receipt()
+        self.sessions().find_map(Session::receipt)
     }
 
     /// After [`Obstacle::OwnChange`], when the call began whose new password is in force, in milliseconds since 1970 on
     /// this device's clock. None if the password is as it was.
+    ///
+    /// After [`Obstacle::MaybeChanged`] it is the latest call whose new password is known to have taken effect, if any.
+    /// Older passwords are gone, but another write may have replaced that one too.
     pub fn password_set_at(&self) -> Option<u64> {
-        self.session.password_set_at()
+        self.doubts.password_set_at
     }
 
     /// Says that the person has seen the latest outcome, so the folder need not keep a receipt that it has settled. The
@@ -124,7 +127,7 @@ impl Account {
     /// Gives false if the folder has kept such a receipt all the same.
     pub fn acknowledge(&mut self) -> bool {
         self.hear_of_cancels(false);
-        self.session.outcome_arrived(true);
+        self.sessions_mut().for_each(|it| it.outcome_arrived(true));
         self.show_doubts(None);
         self.receipts.tidy(self.receipt())
     }
@@ -138,7 +141,7 @@ impl Account {
     /// The person has asked for a write that may never be made. No later [`resume`](Self::resume) of this account's
     /// [`receipt`](Self::receipt) will then give an earlier write's result as that one's.
     pub fn intend_another_write(&mut self) {
-        self.session.missed_a_request();
+        self.sessions_mut().for_each(Session::missed_a_request);
         self.show_doubts(None);
     }
 
@@ -155,7 +158,7 @@ impl Account {
     /// carries on from there. A failure here is left for that call to report.
     pub async fn prepare(&mut self) {
         self.stretcher.keep_warm(true);
-        if self.locate_ahead().await {
+        if self.begin(&AppRequest::Prepare, None).is_ok() && self.locate_ahead().await {
             self.run(AppRequest::Prepare).await;
         }
     }
@@ -256,14 +259,24 @@ impl Account {
     }
 
     async fn call(&mut self, request: AppRequest) -> Outcome {
-        if self.moving.is_none() {
-            return self.call_here(request).await;
-        }
-        let (Ok(outcome) | Err(outcome)) = Box::pin(self.route(request)).await;
-        outcome
+        let steps = matches!(request, AppRequest::Delete).then_some(Steps::Deletion);
+        let outcome = match self.begin(&request, steps) {
+            Err(outcome) => outcome,
+            Ok(()) => self.dispatch(request).await,
+        };
+        self.end(outcome)
     }
 
-    async fn call_here(&mut self, request: AppRequest) -> Outcome {
+    async fn dispatch(&mut self, request: AppRequest) -> Outcome {
+        if self.moving.is_none() {
+            return self.make(request).await;
+        }
+        let (Ok(outcome) | Err(outcome)) = Box::pin(self.route(request.clone())).await;
+        self.with_earlier_calls(&request, outcome)
+    }
+
+    /// Makes one request of the session that it faces.
+    async fn make(&mut self, request: AppRequest) -> Outcome {
         let has_no_password = matches!(request, AppRequest::Status | AppRequest::Resume { .. });
         let outcome = self.run(request).await;
         if !has_no_password {
@@ -273,13 +286,6 @@ impl Account {
     }
 
     async fn run(&mut self, request: AppRequest) -> Option<Outcome> {
-        self.only_looks = request.only_looks();
-        self.hear_of_cancels(!self.only_looks);
-        if !self.only_looks {
-            self.acknowledge();
-            // Another account may have saved one since. If the folder has become unreadable, what was read still holds.
-            self.load_receipts().ok();
-        }
         let date = UNIX_EPOCH.elapsed().unwrap_or_default();
         self.session.set_date(date.as_millis() as u64);
         let (mut request, mut stretching) = (Some(request), None);
@@ -335,7 +341,7 @@ impl Account {
 
     /// Leaves no effect waiting, since the future may be dropped as soon as this returns.
     fn carry_out(&mut self, stretching: &mut Option<Stretching>) -> Poll<Option<Outcome>> {
-        self.show_doubts(Some((self.session.is_in_doubt(), false)));
+        self.show_progress();
         let mut ending = Poll::Pending;
         while let Some(effect) = self.session.next_effect() {
             match effect {
@@ -346,62 +352,12 @@ impl Account {
                 Effect::Obstacle(obstacle) => self.tell.iter_mut().for_each(|tell| tell(obstacle)),
                 Effect::Prepared => ending = Poll::Ready(None),
                 Effect::Done(outcome) => {
-                    self.ended(&outcome);
+                    self.request_ended(&outcome);
                     ending = Poll::Ready(Some(outcome));
                 }
                 effect => self.wires.carry_out(effect),
             }
         }
         ending
-    }
-
-    fn ended(&mut self, outcome: &Outcome) {
-        use Outcome::{Changed, Enrolled, Erased, Locked, Unknown, Wrong};
-        let took_effect = matches!(
-            outcome,
-            Enrolled { .. } | Changed | Erased | Wrong { .. } | Locked
-        );
-        self.show_doubts(Some((matches!(outcome, Unknown { .. }), took_effect)));
-        if !self.is_watched {
-            self.session.outcome_arrived(true);
-        }
-    }
-
-    /// Brings the watch up to date. `call` is whether the call in progress is in doubt, and whether it has had an effect.
-    fn show_doubts(&self, call: Option<(bool, bool)>) {
-        if self.is_watched {
-            self.watch
-                .follow(&self.session, call.filter(|_| !self.only_looks));
-        }
-    }
-
-    fn hear_of_cancels(&mut self, begins_a_call: bool) {
-        let lost = self.watch.take_lost(begins_a_call);
-        if lost == Lost::Outcome {
-            self.session.outcome_arrived(false);
-        }
-        if lost != Lost::Nothing {
-            self.session.missed_a_request();
-        }
-    }
-
-    fn load_receipts(&mut self) -> io::Result<()> {
-        let found = self.receipts.load(self.session.binding())?;
-        found.iter().for_each(|it| self.restore_receipt(it));
-        Ok(())
-    }
-
-    fn save_receipts(&mut self) {
-        let other = self.moving.as_mut().map(|it| &mut it.session);
-        for session in other.into_iter().chain([&mut self.session]) {
-            let (receipts, watch) = (self.receipts.clone(), self.watch.clone());
-            let binding = session.binding().clone();
-            session.on_receipt(move |receipt| {
-                let unmarked = watch.unmarked(receipt, &binding);
-                receipts
-                    .save(unmarked.as_deref().unwrap_or(receipt))
-                    .is_ok()
-            });
-        }
     }
 }

@@ -1,7 +1,15 @@
 //! Where an account's receipt is kept: in a folder, by the app itself, or both.
 //!
 //! In a folder a receipt is a file that is named by its hash. So no process overwrites another's: each removes only
-//! those that it has read or made. One that is half written fails its check, and its write has not left.
+//! those that it has read or made. It gets that name only once it is whole, so one that fails its check is damaged.
+//!
+//! ```text
+//! HASH.receipt             a receipt, of any account
+//! HASH.unmarked.receipt    the same, once a later write has found no room for its own
+//! HASH.noted               empty: one account has taken note of one damaged file
+//! ```
+//!
+//! Nothing shows whose a damaged file is. So it stays, and each account takes it for its own, once.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -15,6 +23,10 @@ use sha2::{Digest, Sha256};
 use crate::machine::Bookmark;
 
 const ENDING: &str = ".receipt";
+const UNMARKED: &str = ".unmarked.receipt";
+const NOTED: &str = ".noted";
+/// No account can read this.
+const DAMAGED: &str = "damaged";
 
 type Callback = Box<dyn FnMut(&str) + Send>;
 
@@ -29,25 +41,32 @@ struct Places {
 
 struct Folder {
     path: PathBuf,
-    /// The receipts in it that this account's own stands for.
+    /// The files in it that this account's own receipt stands for.
     known: Vec<String>,
+    /// To make once a receipt is saved that stands for the damaged files too.
+    notes: Vec<String>,
     /// Every file that it has read or made. If one that will not go were read again, it would have every try refused.
     seen: HashSet<String>,
 }
 
 impl Receipts {
     pub fn set_folder(&self, path: PathBuf) {
-        let (known, seen) = Default::default();
-        self.lock().folder = Some(Folder { path, known, seen });
+        let (known, notes, seen) = Default::default();
+        self.lock().folder = Some(Folder {
+            path,
+            known,
+            notes,
+            seen,
+        });
     }
 
     pub fn set_callback(&self, callback: Callback) {
         self.lock().callback = Some(callback);
     }
 
-    /// The account's receipts that have appeared in the folder since the last look.
-    pub fn load(&self, binding: &Binding) -> io::Result<Vec<String>> {
-        (self.lock().folder.as_mut()).map_or(Ok(Vec::new()), |folder| folder.load(binding))
+    /// The receipts that have appeared in the folder since the last look, and may be the account's in any of its fleets.
+    pub fn load(&self, bindings: &[Binding]) -> io::Result<Vec<String>> {
+        (self.lock().folder.as_mut()).map_or(Ok(Vec::new()), |folder| folder.load(bindings))
     }
 
     pub fn save(&self, receipt: &str) -> io::Result<()> {
@@ -62,10 +81,11 @@ impl Receipts {
     /// Gives false if an older receipt stays, which is safe: it only doubts more.
     pub fn tidy(&self, receipt: Option<String>) -> bool {
         (self.lock().folder.as_mut()).is_none_or(|folder| {
-            if folder.known != receipt.as_slice() {
+            let name = receipt.as_ref().map(|it| hash(it) + ENDING);
+            if folder.known != name.as_slice() || !folder.notes.is_empty() {
                 folder.replace(receipt.as_deref()).ok();
             }
-            (folder.known.iter()).all(|it| Some(it) == receipt.as_ref())
+            folder.notes.is_empty() && (folder.known.iter()).all(|it| Some(it) == name.as_ref())
         })
     }
 
@@ -75,55 +95,112 @@ impl Receipts {
 }
 
 impl Folder {
-    fn load(&mut self, binding: &Binding) -> io::Result<Vec<String>> {
-        let files = match fs::read_dir(&self.path) {
-            Err(error)
-                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) =>
-            {
-                return Ok(Vec::new());
-            }
-            files => files?.collect::<io::Result<Vec<_>>>()?,
-        };
+    fn load(&mut self, bindings: &[Binding]) -> io::Result<Vec<String>> {
         let mut new = Vec::new();
-        let names = (files.iter()).filter_map(|it| it.file_name().into_string().ok());
-        for name in names.filter(|it| it.ends_with(ENDING) && !self.seen.contains(it)) {
-            let text = match fs::read(self.path.join(&name)) {
-                Err(error) if error.kind() == ErrorKind::NotFound => continue,
-                bytes => String::from_utf8_lossy(&bytes?).into_owned(),
-            };
-            if name == file_name(&text) && Bookmark::parse(&text, binding).is_some() {
-                new.push(text);
+        for (name, text) in self.unseen_files()? {
+            let own = (bindings.iter()).find_map(|it| Some((Bookmark::parse(&text, it)?, it)));
+            match (own, name.strip_prefix(&hash(&text))) {
+                (Some((mut bookmark, binding)), ending) => {
+                    bookmark.is_latest &= ending == Some(ENDING);
+                    new.push(bookmark.receipt(binding));
+                    self.known.push(name.clone());
+                }
+                (None, Some(ENDING | UNMARKED)) => continue,
+                (None, _) => {
+                    let notes = bindings.iter().map(|it| note(&name, it));
+                    if !notes.clone().any(|it| self.path.join(it).exists()) {
+                        new.push(DAMAGED.into());
+                        self.notes.extend(notes);
+                    }
+                }
             }
+            self.seen.insert(name);
         }
-        self.known.extend_from_slice(&new);
-        self.seen.extend(new.iter().map(|it| file_name(it)));
         Ok(new)
+    }
+
+    /// Their names and texts. One that cannot be read has no text.
+    fn unseen_files(&self) -> io::Result<Vec<(String, String)>> {
+        let mut gone = HashSet::new();
+        'listing: loop {
+            let files = match fs::read_dir(&self.path) {
+                Err(error) if is_gone(&error) => Vec::new(),
+                files => files?.collect::<io::Result<_>>()?,
+            };
+            let mut unseen = Vec::new();
+            let names = (files.iter()).filter_map(|it| it.file_name().into_string().ok());
+            for name in names.filter(|it| it.ends_with(ENDING) && !self.seen.contains(it)) {
+                let read = fs::read(self.path.join(&name));
+                // Another process has just replaced it, with one that this listing may lack.
+                if read.as_ref().is_err_and(is_gone) && gone.insert(name.clone()) {
+                    continue 'listing;
+                }
+                let text = String::from_utf8_lossy(&read.unwrap_or_default()).into_owned();
+                unseen.push((name, text));
+            }
+            return Ok(unseen);
+        }
     }
 
     /// The new receipt is durable before any old one goes.
     fn replace(&mut self, receipt: Option<&str>) -> io::Result<()> {
-        if let Some(receipt) = receipt {
-            fs::create_dir_all(&self.path)?;
-            // The same receipt may be there already, and must stay whole.
-            let mut options = File::options();
-            options.create(true).write(true).truncate(false);
-            let mut file = options.open(self.path.join(file_name(receipt)))?;
+        let name = receipt.map(|it| self.write(it)).transpose();
+        let name = name.inspect_err(|_| self.unmark())?;
+        self.notes
+            .retain(|it| File::create(self.path.join(it)).is_err());
+        self.known.retain(|old| {
+            Some(old) != name.as_ref()
+                && fs::remove_file(self.path.join(old)).is_err_and(|it| !is_gone(&it))
+        });
+        self.known.extend(name.clone());
+        self.seen.extend(name);
+        Ok(())
+    }
+
+    /// Gives the file's name.
+    fn write(&self, receipt: &str) -> io::Result<String> {
+        fs::create_dir_all(&self.path)?;
+        let name = hash(receipt) + ENDING;
+        let draft = self
+            .path
+            .join(format!("{:x}.draft", rand::random::<u128>()));
+        let write = || {
+            let mut file = File::create_new(&draft)?;
             file.write_all(receipt.as_bytes())?;
             file.sync_all()?;
-            #[cfg(unix)]
-            File::open(&self.path)?.sync_all()?;
+            fs::rename(&draft, self.path.join(&name))
+        };
+        write().inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        self.sync().map(|()| name)
+    }
+
+    /// A receipt that could not be replaced is no longer that of the latest write. Renaming needs no room.
+    fn unmark(&mut self) {
+        for name in self.known.iter_mut().filter(|it| !it.ends_with(UNMARKED)) {
+            let unmarked = name.replace(ENDING, UNMARKED);
+            if fs::rename(self.path.join(&name), self.path.join(&unmarked)).is_ok() {
+                self.seen.insert(unmarked.clone());
+                *name = unmarked;
+            }
         }
-        self.known.retain(|old| {
-            Some(old.as_str()) != receipt
-                && fs::remove_file(self.path.join(file_name(old)))
-                    .is_err_and(|it| it.kind() != ErrorKind::NotFound)
-        });
-        self.known.extend(receipt.map(String::from));
-        self.seen.extend(receipt.map(file_name));
+        self.sync().ok();
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        #[cfg(unix)]
+        File::open(&self.path)?.sync_all()?;
         Ok(())
     }
 }
 
-fn file_name(receipt: &str) -> String {
-    hex::encode(Sha256::digest(receipt)) + ENDING
+fn is_gone(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+}
+
+fn hash(bytes: impl AsRef<[u8]>) -> String {
+    hex::encode(Sha256::digest(bytes))
+}
+
+fn note(file: &str, Binding { fleet, account }: &Binding) -> String {
+    hash([file.as_bytes(), &fleet.0, account.as_str().as_bytes()].concat()) + NOTED
 }

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use hushvault_protocol::exchange::Binding;
 
-use crate::machine::{Bookmark, Session};
+use crate::machine::{Bookmark, Memory, Session};
 
 /// Tells whoever drops a call whether it was `refused` or `unknown`. It waits for no call.
 ///
@@ -104,17 +104,26 @@ impl Watch {
         (self.lock().lost != Lost::Nothing).then(|| bookmark.unmarked().receipt(binding))
     }
 
-    pub(super) fn follow(&self, session: &Session, call: Option<(bool, bool)>) {
-        let (mut watched, memory) = (self.lock(), session.memory());
-        let unmarked = |it: Option<Bookmark>| Some(it?.unmarked().receipt(session.binding()));
+    pub(super) fn follow<'a>(
+        &self,
+        sessions: impl Iterator<Item = &'a Session> + Clone,
+        has_unfinished_call: bool,
+        password_set_at: Option<u64>,
+        call: Option<(bool, bool)>,
+    ) {
+        let mut watched = self.lock();
+        let unmarked = |bookmark: fn(&Memory) -> Option<Bookmark>| {
+            (sessions.clone())
+                .find_map(|it| Some(bookmark(it.memory())?.unmarked().receipt(it.binding())))
+        };
         watched.receipts = [
-            session.receipt(),
-            unmarked(memory.bookmark()),
-            unmarked(memory.bookmark_if_unheard()),
+            sessions.clone().find_map(Session::receipt),
+            unmarked(Memory::bookmark),
+            unmarked(Memory::bookmark_if_unheard),
         ];
-        watched.password_set_at = session.password_set_at();
-        watched.has_doubts = session.is_in_doubt()
-            || memory.has_doubts()
+        watched.password_set_at = password_set_at;
+        watched.has_doubts = has_unfinished_call
+            || (sessions.clone()).any(|it| it.is_in_doubt() || it.memory().has_doubts())
             || (watched.lost == Lost::Outcome && watched.is_in_doubt);
         if let Some(call) = call {
             (watched.is_in_doubt, watched.took_effect) = call;

@@ -13,6 +13,11 @@ use hushvault_protocol::exchange::Share;
 use hushvault_protocol::reset::ResetId;
 use hushvault_protocol::wire::Purpose;
 
+/// The `last` of writes whose receipt cannot be read, until the present version is heard. No record gets so far.
+const UNKNOWN: Version = Version::MAX - 1;
+/// Stands for writes whose names are lost. No fleet has seen it.
+const NAMELESS: Write = Write::Reset(ResetId([0; 16]));
+
 /// What a write replaces, with the name by which the fleet knows it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Write {
@@ -67,7 +72,8 @@ pub enum Trace {
     Recall(Write),
     /// This phone's. It has the date of the one that set the password, unless they left the password alone.
     Own(Option<u64>),
-    Unsure,
+    /// Perhaps another's. It has the date of this phone's latest new password that is known to have taken effect.
+    Unsure(Option<u64>),
 }
 
 /// What has become of the record since the bookmark's floor.
@@ -84,18 +90,42 @@ pub enum Verdict {
 }
 
 impl Bookmark {
-    /// Stands for a stored receipt that cannot be read, which may have been any write's.
+    /// Stands for a stored receipt that cannot be read. Its writes may have taken effect, and may be on their way.
     pub fn damaged() -> Self {
+        Self::nameless(UNKNOWN, 0)
+    }
+
+    fn nameless(last: Version, date: u64) -> Self {
         let sent = Sent {
-            write: Write::Reset(ResetId([0; 16])),
+            write: NAMELESS,
             first: 0,
-            last: 0,
-            date: 0,
+            last,
+            date,
         };
         Self {
             has_unnamed: true,
             ..Self::new(sent).unmarked()
         }
+    }
+
+    /// The same doubts in another fleet, which knows neither the writes' names nor their versions.
+    ///
+    /// `is_over` says that no named write can still take effect, and `date` is that of a new password which has.
+    #[cfg(feature = "driver")]
+    pub fn carried(&self, is_over: bool, date: Option<u64>) -> Self {
+        let is_over = is_over && self.sent.last != UNKNOWN;
+        Self::nameless(if is_over { 0 } else { UNKNOWN }, date.unwrap_or(0))
+    }
+
+    #[cfg(feature = "driver")]
+    pub fn names_a_write(&self) -> bool {
+        self.writes().any(|it| it.write != NAMELESS)
+    }
+
+    /// The account is at this version, so nothing was sent against a later one.
+    pub fn bound_by(&mut self, present: Version) {
+        let all = self.earlier.iter_mut().chain([&mut self.sent]);
+        (all.filter(|it| it.last == UNKNOWN)).for_each(|it| it.last = present);
     }
 
     /// For the app's latest write alone.
@@ -179,7 +209,7 @@ impl Bookmark {
     /// A recall does not say which version a write made. But if as many are done as there are versions above the
     /// lowest that they can have replaced, they made all of those.
     pub fn trace(&self, is_done: &HashMap<Write, bool>, present: Version) -> Trace {
-        let (mut top, mut makers, mut found) = (present, Vec::<&Sent>::new(), Trace::Unsure);
+        let (mut top, mut makers, mut found) = (present, Vec::<&Sent>::new(), None);
         for sent in self.writes().filter(|it| it.first < present) {
             match is_done.get(&sent.write) {
                 None => return Trace::Recall(sent.write),
@@ -195,12 +225,16 @@ impl Bookmark {
                 match makers.drain(..).find(|it| it.write.sets_a_password()) {
                     Some(it) if it.date == 0 => break,
                     Some(it) => return Trace::Own(Some(it.date)),
-                    None if base <= self.floor => found = Trace::Own(None),
+                    None if base <= self.floor => found = Some(Trace::Own(None)),
                     None => {}
                 }
                 top = base;
             }
         }
-        found
+        let took_effect =
+            |it: &&Sent| it.write == NAMELESS || is_done.get(&it.write) == Some(&true);
+        let mut done = self.writes().filter(took_effect);
+        let set = done.find(|it| it.write.sets_a_password() && it.date != 0);
+        found.unwrap_or(Trace::Unsure(set.map(|it| it.date)))
     }
 }

@@ -61,6 +61,15 @@ impl Memory {
         (self.stored, self.told) = (Some(bookmark), None);
     }
 
+    #[cfg(feature = "driver")]
+    pub fn forget_bookmark(&mut self) {
+        (self.stored, self.told) = (None, None);
+    }
+
+    pub fn bound_by(&mut self, present: Version) {
+        self.stored.iter_mut().for_each(|it| it.bound_by(present));
+    }
+
     pub fn unmark(&mut self) {
         self.stored = self.stored.take().map(Bookmark::unmarked);
     }
@@ -92,7 +101,6 @@ impl Memory {
         self.doubts.iter_mut().for_each(|it| it.is_settled = false);
     }
 
-    #[cfg(feature = "driver")]
     pub fn has_doubts(&self) -> bool {
         self.bookmark().is_some() || self.doubts.iter().any(|it| !it.is_settled)
     }
@@ -118,6 +126,12 @@ impl Memory {
             attempt,
             is_settled,
         });
+    }
+
+    /// The attempt that this request would take up.
+    pub fn in_doubt(&self, intent: &Intent) -> Option<&Attempt> {
+        let is_same = |it: &&Doubt| !it.is_settled && it.intent.is(intent, it.attempt.spelling());
+        self.doubts.iter().rfind(is_same).map(|it| &it.attempt)
     }
 
     pub fn take_up(&mut self, intent: &Intent) -> Option<Attempt> {

@@ -40,6 +40,8 @@ use crate::{Obstacle, Outcome};
 #[cfg(feature = "driver")]
 pub(crate) use bookmark::Bookmark;
 pub use fleet::{BadFleet, Fleet, GatewayId};
+#[cfg(feature = "driver")]
+pub(crate) use memory::Memory;
 pub use operation::{AppRequest, Stretch, StretchResult};
 #[cfg(feature = "driver")]
 pub(crate) use session::errand::{Errand, Question};

@@ -39,6 +39,10 @@ impl AppRequest {
         matches!(self, Self::Prepare | Self::Status)
     }
 
+    pub(crate) fn writes(&self) -> bool {
+        !self.only_looks() && !matches!(self, Self::Recover { .. } | Self::Resume { .. })
+    }
+
     #[cfg(feature = "driver")]
     pub(crate) fn is_stretched(&self) -> bool {
         let is = |it: &Secret| matches!(it, Secret::Stretched(_));
@@ -231,11 +235,6 @@ impl Operation {
             Goal::Status => Purpose::Status,
             _ => Purpose::Exchange,
         }
-    }
-
-    pub fn writes(&self) -> bool {
-        use Goal::{Prepare, Recover, Resume, Status};
-        !matches!(self.goal, Prepare | Recover | Status | Resume)
     }
 
     pub fn resets(&self) -> bool {

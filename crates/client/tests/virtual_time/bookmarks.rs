@@ -5,7 +5,7 @@ use hushvault_client::{BackupKey, Obstacle, Outcome, Stretching};
 use hushvault_protocol::exchange::Share;
 use sha2::{Digest, Sha256};
 
-use crate::hostile::is_unknown;
+use crate::hostile::{at_finish, is_unknown};
 use crate::repeats::{
     NEW, change, erase, hold_back_and_restart, is_refused, lose_the_answer, replace, reset, resume,
 };
@@ -224,17 +224,86 @@ fn a_new_key_that_arrives_in_place_of_a_new_password_leaves_the_password_as_it_w
     assert_eq!(world.recover(PASSWORD).name(), "key");
 }
 
+/// See journal/bugs/no-password-is-named.md.
 #[test]
-fn no_password_is_named_once_another_device_has_written() {
+fn once_another_device_has_written_only_a_password_that_took_effect_is_named() {
     for (arrives, reason) in [(false, Obstacle::Overtaken), (true, Obstacle::MaybeChanged)] {
         let mut world = World::usual();
-        let held = hold_back_and_restart(&mut world, change());
+        let (held, date) = (hold_back_and_restart(&mut world, change()), world.date);
         hold_back_and_restart(&mut world, reset());
         if arrives {
             world.vault.serve(&held);
         }
         (world.vault).write(Some(record("medlar-row-9", Stretching::CHEAP, KEY)));
         assert!(is_refused(&world.recover(NEW), reason));
-        assert_eq!(world.session.password_set_at(), None);
+        assert_eq!(world.session.password_set_at(), arrives.then_some(date));
+    }
+}
+
+/// See journal/bugs/a-damaged-receipt-ends-a-doubt.md.
+#[test]
+fn a_damaged_receipt_lasts_until_its_write_can_no_longer_arrive() {
+    let mut world = World::usual();
+    let held = hold_back_and_restart(&mut world, change());
+    world.stored.lock().unwrap().as_mut().unwrap().truncate(40);
+    world.restart(Stretching::CHEAP);
+    assert!(is_refused(&world.recover(PASSWORD), Obstacle::MaybeChanged));
+    assert_eq!(key_of(world.recover(PASSWORD)), KEY);
+    world.acknowledge();
+    world.vault.serve(&held);
+    world.restart(Stretching::CHEAP);
+    assert!(is_refused(&world.recover(PASSWORD), Obstacle::MaybeChanged));
+    assert_eq!(world.session.receipt(), None);
+}
+
+/// See journal/bugs/a-receipt-refuses-every-change.md.
+#[test]
+fn a_reset_that_was_sent_again_under_its_own_version_refuses_one_change_and_not_all() {
+    let mut world = World::usual();
+    hold_back_and_restart(&mut world, reset_to("medlar-row-9"));
+    world.conduct = at_finish(|_, _, _| None);
+    assert_eq!(world.call(reset()).name(), "unknown");
+    let first_copy = world.seen.calls.last().unwrap().clone();
+    world.conduct = Box::new(move |vault, call| {
+        let reply = vault.purpose_of(call).map(|_| vault.serve(call));
+        vault.serve(&first_copy);
+        Vec::from_iter(reply)
+    });
+    assert_eq!(world.call(reset()).name(), "unknown");
+    world.conduct = honest();
+    for result in ["refused", "erased"] {
+        world.restart(Stretching::CHEAP);
+        let password = typed(NEW);
+        assert_eq!(world.call(AppRequest::Erase { password }).name(), result);
+        world.acknowledge();
+    }
+}
+
+/// See journal/bugs/a-known-typo-costs-again.md.
+#[test]
+fn a_known_typo_costs_no_second_guess_though_an_earlier_try_of_it_is_in_doubt() {
+    for is_dead in [false, true] {
+        let (mut world, password) = (World::usual(), typed("typo"));
+        world.conduct = at_finish(|_, _, _| None);
+        assert_eq!(world.recover("typo").name(), "unknown");
+        world.conduct = honest();
+        if is_dead {
+            world.vault.write(Some(record(NEW, Stretching::CHEAP, KEY)));
+        }
+        assert_eq!(world.call(AppRequest::Erase { password }).name(), "wrong");
+        assert_eq!(world.recover("typo").name(), "wrong");
+        assert_eq!(world.vault.guesses_left(), 9);
+    }
+}
+
+/// See journal/bugs/a-receipt-keeps-its-mark.md.
+#[test]
+fn a_change_that_is_invalid_or_finds_no_room_does_not_get_the_result_of_the_one_before() {
+    for (new, result) in [("1234", "invalid"), ("medlar-row-9", "refused")] {
+        let mut world = World::usual();
+        lose_the_answer(&mut world, change());
+        world.session.on_receipt(|_| false);
+        assert_eq!(world.call(reset_to(new)).name(), result);
+        assert!(is_unknown(&resume(&mut world), Obstacle::OwnChange));
     }
 }

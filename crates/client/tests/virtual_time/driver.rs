@@ -1,10 +1,10 @@
 //! The tokio driver, on pipes in memory and a paused clock. The fleet's tests run it on real sockets.
 
-use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use std::{fs, io};
 
 use hushvault_client::transport::{Connection, Datagrams, Pending, Post, Route, Transport};
 use hushvault_client::{
@@ -14,6 +14,8 @@ use hushvault_client::{
 use hushvault_edge::packet::{Packet, ReplyExt};
 use rustls::ServerConfig;
 use rustls::pki_types::PrivatePkcs8KeyDer;
+use sha2::{Digest, Sha256};
+use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -21,7 +23,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::hostile::is_unknown;
 use crate::repeats::{is_outdated, is_refused};
 use crate::requests::key_of;
-use crate::vault::{KEY, PASSWORD, Vault, record};
+use crate::vault::{FLEET, KEY, PASSWORD, Vault, record};
 use crate::world::{HOME, at_home, credentials, fleet_file, ms};
 
 /// A network without datagrams.
@@ -523,6 +525,78 @@ async fn a_process_removes_no_receipt_that_it_has_not_read() {
     other.acknowledge();
     let outcome = change(&mut network.process(folder.path())).await;
     assert!(is_refused(&outcome, Obstacle::EarlierChange), "{outcome}");
+}
+
+/// A folder with the receipt of a change that the person has not heard of, and that receipt's file.
+async fn unheard_change() -> (Network, TempDir, PathBuf) {
+    let (_, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
+    let folder = tempfile::tempdir().unwrap();
+    let outcome = change(&mut network.process(folder.path())).await;
+    assert_eq!(outcome.name(), "changed");
+    let file = folder.path().read_dir().unwrap().next().unwrap().unwrap();
+    (network, folder, file.path())
+}
+
+/// See journal/bugs/a-damaged-receipt-is-ignored.md.
+#[tokio::test(start_paused = true)]
+async fn a_damaged_file_in_the_folder_refuses_one_try_and_not_all() {
+    let damages: [fn(&Path) -> io::Result<()>; 4] = [
+        |file| fs::write(file, fs::read_to_string(file)?.replacen('0', "1", 3)),
+        |file| fs::write(file, &fs::read(file)?[..40]),
+        |file| fs::write(file, ""),
+        |file| fs::remove_file(file).and_then(|()| fs::create_dir(file)),
+    ];
+    for damage in damages {
+        let (network, folder, file) = unheard_change().await;
+        damage(&file).unwrap();
+        // The first process ends before the person has seen anything.
+        for is_seen in [false, true] {
+            let mut account = network.process(folder.path());
+            let outcome = account.recover(Password::new(PASSWORD)).await;
+            assert!(is_refused(&outcome, Obstacle::MaybeChanged), "{outcome}");
+            assert!(!is_seen || account.acknowledge());
+        }
+        let mut account = network.process(folder.path());
+        assert_eq!(key_of(account.recover(Password::new(NEXT)).await), KEY);
+    }
+}
+
+/// Root ignores permissions, so a link to itself stands for what cannot be read.
+#[tokio::test(start_paused = true)]
+async fn no_password_is_tried_while_the_folder_cannot_be_read() {
+    let (network, folder, _) = unheard_change().await;
+    let link = folder.path().join("link");
+    let mut account = network.process(&link);
+    for (target, reason) in [
+        (link.as_path(), Obstacle::NotSaved),
+        (folder.path(), Obstacle::EarlierChange),
+    ] {
+        std::os::unix::fs::symlink(target, &link).unwrap();
+        let outcome = account.recover(Password::new(PASSWORD)).await;
+        assert!(is_refused(&outcome, reason), "{outcome}");
+        fs::remove_file(&link).unwrap();
+    }
+}
+
+/// A folder that has the next receipt's name stands for a full disk.
+#[tokio::test(start_paused = true)]
+async fn a_receipt_that_cannot_be_replaced_does_not_answer_for_the_change_that_was_refused() {
+    let (network, folder, _) = unheard_change().await;
+    let mut other = network.process(folder.path());
+    other.intend_another_write();
+    let next = hex::encode(Sha256::digest(other.receipt().unwrap())) + ".receipt";
+    let note = Sha256::digest([next.as_bytes(), &FLEET.0, b"ana"].concat());
+    fs::write(folder.path().join(hex::encode(note) + ".noted"), "").unwrap();
+    fs::create_dir(folder.path().join(next)).unwrap();
+
+    let (mut account, key) = (network.process(folder.path()), BackupKey::new(KEY));
+    let outcome = account
+        .reset_password(&key, Password::new("medlar-row-9"))
+        .await;
+    assert!(is_refused(&outcome, Obstacle::NotSaved), "{outcome}");
+    let mut account = network.process(folder.path());
+    let outcome = account.resume(&account.receipt().unwrap()).await;
+    assert!(is_unknown(&outcome, Obstacle::OwnChange), "{outcome}");
 }
 
 /// The client offers only HTTP/1.1, so to it HTTP/2 is one more kind of junk.

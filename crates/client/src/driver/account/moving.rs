@@ -19,6 +19,7 @@ use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::Objection;
 use tokio::time::timeout;
 
+use super::doubts::Steps;
 use super::errands::{Heard, ask, failure, invalid};
 use super::{Account, Wires};
 use crate::machine::{AppRequest, Bookmark, Question, Session};
@@ -89,12 +90,23 @@ impl Account {
     /// Success is [`Outcome::Active`]. With nothing to move this is a status, and the password is not tried. If it is cut
     /// off, the key is safe: any later call, on any phone, finds it in the old fleet or finishes the move.
     pub async fn move_to_successor(&mut self, password: Password) -> Outcome {
+        let recover = AppRequest::Recover {
+            password: password.clone().into(),
+        };
+        let outcome = match self.begin(&recover, Some(Steps::Move)) {
+            Ok(()) => self.move_and_look(password).await,
+            Err(outcome) => outcome,
+        };
+        self.end(self.with_earlier_calls(&recover, outcome))
+    }
+
+    async fn move_and_look(&mut self, password: Password) -> Outcome {
         if self.moving.is_some()
             && let Err(outcome) = Box::pin(self.move_record(password)).await
         {
             return outcome;
         }
-        match self.status().await {
+        match self.dispatch(AppRequest::Status).await {
             Outcome::Refused { reason } if self.moving.is_some() => Outcome::Unknown { reason },
             outcome => outcome,
         }
@@ -159,7 +171,7 @@ impl Account {
             version,
             record,
         };
-        self.show_doubts(Some((true, false)));
+        self.may_take_effect();
         let mut heard = self.step(Side::New, park.clone()).await?;
         // A copy of an earlier key may be in the way.
         if matches!(heard, Some(Whereabouts::Vacant(_))) {
@@ -185,9 +197,8 @@ impl Account {
     pub(super) async fn route(&mut self, request: AppRequest) -> Result<Outcome, Outcome> {
         match &request {
             _ if request.is_stretched() => return Err(invalid(STRETCHED)),
-            AppRequest::Resume { receipt } => {
-                self.face_the_fleet_of(receipt);
-                return Ok(self.call_here(request).await);
+            AppRequest::Resume { receipt } if self.face_the_fleet_of(receipt) => {
+                return Ok(self.make(request).await);
             }
             AppRequest::Enroll { .. } => return self.enroll_in_the_new(request).await,
             AppRequest::Delete => return self.delete_in_both().await,
@@ -240,7 +251,7 @@ impl Account {
                 to: self.with_no_record(),
                 secret: None,
             };
-            self.show_doubts(Some((true, false)));
+            self.may_take_effect();
             if let Some(Whereabouts::Left(voucher)) = self.step(Side::Old, leave).await?
                 && self.arrive(voucher).await.map_err(in_doubt)? == Place::New
             {
@@ -394,23 +405,34 @@ impl Account {
         }));
     }
 
-    /// Gives false for a receipt of the old fleet's that no longer matters.
-    pub(super) fn face_the_fleet_of(&mut self, receipt: &str) -> bool {
-        let Some(pair) = &self.moving else {
-            return true;
-        };
-        let has_moved = pair.is_located && pair.faces == Side::New;
-        if Bookmark::parse(receipt, self.side(Side::New).binding()).is_some() {
-            self.face(Side::New, has_moved);
-        } else if Bookmark::parse(receipt, self.side(Side::Old).binding()).is_none() {
-            // It is damaged, and may have been either's.
-            self.pair().session.restore_receipt(receipt);
-        } else if has_moved {
-            return false;
-        } else {
-            self.face(Side::Old, self.should_move());
+    /// Takes up the receipt. Gives false if there are writes whose names are lost, which may have gone to either fleet.
+    fn face_the_fleet_of(&mut self, receipt: &str) -> bool {
+        if (self.sessions()).any(|it| Bookmark::parse(receipt, it.binding()).is_some()) {
+            self.take_up(receipt);
+            let side = self
+                .side(Side::Old)
+                .receipt()
+                .map_or(Side::New, |_| Side::Old);
+            if (self.side(side).memory().bookmark()).is_some_and(|it| it.has_unnamed) {
+                return false;
+            } else if self.pair().faces != side {
+                self.face(side, false);
+            }
         }
         true
+    }
+
+    pub(super) fn faces_the_new(&mut self) -> bool {
+        self.pair().faces == Side::New
+    }
+
+    /// For an account that faces the new fleet.
+    pub(super) async fn make_in_the_old(&mut self, request: AppRequest) -> Outcome {
+        let is_located = self.pair().is_located;
+        self.face(Side::Old, false);
+        let outcome = self.make(request).await;
+        self.face(Side::New, is_located);
+        outcome
     }
 
     pub(super) fn renew_each(&mut self, mut credentials: Credentials) -> Result<(), BadAccount> {
@@ -448,7 +470,7 @@ impl Account {
 }
 
 /// The old fleet has no record, and has counted nothing for this call.
-fn is_gone(outcome: &Outcome) -> bool {
+pub(super) fn is_gone(outcome: &Outcome) -> bool {
     match outcome {
         Outcome::Invalid { reason } => *reason == Objection::Moved.to_string(),
         _ => matches!(outcome, Outcome::NoAccount),
@@ -456,7 +478,7 @@ fn is_gone(outcome: &Outcome) -> bool {
 }
 
 /// For a call of which an earlier part may have taken effect.
-fn in_doubt(outcome: Outcome) -> Outcome {
+pub(super) fn in_doubt(outcome: Outcome) -> Outcome {
     match outcome {
         Outcome::Refused { reason } => Outcome::Unknown { reason },
         Outcome::Denied { reason } if reason != Denial::OutOfScope.to_string() => {

@@ -89,6 +89,7 @@ impl State {
     ) -> Option<Ending> {
         self.highest_version = self.highest_version.max(version);
         (self.ticket).take_if(|held| held.record.is_some_and(|it| it.version < version));
+        self.memory.bound_by(self.highest_version);
         let (running, present) = (self.running.as_mut()?, self.highest_version);
         running.step = Step::Acting;
         match subject {
@@ -121,7 +122,7 @@ impl State {
             (Fate::Unseen, _) if is_dead => self.try_is_dead(present),
             (Fate::Unseen, IfAlive::GoOn) => {
                 attempt.first = present;
-                None
+                self.recall_a_typo()
             }
             (Fate::Unseen, IfAlive::GiveUp) => Some(self.fail(Obstacle::Overtaken)),
             (Fate::Unseen, IfAlive::Reject) => {
@@ -129,6 +130,14 @@ impl State {
                 self.settle(Outcome::Invalid { reason })
             }
         }
+    }
+
+    /// The request's own try has had no verdict, but another with its password may have had one since.
+    fn recall_a_typo(&mut self) -> Option<Ending> {
+        let running = self.running.as_mut()?;
+        let typo = self.memory.typo(&running.operation.intent)?;
+        running.step = Step::Recalling(Subject::Typo(typo));
+        None
     }
 
     /// The request's try has had no effect, and its version is gone.
@@ -142,7 +151,7 @@ impl State {
             if others.is_none() {
                 self.memory.end_bookmark();
             }
-            return None;
+            return self.recall_a_typo();
         }
         let reason = match others.is_some_and(|it| it.floor < present) {
             true => self.explain(Subject::Own(IfAlive::GoOn))?,
@@ -183,6 +192,8 @@ impl State {
         let intent = &running.operation.intent;
         let verdict = it.verdict(matches!(fate, Fate::Changed), present);
         let reason = match verdict {
+            // The app has been told of this version already.
+            _ if present <= it.floor => return None,
             Verdict::Unchanged => return None,
             Verdict::InForce if it.keeps_the_password() => return None,
             Verdict::InForce if self.memory.sets_password_of(it.sent.write, intent) => return None,
@@ -236,10 +247,13 @@ impl State {
             self.memory.forget_typo(typo.share);
         }
         match fate {
-            Fate::Wrong { guesses_left } if present <= typo.last => self.settle(Outcome::Wrong {
-                guesses_left,
-                is_outdated,
-            }),
+            // That settles nothing: a try of the request's own may still arrive.
+            Fate::Wrong { guesses_left } if present <= typo.last => {
+                Some(Ending::With(Outcome::Wrong {
+                    guesses_left,
+                    is_outdated,
+                }))
+            }
             _ => None,
         }
     }

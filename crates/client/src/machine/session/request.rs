@@ -38,6 +38,14 @@ pub struct Running {
     pub retries: Retries,
 }
 
+/// How things stood when the app made a request.
+pub struct Announced {
+    /// The bookmark was of the app's latest write.
+    pub knows_latest: bool,
+    /// The receipt has been saved, if it had to be.
+    pub may_begin: bool,
+}
+
 #[derive(Clone, Copy)]
 pub enum Step {
     /// Opening, stretching beside it, and finishing once both are done.
@@ -140,7 +148,8 @@ impl State {
 
     pub(super) fn start(&mut self, request: AppRequest, turn: &mut Turn) -> Option<Ending> {
         self.abandon();
-        if !request.only_looks() {
+        let (only_looks, writes) = (request.only_looks(), request.writes());
+        if !only_looks {
             self.memory.outcome_arrived(true);
             self.password_set_at = None;
         }
@@ -151,12 +160,12 @@ impl State {
             };
             self.restore(stored);
         }
-        let operation = match Operation::new(
-            request,
-            self.fleet.file().stretching,
-            Checks::new(self.credentials.pepper.as_ref(), &self.binding),
-            self.options.least_strength,
-        ) {
+        let announced = self.announced.take_if(|_| !only_looks);
+        let Announced {
+            knows_latest,
+            may_begin,
+        } = announced.unwrap_or_else(|| self.announce(&request));
+        let operation = match self.operation(request) {
             Ok(operation) => operation,
             Err(reason) => return Some(Ending::With(Outcome::Invalid { reason })),
         };
@@ -184,10 +193,9 @@ impl State {
         }
         self.ticket
             .take_if(|held| turn.now > held.since + TICKET_LIFE);
-        let knows_latest = self.memory.bookmark().is_some_and(|it| it.is_latest);
         // A write will take over the bookmark's name, so it first asks what became of that one.
-        let cleared = (self.memory.bookmark().map(|it| it.floor)).filter(|_| !operation.writes());
-        let may_begin = !operation.writes() || self.begin_a_write(&operation, attempt.as_ref());
+        let cleared = (self.memory.bookmark().map(|it| it.floor)).filter(|_| !writes);
+        let may_begin = may_begin && (self.save.is_some() || !operation.replaces_the_password());
         let needs_scope = operation.goal == Goal::ChangePassword && attempt.is_none();
         self.running = Some(Running {
             operation,
@@ -210,15 +218,36 @@ impl State {
         (!may_begin).then(|| self.fail(Obstacle::NotSaved))
     }
 
-    /// It may be cut off before its write leaves, and `resume` must not then give it another's result.
-    fn begin_a_write(&mut self, operation: &Operation, attempt: Option<&Attempt>) -> bool {
-        if self.save.is_none() && operation.replaces_the_password() {
-            return false;
+    fn operation(&self, request: AppRequest) -> Result<Operation, String> {
+        Operation::new(
+            request,
+            self.fleet.file().stretching,
+            Checks::new(self.credentials.pepper.as_ref(), &self.binding),
+            self.options.least_strength,
+        )
+    }
+
+    /// The attempt that an earlier call of this request has left in doubt.
+    pub(super) fn repeated_by(&self, request: &AppRequest) -> Option<&Attempt> {
+        let request = self.memory.has_doubts().then(|| request.clone())?;
+        self.memory.in_doubt(&self.operation(request).ok()?.intent)
+    }
+
+    /// A write may never leave, whatever the reason, and `resume` must not then give it an earlier one's result.
+    pub(super) fn announce(&mut self, request: &AppRequest) -> Announced {
+        let latest = self.memory.bookmark().filter(|it| it.is_latest);
+        let (knows_latest, mut may_begin) = (latest.is_some(), true);
+        if let Some(latest) = latest
+            && request.writes()
+            && self.repeated_by(request).and_then(Attempt::write) != Some(latest.sent.write)
+        {
+            self.memory.unmark();
+            may_begin = self.store(latest.unmarked());
         }
-        let own = attempt.and_then(Attempt::write);
-        let other =
-            (self.memory.bookmark()).filter(|it| it.is_latest && own != Some(it.sent.write));
-        other.is_none_or(|it| self.store(it.unmarked()))
+        Announced {
+            knows_latest,
+            may_begin,
+        }
     }
 
     /// Gives false, and changes nothing, if the app could not save it.
@@ -268,7 +297,7 @@ impl State {
     }
 
     /// Forgets the request in progress and its passwords, but for an attempt in doubt.
-    fn abandon(&mut self) {
+    pub(super) fn abandon(&mut self) {
         if let Some(running) = self.running.take()
             && let Some(attempt) = running.attempt.filter(|it| it.unsettled > 0)
         {

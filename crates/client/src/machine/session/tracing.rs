@@ -22,7 +22,11 @@ impl State {
                 self.password_set_at = date;
                 Some(Obstacle::OwnChange)
             }
-            Some(Trace::Unsure) | None => Some(Obstacle::MaybeChanged),
+            Some(Trace::Unsure(date)) => {
+                self.password_set_at = date;
+                Some(Obstacle::MaybeChanged)
+            }
+            None => Some(Obstacle::MaybeChanged),
         }
     }
 

@@ -222,3 +222,27 @@ fn a_typo_from_another_keypad_is_the_same_guess_only_where_it_is_the_same_passwo
         }
     }
 }
+
+/// See journal/bugs/digits-of-another-keypad.md.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_pin_of_the_first_release_costs_no_guess_from_another_keypad() {
+    let mut world = world_with(Spelling::Nfkc, PERSIAN);
+    assert_eq!(key_of(world.recover(PERSIAN)), KEY);
+    assert_ne!(world.recover(ASCII).name(), "wrong", "known issue");
+}
+
+/// See journal/bugs/digits-of-another-keypad.md.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_new_record_shows_the_check_that_the_first_release_knows() {
+    let mut world = world_with(Spelling::Nfkc, PASSWORD);
+    let known = world.vault.record.as_ref().unwrap().pepper_check;
+    let (key, new) = (BackupKey::new(KEY), typed(PASSWORD));
+    let outcome = world.call(AppRequest::ResetPassword { key, new });
+    assert_eq!(outcome.name(), "changed");
+    assert!(
+        world.vault.record.unwrap().pepper_check == known,
+        "known issue"
+    );
+}

@@ -1,0 +1,140 @@
+"""Cases for what an account remembers of its calls in doubt, with a damaged receipt or with two fleets."""
+
+import tempfile
+from collections.abc import Callable
+
+from cases import NEW_KEY, NEW_PASSWORD, SHORT_MS, TYPO, hold_back, lose, same
+from relay import Relay
+from stage import PASSWORD, PATIENCE_S, Stage
+
+BAD_PASS = 5
+
+Case = Callable[[Stage], None]
+ALL: list[Case] = []
+NATIVE: list[Case] = []
+
+
+class TwoFleets:
+    """An account in the old fleet, and a relay before each fleet. The old one is that with the cheap stretching."""
+
+    def __init__(self, stage: Stage) -> None:
+        self.stage = stage
+        self.old: Relay = stage.relay(stage.fleet)
+        self.new: Relay = stage.relay(stage.other)
+        stage.enroll()
+
+    def new_phone(self, deadline_ms: int = 60_000, stored: str = "") -> None:
+        stage = self.stage
+        credentials = ",".join(fleet.credentials(stage.name) for fleet in (stage.other, stage.fleet))
+        stage.new_phone({**self.new.file, "predecessor": self.old.file}, credentials, deadline_ms, stored=stored)
+
+    def lose_the_answer(self, *request: str) -> None:
+        self.new_phone(SHORT_MS)
+        self.old.tamper = lose
+        same(self.result(*request), "unknown")
+        assert self.old.answered.wait(PATIENCE_S)
+        self.old.tamper = lambda answer: answer
+
+    def cut_the_new_off_once_the_old_answers(self) -> None:
+        def cut(answer: bytes) -> bytes:
+            self.new.is_down = True
+            return answer
+
+        self.old.tamper = cut
+
+    def result(self, *request: str) -> str:
+        return self.stage.phone.ask(*request).split()[0]
+
+
+@ALL.append
+def a_damaged_receipt_stays_in_doubt_while_its_write_can_arrive(stage: Stage) -> None:
+    stage.enroll()
+    relay = hold_back(stage, "change_password", PASSWORD, NEW_PASSWORD)
+    stage.new_phone(stored=stage.phone.ask("receipt")[:-10])
+    stage.expect("refused maybe_changed", "recover", PASSWORD)
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+    relay.release()
+    stage.expect("refused maybe_changed", "recover", PASSWORD)
+    stage.expect(f"key {stage.key} 10", "recover", NEW_PASSWORD)
+
+
+@ALL.append
+def a_known_typo_costs_no_second_guess_though_an_earlier_try_of_it_is_in_doubt(stage: Stage) -> None:
+    stage.enroll()
+    relay = stage.relay()
+    relay.holds = lambda call: True
+    stage.new_phone(relay.file, deadline_ms=SHORT_MS)
+    same(stage.phone.ask("recover", TYPO).split()[0], "unknown")
+    relay.holds = lambda call: False
+    stage.expect("wrong 9", "erase", TYPO)
+    stage.expect("wrong 9", "recover", TYPO)
+
+
+@ALL.append
+def a_write_in_doubt_guards_the_password_after_another_device_has_moved_the_account(stage: Stage) -> None:
+    two = TwoFleets(stage)
+    two.lose_the_answer("reset_password", stage.key, NEW_PASSWORD)
+    receipt = stage.phone.ask("receipt")
+    two.new_phone()
+    stage.expect("active 10", "move", NEW_PASSWORD)
+    for stored, two.old.is_down in [(receipt, False), (receipt[2:], False), (receipt, True)]:
+        two.new_phone(SHORT_MS, stored)
+        stage.expect("active 10", "status")
+        stage.expect("refused maybe_changed", "recover", PASSWORD)
+        stage.expect(f"key {stage.key} 10", "recover", NEW_PASSWORD)
+
+
+@ALL.append
+def a_write_in_doubt_that_a_move_has_overtaken_refuses_nothing(stage: Stage) -> None:
+    two = TwoFleets(stage)
+    hold_back(stage, "reset_password", stage.key, NEW_PASSWORD)
+    receipt = stage.phone.ask("receipt")
+    two.new_phone(stored=receipt)
+    stage.expect("active 10", "move", PASSWORD)
+    stage.expect(f"key {stage.key} 10", "recover", PASSWORD)
+    stage.expect("refused overtaken", "resume", receipt)
+
+
+@ALL.append
+def a_write_in_doubt_does_not_answer_for_a_later_one_that_never_left(stage: Stage) -> None:
+    two = TwoFleets(stage)
+    two.lose_the_answer("reset_password", stage.key, NEW_PASSWORD)
+    receipt = stage.phone.ask("receipt")
+    for password, result in [("medlar-row-9", "refused"), ("1234", "invalid")]:
+        two.new_phone(SHORT_MS, receipt)
+        two.old.is_down = two.new.is_down = True
+        same(two.result("reset_password", stage.key, password), result)
+        two.old.is_down = two.new.is_down = False
+        stage.expect("unknown own_change", "resume", receipt)
+        two.new_phone()
+        stage.expect("unknown own_change", "resume", stage.phone.ask("receipt"))
+
+
+@ALL.append
+def a_deletion_in_doubt_between_two_fleets_is_not_refused_when_it_is_repeated(stage: Stage) -> None:
+    two = TwoFleets(stage)
+    two.new_phone(SHORT_MS)
+    two.cut_the_new_off_once_the_old_answers()
+    same(two.result("delete"), "unknown")
+    two.old.is_down = True
+    same(two.result("delete"), "unknown")
+
+
+@NATIVE.append
+def a_deletion_that_is_cancelled_between_two_fleets_is_in_doubt(stage: Stage) -> None:
+    two = TwoFleets(stage)
+    two.new_phone()
+    two.cut_the_new_off_once_the_old_answers()
+    stage.expect("ok", "start", "delete")
+    assert two.new.turned_away.wait(PATIENCE_S)
+    stage.expect("unknown", "cancel")
+
+
+@NATIVE.append
+def a_restarted_app_finds_its_write_in_doubt_in_the_old_fleet(stage: Stage) -> None:
+    two = TwoFleets(stage)
+    stage.expect("ok", "folder", stage.enter_context(tempfile.TemporaryDirectory()))
+    stage.callback(stage.phone.ask, "folder", "")
+    two.lose_the_answer("replace_key", PASSWORD, NEW_KEY)
+    two.new_phone(stored="unsaved")
+    stage.expect("changed", "resume", stage.phone.ask("unsettled"))

@@ -1,0 +1,128 @@
+// What an account has in doubt, whichever of its fleets a call went to.
+//
+// With a predecessor, one call of the app's is several requests, of two sessions. All that the app is told speaks of the
+// whole call. And only one session has a bookmark at a time, so one receipt stands for every write in doubt.
+
+import { ANY_WRITES, carried, merged, namesAWrite, type Bookmark } from "./bookmark.js";
+import { toFailure, type Call } from "./call.js";
+import { inDoubt, isGone, type Moving } from "./moving.js";
+import { Stop, type Outcome } from "./outcome.js";
+import { decodeReceipt, encodeReceipt } from "./protocol/receipt.js";
+import type { Request } from "./request.js";
+import type { Session } from "./session.js";
+import type { Places } from "./store.js";
+
+/** Gives a request a deadline of its own. */
+export type Timed = <T>(run: (call: Call) => Promise<T>) => Promise<T>;
+
+export class Doubts {
+  /** A deletion or a move may stop between its steps, with nothing in doubt in either session. */
+  readonly #unfinished = new Set<string>();
+  #isLoaded = false;
+
+  /** The first session is with the file's own fleet. */
+  constructor(
+    private readonly sessions: [Session, ...Session[]],
+    private readonly places: Places,
+    stored?: string | null,
+  ) {
+    if (stored?.trim()) this.takeUp(stored);
+    this.#load();
+  }
+
+  /** The session that has the bookmark. */
+  get keeper(): Session | undefined {
+    return this.sessions.find((it) => it.receipts.bookmark);
+  }
+
+  /** A store that cannot be read may hold any. */
+  get receipt(): string | undefined {
+    const unread = this.#isLoaded ? undefined : encodeReceipt(ANY_WRITES, this.sessions[0].owner);
+    return this.keeper?.receipts.text ?? unread;
+  }
+
+  get passwordSetAt(): number | undefined {
+    return this.sessions.find((it) => it.passwordSetAt)?.passwordSetAt;
+  }
+
+  acknowledge(): void {
+    this.places.tidy(this.keeper?.receipts.text);
+  }
+
+  sessionOf(receipt: string): Session | undefined {
+    return this.sessions.find((it) => decodeReceipt(receipt, it.owner));
+  }
+
+  /** Adds a stored receipt, of either fleet or damaged, to the account's bookmark. */
+  takeUp(receipt: string): void {
+    const { keeper } = this;
+    const session = this.sessionOf(receipt) ?? keeper ?? this.sessions[0];
+    const stored = decodeReceipt(receipt, session.owner) ?? ANY_WRITES;
+    session.receipts.bookmark = merged(session.receipts.bookmark, stored);
+    if (!keeper || keeper === session) return;
+    const [from, to] = namesAWrite(keeper.receipts.bookmark!) ? [session, keeper] : [keeper, session];
+    handOver(from, to, carried(from.receipts.bookmark!, false));
+  }
+
+  /** Runs a call that may change what is in doubt. To make one shows that the app has had the last result. */
+  async during(name: string, request: Request | undefined, work: () => Promise<Outcome>): Promise<Outcome> {
+    this.acknowledge();
+    // Another account may have saved a receipt since.
+    this.#load();
+    for (const it of this.sessions)
+      [it.passwordSetAt, it.knewLatest] = [undefined, !!it.receipts.bookmark?.isLatest];
+    const outcome = this.#isLoaded ? await work().catch(toFailure) : toFailure(new Stop("not_saved"));
+    if (outcome.result === "unknown" && (name === "delete" || name === "move")) this.#unfinished.add(name);
+    if (outcome.result === "locked" || outcome.result === "active") this.#unfinished.delete(name);
+    // A repeat that stops short of the fleet which had the first call has settled nothing.
+    const isRepeat = request && this.sessions.some((it) => it.repeatedBy(request));
+    const isUnresumed = name === "resume" && this.receipt;
+    return isUnresumed || isRepeat || this.#unfinished.has(name) ? inDoubt(outcome) : outcome;
+  }
+
+  /** For a write that may never reach a session. One that is invalid has no request. */
+  async announce(request: Request | undefined, timed: Timed): Promise<void> {
+    const { keeper } = this;
+    if (keeper) await timed((call) => keeper.announce(request && keeper.repeatedBy(request), call));
+  }
+
+  /** Makes a request in `moving.session`, heeding what is in doubt in the other. A `resume` has no request. */
+  async here(
+    moving: Moving,
+    request: Request | undefined,
+    run: (call: Call) => Promise<Outcome>,
+    timed: Timed,
+  ): Promise<Outcome> {
+    const { session, old } = moving;
+    const other = this.sessions.find((it) => it !== session)!;
+    const mayAsk = other === old && request?.name !== "delete";
+    // Only the old fleet knows that try. Here it would be a second guess.
+    if (mayAsk && request && old.repeatedBy(request)) {
+      moving.session = old;
+      const outcome = await timed(run).finally(() => (moving.session = session));
+      if (!isGone(outcome)) return outcome;
+    }
+    // A move copies the record, and so whichever password a write in doubt has left in it.
+    const it = other.receipts.bookmark;
+    if (it) {
+      other.receipts.bookmark = { ...it, isLatest: false };
+      const found = mayAsk && namesAWrite(it) ? await timed((call) => old.resume(call)) : undefined;
+      const obstacle = found && "obstacle" in found && found.obstacle;
+      if (obstacle === "cancelled") throw new Stop(obstacle);
+      // A call goes to the new fleet only once the old one's record is gone.
+      if (obstacle !== "overtaken" || other.receipts.text)
+        handOver(other, session, carried(it, other === old, other.passwordSetAt));
+    }
+    const outcome = await timed(run);
+    return ["enrolled", "changed", "erased"].includes(outcome.result) ? other.wrote(outcome) : outcome;
+  }
+
+  #load(): void {
+    this.#isLoaded = this.places.load((receipt) => this.takeUp(receipt));
+  }
+}
+
+function handOver(from: Session, to: Session, bookmark: Bookmark): void {
+  [from.receipts.bookmark, from.passwordSetAt] = [undefined, undefined];
+  to.receipts.bookmark = merged(to.receipts.bookmark, bookmark);
+}

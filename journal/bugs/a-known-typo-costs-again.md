@@ -1,0 +1,11 @@
+# A known typo cost a second guess if an earlier try of it was in doubt
+
+**How it showed.** An independent review lost a recovery with a typo, let the record change, and made the same typo in a change, which was `wrong`. The repeat of the recovery was counted too. By reading, so it was if the record had not changed.
+
+**Cause.** A request looked for [a known typo](a-retyped-typo-costs-again.md) only if it had no attempt to take up.
+
+**Fix.** A repeat whose own try has had no verdict looks too, before it sends a proof. Its try stays in doubt if it can still arrive.
+
+**Cost.** One more recall, in that case alone.
+
+**Test.** `a_known_typo_costs_no_second_guess_though_an_earlier_try_of_it_is_in_doubt`, in Rust and as a case for every client.
