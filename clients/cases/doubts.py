@@ -120,6 +120,15 @@ def a_deletion_in_doubt_between_two_fleets_is_not_refused_when_it_is_repeated(st
     same(two.result("delete"), "unknown")
 
 
+@ALL.append
+def one_site_cannot_deny_a_call_that_looks_for_its_fleet(stage: Stage) -> None:
+    two = TwoFleets(stage)
+    two.new_phone(SHORT_MS)
+    two.old.is_down = two.new.is_down = True
+    two.old.hint = BAD_PASS
+    stage.expect("refused bad_pass", "status")
+
+
 @NATIVE.append
 def a_deletion_that_is_cancelled_between_two_fleets_is_in_doubt(stage: Stage) -> None:
     two = TwoFleets(stage)

@@ -5,7 +5,7 @@ import { OBSTACLES, Stop, type Failure, type Obstacle } from "./outcome.js";
 import { onAbort, type Platform } from "./platform/platform.js";
 
 /** An election takes less, and should not alarm anyone. */
-export const TELL_AFTER_MS = 1500;
+const TELL_AFTER_MS = 1500;
 
 const rank = (obstacle?: Obstacle) => Object.keys(OBSTACLES).indexOf(obstacle ?? "");
 
@@ -44,7 +44,6 @@ export class Call {
   /** The gravest, but for a lost majority. */
   #obstacle?: Obstacle;
   #hasNoMajority = false;
-  #cancelLoss = () => {};
   /** What the phone itself waits for, which no answer from a box removes. */
   #ownObstacle?: Obstacle;
   #told?: Obstacle;
@@ -67,7 +66,6 @@ export class Call {
   }
 
   end(why: Obstacle): void {
-    this.#cancelLoss();
     this.#ended.abort(new CallEnded(why));
   }
 
@@ -120,16 +118,11 @@ export class Call {
   /** A box has answered, so whatever stood in the way is gone. */
   gotThrough(): void {
     this.#obstacle = undefined;
-    this.loseMajorityAt(Infinity);
+    this.setMajorityLost(false);
   }
 
-  /** Replaces the last such time. */
-  loseMajorityAt(at: number): void {
-    this.#cancelLoss();
-    const waitMs = at - this.#platform.now();
-    this.#hasNoMajority = waitMs <= 0;
-    if (waitMs > 0 && waitMs < Infinity && !this.signal.aborted)
-      this.#cancelLoss = this.#platform.after(waitMs, () => this.loseMajorityAt(-Infinity));
+  setMajorityLost(isLost: boolean): void {
+    this.#hasNoMajority = isLost;
     this.#tell();
   }
 

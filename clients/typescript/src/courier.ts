@@ -4,7 +4,7 @@
 
 import { randomBytes } from "@noble/hashes/utils.js";
 import { RetryBudget } from "./budget.js";
-import { TELL_AFTER_MS, type Call } from "./call.js";
+import type { Call } from "./call.js";
 import type { Settings } from "./options.js";
 import { Stop, type Obstacle } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
@@ -91,16 +91,6 @@ export class Courier {
     const posts = new Set<Post>();
     const said = new Map<string, Obstacle>();
     const witnesses = new Witnesses(this.fleet.sites);
-    const acknowledged = (gateway: string) => {
-      witnesses.serves(gateway, this.platform.now());
-      call.loseMajorityAt(witnesses.lostAt);
-    };
-    const probeBeside = async (post: Post) => {
-      const serves = await this.#serves(post.gateway, credentials, post.stop.signal).catch(() => false);
-      if (!serves || !posts.has(post) || post.stop.signal.aborted) return;
-      witnesses.takesBack(post.gateway);
-      acknowledged(post.gateway);
-    };
     let [stalls, overloads] = [0, 0];
     /** While a retry waits for its turn, this is when it comes. */
     let dueAt: number | undefined = this.platform.now();
@@ -112,11 +102,7 @@ export class Courier {
     try {
       for (;;) {
         if (dueAt !== undefined && dueAt <= this.platform.now()) {
-          const sent = this.#send(posts, { ...sealed, id }, packet, acknowledged);
-          if (witnesses.areInDoubt && !isFinish(sealed)) {
-            const cancel = this.platform.after(this.#hedgeMs, () => void probeBeside(sent));
-            sent.stop.signal.addEventListener("abort", cancel);
-          }
+          this.#send(posts, { ...sealed, id }, packet);
           // If every gateway has been silent, it is the link that is slow.
           const slack = stalls < this.#tour.length ? 1 : 1.5;
           [dueAt, stalledAt] = [undefined, this.platform.now() + this.#patienceMs * slack];
@@ -145,6 +131,8 @@ export class Courier {
         if (post && posts.delete(post)) post.stop.abort();
         const isOverload = typeof result === "number" || result === "overload";
         if (post && isOverload) witnesses.isOverloaded(post.gateway);
+        if (post && result === "no_majority") witnesses.hasNoMajority(post.gateway);
+        call.setMajorityLost(witnesses.isMajorityLost);
         if (post && typeof result === "number") {
           call.met("overload", result >= WAIT_WORTH_TELLING_MS);
           packet = pack(credentials, id, sealed.bytes, onlyBox ?? RETURNED);
@@ -157,10 +145,6 @@ export class Courier {
           search = this.#search(credentials, pauseMs);
         } else if (post && result && typeof result !== "number") {
           if (typeof result !== "string") return this.#answered(post.gateway, result, call);
-          if (result === "no_majority") {
-            witnesses.hasNoMajority(post.gateway, this.platform.now(), this.#timeToReplyMs);
-          } else if (result !== "overload") witnesses.fails(post.gateway);
-          call.loseMajorityAt(witnesses.lostAt);
           call.met(result === "no_majority" ? "no_answer" : result);
           if (this.#isHopeless(said.set(post.gateway, result), result)) throw new Stop(result);
           // A gateway lets a refused call in if it comes back patiently, so it gets two chances.
@@ -178,11 +162,6 @@ export class Courier {
           stalls += 1;
         }
         dueAt ??= this.platform.now() + Math.max(pauseMs, this.#budget.take(this.platform.now()));
-        if (post && isOverload) {
-          // A busy site's word outlasts the rest, and the rationed retries that then go to sites which are cut off.
-          witnesses.serves(post.gateway, dueAt + TELL_AFTER_MS);
-          call.loseMajorityAt(witnesses.lostAt);
-        }
       }
     } finally {
       search.end();
@@ -308,12 +287,6 @@ export class Courier {
     return 410 + this.#commitMs + 4 * Math.min(UNMEASURED_MS, ...this.#roundTripsMs.values());
   }
 
-  /** How long any other site may take over its first word, with a handshake. */
-  get #timeToReplyMs(): number {
-    const roundTripMs = Math.min(UNMEASURED_MS, ...this.#roundTripsMs.values()) + this.#commitMs / 2;
-    return Math.min(Math.max(500, 4 * roundTripMs), TELL_AFTER_MS);
-  }
-
   #isHopeless(said: Map<string, Obstacle>, obstacle: Obstacle): boolean {
     // The file's `nearest` leads to one of its sites, so it is no further witness. With no sites, its word will do.
     const sites = this.fleet.sites.filter((gateways) => gateways.length > 0);
@@ -322,15 +295,12 @@ export class Courier {
     return isLasting && witnesses >= Math.min(ENOUGH_WITNESSES, sites.length);
   }
 
-  #send(posts: Set<Post>, sealed: SealedCall, packet: Uint8Array, acknowledged: (by: string) => void): Post {
+  #send(posts: Set<Post>, sealed: SealedCall, packet: Uint8Array): void {
     // The first post is never given up: if answers are merely slow, it is the one that will bring one.
     const [, second] = posts;
     if (second && posts.size === MOST_AT_ONCE && posts.delete(second)) second.stop.abort();
     const [gateway, stop] = [this.#tour[0]!, new AbortController()];
-    const onHead = (isOk: boolean) => {
-      post.isAcknowledged = true;
-      if (isOk && !stop.signal.aborted) acknowledged(gateway);
-    };
+    const onHead = () => void (post.isAcknowledged = true);
     const result = this.#post(gateway, packet, stop.signal, onHead).then(
       (reply) => this.#read(sealed, reply),
       (): Obstacle => "unreachable",
@@ -342,7 +312,6 @@ export class Courier {
       result: result.then((result) => [post, result]),
     };
     posts.add(post);
-    return post;
   }
 
   #read(sealed: SealedCall, bytes: Uint8Array): Answer | Obstacle | number {
@@ -364,13 +333,13 @@ export class Courier {
     gateway: string,
     packet: Uint8Array,
     signal: AbortSignal,
-    onHead: (isOk: boolean) => void = () => {},
+    onHead: () => void = () => {},
   ): Promise<Uint8Array> {
     const sentAt = this.platform.now();
     const body = packet as Uint8Array<ArrayBuffer>;
     const request = { method: "POST", body, signal, credentials: "omit", redirect: "error" } as const;
     const response = await this.platform.fetch(gateway + PATH, { ...request, referrerPolicy: "no-referrer" });
-    onHead(response.ok);
+    onHead();
     const reply = await readAtMost(MAX_REPLY, response);
     if (response.status !== 200) throw new Error(`HTTP ${response.status}`);
     const earlierMs = this.#roundTripsMs.get(gateway) ?? Infinity;

@@ -104,13 +104,16 @@ test("the app hears of no lost majority from two sites that are cut off, while t
   }
 });
 
-test("a lost majority is told within two seconds, though too few sites are left to prove it", async () => {
+test("the word of too few sites is told within two seconds, and not as a lost majority", async () => {
   for (const gone of ["silence", "reset", HINT.noBox] as const) {
     for (let other = 0; other < 5; other++) {
       const left = () => HINT.noMajority;
       const [fleet, told] = [new FakeFleet(always(gone).with(0, left).with(other, left)), new Map()];
       await recover(fleet, { onObstacle: (obstacle) => told.set(obstacle, fleet.now) });
-      assert.ok(told.get("no_majority") <= 2000, `${gone}, ${other}: ${[...told].join()}`);
+      assert.ok(
+        told.get("no_answer") <= 2000 && !told.has("no_majority"),
+        `${gone}, ${other}: ${[...told].join()}`,
+      );
     }
   }
 });

@@ -3,6 +3,7 @@
 //! Everything here acts on what gateways say in the clear, which anyone can forge. So it may choose where and
 //! when to send the same bytes again, and give a reason for a failure. It can conclude nothing.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,9 +16,8 @@ use hushvault_protocol::wire::{Answer, Hint, Reply};
 use super::datagrams::Datagrams;
 use super::https::Https;
 use super::lookout::Lookout;
-use super::timing::{Distances, WAIT_WORTH_TELLING, Work, time_to_reply};
+use super::timing::{Distances, WAIT_WORTH_TELLING, Work};
 use super::tour::{Setback, Tour};
-use super::witnesses::Witnesses;
 use super::{Event, Failure, Fleet, GatewayId, Turn, earliest};
 use crate::{Credentials, Obstacle, Options};
 
@@ -38,7 +38,9 @@ pub struct Call {
     pub sent_at: Duration,
     /// The longest that a gateway has told it to wait. From then on its packets say so, and let new calls go first.
     told_to_wait: Option<Duration>,
-    witnesses: Witnesses,
+    /// The sites that have said so of this call.
+    without_majority: BTreeSet<usize>,
+    overloaded: BTreeSet<usize>,
 }
 
 /// A reply, as far as it matters to the choice of gateway.
@@ -67,10 +69,6 @@ impl Call {
 
     pub fn has_returned(&self) -> bool {
         self.told_to_wait.is_some()
-    }
-
-    pub fn doubts_the_majority(&self) -> bool {
-        self.witnesses.uncontested_at().is_some()
     }
 
     pub fn must_wait_long(&self) -> bool {
@@ -117,7 +115,8 @@ pub struct Courier {
     obstacle: Obstacle,
     /// The sites that have found the pass or the seal bad.
     rejected_by: Vec<usize>,
-    sites_to_give_up: usize,
+    /// How many have gateways.
+    sites: usize,
     /// The file's `nearest` leads to one of its sites, so it is no further witness, unless there is no other.
     no_witness: Option<usize>,
 }
@@ -155,7 +154,7 @@ impl Courier {
             call: None,
             obstacle: Obstacle::Unreachable,
             rejected_by: Vec::new(),
-            sites_to_give_up: sites.len().clamp(1, SITES_TO_GIVE_UP),
+            sites: sites.len(),
             no_witness: (!sites.is_empty()).then_some(file.sites.len()),
         }
     }
@@ -180,7 +179,8 @@ impl Courier {
             distances: self.distances,
             sent_at: turn.now,
             told_to_wait: None,
-            witnesses: Witnesses::default(),
+            without_majority: BTreeSet::new(),
+            overloaded: BTreeSet::new(),
         };
         if let Some(datagrams) = &mut self.datagrams {
             datagrams.begin(&call, turn);
@@ -218,25 +218,18 @@ impl Courier {
     }
 
     /// The best reason so far why the last call has no answer.
-    pub fn obstacle(&self, now: Duration) -> Obstacle {
-        match self.majority_lost_at() {
-            Some(at) if at <= now => Obstacle::NoMajority,
-            _ => self.obstacle,
-        }
-    }
-
-    /// When that reason becomes a lost majority, unless more is heard. Zero if it is proven.
-    pub fn majority_lost_at(&self) -> Option<Duration> {
-        let witnesses = &self.call.as_ref()?.witnesses;
-        let sites = (witnesses.without_majority()).filter(|site| self.no_witness != Some(*site));
-        match sites.count() >= self.sites_to_give_up {
-            true => Some(Duration::ZERO),
-            false => witnesses.uncontested_at(),
+    ///
+    /// A site that is cut off says `no_majority` too, and silent ones may be serving others. So most must say it.
+    pub fn obstacle(&self) -> Obstacle {
+        let said_by = self.call.iter().flat_map(|it| &it.without_majority);
+        match said_by.filter(|it| self.no_witness != Some(**it)).count() > self.sites / 2 {
+            true => Obstacle::NoMajority,
+            false => self.obstacle,
         }
     }
 
     pub fn is_hopeless(&self) -> bool {
-        self.call.is_some() && self.rejected_by.len() >= self.sites_to_give_up
+        self.call.is_some() && self.rejected_by.len() >= self.sites.clamp(1, SITES_TO_GIVE_UP)
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
@@ -261,7 +254,7 @@ impl Courier {
                 self.datagrams
                     .as_mut()?
                     .heard_between_calls(gateway, bytes, turn.now);
-                let heard = self.read(gateway, bytes, turn.now, &mut answer)?;
+                let heard = self.read(gateway, bytes, &mut answer)?;
                 self.datagrams
                     .as_mut()?
                     .heard(gateway, heard, self.call.as_ref()?, turn);
@@ -272,15 +265,14 @@ impl Courier {
                     .connected(connection, timed, self.call.as_ref(), turn)
             }
             Event::Acknowledged(connection) => {
-                let gateway = self.https.acknowledged(connection)?;
-                self.call.as_mut()?.witnesses.serves(gateway.site, turn.now);
+                self.https.acknowledged(connection)?;
                 self.obstacle = self.obstacle.max(Obstacle::NoAnswer);
             }
             Event::Response { connection, bytes } => {
                 let (gateway, took) = self.https.responded(connection, turn.now)?;
                 // What is no reply at all comes from something that is no gateway, such as a captive portal.
                 let heard = match Reply::decode(bytes) {
-                    Some(_) => self.read(gateway, bytes, turn.now, &mut answer)?,
+                    Some(_) => self.read(gateway, bytes, &mut answer)?,
                     None => Heard::Setback(Setback::Dead),
                 };
                 let call = self.call.as_ref()?;
@@ -334,7 +326,6 @@ impl Courier {
         &mut self,
         from: GatewayId,
         bytes: &[u8],
-        now: Duration,
         answer: &mut Option<Answer>,
     ) -> Option<Heard> {
         let (call, (id, reply)) = (self.call.as_mut()?, Reply::decode(bytes)?);
@@ -352,13 +343,7 @@ impl Courier {
             Reply::Answer(_) | Reply::Hint(_) => return None,
         };
         if hint == Hint::Overload || (hint == Hint::Working && id == call.probe_id) {
-            call.witnesses.takes_back(from.site);
-        }
-        if let Hint::Working | Hint::Overload = hint {
-            let rest = Reply::wait_in(bytes).unwrap_or_default();
-            call.witnesses.serves(from.site, now + rest * 3 / 2);
-        } else if hint == Hint::NoBox {
-            call.witnesses.fails(from.site);
+            call.without_majority.remove(&from.site);
         }
         let refused = Heard::Setback(Setback::Refused);
         let (obstacle, heard) = match hint {
@@ -370,20 +355,15 @@ impl Courier {
             }
             Hint::GaveUp | Hint::NoBox => (Obstacle::NoAnswer, refused),
             Hint::NoMajority => {
-                let (link, trips) = match &self.datagrams {
-                    Some(datagrams) if !self.https.is_in_use() => (datagrams.tour.own_link(), 1),
-                    _ => (self.https.tour.own_link(), 3),
-                };
-                let next_takes = time_to_reply(link, trips, call.distances);
-                call.witnesses.has_no_majority(from.site, now, next_takes);
+                call.without_majority.insert(from.site);
                 (Obstacle::NoAnswer, refused)
             }
             Hint::Overload => {
                 let wait = Reply::wait_in(bytes);
                 call.told_to_wait = call.told_to_wait.max(wait);
                 // One site may lie, however often it speaks. A long wait needs the word of a second.
-                call.witnesses.overloaded.insert(from.site);
-                let is_alone = call.witnesses.overloaded.len() == 1 && self.sites_to_give_up > 1;
+                call.overloaded.insert(from.site);
+                let is_alone = call.overloaded.len() == 1 && self.sites > 1;
                 let wait = wait.map(|it| if is_alone { it.min(LONG_WAIT) } else { it });
                 (
                     Obstacle::Overload,

@@ -98,10 +98,6 @@ impl Https {
         self.tour.prefer(sites, home);
     }
 
-    pub fn is_in_use(&self) -> bool {
-        self.connections.iter().any(|it| it.state == State::Warm)
-    }
-
     /// With `racing`, the same call has just left by datagram. A network that has needed HTTPS gets it at once.
     pub fn begin(&mut self, call: &Call, racing: bool, turn: &mut Turn) {
         let current = self.tour.current();
@@ -474,10 +470,6 @@ impl Https {
             turn.now,
         );
         let posting = *connection;
-        // A site that works on the call must not pass for a silent one. See `witnesses.rs`.
-        let is_heard_soon = (call.is_finish() && self.sees_acknowledgements)
-            || (call.work.is_zero() && self.tour.stalls() == 0);
-        self.visit.probing |= self.visit.posts == 0 && call.doubts_the_majority() && !is_heard_soon;
         // Only a call's first gateway is left early: if the next is silent too, the phone's link is the likelier cause.
         let may_leave_early = self.sees_acknowledgements
             && !self.visit.probing

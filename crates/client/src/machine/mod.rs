@@ -28,7 +28,6 @@ mod search;
 mod session;
 mod timing;
 mod tour;
-mod witnesses;
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -114,13 +114,6 @@ pub fn hedge_delay(round_trip: Option<Duration>) -> Duration {
     round_trip.map_or(EARLIEST_HEDGE, |it| patience(it).max(EARLIEST_HEDGE))
 }
 
-/// How long any other site may take over its first word, which needs so many round trips. The least is what is left of
-/// two seconds after [`TELL_AFTER`].
-pub fn time_to_reply(own_link: Duration, trips: u32, distances: Distances) -> Duration {
-    let farthest = distances.far_commit.saturating_sub(distances.near_commit);
-    patience((own_link + farthest) * trips).clamp(ms(500), TELL_AFTER)
-}
-
 /// Another site must beat this to win a phone. Jitter and a lost first copy explain a smaller difference.
 pub fn clearly_under(round_trip: Duration) -> Duration {
     round_trip * 4 / 5

@@ -175,11 +175,6 @@ impl Tour {
         self.stops.iter().filter_map(|stop| stop.round_trip).min()
     }
 
-    /// The same, or zero if none is measured.
-    pub fn own_link(&self) -> Duration {
-        self.nearest().unwrap_or_default()
-    }
-
     pub fn measured(&mut self, gateway: GatewayId, took: Duration) {
         let at = self.position(gateway);
         let stop = &mut self.stops[at];

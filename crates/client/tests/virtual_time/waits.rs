@@ -426,8 +426,9 @@ fn a_call_that_leaves_a_cut_site_for_slow_or_busy_ones_ends_with_their_reason() 
     }
 }
 
+/// See `journal/bugs/silence-passes-for-a-lost-majority.md`.
 #[test]
-fn a_lost_majority_is_told_within_two_seconds_though_too_few_sites_are_left_to_prove_it() {
+fn the_word_of_too_few_sites_is_told_within_two_seconds_and_not_as_a_lost_majority() {
     for mood in [Mood::Off, Mood::Paused, Mood::Dead, Mood::Says(Hint::NoBox)] {
         for (seed, options) in both_ways(40) {
             let mut world = World::new(seed, NONE, options);
@@ -439,7 +440,7 @@ fn a_lost_majority_is_told_within_two_seconds_though_too_few_sites_are_left_to_p
             });
             let _ = world.recover(PASSWORD);
             let told = world.seen.obstacles.last().unwrap();
-            let is_prompt = told.0 <= ms(2000) && told.1 == Obstacle::NoMajority;
+            let is_prompt = told.0 <= ms(2000) && told.1 == Obstacle::NoAnswer;
             assert!(is_prompt, "{mood:?}, seed {seed}: {told:?}");
         }
     }

@@ -61,7 +61,8 @@ pub async fn ask(
     });
     let answer = answer.await.map_err(|reason| match errand.is_in_doubt() {
         true => Outcome::Unknown { reason },
-        false => failure(reason),
+        false if errand.is_rejected() => failure(reason),
+        false => Outcome::Refused { reason },
     });
     match answer? {
         Answer::Whereabouts(whereabouts) => Ok(Some(whereabouts)),

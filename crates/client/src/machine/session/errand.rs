@@ -27,6 +27,7 @@ pub struct Errand {
     tell_at: Option<Duration>,
     deadline: Duration,
     has_sent_a_write: bool,
+    is_rejected: bool,
 }
 
 impl Errand {
@@ -40,12 +41,18 @@ impl Errand {
             tell_at: Some(now + TELL_SILENCE_AFTER),
             deadline: now.saturating_add(state.options.deadline),
             has_sent_a_write: false,
+            is_rejected: false,
         }
     }
 
     /// Whether a `park` or a `leave` may have taken effect. The other steps only finish what an earlier call began.
     pub fn is_in_doubt(&self) -> bool {
         self.has_sent_a_write
+    }
+
+    /// Whether several sites have turned it down. It takes that to deny a call, even at its deadline.
+    pub fn is_rejected(&self) -> bool {
+        self.is_rejected
     }
 
     pub fn wake_at(&self, session: &Session) -> Duration {
@@ -79,8 +86,9 @@ impl Errand {
             (Some(answer), _) => return Some(Ok(answer)),
             (None, _) => {}
         }
-        if now >= self.deadline || state.courier.is_hopeless() {
-            let obstacle = state.courier.obstacle(now);
+        self.is_rejected = state.courier.is_hopeless();
+        if now >= self.deadline || self.is_rejected {
+            let obstacle = state.courier.obstacle();
             state.courier.stop();
             return Some(Err(obstacle));
         }
@@ -88,7 +96,7 @@ impl Errand {
             self.open(state, turn);
         }
         if self.tell_at.take_if(|at| *at <= now).is_some() {
-            turn.emit(Effect::Obstacle(state.courier.obstacle(now)));
+            turn.emit(Effect::Obstacle(state.courier.obstacle()));
         }
         state.courier.advance(turn);
         None

@@ -20,7 +20,7 @@ impl State {
     /// Takes whichever steps are due: recalling, opening, stretching beside it, and finishing once both are done.
     pub(super) fn advance(&mut self, turn: &mut Turn) -> Option<Ending> {
         if turn.is_past(self.running.as_ref()?.deadline()) || self.courier.is_hopeless() {
-            let reason = self.courier.obstacle(turn.now);
+            let reason = self.courier.obstacle();
             // It takes several sites to deny a call, even at its deadline.
             return Some(match self.courier.is_hopeless() || self.is_in_doubt() {
                 true => self.fail(reason),
@@ -224,7 +224,7 @@ impl State {
         let (running, call, obstacle) = (
             self.running.as_ref()?,
             self.courier.call()?,
-            self.courier.obstacle(Duration::ZERO),
+            self.courier.obstacle(),
         );
         let silence = if obstacle <= Obstacle::NoAnswer {
             TELL_SILENCE_AFTER
@@ -232,20 +232,15 @@ impl State {
             Duration::ZERO
         };
         let after = TELL_AFTER * u32::from(!call.must_wait_long());
-        let due = Some((running.started + after).max(call.sent_at + silence));
-        let told = running.retries.told;
-        match self.courier.majority_lost_at() {
-            _ if told < Some(obstacle) => due,
-            Some(at) if told < Some(Obstacle::NoMajority) => due.max(Some(at)),
-            _ => None,
-        }
+        let due = (running.started + after).max(call.sent_at + silence);
+        (running.retries.told < Some(obstacle)).then_some(due)
     }
 
     fn tell(&mut self, turn: &mut Turn) {
         if turn.is_past(self.tell_at())
             && let Some(running) = &mut self.running
         {
-            let obstacle = self.courier.obstacle(turn.now);
+            let obstacle = self.courier.obstacle();
             turn.emit(Effect::Obstacle(*running.retries.told.insert(obstacle)));
         }
     }
