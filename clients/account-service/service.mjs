@@ -35,7 +35,8 @@ const pepperSecret = fleet.pepper && Buffer.from(read("pepper.key"), "hex");
 const mac = (key, ...parts) => parts.reduce((hmac, part) => hmac.update(part), createHmac("sha256", key)).digest();
 
 // With another secret, whoever enrolled could never recover.
-if (pepperSecret && mac(pepperSecret, "hushvault v3 fingerprint").toString("hex") !== fleet.pepper.toLowerCase()) {
+const fingerprint = pepperSecret && mac(pepperSecret, "hushvault v3 fingerprint");
+if (pepperSecret && fingerprint.toString("hex") !== fleet.pepper.toLowerCase()) {
   throw new Error("the pepper secret is not the one that the fleet was founded with");
 }
 
@@ -43,7 +44,6 @@ async function credentials(account, scope) {
   const expiry = Math.floor(Date.now() / 1000) + LIFETIME_S;
   const claims = { sub: account, aud: fleet.fleet, exp: expiry, scope, jti: randomBytes(12).toString("base64url") };
   claims.iat = Math.floor(Date.now() / 1000); // Tells the fleet how late it is at least.
-  const token = await new SignJWT(claims).setProtectedHeader({ alg: "EdDSA", kid }).sign(issuer);
 
   const pass = randomBytes(16);
   pass.writeUInt32BE(Math.ceil(expiry / 60));
@@ -51,8 +51,12 @@ async function credentials(account, scope) {
 
   let pepper = randomBytes(pepperSecret ? 32 : 0);
   if (pepperSecret && scope === SIGN_IN_SCOPE) {
-    pepper = mac(pepperSecret, "hushvault v3 pepper", Buffer.from(fleet.fleet, "hex"), account);
+    const owner = [Buffer.from(fleet.fleet, "hex"), account];
+    pepper = mac(pepperSecret, "hushvault v3 pepper", ...owner);
+    // The phone checks this against its own fleet file, before it makes a record.
+    claims.pepper_tag = mac(pepper, "hushvault v6 tag", fingerprint, ...owner).toString("hex", 0, 8);
   }
+  const token = await new SignJWT(claims).setProtectedHeader({ alg: "EdDSA", kid }).sign(issuer);
   return `${Buffer.concat([pass, passKey, pepper]).toString("base64url")}~${token}`;
 }
 

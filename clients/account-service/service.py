@@ -51,7 +51,8 @@ def mac(key: bytes, message: bytes) -> bytes:
 
 
 # With another secret, whoever enrolled could never recover.
-if pepper_secret is not None and mac(pepper_secret, b"hushvault v3 fingerprint").hex() != str(fleet["pepper"]).lower():
+fingerprint = mac(pepper_secret or b"", b"hushvault v3 fingerprint")
+if pepper_secret is not None and fingerprint.hex() != str(fleet["pepper"]).lower():
     sys.exit("the pepper secret is not the one that the fleet was founded with")
 
 
@@ -59,7 +60,6 @@ def credentials(account: str, scope: str) -> str:
     expiry = int(time.time()) + LIFETIME_S
     claims = {"sub": account, "aud": fleet["fleet"], "exp": expiry, "scope": scope, "jti": secrets.token_urlsafe(12)}
     claims["iat"] = int(time.time())  # Tells the fleet how late it is at least.
-    token = jwt.encode(claims, issuer, "EdDSA", {"kid": issuer.key_id})
 
     gateway_pass = (expiry // 60 + 1).to_bytes(4, "big") + secrets.token_bytes(12)
     pass_key = mac(pass_secret, b"hushvault v2 pass" + gateway_pass)
@@ -67,9 +67,13 @@ def credentials(account: str, scope: str) -> str:
     if pepper_secret is None:
         pepper = b""
     elif scope == SIGN_IN_SCOPE:
-        pepper = mac(pepper_secret, b"hushvault v3 pepper" + bytes.fromhex(fleet["fleet"]) + account.encode())
+        owner = bytes.fromhex(fleet["fleet"]) + account.encode()
+        pepper = mac(pepper_secret, b"hushvault v3 pepper" + owner)
+        # The phone checks this against its own fleet file, before it makes a record.
+        claims["pepper_tag"] = mac(pepper, b"hushvault v6 tag" + fingerprint + owner)[:8].hex()
     else:
         pepper = secrets.token_bytes(32)
+    token = jwt.encode(claims, issuer, "EdDSA", {"kid": issuer.key_id})
     return base64.urlsafe_b64encode(gateway_pass + pass_key + pepper).decode().rstrip("=") + "~" + token
 
 

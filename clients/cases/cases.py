@@ -263,9 +263,19 @@ def a_wrong_pepper_costs_no_guess_and_overwrites_nothing(stage):
 
 
 @case
-def the_key_repairs_a_record_that_was_made_with_a_wrong_pepper(stage):
+def a_wrong_pepper_makes_no_record_and_repairs_none(stage):
     stage.new_phone(credentials=with_pepper(stage, bytes(32)))
-    stage.expect("enrolled 10", "enroll", PASSWORD, stage.key)
+    stage.expect("denied other_pepper", "enroll", PASSWORD, stage.key)
+    stage.enroll()
+    stage.new_phone(credentials=with_pepper(stage, bytes(32)))
+    stage.expect("denied other_pepper", "repair", stage.key, NEW_PASSWORD)
+    same(stage.fleet.rust("recover", stage.name, password=PASSWORD), f"key {stage.key} 10")
+
+
+@case
+def the_key_repairs_a_record_that_was_made_with_a_wrong_pepper(stage):
+    with stage.fleet.with_another_pepper_secret() as misled:
+        same(misled.rust("enroll", stage.name, password=PASSWORD, key=stage.key, deadline_ms=60_000), "enrolled 10")
     stage.new_phone()
     stage.expect("denied other_pepper", "recover", PASSWORD)
     stage.expect("invalid", "repair", NEW_KEY, NEW_PASSWORD)

@@ -28,6 +28,7 @@ class Relay:
         self._first_site = file["sites"][0][0]["url"]
         self.turned_away = threading.Event()
         self.finishes = []
+        self.calls: set[bytes] = set()
         self._held = []
         self.held_calls = set()
         self.answered = threading.Event()
@@ -60,6 +61,8 @@ class Relay:
         if self.is_down:
             self.turned_away.set()
             return bytes([2, *packet[CALL_ID], 1, self.hint]) if self.hint and url == self._first_site else None
+        if len(packet) > PROBE_LENGTH:
+            self.calls.add(packet[CALL_ID])
         is_finish = len(packet) > PROBE_LENGTH and packet[CALL_KIND] == FINISH
         if is_finish:
             self.finishes.append(packet)

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import hmac
 import json
 import os
 import resource
@@ -13,6 +14,7 @@ import threading
 import time
 import urllib.error
 import urllib.request
+from collections.abc import Iterator
 from pathlib import Path
 
 from relay import Relay
@@ -59,6 +61,18 @@ class Fleet:
         self.file, self.boxes, self.gateways = (
             json.loads((folder / f"{name}.json").read_text()) for name in ("fleet", "boxes", "gateways")
         )
+
+    @contextlib.contextmanager
+    def with_another_pepper_secret(self) -> Iterator["Fleet"]:
+        """The same fleet, for an account service and an app whose files agree on a secret that is not the founders'."""
+        secret = os.urandom(32)
+        fingerprint = hmac.digest(secret, b"hushvault v3 fingerprint", "sha256").hex()
+        with tempfile.TemporaryDirectory() as folder:
+            for path in filter(Path.is_file, self.folder.iterdir()):
+                content = path.read_bytes().replace(self.file["pepper"].encode(), fingerprint.encode())
+                Path(folder, path.name).write_bytes(secret.hex().encode() if path.name == "pepper.key" else content)
+                shutil.copymode(path, Path(folder, path.name))
+            yield Fleet(Path(folder))
 
     def credentials(self, name, *options):
         return self._run("token", name, *options).strip()

@@ -4,7 +4,7 @@ import functools
 import threading
 from collections.abc import Callable
 
-from cases import NEW_PASSWORD, SHORT_MS, TYPO, lose, same
+from cases import NEW_PASSWORD, SHORT_MS, TYPO, lose, same, with_pepper
 from relay import Relay
 from stage import PASSWORD, Stage
 from two_fleets import KEY, Name
@@ -177,3 +177,33 @@ def a_repeated_erasure_is_not_confirmed_once_the_successor_has_a_key(stage: Stag
     again = stage.phone.ask("erase", PASSWORD)
     assert again.split()[0] in ("unknown", "refused"), again
     stage.expect_guesses_left(10)
+
+
+@case
+def nothing_leaves_for_a_successor_whose_pepper_is_wrong(stage: Stage) -> None:
+    credentials = f"{with_pepper(stage, bytes(32))},{stage.other.credentials(stage.name)}"
+    stage.new_phone({**stage.fleet.file, "predecessor": stage.other.file}, credentials)
+    stage.expect("denied other_pepper", "enroll", PASSWORD, stage.key)
+    enroll_in_the_old(stage)
+    stage.expect("denied other_pepper", "move", PASSWORD)
+    same(stage.other.rust("status", stage.name), "active 10")
+
+
+@case
+def a_typo_that_is_repeated_after_a_move_hears_the_successors_count(stage: Stage) -> None:
+    enroll_in_the_old(stage)
+    relay = behind_a_relay_to_the_old(stage, deadline_ms=SHORT_MS)
+    relay.tamper = lose
+    same(stage.phone.ask("recover", TYPO).split()[0], "unknown")
+    app = tablet(stage).app(stage.fleet, stage.other)
+    same([app.ask("move", PASSWORD), app.ask("recover", NEW_PASSWORD)], ["active 9", "wrong 8"])
+    relay.tamper = lambda answer: answer
+    stage.expect("wrong 8 outdated", "recover", TYPO)
+
+
+@case
+def a_preparation_with_a_successor_finds_the_fleet_and_then_gets_its_ticket(stage: Stage) -> None:
+    enroll_in_the_old(stage)
+    relay = behind_a_relay_to_the_old(stage)
+    stage.expect("ok", "prepare")
+    assert len(relay.calls) >= 2, relay.calls

@@ -184,8 +184,8 @@ export class Account {
   }
 
   /**
-   * A reset that also replaces a record made with another pepper, for which all else is `denied`. Never call it merely
-   * because of a denial: if the credentials' pepper is the wrong one, this ruins a good record.
+   * A reset that also replaces a record made with another pepper, for which all else is `denied`. It is denied
+   * unless the token shows the credentials' pepper to be the right one.
    */
   repair(key: Uint8Array, newPassword: string, options?: CallOptions): Promise<Changed | Failure> {
     return this.#reset("repair", key, newPassword, options);
@@ -224,7 +224,7 @@ export class Account {
     const timed = this.#timed(options);
     const recover = () => this.#doubts.here(moving, request, (call) => this.#carryOut(request, call), timed);
     const status = () => timed((call) => this.#session.status(call));
-    return this.#act("move", request, () => moving.move(password, recover, status, options?.signal));
+    return this.#act("move", request, options, () => moving.move(password, recover, status, options?.signal));
   }
 
   /** Stands for every write in doubt. An app with `onReceipt` stores this instead once it has acted on a result. */
@@ -254,7 +254,7 @@ export class Account {
     const doubts = this.#doubts;
     if (!doubts.sessionOf(receipt))
       return invalid("the receipt is damaged, or is for another account or fleet");
-    return this.#act("resume", undefined, () => {
+    return this.#act("resume", undefined, options, () => {
       doubts.takeUp(receipt);
       // Writes whose names are lost may have gone to either fleet.
       return doubts.keeper!.receipts.bookmark!.hasUnnamed
@@ -286,7 +286,7 @@ export class Account {
   async #ask<T extends Outcome>(request: Request, options?: CallOptions): Promise<T | Failure> {
     const flaw = this.#flawIn(request);
     const sound = flaw ? undefined : request;
-    return this.#act<T>(request.name, sound, async () => {
+    return this.#act<T>(request.name, sound, options, async () => {
       if ((flaw || this.#moving) && request.name !== "recover")
         await this.#doubts.announce(sound, this.#timed(options));
       return flaw ? invalid(flaw) : this.#route(request, (call) => this.#carryOut(request, call), options);
@@ -335,8 +335,16 @@ export class Account {
     return next === undefined ? undefined : weaknessOf(next, this.#settings.leastStrength)?.reason;
   }
 
-  #act<T extends Outcome>(...call: Parameters<Doubts["during"]>): Promise<T | Failure> {
-    return this.#alone<T>(() => this.#doubts.during(...call));
+  #act<T extends Outcome>(
+    name: string,
+    request: Request | undefined,
+    options: CallOptions | undefined,
+    work: () => Promise<Outcome>,
+  ): Promise<T | Failure> {
+    const status = () => this.#timed(options)((call) => this.#session.status(call));
+    const counted = (outcome: Outcome) =>
+      this.#moving?.withThePresentCount(outcome, status, options?.signal) ?? outcome;
+    return this.#alone<T>(() => this.#doubts.during(name, request, () => work().then(counted)));
   }
 
   /** A `resume` has no request. */

@@ -61,7 +61,7 @@ export class Moving {
 
   /** Says whether there is a fleet to prepare with. */
   async locateAhead(signal: AbortSignal): Promise<boolean> {
-    return this.#isLocated || typeof (await this.#locate(signal).catch(toFailure)) !== "object";
+    return this.#isLocated || "is" in (await this.#locate(signal).catch(toFailure));
   }
 
   /** Makes the call in whichever fleet has the account. This and `move` may throw a `Stop`. */
@@ -80,6 +80,15 @@ export class Moving {
       if (!(place.is === "nowhere" ? hasMoved : isGone)(outcome)) return outcome;
     }
     throw new Stop("overtaken");
+  }
+
+  /** The old fleet's count stops when an account leaves. A try that it recalls after that is always outdated. */
+  async withThePresentCount(outcome: Outcome, status: Here, signal?: AbortSignal): Promise<Outcome> {
+    if (outcome.result !== "wrong" || !outcome.isOutdated || outcome.guessesLeft === 0) return outcome;
+    const now = await this.route("status", status, signal).catch(toFailure);
+    if (now.result === "active") return { ...outcome, guessesLeft: now.guessesLeft };
+    // Any other result would invite a repeat, which is a new guess.
+    return this.session === this.next && ["locked", "no_account"].includes(now.result) ? now : outcome;
   }
 
   /** The name moves first, so that it keeps its count, and no older app can enroll it in the old fleet as well. */
@@ -101,7 +110,7 @@ export class Moving {
           this.next.checkScope("recover");
           throw invalid(ASTRAY);
       }
-      this.#checkTheScopesOfAMove();
+      this.#checkTheCredentialsOfAMove();
       const to = destination(this.next.owner.fleet);
       const old = await this.#step(this.old, { step: "leave", version: place.version, to }, signal);
       if (old.is !== "left") continue;
@@ -155,7 +164,7 @@ export class Moving {
   async move(password: string, recover: Here, status: Here, signal?: AbortSignal): Promise<Outcome> {
     const place = await this.#locate(signal);
     if (place.is === "old") {
-      this.#checkTheScopesOfAMove();
+      this.#checkTheCredentialsOfAMove();
       const found = await this.#callTheOld(recover, true, signal);
       if (found.result !== "key" && !isGone(found)) return found;
       const leave =
@@ -174,10 +183,11 @@ export class Moving {
     return inDoubt(await this.route("status", status, signal).catch(toFailure));
   }
 
-  /** Nothing may leave the old fleet that the new one would then deny. */
-  #checkTheScopesOfAMove(): void {
+  /** Nothing may leave the old fleet that the new one would then deny, or store under a wrong pepper. */
+  #checkTheCredentialsOfAMove(): void {
     this.old.checkScope("move");
     for (const word of ["enroll", "recover"]) this.next.checkScope(word);
+    this.next.checkPepper(false);
   }
 
   /**

@@ -67,7 +67,7 @@ const DENIALS: Record<Denial, string> = {
     "the token is for another account, so nothing was sent; do not change the account to match it",
   expired: "the token has expired; get a new one",
   early: "the token is not valid yet; check the account service's clock",
-  long_lived: "the token expires more than 24 hours from now; issue shorter ones",
+  long_lived: "the token lasts for more than 24 hours; issue shorter ones",
   bad_scope:
     "a scope must list some of status, enroll, recover, change, erase, reset, delete and move, with one space between them",
   out_of_scope: "the token's scope does not allow this call; get one that does from the account service",
@@ -83,9 +83,10 @@ const OBJECTIONS: Record<Objection, string> = {
   other_key: "this is not the backup key that the account holds",
   pepper_check: "a record needs a pepper check if the fleet has a pepper, and only then; update the app",
   moved: "this account has moved to another fleet; update the app",
-  voucher: "the predecessor's root or voucher is false; check the fleet file",
+  voucher:
+    "the predecessor's root or voucher is false, or this fleet has another predecessor; check the fleet file",
   parked:
-    "a key is on its way to this name from another fleet; use an app that names that fleet, or have the name deleted",
+    "a key or a count may be on its way to this name from another fleet; use an app that names that fleet, or ask the operators",
 };
 
 /** An app that logs its outcomes, with Node's `console.log` or as JSON, must not log the backup key. */

@@ -54,6 +54,15 @@ export class Session {
     if (this.credentials.scope?.includes(word) === false) throw new Stop(denied("out_of_scope"));
   }
 
+  /** For a write that no earlier record guards against a wrong pepper. One that `overwrites` a record needs the tag. */
+  checkPepper(overwrites: boolean): void {
+    const [{ pepper, pepperTag }, secret] = [this.credentials, this.fleet.pepper];
+    if (!pepper || !secret || pepperTag === pepper.tag(secret, this.owner)) return;
+    if (pepperTag !== undefined) throw new Stop("other_pepper");
+    const reason = "a repair needs a token with the claim pepper_tag; update the account service";
+    if (overwrites) throw new Stop({ result: "denied", reason });
+  }
+
   termsFor(field: Field): Terms {
     // Gateways can keep a later file from the phone, and that must not make the record cheaper to guess at.
     return field === "current" ? this.#terms : newTerms(orDearer(this.fleet.stretching, this.#terms.cost));

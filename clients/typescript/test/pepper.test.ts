@@ -65,6 +65,12 @@ test("a retry sends no finish once the record has another pepper", async () => {
   }
 });
 
+test("a token that says nothing of its pepper repairs nothing", async () => {
+  const fleet = new FakeFleet([new Vault().store(PASSWORD, KEY).serve]);
+  assert.equal((await fleet.run(fleet.account().repair(KEY, "quince-hedge-7"))).result, "denied");
+  assert.equal(fleet.finishes.length, 0);
+});
+
 test("a call that loses to a repair is denied, and leaves nothing in doubt", async () => {
   for (const call of CALLS) {
     const vault = new Vault().store(PASSWORD, KEY);

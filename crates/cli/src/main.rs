@@ -68,7 +68,7 @@ enum Command {
     Erase(person::ChangeArgs),
     /// Replace a forgotten password, given the backup key. No guess comes back.
     ResetPassword(person::ResetArgs),
-    /// Like reset-password, for a record that was made with a wrong pepper. With wrong credentials it ruins a good one.
+    /// Like reset-password, for a record that was made with a wrong pepper. Its token must have the claim `pepper_tag`.
     Repair(person::ResetArgs),
     /// Erase the key and lock the account's name for good. This needs no password.
     Delete(person::Args),

@@ -30,22 +30,36 @@ pub fn issue(folder: &Path, account: &str) -> Result<String> {
     let expiry = get_current_timestamp() + LIFETIME_SECONDS;
     let fleet = read(&folder.join("fleet.json"))?;
     let mut head = pass(&folder.join("passes.json"), expiry)?;
-    head.extend(pepper(&fleet, &folder.join("pepper.key"), account)?);
-    let token = token(&fleet, &folder.join("issuer.key"), account, expiry)?;
+    let (pepper, tag) = pepper(&fleet, &folder.join("pepper.key"), account)?;
+    head.extend(pepper);
+    let token = token(&fleet, &folder.join("issuer.key"), account, expiry, &tag)?;
     Ok(format!("{}~{token}", URL_SAFE_NO_PAD.encode(head)))
 }
 
-/// For the phone alone.
-fn pepper(fleet: &Value, secret: &Path, account: &str) -> Result<Vec<u8>> {
+/// For the phone alone, and the tag by which it checks that.
+fn pepper(fleet: &Value, secret: &Path, account: &str) -> Result<(Vec<u8>, String)> {
     let secret = hex::decode(text(secret)?)?;
     let secret = hmac::Key::new(hmac::HMAC_SHA256, &secret);
     let founders = hex::decode(fleet["pepper"].as_str().unwrap_or_default())?;
-    if founders != hmac::sign(&secret, b"hushvault v3 fingerprint").as_ref() {
+    let fingerprint = hmac::sign(&secret, b"hushvault v3 fingerprint");
+    if founders != fingerprint.as_ref() {
         bail!("the pepper secret is not the one that the fleet was founded with");
     }
     let id = hex::decode(fleet["fleet"].as_str().context("the fleet has no id")?)?;
     let message = [b"hushvault v3 pepper", &id[..], account.as_bytes()].concat();
-    Ok(hmac::sign(&secret, &message).as_ref().into())
+    let pepper = hmac::sign(&secret, &message);
+    let message = [
+        b"hushvault v6 tag",
+        fingerprint.as_ref(),
+        &id,
+        account.as_bytes(),
+    ]
+    .concat();
+    let tag = hmac::sign(
+        &hmac::Key::new(hmac::HMAC_SHA256, pepper.as_ref()),
+        &message,
+    );
+    Ok((pepper.as_ref().into(), hex::encode(&tag.as_ref()[..8])))
 }
 
 /// For gateways: a pass that names no account, and its key.
@@ -65,7 +79,7 @@ fn pass(passes: &Path, expiry: u64) -> Result<Vec<u8>> {
 }
 
 /// For boxes: it travels only inside the seal.
-fn token(fleet: &Value, key: &Path, account: &str, expiry: u64) -> Result<String> {
+fn token(fleet: &Value, key: &Path, account: &str, expiry: u64, tag: &str) -> Result<String> {
     let seed = read(key)?;
     let seed = hex::decode(
         seed.as_str()
@@ -82,6 +96,7 @@ fn token(fleet: &Value, key: &Path, account: &str, expiry: u64) -> Result<String
         "aud": fleet["fleet"],
         "iat": get_current_timestamp(),
         "exp": expiry,
+        "pepper_tag": tag,
         "jti": hex::encode(rand::random::<[u8; 16]>()),
     });
     let key = EncodingKey::from_ed_der(pair.to_pkcs8()?.as_ref());

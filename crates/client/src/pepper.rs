@@ -8,10 +8,14 @@ pub use hushvault_edge::password::Pepper;
 use hushvault_protocol::envelope::Ticket;
 use hushvault_protocol::exchange::Binding;
 pub use hushvault_protocol::pepper::{PepperCheck, PepperFingerprint};
+use hushvault_protocol::token::claimed_pepper_tag;
 use hushvault_protocol::{AccountId, FleetId, secret_bytes};
 use sha2::Sha256;
 
-use crate::Spelling;
+use crate::{Credentials, FleetFile, Obstacle, Outcome, Spelling};
+
+const UNTAGGED: &str =
+    "a repair needs a token with the claim pepper_tag; update the account service";
 
 secret_bytes! {
     /// The account service's, and never an app's. It cannot be changed, and losing it loses every key.
@@ -29,6 +33,50 @@ impl PepperSecret {
         let account = account.as_str().as_bytes();
         Pepper::new(mac(&self.0, &[b"hushvault v3 pepper", &fleet.0, account]))
     }
+
+    /// For the claim `pepper_tag` of that account's tokens.
+    pub fn tag_of(&self, fleet: &FleetId, account: &AccountId) -> String {
+        tag(
+            &self.pepper_of(fleet, account),
+            &self.fingerprint(),
+            fleet,
+            account,
+        )
+    }
+}
+
+/// The account service's word that this pepper is that account's, and comes from the secret with this fingerprint.
+pub fn tag(
+    pepper: &Pepper,
+    secret: &PepperFingerprint,
+    fleet: &FleetId,
+    account: &AccountId,
+) -> String {
+    let account = account.as_str().as_bytes();
+    let mac = mac(
+        pepper.expose(),
+        &[b"hushvault v6 tag", &secret.0, &fleet.0, account],
+    );
+    hex::encode(&mac[..8])
+}
+
+/// For a write that no earlier record guards against a wrong pepper. One that `overwrites` a record needs the tag.
+pub(crate) fn check_tag(
+    credentials: &Credentials,
+    file: &FleetFile,
+    account: &AccountId,
+    overwrites: bool,
+) -> Result<(), Outcome> {
+    let (Some(pepper), Some(secret)) = (&credentials.pepper, &file.pepper) else {
+        return Ok(());
+    };
+    let reason = match claimed_pepper_tag(&credentials.token) {
+        Ok(Some(claimed)) if claimed == tag(pepper, secret, &file.fleet, account) => return Ok(()),
+        Ok(None) if !overwrites => return Ok(()),
+        Ok(None) => UNTAGGED.into(),
+        _ => Obstacle::OtherPepper.to_string(),
+    };
+    Err(Outcome::Denied { reason })
 }
 
 /// What a new record keeps.

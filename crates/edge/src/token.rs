@@ -60,10 +60,10 @@ impl Issuer {
         valid: Range<Duration>,
         id: [u8; 12],
     ) -> String {
-        self.mint_scoped(fleet, account, valid, id, Scope::UNSTATED)
+        self.mint_scoped(fleet, account, valid, id, Scope::UNSTATED, None)
     }
 
-    /// Likewise, for only some operations.
+    /// Likewise, for only some operations, and with the tag of the pepper that goes with it.
     pub fn mint_scoped(
         &self,
         fleet: &FleetId,
@@ -71,6 +71,7 @@ impl Issuer {
         valid: Range<Duration>,
         id: [u8; 12],
         scope: Scope,
+        pepper_tag: Option<String>,
     ) -> String {
         let header = json!({"alg": "EdDSA", "kid": kid(&self.0.verifying_key())});
         let mut claims = json!({
@@ -82,6 +83,9 @@ impl Issuer {
         });
         if scope != Scope::UNSTATED {
             claims["scope"] = scope.to_string().into();
+        }
+        if let Some(tag) = pepper_tag {
+            claims["pepper_tag"] = tag.into();
         }
         let signed = format!(
             "{}.{}",

@@ -252,6 +252,20 @@ fn a_signature_whose_nonce_has_small_order_is_refused() {
 }
 
 #[test]
+fn a_token_may_last_a_day_from_its_own_date() {
+    let denial = |iat: u64, life: u64| {
+        let claims = json!({"sub": "ana", "aud": FLEET, "iat": iat, "exp": iat + life});
+        let token = sign(&json!({"alg": "EdDSA", "kid": kid(1)}), &claims);
+        issuers(&[1])
+            .unwrap()
+            .verify(&token, &FLEET, at(100_000))
+            .err()
+    };
+    assert_eq!(denial(100_020, 86_400), None);
+    assert_eq!(denial(20_000, 86_401), Some(Denial::LongLived));
+}
+
+#[test]
 fn a_scope_that_is_not_a_string_or_list_of_known_words_allows_nothing() {
     let verify = |scope: Value| {
         let claims = json!({"sub": "ana", "aud": FLEET, "iat": 1000, "exp": 1060, "scope": scope});

@@ -76,7 +76,7 @@ pub enum Denial {
     Expired,
     #[error("the token is not valid yet; check the account service's clock")]
     Early,
-    #[error("the token expires more than 24 hours from now; issue shorter ones")]
+    #[error("the token lasts for more than 24 hours; issue shorter ones")]
     LongLived,
     #[error(
         "a scope must list some of status, enroll, recover, change, erase, reset, delete and move, with one space between them"
@@ -255,6 +255,15 @@ pub fn claimed_scope(token: &str) -> Result<Scope, Denial> {
     decode_json::<Claims>(Parts::of(token)?.claims)?.scope()
 }
 
+/// What a token says of the pepper that comes with it. Only a phone can check that, and boxes ignore it.
+pub fn claimed_pepper_tag(token: &str) -> Result<Option<String>, Denial> {
+    #[derive(Deserialize)]
+    struct Tagged {
+        pepper_tag: Option<String>,
+    }
+    Ok(decode_json::<Tagged>(Parts::of(token)?.claims)?.pepper_tag)
+}
+
 struct Parts<'a> {
     signed: &'a str,
     header: &'a str,
@@ -298,27 +307,24 @@ struct Claims {
 impl Claims {
     /// When the token is valid, if that includes `now`.
     fn check(&self, fleet: &FleetId, now: SystemTime) -> Result<Range<u64>, Denial> {
-        let start = self.start().ok_or(Denial::Malformed)?;
+        // Only tokens' dates keep a host from setting its clock back, so each must have one. The slack comes off the
+        // date itself, so that the floor which it gives is never ahead of the clock of the box that took it.
+        let dates = self.nbf.into_iter().chain(self.iat);
+        let date = dates.reduce(f64::max).ok_or(Denial::Malformed)?;
+        let start = date - CLOCK_SLACK.as_secs_f64();
         let now = now.duration_since(UNIX_EPOCH).unwrap_or_default();
         let now = now.as_secs_f64();
         if !self.aud.includes(fleet) {
             Err(Denial::OtherFleet)
         } else if now >= self.exp {
             Err(Denial::Expired)
-        } else if self.exp > now + MAX_LIFETIME.as_secs_f64() {
+        } else if self.exp > date + MAX_LIFETIME.as_secs_f64() {
             Err(Denial::LongLived)
         } else if now < start {
             Err(Denial::Early)
         } else {
             Ok(start as u64..self.exp.ceil() as u64)
         }
-    }
-
-    /// Only tokens' dates keep a host from setting its clock back, so each must have one. The slack comes off the
-    /// date itself, so that the floor which it gives is never ahead of the clock of the box that took it.
-    fn start(&self) -> Option<f64> {
-        let date = self.nbf.into_iter().chain(self.iat).reduce(f64::max)?;
-        Some((date - CLOCK_SLACK.as_secs_f64()).max(self.exp - MAX_LIFETIME.as_secs_f64()))
     }
 
     fn scope(&self) -> Result<Scope, Denial> {

@@ -91,7 +91,7 @@ public final class Account: Sendable {
         try await call(.resetPassword(key: key, newPassword: new))
     }
 
-    /// A reset that also replaces a record with another pepper. With wrong credentials it ruins a good one.
+    /// A reset that also replaces a record with another pepper. Its token must have the claim `pepper_tag`.
     public func repair(key: Data, new: String) async throws -> Outcome {
         try await call(.repair(key: key, newPassword: new))
     }

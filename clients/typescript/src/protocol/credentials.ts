@@ -12,6 +12,7 @@ export type Credentials = {
   token: string;
   /** What the token claims to allow, unless that is everything. */
   scope?: string[];
+  pepperTag?: unknown;
 };
 
 const MAX_TOKEN = 1500;
@@ -25,13 +26,15 @@ export function parseCredentials(word: string, owner: Owner): Credentials | Deni
     /^([\w-]{64}|[\w-]{107})~([\w-]+\.([\w-]+)\.[\w-]+)$/.exec(word.trim()) ?? [];
   if (!pass || !token || !claims || token.length > MAX_TOKEN) return "malformed";
   let words: string[] | undefined;
+  let pepperTag: unknown;
   try {
     const json = new TextDecoder("utf-8", { fatal: true }).decode(fromBase64Url(claims));
-    const { sub, aud, scope } = JSON.parse(json) as Record<string, unknown>;
+    const { sub, aud, scope, pepper_tag } = JSON.parse(json) as Record<string, unknown>;
     if (![aud].flat().includes(bytesToHex(owner.fleet))) return "other_fleet";
     if (sub !== owner.account) return "other_account";
     if (typeof scope === "string") words = scope.split(" ");
     if (Array.isArray(scope)) words = scope.map(String);
+    pepperTag = pepper_tag ?? undefined;
   } catch {
     return "malformed";
   }
@@ -43,5 +46,6 @@ export function parseCredentials(word: string, owner: Owner): Credentials | Deni
     pepper,
     token,
     ...(words && { scope: words }),
+    ...(pepperTag !== undefined && { pepperTag }),
   };
 }

@@ -2,6 +2,7 @@
 
 import { hmac } from "@noble/hashes/hmac.js";
 import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { shows } from "./envelope.js";
 import type { Owner } from "./fleet.js";
 import type { Ticket } from "./messages.js";
@@ -29,6 +30,12 @@ export class Pepper {
     this.#bytes = bytes;
     const check = (label: string) => hmac(sha256, bytes, join(label, fleet, account)).slice(0, 16);
     [this.check, this.nfkcCheck] = [check("hushvault v5 check"), check("hushvault v4 check")];
+  }
+
+  /** What a token says if this is the owner's pepper, from the secret with that fingerprint. Both are in hex. */
+  tag(secret: string, { fleet, account }: Owner): string {
+    const message = join("hushvault v6 tag", hexToBytes(secret), fleet, account);
+    return bytesToHex(hmac(sha256, this.#bytes, message).subarray(0, 8));
   }
 
   salt({ fleet, account }: Owner): Uint8Array {

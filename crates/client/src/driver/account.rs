@@ -239,8 +239,8 @@ impl Account {
 
     /// A reset that also replaces a record made with another pepper, for which all else is `denied`.
     ///
-    /// Never call it merely because of a denial: if the credentials' pepper is the wrong one, this ruins a good record.
-    /// `docs/account-service.md` says when to.
+    /// It is denied unless the token shows the credentials' pepper to be the right one.
+    /// `docs/account-service.md` says how.
     pub async fn repair(&mut self, key: &BackupKey, new: impl Into<Secret>) -> Outcome {
         self.call(AppRequest::Repair {
             key: key.clone(),
@@ -272,6 +272,7 @@ impl Account {
             return self.make(request).await;
         }
         let (Ok(outcome) | Err(outcome)) = Box::pin(self.route(request.clone())).await;
+        let outcome = self.with_the_present_count(outcome).await;
         self.with_earlier_calls(&request, outcome)
     }
 

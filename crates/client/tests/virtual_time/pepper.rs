@@ -183,6 +183,25 @@ fn only_a_repair_with_the_key_replaces_such_a_record() {
 }
 
 #[test]
+fn a_token_that_says_nothing_of_its_pepper_enrolls_but_repairs_nothing() {
+    let mut world = World::usual();
+    let issuer = hushvault_edge::token::Issuer::from_seed([9; 32]);
+    let token = issuer.mint_with_id(&FLEET, &binding().account, ms(0)..ms(1 << 40), [0; 12]);
+    let untagged = Credentials {
+        token,
+        ..credentials()
+    };
+    world.session.renew(untagged).unwrap();
+    let (key, new) = (BackupKey::new(KEY), typed(NEW));
+    assert_eq!(world.call(AppRequest::Repair { key, new }).name(), "denied");
+    let (key, password) = (BackupKey::new(KEY), typed(NEW));
+    assert_eq!(
+        world.call(AppRequest::Enroll { password, key }).name(),
+        "exists"
+    );
+}
+
+#[test]
 fn a_ticket_from_before_a_repair_denies_nobody() {
     let mut world = World::usual();
     let stranded = record_with(Some(&other_pepper()), PASSWORD, Stretching::CHEAP, KEY);

@@ -199,11 +199,15 @@ pub fn fleet_file() -> FleetFile {
 }
 
 pub fn credentials() -> Credentials {
-    let token = Issuer::from_seed([9; 32]).mint_with_id(
+    let secret = fleet_file().pepper.unwrap();
+    let tag = hushvault_client::pepper::tag(&pepper(), &secret, &FLEET, &binding().account);
+    let token = Issuer::from_seed([9; 32]).mint_scoped(
         &FLEET,
         &binding().account,
         ms(0)..ms(1 << 40),
         [0; 12],
+        hushvault_protocol::scope::Scope::UNSTATED,
+        Some(tag),
     );
     Credentials {
         pepper: Some(pepper()),

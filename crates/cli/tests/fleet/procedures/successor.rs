@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use super::*;
+use crate::custodians;
 use crate::successor::Fleets;
 
 #[tokio::test]
@@ -30,6 +31,14 @@ async fn people_move_to_a_new_fleet_and_those_who_hold_their_keys_outlive_the_lo
         serde_json::from_str(stdout_of(output).lines().last().unwrap()).unwrap()
     };
 
+    let name_the_old = |more| {
+        let file = old.folder().path().join("fleet.json");
+        let terms = format!("predecessor --file {}{more}", file.display());
+        stdout_of(custodians::order(new, &terms, &custodians::FOUNDERS));
+    };
+
+    name_the_old("");
+    assert_eq!(new.people().ask_one(enroll(1))["result"], "invalid");
     let moving = "Moving to a new fleet";
     stdout_of(follow(moving, "make successor", 0, ""));
     assert_fails(&follow(moving, "make successor", 0, ""), "exists");
@@ -46,6 +55,7 @@ async fn people_move_to_a_new_fleet_and_those_who_hold_their_keys_outlive_the_lo
     );
 
     old.servers().for_each(|it| it.kill());
+    name_the_old(" --gone");
     for (person, typed, guesses_left) in [(0, &*password(0), 9), (1, "fig-orchard-77", 10)] {
         let recovered = last(follow("A lost fleet", "hushvault enroll", person, typed));
         assert_eq!(recovered, key_answer(person, guesses_left));

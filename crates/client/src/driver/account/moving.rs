@@ -104,7 +104,7 @@ impl Account {
         if self.moving.is_some()
             && let Err(outcome) = Box::pin(self.move_record(password)).await
         {
-            return outcome;
+            return self.with_the_present_count(outcome).await;
         }
         match self.dispatch(AppRequest::Status).await {
             Outcome::Refused { reason } if self.moving.is_some() => Outcome::Unknown { reason },
@@ -116,7 +116,7 @@ impl Account {
         let Place::Old(version) = self.locate().await? else {
             return Ok(());
         };
-        self.check_the_scopes_of_a_move()?;
+        self.check_the_credentials_of_a_move()?;
         let recover = AppRequest::Recover {
             password: password.clone().into(),
         };
@@ -138,10 +138,31 @@ impl Account {
         })
     }
 
-    /// Nothing may leave the old fleet that the new one would then deny.
-    fn check_the_scopes_of_a_move(&mut self) -> Result<(), BadAccount> {
+    /// Nothing may leave the old fleet that the new one would then deny, or store under a wrong pepper.
+    fn check_the_credentials_of_a_move(&mut self) -> Result<(), Outcome> {
         self.side(Side::Old).check_scope(Scope::may_leave)?;
-        self.side(Side::New).check_scope(Scope::may_move_in)
+        self.side(Side::New).check_scope(Scope::may_move_in)?;
+        self.side(Side::New).check_pepper()
+    }
+
+    /// The old fleet's count stops when an account leaves. A try that it recalls after that is always outdated.
+    pub(super) async fn with_the_present_count(&mut self, outcome: Outcome) -> Outcome {
+        let Outcome::Wrong {
+            is_outdated: is_outdated @ true,
+            guesses_left: 1..,
+        } = outcome
+        else {
+            return outcome;
+        };
+        match Box::pin(self.route(AppRequest::Status)).await {
+            Ok(Outcome::Active { guesses_left }) => Outcome::Wrong {
+                guesses_left,
+                is_outdated,
+            },
+            Ok(now @ (Outcome::Locked | Outcome::NoAccount)) if self.faces_the_new() => now,
+            // Any other result would invite a repeat, which is a new guess.
+            _ => outcome,
+        }
     }
 
     /// The old fleet was at `version` before it gave this key for this password. If it still is when the account
@@ -245,7 +266,7 @@ impl Account {
                     return Err(invalid(ASTRAY));
                 }
             };
-            self.check_the_scopes_of_a_move()?;
+            self.check_the_credentials_of_a_move()?;
             let leave = Move::Leave {
                 version,
                 to: self.with_no_record(),

@@ -14,7 +14,7 @@ impl Scene {
             Issuer::from_seed([9; 32]),
             now..now + Duration::from_secs(60),
         );
-        let token = issuer.mint_scoped(&self.keys.fleet(), &ana(), valid, [0; _], scope);
+        let token = issuer.mint_scoped(&self.keys.fleet(), &ana(), valid, [0; _], scope, None);
         self.seal(ana(), token, purpose)
     }
 

@@ -77,7 +77,7 @@ class Account(
     /** Replaces a forgotten password, for a phone that still holds the key. It costs no guess and returns none. */
     suspend fun resetPassword(key: ByteArray, new: String) = call(RawRequest.ResetPassword(key, new), new)
 
-    /** A reset that also replaces a record with another pepper. With wrong credentials it ruins a good one. */
+    /** A reset that also replaces a record with another pepper. Its token must have the claim `pepper_tag`. */
     suspend fun repair(key: ByteArray, new: String) = call(RawRequest.Repair(key, new), new)
 
     /** Erases the key and locks the name for good, without a password. Success is [Outcome.Locked]. */
