@@ -32,6 +32,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [Changing and erasing a record](changing-a-record.md)
 - [A forgotten password, and deletion](reset-and-deletion.md)
 - [A successor fleet](a-successor-fleet.md): park, leave, arrive
+- [Two fleets, one table](two-fleets-one-table.md), and a notice for what does not move
 - [Moves, events, scopes and generations, reviewed](moves-and-events-reviewed.md): a wrong root, an evicted copy, and a count that a stranger reset
 - [Typos must not spend the allowance](refunds.md)
 - [A broken box must not be enough](pepper.md): a pepper from the account service

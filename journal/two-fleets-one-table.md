@@ -18,3 +18,4 @@
 A lock is stored as a leaving for *nowhere*, whose destination holds the predecessor's four keyed bytes. That command takes only a name with no record, and 0.2.0 rules on it alike, so it needs no new format. Only the discard does.
 
 **Wrong guesses.** Answering `arrived` for a locked name looked like the whole of [that fix](bugs/moved-and-locked.md), but closing the account forgot the arrival minutes later. The table first said that a name which has gone on to a third fleet needs no first one. Its leaving replaces its arrival, so it is refused while the first is down, and that is a true answer.
+The rewrite also left TypeScript's `prepare` without its ticket, which changed no result, so no test saw it. A case now counts its calls.

@@ -44,6 +44,19 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A stranger's record in the successor gave an erased name ten new guesses](stranger-resets-a-count.md)
 - [A sign-in could end a name beyond deletion, in a fleet with no successor](sign-in-sends-a-name-nowhere.md)
 - [A deletion said `no_account` of a name between two fleets](deletion-misses-a-name-between-fleets.md)
+- [A deletion said `no_account` of a name that left meanwhile](deletion-misses-a-name-that-leaves.md)
+- [A refused move left a copy that blocked its name](refused-move-leaves-a-copy.md)
+- [A name that had moved and was then locked needed the old fleet](moved-and-locked.md)
+- [A lock never reached the successor](lock-stays-behind.md)
+- [With two fleets, a call outside its scope got an answer](two-fleets-outside-the-scope.md)
+- [A repeated erasure said `erased` while a key was in force](erasure-confirmed-after-a-move.md)
+- [A token for `enroll` spent nine guesses, with no event](self-signed-voucher.md)
+- [A stolen sign-in could park over a key's only copy](sign-in-parks-over-a-copy.md)
+- [A token with no scope could send a name nowhere, and a list was no scope](token-with-no-scope.md)
+- [A token's limit of 24 hours was put to the time that it had left](token-lifetime.md)
+- [A repair under a wrong pepper ruined a good record](wrong-pepper-ruins-a-record.md)
+- [A repeated typo heard the count of a fleet that the account had left](old-fleets-count.md)
+- [A rollback of the successor loses a key that had moved](successor-is-rolled-back.md) \*
 - [A recovery of a later key had the id of an earlier event](recovery-hides-behind-an-earlier-one.md)
 - [A write that the tenth guess had overtaken was acknowledged](early-answer-after-a-lock.md)
 - [A tenth wrong guess stayed off the count](tenth-guess-untallied.md)

@@ -4,7 +4,7 @@
 
 **Cause.** No step of a move was ever in doubt. And only another move or an enrollment ended a parked copy, since the new fleet cannot know whether it is the last.
 
-**Fix.** A call whose `park` or `leave` has left the phone ends `unknown`. That covers an enrollment too. When the old fleet says that a name has no record, the phone carries its [notice](../two-fleets-one-table.md) to the new one, which discards the copy.
+**Fix.** A call whose `park` or `leave` has left the phone ends `unknown`. That covers an enrollment too, where an independent test found the same. When the old fleet says that a name has no record, the phone carries its [notice](../two-fleets-one-table.md) to the new one, which discards the copy.
 
 **Cost.** Such an answer comes four round trips later, and at most 3 s. A discard needs format 6, and draws on the budget for deletions.
 
