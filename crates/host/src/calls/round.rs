@@ -106,7 +106,7 @@ impl Worker {
         zip(deliveries, Call::start_all(admitted))
     }
 
-    /// A denial is final. A box that is unsure of the time, or may have missed a new issuer, leaves it to another.
+    /// A denial is final. A box that is unsure of the time leaves it to another.
     fn unseal_all(&self, calls: &[&[u8]]) -> Vec<Result<Call, Ending>> {
         let give_up = || Err(Hint::GaveUp.into());
         let Some(time) = self.vault.admission.clock.now() else {

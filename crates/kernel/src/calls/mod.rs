@@ -23,7 +23,7 @@ use hushvault_protocol::AccountId;
 use hushvault_protocol::arithmetic::only;
 use hushvault_protocol::envelope::{AnswerKey, Envelope, FinishEnvelope, Unsealed};
 use hushvault_protocol::pace::{Pace, QuickSites};
-use hushvault_protocol::token::{Bearer, Denial, Issuers};
+use hushvault_protocol::token::{Bearer, Denial, IssuerKey, Issuers};
 use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose, Reply};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
@@ -35,8 +35,9 @@ use self::finish::Finished;
 pub use self::reading::{Extent, Reading};
 pub(crate) use self::ticket::{Precedence, Ticket};
 use crate::base::encode;
+use crate::base::hardware::Position;
 use crate::keys::Keys;
-use crate::requests::{Grant, Request};
+use crate::requests::{Grant, Operation, Read, Request, unused};
 use crate::store::Shelf;
 
 /// What a call is checked against. None of it matters for the count, so it may be slightly out of date.
@@ -73,7 +74,7 @@ pub enum Step {
     Read(Box<Reading>),
 }
 
-/// A call that has opened, and has a valid token or a ticket. Admission decides whether it goes on.
+/// A call that has opened, and whose token or ticket may be valid. Admission decides whether it goes on.
 pub struct Call {
     pub caller: Caller,
     line: Line,
@@ -98,6 +99,8 @@ enum Content {
         finish: Box<Finish>,
         current: bool,
     },
+    /// An `open` whose token names none of these. This box may have yet to hear of its issuer.
+    UnknownIssuer(Vec<IssuerKey>),
 }
 
 /// The way back to one caller.
@@ -192,7 +195,7 @@ impl Call {
 
     fn start_with(mut self, finished: Option<Finished>) -> Step {
         self.line.grant = match &self.content {
-            Content::Finish { current: false, .. } => None,
+            Content::Finish { current: false, .. } | Content::UnknownIssuer(_) => None,
             Content::Finish { ticket, .. } => Some(ticket.grant()),
             Content::Open(ticket, _, expiry) => Some(Grant {
                 expiry: *expiry,
@@ -207,6 +210,12 @@ impl Call {
                 finish,
                 current,
             } => finish::start(self.line, ticket, *finish, current, finished),
+            Content::UnknownIssuer(known) => {
+                // Log 0 is the first to enact an amendment.
+                let stored = unused(0, Position::GENESIS);
+                let read = Operation::Read(Read::UnknownIssuer(known));
+                self.line.request_with(stored, read, Waiting::Answer)
+            }
         }
     }
 }
@@ -226,9 +235,9 @@ fn unseal_opens(keys: &Keys, circumstances: Circumstances, calls: &[&[u8]]) -> V
     let messages = opens.iter().flatten().flat_map(|it| &it.message);
     let (tokens, fleet) = (Vec::from_iter(messages.map(|it| &*it.token)), keys.fleet());
     let mut bearers = issuers.verify_all(arithmetic(), &tokens, &fleet, now);
-    let mut check = |open: &Open| {
-        let bearer = bearers.next().expect("each token has a verdict")?;
-        check_bearer(keys, circumstances, open, bearer)
+    let mut check = |open: &Open| match bearers.next().expect("each token has a verdict") {
+        Err(Denial::UnknownKey) => Ok(Content::UnknownIssuer(issuers.keys().collect())),
+        bearer => check_bearer(keys, circumstances, open, bearer?),
     };
     let checked = opens.iter().map(|opened| {
         opened.as_ref().map(|it| Unsealed {
@@ -274,7 +283,14 @@ fn check_bearer(
 
 impl Content {
     fn caller(&self, keys: &Keys, now: SystemTime) -> Caller {
-        let (Self::Open(ticket, ..) | Self::Finish { ticket, .. }) = self;
+        let (Self::Open(ticket, ..) | Self::Finish { ticket, .. }) = self else {
+            // Anyone can make such tokens, so all count as one.
+            return Caller {
+                token: [0; _],
+                account: [0; _],
+                expired: true,
+            };
+        };
         Caller {
             token: keys.short_name(&ticket.token.0),
             account: keys.short_name(&ticket.account.0),

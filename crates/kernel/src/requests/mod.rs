@@ -145,7 +145,7 @@ impl Request {
 }
 
 /// It needs no read, at any time.
-fn unused(log: usize, as_of: Position) -> Stored {
+pub(crate) fn unused(log: usize, as_of: Position) -> Stored {
     Stored {
         account: AccountHash::unused(log),
         as_of,
@@ -357,7 +357,7 @@ impl Requests {
             return request.end(cx, request_id, Decision::Hint(Hint::GaveUp));
         }
         let (since, home) = (cx.now, request.account.home());
-        if let Operation::Read(Read::Barrier) = request.operation {
+        if let Operation::Read(Read::Barrier | Read::UnknownIssuer(_)) = request.operation {
             request.stored = Arc::new(unused(home, logs[home].ledger.tip().through));
         }
         let Some(scene) = &mut Scene::new(cx, logs, request_id, &request) else {

@@ -121,3 +121,20 @@ fn a_false_date_ends_with_the_issuer_that_signed_it() {
     one.run();
     assert!(matches!(one.call(&status), Some(Answer::Active { .. })));
 }
+
+#[test]
+fn a_box_that_has_yet_to_hear_of_a_new_issuer_denies_none_of_its_tokens() {
+    let mut one = OneBox::opened_in(1);
+    let (scene, hour) = (&one.scene, Duration::from_secs(3600));
+    let heirs = Issuer::from_seed([8; 32]).mint(&scene.keys.fleet(), &ana(), scene.now, hour);
+    let status = scene.seal(ana(), heirs, Purpose::Status);
+    assert!(matches!(
+        one.call(&status),
+        Some(Answer::Denied(Denial::UnknownKey))
+    ));
+    one.order_issuers(true);
+    one.run();
+    assert!(one.call(&status).is_none());
+    one.follow();
+    assert!(matches!(one.call(&status), Some(Answer::NoAccount)));
+}
