@@ -132,6 +132,7 @@ impl Admin {
         let (open, accepted, evicted) = self.connections.counts();
         let stale = self.hub.passes.is_stale()
             || self.dialer.key.is_stale()
+            || self.dialer.config.is_stale()
             || self.fleet_file.is_stale()
             || self.tls.as_ref().is_some_and(|tls| tls.is_stale());
         let mut all = Registry::default();
@@ -203,7 +204,7 @@ impl Admin {
             ),
             (
                 "reload_failed",
-                "Whether the certificate, the link key, the pass secrets or the fleet file on disk are unusable",
+                "Whether the config, the certificate, the link key, the pass secrets or the fleet file on disk are unusable",
                 stale.into(),
             ),
             (

@@ -66,10 +66,7 @@ pub struct Tls {
 impl Config {
     /// Relative paths in the file start from the file's own folder.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let read = || {
-            let config: Self = toml::from_str(&text::clean(&std::fs::read(path)?)?)?;
-            config.validate().map(|()| config)
-        };
+        let read = || Self::parse(&std::fs::read(path)?);
         let mut config = read().with_context(|| {
             format!(
                 "cannot use the config {} (see docs/configuration.md)",
@@ -87,6 +84,16 @@ impl Config {
             *named = path.with_file_name(&named);
         }
         Ok(config)
+    }
+
+    pub(crate) fn parse(bytes: &[u8]) -> anyhow::Result<Self> {
+        let parsed = toml::from_str(&text::clean(bytes)?).map_err(text::without_keys);
+        let config: Self = parsed.map_err(anyhow::Error::msg)?;
+        config.validate().map(|()| config)
+    }
+
+    pub(crate) fn address_of(&self, seat: u8) -> Option<&String> {
+        self.boxes.get(usize::from(seat)).filter(|it| *it != VACANT)
     }
 
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {

@@ -86,9 +86,9 @@ async fn serve(
         .map(|tls| Reloaded::watch([tls.certificate, tls.key], web::tls::Identity::parse));
     let tls = tls.transpose()?;
     let fleet_file = FleetFile::watch(config.fleet_file.clone())?;
-    let dialer = Dialer::new(config)?;
+    let dialer = Dialer::new(config, file)?;
     let id = dialer.key.get().id();
-    let hub = start_pump(config, file, &dialer)?;
+    let hub = start_pump(config, &dialer)?;
 
     let (leaving, stopping) = (watch::Sender::new(false), watch::Sender::new(false));
     let listen = |address| web::listen(address).with_context(|| cannot_listen(address));
@@ -144,8 +144,8 @@ async fn serve(
     Ok(())
 }
 
-fn start_pump(config: &Config, file: &Path, dialer: &Arc<Dialer>) -> anyhow::Result<Arc<Hub>> {
-    let passes = Reloaded::watch([config.pass_secrets.clone()], |[json]| {
+fn start_pump(config: &Config, dialer: &Arc<Dialer>) -> anyhow::Result<Arc<Hub>> {
+    let passes = Reloaded::watch([config.pass_secrets.clone()], |[json], _| {
         Passes::from_json(json)
     })?;
     let mut policy = Policy::new(
@@ -171,7 +171,7 @@ fn start_pump(config: &Config, file: &Path, dialer: &Arc<Dialer>) -> anyhow::Res
         mio::Waker::new(poll.registry(), pump::WAKER)?,
     ));
     let pump = Pump::start(config, hub.clone(), poll)?;
-    dialer.dial_all(file, config.boxes.clone(), &hub, &pump)?;
+    tokio::spawn(dialer.clone().dial_all(hub.clone(), pump));
     Ok(hub)
 }
 

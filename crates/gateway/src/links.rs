@@ -13,13 +13,13 @@ use hushvault_link::handshake::{Failure, LinkKey};
 use hushvault_link::{self as link, ToGateway};
 use hushvault_protocol::envelope::MAX_CALL;
 use mio::net::TcpStream;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::Config;
 use crate::hub::Hub;
 use crate::policy::Seat;
-use crate::reload::{LOOK_EVERY, Reloaded};
+use crate::reload::Reloaded;
 
 const REDIAL_AFTER: Duration = Duration::from_millis(200);
 /// A handshake is one round trip, so this allows for a lost packet or two.
@@ -34,19 +34,26 @@ const KEPT_BYTES: usize = 64 << 10;
 /// Makes the links, under this gateway's key.
 pub struct Dialer {
     pub key: Arc<Reloaded<LinkKey>>,
+    /// Only `boxes` is followed.
+    pub config: Arc<Reloaded<Config>>,
     /// By seat: the box said at the last dial that it does not know the key.
     unknown_to: Vec<AtomicBool>,
 }
 
 impl Dialer {
-    pub fn new(config: &Config) -> anyhow::Result<Arc<Self>> {
-        let key = Reloaded::watch([config.link_key.clone()], |[json]| {
+    pub fn new(config: &Config, file: &Path) -> anyhow::Result<Arc<Self>> {
+        let key = Reloaded::watch([config.link_key.clone()], |[json], _| {
             // The parser's own message might quote the secret.
             let key = serde_json::from_slice::<LinkKey>(json).ok();
             key.context("it must be a key from `hushvault make gateway`")
         })?;
         let unknown_to = (0..Seat::MAX).map(|_| false.into()).collect();
-        Ok(Arc::new(Self { key, unknown_to }))
+        let config = Reloaded::watch([file.into()], |[toml], _| Config::parse(toml))?;
+        Ok(Arc::new(Self {
+            key,
+            config,
+            unknown_to,
+        }))
     }
 
     /// How many boxes answer, but do not know this gateway.
@@ -55,63 +62,29 @@ impl Dialer {
     }
 
     /// Dials the boxes that the config lists, now or later, so that a fleet changes its size with no restart.
-    pub fn dial_all(
-        self: &Arc<Self>,
-        file: &Path,
-        first: Vec<String>,
-        hub: &Arc<Hub>,
-        pump: &mpsc::Sender<(Seat, Link)>,
-    ) -> io::Result<()> {
-        let (listed, addresses) = watch::channel(Vec::new());
+    pub async fn dial_all(self: Arc<Self>, hub: Arc<Hub>, pump: mpsc::Sender<(Seat, Link)>) {
         for seat in 0..Seat::MAX {
-            let (hub, pump) = (hub.clone(), pump.clone());
-            tokio::spawn(self.clone().dial(seat, addresses.clone(), hub, pump));
+            tokio::spawn(self.clone().dial(seat, hub.clone(), pump.clone()));
         }
-        let (file, hub) = (file.to_owned(), hub.clone());
-        let list = move |boxes: Vec<String>| {
-            if *listed.borrow() != boxes {
-                hub.policy()
-                    .0
-                    .list(boxes.iter().map(|it| it != VACANT).collect());
-                listed.send_replace(boxes);
-            }
-        };
-        list(first);
-        let mut was_sound = true;
-        let reread = move || loop {
-            std::thread::sleep(LOOK_EVERY);
-            let read = Config::load(&file).map(|config| list(config.boxes));
-            if let (true, Err(error)) = (std::mem::replace(&mut was_sound, read.is_ok()), read) {
-                tracing::warn!(
-                    error = format!("{error:#}"),
-                    "keeping the boxes' last addresses"
-                );
-            }
-        };
-        let thread = std::thread::Builder::new().name("config".into());
-        thread.spawn(reread).map(drop)
+        loop {
+            let boxes = &self.config.get().boxes;
+            let listed = boxes.iter().map(|it| it != VACANT).collect();
+            hub.policy().0.list(listed);
+            self.config.until(|it| it.boxes != *boxes).await;
+        }
     }
 
-    /// Keeps one box connected: hands each new link to the pump, and waits until the pump drops it.
-    async fn dial(
-        self: Arc<Self>,
-        seat: Seat,
-        mut addresses: watch::Receiver<Vec<String>>,
-        hub: Arc<Hub>,
-        pump: mpsc::Sender<(Seat, Link)>,
-    ) {
+    /// Keeps one box connected: hands each new link to the pump, until the pump drops it or the address changes.
+    async fn dial(self: Arc<Self>, seat: Seat, hub: Arc<Hub>, pump: mpsc::Sender<(Seat, Link)>) {
         let (mut name, mut last_failure) = (Name::new(VACANT.into()), None);
         loop {
-            let listed = addresses
-                .borrow_and_update()
-                .get(usize::from(seat))
-                .cloned();
-            let Some(address) = listed.filter(|it| it != VACANT) else {
+            let config = self.config.get();
+            let listed = config.address_of(seat);
+            let changed = self.config.until(|it| it.address_of(seat) != listed);
+            let Some(address) = listed else {
                 self.unknown_to[usize::from(seat)].store(false, Relaxed);
-                match addresses.changed().await {
-                    Ok(()) => continue,
-                    Err(_) => return,
-                }
+                changed.await;
+                continue;
             };
             if name.as_str() != address {
                 (name, last_failure) = (Name::new(address.clone()), None);
@@ -127,7 +100,10 @@ impl Dialer {
                         return;
                     }
                     hub.wake_pump();
-                    dropped.await.ok();
+                    tokio::select! {
+                        _ = dropped => {}
+                        () = changed => hub.wake_pump(),
+                    }
                 }
                 Err(_) if failure == last_failure => {}
                 Err(Failure::Broken(error)) => {
@@ -164,8 +140,8 @@ pub struct Link {
     arriving: VecDeque<(Instant, ToGateway)>,
     leaving: VecDeque<(Instant, Vec<u8>)>,
     unwritten: Vec<u8>,
-    /// Dropping it tells the dialer that the link has ended.
-    _alive: oneshot::Sender<()>,
+    /// Dropping it tells the dialer that the link has ended. The dialer closes it to end the link.
+    alive: oneshot::Sender<()>,
 }
 
 impl Link {
@@ -179,12 +155,15 @@ impl Link {
             arriving: VecDeque::new(),
             leaving: VecDeque::new(),
             unwritten: Vec::new(),
-            _alive: alive,
+            alive,
         }
     }
 
     /// `to_the_end` is for a link that has closed, where a short read does not mean that all was read.
     pub fn read(&mut self, scratch: &mut [u8], to_the_end: bool, now: Instant) -> io::Result<()> {
+        if self.alive.is_closed() {
+            return Err(io::Error::other("`boxes` no longer has its address"));
+        }
         if self.unwritten.len() > MAX_UNWRITTEN {
             return Err(io::Error::other(
                 "the box replies to calls that it has not read",
@@ -232,6 +211,7 @@ impl Link {
     }
 
     pub fn write(&mut self, now: Instant) -> io::Result<()> {
+        self.readable |= self.alive.is_closed();
         while let Some((_, frames)) = self.leaving.pop_front_if(|(due, _)| *due <= now) {
             self.unwritten.extend(frames);
         }

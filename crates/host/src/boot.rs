@@ -158,7 +158,9 @@ impl Booting {
         let runtime = one_thread_runtime()?;
         let _inside = runtime.enter();
         let listener = peer_port.listen()?;
-        let member = runtime.block_on(belong(&listener, &config, &admin))?;
+        let gateways = Arc::<Gateways>::default();
+        let addresses = follow_config(config_file, &config, gateways.clone())?;
+        let member = runtime.block_on(belong(&listener, &config, &addresses, &admin))?;
         admin.member.set(member.clone()).ok();
 
         // Calls come first, so that they are refused promptly however long the disk takes to read.
@@ -170,9 +172,9 @@ impl Booting {
             config.disk.clone(),
             watch.clone(),
             admin.vault.clone(),
+            gateways,
             metrics.clone(),
         );
-        let addresses = follow_config(config_file, &config, calls.gateways())?;
         let calls = calls.start(gateway_port, config.workers(), max_links)?;
 
         let view = || PacedDisk::new(PatientDisk::new(disk.view(), watch.clone()));
@@ -229,6 +231,7 @@ fn follow_config(file: PathBuf, first: &Config, gateways: Arc<Gateways>) -> io::
 async fn belong(
     listener: &TcpListener,
     config: &Config,
+    addresses: &Addresses,
     admin: &Admin,
 ) -> Result<Arc<Member>, BoxError> {
     let platform = &admin.platform;
@@ -238,7 +241,7 @@ async fn belong(
             tracing::info!(chip = %platform.identity(), "waiting to found a fleet, or to join one that seats this chip");
             tokio::select! {
                 offer = admin.founding.wait() => platform.join(offer)?,
-                offer = peers::seek_fleet(platform, listener, config) => platform.join(&offer)?,
+                offer = peers::seek_fleet(platform, listener, config, addresses) => platform.join(&offer)?,
             }
         }
     };

@@ -89,7 +89,8 @@ impl Config {
             .and_then(|bytes| Ok(hushvault_protocol::text::clean(&bytes)?))
             .map_err(|error| ConfigError::Unreadable(path.into(), error))?;
         let wrong = |why| ConfigError::Wrong(path.into(), why);
-        let mut config: Self = toml::from_str(&text).map_err(|error| wrong(error.to_string()))?;
+        let mut config: Self = toml::from_str(&text)
+            .map_err(|error| wrong(hushvault_protocol::text::without_keys(error)))?;
         let folder = path.parent().unwrap_or(Path::new(""));
         for path in [&mut config.chip, &mut config.disk]
             .into_iter()

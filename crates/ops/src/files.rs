@@ -36,7 +36,7 @@ pub fn parse<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T> {
     let json = text::decode(bytes).with_context(|| cannot_read(path))?;
     serde_json::from_str(json).map_err(|error| {
         // The error may quote the file, whose author must not get to draw on a terminal.
-        let why = error.to_string().replace(char::is_control, "?");
+        let why = text::without_keys(error).replace(char::is_control, "?");
         anyhow!(
             "{} is damaged, or is another kind or version of file: {why}",
             path.display()

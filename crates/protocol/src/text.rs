@@ -51,6 +51,14 @@ pub fn word(text: &str) -> &str {
     text.trim_matches(|it: char| it.is_whitespace() || it == BYTE_ORDER_MARK)
 }
 
+/// A parser's message, without any word that is long enough to be a key. It may quote a file that was given by mistake.
+pub fn without_keys(message: impl ToString) -> String {
+    let is_of_a_key = |it: char| it.is_ascii_alphanumeric() || "+/-_".contains(it);
+    let chars = Vec::from_iter(message.to_string().chars());
+    let words = chars.chunk_by(|a, b| is_of_a_key(*a) && is_of_a_key(*b));
+    (words.flat_map(|word| if word.len() < 32 { word } else { &['…'] })).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

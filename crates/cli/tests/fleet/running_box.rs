@@ -6,6 +6,8 @@ use std::os::unix::net::UnixStream;
 
 use hushvault_lab::admin::{AdminError, genuine_fleet};
 use hushvault_lab::ceremony::sign;
+use hushvault_lab::folder::{Folder, Layout};
+use hushvault_protocol::fleet::Stretching;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::prober::{Prober, enroll_accounts};
@@ -148,4 +150,36 @@ async fn sighup_ends_no_box_gateway_or_prober() {
     rig.people().enroll(0..1);
     assert!(servers().all(|it| it.is_alive()));
     prober.sees(1, 0, "key").await;
+}
+
+#[test]
+fn no_program_quotes_a_secret_that_it_was_given_in_place_of_another_file() {
+    let (file, secret) = (tempfile::NamedTempFile::new().unwrap(), key(0));
+    std::fs::write(&file, format!("\"{secret}\"\n")).unwrap();
+    let tool = hushvault(["batch", "--fleet"]);
+    for mut command in [tool, hushvault_box(["--config"]), hushvault_gateway()] {
+        let output = run(command.arg(file.path()), "");
+        assert_fails(&output, file.path().to_str().unwrap());
+        assert!(!String::from_utf8_lossy(&output.stderr).contains(&secret));
+    }
+}
+
+#[tokio::test]
+async fn a_blank_box_asks_a_peer_that_is_listed_after_its_start() {
+    let dir = tempfile::TempDir::new().unwrap();
+    let (folder, mut layout) = (
+        Folder::at(dir.path()).unwrap(),
+        Layout::on_loopback(3, 1, 1).unwrap(),
+    );
+    let _leases = lease_ports(&mut layout);
+    folder.lay_out(&layout, Stretching::CHEAP).unwrap();
+    let _started = Started::quietly(hushvault_box(["--config"]).arg(folder.config(1)));
+    let admin = layout.boxes[1].admin();
+    eventually("it runs", async || admin.metrics().await.is_ok()).await;
+
+    let peer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut config = hushvault_box::Config::load(&folder.config(1)).unwrap();
+    config.peers[0] = peer.local_addr().unwrap().to_string();
+    std::fs::write(folder.config(1), config.to_toml().unwrap()).unwrap();
+    assert!(tokio::time::timeout(PATIENCE, peer.accept()).await.is_ok());
 }

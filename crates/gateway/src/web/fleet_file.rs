@@ -13,10 +13,12 @@ pub struct FleetFile(Option<Arc<Reloaded<Bytes>>>);
 
 impl FleetFile {
     pub fn watch(path: Option<PathBuf>) -> anyhow::Result<Self> {
-        let parse = |[bytes]: &[Vec<u8>; 1]| {
+        let parse = |[bytes]: &[Vec<u8>; 1], in_use: Option<&Bytes>| {
             // The likely slip is to copy the plain `fleet.json` here.
             if !bytes.is_empty() {
                 signed_file::parse(bytes)?;
+            } else if in_use.is_some_and(|it| !it.is_empty()) {
+                anyhow::bail!("it is empty or gone");
             }
             Ok(Bytes::copy_from_slice(bytes))
         };

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use anyhow::{anyhow, bail};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -19,10 +20,16 @@ pub struct Identity {
 
 impl Identity {
     /// From the contents of the two PEM files. It fails unless the key belongs to the certificate, as happens
-    /// halfway through a renewal.
-    pub fn parse([certificate, key]: &[Vec<u8>; 2]) -> anyhow::Result<Self> {
-        let own = Certificate::from_der(&CertificateDer::from_pem_slice(certificate)?)?;
-        let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<_, _>>()?;
+    /// halfway through a renewal, and if phones would refuse it but not the one `in_use`.
+    pub fn parse([certificate, key]: &[Vec<u8>; 2], in_use: Option<&Self>) -> anyhow::Result<Self> {
+        // The parser's own message might quote the key, which either file may hold.
+        let not_pem = |what| {
+            anyhow!("the {what} is not in PEM; see that it is whole, and has its line breaks")
+        };
+        let key = PrivateKeyDer::from_pem_slice(key).map_err(|_| not_pem("key"))?;
+        let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(certificate).collect();
+        let chain = chain.unwrap_or_default();
+        let own = Certificate::from_der(chain.first().ok_or_else(|| not_pem("certificate"))?)?;
         let mut provider = aws_lc_rs::default_provider();
         // The first random bytes take tens of milliseconds, which would otherwise fall on the first phones to connect.
         (provider.secure_random.fill(&mut [0])).map_err(rustls::Error::from)?;
@@ -33,15 +40,19 @@ impl Identity {
         let mut config = ServerConfig::builder_with_provider(Arc::new(provider))
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
-            .with_single_cert(chain, PrivateKeyDer::from_pem_slice(key)?)?;
+            .with_single_cert(chain, key)?;
         config.ignore_client_order = true;
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         // A person recovers once, so tickets for resumption would be work for nothing.
         config.send_tls13_tickets = 0;
-        Ok(Self {
+        let new = Self {
             config: Arc::new(config),
             validity: *own.tbs_certificate().validity(),
-        })
+        };
+        match new.fault() {
+            Some(fault) if in_use.is_some_and(|it| it.fault().is_none()) => bail!(fault),
+            _ => Ok(new),
+        }
     }
 
     /// Why phones would refuse the certificate now, by its dates.

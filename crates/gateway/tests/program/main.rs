@@ -266,19 +266,55 @@ async fn the_certificate_and_the_pass_secrets_are_reloaded_and_bad_ones_ignored(
     assert_eq!(probe(&rig, 7).await, Reply::Hint(Hint::BadPass));
 
     std::fs::write(rig.folder.path().join("key.pem"), "half a file").unwrap();
-    until(async || {
-        rig.admin("/metrics")
-            .await
-            .unwrap()
-            .1
-            .contains("reload_failed 1")
-    })
-    .await;
+    fails_to_reload(&rig).await;
     assert!(
         https(rig.listen.https.unwrap(), &renewed, false, call(1))
             .await
             .is_some()
     );
+}
+
+async fn has_metric(rig: &Rig, line: &str) {
+    until(async || (rig.admin("/metrics").await).is_some_and(|it| it.1.contains(line))).await;
+}
+
+async fn fails_to_reload(rig: &Rig) {
+    has_metric(rig, "reload_failed 1").await;
+}
+
+#[tokio::test]
+async fn a_key_that_has_lost_its_line_breaks_is_not_logged() {
+    let mut rig = Rig::start().await;
+    let path = rig.folder.path().join("key.pem");
+    std::fs::write(
+        &path,
+        std::fs::read_to_string(&path).unwrap().replace('\n', " "),
+    )
+    .unwrap();
+    let log = rig.restart(|_| ());
+    rig.process.0.wait().unwrap();
+    let log = std::fs::read_to_string(log).unwrap();
+    assert!(log.trim_end().ends_with("has its line breaks"), "{log}");
+}
+
+#[tokio::test]
+async fn a_link_ends_with_its_address_and_a_bad_address_is_reported() {
+    let rig = Rig::start().await;
+    let path = rig.folder.path().join("gateway.toml");
+    let list = |address: &str| {
+        let mut config = hushvault_gateway::Config::load(&path).unwrap();
+        config.boxes[0] = address.into();
+        std::fs::write(&path, config.to_toml().unwrap()).unwrap();
+    };
+    let moved = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    list(&moved.local_addr().unwrap().to_string());
+    tokio::time::timeout(PATIENCE, moved.accept())
+        .await
+        .unwrap()
+        .unwrap();
+    has_metric(&rig, "\"unreachable\"} 1").await;
+    list("no port");
+    fails_to_reload(&rig).await;
 }
 
 /// Gives a phone whose call a box has, and will not answer until it is told to.
@@ -362,7 +398,7 @@ async fn is_not_ready_because(rig: &Rig, why: &str) {
 
 #[tokio::test]
 async fn a_gateway_is_not_ready_with_an_expired_certificate_until_that_is_renewed() {
-    let rig = Rig::start().await;
+    let mut rig = Rig::start().await;
     let key = rcgen::KeyPair::generate().unwrap();
     let mut old = rcgen::CertificateParams::new(["gateway.example".to_owned()]).unwrap();
     old.not_after = rcgen::date_time_ymd(2021, 1, 1);
@@ -373,10 +409,17 @@ async fn a_gateway_is_not_ready_with_an_expired_certificate_until_that_is_renewe
     )
     .unwrap();
     std::fs::write(folder.join("key.pem"), key.serialize_pem()).unwrap();
+    fails_to_reload(&rig).await;
+    assert!(
+        https(rig.listen.https.unwrap(), &rig.certificate, false, call(1))
+            .await
+            .is_some()
+    );
+    rig.restart(|_| ());
     is_not_ready_because(&rig, "expired at 2021-01-01").await;
     let metrics = rig.admin("/metrics").await.unwrap().1;
     assert!(metrics.contains("certificate_expiry_timestamp_seconds 1609459200"));
-    write_certificate(folder);
+    write_certificate(rig.folder.path());
     until(async || rig.admin("/ready").await.unwrap().0 == 200).await;
 }
 

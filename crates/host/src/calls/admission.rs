@@ -39,13 +39,13 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn new(metrics: Arc<Metrics>) -> Self {
+    pub fn new(gateways: Arc<Gateways>, metrics: Arc<Metrics>) -> Self {
         Self {
             queue: Mutex::default(),
             uses: Uses::default(),
             epoch: Instant::now(),
             has_work: Notify::new(),
-            gateways: Arc::default(),
+            gateways,
             cpu_percent: 0.into(),
             is_saturated: false.into(),
             leaving: false.into(),

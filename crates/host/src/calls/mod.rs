@@ -54,21 +54,18 @@ impl Calls {
         disk: PathBuf,
         watch: DiskWatch,
         vault: Arc<SetOnce<VaultHandle>>,
+        gateways: Arc<Gateways>,
         metrics: Arc<Metrics>,
     ) -> Self {
         Self {
             seat,
             site,
             pages: Pages::new(disk, watch),
-            admission: Admission::new(metrics.clone()),
+            admission: Admission::new(gateways, metrics.clone()),
             under_way: AtomicUsize::new(0),
             vault,
             metrics,
         }
-    }
-
-    pub fn gateways(&self) -> Arc<Gateways> {
-        self.admission.gateways.clone()
     }
 
     pub fn start(self, port: Port, workers: usize, links: usize) -> io::Result<Serving> {

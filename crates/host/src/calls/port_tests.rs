@@ -23,7 +23,7 @@ const UNKNOWN: u8 = 99;
 pub fn calls() -> Arc<Calls> {
     let (watch, vault) = Default::default();
     let metrics = Metrics::new(".".as_ref()).into();
-    Calls::new(0, 0, "".into(), watch, vault, metrics).into()
+    Calls::new(0, 0, "".into(), watch, vault, Arc::default(), metrics).into()
 }
 
 fn key(number: u8) -> LinkKey {
@@ -35,7 +35,10 @@ struct TestPort(SocketAddr, Arc<Gateways>);
 impl TestPort {
     async fn with(places: usize) -> Self {
         let (calls, listener) = (calls(), TcpListener::bind("127.0.0.1:0").await.unwrap());
-        let port = Self(listener.local_addr().unwrap(), calls.gateways());
+        let port = Self(
+            listener.local_addr().unwrap(),
+            calls.admission.gateways.clone(),
+        );
         port.list(1..=LISTED);
         let serve = move |tcp, place| link::serve(calls.clone(), tcp, place);
         let patience = Duration::from_secs(3600);

@@ -31,6 +31,10 @@ impl Addresses {
         name.filter(|name| name != VACANT)
     }
 
+    pub fn all(&self) -> Vec<String> {
+        (0..Seat::MAX).filter_map(|seat| self.of(seat)).collect()
+    }
+
     /// Waits until the seat has an address.
     pub async fn awaited(&self, seat: Seat) -> String {
         let mut names = self.names.clone();

@@ -5,12 +5,13 @@
 mod addresses;
 mod congestion;
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hushvault_link::dial::{Name, VACANT};
+use hushvault_link::dial::Name;
 use hushvault_platform::{Greeted, Link, LinkError, Member, Offer, Platform, Receiver, Sender};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
@@ -221,21 +222,33 @@ async fn send(
 }
 
 /// Asks around until a member of a fleet that seats this chip hands over its secrets.
-pub async fn seek_fleet(platform: &Platform, listener: &TcpListener, config: &Config) -> Offer {
-    let addresses = Vec::from_iter(config.peers.iter().filter(|it| *it != VACANT).cloned());
+pub async fn seek_fleet(
+    platform: &Platform,
+    listener: &TcpListener,
+    config: &Config,
+    addresses: &Addresses,
+) -> Offer {
     let ask_around = async {
-        let mut names: Vec<_> = addresses.iter().cloned().map(Name::new).collect();
+        // With whether a failed call to it has been logged.
+        let mut names = BTreeMap::<String, (Name, bool)>::new();
         loop {
+            let all = addresses.all();
+            names.retain(|address, _| all.contains(address));
             // Seat 0 founds the fleet, so it gets every other call. It may be gone, so the rest get a turn.
-            for seat in (0..names.len()).flat_map(|other| [0, other]) {
-                let address = &addresses[seat];
-                match call(&mut names[seat], |tcp| platform.ask_to_join(tcp)).await {
+            for address in all.iter().flat_map(|other| [&all[0], other]) {
+                let new = || (Name::new(address.clone()), false);
+                let (name, is_logged) = names.entry(address.clone()).or_insert_with(new);
+                match call(name, |tcp| platform.ask_to_join(tcp)).await {
                     Ok(offer) => match config.check_offer(&offer) {
                         Ok(()) => return offer,
                         Err(error) => {
                             tracing::warn!(address, error, "will not join this peer's fleet")
                         }
                     },
+                    Err(LinkError::Io(error)) if !*is_logged => {
+                        *is_logged = true;
+                        tracing::info!(address, %error, "no offer yet; still asking");
+                    }
                     Err(LinkError::Io(_)) => {}
                     Err(error) => tracing::warn!(address, %error, "cannot join this peer's fleet"),
                 }
