@@ -2,7 +2,11 @@
 //! that secret, so every earlier copy of the files becomes noise. That is two writes to the TPM, and four for a rotation.
 //!
 //! A change writes one file, then the TPM's two places, and then the other file. So the box can end at any moment.
+//!
+//! Files that a start does not find may only be mislaid, and have the last copy of a key. Their secret then stays until
+//! the chip next erases keys, which it does only while its box serves.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -37,7 +41,9 @@ struct Seal {
 pub(super) struct SealedKeyring {
     files: [PathBuf; 2],
     key: Zeroizing<[u8; 32]>,
-    changes: u64,
+    seal: Option<Seal>,
+    /// Files under this seal may hold keys that `current` lacks. The files that take their place say so too.
+    is_partial: bool,
     pub current: Keyring,
 }
 
@@ -47,7 +53,8 @@ impl SealedKeyring {
         let mut own = Self {
             files: ["keys-0", "keys-1"].map(|it| chip.with_added_extension(it)),
             key: root.derive("hushvault 1 tpm keyring"),
-            changes: 0,
+            seal: None,
+            is_partial: false,
             current: Keyring::default(),
         };
         let mut found = Vec::new();
@@ -63,47 +70,59 @@ impl SealedKeyring {
                 tpm.write_keyed(place, &own.key, &pack(&own.key, seal), old.is_none())?;
             }
         }
-        (own.changes, own.current.erased) = (seal.changes, seal.erased);
-        let mut stale = Vec::new();
+        (own.seal, own.current.erased) = (Some(seal.clone()), seal.erased);
+        let mut counts = Vec::new();
         for file in &own.files {
             let mut bytes = match read_plain(file) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Zeroizing::default(),
                 read => read.map_err(ChipError::at(file))?,
             };
             let opened = Sealer::new(seal.secret.expose()).open(NONCE, &[], &mut bytes);
-            match opened.and_then(|it| postcard::from_bytes(it).ok()) {
-                Some(keys) => own.current.keys = keys,
-                None => stale.push(file),
+            let read = opened.and_then(|it| postcard::take_from_bytes::<BTreeMap<_, _>>(it).ok());
+            counts.push(read.as_ref().map(|(keys, _)| keys.len()));
+            if let Some((mut keys, rest)) = read {
+                own.current.keys.append(&mut keys);
+                own.is_partial |= rest == encode(&true);
             }
         }
-        if let [file] = stale[..] {
-            write(file, seal, &own.current)?;
+        if counts == [None, None] {
+            own.is_partial = true;
+            return Ok(own);
+        }
+        for (file, count) in own.files.iter().zip(counts) {
+            if count != Some(own.current.keys.len()) {
+                write(file, seal, &own.current, own.is_partial)?;
+            }
         }
         Ok(own)
     }
 
     pub fn has_begun(&self) -> bool {
-        self.changes > 0
+        self.seal.is_some()
     }
 
     pub fn keep(&mut self, tpm: &mut dyn Tpm, keyring: &Keyring) -> Result<()> {
-        let seal = Seal {
-            changes: self.changes + 1,
+        let is_partial = self.is_partial && keyring.erased == self.current.erased;
+        let seal = (self.seal.clone().filter(|_| is_partial)).unwrap_or_else(|| Seal {
+            changes: self.seal.as_ref().map_or(0, |it| it.changes) + 1,
             secret: Secret::new(crate::random()),
             erased: keyring.erased,
-        };
-        until_room(|| write(&self.files[0], &seal, keyring))?;
-        for place in PLACES {
-            tpm.write_keyed(place, &self.key, &pack(&self.key, &seal), !self.has_begun())?;
+        });
+        until_room(|| write(&self.files[0], &seal, keyring, is_partial))?;
+        if !is_partial {
+            for place in PLACES {
+                tpm.write_keyed(place, &self.key, &pack(&self.key, &seal), !self.has_begun())?;
+            }
         }
-        until_room(|| write(&self.files[1], &seal, keyring))?;
-        (self.changes, self.current) = (seal.changes, keyring.clone());
+        until_room(|| write(&self.files[1], &seal, keyring, is_partial))?;
+        (self.seal, self.is_partial, self.current) = (Some(seal), is_partial, keyring.clone());
         Ok(())
     }
 }
 
-fn write(file: &Path, seal: &Seal, keyring: &Keyring) -> Result<()> {
-    let mut sealed = encode(&(&keyring.keys, [0_u8; TAG]));
+/// Release 0.2.0 passes over what follows the keys. AES-GCM-SIV bears a nonce that is used again.
+fn write(file: &Path, seal: &Seal, keyring: &Keyring, is_partial: bool) -> Result<()> {
+    let mut sealed = encode(&(&keyring.keys, is_partial, [0_u8; TAG]));
     Sealer::new(seal.secret.expose()).seal(NONCE, &[], &mut sealed);
     fs::remove_file(file).ok();
     create_private(file, &sealed).map_err(ChipError::at(file))

@@ -78,3 +78,23 @@ fn a_rotation_takes_four_writes_and_no_old_file_brings_a_key_back() {
     }
     assert!(matches!(bench.boot(1), Err(ChipError::Cleared(_))));
 }
+
+#[test]
+fn mislaid_files_can_be_put_back_whatever_keys_peers_gave_meanwhile_until_one_is_erased() {
+    let mut bench = Workbench::new();
+    bench.member(&[1]).keep(&keyring(&[1, 2, 3])).unwrap();
+    let paths = FILES.map(|it| bench.file(it));
+    let mislaid = fs::read(&paths[0]).unwrap();
+    paths.iter().for_each(|it| fs::remove_file(it).unwrap());
+    for given in [&[1][..], &[1, 2]] {
+        bench.boot(1).unwrap().keep(&keyring(given)).unwrap();
+    }
+    fs::write(&paths[0], &mislaid).unwrap();
+    let mut chip = bench.boot(1).unwrap();
+    assert_eq!(epochs(&chip), [1, 2, 3]);
+
+    chip.keep(&keyring(&[3])).unwrap();
+    drop(chip);
+    paths.iter().for_each(|it| fs::write(it, &mislaid).unwrap());
+    assert_eq!(epochs(&bench.boot(1).unwrap()), [0; 0]);
+}
