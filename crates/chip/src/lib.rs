@@ -6,6 +6,7 @@
 pub mod certificates;
 mod error;
 pub mod files;
+mod home;
 pub mod marks;
 mod stand_in;
 #[cfg(test)]
@@ -142,6 +143,7 @@ impl Chip for HeldChip {
     fn recall(&self) -> Recall {
         match &self.kind {
             Kind::StandIn(file) if file.marks.current().lost => Recall::Lost,
+            Kind::StandIn(file) if file.new_home.is_some() => Recall::Inexact,
             Kind::StandIn(_) => Recall::Exact,
             Kind::Tpm(tpm) => tpm.anchor().recall(),
         }
@@ -149,7 +151,7 @@ impl Chip for HeldChip {
 
     fn regain(&mut self) -> io::Result<()> {
         let regained = match &mut self.kind {
-            Kind::StandIn(file) => file.marks.update(|copy| copy.lost = false),
+            Kind::StandIn(file) => file.regain(),
             Kind::Tpm(tpm) => tpm.anchor().regain(),
         };
         regained.map_err(io::Error::other)

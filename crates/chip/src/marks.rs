@@ -22,6 +22,7 @@ use zeroize::Zeroizing;
 
 use crate::error::{ChipError, Result};
 use crate::files::{pack, read_small, unpack};
+use crate::home::Home;
 
 /// Each copy has a block to itself, since a power cut can spoil all of the block being written.
 pub const BLOCK: usize = 4096;
@@ -45,9 +46,11 @@ impl MarksCopy {
 
 /// It follows a copy in the file. Releases 0.1.0 and 0.2.0 pass over it, and write none.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Trailer {
+pub(crate) struct Trailer {
     /// A stand-in has kept a keyring, so a file without one was cut short.
-    has_keyring: bool,
+    pub has_keyring: bool,
+    /// Where a stand-in's marks were last exact.
+    pub home: Option<Home>,
 }
 
 pub(crate) struct MarksFile {
@@ -59,7 +62,8 @@ pub(crate) struct MarksFile {
     /// The place that is written last. At the start, the other may have been older or damaged.
     second: usize,
     current: MarksCopy,
-    trailer: Trailer,
+    /// The next update writes it.
+    pub trailer: Trailer,
 }
 
 impl MarksFile {
@@ -111,15 +115,6 @@ impl MarksFile {
 
     pub fn current(&self) -> &MarksCopy {
         &self.current
-    }
-
-    pub fn has_keyring(&self) -> bool {
-        self.trailer.has_keyring
-    }
-
-    /// The next update writes it.
-    pub fn note_keyring(&mut self) {
-        self.trailer.has_keyring = true;
     }
 
     /// Like a hardware counter, the chip itself sees to it that nothing goes down.

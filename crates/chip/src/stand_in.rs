@@ -35,6 +35,7 @@ use crate::files::{
     CHECKSUM, create_private, open_plain, pack, read_plain, read_small, sync_folder, unpack,
     until_room,
 };
+use crate::home::Home;
 use crate::marks::{BLOCK, MarksFile};
 use crate::{Device, HeldChip, Kind, OurFormat, check_mark};
 
@@ -88,6 +89,8 @@ impl ChipKey {
 pub(crate) struct StandIn {
     pub marks: MarksFile,
     pub keyring: Keyring,
+    /// Where the file is, if its marks were last exact elsewhere.
+    pub new_home: Option<Home>,
     membership_offset: usize,
     key: Option<ChipKey>,
 }
@@ -108,7 +111,7 @@ impl HeldChip {
         };
         let (device, rest): (Device, _) = take(path, opener, rest)?;
         let clear = file.try_clone().map_err(ChipError::at(path))?;
-        let marks = MarksFile::new(path, file, TWINS, CHECKSUM, 0)?;
+        let mut marks = MarksFile::new(path, file, TWINS, CHECKSUM, 0)?;
         let membership = match marks.current() {
             copy if copy.count == JOINED => Some(take(path, opener, rest)?.0),
             copy if copy.lost => return Err(damaged()),
@@ -127,8 +130,15 @@ impl HeldChip {
             replace(path, &clear, &sealed).map_err(ChipError::at(path))?;
             return Self::stand_in(path, key, patience);
         }
+        let home = Home::of(path).map_err(ChipError::at(path))?;
+        let has_moved = marks.current().marks.era > 0
+            && marks.trailer.home.is_some_and(|it| !home.is_still(&it));
+        if !has_moved {
+            marks.trailer.home = Some(home);
+        }
         let mut stand_in = StandIn {
             marks,
+            new_home: has_moved.then_some(home),
             keyring: Keyring::default(),
             membership_offset: bytes.len() - rest.len(),
             key,
@@ -172,12 +182,17 @@ impl StandIn {
         (self.marks).update(|copy| (copy.count, copy.lost) = (JOINED, late))
     }
 
+    pub fn regain(&mut self) -> Result<()> {
+        self.marks.trailer.home = self.new_home.take().or(self.marks.trailer.home);
+        self.marks.update(|copy| copy.lost = false)
+    }
+
     pub fn keep(&mut self, keyring: &Keyring) -> Result<()> {
         let copy = self.copy_of(keyring);
         for at in KEYRINGS {
             until_room(|| self.marks.write_bytes(at, &copy))?;
         }
-        self.marks.note_keyring();
+        self.marks.trailer.has_keyring = true;
         until_room(|| self.marks.update(|_| ()))?;
         self.keyring = keyring.clone();
         Ok(())
@@ -200,12 +215,12 @@ impl StandIn {
             clear.or_else(|| Some(take(path, Some(self.key.as_ref()?), copy).ok()?.0))
         };
         let Some(keyring) = copies.into_iter().find_map(open) else {
-            let never_had_one = copies[1].is_empty() && !self.marks.has_keyring();
+            let never_had_one = copies[1].is_empty() && !self.marks.trailer.has_keyring;
             return (never_had_one.then_some(())).ok_or(ChipError::Damaged(path.into()));
         };
         let whole = self.copy_of(&keyring);
         until_room(|| self.marks.write_again(file, KEYRINGS, &whole))?;
-        self.marks.note_keyring();
+        self.marks.trailer.has_keyring = true;
         self.keyring = keyring;
         Ok(())
     }

@@ -161,6 +161,21 @@ fn a_chip_that_joins_late_has_lost_its_marks_until_it_regains_them() {
 }
 
 #[test]
+fn a_copy_of_a_chip_is_inexact_until_it_has_served_and_one_that_is_renamed_is_not() {
+    let chip = TestChip::member();
+    chip.hold().unwrap().raise(marks(1, 9)).unwrap();
+    let [copy, renamed] = ["copy", "renamed"].map(|it| chip.path.with_file_name(it));
+    let hold = |path| HeldChip::stand_in(path, None, Duration::ZERO).unwrap();
+    fs::copy(&chip.path, &copy).unwrap();
+    fs::rename(&chip.path, &renamed).unwrap();
+    assert_eq!(hold(&renamed).recall(), Recall::Exact);
+    hold(&copy).raise(marks(2, 9)).unwrap();
+    assert_eq!(hold(&copy).recall(), Recall::Inexact);
+    hold(&copy).regain().unwrap();
+    assert_eq!(hold(&copy).recall(), Recall::Exact);
+}
+
+#[test]
 fn a_sealed_chip_shows_no_secret_and_opens_only_under_its_key() {
     for joins_in_the_clear in [false, true] {
         let chip = TestChip::new(&Factory::generate());

@@ -283,6 +283,9 @@ impl Member {
         let chip = lock(&self.chip).take().ok_or(ChipError::Twice)?;
         match chip.recall() {
             Recall::Exact => {}
+            Recall::Inexact if chip.tpm().is_none() => tracing::warn!(
+                "the chip's file is a copy, or on another machine: it counts in no ordinary reopening until it has served here. See that no other copy is left"
+            ),
             Recall::Inexact => tracing::warn!(
                 "the power failed with no warning: the chip counts in no ordinary reopening until it has served again"
             ),

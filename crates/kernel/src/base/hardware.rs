@@ -57,7 +57,8 @@ pub enum Recall {
     /// They cover every commit that the box has had a part in.
     #[default]
     Exact,
-    /// A TPM lost power with no warning, so they are a file's, and may have been put back as far as its floor.
+    /// A TPM lost power with no warning, so they are a file's, and may have been put back as far as its floor. Or a
+    /// stand-in is a copy, whose original may have gone on.
     Inexact,
     /// The box may have acknowledged anything.
     Lost,

@@ -57,6 +57,12 @@ pub enum StaysClosed {
     )]
     MarksInexact(Vec<Seat>),
     #[error(
+        "the chips of boxes {0:?} are copies, or on other machines than when they last served, and too few others can \
+         accept. Their originals may have acknowledged more. Bring up those, or the boxes that are down. If they are gone \
+         for good, propose `reopen --give-up-exactness`"
+    )]
+    Copied(Vec<Seat>),
+    #[error(
         "a fleet's first opening needs the box in seat 0, so start or mend it. If its chip is gone or has lost its \
          marks, found a new fleet on new chips: this one holds nothing yet"
     )]
@@ -244,7 +250,10 @@ fn terms(
     }
     let too_few_are_exact = able - inexact.len() < needed || needs_founder && inexact.contains(&0);
     if too_few_are_exact && !may_be_inexact {
-        return Err(StaysClosed::MarksInexact(inexact));
+        return Err(match charter.tpm {
+            Some(_) => StaysClosed::MarksInexact(inexact),
+            None => StaysClosed::Copied(inexact),
+        });
     }
     Ok((copies, too_few_are_exact))
 }
@@ -426,7 +435,7 @@ mod tests {
         assert_eq!(refusal(&statuses), None);
         assert_eq!(refusal(&statuses[1..]), Some(StaysClosed::NoFounder));
         statuses[0].recall = Recall::Inexact;
-        assert_eq!(refusal(&statuses), Some(StaysClosed::MarksInexact(vec![0])));
+        assert_eq!(refusal(&statuses), Some(StaysClosed::Copied(vec![0])));
         statuses[0].marks.logs = [Position::UNKNOWN; LOGS];
         assert_eq!(refusal(&statuses), Some(StaysClosed::NoFounder));
     }
@@ -456,7 +465,7 @@ mod tests {
         (statuses[0].recall, statuses[1].recall) = (Recall::Inexact, Recall::Inexact);
         assert_eq!(drafts(&statuses), [Ok(false), Ok(false)]);
         statuses[2].recall = Recall::Inexact;
-        let why = StaysClosed::MarksInexact(vec![0, 1, 2]);
+        let why = StaysClosed::Copied(vec![0, 1, 2]);
         assert_eq!(drafts(&statuses), [Err(why), Ok(true)]);
 
         // An exact chip is no help once a copy has shown that it has no say.

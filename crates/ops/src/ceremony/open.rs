@@ -121,7 +121,11 @@ impl Ceremony {
                     }
                     let heard = Vec::from_iter(witnesses.values().cloned());
                     let history = warnings::of_history(&order, charter, &scene.up);
-                    for warning in warnings::of_tails(&order, &heard).iter().chain(&history) {
+                    let copies = warnings::of_inexactness(&order, charter);
+                    for warning in [warnings::of_tails(&order, &heard), history, copies]
+                        .iter()
+                        .flatten()
+                    {
                         eprintln!("Warning: {warning}.");
                     }
                     given = Some(sign(order, &self.custodians));
@@ -145,7 +149,16 @@ impl Ceremony {
         statuses: &[Status],
         witnesses: &BTreeMap<Incarnation, Status>,
     ) -> Result<Reopening, StaysClosed> {
-        let order = draft(self.admins.fleet, charter, statuses, &self.without, false)?;
+        let drafted = |inexact| draft(self.admins.fleet, charter, statuses, &self.without, inexact);
+        let order = match drafted(false) {
+            // A lab's whole folder was copied, custodians and all.
+            Err(StaysClosed::Copied(seats))
+                if self.signs_for_many_eras && seats.len() == charter.size() =>
+            {
+                drafted(true)
+            }
+            exact => exact,
+        }?;
         check_commits(&order, witnesses.values())?;
         if !self.discards_longer_copies {
             // Nothing was committed on the word of a box that has yet to get its seat, or has given it up.

@@ -208,7 +208,7 @@ impl OrderFile {
                 warnings.extend(warnings::of_tails(order, &witnesses));
                 warnings.extend(warnings::of_history(order, &charter, &witnesses));
                 warnings.extend(warnings::of_successions(order, &status.in_force));
-                warnings.extend(warnings::of_inexactness(order));
+                warnings.extend(warnings::of_inexactness(order, &charter));
                 (charter.custodians.into_iter().collect(), warnings)
             }
             Paper::Former(Signed { order, .. }) => {

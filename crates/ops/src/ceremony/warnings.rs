@@ -78,11 +78,13 @@ pub fn of_founding(charter: &Charter) -> Vec<String> {
     warnings
 }
 
-pub fn of_inexactness(order: &Reopening) -> Option<String> {
+pub fn of_inexactness(order: &Reopening, charter: &Charter) -> Option<String> {
     let warning = "the chips cannot vouch for the last 25 minutes of service. If the files were put back, this order \
                    gives ten more guesses at any account, unlocks accounts, and loses enrollments and changes. \
                    The fleet's statement will count it for good";
-    order.inexact.then(|| warning.into())
+    let of_copies = "the chips are copies, and cannot vouch for what their originals have acknowledged since. This order \
+                     undoes all of that which these boxes lack. The fleet's statement will count it for good";
+    (order.inexact).then(|| charter.tpm.as_ref().map_or(of_copies, |_| warning).into())
 }
 
 /// Only what the amendment would add to the fleet's present warnings.

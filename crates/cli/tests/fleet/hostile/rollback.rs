@@ -1,5 +1,7 @@
 //! Turning back time, to get a locked account's guesses again.
 
+use hushvault_chip::{ChipKey, HeldChip};
+use hushvault_kernel::hardware::Chip;
 use hushvault_kernel::order::SignedOrder;
 
 use super::*;
@@ -221,6 +223,42 @@ async fn no_order_is_drafted_signed_or_submitted_that_discards_a_commit_which_a_
 
     stdout_of(submit(&rig, &sound));
     assert_locked(&people, 0..5);
+}
+
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_stand_in_that_last_served_elsewhere_has_no_say_unless_the_whole_folder_was_copied() {
+    let rig = Rig::on_files().await;
+    let people = rig.people();
+    let as_if_copied = |one: &LocalBox| {
+        let (here, there) = (
+            rig.folder().chip(one.number),
+            rig.folder().path().join("there"),
+        );
+        std::fs::copy(&here, &there).unwrap();
+        let key = ChipKey::read(&rig.folder().chip_key()).unwrap();
+        let mut original = HeldChip::stand_in(&there, Some(key), Default::default()).unwrap();
+        original.regain().unwrap();
+        std::fs::copy(&there, &here).unwrap();
+    };
+    rig.all_seated().await;
+    rig.boxes()[..2].iter().for_each(LocalBox::kill);
+    let (chip, disk) = (Copied::chip(rig.folder(), 2), images(&rig.boxes()[2..3]));
+    people.enroll(0..5);
+    rig.boxes().iter().for_each(LocalBox::kill);
+    chip.put(rig.folder(), 2);
+    as_if_copied(&rig.boxes()[2]);
+    restore(&rig.boxes()[2..3], &disk);
+    (rig.boxes()[..2].iter()).for_each(|one| one.restart().unwrap());
+    statuses(&rig.layout().admins()[..3]).await;
+    let propose = "order propose --dir . --out order --despite-warnings reopen";
+    assert_fails(&command(&rig, propose), "boxes [2] are copies");
+
+    rig.boxes().iter().for_each(LocalBox::kill);
+    rig.boxes().iter().for_each(as_if_copied);
+    crate::custodians::power_cut(&rig).await;
+    stdout_of(rig.run_reopen());
+    people.recover(0..5, 10, None);
 }
 
 /// No fix exists: see `journal/bugs/restored-stand-in.md`.
