@@ -1,9 +1,12 @@
-//! A ballot that fails keeps the vault closed for ten more seconds, and wears every TPM.
+//! Ballots at awkward moments. One that fails keeps the vault closed for ten more seconds, and wears every TPM.
 
 use rayon::prelude::*;
 
 use super::agenda::{millis, seconds};
 use super::ailments::tests::calm;
+use super::clients::{Guess, Op};
+use super::hardware::Image;
+use super::machine::Tampered;
 use super::world::Checked;
 
 /// The power fails under load, so the copies differ. The order comes while the boxes are still making their links.
@@ -46,4 +49,43 @@ fn a_calm_reopening_takes_one_ballot() {
     };
     let failures: String = (0..200).into_par_iter().filter_map(run).collect();
     assert!(failures.is_empty(), "{failures}");
+}
+
+/// Two voters are back from a cut and far behind, as two others lose their disks. A majority still has its votes, and
+/// the custodians sign all the same. Returns whether that began a new era.
+fn reopen_beside_voters(seed: u64) -> Checked<bool> {
+    let mut world = calm(seed, 5);
+    let ways = (0..2).flat_map(|a| (0..5).flat_map(move |b| [(a, b), (b, a)]));
+    let ways = Vec::from_iter(ways.filter(|(a, b)| a != b));
+    world.network.cut(&ways);
+    world.schedule_calls(60, seconds(8));
+    world.run_for(seconds(6))?;
+    for index in 3..5 {
+        world.kill(index);
+        world.machines[index].hardware.restore(Image::new());
+        world.machines[index].tampered = Some(Tampered::SetBack);
+        world.start(index)?;
+    }
+    world.run_for(seconds(4))?;
+    assert!(world.reopen());
+    // The ballot races the voters' own elections, and their catching up.
+    world.network.heal(&ways);
+    world.relink();
+    world.schedule_calls(20, seconds(2));
+    world.demand("the vault stayed closed", |it| it.all_ready())?;
+    let is_new = world.statuses().iter().any(|it| it.era > 1);
+    let everywhere = |account| (0..5).map(move |at| (account, Op::Try(Guess::Right), at));
+    world.call_each(
+        (0..world.plan.accounts).flat_map(everywhere).collect(),
+        true,
+    )?;
+    world.check_history().map(|()| is_new)
+}
+
+#[test]
+#[ignore = "slow"]
+fn a_reopening_beside_a_live_majority_forks_no_log_and_loses_nothing() {
+    let run = |seed| reopen_beside_voters(seed).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+    let new_eras = (0..40).into_par_iter().filter(|seed| run(*seed)).count();
+    assert!(new_eras >= 10, "only {new_eras} runs began a new era");
 }
