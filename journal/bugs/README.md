@@ -7,6 +7,13 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 - [Damage to a chip's file set its marks or its keyring back](two-spoiled-blocks-set-marks-back.md)
 - [One signed reopening opened restored stand-ins again and again](order-opens-again.md)
+- [One start with a TPM's key files mislaid ruined them for good](mislaid-keys-are-ruined.md)
+- [A copy of a stand-in reopened the vault without what its original had acknowledged](copied-stand-in-votes.md)
+- [`submit` called an order carried out that a later one had cancelled](replaced-order-is-called-carried-out.md)
+- [The runbook's wait after a theft ended while the stolen chip had its seat](wait-after-a-theft-ends-early.md)
+- [`sign` said that boxes would refuse an order of 0.1.0, and they carried it out](old-order-is-said-to-be-refused.md)
+- [A late cancellation gave a removed chip its seat back](removed-chip-returns.md)
+- [A release was called retired though a TPM with the secrets still unsealed for it](retirement-skips-a-coming-seat.md)
 - [A start left a whole ledger for a later one with gaps](start-jumps-to-fetched-blocks.md)
 - [A killed box reported a damaged block, which it had removed itself](killed-box-reports-a-damaged-block.md)
 - [After a power cut, a box restarts on less than it had flushed](restart-falls-behind-its-flush.md)

@@ -21,6 +21,9 @@ pub enum Command {
         boxes: Boxes,
         #[arg(long)]
         json: bool,
+        /// Also fail while seats are changing, or until every box has rewritten its disk for a new epoch and erased the old keys.
+        #[arg(long)]
+        settled: bool,
     },
     /// Restart the boxes one at a time, never at the cost of the majority.
     Restart(RestartArgs),
@@ -66,12 +69,16 @@ pub struct RestartArgs {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Status { boxes, json } => status(&boxes, json).await,
+        Command::Status {
+            boxes,
+            json,
+            settled,
+        } => status(&boxes, json, settled).await,
         Command::Restart(args) => restart(&args).await,
     }
 }
 
-async fn status(boxes: &Boxes, json: bool) -> Result<ExitCode> {
+async fn status(boxes: &Boxes, json: bool, must_be_settled: bool) -> Result<ExitCode> {
     let standing = boxes.meet().await?.look().await;
     println!(
         "{}",
@@ -81,7 +88,9 @@ async fn status(boxes: &Boxes, json: bool) -> Result<ExitCode> {
             standing.to_string()
         }
     );
-    Ok(if standing.serves {
+    let is_settled =
+        standing.changing.is_none() && standing.rotation.is_some_and(|it| it.is_over());
+    Ok(if standing.serves && (is_settled || !must_be_settled) {
         ExitCode::SUCCESS
     } else {
         ExitCode::FAILURE

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hushvault_client::Client;
@@ -255,8 +256,11 @@ pub async fn order(command: OrderCommand) -> Result<ExitCode> {
         OrderCommand::Sign(args) => sign(args)?,
         OrderCommand::Submit { boxes, wait, files } => {
             let admins = boxes.admins()?;
-            match gather(&files)?.submit(&admins).await? {
-                Submitted::UnderWay => crate::seats::follow(&admins, wait).await?,
+            let (order, wait) = (gather(&files)?, wait.map(Duration::from_secs));
+            match order.submit(&admins, wait, |it| println!("{it}")).await? {
+                Submitted::UnderWay => {
+                    println!("the order is in force; `hushvault fleet status` shows its progress")
+                }
                 Submitted::CarriedOut => println!("the order is carried out"),
                 Submitted::OpenAlready => {
                     println!("the vault was open already, by this order or another for its era")

@@ -1,13 +1,11 @@
-//! `hushvault order propose seats`, and following such an order.
-
-use std::time::Duration;
+//! `hushvault order propose seats`.
 
 use anyhow::{Context, Result, bail};
 use hushvault_kernel::Seat;
 use hushvault_kernel::charter::{PublicKey, SeatHolder};
 use hushvault_kernel::seating::Target;
 use hushvault_ops::admin::Admins;
-use hushvault_ops::ceremony::{Reseating, await_seats};
+use hushvault_ops::ceremony::Reseating;
 
 use crate::make::chip_key;
 
@@ -49,16 +47,6 @@ impl Changes {
         }
         Ok(seats.target)
     }
-}
-
-pub async fn follow(admins: &Admins, patience_s: Option<u64>) -> Result<()> {
-    let Some(patience) = patience_s.map(Duration::from_secs) else {
-        println!("the order is in force; `hushvault fleet status` shows its progress");
-        return Ok(());
-    };
-    await_seats(admins, patience, |progress| println!("{progress}")).await?;
-    println!("the order is carried out");
-    Ok(())
 }
 
 fn number_and_rest(text: &str) -> Result<(u8, &str)> {

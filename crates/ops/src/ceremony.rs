@@ -5,6 +5,7 @@
 
 mod custodian;
 mod draft;
+mod effect;
 mod formats;
 mod former;
 mod found;

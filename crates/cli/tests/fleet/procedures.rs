@@ -1,6 +1,7 @@
 //! The documents' own lines, run by a shell. Each machine is a folder, which `ssh` and `scp` reach if it is there.
 
 mod closed_pipes;
+mod replaced_orders;
 mod saved_files;
 mod seats;
 mod stolen_box;

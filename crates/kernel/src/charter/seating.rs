@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::amendment::{InForce, Tenure};
-use super::{SeatHolder, distinct};
+use super::{Charter, SeatHolder, distinct};
 use crate::base::{PublicKey, Seat};
 
 /// By seat. A seat that it leaves out has no vote.
@@ -41,9 +41,17 @@ pub enum BadTarget {
         "the chip for seat {0} holds or has held another place, or that seat has had 255 chips"
     )]
     UsedChip(Seat),
+    #[error("the chip for seat {0} is retired, and can never return; that seat needs a new one")]
+    RetiredChip(Seat),
 }
 
 impl Target {
+    /// The seats as they are.
+    pub fn of(charter: &Charter) -> Self {
+        let seats = charter.seats.iter();
+        Self(seats.map(|it| (!it.is_vacant()).then_some(*it)).collect())
+    }
+
     pub fn get(&self, seat: Seat) -> Option<SeatHolder> {
         *self.0.get(usize::from(seat))?
     }
@@ -84,8 +92,21 @@ impl Target {
             let is_known = in_force.is_held_by(*seat, chip) || in_force.may_take(*seat, chip);
             !is_known || *chip == SeatHolder::NOBODY.chip
         };
+        if in_force.format >= 6 {
+            self.check_returns(in_force)?;
+        }
         let used = self.iter().find(is_used);
         used.map_or(Ok(()), |(seat, _)| Err(BadTarget::UsedChip(seat)))
+    }
+
+    /// A chip that has left keeps its place in the charter, and must not be named again. It has left once the step that
+    /// removes it has begun. Logs in format 5 do not ask this, but boxes and tools do as they take an order.
+    pub fn check_returns(&self, in_force: &InForce) -> Result<(), BadTarget> {
+        let then = in_force.after_its_step();
+        let mut named = self.iter();
+        let back =
+            named.find(|(seat, it)| then.is_held_by(*seat, &it.chip) && !then.is_wanted(*seat));
+        back.map_or(Ok(()), |(seat, _)| Err(BadTarget::RetiredChip(seat)))
     }
 }
 
@@ -208,6 +229,13 @@ impl InForce {
         }
     }
 
+    /// What will be in force once any step that has begun has ended.
+    pub fn after_its_step(&self) -> Self {
+        let mut then = self.clone();
+        then.end_step();
+        then
+    }
+
     /// What would be in force after the next step.
     pub fn stepped(&self) -> Option<Self> {
         let mut next = self.clone();
@@ -216,5 +244,27 @@ impl InForce {
         }
         next.end_step();
         Some(next)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_removal_can_be_cancelled_only_until_its_step_begins() {
+        let mut in_force = crate::fixtures::context(5).keys.founding().clone();
+        for (site, holder) in (0..).zip(&mut in_force.charter.seats) {
+            (holder.site, holder.chip) = (site, PublicKey([site + 1; 32]));
+        }
+        let all = Target::of(&in_force.charter);
+        in_force.aim_at(&Target(all.0[..4].into()));
+        assert_eq!(all.may_follow(&in_force), Ok(()));
+        in_force.begin_step(4);
+        for mut log in [in_force.after_its_step(), in_force] {
+            assert_eq!(all.may_follow(&log), Err(BadTarget::RetiredChip(4)));
+            log.format = 5;
+            assert_eq!(all.may_follow(&log), Ok(()), "as release 0.2.0 rules");
+        }
     }
 }

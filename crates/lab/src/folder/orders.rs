@@ -24,7 +24,7 @@ impl Folder {
         if let Paper::Amendment(signed) = &mut order.paper {
             *signed = ceremony::sign(signed.order.clone(), &self.custodians()?);
         }
-        order.submit(&admins).await.map(drop)
+        order.submit(&admins, None, |_| ()).await.map(drop)
     }
 
     /// Begins a new epoch, and returns its number once a majority has swept.

@@ -46,7 +46,8 @@ pub async fn resize(folder: &Folder, per_site: usize, show: impl Fn(&Progress)) 
         folder.amend(Provision::Seats(target.clone())).await?;
     }
     ask_for(folder, &layout).await?;
-    await_seats(&folder.admins()?, PATIENCE, show).await?;
+    let serial = in_force.serial() + u32::from(target != in_force.target);
+    await_seats(&folder.admins()?, (serial, &target), PATIENCE, show).await?;
 
     let mut layout = folder.layout()?;
     let is_vacant = |seat: &usize| target.get(*seat as Seat).is_none();

@@ -41,8 +41,8 @@ impl<'a> Readers<'a> {
         let (format, able) = (self.format, &seats(&self.able) - &seats(&self.unable));
         let others = Vec::from_iter(
             self.in_force
-                .charter
-                .all_seats()
+                .keyholders()
+                .map(|(seat, _)| seat)
                 .filter(|it| !able.contains(it)),
         );
         (!others.is_empty()).then(|| {

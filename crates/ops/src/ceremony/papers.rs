@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use hushvault_kernel::amendment::{Amendment, InForce, Provision};
 use hushvault_kernel::charter::{Charter, PublicKey, Signature};
 use hushvault_kernel::order::{Order, OrderError, OrderId, Reopening, Signed, SignedOrder};
+use hushvault_kernel::seating::Target;
 use hushvault_kernel::{Seat, Status};
 use hushvault_platform::Report;
 use hushvault_protocol::FleetId;
@@ -16,10 +17,11 @@ use hushvault_protocol::signed_file::SignedFile;
 use serde::{Deserialize, Serialize};
 
 use super::draft::{check_history, has_serving_majority};
+use super::effect::await_effect;
 use super::formats::Readers;
 use super::former::FormerReopening;
 use super::open::{ADVICE_ON_COPIES, WAIT_FOR_LEADERS, all_but, check_lapse, serving_era};
-use super::seats::Outlook;
+use super::seats::{Outlook, Progress};
 use super::{check_commits, draft, has_seated_majority, latest_in_force, warnings};
 use crate::admin::{AdminError, Admins, commonest_refusal, genuine_report, one_for_each_seat};
 
@@ -271,7 +273,12 @@ impl OrderFile {
         let report = signed.and_then(|(signed, fleet)| genuine_report(signed, fleet));
         let report = report
             .context("the report in the order's file is not its fleet's; propose it again")?;
-        Ok(report.status)
+        let mut status = report.status;
+        // Release 0.1.0 had no target but its seats.
+        if status.in_force.target.0.is_empty() {
+            status.in_force.target = Target::of(&status.in_force.charter);
+        }
+        Ok(status)
     }
 
     /// Takes the signatures from another copy of the same order.
@@ -295,8 +302,13 @@ impl OrderFile {
         *signatures = all;
     }
 
-    /// Returns once the boxes say that the order is carried out.
-    pub async fn submit(&self, admins: &Admins) -> Result<Submitted> {
+    /// Returns once the boxes say that the order is in force. With `patience` it follows a change of seats to its end.
+    pub async fn submit(
+        &self,
+        admins: &Admins,
+        patience: Option<Duration>,
+        show: impl Fn(&Progress),
+    ) -> Result<Submitted> {
         match &self.paper {
             Paper::Charter(_) => bail!("a charter goes to `hushvault found`"),
             Paper::Reopening(signed) => reopen(admins, signed, &self.witnesses()?).await,
@@ -306,10 +318,7 @@ impl OrderFile {
                 if retires_a_release(&signed.order, &self.status()?.in_force) {
                     await_erasure(admins, signed.order.serial).await?;
                 }
-                Ok(match signed.order.change {
-                    Provision::Seats(_) => Submitted::UnderWay,
-                    _ => Submitted::CarriedOut,
-                })
+                await_effect(admins, &signed.order, patience, show).await
             }
         }
     }
@@ -317,7 +326,7 @@ impl OrderFile {
 
 pub enum Submitted {
     CarriedOut,
-    /// The fleet goes to its new seats by itself.
+    /// The fleet goes to its new seats or epoch by itself.
     UnderWay,
     /// The reopening was spent. Nothing shows whether by its own use or by a rival's.
     OpenAlready,
@@ -565,12 +574,14 @@ async fn check_upgraded(admins: &Admins, amendment: &Amendment, in_force: &InFor
     Ok(())
 }
 
-/// One TPM that still unseals for a retired release is enough to exploit it, so every seat must say that its own does not.
+/// One TPM that still unseals for a retired release is enough to exploit it, so every chip that may have the secrets
+/// must say that its own does not, whether or not it has a vote yet.
 async fn await_erasure(admins: &Admins, serial: u32) -> Result<()> {
     let deadline = Instant::now() + PATIENCE;
     loop {
         let (_, in_force) = look(admins).await?;
-        let (mut left, mut at_work) = (BTreeSet::from_iter(in_force.charter.all_seats()), false);
+        let seats = in_force.keyholders().map(|(seat, _)| seat);
+        let (mut left, mut at_work) = (BTreeSet::from_iter(seats), false);
         for (_, report) in admins.signed_reports(None).await {
             let tenure = report.status.incarnation.tenure();
             if report.unseals_for < Some(serial) {

@@ -39,6 +39,11 @@ impl Rotation {
             departed: epochs.departed,
         }
     }
+
+    /// No later epoch is wanted, and every seat's chip has erased the earlier ones, which it does once its disk is rewritten.
+    pub fn is_over(&self) -> bool {
+        self.next.is_none() && self.erased_below >= self.epoch
+    }
 }
 
 /// `None` if there are none.

@@ -13,7 +13,7 @@ use serde::Serialize;
 use super::warnings::vital_sites;
 use crate::admin::{Admins, one_for_each_seat};
 
-const GLANCE: Duration = Duration::from_millis(250);
+pub(super) const GLANCE: Duration = Duration::from_millis(250);
 
 /// A target in the making.
 pub struct Reseating {
@@ -21,12 +21,11 @@ pub struct Reseating {
 }
 
 impl Reseating {
-    /// It begins as the last target, or else as the seats that are in force.
+    /// It begins as the last target, or else as the seats that are in force. A step that has begun cannot be cancelled.
     pub async fn of(admins: &Admins, from_here: bool) -> Result<Self> {
         let in_force = in_force(admins).await?;
-        let held = in_force.charter.seats.iter();
         let target = match from_here {
-            true => Target(held.map(|it| (!it.is_vacant()).then_some(*it)).collect()),
+            true => Target::of(&in_force.after_its_step().charter),
             false => in_force.target,
         };
         Ok(Self { target })
@@ -128,6 +127,7 @@ impl Outlook {
     /// Fails for an order that the boxes would refuse, or could not finish.
     pub(super) fn of(order: &Amendment, before: &InForce, witnesses: Vec<Status>) -> Result<Self> {
         let after = before.preview(order)?;
+        after.target.check_returns(before)?;
         ensure!(after.target != before.target, "the order changes no seat");
         let mut sound = one_for_each_seat(witnesses);
         sound.retain(|it| it.ready && it.whole && before.counts(it.incarnation.tenure()));
@@ -214,18 +214,27 @@ fn losses(seats: usize) -> usize {
     seats.saturating_sub(1) / 2
 }
 
-/// Returns once the fleet is at its target, or has come no nearer for so long.
+/// Returns once the fleet is at the target that it had at this serial. Fails once it has another, or has come no nearer for so long.
 pub async fn await_seats(
     admins: &Admins,
+    (serial, target): (u32, &Target),
     patience: Duration,
     show: impl Fn(&Progress),
 ) -> Result<()> {
     let (mut last, mut since): (Option<InForce>, _) = (None, Instant::now());
     loop {
         // A box that is behind may be the only one to answer.
-        let heard = in_force(admins).await.ok();
+        let heard = in_force(admins)
+            .await
+            .ok()
+            .filter(|it| it.serial() >= serial);
         let is_news = |new: &InForce| last.iter().all(|old| old.revision < new.revision);
         if let Some(new) = heard.filter(is_news) {
+            ensure!(
+                new.target == *target,
+                "a later order on the seats has replaced this one, which may be unfinished. Stop no machine for its sake: \
+                 `hushvault fleet status` shows the seats"
+            );
             let Some(progress) = Progress::of(&new) else {
                 return Ok(());
             };
@@ -243,7 +252,7 @@ pub async fn await_seats(
     }
 }
 
-async fn in_force(admins: &Admins) -> Result<InForce> {
+pub(super) async fn in_force(admins: &Admins) -> Result<InForce> {
     let latest = admins.latest_report(None).await;
     Ok(latest.context(super::papers::NO_BOX)?.1.status.in_force)
 }

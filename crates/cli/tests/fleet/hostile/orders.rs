@@ -351,7 +351,10 @@ async fn no_chip_is_retired_while_the_majority_needs_its_vote() {
         file.gather(&read(name)).unwrap();
     }
     let admins = rig.folder().ceremony().unwrap().admins;
-    let waits = tokio::time::timeout(std::time::Duration::from_secs(3), file.submit(&admins));
+    let waits = tokio::time::timeout(
+        std::time::Duration::from_secs(3),
+        file.submit(&admins, None, |_| ()),
+    );
     assert!(!matches!(waits.await, Ok(Ok(_))));
     rig.people().recover(0..1, 8, Some(2));
     let voters = statuses(&admins.ports[..3]).await;

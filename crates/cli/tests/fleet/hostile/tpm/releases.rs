@@ -123,6 +123,25 @@ async fn a_retirement_halfway_through_an_upgrade_does_not_close_the_vault() {
     stdout_of(submit(&rig, &files));
 }
 
+/// No report shows whether such a chip has had the secrets.
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_retirement_names_a_seat_that_is_still_to_be_added() {
+    let rig = Rig::five().await;
+    let (first, (_, second)) = (say(&rig, "tpm measure hushvault-box"), altered(&rig));
+    let chip = KeyKind::Chip.print(
+        &hushvault_lab::ceremony::Custodian::generate()
+            .public_key()
+            .0,
+    );
+    let both = format!("releases --release 1:{first} --release 2:{second}");
+    for terms in [both, format!("seats --add 5:0:{chip}")] {
+        stdout_of(order(&rig, &terms, &FOUNDERS));
+    }
+    let retired = order(&rig, &format!("releases --release 1:{first}"), &FOUNDERS);
+    assert_fails(&retired, "seats [5] have not signed");
+}
+
 /// Only a new design would mend it: see `journal/bugs/retired-release-unseals.md`.
 #[tokio::test]
 #[should_panic(expected = "known issue")]
