@@ -255,6 +255,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 ## Right passwords that were refused
 
+- [A box that had missed a change of issuers denied the new tokens](paused-box-denies-a-new-issuer.md)
 - [Stale pings set a box's clock back, and it denied valid tokens](stale-pings-set-the-clock.md)
 - [A start stood on segments that hid rows which it had in memory](loose-segments-after-a-start.md)
 - [Node never connected over a slow link with only IPv4](node-refused-on-a-slow-link.md)
@@ -303,6 +304,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 ## Ceremonies and tools
 
+- [Changes to configs were not followed, or not reported](configs-are-half-reread.md)
+- [Errors quoted files of secrets](errors-quote-secrets.md)
 - [The documented founding installed boxes that could not start](install-leaves-a-crash-loop.md)
 - [A box's open files grew with its store](open-files-grow.md)
 - [The runbook gave an old version for links between boxes](runbook-has-an-old-link-version.md)

@@ -298,6 +298,18 @@ async fn a_key_that_has_lost_its_line_breaks_is_not_logged() {
 }
 
 #[tokio::test]
+async fn a_fleet_file_that_is_emptied_stays_in_use() {
+    let mut rig = Rig::start().await;
+    let path = rig.folder.path().join("signed.json");
+    let signed = format!(r#"{{"file":"","signature":"{}"}}"#, "00".repeat(64));
+    std::fs::write(&path, signed).unwrap();
+    rig.restart(|config| config.fleet_file = Some(path.clone()));
+    has_metric(&rig, "reload_failed 0").await;
+    std::fs::write(&path, "").unwrap();
+    fails_to_reload(&rig).await;
+}
+
+#[tokio::test]
 async fn a_link_ends_with_its_address_and_a_bad_address_is_reported() {
     let rig = Rig::start().await;
     let path = rig.folder.path().join("gateway.toml");
