@@ -5,6 +5,12 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 ## Lost data, forked logs and wrong answers
 
+- [An erased or changed record was still served](erased-record-is-still-served.md)
+- [A rollback of one log undid lockouts and deletions](lanes-forget-a-lockout.md)
+- [The feed said `wrong` after `deleted`](feed-says-wrong-after-deleted.md)
+- [The feed reported a gap though live boxes had the events](gap-beside-live-boxes.md)
+- [The feed took five times its memory](feed-takes-five-times-its-memory.md)
+- [A fault in the vector code would have cost guesses](a-fault-in-the-vectors-costs-guesses.md)
 - [Damage to a chip's file set its marks or its keyring back](two-spoiled-blocks-set-marks-back.md)
 - [One signed reopening opened restored stand-ins again and again](order-opens-again.md)
 - [One start with a TPM's key files mislaid ruined them for good](mislaid-keys-are-ruined.md)
