@@ -20,6 +20,10 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [`sign` said that boxes would refuse an order of 0.1.0, and they carried it out](old-order-is-said-to-be-refused.md)
 - [A late cancellation gave a removed chip its seat back](removed-chip-returns.md)
 - [A release was called retired though a TPM with the secrets still unsealed for it](retirement-skips-a-coming-seat.md)
+- [A box with damaged blocks never read its segments](reload-skips-the-check.md)
+- [A reply with no bytes proved that a record was on no box](denials-make-a-box-whole.md)
+- [A shrink removed every box that had the records](shrink-drops-the-copies.md)
+- [A chip was retired on the vote of a box that had just died](chip-retired-beside-a-dying-box.md)
 - [A start left a whole ledger for a later one with gaps](start-jumps-to-fetched-blocks.md)
 - [A killed box reported a damaged block, which it had removed itself](killed-box-reports-a-damaged-block.md)
 - [After a power cut, a box restarts on less than it had flushed](restart-falls-behind-its-flush.md)

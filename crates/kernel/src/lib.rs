@@ -84,7 +84,9 @@ pub use frames::{Parcel, Wire};
 pub use ledger::Ledger;
 pub use ledger::command::Attempt;
 pub use ledger::history::Tip;
-pub use operator::{EpochStatus, LogStatus, Notice, RefusedCopy, Stall, Status, are_connected};
+pub use operator::{
+    EpochStatus, LogStatus, Notice, RefusedCopy, Stall, Status, Wholeness, are_connected,
+};
 pub use requests::{Operation, Request, Trying};
 pub use storage::Files;
 pub use store::{Gap, Shelf, Sizes};

@@ -50,6 +50,7 @@ struct State {
     beneath_cache: Files,
     /// Whether a sync that fails loses its writes, as on Linux. Otherwise the box only died before it.
     loses_writes: bool,
+    fails_to_read_segments: bool,
     /// How many more operations succeed, if a failure is due.
     fuse: Option<usize>,
 }
@@ -103,6 +104,7 @@ impl Hardware {
             mid_write: None,
             beneath_cache: Files::new(),
             loses_writes: false,
+            fails_to_read_segments: false,
             fuse: None,
         };
         Self(Rc::new(RefCell::new(state)))
@@ -182,6 +184,10 @@ impl Hardware {
         self.0.borrow_mut().loses_writes = true;
     }
 
+    pub fn fail_to_read_segments(&self, fails: bool) {
+        self.0.borrow_mut().fails_to_read_segments = fails;
+    }
+
     pub fn mend(&self) {
         let mut state = self.0.borrow_mut();
         (state.fuse, state.loses_writes) = (None, false);
@@ -230,6 +236,7 @@ impl Hardware {
             return Vec::new();
         };
         copies.push(Self(Rc::new(RefCell::new(self.0.borrow().clone()))));
+        copies.iter().for_each(|it| it.fail_to_read_segments(false));
         copies
     }
 
@@ -277,6 +284,9 @@ impl Disk for Hardware {
     }
 
     fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        if self.0.borrow().fails_to_read_segments && file.starts_with("segment") {
+            return Err(io::Error::other("the read has failed"));
+        }
         // A box that dies in a read leaves the same disk as at its next write.
         if self.0.borrow().loses_writes {
             self.operate(|_| ())?;

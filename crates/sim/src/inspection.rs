@@ -54,7 +54,7 @@ impl World {
         names.retain(|&name| {
             let file = machine.file(&name.to_string()).unwrap_or_default();
             let which = (Rc::as_ptr(&file).addr(), name);
-            if !sound.contains_key(&which) && store.survey(name, 0, 1).damaged_pages().is_empty() {
+            if !sound.contains_key(&which) && store.survey(name).damaged_pages().is_empty() {
                 sound.insert(which, Rc::downgrade(&file));
             }
             !sound.contains_key(&which)

@@ -9,7 +9,7 @@ use hushvault_box::policy::{LogMessage, Message, Want};
 use hushvault_check::history::Got;
 use hushvault_kernel::hardware::Disk;
 use hushvault_kernel::segments::{Name, PAGE, Partition};
-use hushvault_kernel::{Event, LOGS, Seat, Status, Tuning, Wire};
+use hushvault_kernel::{Event, LOGS, Seat, Status, Tuning, Wholeness, Wire};
 
 use super::agenda::{millis, seconds};
 use super::clients::{Guess, Manner, Op, account_id};
@@ -40,6 +40,8 @@ enum Lack {
     /// The box stands on it, and it does not open.
     File(Name),
     Gap(usize, Partition),
+    /// It says that records of this log are on no box, and that one has them all.
+    NotLost(usize, usize),
 }
 
 /// What keeps a box from opening its own copy.
@@ -72,8 +74,12 @@ impl World {
             ..Holes::default()
         };
         for (log, says) in status.logs.iter().enumerate() {
-            if says.seated && status.whole && says.missing_records == 0 {
-                seen.lacking.extend(self.lacking(index, log));
+            match says.wholeness.filter(|_| says.seated && status.whole) {
+                Some(Wholeness::Whole) => seen.lacking.extend(self.lacking(index, log)),
+                Some(_) => seen
+                    .lacking
+                    .extend(self.holder_of(log).map(|it| Lack::NotLost(log, it))),
+                None => {}
             }
         }
         let holes = &mut self.process(index).holes;
@@ -83,6 +89,31 @@ impl World {
         };
         let lie = format!("box {index} votes and says that it is whole, but lacks {what:?}");
         Err(broken(5, lie))
+    }
+
+    /// A box that serves, and whose disk really has all of this log.
+    fn holder_of(&mut self, log: usize) -> Option<usize> {
+        let mut all = self.running().into_iter().map(|it| it.machine);
+        all.find(|at| {
+            self.status(*at).is_some_and(|it| it.ready) && self.lacking(*at, log).is_empty()
+        })
+    }
+
+    /// The box goes on running, and does not know.
+    #[cfg(test)]
+    pub fn lose_segments(&mut self, index: usize) {
+        self.process(index).holes.are_excused = true;
+        match self.dice.chance(0.5) {
+            true => self.edit_disk(index, spoil_old_segments),
+            false => self.edit_disk(index, |it| {
+                it.retain(|name, _| !name.starts_with("segment"))
+            }),
+        }
+    }
+
+    #[cfg(test)]
+    pub fn holds_every_record(&mut self, index: usize) -> bool {
+        self.status(index).is_some() && (0..LOGS).all(|log| self.lacking(index, log).is_empty())
     }
 
     fn lacking(&mut self, index: usize, log: usize) -> Vec<Lack> {
@@ -119,7 +150,7 @@ impl World {
     }
 
     /// Its accounts are then in old segments, and not in memory.
-    fn enroll_and_age(&mut self) -> Checked<Vec<usize>> {
+    pub fn enroll_and_age(&mut self) -> Checked<Vec<usize>> {
         let accounts = self.enroll_some()?;
         for sweep in [seconds(1), Tuning::default().sweep] {
             self.plan.tuning.sweep = sweep;

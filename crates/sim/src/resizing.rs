@@ -404,6 +404,7 @@ impl World {
 mod tests {
     use hushvault_kernel::order::OrderError;
     use hushvault_ops::ceremony::Custodian;
+    use rayon::prelude::*;
 
     use super::*;
     use crate::ailments::tests::{calm, calm_with};
@@ -496,6 +497,63 @@ mod tests {
             assert!(world.now() < end, "{steps:?}");
             before = now;
         }
+    }
+
+    #[test]
+    #[ignore = "slow"]
+    fn a_majority_holds_every_record_through_damage_rotations_and_changes_of_seats() {
+        (0..16).into_par_iter().for_each(|seed| {
+            let mut world = calm_with(seed, 7, |it| {
+                plan(it);
+                (it.block_facts, it.tuning) = (1, Default::default());
+            });
+            assert_eq!(damage_rotate_and_resize(&mut world), Ok(()), "seed {seed}");
+        });
+    }
+
+    /// A power cut takes a minority's segments. While they rebuild, slowly, the key and the seats change.
+    fn damage_rotate_and_resize(world: &mut World) -> Checked {
+        let (works, accounts) = (&mut Works::default(), world.enroll_and_age()?);
+        for _ in 0..2 {
+            let seated = world.seated();
+            let victims = world.dice.sample(seated.clone(), (seated.len() - 1) / 2);
+            victims.iter().for_each(|it| world.lose_segments(*it));
+            seated.iter().for_each(|it| world.kill(*it));
+            for index in seated {
+                let usual = world.plan.tuning;
+                if victims.contains(&index) {
+                    world.plan.tuning.rebuild_bytes_per_s = 10_000;
+                }
+                world.start(index)?;
+                world.plan.tuning = usual;
+            }
+            world.follow_for(works, millis(300))?;
+            world.reopen();
+            world.follow_for(works, seconds(4))?;
+            world.sign_amendment(Provision::Rotate);
+            world.follow_for(works, seconds(1))?;
+            world.order_seats(works)?;
+            let end = world.now() + seconds(300);
+            while Progress::of(&world.amendments.latest).is_some() || !world.serves_everywhere() {
+                let before = world.seated();
+                world.follow_for(works, millis(20))?;
+                let mut left = world.seated();
+                if before.iter().any(|it| !left.contains(it)) {
+                    left.retain(|it| world.holds_every_record(*it));
+                    assert!(
+                        left.len() >= world.charter.majority(),
+                        "only {left:?} are whole"
+                    );
+                }
+                assert!(world.now() < end, "{}", world.describe_fleet());
+            }
+            world.follow_for(works, seconds(3))?;
+        }
+        for at in world.seated() {
+            let tries = accounts.iter().map(|it| (*it, Op::Try(Guess::Right), at));
+            world.call_each(tries.collect(), true)?;
+        }
+        Ok(())
     }
 
     #[test]

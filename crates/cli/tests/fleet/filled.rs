@@ -152,6 +152,17 @@ async fn a_rebuild_survives_an_interruption_and_damage_at_its_source() {
 #[tokio::test]
 #[ignore = "slow"]
 async fn a_box_is_ready_only_once_it_has_mended_a_page_in_the_middle_of_each_segment() {
+    restart_with_damaged_segments(false).await;
+}
+
+/// It starts with no ledger, and comes to stand on its segments only once it has a peer's blocks.
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_box_whose_blocks_are_damaged_too_still_reads_its_segments_before_it_is_ready() {
+    restart_with_damaged_segments(true).await;
+}
+
+async fn restart_with_damaged_segments(and_blocks: bool) {
     let _turn = turn(3).await;
     let dir = filled(1_800_000);
     let fleet = LocalFleet::start(&Options::new(PROGRAM, dir.path().join("fleet")))
@@ -164,6 +175,11 @@ async fn a_box_is_ready_only_once_it_has_mended_a_page_in_the_middle_of_each_seg
         let file = fs::File::options().write(true).open(one.disk().join(name));
         let middle = bytes.len() as u64 / 2;
         file.unwrap().write_all_at(b"damage", middle).unwrap();
+    }
+    for file in fs::read_dir(one.disk()).unwrap().map(Result::unwrap) {
+        if and_blocks && file.file_name().to_string_lossy().starts_with("block-") {
+            fs::write(file.path(), "damage").unwrap();
+        }
     }
     one.restart().unwrap();
     fleet.wait_until_ready(PATIENCE).await.unwrap();

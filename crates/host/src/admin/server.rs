@@ -306,10 +306,9 @@ fn readiness(status: &Status) -> Result<Page, Problem> {
             Err(Problem(UNAVAILABLE, format!("waiting: {why}")))
         }
         None if status.ready && status.whole => Ok((TEXT, "ready\n".into())),
-        None if status.ready => Err(Problem(
-            UNAVAILABLE,
-            "serving, but still checking its disk or seeking records".into(),
-        )),
+        None if let Some(why) = status.wholeness().filter(|_| !status.whole) => {
+            Err(Problem(UNAVAILABLE, format!("not whole: {why}")))
+        }
         None => Err(Problem(
             UNAVAILABLE,
             "not seated, not in touch with a majority, or stopping".into(),

@@ -176,7 +176,6 @@ impl Policy {
             kernel::Notice::Entered(_) => {
                 for log in &mut self.logs {
                     log.routes = Routes::new(at);
-                    log.upkeep.reopened();
                 }
             }
             kernel::Notice::Reloaded(log) => self.logs[log].upkeep.reloaded(),

@@ -134,11 +134,8 @@ pub const FOLD_TICKS: u32 = 400;
 /// Between two looks for needless files, and one more for so many files.
 pub const TIDY_TICKS: u32 = 250;
 pub const FILES_PER_TIDY_TICK: usize = 16;
-/// A start reads all of a log with no more pages than this, which is 256 MB.
-pub const UNSAMPLED_PAGES: u64 = 1 << 16;
-/// Of a larger one it reads so many, in so many segments. Five logs' samples find rot in a thousandth 99 times in 100.
-pub const SAMPLED_PAGES: u64 = 1024;
-pub const SAMPLED_SEGMENTS: usize = 256;
+/// A lender remembers so many loans, to notice a page that is asked for again.
+pub const REMEMBERED_LOANS: usize = 256;
 /// A slow pass over a billion accounts then takes about a day.
 pub const SCRUB_PAGES_PER_TICK: u64 = 3;
 /// The rest between two passes, so that a small fleet does not scrub all the time.

@@ -225,6 +225,12 @@ pub(crate) const HUNG_SYNC_TICKS: u32 = PATIENCE_TICKS;
 pub(crate) const ANNOUNCE_TICKS: u32 = 15;
 /// Its peers remember that for this long, so that a lost frame or two do no harm.
 pub(crate) const JOIN_MEMORY_TICKS: u32 = 50;
+/// An inventory counts for this long after the one that it answers was sent. Each side may wait for its turn to send.
+pub(crate) const INVENTORY_TICKS: u32 = 100;
+/// A majority whose holes nobody fills waits this long, and then serves the rest of the accounts.
+pub(crate) const UNFILLED_TICKS: u32 = 30_000;
+/// A log remembers so many segments that its disk fails to open, which is more than it stands on.
+pub(crate) const MAX_UNREADABLE_FILES: usize = 4096;
 /// How long a leader that is handing over waits for its last entries to commit.
 pub(crate) const LINGER_TICKS: u32 = LONGEST_TRIP_TICKS;
 
@@ -323,6 +329,7 @@ const _: () = {
     // A candidate has its answers before it stands again.
     assert!(LONGEST_TRIP_TICKS < election);
     assert!(3 * ANNOUNCE_TICKS <= JOIN_MEMORY_TICKS);
+    assert!(4 * ANNOUNCE_TICKS + 2 * LONGEST_TRIP_TICKS <= INVENTORY_TICKS);
 
     // A request outlasts an election and a resend, and is given up in time even if its tick comes late.
     assert!(LATE_TICKS < RESEND_TICKS && INTERRUPTED_TICKS + RESEND_TICKS < PATIENCE_TICKS);

@@ -282,6 +282,10 @@ pub enum OrderError {
         "too few other boxes show a vote and reach each other, so retiring that chip would close the vault; check the seat, and mend the others first"
     )]
     TooFewVotes,
+    #[error(
+        "too few of the boxes that stay have shown that they hold every record; wait until `fleet status` shows them ready, and finish any upgrade"
+    )]
+    TooFewCopies,
     #[error("only a box that is ready takes an amendment; try another, or reopen the vault first")]
     NotReady,
 }

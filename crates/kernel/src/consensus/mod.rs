@@ -114,7 +114,9 @@ impl Consensus {
     /// Leaves the old era's Raft state behind.
     pub fn enter(&mut self, cx: &Context, era: u32) {
         (self.node.memory().after(0)).for_each(|it| self.salvage.keep(&it.into()));
+        let abstains = self.node.abstains;
         self.node = Node::new(cx, self.log, era, MemoryLog::default());
+        self.node.abstains = abstains;
         (self.leader, self.contact) = (None, None);
     }
 
@@ -203,6 +205,21 @@ impl Consensus {
         if at.term > first_term(self.node.era) {
             self.node.learn_commit(at);
         }
+    }
+
+    /// A peer's ledger has come to this entry. A box that abstains needs to as well, since it can use no segment from
+    /// beyond its own ledger, and nothing new may commit until it has those.
+    ///
+    /// Once this log has an entry of this era, all before it are the named copy's, which no leader of the era lacks.
+    pub fn follow_a_ledger(&mut self, at: Position) {
+        let last = self.node.memory().last();
+        if self.node.abstains && last.term > first_term(self.node.era) && at.index <= last.index {
+            (self.node.raw.raft.raft_log).maybe_commit(at.index, at.term);
+        }
+    }
+
+    pub fn abstain(&mut self, abstains: bool) {
+        self.node.abstain(abstains);
     }
 
     /// Takes a batch for the next entry. A box that does not lead drops it.
@@ -389,6 +406,10 @@ impl Consensus {
             has_this_era: self.node.has_this_era(),
             is_current: self.node.is_current(),
         }
+    }
+
+    pub fn abstains(&self) -> bool {
+        self.node.abstains
     }
 
     pub fn leads(&self) -> bool {

@@ -70,6 +70,8 @@ pub(super) struct Node {
     pub first_own_index: u64,
     /// Applying takes a millisecond or more, for which the sync and the acknowledgement of new entries must not wait.
     pub postponed_commit: Option<Position>,
+    /// Its box has yet to catch up. It follows the log, and helps to elect a leader, but counts toward no commit.
+    pub abstains: bool,
 }
 
 impl Node {
@@ -113,6 +115,7 @@ impl Node {
             handover: Handover::default(),
             first_own_index: 0,
             postponed_commit: None,
+            abstains: false,
         }
     }
 
@@ -147,6 +150,7 @@ impl Node {
         };
         *self = Self {
             opened: named,
+            abstains: self.abstains,
             named_end: Some((opening.id, opening.ballot.copies[self.log])),
             order: opening.id,
             saved: Some(base.clone()),
@@ -359,8 +363,14 @@ impl Node {
         self.edits_synced = edits;
         let mut messages = Vec::new();
         while let Some(held) = self.held.pop_front_if(|held| held.edits <= edits) {
-            self.raw.on_persist_ready(held.ready);
+            self.note_persisted(held.ready);
             messages.extend(held.messages);
+        }
+        if self.abstains {
+            // The leader goes on sending to a follower that acknowledges only what is committed already.
+            let committed = self.raw.raft.raft_log.committed;
+            let acks = messages.iter_mut().filter(|it| is_ack(it));
+            acks.for_each(|it| it.index = it.index.min(committed));
         }
         messages.dedup_by(|later, earlier| {
             let repeats = is_ack(earlier)
@@ -375,6 +385,27 @@ impl Node {
         let applied = self.memory().applied.index;
         if applied > self.raw.raft.raft_log.applied && applied <= self.raw.raft.raft_log.persisted {
             self.raw.advance_apply_to(applied);
+        }
+    }
+
+    /// Raft counts a leader's own sync toward the commit, and that of no other role.
+    fn note_persisted(&mut self, ready: u64) {
+        let role = self.raw.raft.state;
+        if self.abstains {
+            self.raw.raft.state = StateRole::Follower;
+        }
+        self.raw.on_persist_ready(ready);
+        self.raw.raft.state = role;
+    }
+
+    pub fn abstain(&mut self, abstains: bool) {
+        if std::mem::replace(&mut self.abstains, abstains) && !abstains && self.leads() {
+            let raft = &mut self.raw.raft;
+            let (me, persisted) = (raft.id, raft.raft_log.persisted);
+            let own = raft.mut_prs().get_mut(me);
+            if own.is_some_and(|it| it.maybe_update(persisted)) && raft.maybe_commit() {
+                raft.bcast_append();
+            }
         }
     }
 

@@ -126,13 +126,10 @@ pub struct Repairs {
     pub missing: u64,
     /// Those of them in partitions that no peer could complete when it was asked.
     pub unavailable: u64,
-    /// Rows in the segments that it must check before it is fit.
-    pub unchecked: u64,
     /// Of the blocks that it has been offered, and has yet to fetch.
     pub missing_chain_bytes: u64,
-    /// It has every segment, or a majority of the other boxes lacks the same. It may take its seat.
-    pub is_fit: bool,
-    /// It has every segment, or every other box lacks the same.
-    pub is_whole: bool,
+    /// The peers that have answered for every gap, and could fill none. It stands in for the word of a box of release
+    /// 0.2.0, which gives none, and so counts only while format 5 is in force.
+    pub lacking_too: BTreeSet<Seat>,
     pub seconds_left: Option<u64>,
 }

@@ -83,6 +83,12 @@ impl Situation {
     pub fn boxes(&self) -> impl Iterator<Item = Seat> {
         self.charter.all_seats().chain(self.coming.keys().copied())
     }
+
+    /// Every other box that it knows of.
+    pub(crate) fn audience(&self) -> BTreeSet<Seat> {
+        let all = self.boxes().chain(self.linked.iter().copied());
+        all.filter(|it| *it != self.me.seat()).collect()
+    }
 }
 
 impl<H> Context<H> {
@@ -119,9 +125,7 @@ impl<H: Host + ?Sized> Context<H> {
 
     pub fn broadcast(&mut self, frame: &Frame) {
         let frame = frame.encode();
-        let mut peers = BTreeSet::from_iter(self.boxes().chain(self.linked.iter().copied()));
-        peers.remove(&self.me.seat());
-        for to in peers {
+        for to in self.audience() {
             let frame = frame.clone();
             self.tell(Effect::Send { to, frame });
         }

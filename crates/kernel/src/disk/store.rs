@@ -10,7 +10,7 @@ use crate::keys::Keys;
 use crate::ledger::Ledger;
 use crate::ledger::chain::{Block, Opened};
 use crate::ledger::head::HeadRules;
-use crate::segments::{Name, PAGE, Segment, Unreadable};
+use crate::segments::{Finding, Name, PAGE, Segment, Unreadable};
 use crate::store::{Merging, Step, Stored};
 
 pub struct StoreJob(pub(crate) usize, pub(crate) Task);
@@ -62,6 +62,8 @@ pub(crate) enum Done {
 pub struct Survey {
     pub(crate) name: Name,
     pub(crate) content: Option<Content>,
+    /// Of a segment.
+    pub(crate) finding: Finding,
     damaged_pages: Vec<u64>,
 }
 
@@ -150,28 +152,27 @@ impl<D: Disk> StoreWorker<D> {
         self.disk.remove(&name.to_string())
     }
 
-    /// Of a segment it reads the first page, the last, and one in every `stride` from `first` on.
-    pub fn survey(&mut self, name: Name, first: u64, stride: u64) -> Survey {
+    /// Reads the whole file.
+    pub fn survey(&mut self, name: Name) -> Survey {
         let (disk, keys) = (&self.disk, &*self.keys);
-        let (content, damaged_pages) = if name.partition.is_none() {
+        let (content, finding, damaged_pages) = if name.partition.is_none() {
             let block = Block::open(disk, keys, name);
             let pages = MAX_STORED_FRAME_BYTES
                 .min(name.size as usize)
                 .div_ceil(PAGE)
                 .max(1) as u64;
             let damaged = Vec::from_iter((0..pages).filter(|_| block.is_none()));
-            (block.map(|it| Content::Block(it.into())), damaged)
-        } else if let Some(segment) = Segment::open(disk, keys, name) {
-            let pages = segment.summary().pages();
-            let damaged = match stride > 1 && !segment.is_damaged() {
-                true => ((first..pages).step_by(stride as usize))
-                    .flat_map(|page| segment.damaged_pages(disk, page..page + 1))
-                    .collect(),
-                false => segment.damaged_pages(disk, 0..pages),
-            };
-            (Some(Content::Segment(segment.into())), damaged)
+            let content = block.map(|it| Content::Block(it.into()));
+            (content, Finding::Unread, damaged)
         } else {
-            (None, vec![0])
+            match Segment::try_open(disk, keys, name) {
+                Ok(Some(segment)) => {
+                    let (damaged, finding) = (segment.damaged_pages(disk), segment.finding());
+                    (Some(Content::Segment(segment.into())), finding, damaged)
+                }
+                Ok(None) => (None, Finding::Gone, vec![0]),
+                Err(_) => (None, Finding::Failed, vec![0]),
+            }
         };
         if !damaged_pages.is_empty() {
             self.made.remove(&name);
@@ -179,6 +180,7 @@ impl<D: Disk> StoreWorker<D> {
         Survey {
             name,
             content,
+            finding,
             damaged_pages,
         }
     }

@@ -1,6 +1,7 @@
 //! What boxes say to each other.
 
 mod batch;
+mod inventory;
 mod keys;
 mod raft_frame;
 mod wire;
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batch::Batch;
+pub(crate) use self::inventory::{Inventory, Moment, Service};
 pub(crate) use self::keys::{Holding, KeyFrame, KeyRequest, WrappedKeys};
 pub(crate) use self::raft_frame::{Kind, RaftFrame, Snapshot};
 pub use self::wire::{Parcel, Wire};
@@ -44,6 +46,7 @@ pub(crate) enum Frame {
     Seating(Seating),
     Holding(Holding),
     Keys(Box<KeyFrame>),
+    Inventory(Box<Inventory>),
 }
 
 /// The seats as a box's ledger of log 0 has them. Its peers take that as a hint, until they know better.
@@ -116,8 +119,12 @@ pub(crate) enum LogFrame {
 }
 
 impl Frame {
+    /// It goes before a frame that release 0.2.0 does not know. That reads it as `Halted` of no seat, and skips the rest.
+    const NEWER: [u8; 2] = [8, Seat::MAX];
+
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let is_no_log = |log: u8| usize::from(log) >= LOGS;
+        let bytes = bytes.strip_prefix(&Self::NEWER).unwrap_or(bytes);
         match postcard::from_bytes(bytes).ok()? {
             Self::Log(log, _) | Self::Relay(log, ..) if is_no_log(log) => None,
             Self::Relay(.., to) if to.len() > 512 => None,

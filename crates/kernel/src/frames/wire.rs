@@ -15,7 +15,10 @@ pub struct Wire(pub(crate) Bytes);
 
 impl Frame {
     pub fn encode(&self) -> Wire {
-        Wire(encode(self).into())
+        Wire(match self {
+            Self::Inventory(_) => encode(&(Self::NEWER, self)).into(),
+            _ => encode(self).into(),
+        })
     }
 }
 

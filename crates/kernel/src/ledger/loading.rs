@@ -107,9 +107,11 @@ impl Ledger {
             for name in &files.segments {
                 if may_stand_on(&notes.tip, &ledger.store, name)
                     && !ledger.store.covers(Worth::by_name(name), name, u64::MAX)
-                    && let Some(segment) = Segment::open(disk, keys, *name)
                 {
-                    ledger.store.adopt(segment);
+                    match Segment::try_open(disk, keys, *name) {
+                        Ok(segment) => segment.into_iter().for_each(|it| ledger.store.adopt(it)),
+                        Err(_) => ledger.store.note_opening(*name, true),
+                    }
                 }
             }
             let needed = notes.needs_chain_after.min(ledger.store.stored_through());

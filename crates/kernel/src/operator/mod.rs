@@ -2,8 +2,10 @@
 
 mod notice;
 mod status;
+mod wholeness;
 
 pub use self::notice::Notice;
 pub use self::status::{
     EpochStatus, LogStatus, Proposals, RefusedCopy, Stall, Status, are_connected,
 };
+pub use self::wholeness::Wholeness;

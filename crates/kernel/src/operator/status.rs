@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::Wholeness;
 use crate::base::hardware::{Marks, Position, Recall};
 use crate::base::{LOGS, Seat};
 use crate::charter::amendment::{InForce, Tenure};
@@ -16,10 +17,9 @@ pub struct Status {
     /// The release that this box runs.
     pub release: String,
     pub incarnation: Incarnation,
-    /// Seated in every log, in touch with a majority, with exact marks, and not about to stop.
+    /// Seated and caught up in every log, in touch with a majority, with exact marks, and not about to stop.
     pub ready: bool,
-    /// It has checked its disk since it started, and holds every record in force but those that every other box lacks too.
-    /// A box may serve before that, but no other should be taken away on the strength of it.
+    /// Its [`Wholeness`] makes it a copy. A box that has met damage serves, but no other may go on the strength of it.
     pub whole: bool,
     /// Why the box has stopped, if it has.
     pub halted: Option<String>,
@@ -65,6 +65,11 @@ impl Status {
         self.logs.iter().map(figure).sum()
     }
 
+    /// Release 0.2.0 gives no reason.
+    pub fn wholeness(&self) -> Option<Wholeness> {
+        self.logs.iter().filter_map(|log| log.wholeness).max()
+    }
+
     pub fn spent(&self, budget: Budget) -> u64 {
         self.total(|log| log.spent[budget as usize])
     }
@@ -96,6 +101,8 @@ pub enum Stall {
 pub struct LogStatus {
     /// This incarnation has a vote.
     pub seated: bool,
+    #[serde(default)]
+    pub wholeness: Option<Wholeness>,
     /// A change of seats is unfinished, so a commit needs a majority of the old holders too.
     pub swapping: bool,
     /// The leader, if this box is in touch with one.

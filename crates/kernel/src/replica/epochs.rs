@@ -10,7 +10,7 @@ use crate::base::tuning::{
 use crate::context::Context;
 use crate::keys::Keys;
 use crate::ledger::command::Command;
-use crate::store::Sizes;
+use crate::store::{Sizes, Stock};
 
 #[derive(Default)]
 pub(super) struct Hurry {
@@ -40,8 +40,8 @@ impl Replica {
     }
 
     /// Every record is in files of this epoch or a later one, and so is all that a restart needs.
-    pub fn swept_into(&self, cx: &Context) -> Epoch {
-        if !self.is_whole(cx) || !self.ledger.store.gaps().is_empty() {
+    pub fn swept_into(&self) -> Epoch {
+        if self.stock() != Stock::Full || self.is_rewriting() {
             return Epoch::FOUNDING;
         }
         let blocks = self.ledger.chain.names().map(|it| it.epoch);

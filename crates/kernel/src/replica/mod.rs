@@ -28,10 +28,10 @@ use crate::frames::{Batch, Frame, Kind, LogFrame, RaftFrame};
 use crate::ledger::Ledger;
 use crate::ledger::command::Command;
 use crate::ledger::history::Tip;
-use crate::operator::{LogStatus, Notice, RefusedCopy};
+use crate::operator::{LogStatus, Notice, RefusedCopy, Wholeness};
 use crate::segments::{PAGE, Partition};
 use crate::storage::{Files, Storage};
-use crate::store::{Shelf, Sizes};
+use crate::store::{Shelf, Sizes, Stock};
 
 /// A new start for the node. It waits until the store durably holds the ledger that it stands on,
 /// or the node would acknowledge enrollments that it does not have.
@@ -73,6 +73,8 @@ pub(crate) struct Replica {
     pub must_reload: bool,
     /// How many steps the sweeps have taken, and when this box first saw that many.
     swept: (u64, Duration),
+    /// It has counted as a copy since its ledger was loaded.
+    has_been_whole: bool,
 }
 
 impl Replica {
@@ -84,9 +86,12 @@ impl Replica {
         if ledger.found_damage {
             cx.notice(Notice::DamagedLedger(log));
         }
+        let mut consensus = Consensus::new(cx, log, era);
+        consensus.abstain(true);
         Self {
             log,
-            consensus: Consensus::new(cx, log, era),
+            consensus,
+            has_been_whole: false,
             pending: None,
             own_copy: OwnCopy::Done,
             objection: None,
@@ -185,6 +190,8 @@ impl Replica {
                     self.ledger = *ledger;
                     self.ledger.store.move_to(shelf);
                     self.storage.stand_on(&self.ledger);
+                    self.has_been_whole = false;
+                    self.consensus.abstain(true);
                     cx.notice(Notice::Reloaded(self.log));
                 }
             }
@@ -333,17 +340,33 @@ impl Replica {
         self.consensus.is_seated() && self.agrees() && self.ledger.in_force().counts(cx.me.tenure())
     }
 
-    /// It has caught up, records included, and may be given its seat.
-    pub fn is_fit(&self, cx: &Context) -> bool {
-        self.consensus.view().is_current
-            && self.agrees()
-            && !self.lacks_a_key()
-            && cx.host.repairs(self.log).is_fit
+    /// Its ledger has what the present leader has committed.
+    pub fn is_current(&self) -> bool {
+        self.consensus.view().is_current && self.agrees() && !self.lacks_a_key()
     }
 
-    /// The loss of other boxes could take no record that this one should have had.
-    pub fn is_whole(&self, cx: &Context) -> bool {
-        self.pending.is_none() && self.storage.lost_bytes == 0 && cx.host.repairs(self.log).is_whole
+    pub fn stock(&self) -> Stock {
+        let has_doubts = || self.storage.unchecked_blocks(&self.ledger).next().is_some();
+        if self.pending.is_some() || self.storage.is_loading || self.must_reload {
+            Stock::Behind
+        } else if has_doubts() {
+            Stock::Unchecked
+        } else {
+            self.ledger.store.stock()
+        }
+    }
+
+    pub fn is_rewriting(&self) -> bool {
+        self.storage.lost_bytes > 0
+    }
+
+    /// A box counts toward no commit until it has caught up. One that has been whole goes on counting while it mends
+    /// later damage, since it holds all that it acknowledges. One that was only level stops if a peer `offers_more`.
+    pub fn vote_by(&mut self, wholeness: Wholeness, offers_more: bool) {
+        self.has_been_whole |= wholeness.is_a_copy();
+        let was_level = !self.consensus.abstains() && !offers_more;
+        let votes = self.has_been_whole || wholeness.has_caught_up() || was_level;
+        self.consensus.abstain(!votes);
     }
 
     /// If damage took the only blocks that its `copy` stands on, the next ballot must name another.
@@ -371,7 +394,9 @@ impl Replica {
         let segments = store.segments(Partition::ALL);
         let segments = BTreeMap::from_iter(segments.iter().map(|it| (it.name(), it.summary())));
         LogStatus {
-            seated: self.is_seated(cx),
+            // A voter that catches up by blocks has a ledger that is ahead of its log, and keeps its vote.
+            seated: self.is_seated(cx) || (self.consensus.is_seated() && !self.agrees()),
+            wholeness: None,
             swapping: view.swapping,
             leader: view
                 .leader
@@ -383,7 +408,7 @@ impl Replica {
             last_commit: tip.through.max(view.applied),
             missing_records: repairs.missing,
             unavailable_records: repairs.unavailable,
-            unchecked_records: repairs.unchecked,
+            unchecked_records: self.storage.unchecked(&self.ledger).values().sum(),
             disputed_records: segments.values().map(|it| it.disputed).sum(),
             missing_ledger_bytes: repairs.missing_chain_bytes.max(lacks_blocks.into()),
             damaged_ledger_bytes: self.storage.lost_bytes,

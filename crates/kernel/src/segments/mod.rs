@@ -21,7 +21,9 @@ mod scan;
 mod tests;
 mod write;
 
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, PoisonError};
 
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +81,35 @@ impl Summary {
     }
 }
 
+/// What this incarnation found when it last read every page of a segment, or wrote them.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Finding {
+    Unread,
+    /// The disk gave an error, which says nothing of what it holds.
+    Failed,
+    /// The file or its first page is no longer there.
+    Gone,
+    Read(Flaws),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Flaws {
+    /// A checksum of the numbers of the pages that do not open.
+    pub pages: u64,
+    /// The file ends before some of those.
+    pub is_short: bool,
+    /// A checksum of the keys whose records are `Record::MISSING`.
+    pub records: u64,
+}
+
+impl Flaws {
+    fn note_row(&mut self, row: &Row) {
+        if row.record == Record::MISSING {
+            self.records = self.records.wrapping_add(row.key.spread());
+        }
+    }
+}
+
 /// All that a box keeps of a segment in memory.
 pub struct Segment {
     name: Name,
@@ -88,13 +119,24 @@ pub struct Segment {
     summary: Summary,
     filter: Filter,
     is_damaged: AtomicBool,
+    finding: Mutex<Finding>,
 }
 
 impl Segment {
     /// Reads its summary, without which it is of no use, and its last page of rows and its filter, which show a short file.
     pub fn open(disk: &impl Disk, keys: &Keys, name: Name) -> Option<Self> {
+        Self::try_open(disk, keys, name).ok()?
+    }
+
+    /// The same, but it tells a summary that cannot be read from one that is not there.
+    pub(crate) fn try_open(disk: &impl Disk, keys: &Keys, name: Name) -> io::Result<Option<Self>> {
+        let first_page = disk.read(&name.to_string(), 0, PAGE)?;
+        Ok(Self::open_by(&first_page, disk, keys, name))
+    }
+
+    fn open_by(first_page: &[u8], disk: &impl Disk, keys: &Keys, name: Name) -> Option<Self> {
         let mut segment = Self::empty(keys, name)?;
-        let summary = Plain::open(&segment.sealer, Part::Summary, &segment.read(disk, 0, 1))?;
+        let summary = Plain::open(&segment.sealer, Part::Summary, first_page)?;
         let summary = postcard::from_bytes(summary.text()).ok();
         segment.summary = summary.filter(Summary::is_possible)?;
         let (row_pages, bytes) = (segment.summary.row_pages, segment.summary.filter_bytes);
@@ -117,6 +159,7 @@ impl Segment {
             summary: Summary::default(),
             filter: Filter::default(),
             is_damaged: false.into(),
+            finding: Finding::Unread.into(),
         })
     }
 
@@ -140,6 +183,26 @@ impl Segment {
     pub(crate) fn note_damage(&self) -> Unreadable {
         self.is_damaged.store(true, Ordering::Relaxed);
         Unreadable::Damaged
+    }
+
+    pub(crate) fn finding(&self) -> Finding {
+        *self.finding.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(crate) fn was_found_sound(&self) -> bool {
+        matches!(self.finding(), Finding::Read(Flaws { pages: 0, .. }))
+    }
+
+    /// It is unread, or a call or a merge has since met damage.
+    pub(crate) fn is_unchecked(&self) -> bool {
+        self.finding() == Finding::Unread || (self.is_damaged() && self.was_found_sound())
+    }
+
+    pub(crate) fn note(&self, finding: Finding) {
+        *self.finding.lock().unwrap_or_else(PoisonError::into_inner) = finding;
+        if finding != Finding::Unread {
+            (self.is_damaged).store(!self.was_found_sound(), Ordering::Relaxed);
+        }
     }
 
     /// A read that fails gives no bytes.

@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use super::page::{PAGE, PAGES_AT_ONCE, Part, Plain, Span};
 use super::row::{Key, Row};
-use super::{Segment, Unreadable};
+use super::{Finding, Flaws, Segment, Unreadable};
+use crate::base::encode;
 use crate::base::hardware::Disk;
 
 /// One input of a merge.
@@ -79,11 +80,12 @@ impl<'a> Scan<'a> {
 }
 
 impl Segment {
-    /// Those of these pages of the file that do not open, or do not join the page before.
-    pub fn damaged_pages(&self, disk: &impl Disk, pages: Range<u64>) -> Vec<u64> {
+    /// Reads every page, and notes what it finds. Returns those that do not open, or do not join the page before.
+    pub fn damaged_pages(&self, disk: &impl Disk) -> Vec<u64> {
         let (mut damaged, mut covered) = (Vec::new(), None);
-        let end = pages.end.min(self.summary.pages());
-        for first in (pages.start..end).step_by(PAGES_AT_ONCE) {
+        let (mut flaws, mut has_failed) = (Flaws::default(), false);
+        let end = self.summary.pages();
+        for first in (0..end).step_by(PAGES_AT_ONCE) {
             let last = end.min(first + PAGES_AT_ONCE as u64);
             let bytes = disk.read(
                 &self.file,
@@ -97,13 +99,20 @@ impl Segment {
                     Ok(pages) => pages.next().unwrap_or_default(),
                     // One bad sector fails the whole of a long read.
                     Err(_) => {
-                        alone = self.read(disk, page, 1);
-                        &alone[..]
+                        alone = disk.read(&self.file, page * PAGE as u64, PAGE);
+                        has_failed |= alone.is_err();
+                        alone.as_deref().unwrap_or_default()
                     }
                 };
+                flaws.is_short |= sealed.len() < PAGE;
                 let opens = match self.summary.part_at(page) {
                     Part::Rows(number) => {
-                        let keys = Span::open(&self.sealer, number, sealed).map(|it| it.keys);
+                        let span = Span::open(&self.sealer, number, sealed);
+                        if self.name.lacks_records {
+                            let rows = span.iter().flat_map(Span::rows);
+                            rows.for_each(|row| flaws.note_row(&row));
+                        }
+                        let keys = span.map(|it| it.keys);
                         let before = std::mem::replace(&mut covered, keys.clone().map(|it| it.end));
                         if before.zip(keys.clone()).is_some_and(|(a, b)| a != b.start) {
                             damaged.extend([page - 1, page]);
@@ -115,10 +124,15 @@ impl Segment {
                 damaged.extend((!opens).then_some(page));
             }
         }
-        if !damaged.is_empty() {
-            self.note_damage();
-        }
         damaged.dedup();
+        if !damaged.is_empty() {
+            let hash = blake3::hash(&encode(&damaged));
+            flaws.pages = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at])) | 1;
+        }
+        self.note(match has_failed {
+            true => Finding::Failed,
+            false => Finding::Read(flaws),
+        });
         damaged
     }
 }

@@ -90,7 +90,7 @@ impl Segment {
     }
 
     fn scrub(&self, disk: &impl Disk) -> Vec<u64> {
-        self.damaged_pages(disk, 0..u64::MAX)
+        self.damaged_pages(disk)
     }
 }
 

@@ -2,11 +2,11 @@
 
 use std::io;
 
-use super::Segment;
 use super::filter::{Filter, fingerprint};
 use super::name::Name;
 use super::page::{Header, PAGE, PAGES_AT_ONCE, Part, Plain, TEXT_BYTES};
 use super::row::{Key, Row};
+use super::{Finding, Flaws, Segment};
 use crate::base::encode;
 use crate::base::hardware::Disk;
 use crate::keys::Keys;
@@ -27,6 +27,7 @@ pub struct Writer {
     unwritten: Vec<u8>,
     offset: u64,
     fingerprints: Vec<u64>,
+    flaws: Flaws,
 }
 
 impl Writer {
@@ -51,6 +52,7 @@ impl Writer {
             unwritten: Vec::new(),
             offset: PAGE as u64,
             fingerprints: Vec::new(),
+            flaws: Flaws::default(),
         })
     }
 
@@ -68,6 +70,7 @@ impl Writer {
         }
         self.rows.push(row);
         self.last = Some(row.key);
+        self.flaws.note_row(row);
         let summary = &mut self.segment.summary;
         summary.rows += 1;
         summary.row_bytes += bytes as u64;
@@ -129,6 +132,7 @@ impl Writer {
         self.add(disk, Part::Summary, &[&encode(&self.segment.summary)])?;
         self.write(disk)?;
         disk.sync(&self.segment.file)?;
+        self.segment.note(Finding::Read(self.flaws));
         Ok(self.segment)
     }
 }

@@ -4,12 +4,13 @@
 //! disk builds no queue. The rule: **a box that has flushed an entry keeps its changes,** in the chain until they are
 //! merged, and then in segments until sound ones cover those.
 //!
-//! So a box may acknowledge from a flushed chain while it lacks older segments: it holds all that it acknowledges. It
-//! is then not *whole*, and takes no seat until the host has fetched them, through [`Files`].
+//! A box may lack older segments all the same, or have yet to read them. The host fetches and reads those, through
+//! [`Files`]. What that has proved is for the kernel alone to say: see `vault/census.rs`.
 
 #[cfg(test)]
 mod tests;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::base::hardware::Position;
@@ -21,7 +22,7 @@ use crate::frames::Checkpoint;
 use crate::ledger::Ledger;
 use crate::ledger::chain::Chain;
 use crate::ledger::history::Tip;
-use crate::segments::{Name, Partition, Segment};
+use crate::segments::{Finding, Name, Partition, Segment};
 use crate::store::{Cut, Gap, Worth};
 
 #[derive(Default)]
@@ -37,6 +38,8 @@ pub(crate) struct Storage {
     needs_chain_after: u64,
     /// Of blocks that have been found damaged, until all that they had is on the disk again.
     pub lost_bytes: u64,
+    /// They are to be read again, since damage has been found.
+    doubted_blocks: BTreeSet<Name>,
     pub is_merging: bool,
     /// Some box that is catching up waits for the merges that are due.
     pub is_awaited: bool,
@@ -142,6 +145,18 @@ impl Storage {
         self.has_had_its_turn || !needs_a_turn
     }
 
+    /// The files that must be read before the box counts as a copy, with their rows.
+    pub fn unchecked(&self, ledger: &Ledger) -> BTreeMap<Name, u64> {
+        let segments = ledger.store.segments(Partition::ALL).into_iter();
+        let segments = segments.filter(|it| it.is_unchecked());
+        let segments = segments.map(|it| (it.name(), it.summary().rows));
+        (segments.chain(self.unchecked_blocks(ledger).map(|it| (it, 0)))).collect()
+    }
+
+    pub fn unchecked_blocks(&self, ledger: &Ledger) -> impl Iterator<Item = Name> {
+        (self.doubted_blocks.iter().copied()).filter(|it| ledger.chain.has(it))
+    }
+
     /// The blocks after this index may have the only copy of some change on this disk.
     pub fn keeps_chain_after(&self, ledger: &Ledger) -> u64 {
         self.needs_chain_after
@@ -220,6 +235,16 @@ impl Files<'_> {
 
     pub fn gaps(&self) -> Vec<Gap> {
         self.ledger.store.gaps()
+    }
+
+    /// The box counts as no copy until each of these has been surveyed and taken.
+    pub fn unchecked(&self) -> Vec<Name> {
+        self.storage.unchecked(self.ledger).into_keys().collect()
+    }
+
+    /// Segments that the disk has failed to read, or no longer shows. That may pass.
+    pub fn elusive(&self) -> Vec<Name> {
+        self.ledger.store.elusive()
     }
 
     /// Whether this segment would fill some of the gap.
@@ -301,10 +326,14 @@ impl Files<'_> {
     /// The file must have been synced.
     pub fn take(&mut self, survey: Survey) {
         let (name, is_sound) = (survey.name, survey.damaged_pages().is_empty());
-        if let Some(partition) = name.partition.filter(|_| !is_sound) {
-            let same = self.segments(partition).into_iter();
-            let same = same.filter(|it| it.name() == name);
-            same.for_each(|it| _ = it.note_damage());
+        let mut same = name.partition.map_or(Vec::new(), |it| self.segments(it));
+        same.retain(|it| it.name() == name);
+        let was_doubted = self.storage.doubted_blocks.remove(&name);
+        let was_trusted = same.iter().any(|it| it.was_found_sound())
+            || (self.ledger.chain.has(&name) && !was_doubted);
+        if was_trusted && !is_sound {
+            self.ledger.store.doubt();
+            self.storage.doubted_blocks = self.blocks().filter(|it| *it != name).collect();
         }
         match survey.content {
             Some(Content::Segment(segment)) => self.ledger.adopt(*segment),
@@ -318,6 +347,10 @@ impl Files<'_> {
             }
             Some(Content::Block(_)) | None => {}
         }
+        same.iter().for_each(|it| it.note(survey.finding));
+        let has_failed = survey.finding == Finding::Failed && self.ledger.may_stand_on(&name);
+        let is_unopened = has_failed && !self.stands_on(&name);
+        self.ledger.store.note_opening(name, is_unopened);
     }
 
     /// Makes a new ledger from the files on the disk, which replaces this one if it is further. It is for a box whose

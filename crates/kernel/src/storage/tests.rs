@@ -171,7 +171,7 @@ impl Copy {
     }
 
     fn scrub(&mut self, name: Name) {
-        let survey = self.worker.survey(name, 0, 1);
+        let survey = self.worker.survey(name);
         self.files().take(survey);
     }
 
@@ -391,9 +391,9 @@ fn a_peers_late_bytes_are_written_over_a_block_that_the_box_has_made_only_once_i
     assert_eq!(copy.ledger.through(), flushed);
 
     copy.worker.disk.file(&name.to_string())[0] ^= 1;
-    assert_eq!(copy.worker.survey(name, 0, 1).damaged_pages(), [0]);
+    assert_eq!(copy.worker.survey(name).damaged_pages(), [0]);
     copy.worker.patch(name, 0, &sound).unwrap();
-    assert!(copy.worker.survey(name, 0, 1).damaged_pages().is_empty());
+    assert!(copy.worker.survey(name).damaged_pages().is_empty());
 }
 
 /// See `journal/bugs/start-jumps-to-fetched-blocks.md`.

@@ -13,6 +13,7 @@ mod schedule;
 mod shelf;
 mod sizes;
 mod stack;
+mod stock;
 mod table;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -25,6 +26,7 @@ pub use self::shelf::{Reading, Shelf, Step, Stored};
 pub use self::sizes::Sizes;
 use self::stack::Stack;
 pub(crate) use self::stack::Worth;
+pub(crate) use self::stock::{Cause, Holes, Stock};
 use self::table::Table;
 use crate::base::hardware::Position;
 use crate::base::keyring::Epoch;
@@ -42,6 +44,8 @@ pub(crate) struct Store {
     /// Memory has seen every entry after this one. Tables from before it only wait for their merges.
     from: Position,
     shelf: Arc<Shelf>,
+    /// Segments that it could use, and whose first pages the disk fails to read.
+    unreadable: Vec<Name>,
     /// The rows of the chain's open block, in the order of their changes.
     pub changes: Plain,
 }
@@ -109,6 +113,7 @@ impl Store {
             with_frozen: BTreeSet::new(),
             from,
             shelf,
+            unreadable: Vec::new(),
             changes: Plain::default(),
         }
     }

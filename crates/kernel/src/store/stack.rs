@@ -78,6 +78,17 @@ impl Stack {
         (cuts.find(|cut| self.covers(Worth::Sound, FIRST, *cut))).unwrap_or(FIRST)
     }
 
+    /// The ranges of entries, up to this index, that no sound segment has. Each is after one index and through another.
+    pub fn uncovered(&self, mut through: u64) -> Vec<(u64, u64)> {
+        let mut ranges = Vec::new();
+        for (after, cut) in (self.0.iter().filter(|it| !it.is_damaged())).map(|it| range(it)) {
+            ranges.extend((cut < through).then_some((cut, through)));
+            through = through.min(after);
+        }
+        ranges.extend((FIRST < through).then_some((FIRST, through)));
+        ranges
+    }
+
     pub fn up_to(&self, index: u64) -> Self {
         let older = self.0.iter().filter(|it| it.name().cut.index <= index);
         Self(older.cloned().collect())
@@ -91,7 +102,9 @@ impl Stack {
 
     /// If it adds anything. Those that it makes needless are left out.
     pub fn with(&self, new: &Arc<Segment>) -> Option<Self> {
-        if cover(self.0.iter(), Worth::of(new), range(new)) {
+        // Two damaged segments may each have pages that the other lacks.
+        let is_known = new.is_damaged() && self.0.iter().any(|it| it.name() == new.name());
+        if is_known || cover(self.0.iter(), Worth::of(new).max(Worth::Sound), range(new)) {
             return None;
         }
         let mut all = Vec::from_iter(self.0.iter().chain([new]).cloned());

@@ -65,7 +65,7 @@ impl<H: Host> Vault<H> {
         let reviews = has_rotated && is_free && self.cx.now >= self.sharing.next_review;
         if reviews {
             self.sharing.next_review = self.cx.now + self.cx.ticks(HOLDING_TICKS);
-            let oldest = self.logs.iter().map(|log| log.swept_into(&self.cx)).min();
+            let oldest = self.logs.iter().map(|log| log.swept_into()).min();
             self.sharing.swept_into = oldest.filter(|_| self.serves()).unwrap_or_default();
         }
         if has_rotated {

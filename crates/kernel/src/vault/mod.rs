@@ -1,6 +1,7 @@
 //! The vault: one box's five logs, its era and its journal. Events go in and effects come out.
 
 mod canvass;
+mod census;
 mod journaling;
 mod key_sharing;
 mod orders;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use hushvault_protocol::pace::Pace;
 use hushvault_protocol::wire::Hint;
 
+use self::census::Census;
 use self::journaling::Journaling;
 use self::key_sharing::KeySharing;
 use self::reopening::Reopener;
@@ -28,8 +30,8 @@ pub use self::welcoming::Unwelcome;
 use crate::base::hardware::{Position, Recall};
 use crate::base::tuning::{ANNOUNCE_TICKS, LISTENING_TICKS, Tuning};
 use crate::base::{LOGS, RequestId, Seat};
-use crate::charter::amendment::Tenure;
-use crate::charter::order::{Incarnation, Roster};
+use crate::charter::amendment::{Amendment, Tenure};
+use crate::charter::order::{Incarnation, Roster, Signed};
 use crate::consensus::{Joiners, Reach, Touch};
 use crate::context::host::{Effect, Host};
 use crate::context::{Context, Decision, Outcome, Situation};
@@ -110,6 +112,9 @@ pub struct Vault<H> {
     wear: Wear,
     sharing: KeySharing,
     begun: Begun,
+    census: Census,
+    /// An amendment that retires a chip, and when it came. It waits for the boxes that stay to answer once more.
+    held_amendment: Option<(Signed<Amendment>, Duration)>,
     /// For each seat, when this box may propose another claim.
     next_claims: BTreeMap<Seat, Duration>,
     /// Of the seats in `cx`.
@@ -157,6 +162,8 @@ impl<H: Host> Vault<H> {
             wear: Wear::default(),
             sharing: KeySharing::default(),
             begun: Begun::default(),
+            census: Census::default(),
+            held_amendment: None,
             next_claims: BTreeMap::new(),
             seating_as_of: Position::default(),
             going: false,
@@ -192,6 +199,7 @@ impl<H: Host> Vault<H> {
                 self.cx.linked.insert(seat);
                 self.halted_peers.remove(&seat);
                 self.joiners.linked(&self.cx, seat);
+                self.census_linked(seat);
                 self.tell_seating(seat);
                 self.tell_holding(seat);
                 if let Some(join) = self.last_join {
@@ -331,19 +339,14 @@ impl<H: Host> Vault<H> {
 
     pub fn status(&self) -> Status {
         let now = self.now();
-        let in_touch = |log: &Replica| log.consensus.touch(&self.cx, now) <= Touch::Interrupted;
+        let wholeness: [_; LOGS] = std::array::from_fn(|log| self.wholeness(log));
         let recall = self.journal.found.recall;
         let inexact_eras = self.logs.iter().flat_map(|log| log.ledger.inexact_eras());
         Status {
             release: env!("CARGO_PKG_VERSION").into(),
             incarnation: self.cx.me,
-            ready: self.serves()
-                && self.stall().is_none()
-                && !self.cx.leaving
-                && recall == Recall::Exact
-                && !self.journal.found.is_stale()
-                && self.logs.iter().all(in_touch),
-            whole: self.logs.iter().all(|log| log.is_whole(&self.cx)),
+            ready: self.is_ready(),
+            whole: wholeness.iter().all(|it| it.is_a_copy()),
             halted: self.halted.clone(),
             stall: self.stall(),
             reaches: self.cx.host.reached_by(&self.cx, self.cx.me.seat()),
@@ -358,10 +361,23 @@ impl<H: Host> Vault<H> {
             roster: Roster::of(self.in_force(), &self.cx.keys.roster_key()),
             logs: std::array::from_fn(|at| {
                 let mut log = self.logs[at].status(&self.cx, now, self.journal.found.copies[at]);
+                log.wholeness = Some(wholeness[at]);
                 log.last_commit = log.last_commit.max(self.journal.found.committed[at]);
                 log
             }),
         }
+    }
+
+    fn is_ready(&self) -> bool {
+        let (now, found) = (self.now(), &self.journal.found);
+        let in_touch = |log: &Replica| log.consensus.touch(&self.cx, now) <= Touch::Interrupted;
+        self.serves()
+            && !self.abstains()
+            && self.stall().is_none()
+            && !self.cx.leaving
+            && found.recall == Recall::Exact
+            && !found.is_stale()
+            && self.logs.iter().all(in_touch)
     }
 
     fn serves(&self) -> bool {
@@ -387,7 +403,7 @@ impl<H: Host> Vault<H> {
     pub fn takes_requests(&self) -> bool {
         // After a rollback the logs may contradict each other, and only a box that has all that they kept can tell.
         let is_in_era = self.cx.seen.iter().all(|at| at.era() == self.era);
-        self.serves() && is_in_era && self.stall().is_none() && !self.going
+        self.serves() && is_in_era && self.stall().is_none() && !self.going && !self.abstains()
     }
 
     fn stall(&self) -> Option<Stall> {
@@ -410,11 +426,18 @@ impl<H: Host> Vault<H> {
     fn tick(&mut self, ruled: &mut [Rulings; LOGS]) {
         self.cx.tell(Effect::Tick);
         self.follow_own_seating();
+        self.tick_census();
+        self.release_amendment();
         // Links end by log 0, so it takes each step last. One that it only begins in this tick must wait too.
         let ended = (self.in_force().stepping).filter(|_| self.others_have_stepped());
         let ended = ended.map_or(0, |it| it.number);
+        let limit = if self.may_go_on_stepping() {
+            u32::MAX
+        } else {
+            0
+        };
         for (number, (log, ruled)) in self.logs.iter_mut().zip(ruled).enumerate() {
-            let last_step = if number == 0 { ended } else { u32::MAX };
+            let last_step = if number == 0 { ended.min(limit) } else { limit };
             log.tick(&mut self.cx, &self.joiners, last_step, ruled);
         }
         self.silent_ticks = match self.logs_in_touch(Touch::Close) {
@@ -436,7 +459,7 @@ impl<H: Host> Vault<H> {
         self.renew_journal_if_due();
         self.going = self.is_going();
         // A leader must lend its blocks, and cannot while it waits for its disk.
-        self.cx.leaving = self.stopping || self.going || self.stall().is_some();
+        self.cx.leaving = self.stopping || self.going || self.stall().is_some() || self.abstains();
         self.attend_clients();
         self.tick_reopening();
         // No leader hands its log to a box that has lately announced itself, so one that is leaving does.
@@ -447,7 +470,9 @@ impl<H: Host> Vault<H> {
         let join = Join {
             incarnation: self.cx.me,
             era: self.era,
-            fit: self.logs.each_ref().map(|log| log.is_fit(&self.cx)),
+            fit: std::array::from_fn(|log| {
+                self.logs[log].is_current() && self.wholeness(log).has_caught_up()
+            }),
         };
         if self.last_join.replace(join) != Some(join) || self.cx.now >= self.next_announcement {
             self.next_announcement = self.cx.now + self.cx.ticks(ANNOUNCE_TICKS);
@@ -514,7 +539,11 @@ impl<H: Host> Vault<H> {
             Frame::Support(support) if support.seat == from => self.hear_support(*support),
             Frame::Seating(seating) => self.follow_seating(seating),
             Frame::Holding(it) if it.tenure.seat == from && from != self.cx.me.seat() => {
+                self.overhear_holding(&it);
                 self.sharing.holdings.insert(from, it);
+            }
+            Frame::Inventory(it) if it.sent.0.seat() == from && from != self.cx.me.seat() => {
+                self.hear_inventory(*it)
             }
             Frame::Keys(frame) => self.hear_key_frame(from, *frame),
             Frame::Halted(seat) if seat == from => drop(self.halted_peers.insert(seat)),
@@ -541,6 +570,7 @@ impl<H: Host> Vault<H> {
             | Frame::Support(_)
             | Frame::Halted(_)
             | Frame::Holding(_)
+            | Frame::Inventory(_)
             | Frame::Host => {}
         }
     }

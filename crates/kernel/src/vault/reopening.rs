@@ -128,6 +128,15 @@ impl<H: Host> Vault<H> {
         {
             self.reopener.order = None;
         }
+        // The era has leaders, and waits only for boxes to read or fetch their records. Another would be no help.
+        let is_led = (self.logs.iter()).all(|log| log.consensus.view().leader.is_some());
+        if is_led
+            && self.abstains()
+            && let Some((_, until)) = &mut self.reopener.attempts
+            && self.cx.now < *until
+        {
+            *until = (*until).max(self.cx.now + self.cx.ticks(BALLOT_TICKS));
+        }
         let stance = self.stance();
         let own = &mut self.reopener;
         let step = stance.as_ref().map(Stance::step);

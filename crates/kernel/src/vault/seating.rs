@@ -1,13 +1,15 @@
-//! How a box follows a change of seats, and when it lets one go ahead. No count rests on this, only the service.
+//! How a box follows a change of seats, and when it lets one go ahead. No count rests on this, but the last copy
+//! of a record may: **no seat or chip is given up unless a majority of what remains is whole.**
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::Vault;
 use crate::base::Seat;
 use crate::charter::amendment::{CharterCommand, InForce};
 use crate::charter::order::OrderError;
 use crate::context::host::Host;
-use crate::frames::{Frame, Seating};
+use crate::frames::{Frame, Seating, Service};
 use crate::operator::{Notice, are_connected};
 
 impl<H: Host> Vault<H> {
@@ -65,14 +67,41 @@ impl<H: Host> Vault<H> {
         let seat = now.next_step().filter(|_| now.stepping.is_none())?;
         let is_safe = match is_vacant(&seat) {
             true => self.joiners.is_fit(&self.cx, now.tenure(seat)),
-            false => {
-                let others = now
-                    .counted()
-                    .filter(|it| it.seat != seat && self.votes(it.seat));
-                2 * others.count() >= now.charter.size()
-            }
+            false => self.could_remove(now, seat),
         };
         (is_safe && self.others_have_stepped()).then_some(CharterCommand::StepBegun { after, seat })
+    }
+
+    fn could_remove(&self, now: &InForce, seat: Seat) -> bool {
+        let others = now.counted().map(|it| it.seat).filter(|it| *it != seat);
+        2 * self.count(others, Service::VotesAsACopy, Duration::ZERO) >= now.charter.size()
+    }
+
+    /// A removal may have begun long ago, before a pause or a power cut.
+    pub(super) fn may_go_on_stepping(&self) -> bool {
+        self.in_each_log().all(|now| {
+            let removal = now.stepping.filter(|it| it.site.is_none());
+            removal.is_none_or(|it| self.could_remove(now, it.seat))
+        })
+    }
+
+    /// How many of these boxes vote, and have said since that time that they give such service.
+    fn count(&self, seats: impl Iterator<Item = Seat>, least: Service, since: Duration) -> usize {
+        let gives_it = |seat: &Seat| self.votes(*seat) && self.service_of(*seat, since) >= least;
+        seats.filter(gives_it).count()
+    }
+
+    /// Whether the chips that `next` keeps have a majority of copies, by what their boxes have said since that time.
+    pub(super) fn keeps_enough_copies(&self, next: &InForce, since: Duration) -> bool {
+        // A dead box might have had a page that all others lack. It would keep them from ever being whole, and so from
+        // replacing it. Its files stay of use, since no epoch is dropped while a page is lacking.
+        let retired = next.retired.iter().skip(self.in_force().retired.len());
+        let are_down = retired.map(|(seat, _)| !self.is_up(*seat));
+        let least = match are_down.min() {
+            Some(true) => Service::Votes,
+            _ => Service::VotesAsACopy,
+        };
+        self.count(next.counted().map(|it| it.seat), least, since) >= next.charter.majority()
     }
 
     /// Its seat is being removed.
@@ -91,8 +120,22 @@ impl<H: Host> Vault<H> {
         if staying.len() < next.charter.majority() {
             return Err(OrderError::TooManyNewChips);
         }
-        if next.retired.len() == self.in_force().retired.len() {
-            return Ok(());
+        let (now, is_safe) = (
+            self.in_force(),
+            self.keeps_enough_copies(next, Duration::ZERO),
+        );
+        let copies = is_safe.then_some(()).ok_or(OrderError::TooFewCopies);
+        if next.retired.len() == now.retired.len() {
+            // An order that only adds seats, or calls a change off, gives nothing up.
+            let gives_up = next
+                .going()
+                .chain(next.awaited())
+                .any(|it| now.charter.site_of(it).is_some());
+            return if gives_up && next.target != now.target {
+                copies
+            } else {
+                Ok(())
+            };
         }
         // A retired chip loses its vote and its links at once. Other logs may be a step ahead, and need more votes.
         let voting = staying.into_iter().filter(|seat| self.seems_to_vote(*seat));
@@ -100,7 +143,10 @@ impl<H: Host> Vault<H> {
         let is_adding = next.stepping.is_some_and(|it| it.site.is_some());
         let needed = (next.charter.size() + usize::from(is_adding)) / 2 + 1;
         let serves = are_connected(needed, &links.collect());
-        serves.then_some(()).ok_or(OrderError::TooFewVotes)
+        serves
+            .then_some(())
+            .ok_or(OrderError::TooFewVotes)
+            .and(copies)
     }
 
     /// A seat whose box has no vote costs nothing. One that has goes only while nothing else is changing.

@@ -9,7 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join_all, select_ok};
 use hushvault_kernel::amendment::InForce;
-use hushvault_kernel::{LOGS, LogStatus, Seat, Stall, Status};
+use hushvault_kernel::{LOGS, LogStatus, Seat, Stall, Status, Wholeness};
 use hushvault_platform::Program;
 use serde::Serialize;
 
@@ -69,6 +69,8 @@ pub struct BoxStanding {
     pub unfounded: bool,
     /// It will never vote again, unless it is restarted.
     pub halted: bool,
+    /// It follows a leader, and has yet to check or fetch records.
+    pub catching_up: bool,
     /// It waits for its disk.
     pub stalled: bool,
     /// The boxes that it could lead by its own links.
@@ -305,9 +307,15 @@ impl BoxStanding {
             ready,
             halted: status.halted.is_some(),
             stalled: status.stall.is_some_and(|it| it != Stall::Keyless),
+            catching_up: !status.whole
+                && status
+                    .logs
+                    .iter()
+                    .any(|log| log.seated || log.leader.is_some()),
             reaches: status.reaches.clone(),
-            state: match status.total(|log| log.unavailable_records) {
+            state: match status.total(|log| log.missing_records) {
                 _ if !ready => why_not_ready(status, eras, serves),
+                _ if status.wholeness() == Some(Wholeness::Whole) => "ready".into(),
                 0 => "ready".into(),
                 lost => format!("ready, but some of {lost} records are on no box"),
             },
@@ -355,12 +363,14 @@ fn why_not_ready(status: &Status, eras: &RangeInclusive<u32>, serves: bool) -> S
         } else {
             "has no vote, and hears no leader in some log".into()
         }
+    } else if status.wholeness() == Some(Wholeness::Unreadable) {
+        Wholeness::Unreadable.to_string()
     } else if let count @ 1.. = status.total(|log| log.unavailable_records) {
         format!(
             "lacks some of {count} records, which no box has supplied; bring back every box that is away"
         )
     } else if status.total(|log| log.damaged_ledger_bytes) > 0 {
-        "writing what a damaged block held again, from memory".into()
+        Wholeness::Rewriting.to_string()
     } else if let count @ 1.. = status.total(|log| log.unchecked_records) {
         format!("checking its disk: {count} records to go")
     } else if status
@@ -486,6 +496,11 @@ impl fmt::Display for Standing {
                  A majority of the boxes have no vote, as after a power cut. Start every box, and empty no disk.\n\
                  Then run `hushvault order propose --admins ... --out order.json reopen`, for the custodians to sign.\n\
                  On a local fleet, run `hushvault reopen --dir ...` instead."
+            ),
+            ..0 if count(|it| it.catching_up) > 0 => write!(
+                f,
+                "the vault does not serve yet, since boxes that it needs are checking their disks or fetching records.\n\
+                 Restart no box, and empty no disk. Start those that are down: they may have what the others lack."
             ),
             ..0 if answering >= *majority && unfounded > 0 && voters + silent < *majority => {
                 write!(

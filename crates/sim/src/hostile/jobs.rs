@@ -85,7 +85,7 @@ impl World {
                 .sample(files.keys().filter_map(|it| Name::parse(it)), 20);
             disk.restore(files);
             let mut store = self.reader_of(disk);
-            surveys.extend(names.into_iter().map(|name| store.survey(name, 0, 1)));
+            surveys.extend(names.into_iter().map(|name| store.survey(name)));
         }
         for survey in surveys {
             let (own, any) = (survey.name().log.into(), self.dice.below(LOGS));

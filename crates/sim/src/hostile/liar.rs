@@ -208,18 +208,15 @@ impl Host for Liar {
         let truth = self.policy.repairs(log);
         if self.lies(Lie::VouchFalsely) {
             Repairs {
-                is_fit: true,
-                is_whole: true,
+                lacking_too: (0..Seat::MAX).collect(),
                 ..Repairs::default()
             }
         } else if self.lies(Lie::FalseRepairs) {
             Repairs {
                 missing: 7,
                 unavailable: u64::MAX,
-                unchecked: u64::MAX,
                 missing_chain_bytes: u64::MAX,
-                is_fit: false,
-                is_whole: false,
+                lacking_too: BTreeSet::new(),
                 seconds_left: Some(u64::MAX),
             }
         } else {

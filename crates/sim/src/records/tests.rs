@@ -1,3 +1,5 @@
+mod wholeness;
+
 use hushvault_box::policy::Pages;
 use hushvault_kernel::Stall;
 use hushvault_ops::ceremony::draft;
@@ -10,13 +12,17 @@ use crate::tests::FIVE;
 
 /// Tells a story to a few fleets that have just opened, and to which nothing else happens.
 fn in_calm_fleets(block_facts: u32, story: impl Fn(&mut World) -> Checked + Sync) {
+    in_fleets(block_facts, false, story);
+}
+
+fn in_fleets(block_facts: u32, resizes: bool, story: impl Fn(&mut World) -> Checked + Sync) {
     (0..6).into_par_iter().for_each(|seed| {
         let mut world = World::with_plan(seed, FIVE, |plan| {
             plan.tuning = Tuning {
                 chunk_pages: 1,
                 ..Tuning::default()
             };
-            (plan.block_facts, plan.hostility) = (block_facts, 0.0);
+            (plan.block_facts, plan.hostility, plan.resizes) = (block_facts, 0.0, resizes);
             (plan.faults_before_opening, plan.probe_at) = (false, None);
         });
         let outcome = world.open_first().and_then(|()| story(&mut world));
@@ -428,33 +434,6 @@ fn a_chain_that_rots_on_every_running_box_is_written_again_before_the_power_fail
     }
 }
 
-/// They acknowledge the new entries, which they keep, though they can fetch no older segment.
-#[test]
-#[ignore = "slow"]
-fn a_bare_majority_serves_while_two_of_its_three_boxes_rebuild() {
-    in_calm_fleets(1, |world| {
-        let accounts = world.enroll_and_age()?;
-        world.cut_all_power();
-        (3..5).for_each(|index| world.machines[index].retired = true);
-        (1..3).for_each(|index| {
-            world.edit_disk(index, |it| {
-                it.retain(|name, _| !name.starts_with("segment"))
-            })
-        });
-        world.plan.tuning.rebuild_bytes_per_s = 1000;
-        world.start_and_order()?;
-        world.demand("the vault stays closed", |world| says(world, 0).ready)?;
-        for guess in [Guess::Wrong, Guess::Right] {
-            world.call_each(
-                accounts.iter().map(|it| (*it, Op::Try(guess), 0)).collect(),
-                true,
-            )?;
-        }
-        assert!((1..3).all(|index| !says(world, index).whole));
-        Ok(())
-    });
-}
-
 #[test]
 #[ignore = "slow"]
 fn a_record_that_only_an_absent_box_has_stops_nothing_and_is_reported_until_that_box_is_back() {
@@ -562,7 +541,7 @@ fn a_box_that_meets_damage_is_not_whole_until_it_has_read_every_record_again() {
     }
 }
 
-/// Without the mark, a start reads only a sample of a large log, and a repair that was cut short would look whole.
+/// Without the mark, a start would trust cached pages that a repair had not synced.
 #[test]
 #[ignore = "slow"]
 fn a_disk_is_marked_as_in_doubt_through_a_power_cut_until_it_is_mended() {

@@ -1,5 +1,6 @@
 //! Answers peers that ask for files, straight from the disk. The asker verifies what it gets.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,9 @@ use crate::kernel::segments::{Name, Partition};
 use crate::kernel::{Files, Gap, Seat, Situation};
 use crate::policy::context::Context;
 use crate::policy::messages::{LogMessage, Pages, Want};
-use crate::policy::tuning::{FOLD_TICKS, MAX_LENT_PAGES, OFFERED_BLOCKS, STANDSTILL_TICKS};
+use crate::policy::tuning::{
+    FOLD_TICKS, MAX_LENT_PAGES, OFFERED_BLOCKS, REMEMBERED_LOANS, STANDSTILL_TICKS,
+};
 
 pub(super) struct Lender {
     log: usize,
@@ -19,6 +22,10 @@ pub(super) struct Lender {
     waits_at: Option<(u64, Duration)>,
     /// Since when peers have been kept waiting for folds, until none is left.
     folding_since: Option<Duration>,
+    /// The latest, by the asker, the segment and the first page.
+    loans: VecDeque<(Seat, Name, u64)>,
+    /// Segments whose pages a peer has asked for twice. They may have rotted here, a day before the scrub would find it.
+    pub lent_in_vain: Vec<Name>,
 }
 
 impl Lender {
@@ -28,6 +35,8 @@ impl Lender {
             throttle: Throttle::default(),
             waits_at: None,
             folding_since: None,
+            loans: VecDeque::new(),
+            lent_in_vain: Vec::new(),
         }
     }
 
@@ -110,6 +119,15 @@ impl Lender {
     /// Sends what the store has read.
     pub fn reply(&mut self, cx: &mut Context, asker: Seat, pages: Pages, bytes: Bytes) {
         self.throttle.lent(cx, bytes.len());
+        if let Some(name) = Name::parse(&pages.file).filter(|it| it.partition.is_some()) {
+            let loan = (asker, name, pages.first);
+            if self.loans.contains(&loan) && !self.lent_in_vain.contains(&name) {
+                self.lent_in_vain.push(name);
+                self.lent_in_vain.truncate(REMEMBERED_LOANS);
+            }
+            self.loans.push_front(loan);
+            self.loans.truncate(REMEMBERED_LOANS);
+        }
         cx.say(asker, self.log, LogMessage::Got(pages, bytes));
     }
 }

@@ -1,7 +1,7 @@
 //! Fills the gaps in a log's segments: those of a rebuild, of an old disk, and of damage.
 //!
-//! A gap is wanted until it is filled, whatever peers say. Their denials only decide whether this box may take its seat,
-//! and call itself whole, without it.
+//! A gap is wanted until it is filled, whatever peers say. Their denials are for the operator, and for choosing
+//! which box takes calls. Whether a record is lost is for the kernel to say.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,12 +27,16 @@ struct Errand {
     /// This partition's damaged segments. Denials hold only while they are the same.
     damaged: Vec<Name>,
     denials: BTreeSet<Seat>,
+    /// Those of them whose last answer showed what they hold, and was not cut short.
+    lacking_too: BTreeSet<Seat>,
     asking: Asking,
     /// What this peer, or this disk, has offered. The last is on its way.
     offer: Vec<Name>,
     offered_by: Option<Seat>,
     /// Some of it did not come, for no lack of the peer's.
     was_cut_short: bool,
+    /// The peer sent fewer bytes than it was asked for.
+    fell_short: bool,
     rests_until: Duration,
     is_reported: bool,
 }
@@ -48,13 +52,22 @@ impl Repair {
         errands.filter(|it| it.denials.len() >= peers).count() as u64
     }
 
+    /// The peers that have shown that they can fill none of the gaps.
+    pub fn lacking_too(&self) -> BTreeSet<Seat> {
+        let each = self
+            .errands
+            .values()
+            .map(|it| &it.lacking_too & &it.denials);
+        each.reduce(|all, one| &all & &one).unwrap_or_default()
+    }
+
     /// The seats have changed, so the denials count no more.
     pub fn ask_anew(&mut self) {
         self.errands.values_mut().for_each(|it| it.denials.clear());
     }
 
-    /// Finds the gaps. Returns whether a segment has newly proved damaged. `spare` are the files on this disk.
-    pub fn review(&mut self, cx: &mut Context, files: &Files, spare: &[Name]) -> bool {
+    /// Finds the gaps. `spare` are the files on this disk.
+    pub fn review(&mut self, cx: &mut Context, files: &Files, spare: &[Name]) {
         let (mut before, mut count) = (std::mem::take(&mut self.errands), 0);
         if before.is_empty() {
             self.waiting_since = cx.now;
@@ -85,7 +98,6 @@ impl Repair {
             let log = files.log();
             cx.notice(Notice::DamagedRecords { log, count });
         }
-        count > 0
     }
 
     pub fn poll(
@@ -97,7 +109,10 @@ impl Repair {
     ) {
         let (now, majority) = (cx.now, cx.charter.majority());
         let awake = self.errands.values_mut().filter(|it| it.rests_until <= now);
-        for errand in awake.take(TRANSFERS) {
+        // Gaps that no peer can fill must leave the others their turns.
+        let mut awake = Vec::from_iter(awake);
+        awake.sort_by_key(|it| it.rests_until);
+        for errand in awake.into_iter().take(TRANSFERS) {
             if let Some(name) = errand.offer.last() {
                 transfers.start(cx, *name, errand.offered_by);
                 continue;
@@ -154,8 +169,14 @@ impl Repair {
         }
         // A box that has no seat yet may well have nothing.
         let is_seated = cx.charter.all_seats().any(|it| it == from);
-        (errand.denials).extend((names.is_empty() && is_seated).then_some(from));
+        if names.is_empty() && is_seated {
+            errand.denials.insert(from);
+            errand.lacking_too.insert(from);
+        } else if names.iter().any(|it| !errand.damaged.contains(it)) {
+            errand.lacking_too.remove(&from);
+        }
         (errand.offer, errand.offered_by) = (names, Some(from));
+        errand.fell_short = false;
         errand.was_cut_short = is_early || is_ahead || !is_seated;
     }
 
@@ -169,10 +190,16 @@ impl Repair {
                 continue;
             }
             errand.was_cut_short |= !is_sound && ended.denied_by != errand.offered_by;
+            errand.fell_short |= !ended.were_sent;
             errand.offer.retain(|it| files.would_fill(errand.gap, it));
-            if errand.offer.is_empty() {
-                let denier = errand.offered_by.take().filter(|_| !errand.was_cut_short);
-                errand.denials.extend(denier);
+            if let Some(peer) = errand.offered_by.take_if(|_| errand.offer.is_empty()) {
+                errand
+                    .denials
+                    .extend((!errand.was_cut_short).then_some(peer));
+                match errand.was_cut_short || errand.fell_short {
+                    true => errand.lacking_too.remove(&peer),
+                    false => errand.lacking_too.insert(peer),
+                };
             }
         }
     }
@@ -184,10 +211,12 @@ impl Errand {
             gap,
             damaged: Vec::new(),
             denials: BTreeSet::new(),
+            lacking_too: BTreeSet::new(),
             asking: Asking::default(),
             offer: Vec::new(),
             offered_by: None,
             was_cut_short: false,
+            fell_short: false,
             rests_until: Duration::ZERO,
             is_reported: false,
         }

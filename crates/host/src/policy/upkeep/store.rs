@@ -23,11 +23,8 @@ pub enum Task {
     Write(Name, u64, Bytes),
     /// Syncs a file that is being fetched, and reads all of it.
     Finish(Name),
-    /// Reads one page in so many, from the first on.
     Scrub {
         name: Name,
-        first: u64,
-        stride: u64,
         is_urgent: bool,
     },
     List,
@@ -97,14 +94,9 @@ fn perform(store: &mut StoreWorker<impl Disk>, log: usize, task: Task) -> io::Re
         Task::Write(name, first, bytes) => store.patch(name, first, &bytes)?,
         Task::Finish(name) => {
             disk.sync(&name.to_string())?;
-            return Ok(Done::Finished(store.survey(name, 0, 1).into()));
+            return Ok(Done::Finished(store.survey(name).into()));
         }
-        Task::Scrub {
-            name,
-            first,
-            stride,
-            ..
-        } => return Ok(Done::Scrubbed(store.survey(name, first, stride).into())),
+        Task::Scrub { name, .. } => return Ok(Done::Scrubbed(store.survey(name).into())),
         Task::List => {
             let (mut own, mut is_marked) = (BTreeMap::new(), false);
             for part in disk.list_in_parts() {

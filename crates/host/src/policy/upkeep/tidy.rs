@@ -33,7 +33,8 @@ impl Tidy {
     }
 
     /// Until the files in use have been checked, those that they replace are kept.
-    pub fn listed(&mut self, cx: &mut Context, files: &mut Files, names: Vec<Name>, trusts: bool) {
+    pub fn listed(&mut self, cx: &mut Context, files: &mut Files, names: Vec<Name>) {
+        let trusts = files.unchecked().is_empty();
         let ticks = TIDY_TICKS + (names.len() / FILES_PER_TIDY_TICK) as u32;
         (self.is_listing, self.next_look) = (false, cx.now + cx.ticks(ticks));
         files.expire_blocks();

@@ -32,6 +32,8 @@ struct Transfer {
     peer: Option<Seat>,
     /// No other peer has been asked.
     has_one_peer: bool,
+    /// Some reply lacked bytes. The peer may have failed to read them, or have just replaced the file.
+    fell_short: bool,
     /// At the last survey.
     damaged: Vec<u64>,
     wanted: VecDeque<Range<u64>>,
@@ -51,8 +53,10 @@ pub(super) struct Ended {
     pub name: Name,
     /// `None` if the peer fell silent.
     pub survey: Option<Survey>,
-    /// This peer has shown that it lacks the pages that are still damaged.
+    /// This peer has not supplied the pages that are still damaged.
     pub denied_by: Option<Seat>,
+    /// It has sent every one of them, so its own are spoiled too.
+    pub were_sent: bool,
 }
 
 impl Transfers {
@@ -63,6 +67,7 @@ impl Transfers {
                 name,
                 peer,
                 has_one_peer: true,
+                fell_short: false,
                 damaged: Vec::new(),
                 wanted: VecDeque::new(),
                 asked: Vec::new(),
@@ -83,12 +88,13 @@ impl Transfers {
             let denied_by = transfer
                 .peer
                 .filter(|_| transfer.has_one_peer && !damaged.is_empty());
-            self.all.remove(at);
+            let were_sent = !self.all.remove(at).fell_short;
             let survey = Some(survey);
             return self.ended.push(Ended {
                 name,
                 survey,
                 denied_by,
+                were_sent,
             });
         }
         let runs = damaged.chunk_by(|a, b| a + 1 == *b);
@@ -110,6 +116,7 @@ impl Transfers {
                 name: transfer.name,
                 survey: None,
                 denied_by: None,
+                were_sent: false,
             });
             false
         });
@@ -130,6 +137,11 @@ impl Transfers {
         }
     }
 
+    /// A log that cannot commit has no clients to make room for, and may be waiting for this very box.
+    pub fn hurry(&mut self) {
+        self.throttle = Throttle::default();
+    }
+
     /// Takes the request that this reply answers.
     fn answered(&mut self, from: Seat, pages: &Pages) -> Option<(&mut Transfer, Range<u64>)> {
         let name = Name::parse(&pages.file)?;
@@ -146,6 +158,7 @@ impl Transfers {
         };
         bytes.truncate(bytes_in(&asked));
         let (name, len) = (transfer.name, bytes.len());
+        transfer.fell_short |= len < bytes_in(&asked);
         match len {
             0 => transfer.wanted.retain(|it| it.start < asked.start),
             _ => cx.store(name.log.into(), Task::Write(name, asked.start, bytes)),

@@ -1,0 +1,257 @@
+//! Which boxes hold every record. **This alone decides a box's [`Wholeness`].**
+//!
+//! Each kernel takes stock of the pages that it has itself opened, and tells every peer. A box with no hole is whole on
+//! its own evidence. One with holes is excused only by peers that have read their disks and have *the same* holes.
+//! Silence, an error, a busy lender or a file that has just gone is no such word.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Vault;
+use crate::base::keyring::Epoch;
+use crate::base::tuning::{ANNOUNCE_TICKS, INVENTORY_TICKS, UNFILLED_TICKS};
+use crate::base::{LOGS, Seat};
+use crate::context::host::Host;
+use crate::frames::{Frame, Holding, Inventory, Moment, Service};
+use crate::operator::Wholeness;
+use crate::store::{Cause, Holes, Stock};
+
+/// Until this one is in force, a peer may run release 0.2.0, which sends no inventory.
+const FORMAT_OF_INVENTORIES: u16 = 6;
+
+#[derive(Default)]
+pub(super) struct Census {
+    inventories: BTreeMap<Seat, Inventory>,
+    /// When each box last said that all its records are under a rotated key. Release 0.2.0 says so only if it has no gap.
+    swept: BTreeMap<Seat, Duration>,
+    lasting: [Option<Lasting>; LOGS],
+    last_told: Option<([Stock; LOGS], Service)>,
+    next_round: Duration,
+}
+
+/// Holes that this box has been unable to fill, while a majority has had holes too.
+#[derive(Clone, Copy)]
+struct Lasting {
+    holes: Holes,
+    since: Duration,
+    /// Every box had them at one time. That stays true when some of them fall silent.
+    are_lost: bool,
+}
+
+/// Of the other seats, with regard to some holes.
+struct Witnesses {
+    /// With this box, those that have any holes make a majority. The rest is about those that have the same.
+    most_have_holes: bool,
+    make_a_majority: bool,
+    are_all: bool,
+    /// And none of them may get its file back, or is taken on its host's word for more than a spoiled page.
+    prove_a_loss: bool,
+    /// Some box has other holes, or none.
+    are_contradicted: bool,
+}
+
+impl<H: Host> Vault<H> {
+    pub(super) fn wholeness(&self, log: usize) -> Wholeness {
+        self.judge_stock(log, self.logs[log].stock())
+    }
+
+    fn judge_stock(&self, log: usize, stock: Stock) -> Wholeness {
+        let of_segments = match stock {
+            Stock::Full => Wholeness::Whole,
+            Stock::Lacks(holes) => self.judge_holes(log, holes),
+            Stock::Unreadable => Wholeness::Unreadable,
+            Stock::Unchecked => Wholeness::Unchecked,
+            Stock::Behind => Wholeness::Behind,
+        };
+        match self.logs[log].is_rewriting() {
+            true => of_segments.max(Wholeness::Rewriting),
+            false => of_segments,
+        }
+    }
+
+    fn judge_holes(&self, log: usize, holes: Holes) -> Wholeness {
+        let witnesses = self.witnesses(log, holes);
+        let lasting = self.census.lasting[log].filter(|it| it.holes == holes);
+        let were_lost = lasting.is_some_and(|it| it.are_lost) && !witnesses.are_contradicted;
+        // Any two empty disks lack the same files, so that proves little.
+        let is_telling = holes.cause < Cause::Absent || witnesses.are_all;
+        // But holes that nobody fills must not keep every other account waiting for ever.
+        let has_waited = lasting.is_some_and(|it| !self.cx.within(UNFILLED_TICKS, it.since));
+        if self.is_offered_more(log) {
+            Wholeness::Lacking
+        } else if witnesses.prove_a_loss || were_lost {
+            Wholeness::WholeButForTheLost
+        } else if (witnesses.make_a_majority && is_telling) || has_waited {
+            Wholeness::Level
+        } else {
+            Wholeness::Lacking
+        }
+    }
+
+    fn witnesses(&self, log: usize, holes: Holes) -> Witnesses {
+        let by_the_host = match self.in_force().format < FORMAT_OF_INVENTORIES {
+            true => self.cx.host.repairs(log).lacking_too,
+            false => Default::default(),
+        };
+        let (mut alike, mut are_sure, mut unlike) = (0, true, 0);
+        for seat in self.cx.charter.all_seats() {
+            let stock = match seat == self.cx.me.seat() {
+                true => Some(Stock::Lacks(holes)),
+                false => self.inventory_of(seat).map(|(it, _)| it.stocks[log]),
+            };
+            let is_sure = match stock {
+                Some(Stock::Lacks(its)) if its.digest == holes.digest => {
+                    its.cause < Cause::Vanished
+                }
+                None if self.sends_no_inventory(seat) && by_the_host.contains(&seat) => {
+                    holes.cause == Cause::Spoiled
+                }
+                _ => {
+                    unlike += usize::from(matches!(stock, Some(Stock::Lacks(_))));
+                    continue;
+                }
+            };
+            (alike, are_sure) = (alike + 1, are_sure && is_sure);
+        }
+        let are_all = alike == self.cx.charter.size();
+        Witnesses {
+            most_have_holes: alike + unlike >= self.cx.charter.majority(),
+            make_a_majority: alike >= self.cx.charter.majority(),
+            are_all,
+            prove_a_loss: are_all && are_sure,
+            are_contradicted: unlike > 0 || self.is_offered_more(log),
+        }
+    }
+
+    /// An empty or an old disk has no holes either, until it learns how far the log has come.
+    fn is_offered_more(&self, log: usize) -> bool {
+        let ledger = &self.logs[log].ledger;
+        let is_as_far = |it: &Inventory| {
+            it.service > Service::None || it.through[log].index >= ledger.through()
+        };
+        (self.inventories()).any(|it| it.stocks[log] == Stock::Full && is_as_far(it))
+    }
+
+    fn inventories(&self) -> impl Iterator<Item = &Inventory> {
+        let seats = self.census.inventories.keys();
+        seats.filter_map(|seat| Some(self.inventory_of(*seat)?.0))
+    }
+
+    /// If it is recent, with a time after which it was made.
+    fn inventory_of(&self, seat: Seat) -> Option<(&Inventory, Duration)> {
+        let inventory = self.census.inventories.get(&seat)?;
+        let Moment(asker, asked) = inventory.echo?;
+        let is_recent = asker == self.cx.me && self.cx.within(INVENTORY_TICKS, asked);
+        let is_retired = self.in_force().is_retired(inventory.sent.0.tenure());
+        (is_recent && !is_retired).then_some((inventory, asked))
+    }
+
+    fn sends_no_inventory(&self, seat: Seat) -> bool {
+        self.in_force().format < FORMAT_OF_INVENTORIES
+            && self.cx.linked.contains(&seat)
+            && !self.census.inventories.contains_key(&seat)
+    }
+
+    /// What that seat's box has said of itself lately, and since this time.
+    pub(super) fn service_of(&self, seat: Seat, since: Duration) -> Service {
+        if seat == self.cx.me.seat() {
+            return self.own_service(std::array::from_fn(|log| self.wholeness(log)));
+        }
+        let is_recent = |at: &Duration| *at >= since && self.cx.within(INVENTORY_TICKS, *at);
+        let has_swept = self.census.swept.get(&seat).is_some_and(is_recent);
+        match self.inventory_of(seat) {
+            Some((inventory, asked)) if asked >= since => inventory.service,
+            None if self.sends_no_inventory(seat) && has_swept => Service::VotesAsACopy,
+            _ => Service::None,
+        }
+    }
+
+    fn own_service(&self, wholeness: [Wholeness; LOGS]) -> Service {
+        match wholeness.into_iter().max().filter(|_| self.is_ready()) {
+            Some(worst) if worst.is_a_copy() => Service::VotesAsACopy,
+            Some(worst) if worst.has_caught_up() => Service::Votes,
+            _ => Service::None,
+        }
+    }
+
+    pub(super) fn abstains(&self) -> bool {
+        self.logs.iter().any(|log| log.consensus.abstains())
+    }
+
+    pub(super) fn tick_census(&mut self) {
+        let is_due = self.cx.now >= self.census.next_round;
+        let is_settled = (self.census.last_told).is_some_and(|(_, it)| it > Service::None);
+        if !is_due && is_settled && !self.abstains() {
+            return;
+        }
+        let stocks = self.logs.each_ref().map(|log| log.stock());
+        let wholeness = std::array::from_fn(|log| self.take_stock(log, stocks[log]));
+        let service = self.own_service(wholeness);
+        let before = self.census.last_told.replace((stocks, service));
+        if is_due || before.is_some_and(|(_, it)| it != service) {
+            self.census.next_round = self.cx.now + self.cx.ticks(ANNOUNCE_TICKS);
+            for seat in self.cx.audience() {
+                self.tell_inventory(seat);
+            }
+        }
+    }
+
+    fn take_stock(&mut self, log: usize, stock: Stock) -> Wholeness {
+        if let Stock::Lacks(holes) = stock {
+            let witnesses = self.witnesses(log, holes);
+            let before = self.census.lasting[log].filter(|it| it.holes == holes);
+            let were_lost = before.is_some_and(|it| it.are_lost) && !witnesses.are_contradicted;
+            self.census.lasting[log] = (witnesses.most_have_holes || were_lost).then(|| Lasting {
+                holes,
+                since: before.map_or(self.cx.now, |it| it.since),
+                are_lost: were_lost || witnesses.prove_a_loss,
+            });
+            for at in Vec::from_iter(self.inventories().map(|it| it.through[log])) {
+                self.logs[log].consensus.follow_a_ledger(at);
+            }
+        }
+        let (wholeness, offers_more) = (self.judge_stock(log, stock), self.is_offered_more(log));
+        self.logs[log].vote_by(wholeness, offers_more);
+        wholeness
+    }
+
+    fn tell_inventory(&mut self, to: Seat) {
+        let Some((stocks, service)) = self.census.last_told else {
+            return;
+        };
+        let inventory = Inventory {
+            sent: Moment(self.cx.me, self.cx.now),
+            echo: self.census.inventories.get(&to).map(|it| it.sent),
+            stocks,
+            through: self.logs.each_ref().map(|log| log.ledger.tip().through),
+            service,
+        };
+        self.cx.send(to, &Frame::Inventory(inventory.into()));
+    }
+
+    /// The box at its other end may have gone back to release 0.2.0.
+    pub(super) fn census_linked(&mut self, seat: Seat) {
+        self.census.inventories.remove(&seat);
+        self.census.swept.remove(&seat);
+    }
+
+    pub(super) fn hear_inventory(&mut self, new: Inventory) {
+        let Moment(sender, sent) = new.sent;
+        let echo = |it: &Inventory| it.echo.filter(|it| it.0 == self.cx.me).map(|it| it.1);
+        // A host can send an old one again.
+        let is_older = |(held, _): (&Inventory, _)| match held.sent.0 == sender {
+            true => sent <= held.sent.1,
+            false => echo(&new) <= echo(held),
+        };
+        if !self.inventory_of(sender.seat()).is_some_and(is_older) {
+            self.census.inventories.insert(sender.seat(), new);
+        }
+    }
+
+    pub(super) fn overhear_holding(&mut self, holding: &Holding) {
+        match holding.swept_into > Epoch::FOUNDING {
+            true => self.census.swept.insert(holding.tenure.seat, self.cx.now),
+            false => self.census.swept.remove(&holding.tenure.seat),
+        };
+    }
+}

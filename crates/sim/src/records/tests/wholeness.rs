@@ -1,0 +1,253 @@
+//! No box passes for a copy that it is not. See `journal/wholeness.md`.
+
+use hushvault_kernel::amendment::Provision;
+use hushvault_kernel::seating::Target;
+use hushvault_ops::ceremony::Custodian;
+
+use super::*;
+
+const CRAWL: u64 = 100;
+
+fn take_segments(world: &mut World, index: usize) -> Image {
+    let mut taken = Image::new();
+    world.edit_disk(index, |image| {
+        taken.extend(image.extract_if(.., |name, _| name.starts_with("segment")))
+    });
+    taken
+}
+
+/// These boxes have lost their segments, and fetch next to nothing. The others reopen the vault.
+fn reopen_with_hollow(world: &mut World, hollow: &[usize]) -> Checked {
+    world.cut_all_power();
+    for index in 0..5 {
+        world.plan.tuning.rebuild_bytes_per_s = Tuning::default().rebuild_bytes_per_s;
+        if hollow.contains(&index) {
+            take_segments(world, index);
+            world.plan.tuning.rebuild_bytes_per_s = CRAWL;
+        }
+        world.start(index)?;
+    }
+    world.plan.tuning.rebuild_bytes_per_s = Tuning::default().rebuild_bytes_per_s;
+    world.run_for(millis(200))?;
+    world.reopen();
+    world.run_for(seconds(10))
+}
+
+fn keeping(world: &World, seats: [Seat; 3]) -> Provision {
+    let all = (0..).zip(&world.charter.seats);
+    Provision::Seats(Target(
+        all.map(|(seat, it)| seats.contains(&seat).then_some(*it))
+            .collect(),
+    ))
+}
+
+fn seats(world: &World) -> usize {
+    says(world, 0).in_force.charter.size()
+}
+
+fn new_chip(seat: Seat) -> Provision {
+    let chip = Custodian::generate().public_key();
+    Provision::NewChip { seat, chip }
+}
+
+/// Whether box 0 takes it. Nobody offers it again.
+fn offer(world: &mut World, change: Provision) -> bool {
+    let order = world.next_amendment(change);
+    let signed = hushvault_ops::ceremony::sign(order, &world.custodians.keys);
+    let is_taken = world.process(0).engine.vault.amend(signed.clone()).is_ok();
+    world.amendments.genuine.extend(is_taken.then_some(signed));
+    is_taken
+}
+
+#[test]
+#[ignore = "slow"]
+fn an_empty_box_gets_no_seat_while_its_peers_cannot_read_their_segments() {
+    in_calm_fleets(1, |world| {
+        let accounts = world.enroll_and_age()?;
+        world.kill(0);
+        world.empty_disk(0);
+        for peer in 1..5 {
+            world.process(peer).holes.are_excused = true;
+            world.machines[peer].hardware.fail_to_read_segments(true);
+        }
+        world.start(0)?;
+        let passes = |world: &World| says(world, 0).ready;
+        assert!(!world.run_until(seconds(30), passes)?);
+        (1..5).for_each(|peer| world.machines[peer].hardware.fail_to_read_segments(false));
+        world.demand("it has no seat", passes)?;
+        assert!(lacks_nothing(world, 0));
+        world.demand_keys(&accounts)
+    });
+}
+
+#[test]
+#[ignore = "slow"]
+fn files_that_vanish_at_every_peer_make_no_box_whole() {
+    in_calm_fleets(1, |world| {
+        let accounts = world.enroll_and_age()?;
+        world.kill(0);
+        world.empty_disk(0);
+        (1..5).for_each(|peer| world.process(peer).holes.are_excused = true);
+        let taken = [1, 2, 3, 4].map(|peer| (peer, take_segments(world, peer)));
+        world.start(0)?;
+        let passes = |world: &World| says(world, 0).ready && says(world, 0).whole;
+        assert!(!world.run_until(seconds(30), passes)?);
+        assert!(
+            says(world, 0).ready,
+            "files that are gone for good would close the vault"
+        );
+        for (peer, files) in taken {
+            world.edit_disk(peer, |image| image.extend(files));
+        }
+        world.demand("it is not whole", passes)?;
+        assert!(lacks_nothing(world, 0));
+        world.demand_keys(&accounts)
+    });
+}
+
+#[test]
+#[ignore = "slow"]
+fn no_seat_or_chip_is_ordered_away_on_the_strength_of_boxes_that_rebuild() {
+    in_fleets(1, true, |world| {
+        world.enroll_and_age()?;
+        reopen_with_hollow(world, &[1, 2])?;
+        assert!(says(world, 0).ready);
+        assert!(!offer(world, new_chip(4)) && offer(world, keeping(world, [0, 1, 2])));
+        assert!(!world.run_until(seconds(20), |world| seats(world) < 5)?);
+        Ok(())
+    });
+}
+
+/// They have been whole, so they keep their votes.
+#[test]
+#[ignore = "slow"]
+fn a_shrink_waits_while_the_boxes_that_stay_mend_their_disks() {
+    in_fleets(1, true, |world| {
+        let accounts = world.enroll_and_age()?;
+        for index in 1..3 {
+            world.process(index).holes.are_excused = true;
+            world.machines[index].hardware.fail_to_read_segments(true);
+        }
+        world.run_for(seconds(15))?;
+        assert!((1..3).all(|it| says(world, it).ready && !says(world, it).whole));
+        assert!(!offer(world, new_chip(4)) && offer(world, keeping(world, [0, 1, 2])));
+        assert!(!world.run_until(seconds(20), |world| seats(world) < 5)?);
+        (1..3).for_each(|it| world.machines[it].hardware.fail_to_read_segments(false));
+        world.demand("the seats are stuck", |world| seats(world) == 3)?;
+        world.run_for(seconds(3))?;
+        let tries = accounts.iter().map(|it| (*it, Op::Try(Guess::Right), 1));
+        world.call_each(tries.collect(), true)
+    });
+}
+
+/// Box 0 alone has the records, and at first cannot lend them.
+#[test]
+#[ignore = "slow"]
+fn a_bare_majority_commits_nothing_until_its_boxes_have_rebuilt_and_then_serves() {
+    in_calm_fleets(1, |world| {
+        let accounts = world.enroll_and_age()?;
+        let era = says(world, 0).era;
+        world.cut_all_power();
+        (3..5).for_each(|index| world.machines[index].retired = true);
+        (1..3).for_each(|index| drop(take_segments(world, index)));
+        world.plan.tuning.rebuild_bytes_per_s = 1000;
+        world.start(0)?;
+        world.demand("it checks for ever", |world| says(world, 0).whole)?;
+        world.process(0).holes.are_excused = true;
+        world.machines[0].hardware.fail_to_read_segments(true);
+        world.start_and_order()?;
+        let has_committed = |world: &World| {
+            (0..3).any(|it| {
+                says(world, it)
+                    .logs
+                    .iter()
+                    .all(|log| log.last_commit.era() > era)
+            })
+        };
+        assert!(!world.run_until(seconds(40), has_committed)?);
+        world.machines[0].hardware.fail_to_read_segments(false);
+        let serve = |world: &World| (0..3).all(|it| says(world, it).ready);
+        world.demand("the vault stays closed", serve)?;
+        assert!((1..3).all(|index| lacks_nothing(world, index)));
+        assert_eq!(says(world, 0).era, era + 1, "the wait has used up eras");
+        for guess in [Guess::Wrong, Guess::Right] {
+            let tries = accounts.iter().map(|it| (*it, Op::Try(guess), 0));
+            world.call_each(tries.collect(), true)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+#[ignore = "slow"]
+fn a_bare_majority_with_different_holes_mends_itself_and_reopens() {
+    in_calm_fleets(1, |world| {
+        let accounts = world.enroll_and_age()?;
+        world.cut_all_power();
+        (3..5).for_each(|index| world.machines[index].retired = true);
+        for index in 0..3 {
+            world.edit_disk(index, |image| {
+                image.retain(|name, _| !(name.starts_with("segment") && is_of_log(name, index)))
+            });
+        }
+        world.start_and_order()?;
+        let serve = |world: &World| (0..3).all(|it| says(world, it).ready);
+        world.demand("the vault stays closed", serve)?;
+        assert!((0..3).all(|index| lacks_nothing(world, index)));
+        let tries = accounts.iter().map(|it| (*it, Op::Try(Guess::Right), 0));
+        world.call_each(tries.collect(), true)
+    });
+}
+
+#[test]
+#[ignore = "slow"]
+fn a_page_that_all_running_boxes_lack_does_not_keep_a_dead_box_from_being_replaced() {
+    in_calm_fleets(1, |world| {
+        world.enroll_and_age()?;
+        world.cut_all_power();
+        (0..5).for_each(|index| world.edit_disk(index, spoil_old_segments));
+        world.machines[4].retired = true;
+        world.start_and_order()?;
+        // Each takes every remnant that any has, a page at a time.
+        let serve = |world: &World| (0..4).all(|it| says(world, it).ready);
+        assert!(world.run_until(seconds(120), serve)?);
+        world.run_for(seconds(5))?;
+        assert!(!says(world, 0).whole);
+        assert!(!offer(world, new_chip(3)) && offer(world, new_chip(4)));
+        Ok(())
+    });
+}
+
+#[test]
+#[ignore = "slow"]
+fn files_that_only_a_dead_box_may_have_close_the_vault_for_ten_minutes_and_no_longer() {
+    let mut world = crate::ailments::tests::calm_with(0, 3, |it| {
+        (it.block_facts, it.tuning) = (1, Tuning::default())
+    });
+    world.enroll_and_age().unwrap();
+    world.cut_all_power();
+    (0..2).for_each(|index| drop(take_segments(&mut world, index)));
+    world.machines[2].retired = true;
+    world.start_and_order().unwrap();
+    let serves = |world: &World| says(world, 0).ready;
+    assert_eq!(world.run_until(seconds(590), serves), Ok(false));
+    assert_eq!(world.run_until(seconds(60), serves), Ok(true));
+    assert!(!says(&world, 0).whole);
+}
+
+#[test]
+fn no_chip_is_retired_on_the_vote_of_a_box_that_has_just_died() {
+    in_calm_fleets(2048, |world| {
+        world.kill(4);
+        world.run_for(seconds(5))?;
+        let leader = says(world, 0).logs[0].leader;
+        let dying = if leader == Some(3) { 2 } else { 3 };
+        world.process(dying).backlog = Some(Vec::new());
+        world.run_for(millis(50))?;
+        offer(world, new_chip(1));
+        world.run_for(seconds(4))?;
+        assert_eq!(says(world, 0).in_force.retired, []);
+        assert!(!offer(world, new_chip(1)));
+        Ok(())
+    });
+}
