@@ -96,6 +96,12 @@ def check_lists(command, fleet, name):
         assert not delete(command, fleet, b"ben")
 
 
+def check_lookalikes(command, fleet):
+    sessions = {"a": "ana\rx", "b": "ana\n", "c": "\ufeffana"}
+    with replaced(fleet.folder / "sessions.json", json.dumps(sessions)), serving(command, fleet) as url:
+        assert [sign_in(url, it) for it in sessions] == [400] * 3
+
+
 def check_other_fleets(command, fleet):
     """One with no pepper, one that is down, and one with no boxes.json."""
     without = json.dumps({**fleet.file, "pepper": None})
@@ -165,5 +171,6 @@ with Fleet.start("--cheap-stretching") as fleet:
         check(command, fleet, key)
         check_a_name_through_its_life(command, fleet, f"--{NAME} $({language})")
         check_lists(command, fleet, language)
+        check_lookalikes(command, fleet)
         check_other_fleets(command, fleet)
         print(f"ok     the account service in {language}")

@@ -73,8 +73,9 @@ function put(table, key, value) {
 
 /** The name in each generation so far. */
 function namesOf(person) {
-  if (person === "" || Buffer.byteLength(person) > 252 || person.includes("\x1f")) {
-    throw new RangeError("a name must be 1 to 252 bytes long, and hold no U+001F");
+  // In a list or on a command line, such a character could turn a name into another person's.
+  if (person === "" || Buffer.byteLength(person) > 252 || /[\0-\x1f\ufeff]/.test(person)) {
+    throw new RangeError("a name must be 1 to 252 bytes long, and hold no control character or byte order mark");
   }
   const length = JSON.parse(get("generations", person) ?? "0");
   return [person, ...Array.from({ length }, (_, number) => `${person}\x1f${number + 1}`)];
@@ -158,9 +159,7 @@ async function deleteAll() {
   for await (const text of createInterface({ input: process.stdin.setEncoding("utf8") })) {
     // Lists that were joined have a byte order mark each.
     const line = text.replace(/^\ufeff+/, "");
-    if (/[\0\ufeff\ufffd]/.test(line)) {
-      throw new Error("the names are not in UTF-8, or a list that was joined lacks its last newline");
-    }
+    if (/[\0\ufffd]/.test(line)) throw new Error("the names are not in UTF-8; save them as that");
     try {
       if (line && !process.stdout.write(`${await deletion(line)}\n`)) await once(process.stdout, "drain");
     } catch (error) {

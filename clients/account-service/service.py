@@ -97,8 +97,9 @@ def put(table: str, key: str, value: str) -> None:
 
 def names_of(person: str) -> list[str]:
     """The name in each generation so far."""
-    if not 1 <= len(person.encode()) <= 252 or "\x1f" in person:
-        raise ValueError("a name must be 1 to 252 bytes long, and hold no U+001F")
+    # In a list or on a command line, such a character could turn a name into another person's.
+    if not 1 <= len(person.encode()) <= 252 or any(it < " " or it == "\ufeff" for it in person):
+        raise ValueError("a name must be 1 to 252 bytes long, and hold no control character or byte order mark")
     stored = get("generations", person)
     return [person] + [f"{person}\x1f{number + 1}" for number in range(0 if stored is None else int(stored))]
 
@@ -173,8 +174,8 @@ def delete_all() -> bool:
     with open(0, encoding="utf-8") as lines:
         # Lists that were joined have a byte order mark each.
         for line in filter(None, (it.lstrip("\ufeff").rstrip("\n") for it in lines)):
-            if "\0" in line or "\ufeff" in line:
-                sys.exit("the names are not in UTF-8, or a list that was joined lacks its last newline")
+            if "\0" in line:
+                sys.exit("the names are not in UTF-8; save them as that")
             try:
                 print(deletion(line))
             except ValueError as error:

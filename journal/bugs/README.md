@@ -88,6 +88,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 ## Clients
 
+- [In the example services, one person's name could pass for another's](a-name-passes-for-another.md)
 - [A second run of a list deleted the key of a number's next owner](second-run-deletes-the-next-owner.md)
 - [A run of deletions ended in success, and had not deleted everyone](deletions-succeed-undone.md)
 - [A second tab of the example page wiped a live backup](second-tab-wipes-a-backup.md)
