@@ -295,7 +295,10 @@ async fn a_name_keeps_its_count_though_the_app_leaves_its_fleet_out() {
     }
 
     fleets.name(from, false).await;
-    for answer in new.people().ask([enroll(0), enroll(1)]) {
+    for answer in new
+        .people()
+        .ask([status(0), recover(0), enroll(0), enroll(1)])
+    {
         objects(answer, Objection::Parked);
     }
     assert_is(
