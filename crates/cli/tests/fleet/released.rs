@@ -46,6 +46,33 @@ async fn its_chips_take_an_epochs_key_and_every_account_outlives_the_rotation() 
     upgraded.gives_exactly_the_guesses_that_were_left();
 }
 
+/// So no box has a sound copy of any partition.
+#[tokio::test]
+async fn boxes_that_each_lack_another_record_of_that_release_mend_each_other() {
+    const SLOT: usize = 185;
+    let _turn = turn(5).await;
+    let damaged = copy_of(&kept_by("0.1.0"));
+    for number in 0..5 {
+        let disk = damaged
+            .path()
+            .join(format!("test-fleet/boxes/{number}/disk"));
+        for log in 0..5 {
+            fs::write(disk.join(format!("spare-records-{log}")), "").unwrap();
+            let file = disk.join(format!("records-{log}"));
+            let mut records = fs::read(&file).unwrap();
+            let at = (number * SLOT + SLOT / 2) % records.len();
+            records[at] ^= 1;
+            fs::write(file, records).unwrap();
+        }
+    }
+    let upgraded = Upgraded::open(damaged.path()).await;
+    for one in upgraded.fleet.boxes() {
+        let status = one.status().await.unwrap();
+        assert_eq!(status.total(|log| log.missing_records), 0);
+    }
+    upgraded.has_every_account_at_every_box();
+}
+
 /// That release refuses any other mark, and ignores the new files.
 #[tokio::test]
 async fn that_releases_files_stay_until_the_reopening_and_then_open_nothing() {

@@ -229,6 +229,8 @@ pub(crate) const JOIN_MEMORY_TICKS: u32 = 50;
 pub(crate) const INVENTORY_TICKS: u32 = 100;
 /// A majority whose holes nobody fills waits this long, and then serves the rest of the accounts.
 pub(crate) const UNFILLED_TICKS: u32 = 30_000;
+/// A box asks a peer for so many records that its conversion has left out, which fill 64 KiB.
+pub(crate) const RECORDS_AT_ONCE: usize = 256;
 /// A log remembers so many segments that its disk fails to open, which is more than it stands on.
 pub(crate) const MAX_UNREADABLE_FILES: usize = 4096;
 /// How long a leader that is handing over waits for its last entries to commit.

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
+use crate::base::Seat;
 use crate::base::hardware::Disk;
 use crate::base::tuning::MAX_STORED_FRAME_BYTES;
-use crate::keys::Keys;
+use crate::keys::{AccountHash, Keys};
 use crate::ledger::Ledger;
 use crate::ledger::chain::{Block, Opened};
 use crate::ledger::head::HeadRules;
@@ -41,6 +42,10 @@ pub(crate) enum Task {
     Merge(Box<Merging>, f32),
     Load,
     LookUp(Step),
+    /// Lists the accounts whose records these lack.
+    List(Vec<Arc<Segment>>),
+    /// Looks up records that a peer lacks.
+    Find(Seat, Vec<Step>),
 }
 
 pub struct StoreDone(pub(crate) usize, pub(crate) io::Result<Done>);
@@ -56,6 +61,8 @@ pub(crate) enum Done {
     Merged(Option<Box<Segment>>),
     Loaded(Box<Ledger>),
     LookedUp(Result<Stored, Unreadable>),
+    Listed(Vec<AccountHash>),
+    Found(Seat, Vec<Stored>),
 }
 
 /// What one file of this disk has proved to be. Give it to `Files::take`.
@@ -134,6 +141,16 @@ impl<D: Disk> StoreWorker<D> {
             }
             Task::Load => Done::Loaded(Ledger::reload(log, disk, keys)?.into()),
             Task::LookUp(step) => Done::LookedUp(step.finish(disk)),
+            Task::List(segments) => Done::Listed(
+                segments
+                    .iter()
+                    .flat_map(|it| it.unconverted(disk))
+                    .collect(),
+            ),
+            Task::Find(asker, steps) => Done::Found(
+                asker,
+                steps.into_iter().flat_map(|it| it.finish(disk)).collect(),
+            ),
         })
     }
 

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::base::LOGS;
 use crate::base::hardware::Position;
 use crate::charter::order::Incarnation;
+use crate::keys::AccountHash;
 use crate::store::Stock;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -31,4 +33,12 @@ pub(crate) enum Service {
     Votes,
     /// And it counts as a copy.
     VotesAsACopy,
+}
+
+/// About records that a conversion has left out.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Records {
+    Wanted(Vec<AccountHash>),
+    /// Rows, end to end, from a ledger whose last entry has this term. A term has one history.
+    Found(u64, Bytes),
 }

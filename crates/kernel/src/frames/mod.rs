@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batch::Batch;
-pub(crate) use self::inventory::{Inventory, Moment, Service};
+pub(crate) use self::inventory::{Inventory, Moment, Records, Service};
 pub(crate) use self::keys::{Holding, KeyFrame, KeyRequest, WrappedKeys};
 pub(crate) use self::raft_frame::{Kind, RaftFrame, Snapshot};
 pub use self::wire::{Parcel, Wire};
@@ -116,6 +116,7 @@ pub(crate) enum LogFrame {
     Committed(Position),
     /// An encoded batch, for a leader in this era. A host can keep it, and a later era may have undone what it rests on.
     Propose(u32, Bytes),
+    Records(Records),
 }
 
 impl Frame {

@@ -16,7 +16,9 @@ pub struct Wire(pub(crate) Bytes);
 impl Frame {
     pub fn encode(&self) -> Wire {
         Wire(match self {
-            Self::Inventory(_) => encode(&(Self::NEWER, self)).into(),
+            Self::Inventory(_) | Self::Log(_, LogFrame::Records(_)) => {
+                encode(&(Self::NEWER, self)).into()
+            }
             _ => encode(self).into(),
         })
     }

@@ -302,7 +302,7 @@ impl Ledger {
                 mended.push(&row);
                 encoded = mended.text();
             }
-            self.store.learn(row.key, encoded, self.tip.through);
+            self.store.learn(row, encoded, self.tip.through);
             if row.key.is_an_accounts_own() {
                 self.absorbed_row(row.key.account(), row);
             }

@@ -106,7 +106,7 @@ impl Ledger {
             ledger.store.split_to(notes.progress.schedule.bits);
             for name in &files.segments {
                 if may_stand_on(&notes.tip, &ledger.store, name)
-                    && !ledger.store.covers(Worth::by_name(name), name, u64::MAX)
+                    && !ledger.store.covers(Worth::to_replace(name), name, u64::MAX)
                 {
                     match Segment::try_open(disk, keys, *name) {
                         Ok(segment) => segment.into_iter().for_each(|it| ledger.store.adopt(it)),

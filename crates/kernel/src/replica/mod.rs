@@ -2,6 +2,7 @@
 
 mod apply;
 mod epochs;
+mod mending;
 mod orders;
 mod proposer;
 
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::epochs::Hurry;
+use self::mending::Mending;
 use self::orders::OwnCopy;
 pub(crate) use self::orders::Reopened;
 use self::proposer::Proposer;
@@ -69,6 +71,7 @@ pub(crate) struct Replica {
     pub ledger: Ledger,
     storage: Storage,
     hurry: Hurry,
+    mending: Mending,
     /// The ledger was loaded without a key that the chip now has again.
     pub must_reload: bool,
     /// How many steps the sweeps have taken, and when this box first saw that many.
@@ -102,6 +105,7 @@ impl Replica {
             proposer_term: 0,
             storage,
             hurry: Hurry::default(),
+            mending: Mending::default(),
             must_reload: false,
             swept: (ledger.progress.schedule.steps, cx.now),
             ledger,
@@ -145,6 +149,7 @@ impl Replica {
             LogFrame::Propose(era, _) if era != self.consensus.view().era => {}
             LogFrame::Propose(_, batch) => self.consensus.propose(cx, from, batch),
             LogFrame::Committed(at) => self.consensus.hear_of_commit(at),
+            LogFrame::Records(records) => self.hear_of_records(cx, from, records),
         }
     }
 
@@ -195,6 +200,8 @@ impl Replica {
                     cx.notice(Notice::Reloaded(self.log));
                 }
             }
+            Done::Listed(accounts) => self.records_listed(accounts),
+            Done::Found(asker, found) => self.records_found(cx, asker, &found),
             Done::LookedUp(_) => unreachable!("the vault takes those"),
         }
         self.tend_store(cx);
@@ -261,6 +268,8 @@ impl Replica {
             self.must_reload = false;
             cx.tell(Effect::Store(load));
         }
+        self.cut_marked_tables();
+        self.go_on_seeking(cx);
         self.tend_store(cx);
         let files = self.files();
         cx.host.tick_files(&cx.situation, files);

@@ -120,6 +120,8 @@ pub struct Segment {
     filter: Filter,
     is_damaged: AtomicBool,
     finding: Mutex<Finding>,
+    /// Those that lack records, and that this box has merged into it.
+    pub(crate) replaces: Vec<Name>,
 }
 
 impl Segment {
@@ -160,6 +162,7 @@ impl Segment {
             filter: Filter::default(),
             is_damaged: false.into(),
             finding: Finding::Unread.into(),
+            replaces: Vec::new(),
         })
     }
 

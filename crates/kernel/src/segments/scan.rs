@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::page::{PAGE, PAGES_AT_ONCE, Part, Plain, Span};
-use super::row::{Key, Row};
+use super::row::{Key, Record, Row};
 use super::{Finding, Flaws, Segment, Unreadable};
 use crate::base::encode;
 use crate::base::hardware::Disk;
+use crate::keys::AccountHash;
 
 /// One input of a merge.
 pub(crate) struct Scan<'a> {
@@ -80,6 +81,20 @@ impl<'a> Scan<'a> {
 }
 
 impl Segment {
+    /// The accounts whose records are `Record::MISSING`, in the pages that open.
+    pub(crate) fn unconverted(&self, disk: &impl Disk) -> Vec<AccountHash> {
+        let mut accounts = Vec::new();
+        for number in 0..self.summary.row_pages {
+            let span = Span::open(&self.sealer, number, &self.read(disk, 1 + number, 1));
+            let rows = span.iter().flat_map(Span::rows);
+            accounts.extend(
+                rows.filter(|it| it.record == Record::MISSING)
+                    .map(|it| it.key.account()),
+            );
+        }
+        accounts
+    }
+
     /// Reads every page, and notes what it finds. Returns those that do not open, or do not join the page before.
     pub fn damaged_pages(&self, disk: &impl Disk) -> Vec<u64> {
         let (mut damaged, mut covered) = (Vec::new(), None);

@@ -56,6 +56,11 @@ impl Writer {
         })
     }
 
+    /// The fewest planned bytes that give a larger size than this.
+    pub(crate) fn bytes_to_exceed(size: u64) -> u64 {
+        size * AIM
+    }
+
     pub fn push(&mut self, disk: &mut impl Disk, row: &Row) -> io::Result<()> {
         assert!(
             self.start <= row.key && self.last < Some(row.key),

@@ -3,12 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
-use super::Frozen;
 use super::stack::Stack;
 use super::table::Table;
+use super::{Frozen, Recovered};
 use crate::base::hardware::Disk;
 use crate::keys::Keys;
-use crate::segments::{Heads, Name, Partition, Record, Scan, Segment, Unmerged, Writer, merge};
+use crate::segments::{
+    Heads, Name, Partition, Record, Row, RowBuf, Scan, Segment, Unmerged, Writer, merge,
+};
 
 pub(crate) struct Merging {
     /// All but its size.
@@ -16,6 +18,7 @@ pub(crate) struct Merging {
     partition: Partition,
     table: Arc<Table>,
     beneath: Vec<Arc<Segment>>,
+    recovered: Recovered,
     /// About how many it will write.
     pub bytes: u64,
 }
@@ -54,8 +57,24 @@ impl Merging {
             partition,
             table: frozen.table.clone(),
             beneath,
+            recovered: Recovered::new(),
             bytes,
         }
+    }
+
+    pub(super) fn with(self, recovered: Recovered) -> Self {
+        Self { recovered, ..self }
+    }
+
+    /// A peer's record takes the place of a mark, if it is the version that the head names.
+    fn complete<'a>(&'a self, mut row: Row<'a>, heads: &impl Heads) -> Row<'a> {
+        if row.record == Record::MISSING
+            && let Some(theirs) = self.recovered.get(&row.key).map(RowBuf::row)
+            && heads.share_a_record(theirs.head, row.head)
+        {
+            row.record = theirs.record;
+        }
+        row
     }
 
     /// The index since which it has been due.
@@ -96,6 +115,7 @@ impl Merging {
         if self.name.is_old() {
             // Nearly all of a disk is old segments, so they are worth a pass that only measures.
             merge(disk, partition, inputs(), heads, |_, row| {
+                let row = self.complete(*row, heads);
                 bytes += row.bytes() as u64;
                 name.lacks_records |= row.record == Record::MISSING;
                 Ok(())
@@ -106,10 +126,21 @@ impl Merging {
             bytes += rows.iter().map(|row| row.bytes() as u64).sum::<u64>();
             bytes += (self.beneath.iter().map(|it| share(it, partition))).sum::<u64>();
         }
+        let names = self.beneath.iter().map(|it| it.name());
+        let replaces = Vec::from_iter(names.filter(|it| it.lacks_records));
+        // It must not take the name of an input, and so remove that.
+        for input in replaces
+            .iter()
+            .filter(|it| Name { size: 0, ..**it } == name)
+        {
+            bytes = bytes.max(Writer::bytes_to_exceed(input.size));
+        }
         let mut out = Writer::create(disk, keys, name, bytes)?;
         merge(disk, partition, inputs(), heads, |disk, row| {
-            out.push(disk, row)
+            out.push(disk, &self.complete(*row, heads))
         })?;
-        Ok(out.finish(disk)?)
+        let mut segment = out.finish(disk)?;
+        segment.replaces = replaces;
+        Ok(segment)
     }
 }

@@ -15,6 +15,7 @@ mod sizes;
 mod stack;
 mod stock;
 mod table;
+mod unconverted;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use self::stack::Stack;
 pub(crate) use self::stack::Worth;
 pub(crate) use self::stock::{Cause, Holes, Stock};
 use self::table::Table;
+pub(crate) use self::unconverted::Recovered;
 use crate::base::hardware::Position;
 use crate::base::keyring::Epoch;
 use crate::keys::AccountHash;
@@ -163,10 +165,11 @@ impl Store {
     }
 
     /// For a row of a block that ends at `cut`. [`Self::index`] must follow before the next read.
-    pub fn learn(&mut self, key: Key, encoded: &[u8], cut: Position) {
-        let number = Partition::of(key, self.bits()).number();
+    pub fn learn(&mut self, row: Row, encoded: &[u8], cut: Position) {
+        let number = Partition::of(row.key, self.bits()).number();
         if self.parts[number].after < cut {
             self.parts[number].table.queue(encoded);
+            self.parts[number].table.lacks_records |= row.record == Record::MISSING;
         }
     }
 
@@ -216,7 +219,7 @@ impl Store {
             part.table.index();
             part.frozen.push_back(Frozen {
                 bytes: part.table.bytes(),
-                folds: folds || part.table.lacks_records,
+                folds,
                 table: std::mem::take(&mut part.table).into(),
                 after: std::mem::replace(&mut part.after, at),
                 cut: at,

@@ -34,6 +34,21 @@ impl Worth {
         }
     }
 
+    /// Two old segments that lack records may each have those that the other lacks.
+    pub fn to_replace(name: &Name) -> Self {
+        match name.is_old() {
+            true => Self::Whole,
+            false => Self::by_name(name),
+        }
+    }
+
+    fn to_spare(segment: &Segment) -> Self {
+        match segment.is_damaged() {
+            true => Self::Sound,
+            false => Self::to_replace(&segment.name()),
+        }
+    }
+
     fn of(segment: &Segment) -> Self {
         match segment.is_damaged() {
             true => Self::Damaged,
@@ -103,11 +118,16 @@ impl Stack {
     /// If it adds anything. Those that it makes needless are left out.
     pub fn with(&self, new: &Arc<Segment>) -> Option<Self> {
         // Two damaged segments may each have pages that the other lacks.
-        let is_known = new.is_damaged() && self.0.iter().any(|it| it.name() == new.name());
-        if is_known || cover(self.0.iter(), Worth::of(new).max(Worth::Sound), range(new)) {
+        let is_as_good =
+            |it: &Arc<Segment>| it.name() == new.name() && Worth::of(it) >= Worth::of(new);
+        if self.0.iter().any(is_as_good) || cover(self.0.iter(), Worth::to_spare(new), range(new)) {
             return None;
         }
-        let mut all = Vec::from_iter(self.0.iter().chain([new]).cloned());
+        let kept = self
+            .0
+            .iter()
+            .filter(|it| !new.replaces.contains(&it.name()));
+        let mut all = Vec::from_iter(kept.chain([new]).cloned());
         all.sort_by_key(|it| (Reverse(it.name().cut), it.name().after));
         for at in (0..all.len()).rev() {
             let others = all[..at].iter().chain(&all[at + 1..]);
@@ -116,7 +136,7 @@ impl Stack {
             let folded_it = |it: &Arc<Segment>| it.name().is_old() && it.name().cut > name.cut;
             let worth = match !name.is_old() && others.clone().any(folded_it) {
                 true => Worth::Sound,
-                false => Worth::of(&all[at]).max(Worth::Sound),
+                false => Worth::to_spare(&all[at]),
             };
             if cover(others, worth, range(&all[at])) {
                 all.remove(at);

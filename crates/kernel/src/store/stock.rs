@@ -40,10 +40,13 @@ pub(crate) enum Cause {
 
 impl Store {
     pub fn stock(&self) -> Stock {
+        let has_marks = self.has_unmerged_marks();
         let (gaps, stacks) = (self.gaps(), self.shelf.read(self.log));
         let mut segments = stacks.by_partition.iter().flat_map(|it| it.segments());
         if segments.any(|it| it.is_unchecked()) {
             return Stock::Unchecked;
+        } else if has_marks {
+            return Stock::Behind;
         } else if gaps.is_empty() {
             return Stock::Full;
         } else if !self.unreadable.is_empty() {

@@ -14,7 +14,7 @@ pub(super) struct Table {
     offsets: HashTable<(u32, u32)>,
     /// Where the rows from blocks begin that are yet to be indexed, and how many they are. Until then nothing may be read.
     queued: Option<(u32, usize)>,
-    /// It is then folded, since the old segment may have them.
+    /// A block has brought it a `Record::MISSING`.
     pub lacks_records: bool,
 }
 

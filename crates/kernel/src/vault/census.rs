@@ -209,6 +209,13 @@ impl<H: Host> Vault<H> {
             for at in Vec::from_iter(self.inventories().map(|it| it.through[log])) {
                 self.logs[log].consensus.follow_a_ledger(at);
             }
+            let differs = |it: &&Inventory| matches!(it.stocks[log], Stock::Lacks(its) if its.digest != holes.digest);
+            let peers = self
+                .inventories()
+                .filter(differs)
+                .map(|it| it.sent.0.seat())
+                .collect();
+            self.logs[log].seek_records(&mut self.cx, peers);
         }
         let (wholeness, offers_more) = (self.judge_stock(log, stock), self.is_offered_more(log));
         self.logs[log].vote_by(wholeness, offers_more);

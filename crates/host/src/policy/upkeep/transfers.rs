@@ -30,6 +30,10 @@ struct Transfer {
     name: Name,
     /// Without one, it only looks at this disk.
     peer: Option<Seat>,
+    /// The one that has offered the file.
+    owner: Option<Seat>,
+    /// Another may have the same file, and so go on while the owner is busy.
+    may_be_common: bool,
     /// No other peer has been asked.
     has_one_peer: bool,
     /// Some reply lacked bytes. The peer may have failed to read them, or have just replaced the file.
@@ -66,6 +70,8 @@ impl Transfers {
             self.all.push(Transfer {
                 name,
                 peer,
+                owner: peer,
+                may_be_common: !name.lacks_records,
                 has_one_peer: true,
                 fell_short: false,
                 damaged: Vec::new(),
@@ -156,6 +162,11 @@ impl Transfers {
         let Some((transfer, asked)) = self.answered(from, pages) else {
             return;
         };
+        // To end here would begin a block again from its first page, and meet the same busy owner.
+        if bytes.is_empty() && Some(from) != transfer.owner {
+            (transfer.peer, transfer.may_be_common) = (transfer.owner, false);
+            return transfer.wanted.push_front(asked);
+        }
         bytes.truncate(bytes_in(&asked));
         let (name, len) = (transfer.name, bytes.len());
         transfer.fell_short |= len < bytes_in(&asked);
@@ -169,11 +180,14 @@ impl Transfers {
         self.throttle.fetched(cx, len);
     }
 
-    /// Boxes write the same files, so another that is as near can go on.
+    /// Boxes mostly write the same files, so another that is as near can go on.
     pub fn busy(&mut self, cx: &Context, source: &mut Source, from: Seat, pages: &Pages) {
         if let Some((transfer, asked)) = self.answered(from, pages) {
             transfer.wanted.push_front(asked);
-            let next = source.after_busy(cx, from);
+            let next = match transfer.owner.filter(|_| !transfer.may_be_common) {
+                Some(owner) => owner,
+                None => source.after_busy(cx, from),
+            };
             transfer.has_one_peer &= next == from;
             (transfer.peer, transfer.due) = (Some(next), cx.now + cx.tuning.tick / 4);
         }
@@ -204,4 +218,45 @@ fn has_room(cx: &Context, log: usize, peer: Seat) -> bool {
     let lenders = &cx.shared.lenders;
     lenders[log].len() + cx.shared.store_backlog[log] < REQUESTS_PER_LOG
         && lenders.iter().flatten().filter(|it| **it == peer).count() < REQUESTS_PER_PEER
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::policy::context::Shared;
+    use crate::policy::upkeep::tests::one_of_45;
+
+    #[test]
+    fn a_file_that_only_a_busy_peer_has_is_fetched_from_where_it_stopped() {
+        let (mut at, mut shared) = (one_of_45(18), Shared::default());
+        let (mut source, mut transfers) = (Source::new(&at, 0), Transfers::default());
+        let (file, owner) = ("block-0-1-1-1-2-0-16384", 23);
+        transfers.start(&mut shared.at(&at), Name::parse(file).unwrap(), Some(owner));
+        transfers.all[0].wanted = (0..4).map(|page| page..page + 1).collect();
+        let mut fetched = Vec::new();
+        for round in 0..40 {
+            at.now += at.tuning.tick;
+            let cx = &mut shared.at(&at);
+            transfers.poll(cx, &mut source);
+            let Some(request) = transfers.all[0].asked.first() else {
+                break;
+            };
+            let (peer, first, file) = (request.peer, request.pages.start, file.into());
+            let pages = Pages {
+                file,
+                first,
+                count: 1,
+            };
+            if peer != owner {
+                transfers.got(cx, peer, &pages, Bytes::new());
+            } else if round % 2 == 1 {
+                transfers.busy(cx, &mut source, peer, &pages);
+            } else {
+                transfers.got(cx, peer, &pages, vec![0; PAGE].into());
+                fetched.push(first);
+            }
+        }
+        fetched.sort_unstable();
+        assert_eq!(fetched, [0, 1, 2, 3]);
+    }
 }

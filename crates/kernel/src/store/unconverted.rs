@@ -1,0 +1,49 @@
+//! Records that were not in their slots when a disk of release 0.1.0 was converted. Their rows have a mark,
+//! `Record::MISSING`. If every box lacks another, none has a segment that would fill a gap, so they go one by one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::stack::Worth;
+use super::{FIRST, Frozen, Merging, Store};
+use crate::segments::{Key, Partition, RowBuf};
+
+/// Rows that peers have sent, with their records.
+pub(crate) type Recovered = BTreeMap<Key, RowBuf>;
+
+impl Store {
+    /// The partitions whose tables have marks. Those show as gaps only once they are cut and merged.
+    pub fn marked(&self) -> Vec<Partition> {
+        let numbers = (0..self.parts.len()).filter(|it| self.parts[*it].table.lacks_records);
+        numbers.map(|it| self.partition(it)).collect()
+    }
+
+    pub(super) fn has_unmerged_marks(&self) -> bool {
+        let mut any = !self.marked().is_empty();
+        self.unmerged(|_, it| any |= it.table.lacks_records);
+        any
+    }
+
+    /// Folds the partition's segments into one, with these records. That takes no new entry of the log.
+    /// `None` if it would gain nothing, or if pages must be fetched first.
+    pub fn refold(&self, partition: Partition, recovered: Recovered) -> Option<Merging> {
+        let stacks = self.shelf.read(self.log);
+        let stack =
+            (partition.bits() == self.bits()).then(|| &stacks.by_partition[partition.number()])?;
+        let top = stack.segments().first()?.name();
+        let is_sound = stack.segments().iter().all(|it| !it.is_damaged())
+            && stack.covers(Worth::Sound, FIRST, top.cut.index);
+        let (_, upper) = stack.segments().split_last()?;
+        let hides_some = upper.iter().any(|it| it.name().lacks_records);
+        let nothing = Frozen {
+            table: Arc::default(),
+            bytes: 0,
+            after: top.cut,
+            cut: top.cut,
+            epoch: top.epoch,
+            folds: true,
+        };
+        (is_sound && (hides_some || !recovered.is_empty()))
+            .then(|| Merging::plan(self.log as u8, partition, &nothing, stack).with(recovered))
+    }
+}
