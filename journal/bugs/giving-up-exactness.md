@@ -17,6 +17,12 @@ At 500,000 writes a chip, that is one round in 323 s for ten years, or 3.3 hours
 **What was tried.** An earlier probe of `swtpm` found no memory that is both cheap and lasting. Registers and orderly indices go blank at a reset. An orderly counter read 255 after a cut, whether it stood at 8 or at 95.
 The flag `safe` shows only that a cut was sudden. Charging everyone for what may have been lost breaks promise 2. Outside witnesses have the same problem when they lose power.
 
+**Bounding the guesses instead of the minutes** was built after 0.2.0, and dropped. Each tally counted for half of the 25 minutes in `floor.rs`, so a chip advanced at every second wrong guess. On three software TPMs the lockout could then not be undone: the vault stayed closed on the old files.
+But ten wrong guesses took five writes on a TPM. At peak's 1,000 guesses a second in five logs, that is 500,000 writes in under 90 minutes, and anyone with tokens could destroy every chip, and so every key.
+Ten years leave about 1,000 writes to spare, so one advance for every 300 million guesses at that rate. The 25 minutes already bound them at 1.5 million. With a ration of advances the attacker spends the ration first, on accounts of his own. And any bound of ten or more still undoes a whole account.
+
+**Witnesses with a battery or FRAM** would work, since the argument above needs memory that wears out. But a majority of them must answer before each verdict, and none may be put back. So they are the chips, on other hardware: one more implementation of `Chip`, whose marks are always exact. We have no such device to build it on.
+
 **What is done.** [Every other ending is exact](tpm-rollback-gives-guesses.md). After this one the vault stays closed, with nothing lost and no guess given, until custodians choose otherwise in signed terms.
 The loss is then [bounded](../bounding-a-rollback.md), and the statement counts the order for good. Custodians gain no power by it, since they can already approve any release.
 

@@ -89,3 +89,27 @@ fn a_reopening_beside_a_live_majority_forks_no_log_and_loses_nothing() {
     let new_eras = (0..40).into_par_iter().filter(|seed| run(*seed)).count();
     assert!(new_eras >= 10, "only {new_eras} runs began a new era");
 }
+
+/// See `journal/bugs/second-signing.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_order_outlasts_the_only_box_that_showed_an_uncommitted_tail() {
+    let mut world = calm(0, 5);
+    let last = usize::from(world.status(0).unwrap().logs[0].leader.unwrap());
+    world.schedule_calls(60, millis(600));
+    world.run_for(millis(300)).unwrap();
+    (0..5)
+        .filter(|it| *it != last)
+        .for_each(|index| world.kill(index));
+    world.run_for(millis(500)).unwrap();
+    world.kill(last);
+    (0..5).try_for_each(|index| world.start(index)).unwrap();
+    world.run_for(millis(200)).unwrap();
+    assert!(world.reopen());
+    world.kill(last);
+    let opens = world.run_until(seconds(30), |it| it.steady_seats() == 4);
+    let opens = opens.unwrap();
+    assert!(opens || world.reopen());
+    (world.demand("no order opens it", |it| it.steady_seats() == 4)).unwrap();
+    assert!(opens, "known issue: it takes a second signing");
+}
