@@ -13,6 +13,9 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A fault in the vector code would have cost guesses](a-fault-in-the-vectors-costs-guesses.md)
 - [Damage to a chip's file set its marks or its keyring back](two-spoiled-blocks-set-marks-back.md)
 - [One signed reopening opened restored stand-ins again and again](order-opens-again.md)
+- [A reopening chose between two histories by their terms](two-histories-in-one-reopening.md)
+- [Two good reopenings at once kept the vault closed](two-orders-burn-eras.md)
+- [A reopening fails if the only box with the freshest copy dies after the signing](second-signing.md) \*
 - [One start with a TPM's key files mislaid ruined them for good](mislaid-keys-are-ruined.md)
 - [A copy of a stand-in reopened the vault without what its original had acknowledged](copied-stand-in-votes.md)
 - [`submit` called an order carried out that a later one had cancelled](replaced-order-is-called-carried-out.md)

@@ -10,7 +10,7 @@ An independent review found this bug.
 `reopen` refuses and `order propose` warns, and both need `--despite-warnings`. That covers two histories of the same era as well.
 Fewer boxes prove nothing, since they may only have missed a reopening. If they have not heard of the era of the order's copies, `order propose` still needs that option, and `reopen` warns and goes on.
 
-**What is left.** Two histories of the same era draw no warning unless a majority answers from the lower one. The tools guard against a mistake, and [a stand-in that is put back](restored-stand-in.md) is still open.
+**What is left.** Two histories of the same era drew no warning unless a majority answered from the lower one, until [a later fix](two-histories-in-one-reopening.md). The tools guard against a mistake, and [a stand-in that is put back](restored-stand-in.md) is still open.
 
 **Cost.** A needless warning if a box has missed a whole era, or if a majority was put back and has not served since. No format changed.
 

@@ -13,6 +13,10 @@ secret_bytes! {
     SealingKey, 32
 }
 
+/// Terms of one era that are further apart are of two openings. A box would have to miss half a year of an election
+/// every minute to be taken for one of those. Two openings come nearer once in 4,000.
+const FAR_TERMS: u64 = 1 << 18;
+
 /// The last entry of a log. A term's upper half is its era, so positions compare across eras as well.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -33,6 +37,11 @@ impl Position {
 
     pub fn era(self) -> u32 {
         (self.term >> 32) as u32
+    }
+
+    /// Stand-ins that were put back can open one era twice. Each opening begins at a random term of it.
+    pub fn is_of_a_rival_opening(self, other: Self) -> bool {
+        self.era() == other.era() && self.term.abs_diff(other.term) > FAR_TERMS
     }
 }
 

@@ -108,8 +108,11 @@ pub fn vouch(
         Recall::Inexact if !may_be_inexact => return Err(OrderError::MarksInexact),
         Recall::Inexact | Recall::Exact => {}
     }
-    match (0..LOGS).find(|&log| marks[log] > copies[log]) {
-        Some(log) => Err(OrderError::MarkAhead(log)),
+    if let Some(log) = (0..LOGS).find(|&log| marks[log] > copies[log]) {
+        return Err(OrderError::MarkAhead(log));
+    }
+    match (0..LOGS).find(|&log| marks[log].is_of_a_rival_opening(copies[log])) {
+        Some(log) => Err(OrderError::OtherOpening(log)),
         None => Ok(()),
     }
 }

@@ -239,6 +239,10 @@ pub enum OrderError {
     )]
     MarkAhead(usize),
     #[error(
+        "this chip has acknowledged another history of log {0} than the order's copy, so machines were restored from images"
+    )]
+    OtherOpening(usize),
+    #[error(
         "this box's ledger has entries of log {0} that the order's copy lacks; find a fresher disk"
     )]
     LedgerAhead(usize),
@@ -259,7 +263,7 @@ pub enum OrderError {
     )]
     MarksLost,
     #[error(
-        "this chip lost power with no warning, and takes only an order that gives up the last 25 minutes"
+        "this chip lost power with no warning, or is a copy, and takes only an order that gives up exactness"
     )]
     MarksInexact,
     #[error("this fleet's chips are stand-in files, which cannot tell one release from another")]

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::base::hardware::Position;
 use crate::base::tuning::{KEPT_TERMS, NEAR_TERMS};
 
+/// A report shows where so many eras of each log ended.
+const REPORTED_ERAS: usize = 16;
+
 /// Names a whole ledger.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tip {
@@ -34,6 +37,29 @@ impl Tip {
             self.terms.push(to);
         }
         self.through = to;
+    }
+
+    /// For a log's copy, in which an entry may replace the tail.
+    pub(crate) fn overwrite(&mut self, at: Position) {
+        if self.includes(at) == Some(false) {
+            self.terms.retain(|first| first.index < at.index);
+            self.through = self.terms.last().copied().unwrap_or_default();
+        }
+        if at.index > self.through.index {
+            self.advance(at);
+        }
+    }
+
+    /// The last entry of each of its latest eras, the newest first.
+    pub(crate) fn era_ends(&self) -> Vec<Position> {
+        let changes = self.terms.array_windows().rev();
+        let ends = (changes.filter(|[last, next]| last.era() != next.era())).map(|[last, next]| {
+            Position {
+                term: last.term,
+                index: next.index.saturating_sub(1),
+            }
+        });
+        Vec::from_iter([self.through].into_iter().chain(ends).take(REPORTED_ERAS))
     }
 
     pub(super) fn forget_before(&mut self, index: u64) {
@@ -67,5 +93,23 @@ impl Tip {
         let shared = self.through.index.min(other.through.index);
         let terms = self.term_at(shared).zip(other.term_at(shared));
         terms.is_some_and(|(own, other)| own != other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_era_whose_entries_were_replaced_is_no_part_of_a_copys_history() {
+        let at = |(era, index): (u64, u64)| Position {
+            term: era << 32,
+            index,
+        };
+        let mut tip = Tip::genesis();
+        for entry in [(1, 2), (2, 3), (2, 4), (1, 2), (1, 3), (3, 4), (3, 5)] {
+            tip.overwrite(at(entry));
+        }
+        assert_eq!(tip.era_ends(), [at((3, 5)), at((1, 3)), Position::GENESIS]);
     }
 }

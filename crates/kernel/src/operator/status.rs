@@ -42,6 +42,9 @@ pub struct Status {
     /// The custodians in force, as an order carries them to boxes that know less.
     pub roster: Roster,
     pub logs: [LogStatus; LOGS],
+    /// For each log, the last entry of each of its copy's latest eras, the newest first. Release 0.2.0 left it out.
+    #[serde(default)]
+    pub era_ends: [Vec<Position>; LOGS],
     #[serde(default)]
     pub epochs: EpochStatus,
 }

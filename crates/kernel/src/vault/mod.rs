@@ -357,6 +357,7 @@ impl<H: Host> Vault<H> {
             inexact_reopenings: BTreeSet::from_iter(inexact_eras).len(),
             refused_order: self.reopener.refusal.map(|error| error.to_string()),
             in_force: self.in_force().clone(),
+            era_ends: (*self.journal.found.era_ends).clone(),
             epochs: self.epoch_status(),
             roster: Roster::of(self.in_force(), &self.cx.keys.roster_key()),
             logs: std::array::from_fn(|at| {

@@ -19,6 +19,7 @@ impl<H: Host> Vault<H> {
         }
         let in_force = self.in_force();
         let next = in_force.accept(&signed)?;
+        next.target.check_returns(in_force)?;
         // A format that no release knows would close the vault until one does.
         if !FORMATS.includes(next.format) {
             return Err(OrderError::UnknownFormat(next.format));

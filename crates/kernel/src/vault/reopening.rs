@@ -7,6 +7,7 @@
 //! If the vault does not serve in time, the boxes try again in the next era. Safety rests on the chip's two steps, on the
 //! opener's checks, and here on `follow` alone. `docs/proofs.md` has the argument.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Vault;
@@ -15,13 +16,16 @@ use crate::base::hardware::{Position, Recall};
 use crate::base::tuning::{ANNOUNCE_TICKS, BALLOT_TICKS, DRAFT_TICKS, ERAS_AHEAD, ORDER_TICKS};
 use crate::base::{LOGS, Signature};
 use crate::charter::ballot::{Ballot, Warrant, vouch};
-use crate::charter::order::{OrderError, Reopening, SignedOrder};
+use crate::charter::order::{Order, OrderError, Reopening, SignedOrder};
 use crate::consensus::opening::Opening;
 use crate::context::host::Host;
 use crate::disk::journal::{Job, LogCopy};
 use crate::frames::{Frame, Stance, Support};
 use crate::operator::Notice;
 use crate::replica::Reopened;
+
+/// So many different orders can each have a box give up a ballot early, until it serves.
+const HURRYING_ORDERS: usize = 16;
 
 #[derive(Default)]
 pub(super) enum Phase {
@@ -39,6 +43,8 @@ pub(super) struct Reopener {
     order: Option<(SignedOrder, Duration)>,
     /// Why this box's chip could not accept it.
     pub refusal: Option<OrderError>,
+    /// The digests of those that it has taken since it last served.
+    known_orders: BTreeSet<[u8; 32]>,
     /// Whether the standing permit seems usable. A ledger may lack the latest amendments, so a journal is asked.
     has_permit: Option<bool>,
     pub has_served: bool,
@@ -70,12 +76,21 @@ impl<H: Host> Vault<H> {
             return Err(OrderError::Spent);
         }
         self.may_act_on(&signed.order)?;
+        self.hold(signed);
+        Ok(())
+    }
+
+    pub(super) fn hold(&mut self, signed: SignedOrder) {
         let (own, now) = (&mut self.reopener, self.cx.now);
         if (own.order.as_ref()).is_none_or(|(held, _)| held.order != signed.order) {
-            own.attempts = own.attempts.map(|_| (0, now));
+            // A new order may mend what keeps a ballot from carrying. Two that take turns must not end every ballot.
+            if own.known_orders.len() < HURRYING_ORDERS
+                && own.known_orders.insert(signed.order.digest())
+            {
+                own.attempts = own.attempts.map(|_| (0, now));
+            }
             (own.order, own.refusal) = (Some((signed, now)), None);
         }
-        Ok(())
     }
 
     /// An order is for one closing. It ends for this box with a restart, and once the box has served beyond its copies.
@@ -121,6 +136,7 @@ impl<H: Host> Vault<H> {
             (own.has_permit, own.refusal) = (Some(has_permit), None);
             own.has_served |= self.journal.found.recall == Recall::Exact;
             own.served_through = self.cx.seen;
+            own.known_orders.clear();
             // A box that has just resumed seems to serve, by the frames that waited for it.
             (own.order).take_if(|(_, at)| !self.cx.within(ORDER_TICKS, *at));
         }

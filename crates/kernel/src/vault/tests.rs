@@ -27,6 +27,7 @@ fn box_with(own: Position, clock: Rc<Cell<Duration>>) -> (Vault<Policy>, Ballot,
         context(3),
         Found {
             checkpoints: Default::default(),
+            era_ends: Default::default(),
             salvage: Default::default(),
             recall: Default::default(),
             marks: Marks::default(),

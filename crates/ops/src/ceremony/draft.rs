@@ -51,6 +51,12 @@ pub enum StaysClosed {
     )]
     OtherHistory(Vec<Seat>),
     #[error(
+        "the boxes have two histories, so the vault was once restored from images and reopened. The copies of boxes \
+         {ahead:?} would discard all that boxes {behind:?} have committed since. No box can tell which history was given \
+         up. Have the custodians decide, stop the boxes that have that one, and propose again"
+    )]
+    TwoHistories { ahead: Vec<Seat>, behind: Vec<Seat> },
+    #[error(
         "the chips of boxes {0:?} lost power with no warning, so they cannot vouch for the last 25 minutes, and too \
          few others can. Nothing is lost. Bring up the boxes that are down, or see \"After a power cut with no \
          warning\" in docs/tpm.md"
@@ -97,7 +103,9 @@ pub fn draft(
             named.retain(|_, status| latest.counted.contains(&status.incarnation.tenure()));
         }
     }
-    let (copies, inexact) = terms(charter, &named, may_be_inexact).or(all)?;
+    let (copies, inexact) = terms(charter, &named, may_be_inexact)
+        .or(all)
+        .or_else(|why| check_forks(statuses).and(Err(why)))?;
     // A log that is a step ahead of log 0 needs a majority of exact chips among its own seats.
     let ahead = latest
         .filter(|it| it.stepping.is_some())
@@ -126,13 +134,13 @@ pub fn draft(
 /// Chips that were put back accept an order that discards a commit. So every box is a witness against one, even if
 /// it has halted, is retired, or is left out.
 ///
-/// Only a commit counts. A host can give its own box a longer copy, and would keep the vault closed with it. Positions
-/// compare by era first, so the disk of a history that an earlier rollback abandoned holds up nothing either.
+/// Only a commit counts. A host can give its own box a longer copy, and would keep the vault closed with it. On TPMs,
+/// whose eras only rise, the disk of a history that an earlier rollback abandoned holds up nothing either.
 pub fn check_commits<'a>(
     order: &Reopening,
-    witnesses: impl IntoIterator<Item = &'a Status>,
+    witnesses: impl IntoIterator<Item = &'a Status> + Clone,
 ) -> Result<(), StaysClosed> {
-    for status in witnesses {
+    for status in witnesses.clone() {
         let commits = status.logs.iter().map(|log| log.last_commit);
         if let Some((log, commit)) = commits
             .enumerate()
@@ -142,7 +150,40 @@ pub fn check_commits<'a>(
             return Err(StaysClosed::CommitMissing { seat, log, index });
         }
     }
-    Ok(())
+    check_forks(witnesses)
+}
+
+/// Stand-ins that were put back forget their era, so the history in use can compare lower than one that was abandoned.
+/// An order names the boxes that may act on it, so they choose among no other copies than these.
+fn check_forks<'a>(witnesses: impl IntoIterator<Item = &'a Status>) -> Result<(), StaysClosed> {
+    let mut all = Vec::from_iter(witnesses);
+    all.retain(|it| it.in_force.charter.tpm.is_none());
+    let leaves = |ahead: &Status, behind: &Status| {
+        (0..LOGS).any(|log| went_around(ahead, log, behind.logs[log].last_commit))
+    };
+    let seats = |are_such: &dyn Fn(&Status, &Status) -> bool| {
+        let such = all
+            .iter()
+            .filter(|one| all.iter().any(|it| are_such(one, it)));
+        Vec::from_iter(BTreeSet::from_iter(such.map(|it| it.incarnation.seat())))
+    };
+    let (ahead, behind) = (seats(&leaves), seats(&|one, other| leaves(other, one)));
+    match ahead.is_empty() {
+        true => Ok(()),
+        false => Err(StaysClosed::TwoHistories { ahead, behind }),
+    }
+}
+
+/// Whether a log's copy is past that commit, and shows that it does not have it.
+fn went_around(status: &Status, log: usize, commit: Position) -> bool {
+    let (copy, ends) = (status.logs[log].copy, &status.era_ends[log]);
+    let last_by_then = ends.iter().find(|end| end.era() <= commit.era());
+    let lacks_it = |end: &Position| {
+        end.era() < commit.era() || end.index < commit.index || end.is_of_a_rival_opening(commit)
+    };
+    let is_past = ends.first().is_some_and(|end| *end > commit);
+    copy > commit
+        && (copy.is_of_a_rival_opening(commit) || is_past && last_by_then.is_some_and(lacks_it))
 }
 
 /// A box that was cut off just then cannot know that its last entries were committed, and chips that were put back do
@@ -360,6 +401,7 @@ mod tests {
             },
             recall: Recall::Exact,
             inexact_reopenings: 0,
+            era_ends: Default::default(),
             epochs: Default::default(),
             refused_order: None,
             in_force: InForce::at_founding(FLEET, five_seats()),
@@ -559,6 +601,49 @@ mod tests {
         assert_eq!(in_terms([(2, 1), (2, 1), (2, 7), (2, 7)]), (false, false));
         assert_eq!(in_terms([(2, 1), (2, 1), (3, 1), (3, 1)]), (false, true));
         assert_eq!(in_terms([(1, 1), (1, 1), (1, 1), (2, 1)]), (false, false));
+    }
+
+    #[test]
+    fn no_order_is_drafted_for_two_histories_and_a_box_that_only_missed_eras_holds_up_none() {
+        let with_history = |seat, ends: &[(u64, u64, u64)]| {
+            let at = |&(era, opening, index): &(u64, u64, u64)| Position {
+                term: (era << 32) + (opening << 24),
+                index,
+            };
+            let (mut status, last) = (waiting(seat, 5, 5), at(&ends[0]));
+            (
+                status.marks.logs[1],
+                status.logs[1].copy,
+                status.logs[1].last_commit,
+            ) = (last, last, last);
+            status.era_ends[1] = ends.iter().map(at).collect();
+            status
+        };
+        let check = |ends: &[_]| {
+            let ours = [(2, 1, 20), (1, 0, 9)];
+            let all = [
+                with_history(0, &ours),
+                with_history(1, &ours),
+                with_history(2, ends),
+            ];
+            check_commits(&drafted(&all, false)?, &all)
+        };
+        assert_eq!(
+            check(&[(4, 0, 40), (3, 0, 30), (2, 1, 20), (1, 0, 9)]),
+            Ok(())
+        );
+        for abandoned in [
+            &[(2, 7, 30), (1, 0, 9)][..],
+            &[(3, 0, 30), (1, 0, 9)],
+            &[(4, 0, 40), (3, 0, 30), (2, 0, 25), (1, 0, 9)],
+            &[(3, 0, 30), (2, 1, 19), (1, 0, 9)],
+        ] {
+            let (ahead, behind) = (vec![2], vec![0, 1]);
+            assert_eq!(
+                check(abandoned),
+                Err(StaysClosed::TwoHistories { ahead, behind })
+            );
+        }
     }
 
     #[test]

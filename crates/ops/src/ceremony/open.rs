@@ -105,9 +105,11 @@ impl Ceremony {
             // Boxes answer at different moments, so a log that still grows can spoil one draft.
             let why = drafted.as_ref().err().cloned();
             let is_steady = std::mem::replace(&mut last_why, why) == last_why;
+            // With every box heard from, or with two histories, waiting can change nothing.
+            let is_final =
+                scene.absent.is_empty() || matches!(drafted, Err(StaysClosed::TwoHistories { .. }));
             match drafted {
-                // With every box heard from, waiting can change nothing.
-                Err(why) if late || (due && is_steady && scene.absent.is_empty()) => {
+                Err(why) if late || (due && is_steady && is_final) => {
                     bail!("the vault stays closed: {why}; {}", scene.trouble())
                 }
                 Ok(_) if late => bail!(

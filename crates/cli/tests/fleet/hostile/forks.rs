@@ -263,8 +263,7 @@ async fn no_order_goes_back_to_a_fork_of_a_later_era_unless_people_say_so() {
         assert_fails(&command(&rig, line), "all that boxes [0, 1, 2, 3] have");
     }
     rig.boxes()[..2].iter().for_each(|one| one.kill());
-    assert_fails(
-        &command(&rig, "order propose --dir . --out order reopen"),
-        "all that boxes [2, 3] have",
-    );
+    for line in ["order propose --dir . --out order reopen", "reopen --dir ."] {
+        assert_fails(&command(&rig, line), "all that boxes [2, 3] have");
+    }
 }

@@ -122,6 +122,8 @@ pub struct Found {
     /// For each log, the last entry that the disk shows to be committed.
     pub(crate) committed: [Position; LOGS],
     pub(crate) checkpoints: Box<[Position; LOGS]>,
+    /// For each log, where the latest eras of the freshest copy end.
+    pub(crate) era_ends: Box<[Vec<Position>; LOGS]>,
     /// It is empty but at the start.
     pub(crate) salvage: Box<[Salvage; LOGS]>,
 }
@@ -159,6 +161,8 @@ struct Holds {
     copies: [Position; LOGS],
     committed: [Position; LOGS],
     checkpoints: [Position; LOGS],
+    /// Of the copy as the segment leaves it.
+    histories: [Option<Tip>; LOGS],
 }
 
 /// Writes the logs and raises the marks. It blocks, so a box gives it a thread.
@@ -409,6 +413,11 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             copies: furthest(|segment| &segment.holds.copies),
             committed: furthest(|segment| &segment.holds.committed),
             checkpoints: furthest(|segment| &segment.holds.checkpoints).into(),
+            era_ends: Box::new(std::array::from_fn(|log| {
+                let segments = self.current.iter().chain(&self.older);
+                let histories = segments.flat_map(|it| &it.holds.histories[log]);
+                (histories.max_by_key(|it| it.through)).map_or(Vec::new(), Tip::era_ends)
+            })),
             salvage: Default::default(),
         }
     }
@@ -500,6 +509,10 @@ impl Holds {
         self.committed[log] = self.committed[log].max(edit.committed);
         if let Some(base) = &edit.base {
             self.checkpoints[log] = self.checkpoints[log].max(base.tip.through);
+            self.histories[log] = Some(base.tip.clone());
+        }
+        if let Some(history) = &mut self.histories[log] {
+            edit.entries.iter().for_each(|it| history.overwrite(it.at));
         }
     }
 }

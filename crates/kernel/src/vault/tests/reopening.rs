@@ -233,6 +233,23 @@ fn a_retired_chip_that_still_runs_does_not_hide_the_promise_of_its_successor() {
 }
 
 #[test]
+fn two_orders_that_are_offered_in_turn_end_no_ballot_once_both_are_known() {
+    let mut scene = Scene::new(NAMED);
+    let first = scene.ballot.warrant.order().unwrap().clone();
+    let mut second = first.clone();
+    second.order.incarnations.pop();
+    for era in 1..=2 {
+        scene.vault.promised(era);
+        for signed in [&first, &second] {
+            scene.vault.hold(signed.clone());
+        }
+        (scene.vault).receive(1, Frame::Stance(stance(1, era + 1, false).into()));
+        let gives_up = scene.jobs().iter().any(|it| matches!(it, Job::Promise(_)));
+        assert_eq!(gives_up, era == 1);
+    }
+}
+
+#[test]
 fn a_box_with_no_reason_promises_nothing_whatever_its_peers_do() {
     let mut scene = Scene::new(NAMED);
     (1..3)
@@ -260,6 +277,24 @@ fn a_lean_ballot_does_without_a_tail_that_a_majority_can_spare_unless_the_custod
     };
     assert_eq!(copy(seen(tail), true), Some(tail));
     assert_eq!(copy(seen(Position { index: 13, ..NAMED }), true), None);
+}
+
+#[test]
+fn chips_of_one_opening_of_an_era_accept_no_copy_of_another() {
+    let mut stances = [0, 1, 2].map(|seat| stance(seat, 1, true));
+    let abandoned = Position {
+        term: 1 << 30,
+        index: 12,
+    };
+    (stances[2].marks, stances[2].copies) = ([abandoned; LOGS], [abandoned; LOGS]);
+    let ballot = draft(
+        &context(3).charter,
+        1,
+        Warrant::Served,
+        &stances.each_ref(),
+        false,
+    );
+    assert_eq!(ballot.map(|it| it.copies), None);
 }
 
 fn signed_by_custodian_9(
