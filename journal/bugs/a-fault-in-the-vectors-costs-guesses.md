@@ -1,6 +1,6 @@
 # A fault in the vector code would have cost guesses
 
-**How it showed.** An independent review found it by reading. A test with a planted fault shows it. No processor is known to have had one.
+**How it showed.** An independent review found it by reading. A test with a planted fault showed it. No processor is known to have had one.
 
 **Cause.** One batch in 256 was checked against the library. Until then, a wrong `Y`, `Z` or `V` made right passwords wrong, and they were counted.
 
@@ -12,6 +12,6 @@
 | Checking after the commit, and taking the guess back | The logs would have to undo a hold on one box's word, and that box may die first. |
 | Checking every batch | It is slower than the library alone, and gives the same bytes. |
 
-**Cost.** With IFMA and a batch of 16, a try's cryptography took 45% of the library's time, and now takes 85%. With AVX2 it went from 80% to 96%. Each is one run of the example `speed`, in the dev profile on a busy machine. The vector code for those three is still there, but only tests and the check at the start run it.
+**Cost.** With IFMA and a batch of 16, a try's cryptography took 45% of the library's time, and now takes 85%. With AVX2 it went from 80% to 96%. Each is one run of the example `speed`, in the dev profile on a busy machine.
 
-**Test.** `code_that_goes_wrong_later_spoils_no_password_exchange`.
+**Test.** `code_that_goes_wrong_later_spoils_no_password_exchange` failed before the fix and passed after it. Then the vector code for the exchange was deleted, with the way to plug any in, and so was that test.

@@ -1,4 +1,4 @@
-//! Looks for a time that depends on a secret in the vector code, by Welch's t between two classes of inputs.
+//! Looks for a time that depends on a secret in a box's curve arithmetic, by Welch's t between two classes of inputs.
 //!
 //! It fails if it notices a difference, or misses a planted one. The argument is the number of samples for each test.
 //! It times each kind of vector code that the processor has, or the one named after that: `IFMA`, `AVX2` or `library`.
@@ -13,7 +13,7 @@ use std::time::Instant;
 
 use curve25519_dalek::{MontgomeryPoint, Scalar};
 use hushvault_curves::{Checked, unchecked_vectors};
-use hushvault_protocol::arithmetic::{Arithmetic, Terms};
+use hushvault_protocol::arithmetic::{Arithmetic, Library, Terms};
 use hushvault_protocol::exchange::{M, N};
 use rand::random;
 
@@ -75,11 +75,11 @@ fn fails(path: &Checked) -> bool {
         leaks |= is_noticed(
             &format!("Y, {n} at once: zeros, or any"),
             |zero| [[zero; 2]; 8].map(|it| it.map(scalar)),
-            |all| path.shares(&all[..n]),
+            |all| Library::shares(&all[..n]),
         );
     }
     for n in [1, 4] {
-        let work = |all: &[Terms; 4]| path.z_and_v(&all[..n]);
+        let work = |all: &[Terms; 4]| Library::z_and_v(&all[..n]);
         leaks |= is_noticed(
             &format!("Z and V, {n} at once: secrets of zeros, or any"),
             |zero| [zero; 4].map(|it| guess(false, it)),
@@ -96,7 +96,7 @@ fn fails(path: &Checked) -> bool {
         |right| (right, [guess(right, false)]),
         |(right, all)| {
             (
-                path.z_and_v(all),
+                Library::z_and_v(all),
                 right.then(|| black_box(all[0].y) * all[0].after),
             )
         },

@@ -1,19 +1,16 @@
-//! Runs the vector code for only as long as it agrees with the library, and only where a fault costs no guess.
-//!
-//! A wrong `Y`, `Z` or `V` makes a right password wrong. Checking only the tries that fail would compare before the
-//! commit, and checking all is slower than the library alone. So the library computes those.
+//! Runs the vector code for only as long as it agrees with the library.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use curve25519_dalek::Scalar;
-use hushvault_protocol::arithmetic::{Arithmetic, Bytes, Library, Secrets, Terms};
+use hushvault_protocol::arithmetic::{Arithmetic, Bytes, Library, Secrets};
 use hushvault_protocol::signature::Signer;
 use subtle::{Choice, ConstantTimeEq};
 
 use crate::{Candidate, OPT_OUT, trial};
 
-/// One batch in this many, of each operation, is computed both ways. That adds about 0.5 µs to a try.
+/// One batch in this many, of each operation, is computed both ways.
 const SAMPLE: u32 = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,23 +25,17 @@ pub struct Checked {
     candidate: Option<Candidate>,
     has_failed: AtomicBool,
     /// Counts each operation's batches. Only this chooses the sample, so no password has a say in it.
-    batches: [AtomicU32; 4],
+    batches: [AtomicU32; 2],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Operation {
     X25519,
     Commitments,
-    Shares,
-    ZAndV,
 }
 
 impl Operation {
-    pub const ALL: [Self; 4] = [Self::X25519, Self::Commitments, Self::Shares, Self::ZAndV];
-
-    fn decides_a_guess(self) -> bool {
-        matches!(self, Self::Shares | Self::ZAndV)
-    }
+    pub const ALL: [Self; 2] = [Self::X25519, Self::Commitments];
 }
 
 impl Checked {
@@ -80,8 +71,7 @@ impl Checked {
         if calls == 0 {
             return R::default();
         }
-        let candidate = (self.candidate.as_ref()).filter(|_| !operation.decides_a_guess());
-        let (Some(candidate), State::Vectors) = (candidate, self.state()) else {
+        let (Some(candidate), State::Vectors) = (&self.candidate, self.state()) else {
             return compute(&Library);
         };
         let found = compute(&**candidate);
@@ -118,12 +108,6 @@ impl Outcome for Bytes {
     }
 }
 
-impl Outcome for [Bytes; 2] {
-    fn bytes(&self) -> &[u8] {
-        self.as_flattened()
-    }
-}
-
 impl<T: Outcome> Outcome for Option<T> {
     fn bytes(&self) -> &[u8] {
         self.as_ref().map_or(&[], T::bytes)
@@ -147,14 +131,6 @@ impl Arithmetic for Checked {
         self.run(Operation::Commitments, scalars.len(), |it| {
             it.commitments(signer, scalars)
         })
-    }
-
-    fn shares(&self, scalars: &[[Scalar; 2]]) -> Vec<Bytes> {
-        self.run(Operation::Shares, scalars.len(), |it| it.shares(scalars))
-    }
-
-    fn z_and_v(&self, calls: &[Terms]) -> Secrets<Option<[Bytes; 2]>> {
-        self.run(Operation::ZAndV, calls.len(), |it| it.z_and_v(calls))
     }
 }
 

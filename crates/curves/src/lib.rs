@@ -1,7 +1,8 @@
 //! A box's curve arithmetic: vector code where the processor has AVX-512 IFMA or AVX2, and `curve25519-dalek` elsewhere.
 //!
-//! Both give the same bytes, beneath the one copy of the protocol's logic in `hushvault-protocol`. A wrong result
-//! would make a right password wrong, and silently spend a guess. So the vector code has these safeguards:
+//! Both give the same bytes, beneath the one copy of the protocol's logic in `hushvault-protocol`. The vectors
+//! decrypt calls and check tokens. They have no part in the password exchange, so no fault of theirs costs a guess.
+//! They have these safeguards:
 //!
 //! | | |
 //! |---|---|

@@ -1,7 +1,6 @@
 use std::sync::Arc;
 
 use curve25519_dalek::constants::{ED25519_BASEPOINT_COMPRESSED, X25519_BASEPOINT};
-use hushvault_protocol::exchange::{M, N};
 
 use super::*;
 
@@ -28,21 +27,6 @@ impl Arithmetic for Faulty {
         self.spoil(Operation::Commitments, all.last_mut());
         all
     }
-
-    fn shares(&self, scalars: &[[Scalar; 2]]) -> Vec<Bytes> {
-        let mut all = Library.shares(scalars);
-        self.spoil(Operation::Shares, all.last_mut());
-        all
-    }
-
-    fn z_and_v(&self, calls: &[Terms]) -> Secrets<Option<[Bytes; 2]>> {
-        let mut all = Library.z_and_v(calls);
-        self.spoil(
-            Operation::ZAndV,
-            all.iter_mut().flatten().flatten().next_back(),
-        );
-        all
-    }
 }
 
 fn second_of_two(arithmetic: &dyn Arithmetic, operation: Operation) -> Bytes {
@@ -52,17 +36,6 @@ fn second_of_two(arithmetic: &dyn Arithmetic, operation: Operation) -> Bytes {
         Operation::Commitments => {
             let signer = Signer::new(&ED25519_BASEPOINT_COMPRESSED.0).unwrap();
             arithmetic.commitments(&signer, &[[y, y + y]; 2])[1]
-        }
-        Operation::Shares => arithmetic.shares(&[[y, y]; 2])[1],
-        Operation::ZAndV => {
-            let terms = Terms {
-                y,
-                before: y,
-                after: y,
-                x: M.encoding,
-                l: N.encoding,
-            };
-            arithmetic.z_and_v(&[terms.clone(), terms])[1].unwrap()[1]
         }
     }
 }
@@ -87,7 +60,7 @@ fn empty_batches_take_no_turn_to_be_sampled() {
 
 #[test]
 fn code_that_goes_wrong_later_is_caught_by_the_next_sample_and_never_used_again() {
-    for operation in [Operation::X25519, Operation::Commitments] {
+    for operation in Operation::ALL {
         let is_broken = Arc::new(AtomicBool::new(false));
         let checked = Checked::new(Some(Box::new(Faulty(operation, is_broken.clone()))));
         let right = second_of_two(&Library, operation);
@@ -100,19 +73,5 @@ fn code_that_goes_wrong_later_is_caught_by_the_next_sample_and_never_used_again(
         assert!(is_right(), "the sampled batch gets the library's result");
         assert_eq!(checked.state(), State::FellBack);
         assert!((0..=SAMPLE).all(|_| is_right()));
-    }
-}
-
-/// See `journal/bugs/a-fault-in-the-vectors-costs-guesses.md`.
-#[test]
-fn code_that_goes_wrong_later_spoils_no_password_exchange() {
-    for operation in [Operation::Shares, Operation::ZAndV] {
-        let is_broken = Arc::new(AtomicBool::new(false));
-        let checked = Checked::new(Some(Box::new(Faulty(operation, is_broken.clone()))));
-        let right = second_of_two(&Library, operation);
-        for _ in 0..2 * SAMPLE {
-            assert_eq!(second_of_two(&checked, operation), right);
-            is_broken.store(true, Relaxed);
-        }
     }
 }

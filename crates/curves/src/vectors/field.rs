@@ -35,6 +35,7 @@ pub const I: [u64; 5] = [
     0x2b8324804fc1d,
 ];
 /// The even square root of 1/(−1 − d).
+#[cfg(feature = "load-tests")]
 pub const INVSQRT_A_MINUS_D: [u64; 5] = [
     0xfdaa805d40ea,
     0x2eb482e57d339,

@@ -21,14 +21,12 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use curve25519_dalek::scalar::{Scalar, clamp_integer};
-use hushvault_protocol::arithmetic::{Arithmetic, Bytes, Secrets, Terms};
-use hushvault_protocol::exchange::{M, N};
+use hushvault_protocol::arithmetic::{Arithmetic, Bytes, Secrets};
 use hushvault_protocol::signature::Signer;
 
-use self::encoding::{decode_edwards, decode_ristretto, encode_edwards, encode_ristretto};
-use self::point::{Point, add, biased};
+use self::encoding::{decode_edwards, encode_edwards};
 use self::table::{Table, sums, table};
-use self::vector::{CELLS, Cpu, detect, kernel};
+use self::vector::{CELLS, Cpu, detect};
 use self::words::Words;
 
 /// More than any operation uses of the stack, which a test checks.
@@ -39,9 +37,6 @@ const SIGNERS: usize = 64;
 pub struct Vectors {
     cpu: Cpu,
     g: Table,
-    m: Table,
-    n: Table,
-    n_point: Point,
     /// The multiples of each key's negative, newest first.
     signers: Mutex<VecDeque<(Bytes, Arc<Table>)>>,
 }
@@ -53,14 +48,9 @@ impl Vectors {
             cpu,
             &Words::new(cpu, &[ED25519_BASEPOINT_COMPRESSED.0; CELLS]),
         );
-        let [m, n] = [M.encoding, N.encoding]
-            .map(|mask| decode_ristretto(cpu, &Words::new(cpu, &[mask; CELLS])).1);
         Some(Self {
             cpu,
             g: table(cpu, &g),
-            m: table(cpu, &m),
-            n: table(cpu, &n),
-            n_point: n,
             signers: Mutex::default(),
         })
     }
@@ -92,37 +82,6 @@ impl Arithmetic for Vectors {
         in_groups(scalars, |scalars| {
             encode_edwards(self.cpu, &sums(self.cpu, [&self.g, &negative], scalars))
         })
-    }
-
-    fn shares(&self, scalars: &[[Scalar; 2]]) -> Vec<Bytes> {
-        wiped(scalars, |scalars| {
-            encode_ristretto(self.cpu, &sums(self.cpu, [&self.g, &self.n], scalars))
-        })
-    }
-
-    fn z_and_v(&self, calls: &[Terms]) -> Secrets<Option<[Bytes; 2]>> {
-        Secrets::new(wiped(calls, |calls| z_and_v(self.cpu, self, calls)))
-    }
-}
-
-kernel! {
-    /// A call takes two cells: an even one for `Z`, and the next for `V`.
-    fn z_and_v(cpu: Cpu, vectors: &Vectors, calls: &[Terms]) -> [Option<[Bytes; 2]>; CELLS / 2] {
-        let (mut points, mut digits, mut masks) = ([[0; 32]; CELLS], [[0; 32]; CELLS], [[Scalar::ZERO]; CELLS]);
-        for (at, call) in calls.iter().enumerate() {
-            points.as_chunks_mut().0[at] = [call.x, call.l];
-            digits.as_chunks_mut().0[at] = [biased::<4>(&call.y); 2];
-            masks.as_chunks_mut().0[at] = [[call.before], [call.after]];
-        }
-        let (is_valid, decoded) = decode_ristretto(cpu, &Words::new(cpu, &points));
-        let points = vectors.n_point.or_if(is_valid, &decoded);
-        let (masks, identity) = (sums(cpu, [&vectors.m], &masks[..2 * calls.len()]), Point::identity(cpu));
-        let blinded = add(cpu, &points, &masks.permute(&identity, |cell| [cell, CELLS][cell % 2]));
-        let multiply = if 2 * calls.len() <= lone::POINTS { lone::multiply } else { point::multiply };
-        let products = multiply(cpu, &blinded, &Words::new(cpu, &digits));
-        let results = add(cpu, &products, &masks.permute(&identity, |cell| [cell + 1, CELLS][cell % 2]));
-        let (bytes, is_valid) = (encode_ristretto(cpu, &results), is_valid.reveal());
-        std::array::from_fn(|at| is_valid[2 * at].then(|| bytes.as_chunks().0[at]))
     }
 }
 

@@ -4,7 +4,6 @@ use curve25519_dalek::Scalar;
 
 use super::field::{Fe, TWO_D};
 use super::vector::{Cpu, Mask, V, kernel};
-use super::words::Words;
 
 #[derive(Clone, Copy)]
 pub struct Point {
@@ -16,7 +15,7 @@ pub struct Point {
 
 /// A result before its last four products: the RFC's E, F, G and H. A doubling needs only three of those.
 #[derive(Clone, Copy)]
-pub struct Factors([Fe; 4]);
+pub struct Factors(pub [Fe; 4]);
 
 /// A point that is ready to be added: y + x, y − x, 2d·t and, unless z is 1, 2z.
 pub type Addend<const N: usize> = [Fe; N];
@@ -37,20 +36,6 @@ impl Factors {
             z: f.by(g),
             t: e.by(h),
         }
-    }
-
-    #[inline(always)]
-    pub fn double(&self) -> Self {
-        let [e, f, g, h] = self.0;
-        let (x, y, z) = (e * f, g * h, f * g);
-        let (a, b, c) = (x.carry().square(), y.carry().square(), z.carry().square());
-        let (g, h) = (a - b, a + b);
-        Self([
-            (h - (x + y).carry().square()).carry(),
-            (c + c + g).carry(),
-            g.carry(),
-            h.carry(),
-        ])
     }
 
     #[inline(always)]
@@ -93,16 +78,6 @@ impl Point {
             t.by(Fe::constant(t.cpu(), TWO_D)),
             (z + z).carry(),
         ]
-    }
-
-    #[inline(always)]
-    pub fn or_if(&self, mask: Mask, other: &Self) -> Self {
-        Self {
-            x: self.x.or_if(mask, other.x),
-            y: self.y.or_if(mask, other.y),
-            z: self.z.or_if(mask, other.z),
-            t: self.t.or_if(mask, other.t),
-        }
     }
 
     /// Indexes from `CELLS` on name the cells of `other`.
@@ -177,30 +152,4 @@ pub fn pick<const N: usize>(multiples: &[Addend<N>; 8], biased: V) -> Addend<N> 
         entry = or_if(entry, digit.abs().is(size), multiple);
     }
     signed(entry, digit)
-}
-
-/// One to eight times the point.
-#[inline(always)]
-pub fn multiples(point: &Point) -> [Addend<4>; 8] {
-    let (mut multiples, mut multiple) = ([point.addend(); 8], *point);
-    for entry in &mut multiples[1..] {
-        multiple = add(point.x.cpu(), &multiple, point);
-        *entry = multiple.addend();
-    }
-    multiples
-}
-
-kernel! {
-    /// Each cell's point times its scalar, which comes from `biased::<4>`.
-    pub fn multiply(cpu: Cpu, point: &Point, digits: &Words) -> Point {
-        let multiples = multiples(point);
-        let mut sum = Factors::identity(cpu);
-        for at in (0..64).rev() {
-            sum = sum.add(&pick(&multiples, digits.bits(4 * at, 4)));
-            for _ in 0..if at > 0 { 4 } else { 0 } {
-                sum = sum.double();
-            }
-        }
-        sum.point()
-    }
 }

@@ -38,28 +38,13 @@ fn no_operation_leaves_its_secrets_on_the_stack() {
         return eprintln!("skipped: this processor lacks the instructions");
     };
     let y = Scalar::from_bytes_mod_order_wide(&[7; 64]);
-    let terms = Terms {
-        y,
-        before: y,
-        after: y,
-        x: M.encoding,
-        l: N.encoding,
-    };
     for calls in [1, 4, 9] {
-        let (points, scalars) = (vec![[9; 32]; calls], vec![[y, y]; calls]);
-        let terms = vec![terms.clone(); calls];
-        let operations: [&dyn Fn(); 3] = [
-            &|| drop(black_box(vectors.x25519(y.as_bytes(), &points))),
-            &|| drop(black_box(vectors.shares(&scalars))),
-            &|| drop(black_box(vectors.z_and_v(&terms))),
-        ];
-        for operation in operations {
-            let stack = left_by(operation);
-            let is_left = |byte: &u8| ![0, PAINT].contains(byte);
-            // The callers' small frames hold addresses and lengths. One field element would be 280 bytes more.
-            let left = stack.iter().copied().filter(is_left).count();
-            assert!(left < 280, "{left} bytes are left of {calls} calls");
-            assert!(!stack.windows(8).any(|it| it == &y.as_bytes()[8..16]));
-        }
+        let points = vec![[9; 32]; calls];
+        let stack = left_by(&|| drop(black_box(vectors.x25519(y.as_bytes(), &points))));
+        let is_left = |byte: &u8| ![0, PAINT].contains(byte);
+        // The callers' small frames hold addresses and lengths. One field element would be 280 bytes more.
+        let left = stack.iter().copied().filter(is_left).count();
+        assert!(left < 280, "{left} bytes are left of {calls} calls");
+        assert!(!stack.windows(8).any(|it| it == &y.as_bytes()[8..16]));
     }
 }

@@ -74,6 +74,7 @@ impl Mask {
         Mask(self.0.or(other.0))
     }
 
+    #[cfg(feature = "load-tests")]
     #[inline(always)]
     pub fn and(self, other: Mask) -> Mask {
         Mask(self.0.and(other.0))

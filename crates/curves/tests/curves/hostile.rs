@@ -36,7 +36,7 @@ fn each_call_gets_what_the_library_gives_it_alone() {
     for path in paths() {
         for seed in 0..4 * rounds() {
             for calls in 0..=trial::MAX_CALLS {
-                let input = trial::input(seed as u8 % 4, calls, seed);
+                let input = trial::input(seed as u8 % 2, calls, seed);
                 assert_eq!(
                     trial::agrees(&*path, &input),
                     Some(true),
