@@ -38,6 +38,15 @@ From those 45 seeds we concluded that fewer syncs, and only they, would help. Bo
 
 Then 120 seeds that had not been looked at passed too. So did the scene itself, on 15 real boxes, with both of the seeds that had failed. It ran alone, without the other scenes.
 
-**Cost.** If the winner's phone is gone, the loser waits 2.2 s for its ticket, as behind any lapsed turn. Writes still take effect one at a time, so enough of them on slow enough disks reach any deadline.
+**With three syncs again.** The pairs were undone, since damage could set the marks back. An independent review also objected that the test had lost seeds 0 to 2, and that four tests of turns had come to allow a loser 2.2 s more. All have their old demands back.
+
+| cause | fix | seeds |
+|---|---|---|
+| Three syncs. | | 2 |
+| In both, the winner spent its last seconds on its word, for a reset that had come 3 s after it. | It is not asked for one that came into line 2.8 s later or more. | |
+| A loser waited 2.2 s for a winner that had gone, however quick the fleet. | It waits for three of home's commits. | 1 |
+| Beside home's leader that is less than a write takes, and a loser got its ticket just as the word came. | It waits for three of the slowest log's. | 0 |
+
+**Cost.** If the winner's phone is gone, the loser waits as long for its ticket as a write takes. Writes still take effect one at a time, so enough of them on slow enough disks reach any deadline.
 
 **Test.** `rivals_are_all_served_while_a_site_lags_and_most_disks_are_slow` has the seeds that failed. Each of the last three causes has its own: `slow_disks_everywhere_excuse_no_leader_whose_links_lag`, `resets_that_lose_a_race_end_with_the_winner_and_write_nothing` and `a_box_that_has_won_its_pre_vote_is_elected_though_the_leader_is_heard_again`.

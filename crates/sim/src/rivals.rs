@@ -135,11 +135,11 @@ fn race(seed: u64, syncs: Duration) -> Checked<Option<(u64, Op)>> {
     Ok(unserved.map(|it| (seed, it.op)))
 }
 
-/// A box syncs its journal, and then its marks.
-fn any_unserved(seeds: impl IntoParallelIterator<Item = u64>) -> Option<(u64, Op)> {
-    seeds.into_par_iter().find_map_any(|seed| {
-        race(seed, 2 * millis(200)).unwrap_or_else(|it| panic!("seed {seed} FAILED: {it}"))
-    })
+/// A box syncs its journal, and then each of two copies of its marks.
+fn unserved(seeds: impl IntoParallelIterator<Item = u64>) -> Vec<(u64, Op)> {
+    let race =
+        |seed| race(seed, 3 * millis(200)).unwrap_or_else(|it| panic!("seed {seed} FAILED: {it}"));
+    seeds.into_par_iter().filter_map(race).collect()
 }
 
 /// These seeds once failed.
@@ -147,13 +147,15 @@ fn any_unserved(seeds: impl IntoParallelIterator<Item = u64>) -> Option<(u64, Op
 #[ignore = "slow"]
 fn rivals_are_all_served_while_a_site_lags_and_most_disks_are_slow() {
     assert_eq!(
-        any_unserved([40, 55, 87, 105, 107, 108, 124, 136, 158, 169]),
-        None
+        unserved([
+            0, 1, 2, 40, 48, 55, 65, 76, 87, 105, 107, 108, 124, 136, 158, 169
+        ]),
+        []
     );
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn rivals_are_all_served_on_slow_disks_in_200_seeds() {
-    assert_eq!(any_unserved(0..200), None);
+    assert_eq!(unserved(0..200), []);
 }

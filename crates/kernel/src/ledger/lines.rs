@@ -21,7 +21,8 @@ use super::head::Head;
 use super::rests::Rest;
 use super::rulings::{Known, NoRecord};
 use crate::base::tuning::{
-    MAX_IN_LINE, MAX_LINES, MAX_VERSIONS_BEHIND, PLACE_TICKS, REST_TICKS, TURN_TICKS,
+    MAX_IN_LINE, MAX_LINES, MAX_VERSIONS_BEHIND, PATIENCE_TICKS, PLACE_TICKS, REST_TICKS,
+    TURN_TICKS,
 };
 use crate::keys::{AccountHash, TryId};
 
@@ -43,8 +44,10 @@ struct Line {
     awaited: Version,
     /// The key and the version of the latest reset whose phone was still there after it had taken effect.
     outlived: Option<(TryId, Version)>,
-    /// The same of the reset that made the record in force, and until when its phone's word is expected.
+    /// The same of the reset that made the record in force, while its phone's word is expected, and when it was settled.
     winner: Option<(TryId, Version, u64)>,
+    /// When the write that made the record in force had come into line.
+    winner_came: Option<u64>,
     rest: Rest,
     /// More resets may be coming until then.
     resets_until: u64,
@@ -55,6 +58,7 @@ struct Line {
 struct Waiter {
     id: TryId,
     key: Option<TryId>,
+    came: u64,
     kept_until: u64,
     /// That of its latest `finish`.
     version: Version,
@@ -106,7 +110,8 @@ impl Lines {
                 line.outlived = None;
             }
             let winner = line.waiting.iter().find(|it| head.has_made(it.id, version));
-            line.winner = winner.and_then(|it| Some((it.key?, version, now + TURN_TICKS)));
+            line.winner = winner.and_then(|it| Some((it.key?, version, now)));
+            line.winner_came = winner.map(|it| it.came);
             line.next_turn(head, now);
         });
     }
@@ -119,6 +124,13 @@ impl Lines {
             line.lapsed = version;
             line.waiting.retain(|it| it.kept_until > self.now);
             (line.waiting.iter_mut()).for_each(|it| it.call(version, self.now));
+        }
+    }
+
+    /// The losers of a race among resets wait no longer for the winner's word than this.
+    pub fn limit_the_wait_for_word(&mut self, account: AccountHash, ticks: u64) {
+        if let Some(line) = self.of.get_mut(&account) {
+            line.winner.take_if(|(.., since)| *since + ticks < self.now);
         }
     }
 
@@ -168,8 +180,14 @@ impl Lines {
     pub fn awaits_word(&self, head: &Head, made: Version, key: Option<TryId>) -> bool {
         let line = self.of.get(&head.account).zip(key);
         line.is_some_and(|(line, key)| {
+            let changing = line.waiting.iter().find(|it| head.is_changing_by(it.id));
+            let settled = line.winner_came.filter(|_| head.in_force().is_ok());
+            let winner_came = changing.map(|it| it.came).or(settled);
             let waits = |it: &Waiter| {
-                it.key == Some(key) && !head.is_changing_by(it.id) && !line.has_overwritten(it)
+                it.key == Some(key)
+                    && it.may_delay(winner_came)
+                    && !head.is_changing_by(it.id)
+                    && !line.has_overwritten(it)
             };
             line.outlived != Some((key, made))
                 && (line.awaited == made || line.waiting.iter().any(waits))
@@ -209,6 +227,11 @@ impl Waiter {
     /// may still come. So it keeps its place, but gets no turn.
     fn is_away(&self) -> bool {
         self.version < self.called
+    }
+
+    /// A winner's word delays its own answer by two commits. That is not asked for the sake of a call with far more time left.
+    fn may_delay(&self, winner_came: Option<u64>) -> bool {
+        winner_came.is_none_or(|it| self.came < it + u64::from(PATIENCE_TICKS))
     }
 
     fn is_kept(&self, head: &Head, now: u64) -> bool {
@@ -275,9 +298,12 @@ impl Line {
     /// It was in line so early that the winner's phone is asked for its word. That takes one commit, and a write of its
     /// own would take two to four.
     fn will_overwrite(&self, waiter: &Waiter, now: u64) -> bool {
-        self.winner.is_some_and(|(key, made, until)| {
+        self.winner.is_some_and(|(key, made, since)| {
             let has_lost = waiter.saw.max(waiter.version) < made && waiter.before <= made;
-            waiter.key == Some(key) && has_lost && until > now
+            waiter.key == Some(key)
+                && has_lost
+                && waiter.may_delay(self.winner_came)
+                && since + TURN_TICKS > now
         })
     }
 
@@ -302,6 +328,7 @@ impl Line {
             self.waiting.push_back(Waiter {
                 id: write.id,
                 key: write.key,
+                came: now,
                 kept_until,
                 version: write.version,
                 called: 0,

@@ -13,6 +13,8 @@ use crate::ledger::command::{Attempt, Command, Place, Wait, Write};
 use crate::ledger::lines::Turn;
 use crate::ledger::rulings::{Known, NoRecord};
 
+const COMMITS_IN_A_WRITE: u32 = 3;
+
 /// Whether a ticket's record has been replaced, and not so long ago that the call can only be a replay.
 fn is_just_behind(version: Version, latest: Version) -> bool {
     version < latest && latest - version <= MAX_VERSIONS_BEHIND
@@ -32,6 +34,15 @@ impl Scene<'_> {
         let Write {
             id, version, key, ..
         } = write;
+        // The winner's phone may be gone, and by then a write of its own would have ended.
+        let slowest = self
+            .logs
+            .iter()
+            .map(|it| it.proposer.last_commit_time())
+            .max();
+        let own_write = COMMITS_IN_A_WRITE * slowest.unwrap_or_default();
+        let ticks = own_write.div_duration_f32(self.cx.tuning.tick) as u64 + 1;
+        (self.logs[self.account.home()].ledger.lines).limit_the_wait_for_word(self.account, ticks);
         let (lines, head) = (&self.home().lines, &self.head);
         let turn = lines.turn(head, write);
         let next = head.in_force().ok();

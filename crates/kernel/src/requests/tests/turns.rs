@@ -331,21 +331,31 @@ fn changes_in_line_do_not_rest_at_a_recoverys_first_loss() {
     assert_eq!(phones.run(ROUND), [(2, Changed)]);
 }
 
-/// The same, and for the losers to give up waiting for a word from the winner's phone.
-const SLOW_ROUND: u64 = ROUND + TURN_TICKS;
-
 /// See `journal/bugs/a-reset-among-rivals-timed-out.md`.
 #[test]
 fn resets_that_lose_a_race_end_with_the_winner_and_write_nothing() {
     let mut phones = Phones::new();
     (1..=3).for_each(|phone| phones.reset(phone, 1, 7));
-    assert_eq!(phones.run(ROUND), [(1, Ticket(2, false))]);
+    let first = (0..ROUND).map(|_| phones.run(1)).find(|it| !it.is_empty());
+    assert_eq!(first.unwrap(), [(1, Ticket(2, false))]);
     phones.reset(1, 2, 7);
     assert_eq!(phones.run(2), [1, 2, 3].map(|phone| (phone, Changed)));
     assert_eq!(phones.records_written(), 2);
     // They have left no turn behind them.
     phones.change(4, 2, false);
     assert_eq!(phones.run(ROUND), [(4, Changed)]);
+}
+
+#[test]
+fn a_slow_winner_is_not_asked_for_its_word_by_a_reset_that_came_long_after_it() {
+    let mut phones = Phones::new();
+    phones.reset(1, 1, 7);
+    phones.bench.apply(HOME);
+    // No fence commits until its box has given up.
+    while phones.bench.tick().is_none() {}
+    phones.reset(2, 1, 7);
+    phones.reset(1, 1, 7);
+    assert_eq!(phones.run(ROUND), [(1, Changed), (2, Ticket(2, false))]);
 }
 
 #[test]
@@ -366,7 +376,7 @@ fn resets_that_wait_count_as_just_before_one_whose_phone_is_still_there_afterwar
     phones.run(1);
     phones.send(4, false, Operation::Read(Read::LocateForReset));
     let tickets = [1, 2, 3].map(|phone| (phone, Ticket(2, false)));
-    let heard = phones.run(SLOW_ROUND);
+    let heard = phones.run(ROUND);
     assert!(heard[..3] == tickets && heard[3..] == [(4, Waited(2))]);
     // They race again. Phone 5 has begun since, and phone 6 names another key.
     (2..=5).for_each(|phone| phones.reset(phone, 2, 7));
@@ -386,7 +396,7 @@ fn a_reset_that_is_repeated_does_not_count_as_before_one_that_came_before_the_re
     let mut phones = Phones::new();
     (1..=2).for_each(|phone| phones.reset(phone, 1, 7));
     let tickets = [1, 2].map(|phone| (phone, Ticket(2, false)));
-    assert_eq!(phones.run(SLOW_ROUND), tickets);
+    assert_eq!(phones.run(ROUND), tickets);
     phones.reset(1, 2, 7);
     assert_eq!(phones.run(ROUND), [(1, Changed)]);
 
@@ -395,7 +405,7 @@ fn a_reset_that_is_repeated_does_not_count_as_before_one_that_came_before_the_re
     phones.reset(3, 2, 7);
     phones.reset(2, 2, 7);
     let tickets = [2, 3].map(|phone| (phone, Ticket(3, false)));
-    assert_eq!(phones.run(SLOW_ROUND), tickets);
+    assert_eq!(phones.run(ROUND), tickets);
     phones.reset(2, 3, 7);
     phones.run(ROUND);
     assert!(phones.is_done(2));
@@ -407,7 +417,7 @@ fn a_reset_in_line_is_judged_by_the_key_that_its_latest_finish_names() {
     let mut phones = Phones::new();
     phones.reset(1, 1, 7);
     phones.reset(2, 1, 7);
-    phones.run(SLOW_ROUND);
+    phones.run(ROUND);
     phones.reset(1, 2, 7);
     assert_eq!(phones.run(ROUND), [(1, Changed)]);
     phones.reset(3, 2, 7);
@@ -419,14 +429,15 @@ fn a_reset_in_line_is_judged_by_the_key_that_its_latest_finish_names() {
 fn a_reset_that_was_overwritten_gets_no_turn_once_one_of_another_cost_has_won() {
     let mut phones = Phones::new();
     (1..=2).for_each(|phone| phones.reset(phone, 1, 7));
-    phones.run(SLOW_ROUND);
+    phones.run(ROUND);
     phones.reset(1, 2, 7);
     assert_eq!(phones.run(ROUND), [(1, Changed)]);
-    // Phone 2 is gone. It stays in line.
+    // Phone 2 is gone. Its turn lapses, and it stays in line.
+    phones.run(TURN_TICKS);
     (3..=4).for_each(|phone| phones.reset(phone, 2, 8));
     phones.run(ROUND);
     phones.reset(3, 3, 8);
-    assert_eq!(phones.run(ROUND), [(3, Changed), (4, Changed)]);
+    assert_eq!(phones.run(ROUND), [(3, Changed)]);
     for phone in 5..=6 {
         phones.reset(phone, Version::from(phone) - 2, 8);
         assert_eq!(phones.run(ROUND), [(phone, Changed)]);
