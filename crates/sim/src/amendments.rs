@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hushvault_kernel::amendment::{Amendment, InForce, Provision};
 use hushvault_kernel::budget::Budget;
+use hushvault_kernel::formats::FORMATS;
 use hushvault_kernel::hardware::Chip;
 use hushvault_kernel::order::{Order, Reopening, Signed};
 use hushvault_kernel::tuning::PERMIT_USES_IN_A_ROW;
@@ -96,7 +97,9 @@ impl World {
     }
 
     fn amend(&mut self) {
+        let format = self.amendments.latest.format + 1;
         let change = match self.dice.below(6) {
+            _ if FORMATS.includes(format) && self.dice.chance(0.3) => Provision::Format { format },
             0 | 3 if self.dice.chance(0.3) => Provision::Rotate,
             0 if self.dice.chance(0.2) => Provision::TopUpDeletions { deletions: 5 },
             0 if self.dice.chance(0.3) => Provision::WriteBudget {

@@ -20,6 +20,8 @@ pub struct Plan {
     pub boxes: usize,
     pub plot: Plot,
     pub amendments: bool,
+    /// At founding. With amendments, the custodians switch to the newest at some time.
+    pub format: u16,
     pub hostile: bool,
     /// The seats change, and `boxes` are only the founders.
     pub resizes: bool,
@@ -157,6 +159,7 @@ impl Plan {
         Self {
             boxes,
             plot,
+            format: hushvault_kernel::formats::FORMATS.newest,
             amendments,
             hostile,
             resizes: false,

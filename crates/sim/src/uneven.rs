@@ -36,6 +36,8 @@ impl World {
             return Ok(());
         };
         let locked = ACCOUNTS.filter(|it| home(it) == log).nth(3);
+        let has_tombstones = self.plan.format >= 6;
+        let locked = locked.filter(|_| has_tombstones);
         let keeper = self.running()[0].machine;
         self.call_each(
             ([quiet, changed, deleted].into_iter().chain(locked))
@@ -60,7 +62,7 @@ impl World {
             self.call_each(vec![(account, Op::Try(Guess::Wrong), keeper)], true)?;
         }
         // After the longer wait the lanes have only tombstones.
-        let wait = self.dice.pick(&[1, 12]);
+        let wait = self.dice.pick(&[1, if has_tombstones { 12 } else { 1 }]);
         self.run_for(seconds(wait))?;
 
         if !self.reopen_with(log, keeper, &old, copy.unwrap_or_default())? {

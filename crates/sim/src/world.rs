@@ -90,7 +90,11 @@ pub enum Happening {
 
 impl World {
     pub fn new(seed: u64, options: Options) -> Self {
-        Self::with_plan(seed, options, |_| {})
+        Self::with_plan(seed, options, |plan| {
+            if seed % 3 == 2 {
+                plan.format = hushvault_kernel::formats::FORMATS.oldest;
+            }
+        })
     }
 
     pub fn with_plan(seed: u64, options: Options, change: impl FnOnce(&mut Plan)) -> Self {
@@ -126,7 +130,7 @@ impl World {
             stretching: Stretching::CHEAP,
             pepper: Some(pepper_secret().fingerprint()),
             block_facts: plan.block_facts,
-            format: hushvault_kernel::formats::FORMATS.newest,
+            format: plan.format,
             test_fleet: false,
             tpm: options.tpm.then(|| TpmTerms {
                 makers: Vec::new(),
