@@ -470,11 +470,11 @@ impl Args {
                 json["should_move"] = true.into();
             }
             writeln!(out, "{json}")?;
-        } else if let Some(key) = &key {
-            eprintln!("{ended}");
-            writeln!(out, "{}", key.as_str())?;
         } else {
-            writeln!(out, "{ended}")?;
+            eprintln!("{ended}");
+            if let Some(key) = &key {
+                writeln!(out, "{}", key.as_str())?;
+            }
         }
         if should_move && !self.json {
             eprintln!(

@@ -331,7 +331,11 @@ async fn a_local_fleets_folder_stands_in_for_its_file_and_the_credentials() {
     assert_eq!(call("enroll", "hunter2").status.code(), Some(17));
     let key = stdout_of(call("enroll", "plum-tree-41"));
     // Only choosing a password can be refused, and never trying one.
-    assert_eq!(call("recover", "hunter2").status.code(), Some(11));
+    let wrong = call("recover", "hunter2");
+    assert_eq!(wrong.status.code(), Some(11));
+    // See journal/bugs/a-verdict-in-place-of-the-key.md.
+    assert_eq!(wrong.stdout, b"");
+    assert!(String::from_utf8_lossy(&wrong.stderr).contains("Guesses left: 9"));
     assert_eq!(stdout_of(call("recover", "plum-tree-41")), key);
 }
 
