@@ -1,53 +1,50 @@
 """Cases for what an account remembers of its calls in doubt, with a damaged receipt or with two fleets."""
 
 import tempfile
-from collections.abc import Callable
 
 from cases import NEW_KEY, NEW_PASSWORD, SHORT_MS, TYPO, hold_back, lose, same
-from relay import Relay
-from stage import PASSWORD, PATIENCE_S, Stage
+from stage import PASSWORD, PATIENCE_S
 
 BAD_PASS = 5
 
-Case = Callable[[Stage], None]
-ALL: list[Case] = []
-NATIVE: list[Case] = []
+ALL = []
+NATIVE = []
 
 
 class TwoFleets:
     """An account in the old fleet, and a relay before each fleet. The old one is that with the cheap stretching."""
 
-    def __init__(self, stage: Stage) -> None:
+    def __init__(self, stage):
         self.stage = stage
-        self.old: Relay = stage.relay(stage.fleet)
-        self.new: Relay = stage.relay(stage.other)
+        self.old = stage.relay(stage.fleet)
+        self.new = stage.relay(stage.other)
         stage.enroll()
 
-    def new_phone(self, deadline_ms: int = 60_000, stored: str = "") -> None:
+    def new_phone(self, deadline_ms=60_000, stored=""):
         stage = self.stage
         credentials = ",".join(fleet.credentials(stage.name) for fleet in (stage.other, stage.fleet))
         stage.new_phone({**self.new.file, "predecessor": self.old.file}, credentials, deadline_ms, stored=stored)
 
-    def lose_the_answer(self, *request: str) -> None:
+    def lose_the_answer(self, *request):
         self.new_phone(SHORT_MS)
         self.old.tamper = lose
         same(self.result(*request), "unknown")
         assert self.old.answered.wait(PATIENCE_S)
         self.old.tamper = lambda answer: answer
 
-    def cut_the_new_off_once_the_old_answers(self) -> None:
-        def cut(answer: bytes) -> bytes:
+    def cut_the_new_off_once_the_old_answers(self):
+        def cut(answer):
             self.new.is_down = True
             return answer
 
         self.old.tamper = cut
 
-    def result(self, *request: str) -> str:
+    def result(self, *request):
         return self.stage.phone.ask(*request).split()[0]
 
 
 @ALL.append
-def a_damaged_receipt_stays_in_doubt_while_its_write_can_arrive(stage: Stage) -> None:
+def a_damaged_receipt_stays_in_doubt_while_its_write_can_arrive(stage):
     stage.enroll()
     relay = hold_back(stage, "change_password", PASSWORD, NEW_PASSWORD)
     stage.new_phone(stored=stage.phone.ask("receipt")[:-10])
@@ -59,7 +56,7 @@ def a_damaged_receipt_stays_in_doubt_while_its_write_can_arrive(stage: Stage) ->
 
 
 @ALL.append
-def a_known_typo_costs_no_second_guess_though_an_earlier_try_of_it_is_in_doubt(stage: Stage) -> None:
+def a_known_typo_costs_no_second_guess_though_an_earlier_try_of_it_is_in_doubt(stage):
     stage.enroll()
     relay = stage.relay()
     relay.holds = lambda call: True
@@ -71,7 +68,32 @@ def a_known_typo_costs_no_second_guess_though_an_earlier_try_of_it_is_in_doubt(s
 
 
 @ALL.append
-def a_write_in_doubt_guards_the_password_after_another_device_has_moved_the_account(stage: Stage) -> None:
+def a_repeat_does_not_say_erased_while_an_enrollment_is_in_doubt(stage):
+    stage.enroll()
+    relay = hold_back(stage, "erase", PASSWORD)
+    relay.release()
+    # An enrollment's first `finish` only hears the version.
+    calls: dict[str, bytes] = {}
+    relay.holds = lambda call: calls.setdefault("first", call) != call
+    same(stage.phone.ask("enroll", PASSWORD, stage.key).split()[0], "unknown")
+    stage.expect("unknown maybe_changed", "erase", PASSWORD)
+
+
+@ALL.append
+def a_deletion_stays_in_doubt_after_a_later_write(stage):
+    stage.enroll()
+    relay = stage.relay()
+    relay.holds = lambda call: True
+    stage.new_phone(relay.file, deadline_ms=SHORT_MS)
+    same(stage.phone.ask("delete").split()[0], "unknown")
+    relay.holds = lambda call: False
+    stage.expect("changed", "replace_key", PASSWORD, NEW_KEY)
+    relay.is_down = True
+    same(stage.phone.ask("delete").split()[0], "unknown")
+
+
+@ALL.append
+def a_write_in_doubt_guards_the_password_after_another_device_has_moved_the_account(stage):
     two = TwoFleets(stage)
     two.lose_the_answer("reset_password", stage.key, NEW_PASSWORD)
     receipt = stage.phone.ask("receipt")
@@ -85,7 +107,7 @@ def a_write_in_doubt_guards_the_password_after_another_device_has_moved_the_acco
 
 
 @ALL.append
-def a_write_in_doubt_that_a_move_has_overtaken_refuses_nothing(stage: Stage) -> None:
+def a_write_in_doubt_that_a_move_has_overtaken_refuses_nothing(stage):
     two = TwoFleets(stage)
     hold_back(stage, "reset_password", stage.key, NEW_PASSWORD)
     receipt = stage.phone.ask("receipt")
@@ -96,7 +118,7 @@ def a_write_in_doubt_that_a_move_has_overtaken_refuses_nothing(stage: Stage) -> 
 
 
 @ALL.append
-def a_write_in_doubt_does_not_answer_for_a_later_one_that_never_left(stage: Stage) -> None:
+def a_write_in_doubt_does_not_answer_for_a_later_one_that_never_left(stage):
     two = TwoFleets(stage)
     two.lose_the_answer("reset_password", stage.key, NEW_PASSWORD)
     receipt = stage.phone.ask("receipt")
@@ -111,7 +133,7 @@ def a_write_in_doubt_does_not_answer_for_a_later_one_that_never_left(stage: Stag
 
 
 @ALL.append
-def a_deletion_in_doubt_between_two_fleets_is_not_refused_when_it_is_repeated(stage: Stage) -> None:
+def a_deletion_in_doubt_between_two_fleets_is_not_refused_when_it_is_repeated(stage):
     two = TwoFleets(stage)
     two.new_phone(SHORT_MS)
     two.cut_the_new_off_once_the_old_answers()
@@ -121,7 +143,7 @@ def a_deletion_in_doubt_between_two_fleets_is_not_refused_when_it_is_repeated(st
 
 
 @ALL.append
-def one_site_cannot_deny_a_call_that_looks_for_its_fleet(stage: Stage) -> None:
+def one_site_cannot_deny_a_call_that_looks_for_its_fleet(stage):
     two = TwoFleets(stage)
     two.new_phone(SHORT_MS)
     two.old.is_down = two.new.is_down = True
@@ -130,7 +152,7 @@ def one_site_cannot_deny_a_call_that_looks_for_its_fleet(stage: Stage) -> None:
 
 
 @NATIVE.append
-def a_deletion_that_is_cancelled_between_two_fleets_is_in_doubt(stage: Stage) -> None:
+def a_deletion_that_is_cancelled_between_two_fleets_is_in_doubt(stage):
     two = TwoFleets(stage)
     two.new_phone()
     two.cut_the_new_off_once_the_old_answers()
@@ -140,7 +162,7 @@ def a_deletion_that_is_cancelled_between_two_fleets_is_in_doubt(stage: Stage) ->
 
 
 @NATIVE.append
-def a_restarted_app_finds_its_write_in_doubt_in_the_old_fleet(stage: Stage) -> None:
+def a_restarted_app_finds_its_write_in_doubt_in_the_old_fleet(stage):
     two = TwoFleets(stage)
     stage.expect("ok", "folder", stage.enter_context(tempfile.TemporaryDirectory()))
     stage.callback(stage.phone.ask, "folder", "")

@@ -14,7 +14,6 @@ import threading
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Iterator
 from pathlib import Path
 
 from relay import Relay
@@ -63,7 +62,7 @@ class Fleet:
         )
 
     @contextlib.contextmanager
-    def with_another_pepper_secret(self) -> Iterator["Fleet"]:
+    def with_another_pepper_secret(self):
         """The same fleet, for an account service and an app whose files agree on a secret that is not the founders'."""
         secret = os.urandom(32)
         fingerprint = hmac.digest(secret, b"hushvault v3 fingerprint", "sha256").hex()

@@ -17,6 +17,8 @@ While the store cannot be listed, every call but `status` is refused. In TypeScr
 
 **Cost.** Each account that ever shares the store is refused once. A flipped digit in an item that 0.2.0 left in `localStorage` still passes for another account's, since it has no hash.
 
+The first fix kept its note for good. A file of the same name can be saved anew and damaged again, and was then ignored. So saving removes the note: `a_file_that_is_saved_anew_and_damaged_again_is_heeded_again`.
+
 A saved later fleet file needed no change: it is signed, and `adopt` fails on any damage.
 
 **Test.** `a_damaged_file_in_the_folder_refuses_one_try_and_not_all`, `no_password_is_tried_while_the_folder_cannot_be_read`, and their twins in TypeScript's `receipts.test.ts`.

@@ -9,3 +9,6 @@
 **Cost.** One more recall, in that case alone.
 
 **Test.** `a_known_typo_costs_no_second_guess_though_an_earlier_try_of_it_is_in_doubt`, in Rust and as a case for every client.
+
+**A second cause.** With that fix the review's case said `wrong`, but *outdated*, and a third typing was counted. The try had begun under a ticket for the older record, so its verdict might have been that record's. Any typo after a `prepare` and another device's write was like that.
+Such a try is now recalled once before it goes to the new record, which costs one commit. A write that comes during the call still leaves the verdict's record unknown, since a recall would make the try lose more races. Test: `a_typo_that_began_under_an_old_ticket_is_known_too`, and its twin in TypeScript.

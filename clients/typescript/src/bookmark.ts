@@ -61,7 +61,7 @@ export const ANY_WRITES: Bookmark = {
  */
 export const carried = (it: Bookmark, isOver: boolean, date = 0): Bookmark => ({
   ...ANY_WRITES,
-  last: isOver && it.last !== UNKNOWN ? 0 : UNKNOWN,
+  last: isOver && !it.hasUnnamed ? 0 : UNKNOWN,
   date,
 });
 
@@ -138,6 +138,8 @@ export async function trace(
   for (const write of writesOf(it)) {
     if (write.first >= present || !(await isDone(write))) continue;
     done.push(write);
+    // It has left no password, not even the one that was.
+    if (write.kind === "erase") break;
     const base = top - makers.push(write);
     // Two processes may have sent theirs side by side, and either may have come last.
     if (makers.length > 1 && write.last > base) break;
@@ -149,5 +151,6 @@ export async function trace(
   }
   if (isAsItWas) return { isOwn: true };
   done.push(...writesOf(it).filter((write) => names(write, NAMELESS)));
-  return { isOwn: false, passwordSetAt: done.find((write) => setsAPassword(write) && write.date)?.date };
+  const last = done.find((write) => write.kind === "erase" || (setsAPassword(write) && write.date));
+  return { isOwn: false, passwordSetAt: last?.kind === "erase" ? undefined : last?.date };
 }

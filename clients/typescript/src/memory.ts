@@ -41,6 +41,13 @@ export class Memory {
     return [...this.doubts.values()].find(({ attempt }) => names(write, attempt.name));
   }
 
+  /** Whether an enrollment in doubt can still take effect on this version. The bookmark has none. */
+  mayEnrollAt(version: number): boolean {
+    return [...this.doubts.values()].some(
+      ({ attempt: { deed } }) => deed.kind === "enroll" && deed.version >= version,
+    );
+  }
+
   /** The app is being told that this try was wrong. If that is outdated, the same password is a new try. */
   wasWrong(name: Uint8Array, isOutdated: boolean): void {
     if (this.unrefunded.length < MOST_REFUNDS && !this.unrefunded.some((it) => equalBytes(it, name)))

@@ -69,7 +69,8 @@ export class Moving {
     if (name === "enroll") return this.#enrollInTheNew(here, signal);
     if (name === "delete") return this.#deleteInBoth(here, signal);
     // What is in doubt in the old fleet is settled there, even if another device has moved the account since.
-    if (this.shouldMove) {
+    // But a receipt of the new fleet shows that another screen has been there.
+    if (this.shouldMove && !this.next.receipts.text) {
       const outcome = await this.#callTheOld(here, true, signal);
       if (!isGone(outcome)) return outcome;
     }

@@ -14,6 +14,8 @@ import type { Finding, Opened } from "./tickets.js";
 
 /** A false box gets one uncounted guess for each share that is answered, so a try answers no more. */
 const MOST_FINISHES = 4;
+/** A record of this version can only be erased. */
+const LAST_VERSION = 999;
 
 /** How an attempt ends. A try that is `dead` has had no effect and never will, so a fresh `x` is no second guess. */
 type Ending = Outcome | { result: "dead" };
@@ -27,6 +29,8 @@ export class Run {
   #cleared = 0;
   /** How many have left since a box last proved that it has the record. A fresh `x` earns no more. */
   #finishes = 0;
+  /** Its first ticket is from before it began, and so may be for a record that had long been replaced. */
+  #hadATicket: boolean;
 
   constructor(
     private readonly session: Session,
@@ -35,6 +39,7 @@ export class Run {
     private readonly passwords: Passwords,
   ) {
     this.#intent = intentOf(request, passwords.pepper);
+    this.#hadATicket = session.tickets.isHeld;
   }
 
   get #inDoubt(): Attempt | undefined {
@@ -180,6 +185,12 @@ export class Run {
       const recalled = await this.#recall(attempt, sent);
       if (recalled) return recalled;
       if (hasOtherPepper && sent.first > sent.last) return toFailure(new Stop("other_pepper"));
+    } else if (sent && sent.first < highest && deed.kind === "try" && this.#hadATicket) {
+      // Otherwise a `wrong` might be the earlier record's, and could not spare the same typo.
+      this.#hadATicket = false;
+      const recalled = await this.#recall(attempt, sent, true);
+      if (recalled) return recalled;
+      if (!session.tickets.isHeld) return this.#seal(attempt);
     }
     if (isGuarded) {
       await this.#guard();
@@ -192,6 +203,9 @@ export class Run {
     let next: Sent;
     try {
       if (hasOtherPepper) throw new Stop("other_pepper");
+      // A change of password begins with a recovery. A typo in that must cost no guess if no record can follow.
+      if (this.request.name === "change" && !sent && highest >= LAST_VERSION)
+        throw new Stop(objected("too_many_changes"));
       next = attempt.seal(opened, session.owner.account, session.memory.unrefunded);
     } catch (stop) {
       session.tickets.drop();
@@ -263,8 +277,11 @@ export class Run {
     throw new Stop("overtaken");
   }
 
-  /** Asks what became of the request's own try or reset. Gives nothing if it has had no effect, and still may. */
-  async #recall(attempt: Attempt, sent: Sent): Promise<Ending | undefined> {
+  /**
+   * Asks what became of the request's own try or reset. Gives nothing if it has had no effect, and still may. One that
+   * `persists` goes on even if it is dead, since the fleet must know that it has lost a race.
+   */
+  async #recall(attempt: Attempt, sent: Sent, persists = false): Promise<Ending | undefined> {
     const { session } = this;
     // What this very call has done needs no date.
     const { fate, present } = await session.tickets.inquire(
@@ -275,7 +292,7 @@ export class Run {
     );
     if (fate.kind === "unseen") {
       // A reset goes on from version to version, since it tries no password.
-      if (present > sent.last && attempt.kind !== "reset") return this.#bury(attempt, present);
+      if (present > sent.last && attempt.kind !== "reset" && !persists) return this.#bury(attempt, present);
       sent.first = present;
       return undefined;
     }
@@ -310,7 +327,8 @@ export class Run {
     // A reset that lost a race is done, though its password is wrong.
     const against = [receipts.besides(name), memory.typos.get(this.#intent.next)];
     const [mayBeFollowed, isRefuted] = against.map((it) => it && it.last >= present);
-    if (present <= sent!.first + 1 && !mayBeFollowed && !isRefuted) return undefined;
+    if (present <= sent!.first + 1 && !mayBeFollowed && !memory.mayEnrollAt(present) && !isRefuted)
+      return undefined;
     const obstacle = name && !isRefuted ? await this.session.explain(present, this.call) : "maybe_changed";
     if (!obstacle) return this.#ifReplaced(attempt, await this.#present());
     receipts.tell(present);

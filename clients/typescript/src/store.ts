@@ -22,6 +22,7 @@ export type Store = {
   unmark(key: string): string;
   remove(key: string): void;
   addNote(note: string): void;
+  removeNote(note: string): void;
   hasNote(note: string): boolean;
 };
 
@@ -54,6 +55,7 @@ export const storeIn = (storage: Storage): Store => ({
   },
   remove: (key) => storage.removeItem(key),
   addNote: (note) => storage.setItem(NOTED + note, ""),
+  removeNote: (note) => storage.removeItem(NOTED + note),
   hasNote: (note) => storage.getItem(NOTED + note) !== null,
 });
 
@@ -83,7 +85,7 @@ export class Places {
           if (this.#known.get(key) !== receipt) takeUp(receipt);
           this.#known.set(key, receipt);
         } else if (is === "damaged") {
-          const notes = this.owners.map(({ fleet, account }) => hash(key, fleet, account));
+          const notes = this.#notesOf(key);
           if (notes.some((it) => this.#notes.has(it) || this.store!.hasNote(it))) continue;
           takeUp(DAMAGED);
           for (const it of notes) this.#notes.add(it);
@@ -101,6 +103,10 @@ export class Places {
   tidy(text?: string): void {
     if (this.#notes.size > 0 || [...this.#known.values()].join() !== (text ?? ""))
       succeeds(() => this.#replace(text));
+  }
+
+  #notesOf(key: string): string[] {
+    return this.owners.map(({ fleet, account }) => hash(key, fleet, account));
   }
 
   /** The receipt as it is written today, if it is the account's. */
@@ -127,6 +133,8 @@ export class Places {
       throw error;
     }
     for (const it of this.#notes) if (succeeds(() => store.addNote(it))) this.#notes.delete(it);
+    // A receipt with that key may have been damaged before, and may be again.
+    for (const key of known.keys()) succeeds(() => this.#notesOf(key).forEach((it) => store.removeNote(it)));
     // One that will not go stays known. If it were read again, it would have every try refused.
     for (const [key, old] of this.#known)
       if (!known.has(key) && !succeeds(() => store.remove(key))) known.set(key, old);

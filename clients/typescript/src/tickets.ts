@@ -83,6 +83,10 @@ export class Tickets {
     if (this.#isCurrent(opened)) this.#held = { opened, since: this.platform.now() };
   }
 
+  get isHeld(): boolean {
+    return !!this.#held;
+  }
+
   get highestVersion(): number {
     return this.#highestVersion;
   }

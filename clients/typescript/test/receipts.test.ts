@@ -327,3 +327,44 @@ test("a new password that took effect is named though another device has written
     ["refused maybe_changed", 1000],
   );
 });
+
+test("a file that is saved anew and damaged again is heeded again", async (t) => {
+  const [phone, keepReceiptsIn] = [new Phone(), newFolder(t)];
+  phone.restart({ keepReceiptsIn });
+  await phone.doubt(change, "lose");
+  for (let round = 0; round < 4; round++) {
+    for (const file of readdirSync(keepReceiptsIn)) writeFileSync(`${keepReceiptsIn}/${file}`, "");
+    phone.restart({ keepReceiptsIn });
+    assert.equal(await phone.ask(recover(OLD)), "refused maybe_changed");
+    phone.account.acknowledge();
+  }
+});
+
+test("a typo that began under an old ticket is known too", async () => {
+  const phone = new Phone();
+  assert.equal(await phone.ask(recover(OLD)), "key 10");
+  phone.vault.store(NEW, KEY);
+  for (const _ of [1, 2, 3]) assert.equal(await phone.ask(recover(TYPO)), "wrong 9");
+});
+
+test("no password is named after an erasure", async () => {
+  const phone = new Phone();
+  await phone.doubt(reset(NEW), "lose", isFinish);
+  await phone.doubt((account) => account.erase(NEW), "lose");
+  assert.equal(await phone.ask(reset("1234")), "invalid");
+  assert.deepEqual(
+    [await phone.ask(resume), phone.account.passwordSetAt],
+    ["unknown maybe_changed", undefined],
+  );
+});
+
+test("a typo in a change that no record can follow costs no guess", async () => {
+  for (const [version, result] of [
+    [998, "wrong 9"],
+    [999, "invalid"],
+  ] as const) {
+    const phone = new Phone();
+    phone.vault.version = version;
+    assert.equal(await phone.ask((account) => account.changePassword(TYPO, NEW)), result);
+  }
+});

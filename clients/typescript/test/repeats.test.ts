@@ -319,7 +319,7 @@ test("a receipt does not answer for a later call that has no entry in it", async
 
 test("a receipt answers for a repeat that was cut off only if no other call came between", async () => {
   const replace: Request = (account) => account.replaceKey(OLD, NEW_KEY);
-  for (const result of ["changed", "unknown own_change"]) {
+  for (const result of ["changed", "unknown maybe_changed"]) {
     const phone = new Phone();
     await phone.doubt(replace, "lose");
     if (result !== "changed") await phone.doubt((account) => account.erase(OLD), "lose");

@@ -290,8 +290,9 @@ class Story {
     if (obstacle.includes("_change")) this.#key = undefined;
     const { passwordSetAt } = this.#account;
     if (passwordSetAt) this.#tookEffect(this.#asked[passwordSetAt - 1]);
+    assert.ok(obstacle !== "own_change" || this.#truth, "an erased account is said to have a password");
     // The app names no password then. The person resets it, or asks their other device.
-    if (obstacle === "maybe_changed") {
+    if (obstacle === "maybe_changed" && this.#truth) {
       const isUnnamed = (id: string) => id === "rival" || this.#owners.get(id)!.name.startsWith("enroll");
       assert.ok(vault.done.slice(1).some(isUnnamed), "the person must choose among their own passwords");
       this.#learn(this.#truth?.password);

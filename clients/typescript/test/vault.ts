@@ -113,7 +113,7 @@ export class Vault {
       return join(4, this.guessesLeft);
     }
     if (!this.record) return ANSWER.noAccount;
-    if (version !== this.version) return ANSWER.again;
+    if (version !== this.version % 256) return ANSWER.again;
     if (kind !== RESET) return this.#judge(id, reader);
     const check = sha256(join("hushvault v2 reset check", reader.bytes(48).subarray(16))).subarray(0, 16);
     return equalBytes(check, this.record.resetCheck) ? this.#write(id, readRecord(reader)) : ANSWER.otherKey;

@@ -22,6 +22,7 @@ export const folder = (path: string): Store => ({
   unmark: (name) => (name.endsWith(UNMARKED) ? name : rename(path, name, name.replace(ENDING, UNMARKED))),
   remove: (name) => fs.rmSync(join(path, name), { force: true }),
   addNote: (note) => fs.writeFileSync(join(path, note + NOTED), ""),
+  removeNote: (note) => fs.rmSync(join(path, note + NOTED), { force: true }),
   hasNote: (note) => fs.existsSync(join(path, note + NOTED)),
 });
 

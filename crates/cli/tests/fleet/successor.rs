@@ -1,5 +1,6 @@
 //! Two fleets, and an app whose file names one as the other's predecessor.
 
+mod doubts;
 mod forgeries;
 
 use std::sync::{Arc, Mutex};

@@ -88,7 +88,8 @@ impl Account {
     /// Without this or [`on_receipt`](Self::on_receipt), a change of password, a reset and a repair are refused.
     /// While the folder cannot be read, so is every call but a status.
     pub fn keep_receipts_in(&mut self, folder: impl Into<PathBuf>) -> io::Result<()> {
-        self.receipts.set_folder(folder.into());
+        let bindings = self.sessions().map(|it| it.binding().clone()).collect();
+        self.receipts.set_folder(folder.into(), bindings);
         self.save_receipts();
         self.load_receipts()
     }
@@ -109,7 +110,8 @@ impl Account {
     /// There is none if every write is settled. An app that stores receipts itself stores this in place of the last,
     /// once the person has seen the outcome.
     pub fn receipt(&self) -> Option<String> {
-        self.sessions().find_map(Session::receipt)
+        let known = self.known_bookmark();
+        (self.sessions()).find_map(|it| Some(known(it.memory())?.receipt(it.binding())))
     }
 
     /// After [`Obstacle::OwnChange`], when the call began whose new password is in force, in milliseconds since 1970 on
@@ -270,6 +272,9 @@ impl Account {
     async fn dispatch(&mut self, request: AppRequest) -> Outcome {
         if self.moving.is_none() {
             return self.make(request).await;
+        }
+        if let Some(reason) = self.session.flaw_in(&request) {
+            return Outcome::Invalid { reason };
         }
         let (Ok(outcome) | Err(outcome)) = Box::pin(self.route(request.clone())).await;
         let outcome = self.with_the_present_count(outcome).await;

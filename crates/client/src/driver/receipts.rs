@@ -41,6 +41,8 @@ struct Places {
 
 struct Folder {
     path: PathBuf,
+    /// The account's, in each of its fleets.
+    bindings: Vec<Binding>,
     /// The files in it that this account's own receipt stands for.
     known: Vec<String>,
     /// To make once a receipt is saved that stands for the damaged files too.
@@ -50,10 +52,11 @@ struct Folder {
 }
 
 impl Receipts {
-    pub fn set_folder(&self, path: PathBuf) {
+    pub fn set_folder(&self, path: PathBuf, bindings: Vec<Binding>) {
         let (known, notes, seen) = Default::default();
         self.lock().folder = Some(Folder {
             path,
+            bindings,
             known,
             notes,
             seen,
@@ -65,8 +68,8 @@ impl Receipts {
     }
 
     /// The receipts that have appeared in the folder since the last look, and may be the account's in any of its fleets.
-    pub fn load(&self, bindings: &[Binding]) -> io::Result<Vec<String>> {
-        (self.lock().folder.as_mut()).map_or(Ok(Vec::new()), |folder| folder.load(bindings))
+    pub fn load(&self) -> io::Result<Vec<String>> {
+        (self.lock().folder.as_mut()).map_or(Ok(Vec::new()), Folder::load)
     }
 
     pub fn save(&self, receipt: &str) -> io::Result<()> {
@@ -95,10 +98,10 @@ impl Receipts {
 }
 
 impl Folder {
-    fn load(&mut self, bindings: &[Binding]) -> io::Result<Vec<String>> {
+    fn load(&mut self) -> io::Result<Vec<String>> {
         let mut new = Vec::new();
         for (name, text) in self.unseen_files()? {
-            let own = (bindings.iter()).find_map(|it| Some((Bookmark::parse(&text, it)?, it)));
+            let own = (self.bindings.iter()).find_map(|it| Some((Bookmark::parse(&text, it)?, it)));
             match (own, name.strip_prefix(&hash(&text))) {
                 (Some((mut bookmark, binding)), ending) => {
                     bookmark.is_latest &= ending == Some(ENDING);
@@ -107,7 +110,7 @@ impl Folder {
                 }
                 (None, Some(ENDING | UNMARKED)) => continue,
                 (None, _) => {
-                    let notes = bindings.iter().map(|it| note(&name, it));
+                    let notes = self.bindings.iter().map(|it| note(&name, it));
                     if !notes.clone().any(|it| self.path.join(it).exists()) {
                         new.push(DAMAGED.into());
                         self.notes.extend(notes);
@@ -148,6 +151,10 @@ impl Folder {
         let name = name.inspect_err(|_| self.unmark())?;
         self.notes
             .retain(|it| File::create(self.path.join(it)).is_err());
+        // A file of that name may have been damaged before, and may be again.
+        for (name, binding) in name.iter().cycle().zip(&self.bindings) {
+            fs::remove_file(self.path.join(note(name, binding))).ok();
+        }
         self.known.retain(|old| {
             Some(old) != name.as_ref()
                 && fs::remove_file(self.path.join(old)).is_err_and(|it| !is_gone(&it))

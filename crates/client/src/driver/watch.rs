@@ -107,6 +107,7 @@ impl Watch {
     pub(super) fn follow<'a>(
         &self,
         sessions: impl Iterator<Item = &'a Session> + Clone,
+        known: fn(&Memory) -> Option<Bookmark>,
         has_unfinished_call: bool,
         password_set_at: Option<u64>,
         call: Option<(bool, bool)>,
@@ -117,8 +118,8 @@ impl Watch {
                 .find_map(|it| Some(bookmark(it.memory())?.unmarked().receipt(it.binding())))
         };
         watched.receipts = [
-            sessions.clone().find_map(Session::receipt),
-            unmarked(Memory::bookmark),
+            (sessions.clone()).find_map(|it| Some(known(it.memory())?.receipt(it.binding()))),
+            unmarked(known),
             unmarked(Memory::bookmark_if_unheard),
         ];
         watched.password_set_at = password_set_at;

@@ -32,6 +32,10 @@ impl Write {
         matches!(self, Self::Password(_) | Self::Reset(_))
     }
 
+    fn erases(self) -> bool {
+        matches!(self, Self::Erasure(_))
+    }
+
     pub fn recall(self) -> Purpose {
         match self {
             Self::Password(it) | Self::Key(it) | Self::Erasure(it) => Purpose::Recall(it),
@@ -113,7 +117,7 @@ impl Bookmark {
     /// `is_over` says that no named write can still take effect, and `date` is that of a new password which has.
     #[cfg(feature = "driver")]
     pub fn carried(&self, is_over: bool, date: Option<u64>) -> Self {
-        let is_over = is_over && self.sent.last != UNKNOWN;
+        let is_over = is_over && !self.has_unnamed;
         Self::nameless(if is_over { 0 } else { UNKNOWN }, date.unwrap_or(0))
     }
 
@@ -214,6 +218,8 @@ impl Bookmark {
             match is_done.get(&sent.write) {
                 None => return Trace::Recall(sent.write),
                 Some(false) => continue,
+                // It has left no password, not even the one that was.
+                Some(true) if sent.write.erases() => break,
                 Some(true) => makers.push(sent),
             }
             let base = top.saturating_sub(makers.len() as Version);
@@ -233,7 +239,7 @@ impl Bookmark {
         }
         let took_effect =
             |it: &&Sent| it.write == NAMELESS || is_done.get(&it.write) == Some(&true);
-        let mut done = self.writes().filter(took_effect);
+        let mut done = (self.writes().filter(took_effect)).take_while(|it| !it.write.erases());
         let set = done.find(|it| it.write.sets_a_password() && it.date != 0);
         found.unwrap_or(Trace::Unsure(set.map(|it| it.date)))
     }

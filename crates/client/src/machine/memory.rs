@@ -6,7 +6,7 @@ use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Share;
 use hushvault_protocol::wire::MAX_EARLIER;
 
-use super::attempt::Attempt;
+use super::attempt::{Attempt, Deed};
 use super::bookmark::{Bookmark, Sent, Write};
 use super::operation::Intent;
 use crate::Spelling;
@@ -132,6 +132,12 @@ impl Memory {
     pub fn in_doubt(&self, intent: &Intent) -> Option<&Attempt> {
         let is_same = |it: &&Doubt| !it.is_settled && it.intent.is(intent, it.attempt.spelling());
         self.doubts.iter().rfind(is_same).map(|it| &it.attempt)
+    }
+
+    /// Whether an enrollment in doubt can still take effect on this version. The bookmark has none.
+    pub fn may_enroll_at(&self, version: Version) -> bool {
+        let mut open = self.doubts.iter().filter(|it| !it.is_settled);
+        open.any(|it| matches!(&it.attempt.deed, Deed::Enroll(it) if it.version >= version))
     }
 
     pub fn take_up(&mut self, intent: &Intent) -> Option<Attempt> {

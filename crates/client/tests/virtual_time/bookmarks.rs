@@ -307,3 +307,64 @@ fn a_change_that_is_invalid_or_finds_no_room_does_not_get_the_result_of_the_one_
         assert!(is_unknown(&resume(&mut world), Obstacle::OwnChange));
     }
 }
+
+/// See journal/bugs/a-known-typo-costs-again.md.
+#[test]
+fn a_typo_that_began_under_an_old_ticket_is_known_too() {
+    let mut world = World::usual();
+    world.prepare(ms(1000));
+    world.vault.write(Some(record(NEW, Stretching::CHEAP, KEY)));
+    for _ in 0..3 {
+        assert_eq!(
+            world.recover("typo").to_string(),
+            "Wrong password. Guesses left: 9."
+        );
+    }
+}
+
+/// See journal/bugs/an-erased-account-has-a-password.md.
+#[test]
+fn no_password_is_named_after_an_erasure() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, reset());
+    lose_the_answer(
+        &mut world,
+        AppRequest::Erase {
+            password: typed(NEW),
+        },
+    );
+    assert_eq!(world.call(reset_to("1234")).name(), "invalid");
+    assert!(is_unknown(&resume(&mut world), Obstacle::MaybeChanged));
+    assert_eq!(world.session.password_set_at(), None);
+}
+
+/// See journal/bugs/erased-before-an-enrollment.md.
+#[test]
+fn a_repeat_does_not_say_erased_while_an_enrollment_can_still_arrive() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, erase());
+    world.conduct = at_finish(|vault, call, earlier| (earlier == 0).then(|| vault.serve(call).1));
+    let (password, key) = (typed(PASSWORD), BackupKey::new(KEY));
+    assert_eq!(
+        world.call(AppRequest::Enroll { password, key }).name(),
+        "unknown"
+    );
+    world.conduct = honest();
+    assert!(is_unknown(&world.call(erase()), Obstacle::MaybeChanged));
+}
+
+/// See journal/bugs/a-hopeless-change-costs-a-guess.md.
+#[test]
+fn a_typo_in_a_change_that_no_record_can_follow_costs_no_guess() {
+    for (version, result) in [(998, "wrong"), (999, "invalid")] {
+        let mut world = World::usual();
+        world.vault.version = version;
+        let (current, new) = (typed("typo"), typed(NEW));
+        assert_eq!(
+            world
+                .call(AppRequest::ChangePassword { current, new })
+                .name(),
+            result
+        );
+    }
+}

@@ -449,7 +449,7 @@ async fn no_receipt_gives_the_result_of_a_write_during_which_an_outcome_was_lost
         swap();
         assert!(is_unknown(
             &later.resume(&receipt).await,
-            Obstacle::OwnChange
+            Obstacle::MaybeChanged
         ));
         swap();
     }
@@ -558,6 +558,23 @@ async fn a_damaged_file_in_the_folder_refuses_one_try_and_not_all() {
         }
         let mut account = network.process(folder.path());
         assert_eq!(key_of(account.recover(Password::new(NEXT)).await), KEY);
+    }
+}
+
+/// The receipt that stands for a damaged one is the same each time, and so is its file's name.
+#[tokio::test(start_paused = true)]
+async fn a_file_that_is_saved_anew_and_damaged_again_is_heeded_again() {
+    let (network, folder, _) = unheard_change().await;
+    for _ in 0..4 {
+        for file in folder.path().read_dir().unwrap() {
+            fs::write(file.unwrap().path(), "").unwrap();
+        }
+        let mut account = network.process(folder.path());
+        assert_eq!(
+            account.recover(Password::new(PASSWORD)).await.name(),
+            "refused"
+        );
+        account.acknowledge();
     }
 }
 

@@ -264,7 +264,7 @@ fn a_receipt_answers_for_a_repeat_that_was_cut_off_only_if_no_other_call_came_be
         world.restart(Stretching::CHEAP);
         world.conduct = honest();
         match is_followed {
-            true => assert!(is_unknown(&resume(&mut world), Obstacle::OwnChange)),
+            true => assert!(is_unknown(&resume(&mut world), Obstacle::MaybeChanged)),
             false => assert_eq!(resume(&mut world).name(), "changed"),
         }
     }
@@ -427,7 +427,7 @@ fn a_write_that_was_proved_against_two_versions_is_followed_by_one_to_the_second
     });
     assert_eq!(world.call(replace()).name(), "unknown");
     lose_the_answer(&mut world, erase());
-    assert!(is_unknown(&world.call(replace()), Obstacle::OwnChange));
+    assert!(is_unknown(&world.call(replace()), Obstacle::MaybeChanged));
 }
 
 #[test]

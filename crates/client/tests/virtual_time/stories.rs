@@ -533,6 +533,8 @@ impl Story {
             (self.believed, self.key) = (contents(record).0, None);
         }
         if reason == Some(Obstacle::OwnChange) {
+            let has_a_record = self.world.vault.record.is_some();
+            self.check(has_a_record, "an erased account is said to have a password");
             self.key = None;
         }
         if let Some(at) = changed {

@@ -3,16 +3,17 @@
 //! With a predecessor, one call of the app's is several requests, of two sessions. All that the app is told speaks of the
 //! whole call. And only one session has a bookmark at a time, so one receipt stands for every write in doubt.
 
+use std::collections::HashSet;
 use std::io;
 
 use super::Account;
 use super::moving::{in_doubt, is_gone};
 use crate::driver::watch::Lost;
-use crate::machine::{AppRequest, Bookmark, Session};
+use crate::machine::{AppRequest, Bookmark, Memory, Session};
 use crate::{Obstacle, Outcome};
 
 /// A call that may stop between its steps, with nothing in doubt in either session.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Steps {
     Deletion,
     Move,
@@ -21,8 +22,10 @@ pub(super) enum Steps {
 #[derive(Default)]
 pub(super) struct Doubts {
     call: Call,
+    /// A call has begun and not ended. Whatever its requests have settled, the app has not heard.
+    is_unheard: bool,
     /// Those that may have taken a step, and whose end the app has not been told.
-    unfinished: Vec<Steps>,
+    unfinished: HashSet<Steps>,
     /// The one that the latest outcome has ended, unless that is lost.
     finished: Option<Steps>,
     pub password_set_at: Option<u64>,
@@ -60,10 +63,18 @@ impl Account {
         }
         (self.doubts.password_set_at, self.doubts.finished) = (None, None);
         self.acknowledge();
+        self.doubts.is_unheard = true;
         // Another account may have saved a receipt since.
         let mut may_begin = self.load_receipts().is_ok();
         self.sessions_mut()
             .for_each(|it| may_begin &= it.announce(request));
+        // A deletion names no version, so no later write makes it harmless.
+        if self
+            .sessions()
+            .any(|it| it.is_repeated_by(&AppRequest::Delete))
+        {
+            self.doubts.unfinished.insert(Steps::Deletion);
+        }
         let (is_in_doubt, reason) = (self.was_in_doubt(request), Obstacle::NotSaved);
         self.show_doubts(Some((is_in_doubt, false)));
         match may_begin {
@@ -80,7 +91,7 @@ impl Account {
                 Outcome::Refused {
                     reason: Obstacle::Overtaken,
                 },
-            ) if self.receipt().is_none() => outcome,
+            ) if self.sessions().all(|it| it.receipt().is_none()) => outcome,
             _ if self.was_in_doubt(request) => in_doubt(outcome),
             _ => outcome,
         }
@@ -107,7 +118,8 @@ impl Account {
         }
         self.fetch_the_bookmark(!matches!(request, AppRequest::Delete))
             .await;
-        if let (AppRequest::Resume { receipt }, Some(own)) = (&mut request, self.receipt()) {
+        if let (AppRequest::Resume { receipt }, Some(own)) = (&mut request, self.session.receipt())
+        {
             *receipt = own;
         }
         let outcome = self.make(request).await;
@@ -164,7 +176,7 @@ impl Account {
             call, unfinished, ..
         } = &mut self.doubts;
         call.may_have_effect = true;
-        unfinished.extend(call.steps.filter(|it| !unfinished.contains(it)));
+        unfinished.extend(call.steps);
         self.show_progress();
     }
 
@@ -190,9 +202,10 @@ impl Account {
             .steps
             .filter(|_| is_over || !(is_in_doubt || call.began_in_doubt))
         {
-            *finished = unfinished.extract_if(.., |it| *it == steps).next();
+            *finished = unfinished.take(&steps);
         }
         let took_effect = call.may_have_effect || took_effect(&outcome);
+        self.doubts.is_unheard = false;
         self.show_doubts(Some((is_in_doubt, took_effect)));
         if !self.is_watched {
             self.sessions_mut().for_each(|it| it.outcome_arrived(true));
@@ -211,10 +224,20 @@ impl Account {
         if self.is_watched {
             self.watch.follow(
                 self.sessions(),
-                !self.doubts.unfinished.is_empty(),
+                self.known_bookmark(),
+                !self.doubts.unfinished.is_empty()
+                    || (self.doubts.is_unheard && self.doubts.call.may_have_effect),
                 self.doubts.password_set_at,
                 call.filter(|_| !self.doubts.call.only_looks),
             );
+        }
+    }
+
+    /// Gives a session's bookmark as far as the app knows.
+    pub(super) fn known_bookmark(&self) -> fn(&Memory) -> Option<Bookmark> {
+        match self.doubts.is_unheard {
+            true => Memory::bookmark_if_unheard,
+            false => Memory::bookmark,
         }
     }
 
@@ -222,6 +245,9 @@ impl Account {
         let lost = self.watch.take_lost(begins_a_call);
         let unheard = self.doubts.finished.take_if(|_| lost == Lost::Outcome);
         self.doubts.unfinished.extend(unheard);
+        if std::mem::take(&mut self.doubts.is_unheard) {
+            self.sessions_mut().for_each(|it| it.outcome_arrived(false));
+        }
         for session in self.sessions_mut().filter(|_| lost != Lost::Nothing) {
             if lost == Lost::Outcome {
                 session.outcome_arrived(false);
@@ -231,8 +257,7 @@ impl Account {
     }
 
     pub(super) fn load_receipts(&mut self) -> io::Result<()> {
-        let bindings = Vec::from_iter(self.sessions().map(|it| it.binding().clone()));
-        let found = self.receipts.load(&bindings)?;
+        let found = self.receipts.load()?;
         found.iter().for_each(|it| self.restore_receipt(it));
         Ok(())
     }

@@ -226,7 +226,8 @@ impl Account {
             _ => {}
         }
         // What is in doubt in the old fleet is settled there, even if another device has moved the account since.
-        if self.should_move() {
+        // But a receipt of the new fleet shows that another screen has been there.
+        if self.should_move() && self.side(Side::New).receipt().is_none() {
             let outcome = self.call_the_old(request.clone(), true).await;
             if !is_gone(&outcome) {
                 return Ok(outcome);

@@ -108,7 +108,7 @@ impl State {
     /// A `Finish` that another write has overtaken gets its next ticket unasked.
     fn next_ticket(&mut self, answer: Answer, turn: &mut Turn) -> Option<Ending> {
         let is_same_key = matches!(answer, Answer::SameKey { .. });
-        self.ticket = None;
+        (self.ticket, self.running.as_mut()?.retries.had_a_ticket) = (None, false);
         if let Some(ending) = self.opened(Purpose::Exchange, false, answer, turn) {
             return Some(ending);
         }
@@ -153,9 +153,14 @@ impl State {
                 if std::mem::replace(&mut self.highest_version, version) < version {
                     running.retries.agains = 0;
                 }
-                // A repeat's password was typed for an earlier record.
-                if running.is_repeat && running.try_in_doubt().is_some_and(|it| it.last < version) {
-                    running.step = Step::Recalling(Subject::Own(IfAlive::GoOn));
+                if running.try_in_doubt().is_some_and(|it| it.last < version) {
+                    if running.is_repeat {
+                        // Its password was typed for an earlier record.
+                        running.step = Step::Recalling(Subject::Own(IfAlive::GoOn));
+                    } else if std::mem::take(&mut running.retries.had_a_ticket) {
+                        // Otherwise a `wrong` might be the earlier record's, and could not spare the same typo.
+                        running.step = Step::Recalling(Subject::Own(IfAlive::Persist));
+                    }
                 }
                 let shown = running.operation.checks.shown_by(&ticket);
                 let spelling = shown.unwrap_or(Spelling::Folded);

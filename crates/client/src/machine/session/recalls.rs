@@ -119,8 +119,10 @@ impl State {
             (Fate::Enrolled { guesses_left }, _) => {
                 self.took_effect_earlier(Outcome::Enrolled { guesses_left }, present)
             }
-            (Fate::Unseen, _) if is_dead => self.try_is_dead(present),
-            (Fate::Unseen, IfAlive::GoOn) => {
+            (Fate::Unseen, _) if is_dead && !matches!(if_alive, IfAlive::Persist) => {
+                self.try_is_dead(present)
+            }
+            (Fate::Unseen, IfAlive::GoOn | IfAlive::Persist) => {
                 attempt.first = present;
                 self.recall_a_typo()
             }
@@ -169,6 +171,7 @@ impl State {
         let is_refuted = self.memory.refutes(&running.operation.intent, present);
         if !attempt.may_be_replaced_at(present)
             && others.is_none_or(|it| it.sent.last < present)
+            && !self.memory.may_enroll_at(present)
             && !is_refuted
         {
             return self.wrote(outcome);

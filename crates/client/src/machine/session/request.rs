@@ -71,6 +71,8 @@ pub enum Subject {
 #[derive(Clone, Copy)]
 pub enum IfAlive {
     GoOn,
+    /// Go on with the same attempt even if it is dead, since the fleet must know that it has lost a race.
+    Persist,
     /// Another write is in its way.
     GiveUp,
     /// The account can take no further record.
@@ -102,6 +104,8 @@ pub struct Retries {
     pub reopen_at: Option<Duration>,
     /// Its tickets must be for the current record: one has shown another pepper, or a reset has found the allowance spent.
     pub needs_current: bool,
+    /// Its first ticket is from before it began, and so may be for a record that had long been replaced.
+    pub had_a_ticket: bool,
     pub told: Option<Obstacle>,
 }
 
@@ -215,7 +219,10 @@ impl State {
             clock: Clock::Stopped {
                 left: self.options.deadline,
             },
-            retries: Retries::default(),
+            retries: Retries {
+                had_a_ticket: self.ticket.is_some(),
+                ..Retries::default()
+            },
         });
         if needs_scope && let Err(denial) = self.check_scope(Scope::may_change) {
             return Some(Ending::With(denial.into()));
@@ -226,7 +233,7 @@ impl State {
         (!may_begin).then(|| self.fail(Obstacle::NotSaved))
     }
 
-    fn operation(&self, request: AppRequest) -> Result<Operation, String> {
+    pub(super) fn operation(&self, request: AppRequest) -> Result<Operation, String> {
         Operation::new(
             request,
             self.fleet.file().stretching,

@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use hushvault_edge::envelope::{SealedCall, TicketExt};
 use hushvault_edge::exchange::ClientExchange;
-use hushvault_protocol::wire::{Open, Purpose};
+use hushvault_protocol::MAX_VERSION;
+use hushvault_protocol::wire::{Objection, Open, Purpose};
 
 use super::request::{Clock, Ending};
 use super::{Asked, State};
 use crate::machine::attempt::{Attempt, MOST_FINISHES};
 use crate::machine::bookmark::{Bookmark, Sent};
 use crate::machine::held_password::Need;
+use crate::machine::operation::Goal;
 use crate::machine::timing::{TELL_AFTER, TELL_SILENCE_AFTER, Work};
 use crate::machine::{Effect, Stretch, Turn};
 use crate::password::{Job, Recipe, Terms};
@@ -153,6 +155,15 @@ impl State {
                 true => self.advance(turn),
                 false => self.deny_for_the_pepper().or_else(|| self.advance(turn)),
             };
+        }
+        // A change of password begins with a recovery. A typo in that must cost no guess if no record can follow.
+        if running.operation.goal == Goal::ChangePassword
+            && running.attempt_in_doubt().is_none()
+            && held.record.is_some_and(|it| it.version >= MAX_VERSION - 1)
+        {
+            self.ticket = None;
+            let reason = Objection::TooManyChanges.to_string();
+            return Some(Ending::With(Outcome::Invalid { reason }));
         }
         let attempt = running
             .attempt

@@ -1,0 +1,86 @@
+//! What an account remembers when a call is dropped between its fleets, or another screen has gone ahead.
+//!
+//! See journal/bugs/two-fleets-forget-a-doubt.md.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use hushvault_client::{Account, Outcome, Password};
+use hushvault_edge::packet::Packet;
+use hushvault_protocol::envelope::Envelope;
+use tokio::sync::Notify;
+
+use super::{Fleets, key_of, typed};
+use crate::by_hand::relay;
+use crate::rig::*;
+
+/// A way to the new fleet that loses each `Finish` of one call.
+#[derive(Default)]
+struct Trap {
+    is_set: AtomicBool,
+    sprung: Notify,
+}
+
+impl Trap {
+    fn with_a_phone(fleets: &Fleets) -> (Arc<Self>, Account) {
+        let (trap, new) = (
+            Arc::<Self>::default(),
+            fleets.new.folder().fleet_file().unwrap(),
+        );
+        let phone = fleets.phone_with(0, PATIENCE, |file| {
+            let (trap, is_new) = (trap.clone(), file.fleet == new.fleet);
+            let gateway = relay(
+                file.sites[0][0].datagrams.take().unwrap(),
+                move |bytes, from_phone| {
+                    let call = Packet::decode(bytes).and_then(|it| Envelope::of(it.piece));
+                    let is_finish = from_phone && matches!(call, Some(Envelope::Finish(_)));
+                    let is_lost = is_new && is_finish && trap.is_set.load(Relaxed);
+                    if is_lost {
+                        trap.sprung.notify_one();
+                    }
+                    !is_lost
+                },
+            );
+            file.sites = vec![vec![gateway]];
+        });
+        (trap, phone)
+    }
+
+    async fn drop_at_its_finish(&self, call: impl Future<Output = Outcome>) {
+        self.is_set.store(true, Relaxed);
+        tokio::select! {
+            outcome = call => panic!("it ended first: {outcome}"),
+            () = self.sprung.notified() => self.is_set.store(false, Relaxed),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "slow"]
+async fn an_erasure_that_is_dropped_between_the_fleets_gives_its_result_when_repeated() {
+    let fleets = Fleets::start().await;
+    fleets.old.people().enroll(0..1);
+    let (trap, mut phone) = Trap::with_a_phone(&fleets);
+    let watch = phone.watch();
+    trap.drop_at_its_finish(phone.erase(typed(0))).await;
+    assert!(watch.may_be_committed() && watch.receipt().is_some() && phone.receipt().is_some());
+    assert_eq!(phone.erase(typed(0)).await.name(), "erased");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "slow"]
+async fn a_screen_that_still_faces_the_old_fleet_keeps_a_receipt_of_the_new() {
+    let (fleets, folder) = (Fleets::start().await, tempfile::tempdir().unwrap());
+    fleets.old.people().enroll(0..1);
+    let (mut stale, (trap, mut other)) = (fleets.phone(0), Trap::with_a_phone(&fleets));
+    for phone in [&mut stale, &mut other] {
+        phone.keep_receipts_in(folder.path()).unwrap();
+    }
+    assert_eq!(stale.status().await.name(), "active");
+    assert_eq!(other.move_to_successor(typed(0)).await.name(), "active");
+    trap.drop_at_its_finish(other.replace_key(typed(0), &key_of(1)))
+        .await;
+    assert_eq!(stale.erase(Password::new("typo")).await.name(), "wrong");
+    assert_eq!(stale.recover(typed(0)).await.name(), "key");
+    assert!(stale.receipt().is_some());
+}
