@@ -123,6 +123,10 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A receipt had every change refused, for good](a-receipt-refuses-every-change.md)
 - [No password was named once another device had written](no-password-is-named.md)
 - [A known typo cost a second guess if an earlier try of it was in doubt](a-known-typo-costs-again.md)
+- [An erased account was said to have a password](an-erased-account-has-a-password.md)
+- [A repeat said `erased` while the phone's own enrollment was on its way](erased-before-an-enrollment.md)
+- [A typo cost a guess in a change that could never succeed](a-hopeless-change-costs-a-guess.md)
+- [A verdict went to standard output, in place of the key](a-verdict-in-place-of-the-key.md)
 - [With a predecessor, one gateway could have a call denied](one-site-denies-an-errand.md)
 - [One site's word and the others' silence passed for a lost majority](silence-passes-for-a-lost-majority.md)
 - [A typo from another keypad was another guess](another-keypad-is-another-guess.md)
