@@ -15,7 +15,7 @@
 | Tell of a parked copy in the whereabouts, to spare the notice where there is none | A library of 0.2.0 would take that name for the new fleet's. |
 | Believe the new fleet's `locked` when the old one is silent | The account service could lock a name there, silence the old fleet, and have two live generations. |
 
-A lock is stored as a leaving for *nowhere*, whose destination holds the predecessor's four keyed bytes. That command takes only a name with no record, and 0.2.0 rules on it alike, so it needs no new format. Only the discard does.
+A lock is stored as a leaving for *nowhere*, whose destination holds the predecessor's four keyed bytes. That command takes only a name with no record. It was first used in format 5 too, since 0.2.0 rules on it alike. But an independent test found that such a box then answers "moved", even to a deletion. So a notice is heeded only in format 6.
 
 **Wrong guesses.** Answering `arrived` for a locked name looked like the whole of [that fix](bugs/moved-and-locked.md), but closing the account forgot the arrival minutes later. The table first said that a name which has gone on to a third fleet needs no first one. Its leaving replaces its arrival, so it is refused while the first is down, and that is a true answer.
 The rewrite also left TypeScript's `prepare` without its ticket, which changed no result, so no test saw it. A case now counts its calls.

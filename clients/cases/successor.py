@@ -131,7 +131,7 @@ def a_name_that_has_left_with_no_record_and_not_arrived_is_deleted(stage: Stage)
 
 
 def behind_a_relay_to_the_old(stage: Stage, **options: object) -> Relay:
-    relay = stage.relay(stage.other)
+    relay: Relay = stage.relay(stage.other)
     credentials = ",".join(fleet.credentials(stage.name) for fleet in (stage.fleet, stage.other))
     stage.new_phone({**stage.fleet.file, "predecessor": relay.file}, credentials, **options)
     return relay

@@ -79,7 +79,7 @@ TABLE = [
     row("enroll park erase", vacant(9), "free free", enroll="left record", delete=BOTH),
     row("enroll", served(9), "record free", "new", erase="free free", move="left record", delete=BOTH),
     row("enroll park", served(9), "record copy", "new", erase="free free", move="left record", delete=BOTH),
-    row("enroll park_another_key", served(9), "record copy", "new", erase="free free", move="left record", delete=BOTH),
+    row("enroll park_another_key", served(9), "record free", "new", erase="free free", move="left record", delete=BOTH),
     row("enroll squat", served(9) | {"move": "invalid"}, "record record", "new", erase="free record", delete=BOTH),
     row("enroll lock_new", served(9) | {"move": "invalid"}, "record locked", "new", erase="free locked", delete=BOTH),
     row("enroll erase squat", served(10), "free record", erase="free free", delete=BOTH),
@@ -154,7 +154,7 @@ class Name:
     def app(self, *fleets: Fleet, files: tuple[dict[str, Any], ...] = (), scope: str = "") -> App:
         own, *before = files or [fleet.file for fleet in fleets]
         credentials = ",".join(fleet.credentials(self.name, *["--scope", scope] * bool(scope)) for fleet in fleets)
-        return App(own | {"predecessor": it for it in before}, self.name, credentials)
+        return App(own | {"predecessor": before[0]} if before else own, self.name, credentials)
 
     def enroll(self) -> None:
         app = self.app(self.old)

@@ -6,6 +6,6 @@
 
 **Fix.** It gives way only to a copy of the same key. For another key the phone first brings the old fleet's [notice](../two-fleets-one-table.md), which no fleet gives once the name has left. A `park` that found no copy evicts none, so a host gains nothing by holding it back.
 
-**Cost.** It needs format 6. A library of 0.2.0 then cannot move an account whose key was replaced after an abandoned move: it hears `invalid`, and the key stays in the old fleet. A sign-in that parks first can still keep a name from moving, as it can by enrolling there.
+**Cost.** It needs format 6. A library of 0.2.0 then cannot move an account whose key was replaced after an abandoned move: it hears `invalid`, and the key stays in the old fleet. An independent test found that this lasted for good. Now the whereabouts show a copy's version, and any call of a later library, such as the sweep's `status`, ends one that is out of date. A sign-in that parks first can still keep a name from moving, as it can by enrolling there.
 
 **Test.** `no_token_parks_another_key_over_a_copy_even_if_its_host_holds_the_command_back`.

@@ -6,6 +6,6 @@
 
 **Left as it is.** Such a token still deletes. It can lock any name by ten wrong tries, which ends the same way, so to refuse it would break released account services and protect nobody. A token that does state `move` can name any destination, since a box sees only a hash. Deleting that name in the successor lets its person start again.
 
-**Cost.** An account service that states no scope must do so for an old fleet in format 6. A library cannot tell the format, so it learns of the denial only after the move's recovery and its `park`.
+**Cost.** An account service that states no scope must do so for an old fleet in format 6. A library cannot tell the format, and an independent test found that it then spent a guess and parked a copy before the denial. With such a token it now first sends a `leave` from a version that no account has.
 
 **Test.** `only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_into_force`, and `a_scope_that_is_not_a_string_or_list_of_known_words_allows_nothing`.

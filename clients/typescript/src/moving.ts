@@ -166,6 +166,9 @@ export class Moving {
     const place = await this.#locate(signal);
     if (place.is === "old") {
       this.#checkTheCredentialsOfAMove();
+      // Only the old fleet knows whether a token with no scope may leave. No account has this version.
+      const trial: Move = { step: "leave", version: 0xffff, to: destination(this.next.owner.fleet) };
+      if (!this.old.credentials.scope) await this.#step(this.old, trial, signal);
       const found = await this.#callTheOld(recover, true, signal);
       if (found.result !== "key" && !isGone(found)) return found;
       const leave =
@@ -242,7 +245,11 @@ export class Moving {
       const first = await Promise.race([fromNew, patience]).catch(() => undefined);
       if (first?.is === "arrived") return this.#settleIn({ is: "new" });
       const old = await fromOld;
-      if (old.is === "here") return this.#settleIn({ is: "old", version: old.version });
+      if (old.is === "here") {
+        const copy = first?.is === "vacant" ? first.version : 0;
+        if (copy > 0 && copy < old.version) await this.#tryToCarryANotice(signal);
+        return this.#settleIn({ is: "old", version: old.version });
+      }
       const { is } = await fromNew;
       if (old.is === "left") return await this.#arrive(old.voucher, signal);
       if (old.is === "locked") return this.#settleIn(old);

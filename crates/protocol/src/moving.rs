@@ -110,7 +110,7 @@ pub enum Move {
 /// Where an account stands in one fleet, as of a moment after the call was made. Only the last two can be locked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Whereabouts {
-    /// No record is in force.
+    /// No record is in force. If one is parked for the predecessor that the call names, this is the version that it copies.
     Vacant(Version),
     Here(Version),
     /// Only to a `Park`: that very record is parked.

@@ -185,6 +185,14 @@ async fn an_account_is_served_by_whichever_fleet_has_it_and_keeps_its_count() {
         assert!(answer["reason"].as_str().unwrap().contains("has moved"));
     }
 
+    // A token with no scope moves nothing, and that costs no guess.
+    let (mut phone, mut unscoped) = (fleets.phone(1), new.credentials(1));
+    unscoped.predecessor = Some(old.credentials(1).into());
+    phone.renew(unscoped).unwrap();
+    for password in [typed(0), typed(1)] {
+        assert_eq!(phone.move_to_successor(password).await.name(), "denied");
+    }
+
     // An erasure and a lockout outlive the old fleet.
     assert_eq!(fleets.phone(1).erase(typed(1)).await.name(), "erased");
     assert_eq!(fleets.phone(1).status().await.name(), "no_account");

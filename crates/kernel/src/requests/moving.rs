@@ -123,9 +123,10 @@ impl Moving {
             Asked::Whereabouts | Asked::Notice => None,
             Asked::Step(Step::Arrive { record: None, .. }) if !may_lock => None,
             Asked::Step(ref step) => Some(step.clone()),
+            // A box of 0.2.0 knows no discard, and would take an inherited lock for a move.
+            Asked::Heed(_) if !can_discard => None,
             Asked::Heed(below) if head.is_parked() => {
-                let from = self.from?;
-                can_discard.then_some(Step::Discard { from, below })
+                self.from.map(|from| Step::Discard { from, below })
             }
             Asked::Heed(version) => {
                 let is_free = head.transit.is_none() && head.in_force() == Err(NoRecord::NoAccount);
@@ -155,6 +156,9 @@ impl Moving {
             _ if self.from.is_some() && self.from == head.origin() => Whereabouts::Arrived,
             (None, _) => return Answer::Locked.into(),
             (_, Some(Transit::Parked(parking))) if parks(parking) => Whereabouts::Parked,
+            (_, Some(Transit::Parked(it))) if self.from == Some(it.voucher.0) => {
+                Whereabouts::Vacant(it.version)
+            }
             (Some(version), _) if head.in_force().is_ok() => Whereabouts::Here(version),
             (Some(version), _) => Whereabouts::Vacant(version),
         };

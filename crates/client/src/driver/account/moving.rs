@@ -117,6 +117,15 @@ impl Account {
             return Ok(());
         };
         self.check_the_credentials_of_a_move()?;
+        // Only the old fleet knows whether a token with no scope may leave. No account has this version.
+        if (self.side(Side::Old).check_scope(|it| it == Scope::UNSTATED)).is_ok() {
+            let leave = Move::Leave {
+                version: Version::MAX,
+                to: self.with_no_record(),
+                secret: None,
+            };
+            self.step(Side::Old, leave).await?;
+        }
         let recover = AppRequest::Recover {
             password: password.clone().into(),
         };
@@ -342,7 +351,12 @@ impl Account {
         }
         let place = match self.ask_both().await {
             None => Place::New,
-            Some((Ok(Some(Here(version))), _)) => Place::Old(version),
+            Some((Ok(Some(Here(version))), new)) => {
+                if matches!(new, Ok(Some(Vacant(copy))) if (1..version).contains(&copy)) {
+                    self.try_to_carry_a_notice().await;
+                }
+                Place::Old(version)
+            }
             Some((old, new)) => match (old?, new?) {
                 (Some(Left(voucher)), _) => return self.arrive(voucher).await,
                 (None, _) => Place::Locked,

@@ -6,7 +6,9 @@ use hushvault_protocol::reset::ResetSecret;
 
 use super::*;
 use crate::base::hardware::Position;
+use crate::charter::amendment::{Amendment, CharterCommand, Provision};
 use crate::charter::budget::Budget;
+use crate::charter::order::Signed;
 use crate::keys::Lineage;
 use crate::ledger::feed::Kind;
 use crate::ledger::moves::{Move, Parking, Step};
@@ -348,4 +350,23 @@ fn a_strangers_voucher_needs_a_token_that_could_lock_the_name_and_shows_in_the_f
         bench.serve(asking(asked, FROM, true));
         assert_eq!(bench.feed(), [event]);
     }
+}
+
+#[test]
+fn in_format_5_a_notice_leaves_nothing_that_the_last_release_would_misread() {
+    let mut bench = Bench::empty();
+    let home = &mut bench.logs[HOME].ledger;
+    let order = Amendment {
+        fleet: home.in_force().fleet,
+        serial: 1,
+        nonce: 0,
+        change: Provision::Format { format: 5 },
+    };
+    let signatures = Vec::new();
+    home.forge(
+        home.in_force().charter.clone(),
+        CharterCommand::Amend(Signed { order, signatures }),
+    );
+    bench.serve(asking(Asked::Heed(None), FROM, true));
+    assert_eq!(bench.head().transit, None);
 }
