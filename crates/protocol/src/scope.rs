@@ -101,9 +101,9 @@ impl Scope {
         self.may_enroll() && self.has_any(RECOVER)
     }
 
-    /// Whether it could lock a name that has no record: by a deletion, or by enrolling it and guessing.
+    /// Whether it could end a name that has no record: by a deletion, by enrolling it and guessing, or by sending it away.
     pub fn may_lock(self) -> bool {
-        self.may_delete() || self.may_move_in()
+        self.may_delete() || self.may_enroll() && self.has_any(RECOVER | MOVE)
     }
 
     pub fn may_leave(self) -> bool {

@@ -180,3 +180,16 @@ fn beside_the_scope_a_ticket_has_room_for_a_head_with_four_wrong_tries_after_ten
     let rest = encode(&ticket).len() - encode(&TicketHead::default()).len();
     assert!(rest + encode(&(30_000_000_000_u64, vec![0_u8; 35])).len() <= envelope::TICKET_ROOM);
 }
+
+#[test]
+fn only_a_token_that_could_end_a_free_name_brings_a_strangers_count() {
+    let may_lock = |words: &str| words.parse::<Scope>().unwrap().may_lock();
+    assert_eq!(
+        ["delete", "enroll recover", "enroll move"].map(may_lock),
+        [true; 3]
+    );
+    assert_eq!(
+        ["enroll reset", "recover move", "status"].map(may_lock),
+        [false; 3]
+    );
+}
