@@ -504,10 +504,12 @@ async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
                     join_all(admins.ports.iter().map(|admin| admin.amendment(signed))).await;
                 // Boxes also turn it down while their TPMs hold it up, and once they have carried it out.
                 was_taken |= answers.iter().any(Result::is_ok);
-                // A box learns a second late that another has its vote back.
-                let is_early = commonest_refusal(&answers)
-                    .contains(&OrderError::TooFewVotes.to_string())
-                    && Instant::now() + 5 * GLANCE < deadline;
+                // A box learns a second late that another has its vote back, or all its records.
+                let refusal = commonest_refusal(&answers);
+                let is_early = [OrderError::TooFewVotes, OrderError::TooFewCopies]
+                    .iter()
+                    .any(|it| refusal.contains(&it.to_string()))
+                    && Instant::now() + 10 * GLANCE < deadline;
                 if !was_taken
                     && !is_early
                     && look(admins).await?.1.serial() == report.status.in_force.serial()
