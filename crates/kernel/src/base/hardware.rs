@@ -6,16 +6,13 @@ use hushvault_protocol::secret_bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::base::keyring::Keyring;
+use crate::base::tuning::FAR_TERMS;
 use crate::base::{LOGS, Signature};
 
 secret_bytes! {
     /// Never leaves its chip's box.
     SealingKey, 32
 }
-
-/// Terms of one era that are further apart are of two openings. A box would have to miss half a year of an election
-/// every minute to be taken for one of those. Two openings come nearer once in 4,000.
-const FAR_TERMS: u64 = 1 << 18;
 
 /// The last entry of a log. A term's upper half is its era, so positions compare across eras as well.
 #[derive(

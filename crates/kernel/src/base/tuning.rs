@@ -295,6 +295,13 @@ pub(crate) const MAX_SWEEP_STEPS: u64 = 32;
 pub(crate) const KEPT_TERMS: usize = 256;
 /// Terms that are so near are of one opening. Two openings of one era come this near once in a million.
 pub(crate) const NEAR_TERMS: u64 = 1024;
+/// Terms of one era that are further apart are of two openings. A box would have to miss half a year of an election
+/// every minute to be taken for one of those. Two openings come nearer once in 4,000.
+pub(crate) const FAR_TERMS: u64 = 1 << 18;
+/// A report shows where so many eras of each log ended.
+pub(crate) const REPORTED_ERAS: usize = 16;
+/// So many different orders can each have a box give up a ballot early, until it serves.
+pub(crate) const HURRYING_ORDERS: usize = 16;
 /// A start whose segments are old or gone replays at most so much of a log's chain, and fetches the rest as segments.
 pub(crate) const MAX_REPLAYED_BYTES: u64 = 768 << 20;
 

@@ -7,10 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::base::hardware::Position;
-use crate::base::tuning::{KEPT_TERMS, NEAR_TERMS};
-
-/// A report shows where so many eras of each log ended.
-const REPORTED_ERAS: usize = 16;
+use crate::base::tuning::{KEPT_TERMS, NEAR_TERMS, REPORTED_ERAS};
 
 /// Names a whole ledger.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -13,7 +13,9 @@ use std::time::Duration;
 use super::Vault;
 use super::canvass::{Canvass, draft, freshest};
 use crate::base::hardware::{Position, Recall};
-use crate::base::tuning::{ANNOUNCE_TICKS, BALLOT_TICKS, DRAFT_TICKS, ERAS_AHEAD, ORDER_TICKS};
+use crate::base::tuning::{
+    ANNOUNCE_TICKS, BALLOT_TICKS, DRAFT_TICKS, ERAS_AHEAD, HURRYING_ORDERS, ORDER_TICKS,
+};
 use crate::base::{LOGS, Signature};
 use crate::charter::ballot::{Ballot, Warrant, vouch};
 use crate::charter::order::{Order, OrderError, Reopening, SignedOrder};
@@ -23,9 +25,6 @@ use crate::disk::journal::{Job, LogCopy};
 use crate::frames::{Frame, Stance, Support};
 use crate::operator::Notice;
 use crate::replica::Reopened;
-
-/// So many different orders can each have a box give up a ballot early, until it serves.
-const HURRYING_ORDERS: usize = 16;
 
 #[derive(Default)]
 pub(super) enum Phase {
