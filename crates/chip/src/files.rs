@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use hushvault_kernel::encode;
@@ -13,8 +14,6 @@ use rustix::io::Errno;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
-
-use crate::error::{ChipError, Result};
 
 /// More than any chip's file or certificate has.
 const MAX_BYTES: u64 = 2 << 20;
@@ -59,17 +58,38 @@ pub fn create_private(path: &Path, bytes: &[u8]) -> io::Result<()> {
     sync_folder(path)
 }
 
-/// Keys take new room, at all boxes at once. If they halted for want of it, the vault would close.
-pub(crate) fn until_room(mut write_and_sync: impl FnMut() -> Result<()>) -> Result<()> {
-    let full = [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded];
-    loop {
-        match write_and_sync() {
-            Err(ChipError::Io(_, error)) if full.contains(&error.kind()) => {
-                std::thread::sleep(Duration::from_millis(200))
-            }
-            result => return result,
+/// How many of this process's writes to a chip's files are waiting for room.
+static WAITS_FOR_ROOM: AtomicUsize = AtomicUsize::new(0);
+
+pub fn chip_waits_for_room() -> bool {
+    WAITS_FOR_ROOM.load(Relaxed) > 0
+}
+
+pub fn is_full(error: &io::Error) -> bool {
+    [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded].contains(&error.kind())
+}
+
+/// Of file descriptors or of memory.
+pub fn is_shortage(error: &io::Error) -> bool {
+    let number = Errno::from_io_error(error);
+    matches!(number, Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}
+
+/// Keys take new room, at all boxes at once, and on a thin volume any write may. If boxes halted for want of it, the
+/// vault would close. Each try must write all that it syncs, since a sync that fails may drop it.
+pub(crate) fn until_room(mut write_and_sync: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+    let (mut result, mut was_full) = (write_and_sync(), false);
+    while let Err(error) = &result
+        && (is_full(error) || is_shortage(error))
+    {
+        if is_full(error) && !std::mem::replace(&mut was_full, true) {
+            WAITS_FOR_ROOM.fetch_add(1, Relaxed);
         }
+        std::thread::sleep(Duration::from_millis(200));
+        result = write_and_sync();
     }
+    WAITS_FOR_ROOM.fetch_sub(was_full.into(), Relaxed);
+    result
 }
 
 /// Makes the name of the file or folder at `path` survive a power cut.
@@ -95,4 +115,23 @@ pub fn unpack<'a, T: DeserializeOwned>(key: &[u8; 32], bytes: &'a [u8]) -> Optio
         return None;
     }
     Some((postcard::from_bytes(body).ok()?, rest))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_that_waits_for_room_says_so() {
+        let (mut failures, mut said) = (vec![Errno::NOSPC, Errno::MFILE], Vec::new());
+        let write = || {
+            said.push(chip_waits_for_room());
+            failures.pop().map_or(Ok(()), |it| Err(it.into()))
+        };
+        until_room(write).unwrap();
+        assert_eq!(
+            (said, chip_waits_for_room()),
+            (vec![false, false, true], false)
+        );
+    }
 }

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::error::{ChipError, Result};
-use crate::files::{pack, read_small, unpack};
+use crate::files::{pack, read_small, unpack, until_room};
 use crate::home::Home;
 
 /// Each copy has a block to itself, since a power cut can spoil all of the block being written.
@@ -149,8 +149,10 @@ impl MarksFile {
     }
 
     pub fn write_bytes(&self, at: usize, bytes: &[u8]) -> Result<()> {
-        (self.file.write_all_at(bytes, at as u64))
-            .and_then(|()| self.file.sync_data())
+        let write = || self.file.write_all_at(bytes, at as u64);
+        // Unlike a sync, a write that has failed has lost nothing.
+        let write = || write().or_else(|_| write()).or_else(|_| write());
+        until_room(|| write().and_then(|()| self.file.sync_data()))
             .map_err(ChipError::at(&self.path))
     }
 }

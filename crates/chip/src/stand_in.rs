@@ -33,7 +33,6 @@ use crate::certificates::SigningKey;
 use crate::error::{ChipError, Result};
 use crate::files::{
     CHECKSUM, create_private, open_plain, pack, read_plain, read_small, sync_folder, unpack,
-    until_room,
 };
 use crate::home::Home;
 use crate::marks::{BLOCK, MarksFile};
@@ -190,10 +189,10 @@ impl StandIn {
     pub fn keep(&mut self, keyring: &Keyring) -> Result<()> {
         let copy = self.copy_of(keyring);
         for at in KEYRINGS {
-            until_room(|| self.marks.write_bytes(at, &copy))?;
+            self.marks.write_bytes(at, &copy)?;
         }
         self.marks.trailer.has_keyring = true;
-        until_room(|| self.marks.update(|_| ()))?;
+        self.marks.update(|_| ())?;
         self.keyring = keyring.clone();
         Ok(())
     }
@@ -219,7 +218,7 @@ impl StandIn {
             return (never_had_one.then_some(())).ok_or(ChipError::Damaged(path.into()));
         };
         let whole = self.copy_of(&keyring);
-        until_room(|| self.marks.write_again(file, KEYRINGS, &whole))?;
+        self.marks.write_again(file, KEYRINGS, &whole)?;
         self.marks.trailer.has_keyring = true;
         self.keyring = keyring;
         Ok(())

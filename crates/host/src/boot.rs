@@ -17,22 +17,24 @@ use tokio::time::timeout;
 use crate::admin::server::Admin;
 use crate::calls::{Calls, Gateways};
 use crate::config::{Config, ConfigError};
-use crate::disk::FileDisk;
+use crate::disk::{FileDisk, persist};
 use crate::disk_format::{Marker, check_room_to_convert};
+use crate::disk_owner::{Held, Owner};
 use crate::driver::Driver;
 use crate::error::BoxError;
 use crate::handle::Input;
 use crate::metrics::Metrics;
 use crate::peers::{self, Addresses, Peers};
-use crate::policy::Policy;
+use crate::policy::{Event, Policy};
+use crate::rereading::FailedReads;
 use crate::sockets::Port;
 use crate::stalls::{DiskWatch, PatientDisk};
 use crate::stores::PacedDisk;
-use crate::tpm;
 use crate::tuning::{
     ADMIN_CONNECTIONS, HANDSHAKES, MAX_LINKS, MIN_LINKS, OWN_FILES, PORT_PATIENCE, STOP_PATIENCE,
     TPM_PARTING,
 };
+use crate::{kernel, tpm};
 
 /// Runs a box until SIGTERM, which stops it gracefully, or SIGINT, which stops it at once. It takes over the
 /// process, which must exit when this returns.
@@ -45,7 +47,7 @@ pub fn run(config: Config, config_file: PathBuf, commit: &'static str) -> Result
         let checked = (config.check_names_a_fleet()).and(config.check_apart(volume_of));
         checked.map_err(|why| ConfigError::Wrong(config_file.clone(), why))?;
     }
-    let (booting, admin_port) = Booting::new(config, commit)?;
+    let (booting, admin_port, _folder) = Booting::new(config, &config_file, commit)?;
     let admin = booting.admin.clone();
     let ending = one_thread_runtime()?.block_on(async {
         let (mut terminate, mut interrupt) = (
@@ -105,7 +107,11 @@ struct Booting {
 }
 
 impl Booting {
-    fn new(config: Config, commit: &'static str) -> Result<(Self, Port), BoxError> {
+    fn new(
+        config: Config,
+        config_file: &Path,
+        commit: &'static str,
+    ) -> Result<(Self, Port, Held), BoxError> {
         let admin = Admin {
             events: Default::default(),
             platform: Platform::take(
@@ -128,9 +134,14 @@ impl Booting {
         let admin_port = bind(config.listen.admin)?;
         let unusable = |error| BoxError::Disk(config.disk.clone(), error);
         let disk = FileDisk::open(&config.disk).map_err(unusable)?;
+        let chip = admin.platform.identity().to_string();
+        let owner = Owner::new(chip, config_file, &config.disk);
+        let held = owner
+            .and_then(|it| it.claim(disk.view()))
+            .map_err(unusable)?;
         let marker = Marker::claim(disk.view()).map_err(unusable)?;
         if marker.needs_conversion() {
-            check_room_to_convert(&config.disk).map_err(unusable)?;
+            persist(&config.disk, || check_room_to_convert(&config.disk)).map_err(unusable)?;
         }
         let booting = Self {
             marker,
@@ -141,7 +152,7 @@ impl Booting {
             admin: Arc::new(admin),
             config,
         };
-        Ok((booting, admin_port))
+        Ok((booting, admin_port, held))
     }
 
     /// The vault's thread.
@@ -177,14 +188,25 @@ impl Booting {
         );
         let calls = calls.start(gateway_port, config.workers(), max_links)?;
 
-        let view = || PacedDisk::new(PatientDisk::new(disk.view(), watch.clone()));
+        let failed_reads = FailedReads::default();
+        let patient = || PatientDisk::new(disk.view(), watch.clone(), failed_reads.clone());
+        let marker = marker.on(patient());
         let started = member.start(
-            view,
+            || PacedDisk::new(patient()),
             marker.needs_conversion(),
             config.tuning(),
             Policy::default(),
         )?;
+        // The reopening removes the old files, and with them whatever the conversion has missed.
+        if let Some(file) = failed_reads.started().first()
+            && marker.needs_conversion()
+        {
+            return Err(BoxError::Unconverted(config.disk.join(file)));
+        }
         let (driver, vault) = Driver::new(started, watch, member.clone(), metrics.clone())?;
+        let handle = vault.clone();
+        let reread = move || handle.report(Event::Vault(kernel::Event::Readable));
+        failed_reads.follow(disk.view(), reread)?;
         tracing::info!(seat = member.seat(), fleet = %member.founding().fleet, commit = admin.commit, "started");
         admin.vault.set(vault.clone()).ok();
         let site_delay = Duration::from_millis(config.site_delay_ms.unwrap_or(0));

@@ -8,14 +8,14 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::thread;
 
-use hushvault_platform::{open_plain, sync_folder};
+use hushvault_platform::{is_shortage, open_plain};
 use rustix::fs::OFlags;
 
 use crate::kernel::hardware::{Disk, Listing};
 use crate::kernel::segments::Name;
 use crate::policy::mark_of_doubt;
 use crate::process::lower_thread_priority;
-use crate::tuning::{FILES_LISTED_AT_ONCE, MAX_OPEN_FILES};
+use crate::tuning::{DISK_TRIES, FILES_LISTED_AT_ONCE, MAX_OPEN_FILES, ROOM_GLANCE};
 
 /// One thread's view of the folder.
 pub struct FileDisk {
@@ -32,12 +32,16 @@ struct OpenFile {
 impl FileDisk {
     /// Creates the folder if it is missing.
     pub fn open(folder: &Path) -> io::Result<Self> {
-        fs::create_dir_all(folder)?;
-        sync_folder(&folder.canonicalize()?)?;
+        persist(folder, || fs::create_dir_all(folder))?;
+        sync_names_in(&folder.join(".."))?;
         Ok(Self {
             folder: folder.into(),
             open: HashMap::new(),
         })
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
     }
 
     /// Another view of the same folder, for another thread.
@@ -64,7 +68,8 @@ impl FileDisk {
             if self.open.len() >= MAX_OPEN_FILES {
                 self.open.retain(|_, open| open.unsynced);
             }
-            let file = open_plain(&self.folder.join(name), OFlags::RDWR | OFlags::CREATE)?;
+            let path = self.folder.join(name);
+            let file = persist(&path, || open_plain(&path, OFlags::RDWR | OFlags::CREATE))?;
             self.open.insert(
                 name.into(),
                 OpenFile {
@@ -81,8 +86,11 @@ impl FileDisk {
 }
 
 impl Disk for FileDisk {
+    /// No caller can do without it, so it fails only if the folder is gone.
     fn list(&self) -> io::Result<Vec<String>> {
-        let mut names = (self.list_in_parts().collect::<io::Result<Vec<_>>>()?).concat();
+        let parts = || self.list_in_parts().collect::<io::Result<Vec<_>>>();
+        let may_pass = |error: &io::Error| error.kind() != ErrorKind::NotFound;
+        let mut names = wait_out(may_pass, &self.folder, parts)?.concat();
         names.sort();
         Ok(names)
     }
@@ -93,40 +101,45 @@ impl Disk for FileDisk {
             Err(error) => return Box::new(std::iter::once(Err(error))),
         };
         let file = |entry: fs::DirEntry| {
-            let is_file = entry.file_type().is_ok_and(|it| it.is_file());
-            entry.file_name().into_string().ok().filter(|_| is_file)
+            let is_file = unless_missing(entry.file_type())?.is_some_and(|it| it.is_file());
+            Ok(entry.file_name().into_string().ok().filter(|_| is_file))
         };
         Box::new(std::iter::from_fn(move || {
             entries.peek()?;
             let part = entries.by_ref().take(FILES_LISTED_AT_ONCE);
-            Some(part.filter_map(|it| it.map(file).transpose()).collect())
+            Some(
+                part.filter_map(|it| it.and_then(file).transpose())
+                    .collect(),
+            )
         }))
     }
 
     fn read(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        match self.open.get(name) {
+        let path = self.folder.join(name);
+        persist(&path, || match self.open.get(name) {
             Some(open) => read_up_to(&open.file, offset, len),
-            None => unless_missing(open_plain(&self.folder.join(name), OFlags::RDONLY))?
+            None => unless_missing(open_plain(&path, OFlags::RDONLY))?
                 .map_or(Ok(Vec::new()), |file| read_up_to(&file, offset, len)),
-        }
+        })
     }
 
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let path = self.folder.join(name);
         let open = self.for_writing(name)?;
         open.unsynced = true;
-        open.file.write_all_at(bytes, offset)
+        persist(&path, || open.file.write_all_at(bytes, offset))
     }
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
-        let path = self.folder.join(name);
-        if !self.open.contains_key(name) && !path.try_exists()? {
+        let (folder, path) = (self.folder.clone(), self.folder.join(name));
+        if !self.open.contains_key(name) && !persist(&path, || path.try_exists())? {
             return Ok(());
         }
         let open = self.for_writing(name)?;
-        open.file.sync_data()?;
+        open.file.sync_data().map_err(|error| named(&path, error))?;
         open.check_still_at(&path)?;
         if !open.name_is_durable {
-            sync_folder(&path)?;
+            sync_names_in(&folder)?;
         }
         (open.unsynced, open.name_is_durable) = (false, true);
         // The scrub must see what bears that name now, and not the file that once did.
@@ -138,7 +151,8 @@ impl Disk for FileDisk {
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
         let open = self.open.remove(name);
-        unless_missing(fs::remove_file(self.folder.join(name)))?;
+        let path = self.folder.join(name);
+        persist(&path, || unless_missing(fs::remove_file(&path)))?;
         // The last close frees a file. For a segment of the journal that takes 30 ms, and acknowledgements would wait.
         if let Some(open) = open {
             let free = move || {
@@ -158,14 +172,55 @@ impl Disk for FileDisk {
 
     #[cfg(target_os = "linux")]
     fn uncache(&mut self, name: &str) -> io::Result<()> {
-        let file = open_plain(&self.folder.join(name), OFlags::RDONLY)?;
-        Ok(rustix::fs::fadvise(
-            file,
-            0,
+        let (path, bytes) = (
+            self.folder.join(name),
             self.bytes_that_may_be_unsynced(name),
-            rustix::fs::Advice::DontNeed,
-        )?)
+        );
+        persist(&path, || {
+            let file = open_plain(&path, OFlags::RDONLY)?;
+            Ok(rustix::fs::fadvise(
+                file,
+                0,
+                bytes,
+                rustix::fs::Advice::DontNeed,
+            )?)
+        })
     }
+}
+
+/// Makes a call that is safe to repeat, which a sync is not. It waits out a lack of file descriptors or of memory,
+/// since that says nothing of the disk. Its error names the file.
+pub fn persist<T>(path: &Path, call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    wait_out(is_shortage, path, call)
+}
+
+fn wait_out<T>(
+    passes: fn(&io::Error) -> bool,
+    path: &Path,
+    mut call: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    let (mut tries, mut has_waited) = (1, false);
+    loop {
+        match call() {
+            Err(error) if passes(&error) => {
+                if !std::mem::replace(&mut has_waited, true) {
+                    tracing::warn!(%error, "waiting to use {}", path.display());
+                }
+                thread::sleep(ROOM_GLANCE);
+            }
+            Err(_) if tries < DISK_TRIES => tries += 1,
+            result => return result.map_err(|error| named(path, error)),
+        }
+    }
+}
+
+fn named(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+fn sync_names_in(folder: &Path) -> io::Result<()> {
+    let opened = persist(folder, || File::open(folder))?;
+    opened.sync_all().map_err(|error| named(folder, error))
 }
 
 pub fn free_bytes(folder: &Path) -> Option<u64> {
@@ -176,8 +231,9 @@ pub fn free_bytes(folder: &Path) -> Option<u64> {
 impl OpenFile {
     /// Syncing a file that has lost its name succeeds, yet keeps nothing. We must not acknowledge on that.
     fn check_still_at(&self, path: &Path) -> io::Result<()> {
-        let ours = self.file.metadata()?;
-        let named = unless_missing(fs::metadata(path))?.map(|named| (named.dev(), named.ino()));
+        let ours = persist(path, || self.file.metadata())?;
+        let named = persist(path, || unless_missing(fs::metadata(path)))?
+            .map(|named| (named.dev(), named.ino()));
         if named != Some((ours.dev(), ours.ino())) {
             let path = path.display();
             return Err(io::Error::other(format!(

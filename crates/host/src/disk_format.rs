@@ -9,6 +9,8 @@ use std::path::Path;
 use crate::kernel::formats::FORMATS;
 use crate::kernel::hardware::Disk;
 use crate::kernel::is_released_file;
+use crate::kernel::segments::Name;
+use crate::rereading::FailedReads;
 
 const FILE: &str = "version";
 const MAX_LINE: usize = 128;
@@ -23,15 +25,28 @@ pub struct Marker<D> {
 impl<D: Disk> Marker<D> {
     /// Refuses a disk that is marked with a format which this release does not know. A missing or damaged marker is
     /// written anew, with the oldest that it knows, so that going back works until the fleet has switched.
+    ///
+    /// So is one that cannot be read, unless it alone tells whether the files of release 0.1.0 or the later ones count.
     pub fn claim(disk: D) -> io::Result<Self> {
-        if let Some(format) = parse(&disk.read(FILE, 0, MAX_LINE)?) {
+        let files = disk.list()?;
+        let has_released_files = files.iter().any(|file| is_released_file(file));
+        let line = FailedReads::default().read(&disk, FILE, 0, MAX_LINE);
+        let line = line.or_else(|error| {
+            if has_released_files && files.iter().any(|file| Name::parse(file).is_some()) {
+                return Err(io::Error::other(format!(
+                    "{error}; if that lasts, remove that file, and the box converts those of release 0.1.0 again"
+                )));
+            }
+            Ok(Vec::new())
+        })?;
+        if let Some(format) = parse(&line) {
             if format != FIRST_RELEASED {
                 FORMATS.check(format).map_err(io::Error::other)?;
             }
             let mut marker = Self { disk, format };
             return marker.remove_released_files().map(|()| marker);
         }
-        let format = match disk.list()?.iter().any(|file| is_released_file(file)) {
+        let format = match has_released_files {
             true => FIRST_RELEASED,
             false => FORMATS.oldest,
         };
@@ -41,6 +56,12 @@ impl<D: Disk> Marker<D> {
             tracing::warn!(%error, "cannot mark the disk's format");
         }
         Ok(marker)
+    }
+
+    /// The same marker, by another view of its folder.
+    pub fn on<E>(self, disk: E) -> Marker<E> {
+        let format = self.format;
+        Marker { disk, format }
     }
 
     /// Call it before anything of that format is written.
@@ -154,6 +175,22 @@ mod tests {
         assert!(marker.needs_conversion() && records.exists());
         marker.raise(5).unwrap();
         assert!(!marker.needs_conversion() && !records.exists());
+    }
+
+    #[test]
+    fn an_unreadable_marker_stops_only_a_start_that_would_convert_over_later_files() {
+        let is_taken_with = |files: &[&str]| {
+            let folder = tempfile::tempdir().unwrap();
+            fs::create_dir(folder.path().join(FILE)).unwrap();
+            (files.iter()).for_each(|it| fs::write(folder.path().join(it), [1]).unwrap());
+            Marker::claim(FileDisk::open(folder.path()).unwrap()).is_ok()
+        };
+        let block = "block-0-1-1-1-2-0-9";
+        std::thread::scope(|scope| {
+            scope.spawn(|| assert!(is_taken_with(&[block])));
+            scope.spawn(|| assert!(is_taken_with(&["records-0"])));
+            assert!(!is_taken_with(&["records-0", block]));
+        });
     }
 
     #[test]

@@ -65,7 +65,7 @@ impl Driver {
             seconds.observe(began.elapsed().as_secs_f64());
             policy::Event::Vault(Event::Journal(done))
         })?;
-        let stores = Stores::start(started.stores, &handle)?;
+        let stores = Stores::start(started.stores, started.spare_store, &handle)?;
         let (links, waiting) = Default::default();
         Ok((
             Self {
@@ -89,7 +89,10 @@ impl Driver {
     }
 
     /// Runs for as long as the process does, unless it is refused a timer or cannot mark the disk.
-    pub async fn run(mut self, mut marker: Marker<FileDisk>) -> io::Result<Infallible> {
+    pub async fn run(
+        mut self,
+        mut marker: Marker<PatientDisk<FileDisk>>,
+    ) -> io::Result<Infallible> {
         let (mut inputs, mut requests) = (Vec::new(), Vec::new());
         let (alarm, mut set_for) = (Alarm::new()?, None);
         let mut is_due = true;

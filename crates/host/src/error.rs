@@ -22,6 +22,10 @@ pub enum BoxError {
     Listen(SocketAddr, io::Error),
     #[error("cannot use the disk {0}: {1}")]
     Disk(PathBuf, io::Error),
+    #[error(
+        "cannot read {0} to convert the disk of release 0.1.0; start the box again, and if that lasts, start it from a rescued copy of the disk, or with an empty disk once the vault serves"
+    )]
+    Unconverted(PathBuf),
     #[error("the limit of {0} open files is too low; raise it with `ulimit -n`")]
     FileLimit(usize),
     #[error("the operating system refused something that a box needs")]

@@ -88,6 +88,11 @@ impl VaultHandle {
         answer.await.ok()
     }
 
+    /// For a thread that may block.
+    pub fn report(&self, event: Event) {
+        self.inputs.blocking_send(Input::Event(event)).ok();
+    }
+
     /// Starts a thread that runs blocking jobs in order, and tells the vault of each.
     pub fn worker<J: Send + 'static>(
         &self,
@@ -96,12 +101,12 @@ impl VaultHandle {
     ) -> io::Result<mpsc::UnboundedSender<J>> {
         // The kernel bounds how many jobs it has under way.
         let (sender, mut jobs) = mpsc::unbounded_channel();
-        let inputs = self.inputs.clone();
+        let vault = self.clone();
         std::thread::Builder::new()
             .name(name.into())
             .spawn(move || {
                 while let Some(job) = jobs.blocking_recv() {
-                    inputs.blocking_send(Input::Event(run(job))).ok();
+                    vault.report(run(job));
                 }
             })?;
         Ok(sender)

@@ -19,6 +19,7 @@ mod config;
 mod connection_limit;
 mod disk;
 mod disk_format;
+mod disk_owner;
 mod driver;
 mod error;
 #[cfg(forgeries)]
@@ -32,6 +33,7 @@ mod peers;
 pub mod policy;
 mod process;
 mod release;
+mod rereading;
 mod sockets;
 mod stalls;
 mod stores;

@@ -3,14 +3,16 @@
 //! A box that halts has lost its vote, and all disks fill at the same rate. So halting would close the vault.
 
 use std::collections::{BTreeMap, HashMap};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::{Arc, Mutex};
 
+use hushvault_platform::{chip_waits_for_room, is_full};
 use tokio::time::Instant;
 
 use crate::kernel::Stall;
 use crate::kernel::hardware::{Disk, Listing};
 use crate::lock;
+use crate::rereading::FailedReads;
 use crate::tuning::{DISK_PATIENCE, MAX_REWRITTEN_BYTES, ROOM_GLANCE};
 
 /// What all threads are waiting for on the disk. Clones share it.
@@ -28,7 +30,7 @@ struct Waits {
 impl DiskWatch {
     pub fn stall(&self) -> Option<Stall> {
         let waits = lock(&self.0);
-        if waits.for_room > 0 {
+        if waits.for_room > 0 || chip_waits_for_room() {
             return Some(Stall::Full);
         }
         let (_, oldest) = waits.began.first_key_value()?;
@@ -68,16 +70,17 @@ impl DiskWatch {
     }
 }
 
-fn is_full(error: &io::Error) -> bool {
-    [ErrorKind::StorageFull, ErrorKind::QuotaExceeded].contains(&error.kind())
-}
+/// What a thread does between two tries for room. It is told which files it is in the middle of writing.
+pub type Meanwhile = Box<dyn FnMut(&dyn Fn(&str) -> bool) + Send + Sync>;
 
 /// A disk that waits for room.
 pub struct PatientDisk<D> {
     disk: D,
     watch: DiskWatch,
-    /// Only for files whose every unsynced byte is here.
+    failed_reads: FailedReads,
+    /// All that has been written to each file since its last sync.
     unsynced: HashMap<String, Unsynced>,
+    pub meanwhile: Meanwhile,
 }
 
 #[derive(Default)]
@@ -87,28 +90,32 @@ struct Unsynced {
 }
 
 impl<D: Disk> PatientDisk<D> {
-    pub fn new(disk: D, watch: DiskWatch) -> Self {
+    pub fn new(disk: D, watch: DiskWatch, failed_reads: FailedReads) -> Self {
         Self {
             disk,
             watch,
+            failed_reads,
             unsynced: HashMap::new(),
+            meanwhile: Box::new(|_| ()),
         }
     }
 
-    fn remember(&mut self, file: &str, offset: u64, bytes: &[u8]) {
-        // In any other file, an earlier process may have left unsynced bytes.
-        let is_new = || self.read(file, 0, 1).is_ok_and(|it| it.is_empty());
-        if !self.unsynced.contains_key(file) && is_new() {
-            self.unsynced.insert(file.into(), Unsynced::default());
-        }
-        if let Some(unsynced) = self.unsynced.get_mut(file) {
-            unsynced.bytes += bytes.len();
-            if unsynced.bytes <= MAX_REWRITTEN_BYTES {
-                unsynced.writes.push((offset, bytes.to_vec()));
-            } else {
-                self.unsynced.remove(file);
-            }
-        }
+    /// If `failed` says that there was no room for `file`, tries `again` until there is.
+    fn until_room(
+        &mut self,
+        file: &str,
+        failed: io::Error,
+        again: impl Fn(&mut D) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.watch.until_room(failed, || {
+            (self.meanwhile)(&|other| other == file || self.unsynced.contains_key(other));
+            again(&mut self.disk)
+        })
+    }
+
+    fn with_room(&mut self, file: &str, call: impl Fn(&mut D) -> io::Result<()>) -> io::Result<()> {
+        let first = self.watch.during(|| call(&mut self.disk));
+        first.or_else(|error| self.until_room(file, error, call))
     }
 }
 
@@ -117,47 +124,54 @@ impl<D: Disk> Disk for PatientDisk<D> {
         self.watch.during(|| self.disk.list())
     }
 
+    /// After a part that fails, the last part is the whole listing.
     fn list_in_parts(&self) -> Listing<'_> {
-        let mut parts = self.watch.during(|| self.disk.list_in_parts());
+        let mut parts = Some(self.watch.during(|| self.disk.list_in_parts()));
         Box::new(std::iter::from_fn(move || {
-            self.watch.during(|| parts.next())
+            let part = self.watch.during(|| parts.as_mut()?.next())?;
+            Some(part.or_else(|_| {
+                parts = None;
+                self.list()
+            }))
         }))
     }
 
     fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        self.watch.during(|| self.disk.read(file, offset, len))
+        (self.watch).during(|| self.failed_reads.read(&self.disk, file, offset, len))
     }
 
     fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.remember(file, offset, bytes);
-        let mut write = || self.disk.write(file, offset, bytes);
-        (self.watch.during(&mut write)).or_else(|error| self.watch.until_room(error, write))
+        if (self.unsynced.get(file)).is_some_and(|it| it.bytes >= MAX_REWRITTEN_BYTES) {
+            self.sync(file)?;
+        }
+        let unsynced = self.unsynced.entry(file.into()).or_default();
+        unsynced.bytes += bytes.len();
+        unsynced.writes.push((offset, bytes.to_vec()));
+        self.with_room(file, |disk| disk.write(file, offset, bytes))
     }
 
     /// A sync that fails may drop what it was to keep, and the next would then succeed without it. So it is tried
-    /// again only after all of that has been written again.
+    /// again only after all of that has been written again. What another process left unsynced is dropped from the
+    /// cache, and so reads as the disk has it.
     fn sync(&mut self, file: &str) -> io::Result<()> {
-        let unsynced = self.unsynced.remove(file);
-        if let Err(error) = self.watch.during(|| self.disk.sync(file)) {
-            let Some(Unsynced { writes, .. }) = unsynced else {
-                return Err(error);
-            };
-            self.watch.until_room(error, || {
-                for (offset, bytes) in &writes {
-                    self.disk.write(file, *offset, bytes)?;
-                }
-                self.disk.sync(file)
-            })?;
-        }
-        self.unsynced.insert(file.into(), Unsynced::default());
-        Ok(())
+        let Unsynced { writes, .. } = self.unsynced.remove(file).unwrap_or_default();
+        let again = |disk: &mut D| {
+            disk.uncache(file)?;
+            for (offset, bytes) in &writes {
+                disk.write(file, *offset, bytes)?;
+            }
+            disk.sync(file)
+        };
+        let first = self.watch.during(|| self.disk.sync(file));
+        let synced = first.or_else(|error| self.until_room(file, error, again));
+        // A start does not read a journal that it cannot sync.
+        synced.inspect_err(|error| self.failed_reads.note(file, (0, 1), error))
     }
 
     fn remove(&mut self, file: &str) -> io::Result<()> {
         self.unsynced.remove(file);
-        let mut remove = || self.disk.remove(file);
         // Where files are copied on write, even this takes room.
-        (self.watch.during(&mut remove)).or_else(|error| self.watch.until_room(error, remove))
+        self.with_room(file, |disk| disk.remove(file))
     }
 
     fn sync_all_instead_of(&mut self, files: usize) -> bool {
@@ -171,6 +185,8 @@ impl<D: Disk> Disk for PatientDisk<D> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::ErrorKind;
+
     use super::*;
 
     /// One file, which is a list of bytes. As on Linux, a sync that fails forgets what it was to keep.
@@ -178,6 +194,8 @@ mod tests {
     struct Failing {
         synced: Vec<u8>,
         cached: Vec<u8>,
+        /// What a failed sync has left in the cache. It can be read, and is never written.
+        forgotten: Vec<u8>,
         /// How the coming writes and syncs fail, last first.
         failures: Vec<Option<ErrorKind>>,
     }
@@ -195,7 +213,7 @@ mod tests {
         }
 
         fn read(&self, _: &str, _: u64, _: usize) -> io::Result<Vec<u8>> {
-            Ok([&self.synced[..], &self.cached].concat())
+            Ok([&self.synced[..], &self.forgotten, &self.cached].concat())
         }
 
         fn write(&mut self, _: &str, _: u64, bytes: &[u8]) -> io::Result<()> {
@@ -204,7 +222,8 @@ mod tests {
 
         fn sync(&mut self, _: &str) -> io::Result<()> {
             let cached = std::mem::take(&mut self.cached);
-            self.next().map(|()| self.synced.extend(cached))
+            let synced = self.next().map(|()| self.synced.extend(&cached));
+            synced.inspect_err(|_| self.forgotten.extend(cached))
         }
 
         fn remove(&mut self, _: &str) -> io::Result<()> {
@@ -213,13 +232,18 @@ mod tests {
 
         fn uncache(&mut self, _: &str) -> io::Result<()> {
             self.cached.clear();
+            self.forgotten.clear();
             Ok(())
         }
     }
 
     #[test]
     fn a_patient_disk_drops_the_cache_of_the_disk_beneath() {
-        let mut disk = PatientDisk::new(Failing::default(), DiskWatch::default());
+        let mut disk = PatientDisk::new(
+            Failing::default(),
+            DiskWatch::default(),
+            FailedReads::default(),
+        );
         disk.write("file", 0, b"a").unwrap();
         disk.uncache("file").unwrap();
         assert_eq!(disk.read("file", 0, 1).unwrap(), b"");
@@ -234,11 +258,12 @@ mod tests {
             failures: failures.iter().rev().copied().collect(),
             ..Failing::default()
         };
-        let mut disk = PatientDisk::new(failing, DiskWatch::default());
+        let mut disk = PatientDisk::new(failing, DiskWatch::default(), FailedReads::default());
         disk.write("file", 0, b"a").ok()?;
         disk.write("file", 1, b"b").ok()?;
         disk.sync("file").ok()?;
         assert_eq!(disk.watch.stall(), None);
+        assert_eq!(disk.read("file", 0, 9).unwrap(), disk.disk.synced);
         Some(disk.disk.synced)
     }
 
@@ -254,8 +279,13 @@ mod tests {
     }
 
     #[test]
-    fn no_sync_is_tried_again_after_another_failure_or_for_another_process() {
+    fn no_sync_is_tried_again_after_another_failure() {
         assert_eq!(synced(b"", &[None, None, Some(ErrorKind::Other)]), None);
-        assert_eq!(synced(b"theirs", &[None, None, FULL]), None);
+    }
+
+    /// Nobody can read them afterwards, and so nobody vouches for them.
+    #[test]
+    fn a_sync_waits_for_room_in_an_older_file_and_drops_what_another_process_left_unsynced() {
+        assert_eq!(synced(b"theirs", &[None, None, FULL]).unwrap(), b"ab");
     }
 }

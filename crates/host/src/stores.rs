@@ -3,13 +3,14 @@
 //! A merge or a scrub goes to the disk after every 256 KiB. Each time, it rests for a multiple of the CPU time that this
 //! *slice* took. The five threads' rests add up, so that together they take a small and steady share of a core and of
 //! the disk. A lower priority would not spare the disk, and would starve merges on a busy box.
+//!
+//! A log's jobs run in order. Only while one waits for room do the later ones that could make room overtake it.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
-
-use tokio::sync::mpsc::UnboundedSender;
 
 use crate::handle::VaultHandle;
 use crate::kernel::hardware::{Disk, Listing};
@@ -17,43 +18,73 @@ use crate::kernel::{LOGS, StoreWorker};
 use crate::lock;
 use crate::policy::Job;
 use crate::process::{lower_thread_priority, thread_cpu_time};
+use crate::stalls::PatientDisk;
 use crate::tuning::{LONGEST_STORE_REST, STORE_LEISURE, STORE_STRETCH, STORE_SYNC_BYTES};
 
 pub struct Stores {
     /// By log, so that a rebuild uses five cores, and one log's sync holds up no other.
-    threads: Vec<UnboundedSender<Job>>,
+    threads: Vec<mpsc::Sender<()>>,
     shared: Arc<Shared>,
 }
 
 #[derive(Default)]
 struct Shared {
+    queued: [Mutex<VecDeque<Job>>; LOGS],
     /// By log, how many urgent jobs are queued.
     urgent: [AtomicUsize; LOGS],
     last_rest_ends: Mutex<Option<Instant>>,
 }
 
+type Worker<D> = StoreWorker<PacedDisk<PatientDisk<D>>>;
+
 impl Stores {
+    /// The jobs that overtake run on `spare`, since their log's own worker is in the middle of another.
     pub fn start<D: Disk + Send + 'static>(
-        workers: impl IntoIterator<Item = StoreWorker<PacedDisk<D>>>,
+        workers: [Worker<D>; LOGS],
+        spare: Worker<D>,
         vault: &VaultHandle,
     ) -> io::Result<Self> {
-        let shared = Arc::<Shared>::default();
-        let start = |mut store: StoreWorker<PacedDisk<D>>| {
-            let (shared, mut priority) = (shared.clone(), Some(lower_thread_priority));
-            vault.worker("store", move |job: Job| {
-                priority.take().inspect(|lower| lower());
-                shared.urgent[job.log()].fetch_sub(job.is_urgent().into(), Relaxed);
-                store.disk.pace = Pace::new(shared.clone(), job.log(), job.leisure()).into();
-                job.run(&mut store)
-            })
+        let (shared, spare) = (Arc::<Shared>::default(), Arc::new(Mutex::new(spare)));
+        let start = |(log, mut store): (usize, Worker<D>)| {
+            let (queues, spare, handle) = (shared.clone(), spare.clone(), vault.clone());
+            store.disk.disk.meanwhile = Box::new(move |is_being_written| {
+                while let Some(mut job) = queues.take(log, Job::may_make_room) {
+                    job.spare(is_being_written);
+                    handle.report(job.run(&mut lock(&spare)));
+                }
+            });
+            let (shared, vault, (wake, woken)) = (shared.clone(), vault.clone(), mpsc::channel());
+            let work = move || {
+                lower_thread_priority();
+                for job in woken.iter().filter_map(|()| shared.take(log, |_| true)) {
+                    store.disk.pace = Pace::new(shared.clone(), log, job.leisure()).into();
+                    vault.report(job.run(&mut store));
+                }
+            };
+            let thread = std::thread::Builder::new().name("store".into());
+            thread.spawn(work).map(|_| wake)
         };
-        let threads = workers.into_iter().map(start).collect::<io::Result<_>>()?;
+        let threads = workers.into_iter().enumerate().map(start);
+        let threads = threads.collect::<io::Result<_>>()?;
         Ok(Self { threads, shared })
     }
 
     pub fn queue(&self, job: Job) {
-        self.shared.urgent[job.log()].fetch_add(job.is_urgent().into(), Relaxed);
-        self.threads[job.log()].send(job).ok();
+        let log = job.log();
+        self.shared.urgent[log].fetch_add(job.is_urgent().into(), Relaxed);
+        lock(&self.shared.queued[log]).push_back(job);
+        self.threads[log].send(()).ok();
+    }
+}
+
+impl Shared {
+    /// The first of that log's jobs that is wanted.
+    fn take(&self, log: usize, is_wanted: fn(&Job) -> bool) -> Option<Job> {
+        let mut queued = lock(&self.queued[log]);
+        let at = queued.iter().position(is_wanted)?;
+        let job = queued.remove(at)?;
+        self.urgent[log].fetch_sub(job.is_urgent().into(), Relaxed);
+        Some(job)
     }
 }
 

@@ -39,7 +39,11 @@ pub const READ_PATIENCE: Duration = Duration::from_secs(1);
 pub const DISK_PATIENCE: Duration = Duration::from_secs(3);
 /// A write that found the disk full is tried again this often.
 pub const ROOM_GLANCE: Duration = Duration::from_millis(100);
-/// So much of one file's unsynced writes is kept, to be written again if the sync finds no room.
+/// A call to the disk fails for good after so many tries. A sync has only one.
+pub const DISK_TRIES: usize = 3;
+/// A read that has failed for good is tried again this often.
+pub const REREAD_EVERY: Duration = Duration::from_secs(1);
+/// A file is synced after so many bytes. They are kept until then, to be written again if the sync finds no room.
 pub const MAX_REWRITTEN_BYTES: usize = 32 << 20;
 /// At full leisure, merges, the scrub and removals together take one part in so many of a core.
 pub const STORE_STRETCH: f32 = 16.0;

@@ -5,7 +5,7 @@
 //! chip's marks refuse an old disk as they did before.
 //!
 //! The first three steps may run for the five logs at once: [`Read::of`], [`Read::replay`] and [`Replay::sort`].
-//! Then comes [`finish`]. After any failure, [`begin`] again.
+//! Then comes [`finish`]. After any failure, [`begin`] again. That includes a failed read, which these steps take for damage.
 
 use std::io;
 
@@ -83,7 +83,7 @@ impl OldJournal {
         let edits = |(file, sealer): &(String, Sealer)| {
             let mut head = Head::default();
             let all = std::iter::from_fn(|| {
-                let mut frame = Zeroizing::new(head.read(disk, file)?);
+                let mut frame = Zeroizing::new(head.read(disk, file).ok()?);
                 head.open::<OldEdit>(sealer, &mut frame)
             });
             Vec::from_iter(all.filter(|edit| usize::from(edit.log) == log))

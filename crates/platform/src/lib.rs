@@ -24,7 +24,9 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use std::time::{Instant, SystemTime};
 
-pub use hushvault_chip::files::{open_plain, open_plain_by, sync_folder};
+pub use hushvault_chip::files::{
+    chip_waits_for_room, is_full, is_shortage, open_plain, open_plain_by,
+};
 use hushvault_chip::tpm::TpmHandle;
 use hushvault_chip::tpm::evidence::Claim;
 pub use hushvault_chip::tpm::evidence::{Answer, Challenge, Evidence};
@@ -257,6 +259,8 @@ pub struct Started<D, H> {
     pub vault: Vault<H>,
     pub journal: Box<dyn FnMut(JournalJob) -> JournalDone + Send>,
     pub stores: [StoreWorker<D>; LOGS],
+    /// For what must go on while those wait for room.
+    pub spare_store: StoreWorker<D>,
 }
 
 pub type TpmWork = Box<dyn FnOnce() -> Result<u64, ChipError> + Send>;
@@ -322,6 +326,7 @@ impl Member {
             vault,
             journal: Box::new(move |job| journal.run(job)),
             stores: std::array::from_fn(|_| StoreWorker::new(disk(), keys.clone())),
+            spare_store: StoreWorker::new(disk(), keys.clone()),
         })
     }
 

@@ -108,13 +108,13 @@ impl SealedKeyring {
             secret: Secret::new(crate::random()),
             erased: keyring.erased,
         });
-        until_room(|| write(&self.files[0], &seal, keyring, is_partial))?;
+        write(&self.files[0], &seal, keyring, is_partial)?;
         if !is_partial {
             for place in PLACES {
                 tpm.write_keyed(place, &self.key, &pack(&self.key, &seal), !self.has_begun())?;
             }
         }
-        until_room(|| write(&self.files[1], &seal, keyring, is_partial))?;
+        write(&self.files[1], &seal, keyring, is_partial)?;
         (self.seal, self.is_partial, self.current) = (Some(seal), is_partial, keyring.clone());
         Ok(())
     }
@@ -124,6 +124,9 @@ impl SealedKeyring {
 fn write(file: &Path, seal: &Seal, keyring: &Keyring, is_partial: bool) -> Result<()> {
     let mut sealed = encode(&(&keyring.keys, is_partial, [0_u8; TAG]));
     Sealer::new(seal.secret.expose()).seal(NONCE, &[], &mut sealed);
-    fs::remove_file(file).ok();
-    create_private(file, &sealed).map_err(ChipError::at(file))
+    let replace = || {
+        fs::remove_file(file).ok();
+        create_private(file, &sealed)
+    };
+    until_room(replace).map_err(ChipError::at(file))
 }

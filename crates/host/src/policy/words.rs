@@ -130,6 +130,9 @@ fn words(notice: &Vault) -> String {
         }
         Vault::Truncated(log) => format!("a new leader replaced the uncommitted tail of log {log}"),
         Vault::EpochKeys(epochs) => format!("this chip has the keys of epochs {epochs:?}"),
+        Vault::KeyKeptFor(file) => format!(
+            "this chip erases no key while its disk has {file}; if this box did not write that file, remove it"
+        ),
         Vault::Rotated => "the journal began a new segment".into(),
         Vault::Accepted(era) => format!("this chip accepted the ballot for era {era}"),
         Vault::RefusedOrder(why) => format!("this chip refused an order: {why}"),

@@ -3,6 +3,8 @@
 //! A frame is its length in four bytes, and then a sealed value. It opens only at its own offset,
 //! and after the frame that it was written after. So all that an operator can do to a chain is cut it short.
 
+use std::io;
+
 use serde::{Deserialize, Serialize};
 
 use crate::base::encode;
@@ -49,10 +51,12 @@ impl Head {
     }
 
     /// What this file has for the next frame. Its length comes from the disk, so it must not decide what is allocated.
-    pub(crate) fn read(&self, disk: &impl Disk, file: &str) -> Option<Vec<u8>> {
-        let len = u32::from_le_bytes(*disk.read(file, self.offset, 4).ok()?.first_chunk()?);
-        let len = MAX_STORED_FRAME_BYTES.min(len as usize);
-        disk.read(file, self.offset + 4, len).ok()
+    pub(crate) fn read(&self, disk: &impl Disk, file: &str) -> io::Result<Vec<u8>> {
+        let Some(&len) = disk.read(file, self.offset, 4)?.first_chunk() else {
+            return Ok(Vec::new());
+        };
+        let len = MAX_STORED_FRAME_BYTES.min(u32::from_le_bytes(len) as usize);
+        disk.read(file, self.offset + 4, len)
     }
 
     fn after(&self, sealed: &[u8]) -> Option<Self> {

@@ -26,6 +26,10 @@ impl Salvage {
         }
     }
 
+    pub fn add(&mut self, more: &Self) {
+        more.entries.values().for_each(|it| self.keep(it));
+    }
+
     pub fn get(&self, at: Position) -> Option<&Entry> {
         self.entries.get(&at)
     }

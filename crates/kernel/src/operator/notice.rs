@@ -50,4 +50,6 @@ pub enum Notice {
     CopyGone(usize),
     /// The epochs whose keys the chip now has.
     EpochKeys(Vec<u32>),
+    /// This file has kept an epoch's key from being erased for a while.
+    KeyKeptFor(String),
 }

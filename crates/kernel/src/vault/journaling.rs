@@ -30,6 +30,8 @@ pub(super) struct Journaling {
     seated_at: Option<[Position; LOGS]>,
     /// The marks fell short of that, and have not risen since.
     fell_short: bool,
+    /// The disk may show more than it did.
+    must_survey: bool,
 }
 
 /// The journal job that is under way.
@@ -52,6 +54,7 @@ impl Journaling {
             segment_is_old: false,
             seated_at: None,
             fell_short: false,
+            must_survey: false,
         }
     }
 }
@@ -68,6 +71,14 @@ impl<H: Host> Vault<H> {
             self.journal.segment_is_old = true;
             self.logs.iter_mut().for_each(Replica::flush_soon);
         }
+    }
+
+    /// The journal and the ledgers went without what they failed to read.
+    pub(super) fn read_the_disk_again(&mut self) {
+        self.journal.must_survey = true;
+        self.logs
+            .iter_mut()
+            .for_each(|log| log.must_reload |= !log.is_current());
     }
 
     /// A relay's round brings one bundle, and so one sync. The spacing is for a box that is sent to directly.
@@ -107,7 +118,9 @@ impl<H: Host> Vault<H> {
             era: self.era,
             edits: [0; LOGS],
         };
-        let job = if let Some(job) = self.next_reopening_job() {
+        let job = if std::mem::take(&mut self.journal.must_survey) {
+            Job::Survey
+        } else if let Some(job) = self.next_reopening_job() {
             job
         } else if let Some(commits) = self.commits_to_regain() {
             Job::Regain(commits)
@@ -194,6 +207,10 @@ impl<H: Host> Vault<H> {
                 }
             }
             Done::Promised(Some(era)) => self.promised(era),
+            Done::Surveyed(salvage) => {
+                let logs = self.logs.iter_mut().zip(salvage.iter());
+                logs.for_each(|(log, more)| log.consensus.salvage.add(more));
+            }
             Done::Promised(None) => {}
             Done::Keys(done) => done.into_iter().for_each(|it| self.keys_done(it)),
             Done::Accepted(era, verdict) => self.accepted(era, verdict),

@@ -16,6 +16,9 @@ use crate::disk::journal::{KeyJob, KeysDone};
 use crate::frames::{Frame, Holding, KeyFrame, KeyRequest};
 use crate::operator::Notice;
 
+/// A file that has merely been replaced is gone before that.
+const REVIEWS_BEFORE_NAMING: u64 = 30;
+
 #[derive(Default)]
 pub(super) struct KeySharing {
     /// What each box has last said, this one included.
@@ -31,6 +34,8 @@ pub(super) struct KeySharing {
     requests: usize,
     next_request: Duration,
     next_review: Duration,
+    /// The file that last stopped an erasure, and at how many reviews in a row.
+    kept_for: Option<(String, u64)>,
 }
 
 impl<H: Host> Vault<H> {
@@ -83,6 +88,14 @@ impl<H: Host> Vault<H> {
         match done {
             KeysDone::Made(epoch) => self.sharing.made = Some(epoch),
             KeysDone::Returned => self.logs.iter_mut().for_each(|log| log.must_reload = true),
+            KeysDone::KeptFor(file) => {
+                self.sharing.kept_for.take_if(|(last, _)| *last != file);
+                let (file, reviews) = self.sharing.kept_for.get_or_insert((file, 0));
+                *reviews += 1;
+                if *reviews == REVIEWS_BEFORE_NAMING {
+                    self.cx.notice(Notice::KeyKeptFor(file.clone()));
+                }
+            }
             KeysDone::Send(to, frame) => self.cx.send(to, &Frame::Keys(frame.into())),
         }
     }

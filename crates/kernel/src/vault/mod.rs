@@ -81,6 +81,8 @@ pub enum Event {
     Failed(std::io::Error),
     /// The disk has begun to keep the box waiting, or has stopped.
     Stalled(Option<Stall>),
+    /// A read of the disk that had failed has now worked.
+    Readable,
 }
 
 pub struct Vault<H> {
@@ -195,6 +197,7 @@ impl<H: Host> Vault<H> {
                 self.cx.leaving = true;
             }
             Event::Stalled(stall) => self.stall = stall,
+            Event::Readable => self.read_the_disk_again(),
             Event::Linked(seat) => {
                 self.cx.linked.insert(seat);
                 self.halted_peers.remove(&seat);

@@ -47,7 +47,8 @@ impl Scrub {
     }
 
     pub fn poll(&mut self, cx: &mut Context, files: &Files) {
-        if self.reading.is_some() || cx.store_is_busy(files.log()) {
+        // A store that waits for room stays busy, and nothing is removed until the checks are over.
+        if self.reading.is_some() || (cx.store_is_busy(files.log()) && !cx.leaving) {
             return;
         }
         let urgent = self.unchecked.pop().or_else(|| self.suspects.pop());

@@ -67,6 +67,25 @@ impl Job {
         }
     }
 
+    /// Whether it writes nothing, needs no earlier job, and leads to removals. Nothing is removed before the files in
+    /// use have been checked.
+    pub fn may_make_room(&self) -> bool {
+        match self {
+            Self::Upkeep(_, Task::Scrub { name, is_urgent }) => {
+                *is_urgent || name.partition.is_some()
+            }
+            Self::Upkeep(_, task) => matches!(task, Task::List | Task::Remove(_)),
+            Self::Vault(_) => false,
+        }
+    }
+
+    /// Leaves those files to a later look.
+    pub fn spare(&mut self, is_spared: impl Fn(&str) -> bool) {
+        if let Self::Upkeep(_, Task::Remove(names)) = self {
+            names.retain(|it| !is_spared(&it.to_string()));
+        }
+    }
+
     /// It blocks.
     pub fn run(self, store: &mut StoreWorker<impl Disk>) -> Event {
         match self {

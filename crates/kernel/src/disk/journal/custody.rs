@@ -39,6 +39,8 @@ pub(crate) enum KeysDone {
     Send(Seat, KeyFrame),
     /// The chip had lost a key of its own disk, which therefore read as damaged at the start.
     Returned,
+    /// This file keeps a key from being erased.
+    KeptFor(String),
 }
 
 pub(super) struct Custody {
@@ -100,7 +102,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
                 self.add(keys, era)?;
                 return Ok(self.reread(&before).then_some(KeysDone::Returned));
             }
-            KeyJob::Erase(erased) => self.erase(erased)?,
+            KeyJob::Erase(erased) => return Ok(self.erase(erased)?.map(KeysDone::KeptFor)),
         }
         Ok(None)
     }
@@ -145,17 +147,30 @@ impl<D: Disk, C: Chip> Journal<D, C> {
     }
 
     /// A file that the ledger no longer stands on is kept for as long as it may have the last copy of some page. So is its key.
-    fn erase(&mut self, erased: Erased) -> io::Result<()> {
+    /// Returns such a file.
+    fn erase(&mut self, erased: Erased) -> io::Result<Option<String>> {
+        let keyring = self.keyring.get();
         let names_one = |file: &String| {
             let epoch = Name::parse(file).map(|it| it.epoch).or(epoch_of(file));
-            epoch.is_some_and(|it| it.number() < erased.below)
+            let is_ours = |it: &Epoch| *it == Epoch::FOUNDING || keyring.keys.contains_key(it);
+            (epoch.filter(is_ours)).is_some_and(|it| it.number() < erased.below)
         };
-        if !(self.disk.list()).is_ok_and(|files| !files.iter().any(names_one)) {
-            return Ok(());
+        let Ok(files) = self.disk.list() else {
+            return Ok(None);
+        };
+        if files.iter().any(|it| self.is_unknown(it)) && self.survey().is_err() {
+            return Ok(None);
+        }
+        // Only a box that holds everything asks to erase, so it needs nothing that it has failed to read.
+        self.older.iter_mut().for_each(|it| it.is_unread = false);
+        self.prune()?;
+        match self.disk.list().map(|it| it.into_iter().find(names_one)) {
+            Ok(None) => {}
+            kept_for => return Ok(kept_for.unwrap_or_default()),
         }
         let mut keys = self.keyring.get().keys.clone();
         keys.retain(|epoch, _| epoch.number() >= erased.below);
-        self.keep(Keyring { erased, keys })
+        self.keep(Keyring { erased, keys }).map(|()| None)
     }
 
     fn keep(&mut self, keyring: Keyring) -> io::Result<()> {

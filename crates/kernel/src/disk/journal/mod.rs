@@ -8,6 +8,7 @@
 
 mod custody;
 mod floor;
+mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -88,6 +89,7 @@ pub(crate) enum Job {
         at: Position,
     },
     Keys(KeyJob),
+    Survey,
 }
 
 pub struct JournalDone {
@@ -105,6 +107,7 @@ pub(crate) enum Done {
     Promised(Option<u32>),
     Accepted(u32, Result<Signature, OrderError>),
     Regained(bool),
+    Surveyed(Box<[Salvage; LOGS]>),
     Keys(Option<KeysDone>),
     Read {
         log: usize,
@@ -153,6 +156,8 @@ struct Segment {
     sealer: Sealer,
     head: Head,
     holds: Holds,
+    /// A read failed at its last survey, so it may hold more.
+    is_unread: bool,
 }
 
 /// For each log, the furthest that a segment has at any point.
@@ -199,19 +204,8 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             current: None,
             older: Vec::new(),
         };
-        let mut names = journal.disk.list()?;
-        names.sort();
-        let mut salvage: Box<[Salvage; LOGS]> = Default::default();
-        for name in names.into_iter().filter(|name| name.starts_with(PREFIX)) {
-            // The last incarnation may have died before its sync, and we are about to count on these bytes.
-            if journal.disk.sync(&name).is_ok() {
-                let mut segment = journal.segment(name);
-                segment.survey(&journal.disk, |log, entry| salvage[log].keep(entry));
-                journal.older.push(segment);
-            }
-        }
         let found = Found {
-            salvage,
+            salvage: journal.survey()?,
             ..journal.found()
         };
         Ok((journal, found))
@@ -231,6 +225,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             Job::Promise(era) => self.promise(era),
             Job::Accept(ballot) => Ok(Done::Accepted(ballot.era, self.accept(&ballot))),
             Job::Keys(job) => self.tend_keys(job).map(Done::Keys),
+            Job::Survey => Ok(Done::Surveyed(self.survey().unwrap_or_default())),
             Job::Regain(commits) => self.regain(commits),
             Job::Read { log, at } => Ok(Done::Read {
                 log,
@@ -303,18 +298,19 @@ impl<D: Disk, C: Chip> Journal<D, C> {
     /// Removes each segment whose every copy is matched by a synced one elsewhere. The copy that a mark
     /// names therefore stays until there is one at least as fresh.
     fn prune(&mut self) -> io::Result<()> {
-        // A segment that could not be read looks empty, and may yet hold the copy that seems to be missing.
+        // A segment whose key is missing looks empty, and may yet hold the copy that seems to be missing.
         if self.found().is_stale() {
             return Ok(());
         }
         for _ in 0..self.older.len() {
             let segment = self.older.remove(0);
-            if segment
-                .holds
-                .copies
-                .iter()
-                .zip(self.found().copies)
-                .all(|(own, other)| *own <= other)
+            if !segment.is_unread
+                && segment
+                    .holds
+                    .copies
+                    .iter()
+                    .zip(self.found().copies)
+                    .all(|(own, other)| *own <= other)
             {
                 self.disk.remove(&segment.name)?;
             } else {
@@ -393,6 +389,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             name,
             head: Head::default(),
             holds: Holds::default(),
+            is_unread: false,
         }
     }
 
@@ -459,28 +456,34 @@ impl Segment {
         Ok(())
     }
 
-    /// The frames before the first damaged one.
-    fn edits<'a>(&'a self, disk: &'a impl Disk) -> impl Iterator<Item = Edit> + 'a {
+    /// The frames before the first damaged one. Stop at an error.
+    fn edits<'a>(&'a self, disk: &'a impl Disk) -> impl Iterator<Item = io::Result<Edit>> + 'a {
         let mut head = Head::default();
-        std::iter::from_fn(move || {
+        let mut next = move || {
             let mut frame = Zeroizing::new(head.read(disk, &self.name)?);
-            let edit: Edit = head.open(&self.sealer, &mut frame)?;
-            (usize::from(edit.log) < LOGS).then_some(edit)
-        })
+            let edit: Option<Edit> = head.open(&self.sealer, &mut frame);
+            Ok(edit.filter(|it| usize::from(it.log) < LOGS))
+        };
+        std::iter::from_fn(move || next().transpose())
     }
 
     fn survey(&mut self, disk: &impl Disk, mut each: impl FnMut(usize, &Entry)) {
-        let mut holds = Holds::default();
+        let (mut holds, mut is_unread) = (Holds::default(), false);
         for edit in self.edits(disk) {
+            let Ok(edit) = edit else {
+                is_unread = true;
+                break;
+            };
             holds.note(&edit);
             edit.entries.iter().for_each(|it| each(edit.log.into(), it));
         }
-        self.holds = holds;
+        (self.holds, self.is_unread) = (holds, is_unread);
     }
 
     fn copy(&self, disk: &impl Disk, log: usize, at: Position) -> Option<LogCopy> {
         let mut copy = None;
-        for edit in self.edits(disk).filter(|edit| usize::from(edit.log) == log) {
+        let edits = self.edits(disk).map_while(Result::ok);
+        for edit in edits.filter(|edit| usize::from(edit.log) == log) {
             let position = edit.position();
             if let Some(base) = edit.base {
                 copy = Some(LogCopy {

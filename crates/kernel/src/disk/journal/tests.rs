@@ -300,6 +300,47 @@ fn the_chip_accepts_one_ballot_for_an_era_and_none_for_a_copy_older_than_its_mar
     );
 }
 
+/// Its reads fail while it says so.
+struct Unreadable(MemoryDisk, bool);
+
+impl Disk for Unreadable {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        match self.1 {
+            true => Err(io::Error::other("the disk has failed")),
+            false => self.0.read(file, offset, len),
+        }
+    }
+
+    fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write(file, offset, bytes)
+    }
+
+    fn sync(&mut self, file: &str) -> io::Result<()> {
+        self.0.sync(file)
+    }
+
+    fn remove(&mut self, file: &str) -> io::Result<()> {
+        self.0.remove(file)
+    }
+}
+
+#[test]
+fn a_segment_that_failed_to_be_read_stays_until_its_entries_have_been_salvaged() {
+    let Journal { disk, chip, .. } = written();
+    let mut journal = open(Unreadable(disk, true), chip, 2);
+    journal.write(0, &[edit(4, 2..=2)], &[]).unwrap();
+    assert_eq!(journal.disk.list().unwrap().len(), 2);
+
+    journal.disk.1 = false;
+    assert!(journal.survey().unwrap()[0].get(at(3, 4)).is_some());
+    journal.write(0, &[edit(4, 3..=3)], &[]).unwrap();
+    assert_eq!(journal.disk.list().unwrap().len(), 1);
+}
+
 /// The earlier incarnation may have accepted a rival.
 #[test]
 fn a_promise_does_not_outlive_a_restart() {
@@ -320,7 +361,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         let files = self.disk.list().unwrap().into_iter();
         let entries = |name| {
             let segment = self.segment(name);
-            Vec::from_iter(segment.edits(&self.disk).flat_map(|edit| edit.entries))
+            Vec::from_iter(segment.edits(&self.disk).flat_map(|it| it.unwrap().entries))
         };
         files.flat_map(entries).collect()
     }
