@@ -1,5 +1,5 @@
-// A bad host, preloaded into an unchanged box or gateway: a wrong clock, a full, slow or hung disk, a slow
-// network, and power cuts.
+// A bad host, preloaded into an unchanged box or gateway: a wrong clock, a full, slow, hung or failing disk, a
+// slow network, and power cuts.
 //
 // BAD_HOST names the server's folder. Its file `host` holds `struct host`, which whoever runs the server
 // may change at any time. What a shorter file lacks is 0.
@@ -43,7 +43,12 @@ struct host {
     // Those three and `sync_ms` strike only files whose paths begin like `files`, and count how often.
     int64_t strikes;
     char files[1024];
+    // This call fails with this error on the disk's files, and a write also on the chip's. In each round but 0 it
+    // fails only once for each file.
+    int64_t failing_call, failing_error, failing_round, failures;
 };
+
+enum call { LIST = 1, OPEN, READ, WRITE, SYNC, REMOVE };
 
 // For each write since a file's last sync, `unsynced/INODE` has one of these and then the bytes that it replaced.
 struct undo {
@@ -82,6 +87,41 @@ static void remember(int fd, const struct stat *file, off64_t offset, size_t len
     must(undo->replaced >= 0 && log >= 0 && REAL(write)(log, undo, size) == size, "bad host: cannot note a write");
     close(log);
     free(undo);
+}
+
+static int is_under(const char *path, const char *part) {
+    return !strncmp(path, home, strlen(home)) && !strncmp(path + strlen(home), part, strlen(part));
+}
+
+static int fails(enum call call, int fd, const char *path) {
+    static _Atomic int64_t rounds[1 << 16];
+    if (!host || host->failing_call != call) return 0;
+    char link[32], target[PATH_MAX] = "";
+    if (fd >= 0) {
+        sprintf(link, "/proc/self/fd/%d", fd);
+        if (readlink(link, target, sizeof target - 1) < 0) return 0;
+        path = target;
+    }
+    if (!is_under(path, "/disk") && !(call == WRITE && is_under(path, "/chip"))) return 0;
+    uint16_t hash = 0;
+    while (*path) hash = 31 * hash + *path++;
+    int64_t round = host->failing_round;
+    if (round && rounds[hash] == round) return 0;
+    rounds[hash] = round;
+    host->failures++;
+    errno = host->failing_error;
+    return 1;
+}
+
+DIR *opendir(const char *path) { return fails(LIST, -1, path) ? NULL : REAL(opendir)(path); }
+
+// A box opens files without the C library. It then asks what it has opened, so that stands in for the opening.
+int statx(int fd, const char *path, int flags, unsigned mask, struct statx *found) {
+    return fd >= 0 && fails(OPEN, fd, NULL) ? -1 : REAL(statx)(fd, path, flags, mask, found);
+}
+
+ssize_t pread64(int fd, void *bytes, size_t length, off64_t offset) {
+    return fails(READ, fd, "") ? -1 : REAL(pread64)(fd, bytes, length, offset);
 }
 
 static int strikes(int fd, int64_t fault) {
@@ -129,7 +169,7 @@ ssize_t write(int fd, const void *bytes, size_t length) {
 ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
     struct stat file;
     if (!host || fstat(fd, &file)) return REAL(pwrite64)(fd, bytes, length, offset);
-    if (!may_write(fd, offset, length)) return -1;
+    if (!may_write(fd, offset, length) || fails(WRITE, fd, "")) return -1;
     if (host->disk_is_full && offset + (off64_t)length > file.st_size) {
         errno = ENOSPC;
         return -1;
@@ -145,6 +185,7 @@ ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
 static int sync_with(int (*sync)(int), int fd) {
     struct stat file;
     if (!host || fstat(fd, &file)) return sync(fd);
+    if (fails(SYNC, fd, "")) return -1;
     while (strikes(fd, host->disk_hangs)) usleep(20000);
     if (strikes(fd, host->sync_ms)) usleep(host->sync_ms * 1000);
     if (!host->notes_writes) return sync(fd);
@@ -162,6 +203,7 @@ int fsync(int fd) { return sync_with(REAL(fsync), fd); }
 // The next file may get the same inode.
 int unlink(const char *path) {
     struct stat file;
+    if (fails(REMOVE, -1, path)) return -1;
     if (host && !stat(path, &file)) forget(file.st_ino);
     return REAL(unlink)(path);
 }

@@ -23,7 +23,7 @@ use rustix::process::{Pid, test_kill_process};
 
 use self::arrange::Arrangement;
 pub use self::arrange::Options;
-pub use self::host::{Host, Hosts, Slowness};
+pub use self::host::{DiskCall, DiskFault, Host, Hosts, Slowness};
 pub use self::image::Image;
 pub use self::other_build::OtherBuild;
 pub use self::pins::Pins;

@@ -9,6 +9,9 @@ mod chips;
 mod clocks;
 mod commands;
 mod custodians;
+#[cfg(target_os = "linux")]
+mod disk_faults;
+mod disk_folders;
 mod disks;
 mod events;
 mod filled;

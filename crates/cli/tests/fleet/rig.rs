@@ -79,6 +79,12 @@ impl Rig {
         Self::start_on(Hosts::Bad, 1, 20, ON_TPMS, TempDir::new().unwrap()).await
     }
 
+    /// Like `on_bad_hosts`, founded on another charter.
+    #[cfg(target_os = "linux")]
+    pub async fn on_bad_hosts_with(edit: impl FnOnce(Charter) -> Charter) -> Self {
+        Self::start_on(Hosts::Bad, 1, 20, ON_TPMS, Self::laid_out(edit)).await
+    }
+
     /// Two like `five`. They take one turn, or two tests could each hold half of theirs.
     pub async fn two() -> (Self, Self) {
         let mut both = turn(10).await;

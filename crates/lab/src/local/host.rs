@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use rustix::io::Errno;
 
 use super::image;
 
@@ -45,6 +46,30 @@ enum Setting {
     SyncMs,
     DelayMs,
     LossPpm,
+    FailingCall = 139,
+    FailingError,
+    FailingRound,
+    Failures,
+}
+
+/// In the order of `enum call`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskCall {
+    List = 1,
+    Open,
+    Read,
+    /// Of the chip's files too.
+    Write,
+    Sync,
+    Remove,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct DiskFault {
+    pub call: DiskCall,
+    pub error: Errno,
+    /// Otherwise it strikes each file once.
+    pub lasts: bool,
 }
 
 /// What a workload asks of its hosts.
@@ -67,7 +92,7 @@ pub struct Slowness {
 impl Host {
     pub(super) fn new(library: &Path, home: PathBuf, hosts: Hosts) -> Result<Self> {
         let settings = File::create(home.join("host"))?;
-        settings.set_len((Setting::LossPpm as u64 + 1) * 8)?;
+        settings.set_len((Setting::Failures as u64 + 1) * 8)?;
         let host = Self {
             library: library.into(),
             home,
@@ -97,6 +122,24 @@ impl Host {
     /// No file on a full disk can grow.
     pub fn set_disk_full(&self, full: bool) -> Result<()> {
         self.set(Setting::DiskIsFull, full.into())
+    }
+
+    pub fn set_disk_fault(&self, fault: Option<DiskFault>) -> Result<()> {
+        let Some(DiskFault { call, error, lasts }) = fault else {
+            return self.set(Setting::FailingCall, 0);
+        };
+        let round = self.failed_calls()? + 1;
+        self.set(Setting::FailingRound, if lasts { 0 } else { round })?;
+        self.set(Setting::FailingError, error.raw_os_error().into())?;
+        self.set(Setting::FailingCall, call as i64)
+    }
+
+    /// How many calls its disk faults have struck in all.
+    pub fn failed_calls(&self) -> Result<i64> {
+        let mut bytes = [0; 8];
+        File::open(self.home.join("host"))?
+            .read_exact_at(&mut bytes, 8 * Setting::Failures as u64)?;
+        Ok(i64::from_ne_bytes(bytes))
     }
 
     /// Call it while the server is dead. Its next start finds unsynced writes undone or torn, on the chip too.
