@@ -36,6 +36,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A page's last copy was never offered](last-copy-never-offered.md)
 - [One host's word that a record was superseded kept it off other boxes](superseded-lie.md)
 - [A box took its seat after reading only its newest records](ready-with-holes.md)
+- [A wrong `disk` in one box's config destroyed another box's journal](wrong-disk-folder.md)
+- [A failed read passed for the end of a file, for damage, or for a failed write](failed-reads.md)
 - [A box with an emptied disk was ready before its journal had caught up](ready-before-its-journal.md)
 - [A snapshot took the place of a box's own journal](snapshot-displaces-journal.md)
 - [A box dropped the record of an entry that it acknowledged while a snapshot waited](acknowledged-while-a-snapshot-waits.md)
@@ -208,6 +210,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 - [On Debian 12's kernel, one scrape of the metrics closed the vault](box-aborts-before-linux-6.4.md)
 - [A box that had no room for a new epoch's key halted](new-key-on-a-full-disk.md)
+- [A full disk halted a box, or kept it waiting for room that only it could make](full-disk-halts-or-waits-for-itself.md)
+- [A stray file kept an epoch's key from being erased](stray-file-keeps-a-key.md)
 - [A box that got a lost key back did not read its own disk again](returned-key-opens-nothing.md)
 - [A chip was retired on the vote of a box that had only just started](no-leader-after-a-step-down-to-three.md)
 - [A status went unserved among three connected sites](cut-sites-elect-again-and-again.md)

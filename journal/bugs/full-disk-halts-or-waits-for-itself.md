@@ -1,0 +1,20 @@
+# A full disk halted a box, or kept it waiting for room that only it could make
+
+**How it showed.** An independent review found four cases:
+
+- One "no space left" in the sync of a segment under repair halted a box.
+- So did one in a write of the chip's rollback counters.
+- A box whose chip had no room for a key said only that it did not answer.
+- A box that had missed a rotation never came back on a disk that was 65% full.
+
+**Cause.** A sync was tried again only for a file that this process had begun, and only up to 32 MB. Only some of the chip's writes waited, and the status did not know of them.
+A write that waited blocked its log's thread, which also removes the files that have been replaced.
+
+**Fix.** A box keeps all that it has written to a file since the last sync, and syncs after 32 MB. After a sync that finds no room it drops the file from the cache, and writes all of that again.
+Every write of counters or keys waits, and the box then says that its disk is full.
+While a store waits for room, its checks, listings and removals overtake the write. We dropped a separate thread for removals: one that ran late could remove a file that had just been fetched again.
+
+**Cost.** One more sync for each 32 MB of a hurried merge or a fetch. A box still needs room for the files that it is in the middle of fetching.
+
+**Test.** `a_box_that_waits_for_room_removes_the_files_that_it_no_longer_needs`, `a_sync_waits_for_room_in_an_older_file_and_drops_what_another_process_left_unsynced`,
+`a_write_that_waits_for_room_says_so`, and the other tests in `disk_faults.rs`.
