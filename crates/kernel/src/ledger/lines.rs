@@ -95,7 +95,10 @@ impl Lines {
         self.edit(head, |line, now| match wait.1 {
             Wait::Place(place) => line.take_place(head, place, now),
             // The next write may be on its way already.
-            Wait::Rest(id) => (line.rest).ask(id, head.latest_version().saturating_add(1), now),
+            Wait::Rest(id) => {
+let through = head.latest_version().saturating_add(1);
+line.rest.ask(id, through, head.in_force().is_ok(), now)
+}
             Wait::EndRest(id) => line.rest.end(id),
             Wait::Open(version) => line.awaited = line.awaited.max(version),
         });
@@ -209,9 +212,11 @@ impl Lines {
 
     /// Whether this write must leave the record alone for a moment, for a recovery that has lost to others.
     pub fn is_resting(&self, account: AccountHash, write: Write) -> bool {
-        let is_long = write.key.is_some() && self.has_only_resets(account);
+        let rest = self.of.get(&account).map(|line| &line.rest);
+        let is_long = rest.is_some_and(|it| it.is_repeated)
+            || write.key.is_some() && self.has_only_resets(account);
         let limit = if is_long { 2 * REST_TICKS } else { REST_TICKS };
-        let since = self.of.get(&account).and_then(|line| line.rest.since());
+        let since = rest.and_then(Rest::since);
         since.is_some_and(|since| since + limit > self.now)
     }
 }

@@ -13,20 +13,26 @@ use crate::keys::TryId;
 pub(super) struct Rest {
     /// Writes rest after each version up to this one.
     through: Version,
+    /// It was asked for while no write was under way.
+    was_settled: bool,
     /// In ticks.
     since: u64,
+    /// The rest just before this one ended with a recovery still waiting.
+    pub is_repeated: bool,
     /// The latest to have asked, each with the version that it asked for. One that has had its verdict has none, so
     /// its copies get no rest.
     recoveries: VecDeque<(TryId, Option<Version>)>,
 }
 
 impl Rest {
-    pub fn ask(&mut self, id: TryId, through: Version, now: u64) {
+    /// A recovery that asked during a write may have had its ticket before that, and so may ask again after it.
+    pub fn ask(&mut self, id: TryId, through: Version, is_settled: bool, now: u64) {
         if !self.recoveries.contains(&(id, None)) {
-            self.note(id, Some(through));
-            if through > self.through {
-                (self.through, self.since) = (through, now);
+            if (through, is_settled) > (self.through, self.was_settled) {
+                self.is_repeated = self.since().is_some() && through - self.through <= 2;
+                (self.through, self.was_settled, self.since) = (through, is_settled, now);
             }
+            self.note(id, Some(through));
         }
     }
 

@@ -40,7 +40,9 @@ impl Trying {
         }
         let successor = (self.successor.as_ref()).filter(|_| scene.may_go_ahead(self.write()));
         // It takes its place meanwhile, or one that came too late to be compared would get ahead of it.
-        if self.successor.is_some() && successor.is_none() && !is_judged && !scene.has_asked {
+        // So does one that has its turn, since a rival may have left before that began.
+        let may_lose = successor.is_none() || scene.goes_first;
+        if self.successor.is_some() && may_lose && !is_judged && !scene.has_asked {
             scene.take_place(self.write());
         }
         Next::Await(self.place(scene, successor))

@@ -254,6 +254,42 @@ fn writes_rest_for_a_recovery_that_loses_twice_but_only_so_long() {
     assert!(phones.is_done(4));
 }
 
+/// See `journal/bugs/losing-to-one-steady-writer.md`, as for the next.
+#[test]
+fn a_write_that_loses_its_turn_to_one_on_its_way_has_the_next_however_far_its_box_is() {
+    let mut phones = Phones::new();
+    (1..=2).for_each(|phone| phones.change(phone, 1, false));
+    assert_eq!(phones.run(ROUND), [(1, Changed), (2, Ticket(2, true))]);
+    let rival = Command::Change(phones.bench.reset(2, 3));
+    phones.bench.propose(HOME, rival);
+    phones.change(2, 2, true);
+    // Its box hears of the loss only after the rival's write is settled.
+    phones.bench.requests = Requests::default();
+    phones.send(3, false, Operation::Read(Read::Recall(TryId([3; _]))));
+    assert_eq!(phones.run(ROUND), [(3, Changed)]);
+    phones.change(4, 3, false);
+    assert_eq!(phones.run(ROUND), []);
+    phones.change(2, 2, true);
+    assert_eq!(phones.run(ROUND), [(2, Ticket(3, true))]);
+}
+
+#[test]
+fn a_rest_that_was_too_short_for_a_recovery_is_followed_by_a_longer_one() {
+    let mut phones = Phones::new();
+    phones.change(1, 1, false);
+    phones.run(ROUND);
+    let mut version = 1;
+    for writer in [11, 12] {
+        phones.recover(2, version, true);
+        version += 1;
+        assert_eq!(phones.run(1), [(2, Ticket(version, false))]);
+        phones.change(writer, version, false);
+        phones.run(REST_TICKS * 3 / 2);
+    }
+    phones.recover(2, version, true);
+    assert_eq!(phones.run(ROUND), [(2, Key), (12, Changed)]);
+}
+
 #[test]
 fn resets_rest_at_a_recoverys_first_loss() {
     let mut phones = Phones::new();
