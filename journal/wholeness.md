@@ -20,7 +20,7 @@ An inventory echoes the receiver's clock, so one that was held back or replayed 
 |---|---|---|
 | has read everything, and has no hole | yes | yes |
 | has the same holes as **every** seat's box, and none of them has seen a file vanish since it started | yes | yes |
-| has the same spoiled pages as a majority, or the same missing files as all | yes | no |
+| has the same spoiled pages as a majority, or the same missing files as all, or as a majority of which some box serves | yes | no |
 | has had the same holes for ten minutes, while a majority had holes | yes | no |
 | has holes, and hears of a box with none | no | no |
 | anything else | no | no |
@@ -54,8 +54,11 @@ In a fleet that has never rotated, a new leader changes no seat until a majority
 **A wrong guess.** Equal digests were at first the only way out for boxes with holes. In the simulator four boxes with 56 damaged remnants took about 45 s to become equal, at one page a request.
 Any flaw that kept them unequal would have closed the vault, so the ten minutes now apply to any holes.
 
+**An independent review of the fix** found that `order submit` called a reopening failed while disks were being read, that a file which was short on every box of 0.2.0 stopped the upgrade,
+and that a box waited ten minutes for its vote beside peers that served with the same holes. All three are mended.
+
 ## What it costs
 
 - A restart reads every page before the box votes. By arithmetic, 600 million accounts take about four minutes at 500 MB/s, where the sample took 8 s. So does a reopening, counted from the boxes' start, and a jump to a peer's chain.
-- If a majority needs boxes that are rebuilding, the vault waits for them. They fetch at full speed meanwhile.
+- If a majority needs boxes that are rebuilding, the vault waits for them. They fetch at full speed meanwhile. A whole box that has missed that reopening cannot shorten the wait without a second order, since its seat takes a commit.
 - 44 small frames from each box every 300 ms, and up to a second more for `new-chip`. Speed was not measured.

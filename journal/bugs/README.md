@@ -27,6 +27,13 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A reply with no bytes proved that a record was on no box](denials-make-a-box-whole.md)
 - [A shrink removed every box that had the records](shrink-drops-the-copies.md)
 - [A chip was retired on the vote of a box that had just died](chip-retired-beside-a-dying-box.md)
+- [Boxes that each lacked another record mended none](different-missing-records.md)
+- [One failed read made a box remove a sound block](unread-block-is-removed.md)
+- [One spoiled page lost a whole segment, or closed the vault](one-spoiled-page.md)
+- [A page that is on no box stalls a rotation, and its accounts cannot be deleted](lost-page-stalls-a-rotation.md) \*
+- [A voter that was catching up made an open vault look closed](catching-up-voter.md)
+- [`fleet restart` and a pending replacement each counted on the other's box](restart-beside-a-replacement.md)
+- [A box fetched one block over and over](one-block-fetched-for-ever.md)
 - [A start left a whole ledger for a later one with gaps](start-jumps-to-fetched-blocks.md)
 - [A killed box reported a damaged block, which it had removed itself](killed-box-reports-a-damaged-block.md)
 - [After a power cut, a box restarts on less than it had flushed](restart-falls-behind-its-flush.md)

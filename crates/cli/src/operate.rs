@@ -108,8 +108,19 @@ async fn restart(args: &RestartArgs) -> Result<ExitCode> {
         "the seats are 0 to {}",
         listed - 1
     );
-    let all = operator.look().await.seats();
-    let size = all.len();
+    let standing = operator.look().await;
+    let size = standing.seats().len();
+    // A box that waits for its seat has the secrets, and must be upgraded too.
+    for one in standing
+        .boxes
+        .iter()
+        .filter(|it| it.site.is_some() && !it.counts)
+    {
+        eprintln!(
+            "seat {} is still being added; restart its box by hand",
+            one.seat
+        );
+    }
     let (margin, patience) = (
         args.margin.unwrap_or(size.saturating_sub(1) / 4),
         Duration::from_secs(args.patience),
@@ -120,7 +131,7 @@ async fn restart(args: &RestartArgs) -> Result<ExitCode> {
         patience,
     };
     let seats = if args.only.is_empty() {
-        all
+        standing.seats()
     } else {
         args.only.clone()
     };

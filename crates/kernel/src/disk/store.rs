@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use crate::base::Seat;
 use crate::base::hardware::Disk;
-use crate::base::tuning::MAX_STORED_FRAME_BYTES;
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::Ledger;
 use crate::ledger::chain::{Block, Opened};
@@ -69,7 +68,7 @@ pub(crate) enum Done {
 pub struct Survey {
     pub(crate) name: Name,
     pub(crate) content: Option<Content>,
-    /// Of a segment.
+    /// Of a block, it says only whether the read has failed.
     pub(crate) finding: Finding,
     damaged_pages: Vec<u64>,
 }
@@ -160,8 +159,26 @@ impl<D: Disk> StoreWorker<D> {
         if self.made.contains(&name) {
             return Ok(());
         }
-        self.disk
-            .write(&name.to_string(), page * PAGE as u64, bytes)
+        let (file, offset) = (name.to_string(), page * PAGE as u64);
+        let own = self.disk.read(&file, offset, bytes.len());
+        let is_blank = own
+            .as_ref()
+            .is_ok_and(|it| it.iter().all(|byte| *byte == 0));
+        // A page that has only failed to be read may be the last good copy, and the peer's a spoiled one.
+        let judge = (!is_blank).then(|| Segment::judge_of_pages(&self.disk, &self.keys, name));
+        match judge.flatten() {
+            Some(opens) => (bytes.chunks(PAGE).zip(page..))
+                .filter(|(bytes, page)| opens(*page, bytes))
+                .try_for_each(|(bytes, page)| self.disk.write(&file, page * PAGE as u64, bytes)),
+            None => self.disk.write(&file, offset, bytes),
+        }
+    }
+
+    /// Syncs a file that is being fetched. A segment that lacks its first page is given one.
+    pub fn finish(&mut self, name: Name) -> io::Result<Survey> {
+        self.disk.sync(&name.to_string())?;
+        Segment::restore_summary(&mut self.disk, &self.keys, name)?;
+        Ok(self.survey(name))
     }
 
     pub fn remove(&mut self, name: Name) -> io::Result<()> {
@@ -173,14 +190,14 @@ impl<D: Disk> StoreWorker<D> {
     pub fn survey(&mut self, name: Name) -> Survey {
         let (disk, keys) = (&self.disk, &*self.keys);
         let (content, finding, damaged_pages) = if name.partition.is_none() {
-            let block = Block::open(disk, keys, name);
-            let pages = MAX_STORED_FRAME_BYTES
-                .min(name.size as usize)
-                .div_ceil(PAGE)
-                .max(1) as u64;
+            let (block, finding) = match Block::try_open(disk, keys, name) {
+                Ok(block) => (block, Finding::Unread),
+                Err(_) => (None, Finding::Failed),
+            };
+            let pages = Block::len(name).div_ceil(PAGE).max(1) as u64;
             let damaged = Vec::from_iter((0..pages).filter(|_| block.is_none()));
             let content = block.map(|it| Content::Block(it.into()));
-            (content, Finding::Unread, damaged)
+            (content, finding, damaged)
         } else {
             match Segment::try_open(disk, keys, name) {
                 Ok(Some(segment)) => {

@@ -4,6 +4,8 @@
 //! A *block* runs from one cut to the next, and is sealed by itself, under its name. A flush writes the open block as far
 //! as it has come, and a later one writes it again under a new name. So nothing is ever overwritten.
 
+mod parity;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -15,7 +17,7 @@ use crate::base::encode;
 use crate::base::hardware::{Disk, Position};
 use crate::base::tuning::MAX_STORED_FRAME_BYTES;
 use crate::keys::{Keys, TAG};
-use crate::segments::{Name, Plain, Row};
+use crate::segments::{Name, PAGE, Plain, Row};
 use crate::store::Sizes;
 
 /// What a block has the whole of, so that no earlier block is needed for it.
@@ -57,11 +59,40 @@ impl Block {
         }
     }
 
-    /// One that no box would write counts as damaged, though its seal is true.
     pub fn open(disk: &impl Disk, keys: &Keys, name: Name) -> Option<Opened> {
-        let len = MAX_STORED_FRAME_BYTES.min(name.size as usize);
-        let sealed = disk.read(&name.to_string(), 0, len).ok()?;
-        let text = Plain::unseal(&name.sealer(keys)?, [0; 12], &sealed)?;
+        Self::try_open(disk, keys, name).ok()?
+    }
+
+    /// The same, but it tells a failed read from damage.
+    pub fn try_open(disk: &impl Disk, keys: &Keys, name: Name) -> io::Result<Option<Opened>> {
+        let sealed = disk.read(&name.to_string(), 0, Self::len(name))?;
+        Ok(Self::unseal(keys, name, &sealed))
+    }
+
+    /// Reads it again page by page, and makes up for one that is spoiled or cannot be read. The file stays as it is.
+    pub(super) fn salvage(disk: &impl Disk, keys: &Keys, name: Name) -> Option<Opened> {
+        let (file, mut sealed) = (name.to_string(), Vec::new());
+        for offset in (0..Self::len(name)).step_by(PAGE) {
+            let len = PAGE.min(Self::len(name) - offset);
+            let page = disk
+                .read(&file, offset as u64, len)
+                .unwrap_or_else(|_| vec![0; len]);
+            sealed.extend(Some(page).filter(|it| it.len() == len)?);
+        }
+        Self::unseal(keys, name, &sealed).or_else(|| {
+            let (offset, len) = parity::extent(sealed.len());
+            parity::repair(&mut sealed, &disk.read(&file, offset as u64, len).ok()?)?;
+            Self::unseal(keys, name, &sealed)
+        })
+    }
+
+    pub fn len(name: Name) -> usize {
+        MAX_STORED_FRAME_BYTES.min(name.size as usize)
+    }
+
+    /// One that no box would write counts as damaged, though its seal is true.
+    fn unseal(keys: &Keys, name: Name, sealed: &[u8]) -> Option<Opened> {
+        let text = Plain::unseal(&name.sealer(keys)?, [0; 12], sealed)?;
         let ((restates, notes), rows): ((_, Notes), _) =
             postcard::take_from_bytes(text.text()).ok()?;
         let is_sound = notes.are_possible(&name, &Sizes::of(&keys.founding().charter))
@@ -86,6 +117,9 @@ impl Block {
         }
         let mut sealed = [self.text.text(), &[0; TAG]].concat();
         sealer.seal([0; 12], &[], &mut sealed);
+        let trailer = parity::trailer(&sealed);
+        sealed.resize(parity::extent(sealed.len()).0, 0);
+        sealed.extend(trailer);
         disk.remove(&file)?;
         disk.write(&file, 0, &sealed)?;
         disk.sync(&file)

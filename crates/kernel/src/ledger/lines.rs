@@ -96,9 +96,9 @@ impl Lines {
             Wait::Place(place) => line.take_place(head, place, now),
             // The next write may be on its way already.
             Wait::Rest(id) => {
-let through = head.latest_version().saturating_add(1);
-line.rest.ask(id, through, head.in_force().is_ok(), now)
-}
+                let through = head.latest_version().saturating_add(1);
+                line.rest.ask(id, through, head.in_force().is_ok(), now)
+            }
             Wait::EndRest(id) => line.rest.end(id),
             Wait::Open(version) => line.awaited = line.awaited.max(version),
         });

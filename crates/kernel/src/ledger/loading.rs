@@ -98,7 +98,9 @@ impl Ledger {
         blocks.retain(|it| it.cut.index < index);
         let (mut found_damage, mut is_hasty) = (false, true);
         while let Some(last) = blocks.last() {
-            let Some(Opened { notes, .. }) = Block::open(disk, keys, *last) else {
+            let opened =
+                Block::open(disk, keys, *last).or_else(|| Block::salvage(disk, keys, *last));
+            let Some(Opened { notes, .. }) = opened else {
                 found_damage |= blocks.pop().is_some();
                 continue;
             };
@@ -110,7 +112,7 @@ impl Ledger {
                 {
                     match Segment::try_open(disk, keys, *name) {
                         Ok(segment) => segment.into_iter().for_each(|it| ledger.store.adopt(it)),
-                        Err(_) => ledger.store.note_opening(*name, true),
+                        Err(_) => _ = ledger.store.note_opening(*name, true),
                     }
                 }
             }
@@ -141,6 +143,18 @@ impl Ledger {
         }
     }
 
+    fn read_block(&mut self, disk: &impl Disk, keys: &Keys, name: Name) -> Option<Opened> {
+        let first_try = Block::try_open(disk, keys, name);
+        let has_failed = first_try.is_err();
+        first_try.ok().flatten().or_else(|| {
+            let salvaged = Block::salvage(disk, keys, name);
+            self.found_damage |= salvaged.is_some();
+            self.store
+                .note_opening(name, has_failed && salvaged.is_none());
+            salvaged
+        })
+    }
+
     /// Returns the last entry at which it was complete. What comes before a gap is kept for its merges, since this
     /// box may have acknowledged it.
     fn replay(
@@ -160,7 +174,8 @@ impl Ledger {
         });
         for versions in Vec::from_iter(within_reach).into_iter().rev() {
             let mut longest_first = versions.iter().rev();
-            let Some(opened) = longest_first.find_map(|name| Block::open(disk, keys, *name)) else {
+            let Some(opened) = longest_first.find_map(|name| self.read_block(disk, keys, *name))
+            else {
                 self.found_damage = true;
                 continue;
             };

@@ -188,7 +188,9 @@ impl Replica {
             }
             Done::Loaded(ledger) => {
                 self.storage.is_loading = false;
-                if ledger.through() > self.ledger.through()
+                let may_fill_gaps = ledger.through() == self.ledger.through()
+                    && !self.ledger.store.gaps().is_empty();
+                if (ledger.through() > self.ledger.through() || may_fill_gaps)
                     && !ledger.tip().forks_from(self.ledger.tip())
                 {
                     let shelf = self.ledger.store.shelf().clone();
@@ -262,6 +264,7 @@ impl Replica {
             // The ledger has all that earlier starts and eras committed.
             self.consensus.salvage = Default::default();
         }
+        self.must_reload |= std::mem::take(&mut self.storage.has_regained_a_block);
         if self.must_reload
             && let Some(load) = self.files().load()
         {

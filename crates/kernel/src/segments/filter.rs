@@ -16,8 +16,12 @@ pub(super) fn fingerprint(key: Key) -> u64 {
 }
 
 impl Filter {
+    pub fn bytes_for(keys: usize) -> usize {
+        keys * BITS_PER_KEY / 8 + 1
+    }
+
     pub fn of(fingerprints: &[u64]) -> Self {
-        let mut bytes = vec![0; fingerprints.len() * BITS_PER_KEY / 8 + 1];
+        let mut bytes = vec![0; Self::bytes_for(fingerprints.len())];
         for fingerprint in fingerprints {
             probes(*fingerprint, bytes.len()).for_each(|(byte, bit)| bytes[byte] |= bit);
         }

@@ -12,6 +12,7 @@
 
 mod filter;
 mod lookup;
+mod mend;
 mod merge;
 mod name;
 mod page;
@@ -65,6 +66,12 @@ impl Summary {
     /// Of the whole file.
     pub fn pages(&self) -> u64 {
         1 + self.row_pages + self.filter_bytes.div_ceil(page::TEXT_BYTES as u64)
+    }
+
+    fn count(&mut self, row: &Row) {
+        self.rows += 1;
+        self.row_bytes += row.bytes() as u64;
+        self.disputed += u64::from(row.is_disputed && row.key.is_an_accounts_own());
     }
 
     /// The bound is 64 GiB, where a partition of three billion accounts has 150 MB.
@@ -190,6 +197,10 @@ impl Segment {
 
     pub(crate) fn finding(&self) -> Finding {
         *self.finding.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn is_short(&self) -> bool {
+        matches!(self.finding(), Finding::Read(flaws) if flaws.is_short)
     }
 
     pub(crate) fn was_found_sound(&self) -> bool {

@@ -76,10 +76,7 @@ impl Writer {
         self.rows.push(row);
         self.last = Some(row.key);
         self.flaws.note_row(row);
-        let summary = &mut self.segment.summary;
-        summary.rows += 1;
-        summary.row_bytes += bytes as u64;
-        summary.disputed += u64::from(row.is_disputed && row.key.is_an_accounts_own());
+        self.segment.summary.count(row);
         if !self.segment.name.is_old() {
             self.fingerprints.push(fingerprint(row.key));
         }

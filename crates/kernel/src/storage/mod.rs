@@ -40,6 +40,8 @@ pub(crate) struct Storage {
     pub lost_bytes: u64,
     /// They are to be read again, since damage has been found.
     doubted_blocks: BTreeSet<Name>,
+    /// One that the ledger had to be loaded without can now be read.
+    pub has_regained_a_block: bool,
     pub is_merging: bool,
     /// Some box that is catching up waits for the merges that are due.
     pub is_awaited: bool,
@@ -54,6 +56,11 @@ impl Storage {
     pub fn stand_on(&mut self, ledger: &Ledger) {
         self.flushed_through = ledger.through();
         self.needs_chain_after = ledger.needs_chain_after();
+        self.doubted_blocks = ledger
+            .chain
+            .names()
+            .filter(|_| ledger.found_damage)
+            .collect();
     }
 
     /// Whether the ledger up to this tip is durable.
@@ -242,7 +249,7 @@ impl Files<'_> {
         self.storage.unchecked(self.ledger).into_keys().collect()
     }
 
-    /// Segments that the disk has failed to read, or no longer shows. That may pass.
+    /// Files that the disk has failed to read, or no longer shows. That may pass.
     pub fn elusive(&self) -> Vec<Name> {
         self.ledger.store.elusive()
     }
@@ -273,6 +280,9 @@ impl Files<'_> {
     pub fn needless(&self, names: impl Iterator<Item = Name>) -> Vec<Name> {
         let (store, chain) = (&self.ledger.store, &self.ledger.chain);
         let kept = self.keeps_chain_after();
+        // Memory may never have had its rows, if a start could not read it.
+        let is_merged =
+            |it: &Name| it.cut.index <= kept && store.covers(Worth::Sound, it, u64::MAX);
         let is_needless = |name: &Name| match name.partition {
             _ if self.storage.is_loading || self.stands_on(name) => false,
             Some(partition) => {
@@ -285,7 +295,7 @@ impl Files<'_> {
             }
             None => {
                 name.cut.index < self.storage.flushed_through
-                    && (name.cut.index <= kept || name.after.index >= chain.from())
+                    && (is_merged(name) || name.after.index >= chain.from())
             }
         };
         Vec::from_iter(names.filter(is_needless))
@@ -350,7 +360,9 @@ impl Files<'_> {
         same.iter().for_each(|it| it.note(survey.finding));
         let has_failed = survey.finding == Finding::Failed && self.ledger.may_stand_on(&name);
         let is_unopened = has_failed && !self.stands_on(&name);
-        self.ledger.store.note_opening(name, is_unopened);
+        let had_failed = self.ledger.store.note_opening(name, is_unopened);
+        self.storage.has_regained_a_block |=
+            had_failed && is_sound && name.partition.is_none() && !self.gaps().is_empty();
     }
 
     /// Makes a new ledger from the files on the disk, which replaces this one if it is further. It is for a box whose

@@ -396,6 +396,71 @@ fn a_peers_late_bytes_are_written_over_a_block_that_the_box_has_made_only_once_i
     assert!(copy.worker.survey(name).damaged_pages().is_empty());
 }
 
+#[test]
+fn a_block_that_a_start_went_without_is_kept_until_segments_have_its_rows() {
+    let mut copy = Copy::new(5);
+    copy.serve(300);
+    for _ in 0..200 {
+        copy.apply(3, true);
+        copy.flush();
+    }
+    let kept = copy.files().keeps_chain_after();
+    let name = copy
+        .files()
+        .blocks()
+        .find(|it| it.after.index > kept + 40)
+        .unwrap();
+    let sound = copy.worker.disk.0.remove(&name.to_string()).unwrap();
+    copy.restart();
+    *copy.worker.disk.file(&name.to_string()) = sound;
+    copy.work();
+    assert!(!copy.files().gaps().is_empty() && copy.files().keeps_chain_after() >= name.cut.index);
+    copy.restart();
+    copy.work();
+    assert_eq!(copy.check(), []);
+}
+
+#[test]
+fn one_spoiled_page_in_each_block_loses_nothing() {
+    for page in 0..4 {
+        let mut copy = Copy::of_scale(5, 64);
+        copy.serve(200);
+        for name in Vec::from_iter(copy.files().blocks()) {
+            let file = copy.worker.disk.file(&name.to_string());
+            file.chunks_mut(PAGE)
+                .skip(page)
+                .take(1)
+                .for_each(|it| it.fill(7));
+        }
+        copy.restart();
+        assert_eq!((copy.ledger.through(), copy.check()), (201, vec![]));
+    }
+}
+
+#[test]
+fn a_spoiled_first_page_is_written_anew_from_the_rows() {
+    let mut copy = Copy::new(5);
+    copy.serve(300);
+    let segments = copy.files().segments(Partition::ALL);
+    assert!(segments.iter().any(|it| !it.name().is_old()));
+    for name in segments.iter().map(|it| it.name()) {
+        let sound = copy.worker.disk.file(&name.to_string()).clone();
+        copy.worker.disk.file(&name.to_string())[..PAGE].fill(7);
+        assert!(copy.worker.finish(name).unwrap().damaged_pages().is_empty());
+        assert!(*copy.worker.disk.file(&name.to_string()) == sound);
+    }
+}
+
+/// It was asked for since a read had failed.
+#[test]
+fn a_peers_spoiled_page_is_not_written_over_a_good_one() {
+    let mut copy = Copy::new(5);
+    copy.serve(100);
+    let name = copy.files().segments(Partition::ALL)[0].name();
+    copy.worker.patch(name, 0, &[7; 2 * PAGE]).unwrap();
+    assert!(copy.worker.survey(name).damaged_pages().is_empty());
+}
+
 /// See `journal/bugs/start-jumps-to-fetched-blocks.md`.
 #[test]
 fn a_start_does_not_leave_a_whole_ledger_for_blocks_that_were_fetched_and_never_used() {

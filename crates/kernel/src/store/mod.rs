@@ -46,7 +46,7 @@ pub(crate) struct Store {
     /// Memory has seen every entry after this one. Tables from before it only wait for their merges.
     from: Position,
     shelf: Arc<Shelf>,
-    /// Segments that it could use, and whose first pages the disk fails to read.
+    /// Files that it could use, and that the disk fails to open.
     unreadable: Vec<Name>,
     /// The rows of the chain's open block, in the order of their changes.
     pub changes: Plain,
@@ -342,8 +342,10 @@ impl Store {
     }
 
     fn numbers(&self, name: &Name) -> std::ops::Range<usize> {
-        let partition = name.partition.filter(|_| usize::from(name.log) == self.log);
-        partition.map_or(0..0, |it| it.parts(self.bits()))
+        match usize::from(name.log) == self.log {
+            true => name.partition.unwrap_or(Partition::ALL).parts(self.bits()),
+            false => 0..0,
+        }
     }
 
     /// Those that it stands on for any of these accounts. One from before a split comes once for each part.
@@ -360,7 +362,7 @@ impl Store {
         epochs
     }
 
-    /// Whether segments of such worth have all that this one has, as far as that index.
+    /// Whether segments of such worth have all the rows of this segment or block, as far as that index.
     pub fn covers(&self, worth: Worth, name: &Name, through: u64) -> bool {
         let stacks = &self.shelf.read(self.log).by_partition[self.numbers(name)];
         (stacks.iter()).all(|it| it.covers(worth, name.after.index, name.cut.index.min(through)))

@@ -32,7 +32,9 @@ pub(crate) enum Cause {
     Spoiled,
     /// The record was not in its slot when a disk of release 0.1.0 was converted.
     Unconverted,
-    /// This incarnation has never had the file, or all of it. So it is with any box that rebuilds.
+    /// The file ends too soon. So does any that is being fetched.
+    Short,
+    /// This incarnation has never had the file. So it is with any box that rebuilds.
     Absent,
     /// It has had the file, which may come back.
     Vanished,
@@ -69,7 +71,7 @@ impl Store {
                         pages.extend((flaws.pages != 0).then_some((segment.file(), flaws.pages)));
                         records = records.wrapping_add(flaws.records);
                         if flaws.is_short {
-                            cause = cause.max(Cause::Absent);
+                            cause = cause.max(Cause::Short);
                         } else if flaws.records != 0 {
                             cause = cause.max(Cause::Unconverted);
                         }
@@ -91,14 +93,17 @@ impl Store {
         sound.for_each(|it| it.note(Finding::Unread));
     }
 
-    /// Notes whether the disk has failed to read a segment's first page. Such a file may hold what seems to be lacking.
-    pub fn note_opening(&mut self, name: Name, has_failed: bool) {
+    /// Notes whether the disk has failed to open a segment or a block. Such a file may hold what seems to be lacking.
+    /// Returns whether it had failed before.
+    pub fn note_opening(&mut self, name: Name, has_failed: bool) -> bool {
+        let had_failed = self.unreadable.contains(&name);
         let mut names = std::mem::take(&mut self.unreadable);
         names.retain(|it| *it != name);
         names.extend(has_failed.then_some(name));
         names.retain(|it| !self.covers(Worth::by_name(it), it, u64::MAX));
         names.truncate(MAX_UNREADABLE_FILES);
         self.unreadable = names;
+        had_failed
     }
 
     /// The files that are worth another look, though no peer may offer them.

@@ -44,7 +44,7 @@ struct Witnesses {
     most_have_holes: bool,
     make_a_majority: bool,
     are_all: bool,
-    /// And none of them may get its file back, or is taken on its host's word for more than a spoiled page.
+    /// And none of them may get its file back, or is taken on its host's word for more than pages.
     prove_a_loss: bool,
     /// Some box has other holes, or none.
     are_contradicted: bool,
@@ -73,8 +73,13 @@ impl<H: Host> Vault<H> {
         let witnesses = self.witnesses(log, holes);
         let lasting = self.census.lasting[log].filter(|it| it.holes == holes);
         let were_lost = lasting.is_some_and(|it| it.are_lost) && !witnesses.are_contradicted;
-        // Any two empty disks lack the same files, so that proves little.
-        let is_telling = holes.cause < Cause::Absent || witnesses.are_all;
+        // Any two empty disks lack the same files, so that proves little, unless a box serves with just these holes.
+        let serves_so = |it: &Inventory| {
+            it.service > Service::None
+                && matches!(it.stocks[log], Stock::Lacks(its) if its.digest == holes.digest)
+        };
+        let is_telling =
+            holes.cause < Cause::Short || witnesses.are_all || self.inventories().any(serves_so);
         // But holes that nobody fills must not keep every other account waiting for ever.
         let has_waited = lasting.is_some_and(|it| !self.cx.within(UNFILLED_TICKS, it.since));
         if self.is_offered_more(log) {
@@ -104,7 +109,7 @@ impl<H: Host> Vault<H> {
                     its.cause < Cause::Vanished
                 }
                 None if self.sends_no_inventory(seat) && by_the_host.contains(&seat) => {
-                    holes.cause == Cause::Spoiled
+                    matches!(holes.cause, Cause::Spoiled | Cause::Short)
                 }
                 _ => {
                     unlike += usize::from(matches!(stock, Some(Stock::Lacks(_))));

@@ -316,6 +316,18 @@ pub fn has_seated_majority(charter: &Charter, statuses: &[Status]) -> bool {
     voters().any(|status| (0..LOGS).all(|log| seated(status.era, log) >= charter.majority()))
 }
 
+/// Whether a ballot for this era or a later one has carried, and the vault waits only for boxes to read or fetch records.
+pub(super) fn is_catching_up(charter: &Charter, statuses: &[Status], era: u32) -> bool {
+    let entered = || {
+        statuses
+            .iter()
+            .filter(|it| it.era >= era && it.halted.is_none())
+    };
+    entered().count() >= charter.majority()
+        && entered().any(|it| !it.whole)
+        && (0..LOGS).all(|log| entered().any(|it| it.logs[log].leader.is_some()))
+}
+
 /// A box that is cut off, or waits for its disk, keeps its seat and is of no use to the others.
 pub(super) fn has_serving_majority(charter: &Charter, mut statuses: Vec<Status>) -> bool {
     statuses.retain(|status| status.ready);
@@ -429,6 +441,22 @@ mod tests {
         let mut status = waiting(seat, 9, 9);
         status.logs.iter_mut().for_each(|log| log.seated = true);
         status
+    }
+
+    #[test]
+    fn an_era_that_has_leaders_and_waits_for_a_disk_has_not_failed() {
+        let mut statuses = [0, 1, 2].map(|seat| Status {
+            era: 2,
+            whole: seat > 0,
+            ..waiting(seat, 5, 5)
+        });
+        assert!(!is_catching_up(&five_seats(), &statuses, 2));
+        statuses[1]
+            .logs
+            .iter_mut()
+            .for_each(|log| log.leader = Some(1));
+        assert!(is_catching_up(&five_seats(), &statuses, 2));
+        assert!(!is_catching_up(&five_seats(), &statuses, 3));
     }
 
     #[test]

@@ -10,6 +10,7 @@ use hushvault_kernel::charter::Charter;
 use hushvault_kernel::order::{Incarnation, Reopening, SignedOrder};
 use hushvault_kernel::{LOGS, Seat, Status};
 
+use super::draft::is_catching_up;
 use super::draft::{check_copies, check_history};
 use super::{
     Custodian, StaysClosed, check_commits, draft, era_to_follow, has_seated_majority,
@@ -98,6 +99,14 @@ impl Ceremony {
             {
                 ensure!(self.signs_for_many_eras, why);
                 pacing.next_order = Instant::now();
+            }
+            // Another order would be of use only to bring in a box that has started late.
+            let era = scene.up.iter().map(|it| it.era).max().unwrap_or_default();
+            let only_waits = given.as_ref().is_some_and(|it| it.order.era <= era)
+                && scene.up.iter().all(|it| it.era == era)
+                && is_catching_up(charter, &scene.up, era);
+            if only_waits {
+                pacing.next_order = pacing.next_order.max(Instant::now() + WAIT_FOR_DOWN);
             }
             let due = pacing.order_is_due(Instant::now(), scene.up.len(), scene.wait(charter));
             let late = Instant::now() >= deadline;

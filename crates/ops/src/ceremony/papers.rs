@@ -16,6 +16,7 @@ use hushvault_protocol::format::Format;
 use hushvault_protocol::signed_file::SignedFile;
 use serde::{Deserialize, Serialize};
 
+use super::draft::is_catching_up;
 use super::draft::{check_history, has_serving_majority};
 use super::effect::await_effect;
 use super::formats::Readers;
@@ -370,7 +371,7 @@ async fn hear_when_closed(admins: &Admins) -> Result<(Vec<SignedFile<Report>>, V
 
 /// The order is offered until the vault serves. The signers were `shown` these reports.
 async fn reopen(admins: &Admins, signed: &SignedOrder, shown: &[Status]) -> Result<Submitted> {
-    let (order, began) = (&signed.order, Instant::now());
+    let (order, mut began, mut has_explained) = (&signed.order, Instant::now(), false);
     let (mut was_taken, mut spent_since) = (false, None);
     loop {
         let heard = Vec::from_iter(admins.reports().await.into_iter().flatten());
@@ -391,6 +392,16 @@ async fn reopen(admins: &Admins, signed: &SignedOrder, shown: &[Status]) -> Resu
             Some(_) if was_taken => return Ok(Submitted::CarriedOut),
             Some(_) if spent_since.is_some() => return Ok(Submitted::OpenAlready),
             _ => {}
+        }
+        if is_catching_up(&charter, &statuses, order.era) && (was_taken || spent_since.is_some()) {
+            if !std::mem::replace(&mut has_explained, true) {
+                eprintln!(
+                    "The order has carried. The vault serves once enough boxes have read or fetched their records."
+                );
+            }
+            (began, spent_since) = (Instant::now(), Some(Instant::now()));
+            tokio::time::sleep(GLANCE).await;
+            continue;
         }
         let without = order.without.iter().copied().collect();
         let now = draft(order.fleet, &charter, &statuses, &without, order.inexact);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
-use hushvault_kernel::are_connected;
+use hushvault_kernel::{Seat, are_connected};
 
 use super::{BoxStanding, Operator, Standing};
 
@@ -152,7 +152,21 @@ impl Standing {
         others >= self.majority.saturating_add(margin)
             && are_connected(self.majority, &links.collect())
             && !self.swapping
+            && (!self.boxes[seat].has_vote || self.outlasts_the_change(seat))
             && !self.boxes[seat].misplaced
+    }
+
+    /// An order on the seats goes on while the command runs, and counts on this box until it has stopped.
+    fn outlasts_the_change(&self, seat: usize) -> bool {
+        let Some(change) = &self.changing else {
+            return true;
+        };
+        let is_able = |at: usize| at != seat && self.boxes[at].ready && self.boxes[at].counts;
+        let able = |seats: &[Seat]| seats.iter().filter(|it| is_able((**it).into())).count();
+        let others = (0..self.boxes.len()).filter(|it| is_able(*it)).count();
+        // Seats go one after another, but only one chip that votes is replaced at a time.
+        let (removed, replaced) = (able(&change.to_remove), able(&change.to_replace).min(1));
+        2 * (others - removed - replaced) > self.seats().len() - removed
     }
 }
 
@@ -230,6 +244,26 @@ mod tests {
         let mut standing = five(4);
         standing.boxes[4].misplaced = true;
         assert!(!standing.can_do_without(4, 0));
+    }
+
+    #[test]
+    fn a_box_that_an_order_is_about_to_take_away_is_not_counted_on() {
+        let allows = |ready, to_remove: &[Seat], to_replace: &[Seat]| {
+            let changing = Some(crate::ceremony::Progress {
+                to_add: Vec::new(),
+                to_remove: to_remove.into(),
+                to_replace: to_replace.into(),
+                catching_up: Vec::new(),
+                next: None,
+            });
+            Standing {
+                changing,
+                ..five(ready)
+            }
+            .can_do_without(0, 0)
+        };
+        assert!(allows(5, &[], &[1, 2]) && allows(4, &[], &[4]) && !allows(4, &[], &[1]));
+        assert!(allows(5, &[1, 2], &[]) && !allows(4, &[1, 2], &[]));
     }
 
     #[test]

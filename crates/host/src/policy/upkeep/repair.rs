@@ -37,6 +37,8 @@ struct Errand {
     was_cut_short: bool,
     /// The peer sent fewer bytes than it was asked for.
     fell_short: bool,
+    /// The segments that were short here when the offer came.
+    short: Vec<Name>,
     rests_until: Duration,
     is_reported: bool,
 }
@@ -87,7 +89,7 @@ impl Repair {
             } else if news > 0 {
                 errand.denials.clear();
             }
-            if errand.denials.is_empty() && errand.asking.is_new() && errand.offer.is_empty() {
+            if errand.asking.is_new() && errand.offer.is_empty() {
                 let fills = spare.iter().filter(|it| files.would_fill(gap, it));
                 errand.offer = fills.filter(|it| !damaged.contains(it)).copied().collect();
             }
@@ -127,6 +129,8 @@ impl Repair {
             if errand.asking.poll(cx, source, want) {
                 continue;
             }
+            // The next round begins with this disk, where a file may have been put back.
+            errand.asking = Asking::default();
             // Each try reads the damaged segments again.
             let pages = errand.damaged.iter().map(|it| it.size).sum::<u64>();
             let rests = 1 + pages * cx.linked.len() as u64 / PAGES_PER_REST;
@@ -177,6 +181,8 @@ impl Repair {
         }
         (errand.offer, errand.offered_by) = (names, Some(from));
         errand.fell_short = false;
+        let own = files.segments(partition).into_iter();
+        errand.short = own.filter(|it| it.is_short()).map(|it| it.name()).collect();
         errand.was_cut_short = is_early || is_ahead || !is_seated;
     }
 
@@ -190,7 +196,8 @@ impl Repair {
                 continue;
             }
             errand.was_cut_short |= !is_sound && ended.denied_by != errand.offered_by;
-            errand.fell_short |= !ended.were_sent;
+            // A peer that offers the same short file again, and again has no more of it, has a short one too.
+            errand.fell_short |= !ended.were_sent && !errand.short.contains(&ended.name);
             errand.offer.retain(|it| files.would_fill(errand.gap, it));
             if let Some(peer) = errand.offered_by.take_if(|_| errand.offer.is_empty()) {
                 errand
@@ -217,6 +224,7 @@ impl Errand {
             offered_by: None,
             was_cut_short: false,
             fell_short: false,
+            short: Vec::new(),
             rests_until: Duration::ZERO,
             is_reported: false,
         }

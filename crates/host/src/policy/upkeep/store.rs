@@ -111,10 +111,7 @@ fn perform(store: &mut StoreWorker<impl Disk>, log: usize, task: Task) -> io::Re
             return Ok(Done::Read(asker, pages, bytes.into()));
         }
         Task::Write(name, first, bytes) => store.patch(name, first, &bytes)?,
-        Task::Finish(name) => {
-            disk.sync(&name.to_string())?;
-            return Ok(Done::Finished(store.survey(name).into()));
-        }
+        Task::Finish(name) => return Ok(Done::Finished(store.finish(name)?.into())),
         Task::Scrub { name, .. } => return Ok(Done::Scrubbed(store.survey(name).into())),
         Task::List => {
             let (mut own, mut is_marked) = (BTreeMap::new(), false);

@@ -251,3 +251,51 @@ fn no_chip_is_retired_on_the_vote_of_a_box_that_has_just_died() {
         Ok(())
     });
 }
+
+#[test]
+#[ignore = "slow"]
+fn a_voter_that_catches_up_by_blocks_never_says_that_it_has_no_vote() {
+    in_calm_fleets(1, |world| {
+        let calls = |op| Vec::from_iter(ACCOUNTS.map(|it| (it, op, 0)));
+        rebuild_for_ever(world, 100, &[Op::Enroll, Op::Try(Guess::Wrong)].map(calls))?;
+        (1..3).for_each(|index| world.process(index).store_stalls = false);
+        for _ in 0..5000 {
+            world.run_for(millis(1))?;
+            assert!(says(world, 1).logs.iter().all(|log| log.seated));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+fn a_rotation_ends_though_a_page_is_on_no_box() {
+    let mut world = crate::ailments::tests::calm_with(0, 3, |it| {
+        (it.block_facts, it.tuning) = (1, Tuning::default())
+    });
+    world.enroll_and_age().unwrap();
+    world.cut_all_power();
+    (0..3).for_each(|index| world.edit_disk(index, spoil_old_segments));
+    world.start_and_order().unwrap();
+    assert_eq!(world.run_until(seconds(120), World::all_ready), Ok(true));
+    assert!(offer(&mut world, Provision::Rotate));
+    let has_ended = |world: &World| says(world, 0).in_force.epochs.dropped > 0;
+    let ends = world.run_until(seconds(60), has_ended).unwrap();
+    assert!(ends, "known issue: a lost page stalls a rotation");
+}
+
+#[test]
+#[ignore = "slow"]
+fn files_that_are_known_to_be_lost_keep_no_box_from_its_seat_while_another_is_down() {
+    in_calm_fleets(1, |world| {
+        world.enroll_and_age()?;
+        world.cut_all_power();
+        (0..5).for_each(|index| drop(take_segments(world, index)));
+        world.start_and_order()?;
+        world.demand("the vault stays closed", World::all_ready)?;
+        [0, 4].into_iter().for_each(|index| world.kill(index));
+        world.start(0)?;
+        world.demand("it has no seat", |world| says(world, 0).ready)
+    });
+}
