@@ -142,20 +142,8 @@ fn unserved(seeds: impl IntoParallelIterator<Item = u64>) -> Vec<(u64, Op)> {
     seeds.into_par_iter().filter_map(race).collect()
 }
 
-/// These seeds once failed.
 #[test]
 #[ignore = "slow"]
 fn rivals_are_all_served_while_a_site_lags_and_most_disks_are_slow() {
-    assert_eq!(
-        unserved([
-            0, 1, 2, 40, 48, 55, 65, 76, 87, 105, 107, 108, 124, 136, 158, 169
-        ]),
-        []
-    );
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn rivals_are_all_served_on_slow_disks_in_200_seeds() {
     assert_eq!(unserved(0..200), []);
 }

@@ -283,3 +283,15 @@ fn a_readers_barrier_waits_for_the_events_of_writes_that_may_have_been_answered(
     bench.tidy_up();
     assert!(matches!(bench.serve(barrier()), Decision::Answer(_)));
 }
+
+/// See `journal/bugs/gap-beside-live-boxes.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn events_outlast_a_restart_of_every_box() {
+    let mut bench = Bench::enrolled();
+    bench.restart();
+    assert!(
+        bench.has_told(Position::GENESIS, Kind::Enrolled) == 1,
+        "known issue"
+    );
+}

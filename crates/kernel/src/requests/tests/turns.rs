@@ -628,3 +628,10 @@ fn a_recovery_that_takes_a_second_to_use_its_rest_gets_the_key() {
     phones.recover(2, 2, true);
     assert!(phones.run(ROUND).contains(&(2, Key)));
 }
+
+/// See `journal/bugs/a-reset-among-rivals-timed-out.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn six_rival_changes_end_within_ten_commits() {
+    assert!(commits_for(6) <= 10, "known issue");
+}
