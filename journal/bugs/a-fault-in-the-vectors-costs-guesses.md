@@ -14,6 +14,6 @@
 
 **Cost.** With IFMA and a batch of 16, a try's cryptography took 45% of the library's time, and now takes 85%. With AVX2 it went from 80% to 96%. Each is one run of the example `speed`, in the dev profile on a busy machine.
 
-The example `constant_time` [used to fail for secrets of zeros](../curves-on-avx2.md#the-safeguards). It now passed with IFMA and 100,000 samples, once, in the dev profile on a busy machine.
+This does not show that `constant_time` has stopped [failing for secrets of zeros](../curves-on-avx2.md#the-safeguards), as it did with the library too. One run of 100,000 samples passed, but its `Y` differed by 1.1 ± 0.5 ns, which fits the earlier 0.8.
 
 **Test.** `code_that_goes_wrong_later_spoils_no_password_exchange` failed before the fix and passed after it. Then the vector code for the exchange was deleted, with the way to plug any in, and so was that test.
