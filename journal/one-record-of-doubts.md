@@ -19,7 +19,7 @@ Only the last was built. The others were judged by reading.
 
 - **A call begins and ends once,** however many requests it makes. The folder is read, for both fleets, and the mark `latest` is taken away, before anything is sent. Once a step may have taken effect, the call is in doubt until it ends.
 - **Only one session has a bookmark.** Before a request goes to the other, the bookmark is carried there as *unnamed* writes, which the usual guard then handles. The old fleet is asked first. If none of the writes took effect, nothing is carried. If a new password did, its date is.
-- **A repeat goes first to the fleet that had its attempt,** and is `unknown` if it gets no answer. A deletion and a move can stop between steps, so the account remembers that they are unfinished.
+- **A repeat goes first to the fleet that had its attempt,** and is `unknown` if it gets no answer. A deletion, an enrollment and a move can stop between steps, so the account remembers that they are unfinished.
 
 Receipts keep version 5. Release 0.2.0 reads a carried one as it does a damaged one.
 

@@ -143,6 +143,28 @@ def a_deletion_in_doubt_between_two_fleets_is_not_refused_when_it_is_repeated(st
 
 
 @ALL.append
+def an_enrollment_in_doubt_between_two_fleets_is_not_refused_when_it_is_repeated(stage):
+    two = TwoFleets(stage)
+    stage.expect("erased", "erase", PASSWORD)
+    two.new_phone(SHORT_MS)
+    two.old.holds = lambda call: True
+    for two.old.is_down in (False, True):
+        same(two.result("enroll", PASSWORD, stage.key), "unknown")
+
+
+@ALL.append
+def an_erasure_in_doubt_between_two_fleets_that_are_both_vacant_gives_its_result(stage):
+    stage.enroll()
+    relay = stage.relay()
+    relay.tamper = lose
+    credentials = ",".join(fleet.credentials(stage.name) for fleet in (stage.fleet, stage.other))
+    stage.new_phone({**relay.file, "predecessor": stage.other.file}, credentials, SHORT_MS)
+    same(stage.phone.ask("erase", PASSWORD).split()[0], "unknown")
+    relay.tamper = lambda answer: answer
+    stage.expect("erased", "erase", PASSWORD)
+
+
+@ALL.append
 def one_site_cannot_deny_a_call_that_looks_for_its_fleet(stage):
     two = TwoFleets(stage)
     two.new_phone(SHORT_MS)

@@ -19,6 +19,8 @@ While the store cannot be listed, every call but `status` is refused. In TypeScr
 
 The first fix kept its note for good. A file of the same name can be saved anew and damaged again, and was then ignored. So saving removes the note: `a_file_that_is_saved_anew_and_damaged_again_is_heeded_again`.
 
+An independent review found another bug in it. On a full disk 0.2.0 leaves an empty file, and the receipt that stands for it could not be saved, so every process was refused. Such a receipt is now kept as an empty file's name. To save only the note would have ended a doubt that lives. Test: `a_damaged_file_on_a_full_disk_refuses_one_try_and_not_all`. A store that takes no change at all, or a full `localStorage`, still has each new `Account` refused once.
+
 A saved later fleet file needed no change: it is signed, and `adopt` fails on any damage.
 
 **Test.** `a_damaged_file_in_the_folder_refuses_one_try_and_not_all`, `no_password_is_tried_while_the_folder_cannot_be_read`, and their twins in TypeScript's `receipts.test.ts`.

@@ -12,3 +12,5 @@
 
 **A second cause.** With that fix the review's case said `wrong`, but *outdated*, and a third typing was counted. The try had begun under a ticket for the older record, so its verdict might have been that record's. Any typo after a `prepare` and another device's write was like that.
 Such a try is now recalled once before it goes to the new record, which costs one commit. A write that comes during the call still leaves the verdict's record unknown, since a recall would make the try lose more races. Test: `a_typo_that_began_under_an_old_ticket_is_known_too`, and its twin in TypeScript.
+
+**A third.** Another review found that a write's success cleared the known typos, even if it was only the repeat of an older write. They now stay, since each is checked against the version anyway. Test: `a_typo_stays_known_when_an_earlier_write_is_repeated`, and its twin.

@@ -23,3 +23,6 @@ By reading we found a fifth: a repeat that could not find its fleet was `refused
 - *A screen that still faced the old fleet* carried the new fleet's receipt there, where it took the old version for its `last`. On the way back it passed for over. Such a screen now looks for the account first, and unnamed writes never count as over when they are carried.
 
 Their tests are in `crates/cli/tests/fleet/successor/doubts.rs`.
+
+It also found two cases that the fix had missed. An enrollment can stop between steps too, and an erasure in the new fleet was repeated in the old one if both were vacant. Each now has a case.
+It noted that a typo costs again after a move. That stays: a move makes a new record, as a new key does, and the new fleet cannot recall the old one's tries.

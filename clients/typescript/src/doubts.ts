@@ -16,7 +16,7 @@ import type { Places } from "./store.js";
 export type Timed = <T>(run: (call: Call) => Promise<T>) => Promise<T>;
 
 export class Doubts {
-  /** A deletion or a move may stop between its steps, with nothing in doubt in either session. */
+  /** A deletion, an enrollment or a move may stop between its steps, with nothing in doubt in either session. */
   readonly #unfinished = new Set<string>();
   #isLoaded = false;
 
@@ -72,8 +72,9 @@ export class Doubts {
     for (const it of this.sessions)
       [it.passwordSetAt, it.knewLatest] = [undefined, !!it.receipts.bookmark?.isLatest];
     const outcome = this.#isLoaded ? await work().catch(toFailure) : toFailure(new Stop("not_saved"));
-    if (outcome.result === "unknown" && (name === "delete" || name === "move")) this.#unfinished.add(name);
-    if (outcome.result === "locked" || outcome.result === "active") this.#unfinished.delete(name);
+    const hasSteps = name === "delete" || name === "move" || (name === "enroll" && this.sessions.length > 1);
+    if (outcome.result === "unknown" && hasSteps) this.#unfinished.add(name);
+    if (["locked", "active", "enrolled", "exists"].includes(outcome.result)) this.#unfinished.delete(name);
     // A repeat that stops short of the fleet which had the first call has settled nothing.
     const isRepeat = request && this.sessions.some((it) => it.repeatedBy(request));
     const isUnresumed = name === "resume" && this.receipt;
@@ -96,9 +97,13 @@ export class Doubts {
     const { session, old } = moving;
     const other = this.sessions.find((it) => it !== session)!;
     const mayAsk = other === old && request?.name !== "delete";
-    // Only the old fleet knows that try. Here it would be a second guess.
-    if (mayAsk && request && old.repeatedBy(request)) {
-      moving.session = old;
+    // Only that fleet knows the try. But no password may go to a record there that does not count.
+    if (
+      request &&
+      other.repeatedBy(request) &&
+      (mayAsk || (request.name === "erase" && !moving.shouldMove))
+    ) {
+      moving.session = other;
       const outcome = await timed(run).finally(() => (moving.session = session));
       if (!isGone(outcome)) return outcome;
     }

@@ -32,6 +32,12 @@ export class Memory {
   /** The wrong tries since the last right one. The next right try names them, which refunds the fleet's allowance. */
   unrefunded: Uint8Array[] = [];
 
+  /** The typos stay, since the write that is acknowledged may be older than they are. */
+  startAfresh(): void {
+    this.doubts.clear();
+    this.unrefunded = [];
+  }
+
   keep(intent: Intent, attempt: Attempt): void {
     const [oldest] = this.doubts.set(intent.whole[attempt.spelling], { intent, attempt }).keys();
     if (this.doubts.size > MOST_DOUBTS) this.doubts.delete(oldest!);

@@ -22,7 +22,7 @@ export class Session {
   readonly courier: Courier;
   readonly tickets: Tickets;
   readonly receipts: Receipts;
-  memory = new Memory();
+  readonly memory = new Memory();
   passwordSetAt?: number;
   /** When the app made its call, the bookmark was of its latest write. */
   knewLatest = false;
@@ -189,7 +189,8 @@ export class Session {
   wrote(outcome: Outcome): Outcome {
     this.tickets.drop();
     this.receipts.tell(Infinity);
-    [this.memory, this.#terms] = [new Memory(), newTerms(this.fleet.stretching)];
+    this.memory.startAfresh();
+    this.#terms = newTerms(this.fleet.stretching);
     return outcome;
   }
 }

@@ -16,8 +16,8 @@ export type Stored = { key: string; text: string; is: "whole" | "unmarked" | "da
  */
 export type Store = {
   list(): Stored[];
-  /** Gives its key. */
-  add(receipt: string): string;
+  /** Gives its key. A brief form needs no room, but release 0.2.0 cannot read it. */
+  add(receipt: string, mayBeBrief: boolean): string;
   /** It needs no room. Gives the key from then on. */
   unmark(key: string): string;
   remove(key: string): void;
@@ -95,14 +95,14 @@ export class Places {
   }
 
   async save(text: string): Promise<void> {
-    this.#replace(text);
+    this.#replace(text, false);
     await this.onReceipt?.(text);
   }
 
   /** If this fails the older receipt stays, which only doubts more. */
   tidy(text?: string): void {
     if (this.#notes.size > 0 || [...this.#known.values()].join() !== (text ?? ""))
-      succeeds(() => this.#replace(text));
+      succeeds(() => this.#replace(text, true));
   }
 
   #notesOf(key: string): string[] {
@@ -119,12 +119,12 @@ export class Places {
   }
 
   /** The new receipt is in the store before any old one goes. */
-  #replace(text?: string): void {
+  #replace(text: string | undefined, mayBeBrief: boolean): void {
     const { store } = this;
     if (!store) return;
     const known = new Map<string, string>();
     try {
-      if (text) known.set(store.add(text), text);
+      if (text) known.set(store.add(text, mayBeBrief), text);
     } catch (error) {
       // A receipt that could not be replaced is no longer that of the latest write.
       for (const [key, old] of this.#known)

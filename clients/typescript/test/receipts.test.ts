@@ -1,7 +1,16 @@
 // The saved bookmark: any number of writes in doubt, the places where it is kept, and the receipts of 0.1.0.
 
 import assert from "node:assert/strict";
-import { mkdtempSync, readFileSync, readdirSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
+import {
+  existsSync,
+  mkdirSync,
+  mkdtempSync,
+  readFileSync,
+  readdirSync,
+  rmSync,
+  symlinkSync,
+  writeFileSync,
+} from "node:fs";
 import { tmpdir } from "node:os";
 import { test, type TestContext } from "node:test";
 import { numberToBytesBE } from "@noble/curves/utils.js";
@@ -366,5 +375,32 @@ test("a typo in a change that no record can follow costs no guess", async () => 
     const phone = new Phone();
     phone.vault.version = version;
     assert.equal(await phone.ask((account) => account.changePassword(TYPO, NEW)), result);
+  }
+});
+
+test("a typo stays known when an earlier write is repeated", async () => {
+  const [phone, replace] = [new Phone(), WRITES[1]![0]];
+  await phone.doubt(replace, "lose");
+  assert.deepEqual(
+    [await phone.ask(recover(TYPO)), await phone.ask(replace), await phone.ask(recover(TYPO))],
+    ["wrong 9", "changed", "wrong 9"],
+  );
+});
+
+// A folder that has the next receipt's name stands for a full disk, and is a damaged receipt too.
+test("a damaged file on a full disk refuses one try, and not all", async (t) => {
+  const [phone, keepReceiptsIn] = [new Phone(), newFolder(t)];
+  mkdirSync(`${keepReceiptsIn}/any.receipt`, { recursive: true });
+  for (const expected of ["refused maybe_changed", "refused maybe_changed", "key 10"]) {
+    const first = phone.restart({ keepReceiptsIn }).receipt!;
+    assert.equal(await phone.ask(recover(OLD)), expected);
+    const paths = [first, phone.account.receipt!].map(
+      (it) => `${keepReceiptsIn}/${bytesToHex(sha256(join(it)))}.receipt`,
+    );
+    if (existsSync(paths[1]!)) phone.account.acknowledge();
+    for (const path of paths) {
+      rmSync(path, { force: true, recursive: true });
+      mkdirSync(path);
+    }
   }
 });

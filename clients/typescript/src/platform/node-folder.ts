@@ -5,16 +5,20 @@ import * as fs from "node:fs";
 import { join } from "node:path";
 import { hash, type Store, type Stored } from "../store.js";
 
-const [ENDING, UNMARKED, NOTED] = [".receipt", ".unmarked.receipt", ".noted"];
+const [ENDING, UNMARKED, BRIEF, NOTED] = [".receipt", ".unmarked.receipt", ".brief", ".noted"];
 
 export const folder = (path: string): Store => ({
   list: () => list(path, []),
-  add(receipt) {
+  add(receipt, mayBeBrief) {
     fs.mkdirSync(path, { recursive: true });
     const draft = `${randomUUID()}.draft`;
     try {
       sync(fs.openSync(join(path, draft), "wx"), receipt);
       return rename(path, draft, hash(receipt) + ENDING);
+    } catch (error) {
+      if (!mayBeBrief) throw error;
+      fs.writeFileSync(join(path, draft), "");
+      return rename(path, draft, receipt + BRIEF);
     } finally {
       fs.rmSync(join(path, draft), { force: true });
     }
@@ -27,8 +31,10 @@ export const folder = (path: string): Store => ({
 });
 
 function list(path: string, gone: string[]): Stored[] {
-  const found: Stored[] = [];
-  for (const key of namesIn(path).filter((name) => name.endsWith(ENDING))) {
+  const names = namesIn(path);
+  const brief = names.filter((name) => name.endsWith(BRIEF));
+  const found = brief.map((key): Stored => ({ key, text: key.slice(0, -BRIEF.length), is: "unmarked" }));
+  for (const key of names.filter((name) => name.endsWith(ENDING))) {
     let text = "";
     try {
       text = fs.readFileSync(join(path, key), "utf8");

@@ -261,7 +261,11 @@ impl Account {
     }
 
     async fn call(&mut self, request: AppRequest) -> Outcome {
-        let steps = matches!(request, AppRequest::Delete).then_some(Steps::Deletion);
+        let steps = match request {
+            AppRequest::Delete => Some(Steps::Deletion),
+            AppRequest::Enroll { .. } if self.moving.is_some() => Some(Steps::Enrollment),
+            _ => None,
+        };
         let outcome = match self.begin(&request, steps) {
             Err(outcome) => outcome,
             Ok(()) => self.dispatch(request).await,
@@ -271,7 +275,8 @@ impl Account {
 
     async fn dispatch(&mut self, request: AppRequest) -> Outcome {
         if self.moving.is_none() {
-            return self.make(request).await;
+            let outcome = self.make(request.clone()).await;
+            return self.with_earlier_calls(&request, outcome);
         }
         if let Some(reason) = self.session.flaw_in(&request) {
             return Outcome::Invalid { reason };

@@ -6,6 +6,7 @@
 //! ```text
 //! HASH.receipt             a receipt, of any account
 //! HASH.unmarked.receipt    the same, once a later write has found no room for its own
+//! RECEIPT.brief            empty: a receipt that takes the place of others on a full disk
 //! HASH.noted               empty: one account has taken note of one damaged file
 //! ```
 //!
@@ -24,6 +25,7 @@ use crate::machine::Bookmark;
 
 const ENDING: &str = ".receipt";
 const UNMARKED: &str = ".unmarked.receipt";
+const BRIEF: &str = ".brief";
 const NOTED: &str = ".noted";
 /// No account can read this.
 const DAMAGED: &str = "damaged";
@@ -76,7 +78,7 @@ impl Receipts {
         let Places { folder, callback } = &mut *self.lock();
         folder
             .iter_mut()
-            .try_for_each(|it| it.replace(Some(receipt)))?;
+            .try_for_each(|it| it.replace(Some(receipt), false))?;
         callback.iter_mut().for_each(|keep| keep(receipt));
         Ok(())
     }
@@ -84,11 +86,17 @@ impl Receipts {
     /// Gives false if an older receipt stays, which is safe: it only doubts more.
     pub fn tidy(&self, receipt: Option<String>) -> bool {
         (self.lock().folder.as_mut()).is_none_or(|folder| {
-            let name = receipt.as_ref().map(|it| hash(it) + ENDING);
-            if folder.known != name.as_slice() || !folder.notes.is_empty() {
-                folder.replace(receipt.as_deref()).ok();
+            let names = receipt
+                .iter()
+                .flat_map(|it| [hash(it) + ENDING, it.clone() + BRIEF]);
+            let is_tidy = |folder: &Folder| {
+                folder.notes.is_empty()
+                    && (folder.known.iter()).all(|it| names.clone().any(|name| name == *it))
+            };
+            if !is_tidy(folder) || folder.known.len() != receipt.iter().len() {
+                folder.replace(receipt.as_deref(), true).ok();
             }
-            folder.notes.is_empty() && (folder.known.iter()).all(|it| Some(it) == name.as_ref())
+            is_tidy(folder)
         })
     }
 
@@ -103,6 +111,7 @@ impl Folder {
         for (name, text) in self.unseen_files()? {
             let own = (self.bindings.iter()).find_map(|it| Some((Bookmark::parse(&text, it)?, it)));
             match (own, name.strip_prefix(&hash(&text))) {
+                (None, _) if name.ends_with(BRIEF) => continue,
                 (Some((mut bookmark, binding)), ending) => {
                     bookmark.is_latest &= ending == Some(ENDING);
                     new.push(bookmark.receipt(binding));
@@ -132,7 +141,11 @@ impl Folder {
             };
             let mut unseen = Vec::new();
             let names = (files.iter()).filter_map(|it| it.file_name().into_string().ok());
-            for name in names.filter(|it| it.ends_with(ENDING) && !self.seen.contains(it)) {
+            for name in names.filter(|it| !self.seen.contains(it)) {
+                unseen.extend((name.strip_suffix(BRIEF)).map(|text| (name.clone(), text.into())));
+                if !name.ends_with(ENDING) {
+                    continue;
+                }
                 let read = fs::read(self.path.join(&name));
                 // Another process has just replaced it, with one that this listing may lack.
                 if read.as_ref().is_err_and(is_gone) && gone.insert(name.clone()) {
@@ -146,8 +159,12 @@ impl Folder {
     }
 
     /// The new receipt is durable before any old one goes.
-    fn replace(&mut self, receipt: Option<&str>) -> io::Result<()> {
-        let name = receipt.map(|it| self.write(it)).transpose();
+    fn replace(&mut self, receipt: Option<&str>, may_be_brief: bool) -> io::Result<()> {
+        let name = receipt.map(|it| match self.write(it) {
+            Err(_) if may_be_brief => self.write_briefly(it),
+            written => written,
+        });
+        let name = name.transpose();
         let name = name.inspect_err(|_| self.unmark())?;
         self.notes
             .retain(|it| File::create(self.path.join(it)).is_err());
@@ -178,6 +195,13 @@ impl Folder {
             fs::rename(&draft, self.path.join(&name))
         };
         write().inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        self.sync().map(|()| name)
+    }
+
+    /// An empty file needs no room. Without it, each new process would be refused for what the last was told.
+    fn write_briefly(&self, receipt: &str) -> io::Result<String> {
+        let name = receipt.to_owned() + BRIEF;
+        File::create(self.path.join(&name))?;
         self.sync().map(|()| name)
     }
 

@@ -148,10 +148,10 @@ impl Memory {
     }
 
     /// A write is acknowledged. An old attempt, taken up again, would hear what it did to the old record.
+    /// The typos stay, since the write may be older than they are.
     pub fn start_afresh(&mut self) {
         self.end_bookmark();
         self.doubts.iter_mut().for_each(|it| it.is_settled = true);
-        self.typos.clear();
         self.unrefunded.clear();
     }
 

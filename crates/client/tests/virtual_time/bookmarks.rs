@@ -368,3 +368,14 @@ fn a_typo_in_a_change_that_no_record_can_follow_costs_no_guess() {
         );
     }
 }
+
+/// See journal/bugs/a-known-typo-costs-again.md.
+#[test]
+fn a_typo_stays_known_when_an_earlier_write_is_repeated() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, replace());
+    assert_eq!(world.recover("typo").name(), "wrong");
+    assert_eq!(world.call(replace()).name(), "changed");
+    assert_eq!(world.recover("typo").name(), "wrong");
+    assert_eq!(world.vault.guesses_left(), 9);
+}

@@ -578,6 +578,28 @@ async fn a_file_that_is_saved_anew_and_damaged_again_is_heeded_again() {
     }
 }
 
+/// A folder that has the next receipt's name stands for a full disk, and is a damaged receipt too.
+#[tokio::test(start_paused = true)]
+async fn a_damaged_file_on_a_full_disk_refuses_one_try_and_not_all() {
+    let (network, folder, file) = unheard_change().await;
+    fs::write(file, "").unwrap();
+    for expected in ["refused", "refused", "key"] {
+        let mut account = network.process(folder.path());
+        let first = account.receipt().unwrap();
+        assert_eq!(account.recover(Password::new(NEXT)).await.name(), expected);
+        let names = [first, account.receipt().unwrap()]
+            .map(|it| hex::encode(Sha256::digest(it)) + ".receipt");
+        let paths = names.map(|it| folder.path().join(it));
+        if paths[1].exists() {
+            account.acknowledge();
+        }
+        for path in paths {
+            fs::remove_file(&path).ok();
+            fs::create_dir_all(path).unwrap();
+        }
+    }
+}
+
 /// Root ignores permissions, so a link to itself stands for what cannot be read.
 #[tokio::test(start_paused = true)]
 async fn no_password_is_tried_while_the_folder_cannot_be_read() {

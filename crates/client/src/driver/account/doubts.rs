@@ -16,6 +16,7 @@ use crate::{Obstacle, Outcome};
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Steps {
     Deletion,
+    Enrollment,
     Move,
 }
 
@@ -108,9 +109,14 @@ impl Account {
         }
         if self.other().is_repeated_by(&request) {
             self.may_take_effect();
-            // Only the old fleet knows that try. Here it would be a second guess.
-            if self.faces_the_new() && !matches!(request, AppRequest::Delete) {
-                let outcome = self.make_in_the_old(request.clone()).await;
+            // Only that fleet knows the try. But no password may go to a record there that does not count.
+            let may_ask = match request {
+                AppRequest::Delete => false,
+                AppRequest::Erase { .. } => !self.should_move(),
+                _ => self.faces_the_new(),
+            };
+            if may_ask {
+                let outcome = self.make_in_the_other(request.clone()).await;
                 if !is_gone(&outcome) {
                     return outcome;
                 }
@@ -138,7 +144,7 @@ impl Account {
         let (is_over, mut date) = (self.faces_the_new(), None);
         if is_over && may_ask && bookmark.names_a_write() {
             let receipt = bookmark.clone().unmarked().receipt(self.other().binding());
-            let outcome = self.make_in_the_old(AppRequest::Resume { receipt }).await;
+            let outcome = self.make_in_the_other(AppRequest::Resume { receipt }).await;
             date = self.doubts.password_set_at.take();
             let had_no_effect = matches!(
                 outcome,
@@ -197,7 +203,10 @@ impl Account {
             ..
         } = &mut self.doubts;
         let is_in_doubt = matches!(outcome, Outcome::Unknown { .. });
-        let is_over = matches!(outcome, Outcome::Locked | Outcome::Active { .. });
+        let is_over = matches!(
+            outcome,
+            Outcome::Locked | Outcome::Active { .. } | Outcome::Enrolled { .. } | Outcome::Exists
+        );
         if let Some(steps) = call
             .steps
             .filter(|_| is_over || !(is_in_doubt || call.began_in_doubt))

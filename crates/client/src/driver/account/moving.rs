@@ -462,12 +462,16 @@ impl Account {
         self.pair().faces == Side::New
     }
 
-    /// For an account that faces the new fleet.
-    pub(super) async fn make_in_the_old(&mut self, request: AppRequest) -> Outcome {
-        let is_located = self.pair().is_located;
-        self.face(Side::Old, false);
+    /// Makes a request in the fleet that it does not face.
+    pub(super) async fn make_in_the_other(&mut self, request: AppRequest) -> Outcome {
+        let (side, is_located) = (self.pair().faces, self.pair().is_located);
+        let other = match side {
+            Side::Old => Side::New,
+            Side::New => Side::Old,
+        };
+        self.face(other, false);
         let outcome = self.make(request).await;
-        self.face(Side::New, is_located);
+        self.face(side, is_located);
         outcome
     }
 
