@@ -11,7 +11,7 @@ If no box with a hole could vote, one such page would close the vault for good.
 **The kernel takes stock.** Each segment carries what this incarnation found when it read every page, or wrote them. One that has only been opened is unread, however the ledger came by it.
 So no path can forget to begin a check. The host only chooses when to read.
 
-**Kernels tell each other.** Every 300 ms a box sends each peer an *inventory*. For each log that says: full, or a digest of its holes, or that it cannot tell. A read error is the last of these.
+**Kernels tell each other.** Every 300 ms a box sends each peer an *inventory*. For each log that says: full, or a digest of its holes, or that it cannot tell. A read error never counts toward a loss.
 An inventory echoes the receiver's clock, so one that was held back or replayed is known to be old.
 
 **One function,** in `vault/census.rs`, makes a `Wholeness` of the two.
@@ -19,7 +19,7 @@ An inventory echoes the receiver's clock, so one that was held back or replayed 
 | the box | gets its vote | counts as a copy |
 |---|---|---|
 | has read everything, and has no hole | yes | yes |
-| has the same holes as **every** seat's box, and none of them has seen a file vanish since it started | yes | yes |
+| has the same holes as **every** seat's box, and none of them has a read error, or has seen a file vanish since it started | yes | yes |
 | has the same spoiled pages as a majority, or the same missing files as all, or as a majority of which some box serves | yes | no |
 | has had the same holes for ten minutes, while a majority had holes | yes | no |
 | has holes, and hears of a box with none | no | no |
@@ -55,7 +55,7 @@ In a fleet that has never rotated, a new leader changes no seat until a majority
 Any flaw that kept them unequal would have closed the vault, so the ten minutes now apply to any holes.
 
 **An independent review of the fix** found that `order submit` called a reopening failed while disks were being read, that a file which was short on every box of 0.2.0 stopped the upgrade,
-and that a box waited ten minutes for its vote beside peers that served with the same holes. All three are mended.
+that a box waited ten minutes for its vote beside peers that served with the same holes, and that one bad sector in the last copy kept the vault closed. All four are mended.
 
 ## What it costs
 

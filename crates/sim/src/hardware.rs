@@ -51,6 +51,8 @@ struct State {
     /// Whether a sync that fails loses its writes, as on Linux. Otherwise the box only died before it.
     loses_writes: bool,
     fails_to_read_segments: bool,
+    /// The files whose second pages cannot be read.
+    bad_sectors: Vec<String>,
     /// How many more operations succeed, if a failure is due.
     fuse: Option<usize>,
 }
@@ -105,6 +107,7 @@ impl Hardware {
             beneath_cache: Files::new(),
             loses_writes: false,
             fails_to_read_segments: false,
+            bad_sectors: Vec::new(),
             fuse: None,
         };
         Self(Rc::new(RefCell::new(state)))
@@ -186,6 +189,11 @@ impl Hardware {
 
     pub fn fail_to_read_segments(&self, fails: bool) {
         self.0.borrow_mut().fails_to_read_segments = fails;
+    }
+
+    #[cfg(test)]
+    pub fn get_bad_sectors(&self, files: Vec<String>) {
+        self.0.borrow_mut().bad_sectors = files;
     }
 
     pub fn mend(&self) {
@@ -284,7 +292,10 @@ impl Disk for Hardware {
     }
 
     fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        if self.0.borrow().fails_to_read_segments && file.starts_with("segment") {
+        let second_page = hushvault_kernel::segments::PAGE as u64;
+        let is_bad = (offset..offset.saturating_add(len as u64)).contains(&second_page)
+            && self.0.borrow().bad_sectors.iter().any(|it| it == file);
+        if is_bad || (self.0.borrow().fails_to_read_segments && file.starts_with("segment")) {
             return Err(io::Error::other("the read has failed"));
         }
         // A box that dies in a read leaves the same disk as at its next write.

@@ -92,7 +92,7 @@ impl Summary {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Finding {
     Unread,
-    /// The disk gave an error, which says nothing of what it holds.
+    /// The disk gave an error for its first page, which says nothing of what it holds.
     Failed,
     /// The file or its first page is no longer there.
     Gone,
@@ -105,6 +105,8 @@ pub(crate) struct Flaws {
     pub pages: u64,
     /// The file ends before some of those.
     pub is_short: bool,
+    /// The disk gave an error for some of those.
+    pub has_failed: bool,
     /// A checksum of the keys whose records are `Record::MISSING`.
     pub records: u64,
 }

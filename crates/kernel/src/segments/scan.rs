@@ -98,7 +98,7 @@ impl Segment {
     /// Reads every page, and notes what it finds. Returns those that do not open, or do not join the page before.
     pub fn damaged_pages(&self, disk: &impl Disk) -> Vec<u64> {
         let (mut damaged, mut covered) = (Vec::new(), None);
-        let (mut flaws, mut has_failed) = (Flaws::default(), false);
+        let mut flaws = Flaws::default();
         let end = self.summary.pages();
         for first in (0..end).step_by(PAGES_AT_ONCE) {
             let last = end.min(first + PAGES_AT_ONCE as u64);
@@ -115,7 +115,7 @@ impl Segment {
                     // One bad sector fails the whole of a long read.
                     Err(_) => {
                         alone = disk.read(&self.file, page * PAGE as u64, PAGE);
-                        has_failed |= alone.is_err();
+                        flaws.has_failed |= alone.is_err();
                         alone.as_deref().unwrap_or_default()
                     }
                 };
@@ -144,10 +144,7 @@ impl Segment {
             let hash = blake3::hash(&encode(&damaged));
             flaws.pages = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at])) | 1;
         }
-        self.note(match has_failed {
-            true => Finding::Failed,
-            false => Finding::Read(flaws),
-        });
+        self.note(Finding::Read(flaws));
         damaged
     }
 }

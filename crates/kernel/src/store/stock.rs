@@ -6,7 +6,7 @@ use super::stack::Worth;
 use super::{Gap, Store};
 use crate::base::encode;
 use crate::base::tuning::MAX_UNREADABLE_FILES;
-use crate::segments::{Finding, Name, Partition};
+use crate::segments::{Finding, Flaws, Name, Partition};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Stock {
@@ -26,6 +26,18 @@ pub(crate) struct Holes {
     pub cause: Cause,
 }
 
+impl Stock {
+    /// Those of a disk that cannot be read are like no other box's.
+    pub fn holes(self) -> Option<Holes> {
+        let (digest, cause) = (Default::default(), Cause::Vanished);
+        match self {
+            Self::Lacks(holes) => Some(holes),
+            Self::Unreadable => Some(Holes { digest, cause }),
+            Self::Full | Self::Unchecked | Self::Behind => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Cause {
     /// The page is there, and does not open.
@@ -36,7 +48,7 @@ pub(crate) enum Cause {
     Short,
     /// This incarnation has never had the file. So it is with any box that rebuilds.
     Absent,
-    /// It has had the file, which may come back.
+    /// It has had the file, or fails to read some pages. Either may pass.
     Vanished,
 }
 
@@ -70,7 +82,9 @@ impl Store {
                     Finding::Read(flaws) => {
                         pages.extend((flaws.pages != 0).then_some((segment.file(), flaws.pages)));
                         records = records.wrapping_add(flaws.records);
-                        if flaws.is_short {
+                        if flaws.has_failed {
+                            cause = Cause::Vanished;
+                        } else if flaws.is_short {
                             cause = cause.max(Cause::Short);
                         } else if flaws.records != 0 {
                             cause = cause.max(Cause::Unconverted);
@@ -109,7 +123,17 @@ impl Store {
     /// The files that are worth another look, though no peer may offer them.
     pub fn elusive(&self) -> Vec<Name> {
         let all = self.segments(Partition::ALL).into_iter();
-        let eluding = all.filter(|it| matches!(it.finding(), Finding::Failed | Finding::Gone));
+        let eluding = all.filter(|it| {
+            matches!(
+                it.finding(),
+                Finding::Failed
+                    | Finding::Gone
+                    | Finding::Read(Flaws {
+                        has_failed: true,
+                        ..
+                    })
+            )
+        });
         let names = eluding.map(|it| it.name());
         names.chain(self.unreadable.iter().copied()).collect()
     }

@@ -59,6 +59,9 @@ impl<H: Host> Vault<H> {
         let of_segments = match stock {
             Stock::Full => Wholeness::Whole,
             Stock::Lacks(holes) => self.judge_holes(log, holes),
+            Stock::Unreadable if self.has_waited(log, stock) && !self.is_offered_more(log) => {
+                Wholeness::Level
+            }
             Stock::Unreadable => Wholeness::Unreadable,
             Stock::Unchecked => Wholeness::Unchecked,
             Stock::Behind => Wholeness::Behind,
@@ -80,8 +83,7 @@ impl<H: Host> Vault<H> {
         };
         let is_telling =
             holes.cause < Cause::Short || witnesses.are_all || self.inventories().any(serves_so);
-        // But holes that nobody fills must not keep every other account waiting for ever.
-        let has_waited = lasting.is_some_and(|it| !self.cx.within(UNFILLED_TICKS, it.since));
+        let has_waited = self.has_waited(log, Stock::Lacks(holes));
         if self.is_offered_more(log) {
             Wholeness::Lacking
         } else if witnesses.prove_a_loss || were_lost {
@@ -93,12 +95,18 @@ impl<H: Host> Vault<H> {
         }
     }
 
+    /// Holes that nobody fills must not keep every other account waiting for ever.
+    fn has_waited(&self, log: usize, stock: Stock) -> bool {
+        let lasting = self.census.lasting[log].filter(|it| Some(it.holes) == stock.holes());
+        lasting.is_some_and(|it| !self.cx.within(UNFILLED_TICKS, it.since))
+    }
+
     fn witnesses(&self, log: usize, holes: Holes) -> Witnesses {
         let by_the_host = match self.in_force().format < FORMAT_OF_INVENTORIES {
             true => self.cx.host.repairs(log).lacking_too,
             false => Default::default(),
         };
-        let (mut alike, mut are_sure, mut unlike) = (0, true, 0);
+        let (mut alike, mut are_sure, mut unlike, mut unreadable) = (0, true, 0, 0);
         for seat in self.cx.charter.all_seats() {
             let stock = match seat == self.cx.me.seat() {
                 true => Some(Stock::Lacks(holes)),
@@ -113,6 +121,7 @@ impl<H: Host> Vault<H> {
                 }
                 _ => {
                     unlike += usize::from(matches!(stock, Some(Stock::Lacks(_))));
+                    unreadable += usize::from(stock == Some(Stock::Unreadable));
                     continue;
                 }
             };
@@ -120,7 +129,7 @@ impl<H: Host> Vault<H> {
         }
         let are_all = alike == self.cx.charter.size();
         Witnesses {
-            most_have_holes: alike + unlike >= self.cx.charter.majority(),
+            most_have_holes: alike + unlike + unreadable >= self.cx.charter.majority(),
             make_a_majority: alike >= self.cx.charter.majority(),
             are_all,
             prove_a_loss: are_all && are_sure,
@@ -202,7 +211,7 @@ impl<H: Host> Vault<H> {
     }
 
     fn take_stock(&mut self, log: usize, stock: Stock) -> Wholeness {
-        if let Stock::Lacks(holes) = stock {
+        if let Some(holes) = stock.holes() {
             let witnesses = self.witnesses(log, holes);
             let before = self.census.lasting[log].filter(|it| it.holes == holes);
             let were_lost = before.is_some_and(|it| it.are_lost) && !witnesses.are_contradicted;

@@ -73,7 +73,8 @@ impl<H: Host> Vault<H> {
     }
 
     fn could_remove(&self, now: &InForce, seat: Seat) -> bool {
-        let others = now.counted().map(|it| it.seat).filter(|it| *it != seat);
+        let others = now.counted().map(|it| it.seat);
+        let others = others.filter(|it| *it != seat && self.votes(*it));
         2 * self.count(others, Service::VotesAsACopy, Duration::ZERO) >= now.charter.size()
     }
 
@@ -85,9 +86,9 @@ impl<H: Host> Vault<H> {
         })
     }
 
-    /// How many of these boxes vote, and have said since that time that they give such service.
+    /// How many of these boxes are linked, and have said since that time that they give such service.
     fn count(&self, seats: impl Iterator<Item = Seat>, least: Service, since: Duration) -> usize {
-        let gives_it = |seat: &Seat| self.votes(*seat) && self.service_of(*seat, since) >= least;
+        let gives_it = |seat: &Seat| self.is_up(*seat) && self.service_of(*seat, since) >= least;
         seats.filter(gives_it).count()
     }
 

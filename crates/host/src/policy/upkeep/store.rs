@@ -102,12 +102,23 @@ pub fn mark_of_doubt(log: usize) -> String {
     format!("doubt-{log}")
 }
 
+/// One bad sector fails the whole of a long read. It is sent as zeros, so that the pages around it still get there.
+fn read_for_a_peer(disk: &impl Disk, Pages { file, first, count }: &Pages) -> Vec<u8> {
+    let read = |page: u64, count: u64| disk.read(file, page * PAGE as u64, count as usize * PAGE);
+    read(*first, *count).unwrap_or_else(|_| {
+        // If it cannot read the first page either, it is in no state to lend.
+        let pages = read(0, 1).into_iter().flat_map(|_| *first..first + count);
+        pages
+            .flat_map(|page| read(page, 1).unwrap_or_else(|_| vec![0; PAGE]))
+            .collect()
+    })
+}
+
 fn perform(store: &mut StoreWorker<impl Disk>, log: usize, task: Task) -> io::Result<Done> {
     let (disk, doubt) = (&mut store.disk, mark_of_doubt(log));
     match task {
         Task::Read(asker, pages) => {
-            let (offset, len) = (pages.first * PAGE as u64, pages.count as usize * PAGE);
-            let bytes = disk.read(&pages.file, offset, len).unwrap_or_default();
+            let bytes = read_for_a_peer(disk, &pages);
             return Ok(Done::Read(asker, pages, bytes.into()));
         }
         Task::Write(name, first, bytes) => store.patch(name, first, &bytes)?,

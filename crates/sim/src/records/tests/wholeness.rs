@@ -299,3 +299,21 @@ fn files_that_are_known_to_be_lost_keep_no_box_from_its_seat_while_another_is_do
         world.demand("it has no seat", |world| says(world, 0).ready)
     });
 }
+
+#[test]
+#[ignore = "slow"]
+fn a_bad_sector_in_the_last_copy_does_not_keep_the_vault_closed_and_proves_no_loss() {
+    in_calm_fleets(1, |world| {
+        world.enroll_and_age()?;
+        world.cut_all_power();
+        (1..5).for_each(|index| drop(take_segments(world, index)));
+        let disk = &world.machines[0].hardware;
+        let is_old = |it: &String| it.starts_with("segment") && Name::parse(it).unwrap().is_old();
+        disk.get_bad_sectors(disk.image().into_keys().filter(is_old).collect());
+        world.start_and_order()?;
+        let serve = |world: &World| (0..5).all(|it| says(world, it).ready);
+        assert!(world.run_until(seconds(180), serve)?);
+        assert!((0..5).all(|it| !says(world, it).whole));
+        Ok(())
+    });
+}
