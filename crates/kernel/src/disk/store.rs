@@ -165,6 +165,12 @@ impl<D: Disk> StoreWorker<D> {
             .as_ref()
             .is_ok_and(|it| it.iter().all(|byte| *byte == 0));
         // A page that has only failed to be read may be the last good copy, and the peer's a spoiled one.
+        if name.partition.is_none()
+            && !is_blank
+            && !matches!(Block::try_open(&self.disk, &self.keys, name), Ok(None))
+        {
+            return Ok(());
+        }
         let judge = (!is_blank).then(|| Segment::judge_of_pages(&self.disk, &self.keys, name));
         match judge.flatten() {
             Some(opens) => (bytes.chunks(PAGE).zip(page..))

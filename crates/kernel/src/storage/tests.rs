@@ -456,9 +456,13 @@ fn a_spoiled_first_page_is_written_anew_from_the_rows() {
 fn a_peers_spoiled_page_is_not_written_over_a_good_one() {
     let mut copy = Copy::new(5);
     copy.serve(100);
-    let name = copy.files().segments(Partition::ALL)[0].name();
-    copy.worker.patch(name, 0, &[7; 2 * PAGE]).unwrap();
-    assert!(copy.worker.survey(name).damaged_pages().is_empty());
+    // A new worker does not know that this box has made them.
+    copy.worker = StoreWorker::new(copy.worker.disk.clone(), copy.keys.clone());
+    let block = copy.files().blocks().last().unwrap();
+    for name in [copy.files().segments(Partition::ALL)[0].name(), block] {
+        copy.worker.patch(name, 0, &[7; 2 * PAGE]).unwrap();
+        assert!(copy.worker.survey(name).damaged_pages().is_empty());
+    }
 }
 
 /// See `journal/bugs/start-jumps-to-fetched-blocks.md`.
