@@ -18,3 +18,6 @@ While a store waits for room, its checks, listings and removals overtake the wri
 
 **Test.** `a_box_that_waits_for_room_removes_the_files_that_it_no_longer_needs`, `a_sync_waits_for_room_in_an_older_file_and_drops_what_another_process_left_unsynced`,
 `a_write_that_waits_for_room_says_so`, and the other tests in `disk_faults.rs`.
+
+**Still open.** With room for only two or three segments, a box that had missed a rotation began ten, and their parts filled its disk. It was still waiting after 45 s, though in another run it came back.
+We tried beginning only as many as fit. That box was still waiting for room after 120 s, and we have not found why.
