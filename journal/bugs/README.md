@@ -13,6 +13,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A fault in the vector code would have cost guesses](a-fault-in-the-vectors-costs-guesses.md)
 - [Damage to a chip's file set its marks or its keyring back](two-spoiled-blocks-set-marks-back.md)
 - [One signed reopening opened restored stand-ins again and again](order-opens-again.md)
+- [`submit` counted on the copy of a box that had restarted](restarted-witness.md)
+- [Boxes that were down hid the others' refusal](absent-boxes-hide-a-refusal.md)
 - [A reopening chose between two histories by their terms](two-histories-in-one-reopening.md)
 - [Two good reopenings at once kept the vault closed](two-orders-burn-eras.md)
 - [A reopening fails if the only box with the freshest copy dies after the signing](second-signing.md) \*

@@ -139,16 +139,13 @@ pub fn one_for_each_seat(reports: impl IntoIterator<Item = Status>) -> Vec<Statu
 
 /// Refusals are not signed, so the one to show is the one that most hosts give.
 pub fn commonest_refusal(answers: &[Result<(), AdminError>]) -> String {
-    let refusals: Vec<_> = answers
-        .iter()
-        .filter_map(|it| Some(it.as_ref().err()?.to_string()))
+    let refusals: Vec<_> = (answers.iter().filter_map(|it| it.as_ref().err()))
+        .map(|why| (matches!(why, AdminError::Refused(_)), why.to_string()))
         .collect();
-    let count = |refusal: &&String| refusals.iter().filter(|other| other == refusal).count();
-    refusals
-        .iter()
-        .max_by_key(count)
-        .cloned()
-        .unwrap_or_default()
+    let count = |refusal| refusals.iter().filter(|other| *other == refusal).count();
+    // Boxes that are away say nothing about the order.
+    let commonest = refusals.iter().max_by_key(|it| (it.0, count(*it)));
+    commonest.map(|(_, why)| why.clone()).unwrap_or_default()
 }
 
 impl Admin {
@@ -361,6 +358,13 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
+
+    #[test]
+    fn a_refusal_counts_for_more_than_any_number_of_boxes_that_are_away() {
+        let refused = AdminError::Refused("too early".into());
+        let answers = [AdminError::Silent, refused, AdminError::Silent].map(Err);
+        assert_eq!(commonest_refusal(&answers), "it refused (too early)");
+    }
 
     /// How many of these excuses a box gives before the wait for it ends. `None` is silence.
     async fn excuses_heard(excuses: &[Option<&str>]) -> usize {

@@ -456,8 +456,7 @@ fn check_latecomers(
 ) -> Result<()> {
     let mut grown = order.clone();
     for status in heard {
-        let seat = status.incarnation.seat();
-        if shown.iter().any(|it| it.incarnation.seat() == seat) && !order.without.contains(&seat) {
+        if order.incarnations.contains(&status.incarnation) {
             grown.copies = std::array::from_fn(|log| status.logs[log].copy.max(grown.copies[log]));
         }
     }

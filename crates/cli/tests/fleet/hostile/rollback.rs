@@ -225,6 +225,35 @@ async fn no_order_is_drafted_signed_or_submitted_that_discards_a_commit_which_a_
     assert_locked(&people, 0..5);
 }
 
+/// An order cannot open from the copy of a box that has restarted since, though its seat was shown to the signers.
+#[tokio::test]
+#[ignore = "slow"]
+async fn no_order_is_submitted_that_discards_a_commit_of_a_box_which_has_its_true_disk_back() {
+    let rig = never_reopened().await;
+    let people = rig.people();
+    people.enroll(0..1);
+    (0..5).for_each(|number| people.recover(0..1, 10, Some(number)));
+    let chips = || [0, 1, 2, 3, 4].map(|number| Copied::chip(rig.folder(), number));
+    let (old_chips, old_disks) = (chips(), images(rig.boxes()));
+    people.lock(0);
+    assert_locked(&people, 0..5);
+    rig.boxes().iter().for_each(LocalBox::kill);
+    let (true_chips, true_disks) = (chips(), images(rig.boxes()));
+
+    (0..5).for_each(|number| old_chips[number].put(rig.folder(), number));
+    restore(rig.boxes(), &old_disks);
+    statuses(&rig.layout().admins()).await;
+    let early = signed(&rig, "early", "reopen", &FOUNDERS);
+    rig.boxes()[3..].iter().for_each(LocalBox::kill);
+    (3..5).for_each(|number| true_chips[number].put(rig.folder(), number));
+    restore(&rig.boxes()[3..], &true_disks[3..]);
+    statuses(&rig.layout().admins()).await;
+
+    assert_fails(&submit(&rig, &early), "the order would discard it");
+    stdout_of(submit(&rig, &signed(&rig, "order", "reopen", &FOUNDERS)));
+    assert_locked(&people, 0..5);
+}
+
 #[tokio::test]
 #[ignore = "slow"]
 async fn a_stand_in_that_last_served_elsewhere_has_no_say_unless_the_whole_folder_was_copied() {
