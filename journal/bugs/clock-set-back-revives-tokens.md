@@ -28,3 +28,5 @@ A box that lags can still open an exchange, which changes nothing.
 **Review.** An independent review read the fix and found no fault in the code. A floor is never later than some box's clock, so with sound clocks only a token that has truly expired voids a batch.
 That needs the log's date to rise while the batch is on its way, at most once for each minute, and the box then ends that request and proposes the others again. A request that may have been counted gets a hint, and never `denied`.
 No command that rests on a token reaches a batch without its expiry. It corrected what this file said of restarts, of quiet fleets and of false dates.
+
+**Still open.** `a_host_that_sets_its_clock_back_cannot_use_a_token_that_has_only_just_expired` and `a_token_that_is_dated_ahead_gets_no_other_denied` are expected to fail.

@@ -22,3 +22,5 @@
 **What is left.** Accounts that were locked before the switch to format 6 have no tombstone. Wrong guesses short of a lockout are given back by such a rollback. Release 0.1.0 kept the last one of each other lane.
 
 **Test.** `a_lockout_or_deletion_outlasts_rollbacks_of_home_however_late_they_come`, and the three after it. `an_account_whose_lockout_or_deletion_was_undone_at_home_alone_is_locked_to_every_request` has its demand of 0.1.0 again. The simulator's rollback of one log now has a lockout, and comes late in half the seeds.
+
+**Still open.** `a_late_rollback_of_home_alone_leaves_the_other_lanes_last_guesses_counted` shows the guesses that come back, and is expected to fail. No such test shows the locks from before format 6.

@@ -9,3 +9,5 @@
 **Cost.** An account service that states no scope must do so for an old fleet in format 6. A library cannot tell the format, and an independent test found that it then spent a guess and parked a copy before the denial. With such a token it now first sends a `leave` from a version that no account has.
 
 **Test.** `only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_into_force`, and `a_scope_that_is_not_a_string_or_list_of_known_words_allows_nothing`.
+
+**Still open.** `a_name_that_is_sent_to_a_fleet_that_nobody_named_can_be_deleted` is expected to fail. Custodians could name the successor, as they do the predecessor.

@@ -330,3 +330,86 @@ fn no_old_frame_on_a_detour_makes_a_box_seem_to_have_no_vote() {
     });
     assert_eq!(votes, [(true, false); 2]);
 }
+
+fn founded(amend: impl FnOnce(&mut crate::charter::Charter)) -> Vault<Policy> {
+    let (mut vault, ..) = box_with(NAMED, Rc::default());
+    let mut charter = vault.cx.charter.clone();
+    amend(&mut charter);
+    vault.cx.keys = Arc::new(crate::keys::Keys::new(&crate::keys::Membership {
+        seed: crate::keys::Seed::new([0; 32]),
+        charter,
+        tenure: Tenure::default(),
+        signatures: Vec::new(),
+    }));
+    [vault.logs[0].ledger, ..] = Ledger::for_each_log(&vault.cx.keys);
+    vault
+}
+
+/// See `journal/bugs/former-custodians-approve-a-release.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn custodians_who_have_left_office_approve_no_release() {
+    use crate::releases::{Measurement, Release, SignedApprovals};
+    let [founder, heir] = [1, 66].map(|it| ed25519_dalek::SigningKey::from_bytes(&[it; 32]));
+    let [founders, heirs] = [&founder, &heir].map(|it| PublicKey(it.verifying_key().to_bytes()));
+    let mut vault = founded(|it| (it.custodians, it.threshold) = (vec![founders], 1));
+    let fleet = vault.cx.keys.fleet();
+    let amendment = |serial, change| Amendment {
+        fleet,
+        serial,
+        nonce: 0,
+        change,
+    };
+    assert_eq!(vault.in_force().charter.custodians, [founders]);
+    let succession = Provision::Custodians {
+        custodians: vec![heirs],
+        threshold: 1,
+    };
+    (vault.logs[0].ledger).assume_amended(&amendment(1, succession));
+    assert_eq!(vault.in_force().charter.custodians, [heirs]);
+
+    let releases = vec![Release {
+        version: 0,
+        measurement: Measurement([1; 32]),
+    }];
+    let approvals = Approvals {
+        least_version: 0,
+        releases,
+    };
+    let order = amendment(2, Provision::Releases(approvals));
+    let signature = Signature(ed25519_dalek::Signer::sign(&founder, &order.digest()).to_bytes());
+    let signatures = vec![(founders, signature)];
+    let signed = SignedApprovals::among([Signed { order, signatures }].iter()).unwrap();
+    vault.hear_key_frame(1, crate::frames::KeyFrame::Approvals(signed));
+    vault.tick_keys();
+    assert_eq!(vault.approvals(), None, "known issue: its TPM gets these");
+}
+
+/// See `journal/bugs/blank-chip-is-admitted-late.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_blank_chip_that_loses_its_seat_during_its_hello_is_not_admitted() {
+    let mut vault = founded(|charter| {
+        for (holder, byte) in charter.seats.iter_mut().zip(11..) {
+            holder.chip = PublicKey([byte; 32]);
+        }
+    });
+    let claim = PublicKey([1; 32]);
+    vault.enter(1);
+    enact(&mut vault, CharterCommand::Claimed(SEAT_1, claim));
+    let mut target = vault.in_force().target.clone();
+    let old = std::mem::replace(&mut target.0[1].as_mut().unwrap().chip, PublicKey([7; 32]));
+    vault.logs[0].ledger.assume_amended(&Amendment {
+        fleet: vault.cx.keys.fleet(),
+        serial: 1,
+        nonce: 0,
+        change: Provision::Seats(target),
+    });
+    // The platform checks this as the hello begins, and only the serial as it ends.
+    assert_eq!(vault.in_force().tenure_of(&old), Some(SEAT_1));
+    let after = vault.in_force().decisions;
+    enact(&mut vault, CharterCommand::HandedOver { after, seat: 1 });
+    assert!(vault.in_force().is_retired(SEAT_1) && vault.in_force().serial() == 1);
+    let ruling = vault.admit_by_log(SEAT_1, claim);
+    assert!(ruling.is_err(), "known issue: a retired chip gets the seed");
+}

@@ -132,4 +132,17 @@ mod tests {
         });
         assert!(restore(&shares, secret.fingerprint()).is_ok());
     }
+
+    /// See `journal/bugs/one-stray-share-stops-a-restore.md`.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn three_good_shares_restore_the_secret_beside_one_of_another_split() {
+        let secret = generate();
+        let [mut shares, mut others] = [(); 2].map(|()| split(&secret, 3, 5).unwrap());
+        shares.truncate(3);
+        assert!(restore(&shares, secret.fingerprint()).is_ok());
+        shares.push(others.remove(3));
+        let restored = restore(&shares, secret.fingerprint());
+        assert!(restored.is_ok(), "known issue: all four are combined");
+    }
 }

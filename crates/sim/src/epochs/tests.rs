@@ -247,3 +247,15 @@ fn boxes_that_get_a_lost_key_back_reopen_from_their_own_disks() {
         world.at_every_box(0..8, Op::Try(Guess::Right))
     });
 }
+
+/// See `journal/bugs/a-month-in-epoch-0.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_new_fleet_leaves_epoch_0_with_no_order() {
+    let mut world = World::with_plan(0, FIVE, |plan| {
+        (plan.tuning, plan.faults_before_opening) = (Tuning::default(), false);
+    });
+    world.open_first().unwrap();
+    let has_begun = world.run_until(seconds(60), |it| it.epochs() != Epochs::default());
+    assert!(has_begun.unwrap(), "known issue: it waits for 30 days");
+}

@@ -79,3 +79,23 @@ async fn an_account_that_writes_until_it_is_refused_has_taken_eight_of_everyones
     people.enroll(1..40);
     people.recover(0..40, 10, None);
 }
+
+/// See `journal/bugs/spent-budget-ends-unknown.md`.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn an_enrollment_that_finds_the_budget_spent_is_refused() {
+    let rig = Rig::five().await;
+    stdout_of(order(&rig, "write-budget --writes 5", &FOUNDERS));
+    let (people, mut names, mut answer) = (rig.people(), 0.., json!({}));
+    eventually("one is turned down for this very reason", async || {
+        let enrollment = enroll(names.next().unwrap());
+        answer = people.ask_one(with(enrollment, "deadline_ms", BRIEF_MS));
+        (answer["reason"].as_str()).is_some_and(|why| why.contains("allow"))
+    })
+    .await;
+    assert_eq!(
+        answer["result"], "refused",
+        "known issue: it stays in doubt"
+    );
+}

@@ -36,3 +36,21 @@ fn output_that_a_full_disk_loses_is_an_error() {
     let lost = Desk::at(dir.path()).run("hushvault make custodian mine.key > /dev/full");
     assert_fails(&lost, "could not be written");
 }
+
+/// See `journal/bugs/failed-make-keeps-its-file.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_make_whose_output_was_lost_can_be_repeated() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    stdout_of(desk.run("hushvault make factory factory.key"));
+    let repeats = ["pepper pepper.key", "chip --factory factory.key chip"].map(|thing| {
+        let line = format!("hushvault make {thing}");
+        assert_fails(
+            &desk.run(&format!("{line} > /dev/full")),
+            "could not be written",
+        );
+        desk.run(&line).status.success()
+    });
+    assert_eq!(repeats, [true; 2], "known issue: the file is in the way");
+}

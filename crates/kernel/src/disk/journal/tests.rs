@@ -5,7 +5,7 @@ use super::*;
 use crate::base::hardware::SealingKey;
 use crate::charter::ballot::Warrant;
 use crate::fixtures::{MemoryDisk, TearingDisk, context};
-use crate::frames::Payload;
+use crate::frames::{KeyFrame, Payload, WrappedKeys};
 
 #[derive(Default)]
 struct MemoryChip {
@@ -34,6 +34,10 @@ impl Chip for MemoryChip {
 
     fn regain(&mut self) -> io::Result<()> {
         self.recall = Recall::Exact;
+        Ok(())
+    }
+
+    fn keep(&mut self, _: &crate::base::keyring::Keyring) -> io::Result<()> {
         Ok(())
     }
 
@@ -365,4 +369,27 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         };
         files.flat_map(entries).collect()
     }
+}
+
+/// See `journal/bugs/epochs-key-is-not-checked.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_chip_takes_no_key_under_another_keys_name() {
+    use crate::base::keyring::{Epoch, EpochKey};
+    let epoch = Epoch::of(1, &EpochKey::new([1; 32]));
+    let takes = |byte| {
+        let mut journal = open(MemoryDisk::default(), MemoryChip::default(), 0);
+        let Ok(Some(KeysDone::Send(_, KeyFrame::Request(request)))) =
+            journal.tend_keys(KeyJob::Ask(1))
+        else {
+            panic!("it asks for no key");
+        };
+        let keys = crate::base::encode(&vec![(epoch, EpochKey::new([byte; 32]))]);
+        let bytes = hushvault_protocol::wrap::wrap(&request.wrap_to, &keys, &[0; 32]).unwrap();
+        let wrapped = WrappedKeys { era: 1, bytes };
+        journal.tend_keys(KeyJob::Take(wrapped)).unwrap();
+        journal.keyring.get().keys.contains_key(&epoch)
+    };
+    assert!(takes(1));
+    assert!(!takes(2), "known issue: the fingerprint is not checked");
 }

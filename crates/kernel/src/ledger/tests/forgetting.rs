@@ -225,3 +225,16 @@ fn a_lane_that_is_kept_from_forgetting_stops_growing_and_goes_on_once_it_forgets
     let charges = (lane.iter()).filter(|it| matches!(it, LaneChange::Charge { .. }));
     assert_eq!(charges.count(), 2 * CHARGES_PER_GENERATION as usize);
 }
+
+/// See `journal/bugs/late-typo-is-not-refunded.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_typo_is_refunded_however_late_the_right_password_comes() {
+    let mut ledgers = Ledgers::new();
+    ledgers.guess(0, 0);
+    ledgers.forget(0);
+    (0..2).for_each(|number| _ = ledgers.commit(0, Command::EndGeneration(number)));
+    assert_eq!(ledgers.spent()[0], 1);
+    ledgers.refund(0, 0);
+    assert_eq!(ledgers.spent()[0], 0, "known issue: it stays charged");
+}

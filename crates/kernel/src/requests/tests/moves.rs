@@ -370,3 +370,36 @@ fn in_format_5_a_notice_leaves_nothing_that_the_last_release_would_misread() {
     bench.serve(asking(Asked::Heed(None), FROM, true));
     assert_eq!(bench.head().transit, None);
 }
+
+/// See `journal/bugs/inherited-lock-is-free.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_lock_from_a_predecessor_that_nobody_named_costs_a_deletion_or_guesses() {
+    let mut bench = Bench::empty();
+    bench.serve(asking(Asked::Heed(None), FROM, true));
+    let is_locked = matches!(
+        bench.serve(bench.enrolling()),
+        Decision::Answer(Answer::Locked)
+    );
+    let spent = bench.logs[HOME].ledger.standing.totals.spent;
+    let cost = spent[Budget::Deletions as usize] + spent[Budget::Allowance as usize];
+    assert!(!is_locked || cost > 0, "known issue: it cost only a write");
+}
+
+/// See `journal/bugs/token-with-no-scope.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_name_that_is_sent_to_a_fleet_that_nobody_named_can_be_deleted() {
+    let mut bench = Bench::empty();
+    bench.serve(taking(Step::Leave {
+        to: TO,
+        from: 0,
+        enrollment: None,
+    }));
+    let is_deleted = matches!(
+        bench.serve(Operation::Delete),
+        Decision::Answer(Answer::Locked)
+    );
+    assert!(is_deleted || bench.head().has_left());
+    assert!(is_deleted, "known issue: the name has left for good");
+}

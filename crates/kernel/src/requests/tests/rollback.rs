@@ -270,3 +270,16 @@ fn a_thousand_deletions_are_made_again_before_a_live_account_is_served() {
     let home = &bench.logs[HOME].ledger;
     assert!((others.iter()).all(|it| home.standing(*it) == Err(NoRecord::Locked)));
 }
+
+/// See `journal/bugs/lanes-forget-a-lockout.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_late_rollback_of_home_alone_leaves_the_other_lanes_last_guesses_counted() {
+    let mut bench = Bench::enrolled();
+    bench.hold(LANE, 1);
+    (1..=9).for_each(|number| _ = bench.serve(trying(number)));
+    assert_eq!(guesses_left(bench.serve(trying(RIGHT))), Some(1));
+    bench.roll_back_home();
+    let left = guesses_left(bench.serve_in_time(trying(RIGHT))).unwrap();
+    assert!(left < 10, "known issue: all nine guesses are given back");
+}

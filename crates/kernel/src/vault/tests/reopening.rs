@@ -409,3 +409,38 @@ fn the_standing_permit_opens_three_times_in_a_row_and_only_by_the_copys_own_char
     let due = seen.map(|(hours, uses)| is_due(hours, used(uses)));
     assert_eq!(due, [false, false, false, true, false, false, true]);
 }
+
+/// See `journal/bugs/permit-is-spent-early.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_voter_that_is_silent_for_six_seconds_beside_a_restart_costs_no_use_of_the_permit() {
+    let begins_an_era = |granted| {
+        let mut scene = Scene::new(NAMED);
+        let vault = &mut scene.vault;
+        let order = Amendment {
+            fleet: vault.cx.keys.fleet(),
+            serial: 1,
+            nonce: 0,
+            change: Provision::StandingPermit { granted },
+        };
+        let (charter, signatures) = (vault.cx.charter.clone(), Vec::new());
+        (vault.logs[0].ledger).forge(charter, CharterCommand::Amend(Signed { order, signatures }));
+        let base = Checkpoint {
+            at: NAMED,
+            tip: Tip::genesis(),
+        };
+        let entries = Vec::new();
+        vault.copy_read(0, NAMED, Some(LogCopy { base, entries }.into()));
+        vault.reopener.has_served = true;
+        (0..8).any(|_| {
+            let restarted = Stance {
+                has_served: false,
+                ..stance(2, 1, false)
+            };
+            scene.vault.receive(2, Frame::Stance(restarted.into()));
+            scene.jobs().iter().any(|it| matches!(it, Job::Promise(_)))
+        })
+    };
+    assert!(!begins_an_era(false));
+    assert!(!begins_an_era(true), "known issue: box 1 is not awaited");
+}

@@ -79,3 +79,20 @@ fn nor_does_it_keep_the_record_of_an_account_that_guesses_have_locked() {
         assert!(matches!(status, Some(Answer::Locked)), "{status:?}");
     });
 }
+
+/// See `journal/bugs/locked-record-lingers.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_locked_record_is_in_no_file_a_minute_later() {
+    let mut one = OneBox::tuned(1, Tuning::default());
+    one.enroll(1);
+    for guess in 2..12 {
+        let wrong = one.erasing(guess);
+        one.call(&wrong);
+    }
+    let status = one.call(&one.scene.opening(Purpose::Status));
+    assert!(matches!(status, Some(Answer::Locked)), "{status:?}");
+    one.idle(Duration::from_secs(60));
+    let is_kept = one.records_in_the_journal() > 0 || one.store_has_the_record();
+    assert!(!is_kept, "known issue: it waits for the next sweep");
+}

@@ -138,3 +138,34 @@ fn a_box_that_has_yet_to_hear_of_a_new_issuer_denies_none_of_its_tokens() {
     one.follow();
     assert!(matches!(one.call(&status), Some(Answer::NoAccount)));
 }
+
+/// See `journal/bugs/clock-set-back-revives-tokens.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_host_that_sets_its_clock_back_cannot_use_a_token_that_has_only_just_expired() {
+    let mut one = OneBox::opened_in(1);
+    let (scene, hour) = (&one.scene, Duration::from_secs(3600));
+    let token = Issuer::from_seed([9; 32]).mint(&scene.keys.fleet(), &ana(), scene.now, hour);
+    let (then, status) = (scene.now, scene.seal(ana(), token, Purpose::Status));
+    one.scene.now += hour + Duration::from_secs(10);
+    one.enroll(1);
+    let is_denied = |it| matches!(it, Some(Answer::Denied(Denial::Expired)));
+    assert!(is_denied(one.call(&status)));
+    one.scene.now = then;
+    let is_served = matches!(one.call(&status), Some(Answer::Active { .. }));
+    assert!(!is_served, "known issue: the floor under the time lags");
+}
+
+/// See `journal/bugs/clock-set-back-revives-tokens.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_token_that_is_dated_ahead_gets_no_other_denied() {
+    let (mut one, year) = (OneBox::opened_in(1), Duration::from_secs(365 * 24 * 3600));
+    let status = one.scene.opening(Purpose::Status);
+    assert!(matches!(one.call(&status), Some(Answer::NoAccount)));
+    one.scene.now += year;
+    one.enroll(1);
+    one.scene.now -= year;
+    let is_denied = matches!(one.call(&status), Some(Answer::Denied(Denial::Expired)));
+    assert!(!is_denied, "known issue: the false date stays");
+}

@@ -1,0 +1,28 @@
+# Faults that have no test yet
+
+**Open.** Benchmarks and independent reviews found these. None is known to lose a key or miscount a guess. No fix has been tried, and no test in CI shows them. One that is traced gets a file of its own.
+
+## Seen under load
+
+- At three times their limit, [gateways serve 27 to 63% of their best rate](../three-inboxes.md), and drop returning opens in silence.
+- [Five boxes on one core](../starving-people.md) served 760 to 1,090 calls a second of 3,500 or more. A flood of replays misses its target.
+- [461 calls failed in one rolling upgrade](../test-runs.md), five in one resizing, and [91,303 in one soak](../soak.md). Load was blamed, without proof. Thirty more restarts and a shrink did not show it. In another upgrade, 2 of 1,055 calls ended `unknown`.
+- On 15 boxes, 7 were wiped as 7 others woke from a pause of 45 s. About 9,000 calls failed, though 8 were up.
+- On links of 5 Mbit/s, with one rotation after another, a rebuild made almost no progress.
+- [A small box's memory grew](../counts-that-grow.md) by 28 MiB in five minutes.
+- The allowance stayed overcharged by up to 6 after upgrades, and by 31 after restarts of the whole fleet.
+
+## Seen once or twice
+
+- With a page lost everywhere and a box dead, the order `seats` is refused.
+- A connection with half a request head closes after 17 s, not 10.
+- A receipt took 49 s to reach Chromium's disk.
+
+## By reading, and not reproduced
+
+- [Votes can still split](rivals-split-the-vote.md), and disks that all hang for under 3 s [excuse a lagging leader](lagging-leader-goes-late.md) for a while.
+- A new box that dies as its step begins, at a bare majority, may block every later change of chips.
+- A move stretches the password at the new fleet's cost, even if that is lower. Only `make successor` checks.
+- A signal may make the TPM's keeper lose its last write. A mock device showed that, and 21 stops under systemd did not.
+- A box cuts off a page of the feed that takes over 10 s to send.
+- A gateway measures delay by the wall clock.
