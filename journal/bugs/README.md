@@ -5,10 +5,10 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 ## Lost data, forked logs and wrong answers
 
-- [An erased or changed record was still served](erased-record-is-still-served.md)
-- [A rollback of one log undid lockouts and deletions](lanes-forget-a-lockout.md)
-- [The feed said `wrong` after `deleted`](feed-says-wrong-after-deleted.md)
-- [The feed reported a gap though live boxes had the events](gap-beside-live-boxes.md)
+- [An erased or changed record was still served](erased-record-is-still-served.md) \*
+- [A rollback of one log undid lockouts and deletions](lanes-forget-a-lockout.md) \*
+- [The feed said `wrong` after `deleted`](feed-says-wrong-after-deleted.md) \*
+- [The feed reported a gap though live boxes had the events](gap-beside-live-boxes.md) \*
 - [The feed took five times its memory](feed-takes-five-times-its-memory.md)
 - [A fault in the vector code would have cost guesses](a-fault-in-the-vectors-costs-guesses.md)
 - [Damage to a chip's file set its marks or its keyring back](two-spoiled-blocks-set-marks-back.md)
@@ -84,9 +84,9 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A repeated erasure said `erased` while a key was in force](erasure-confirmed-after-a-move.md)
 - [A token for `enroll` spent nine guesses, with no event](self-signed-voucher.md)
 - [A stolen sign-in could park over a key's only copy](sign-in-parks-over-a-copy.md)
-- [A token with no scope could send a name nowhere, and a list was no scope](token-with-no-scope.md)
+- [A token with no scope could send a name nowhere, and a list was no scope](token-with-no-scope.md) \*
 - [A token's limit of 24 hours was put to the time that it had left](token-lifetime.md)
-- [A repair under a wrong pepper ruined a good record](wrong-pepper-ruins-a-record.md)
+- [A repair under a wrong pepper ruined a good record](wrong-pepper-ruins-a-record.md) \*
 - [A repeated typo heard the count of a fleet that the account had left](old-fleets-count.md)
 - [A rollback of the successor loses a key that had moved](successor-is-rolled-back.md) \*
 - [A recovery of a later key had the id of an earlier event](recovery-hides-behind-an-earlier-one.md)
@@ -139,8 +139,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A repeat said `erased` while the phone's own enrollment was on its way](erased-before-an-enrollment.md)
 - [A typo cost a guess in a change that could never succeed](a-hopeless-change-costs-a-guess.md)
 - [A verdict went to standard output, in place of the key](a-verdict-in-place-of-the-key.md)
-- [With a predecessor, one gateway could have a call denied](one-site-denies-an-errand.md)
-- [One site's word and the others' silence passed for a lost majority](silence-passes-for-a-lost-majority.md)
+- [With a predecessor, one gateway could have a call denied](one-site-denies-an-errand.md) \*
+- [One site's word and the others' silence passed for a lost majority](silence-passes-for-a-lost-majority.md) \*
 - [A typo from another keypad was another guess](another-keypad-is-another-guess.md)
 - [TypeScript refused a fleet file with only `nearest`](a-file-with-only-nearest.md)
 - [With two writes in doubt, a person who has no key may lose a guess](a-bookmark-names-one-write.md)
@@ -167,7 +167,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [Two sites could have a call denied](two-sites-deny.md)
 - [One site could have a call denied at its deadline](one-site-denies.md)
 - [A right password was wrong in the other client](unicode-versions-differ.md)
-- [A right PIN was wrong on a keypad with other digits](digits-of-another-keypad.md)
+- [A right PIN was wrong on a keypad with other digits](digits-of-another-keypad.md) \*
 - [A password from a file that Windows had saved cost a guess](byte-order-mark-in-a-password.md)
 - [The clients judged a new password differently if it began or ended with U+FEFF or U+0085](clients-trim-differently.md)
 - [The terminal altered passwords](terminal-alters-passwords.md)
@@ -200,7 +200,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A TPM's "not now" halted its box](tpm-busy-halts-the-fleet.md)
 - [The last write wore a TPM out in nine and a half years](tpm-wears-out-early.md)
 - [Snapshots wore a TPM out early](forced-snapshots-wear-a-tpm.md)
-- [Long cuts wear a TPM out early](long-cuts-wear-a-tpm.md)
+- [Long cuts wear a TPM out early](long-cuts-wear-a-tpm.md) \*
 - [A box that rested its TPM never came back to a log](a-rest-that-never-ends.md)
 - [A keeper's idle session would have stopped its box](keepers-session-idles.md)
 - [A box that ended just after its keeper made no last write](stop-misses-a-dead-keeper.md)
@@ -220,7 +220,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 - [On Debian 12's kernel, one scrape of the metrics closed the vault](box-aborts-before-linux-6.4.md)
 - [A box that had no room for a new epoch's key halted](new-key-on-a-full-disk.md)
-- [A full disk halted a box, or kept it waiting for room that only it could make](full-disk-halts-or-waits-for-itself.md)
+- [A full disk halted a box, or kept it waiting for room that only it could make](full-disk-halts-or-waits-for-itself.md) \*
 - [A stray file kept an epoch's key from being erased](stray-file-keeps-a-key.md)
 - [A box that got a lost key back did not read its own disk again](returned-key-opens-nothing.md)
 - [A chip was retired on the vote of a box that had only just started](no-leader-after-a-step-down-to-three.md)
@@ -231,7 +231,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [In TypeScript, one `overload` hid a lost majority](overload-hides-a-lost-majority.md)
 - [One site that said `overload` twice held a phone until its deadline](one-site-says-overload-twice.md)
 - [Overloaded boxes said that there was no majority](overload-says-no-majority.md)
-- [A reset among rivals reached its deadline](a-reset-among-rivals-timed-out.md)
+- [A reset among rivals reached its deadline](a-reset-among-rivals-timed-out.md) \*
 - [A rotation waited for recent typos to age](rotation-waits-for-old-typos.md)
 - [A rebuilt box missed a fold](rebuild-misses-a-fold.md)
 - [A lane kept a row for good, because it never waited for the read](a-row-kept-for-good.md)
@@ -346,7 +346,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [`batch` rounded a huge `id`, and misread an overlong line](batch-rounds-an-id.md)
 - [Heirs who never took office could reopen the vault](uncommitted-heirs-reopen.md)
 - [A retired chip that never joined got the secrets](retired-blank-chip-gets-the-secrets.md)
-- [A host that set its clock back could use an expired token](clock-set-back-revives-tokens.md)
+- [A host that set its clock back could use an expired token](clock-set-back-revives-tokens.md) \*
 - [A stranger could spoil a blank chip](stranger-spoils-a-blank-chip.md)
 - [`fleet status` said to wait where only a reopening helped](closed-vault-not-called-closed.md)
 - [A dead box could not be restarted when it mattered most](dead-box-cannot-be-restarted.md)
@@ -375,7 +375,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A reopening was drafted to fail while a new chip caught up](reopening-drafted-to-fail.md)
 - [A reopening was drafted while the logs still grew](reopening-drafted-too-early.md)
 - [`fleet status` misread a closed vault](status-misreads-a-closed-vault.md)
-- [A chip from another factory never joined, and nothing said why](chip-of-another-factory.md)
+- [A chip from another factory never joined, and nothing said why](chip-of-another-factory.md) \*
 - [`up` replaced a later fleet file](up-replaces-a-later-file.md)
 - [After a change of custodians was cut short, a reopening failed with no advice](succession-in-doubt.md)
 - [`fleet status` counted a retired chip's vote](retired-chip-counts-as-a-vote.md)
@@ -393,6 +393,27 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A ready box answered 404 to ordinary health checks](ready-only-by-get.md)
 - [SIGHUP ended a server at once](sighup-ends-a-server.md)
 - [After `cargo install`, `up` lacked `hushvault-box`](cargo-install-lacks-the-box.md)
+
+## Open, with no fix tried
+
+- [A box that was long away may not use the last copy that it has](long-absence-discards-a-copy.md) \*
+- [A known typo costs a second guess after a move](typo-costs-again-after-a-move.md) \*
+- [A write that finds its budget spent ends `unknown`](spent-budget-ends-unknown.md) \*
+- [Former custodians can still approve a release](former-custodians-approve-a-release.md) \*
+- [A locked record stays in the files for two days](locked-record-lingers.md) \*
+- [A blank chip can get the seed after it has lost its seat](blank-chip-is-admitted-late.md) \*
+- [A new fleet spends 30 days under a key that cannot be erased](a-month-in-epoch-0.md) \*
+- [A chip takes an epoch's key without checking it](epochs-key-is-not-checked.md) \*
+- [The default build and the admin ports are guarded only by advice](guarded-only-by-advice.md) \*
+- [An inherited lock bypasses the budget for deletions](inherited-lock-is-free.md) \*
+- [Marks that were torn under 0.2.0 keep a later release closed](torn-marks-of-0.2.0.md) \*
+- [The standing permit is spent though the vault never closed](permit-is-spent-early.md) \*
+- [Phones are slow to give up on sites with no power](slow-news-of-dead-sites.md) \*
+- [A typo is refunded to the allowance only for minutes](late-typo-is-not-refunded.md) \*
+- [Typos in a write shut the nearest lane](typos-in-a-write-shut-the-near-lane.md) \*
+- [One share of another split stops `pepper restore`](one-stray-share-stops-a-restore.md) \*
+- [`make pepper` and `make chip` fail and keep their file](failed-make-keeps-its-file.md) \*
+- [Faults that have no test yet](seen-and-not-traced.md) \*
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # A new process can spend a guess that the old one would have saved
 
-The reset is mended. No fix exists for the change, and the typo would need another protocol. Both are listed as limits.
+The reset is mended. The change cannot be made free, but the app could be warned. The typo would need another protocol. Both are listed as open bugs.
 Since [the bookmark](../one-bookmark.md), no change leaves without a saved receipt, so the third case needs one that was lost.
 
 **How it showed.** An independent review wrote three tests, each with a call that ends as `unknown` and then a restart.

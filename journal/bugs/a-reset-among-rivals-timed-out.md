@@ -50,3 +50,5 @@ Then 120 seeds that had not been looked at passed too. So did the scene itself, 
 **Cost.** If the winner's phone is gone, the loser waits as long for its ticket as a write takes. Writes still take effect one at a time, so enough of them on slow enough disks reach any deadline.
 
 **Test.** `rivals_are_all_served_while_a_site_lags_and_most_disks_are_slow` has the seeds that failed. Each of the last three causes has its own: `slow_disks_everywhere_excuse_no_leader_whose_links_lag`, `resets_that_lose_a_race_end_with_the_winner_and_write_nothing` and `a_box_that_has_won_its_pre_vote_is_elected_though_the_leader_is_heard_again`.
+
+**Still open.** `six_rival_changes_end_within_ten_commits` is expected to fail. On real processes with slow disks, four of six rivals ended `unknown`.

@@ -25,3 +25,5 @@ And until a box has decrypted an `open`, in about 70 µs, it knows neither token
 **Review.** A second review found two flaws in the count of tokens, and mended both. A flood could hide by using only tokens whose signatures begin alike, so a token's name is now a keyed hash:
 `tokens_that_were_picked_for_their_fingerprints_still_show_an_account_to_be_flooded`. And an eavesdropper could make an account look flooded with four old tickets, so expired ones no longer count: `hoarded_tickets_sink_and_do_not_make_an_account_look_flooded`.
 It also saw that [a call that was shed came back as a copy](a-shed-call-returns-as-a-copy.md).
+
+**Still open.** The argument holds only if the attacker is the issuer and the CPU is full. For reused tokens, neither a client puzzle nor shedding at the gateways has been tried.

@@ -16,3 +16,5 @@ Smaller pages were dropped: a reader on a distant link would then fall behind at
 **What is left.** Events are only in memory. If every listed box has restarted since the cursor, they are gone, and the reader is told so. To keep them, each right try would have to write to the blocks, and peers would have to lend blocks that no ledger needs. We did not build that.
 
 **Test.** `a_long_answer_crosses_a_slow_link_but_a_trickle_is_given_up`, `a_restarted_box_makes_no_gap_while_one_that_is_paused_or_cut_off_has_the_events` and `a_box_that_catches_up_by_blocks_keeps_the_events_that_it_had`.
+
+**Still open.** `events_outlast_a_restart_of_every_box` is expected to fail.

@@ -2,7 +2,7 @@
 
 **Open.** An independent test found this bug.
 
-**How it shows.** Three good shares of three are refused beside a fourth from another split of the same secret. The error does not say which to leave out.
+**How it shows.** Three good shares, which are enough, are refused beside a fourth from another split of the same secret. The error does not say which to leave out.
 
 **Cause.** `shares::restore` combines all that it is given, and a share does not name its split.
 

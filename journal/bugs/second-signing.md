@@ -16,3 +16,5 @@ The vault opened without that box, and the account was gone. Unchanged, it waits
 To the boxes that answer, the two cases are the same: one box showed more than they have, and is silent. Only people can know whether it is dead, and whether a machine was restored. The second signing is where they say so. We kept the refusal.
 
 **Test.** `an_order_outlasts_the_only_box_that_showed_an_uncommitted_tail` is expected to fail.
+
+**Still open.** Since [orders name incarnations](../orders-name-incarnations.md), one restart also voids an order that was signed for a bare majority, though more boxes have come up. Release 0.2.0 opened then. An independent test showed that, and no test in CI does.

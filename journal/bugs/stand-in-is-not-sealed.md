@@ -31,3 +31,5 @@ The unit's credential has not run under systemd.
 `a_leftover_blank_copy_of_a_seated_chip_gets_no_secrets` has that case. By reading, an interrupted sealing leaves the old file or the new.
 A second review read the claims, and found no second welcome. Only a seated chip can have one proposed, and the ledger keeps one for each tenure. A torn write of the founder's claim, or two power cuts that tear both salts before a chip has joined, cost that seat a new chip and no more.
 Whoever can write the founder's file can erase its claims, as they can put it back. The review added `the_factorys_file_and_the_salt_give_no_claim_without_the_chips_key` and `a_welcome_says_whether_the_fleet_has_opened`, which pass.
+
+**Still open.** The argument covers only a copy in the installer's hands. If custodians signed the claim that the installed chip makes at its first start, a leftover copy would get nothing. That has not been tried.
