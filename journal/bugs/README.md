@@ -414,6 +414,11 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [One share of another split stops `pepper restore`](one-stray-share-stops-a-restore.md) \*
 - [`make pepper` and `make chip` fail and keep their file](failed-make-keeps-its-file.md) \*
 - [Faults that have no test yet](seen-and-not-traced.md) \*
+- [A repeated erasure can erase a later key](repeated-erasure-erases-a-later-key.md) \*
+- [Receipts on a full disk can hide a doubt, or refuse every recovery](brief-receipts.md) \*
+- [A lost reply beside a second write can mislead an app](doubts-beside-a-second-write.md) \*
+- [A bad sector in a block keeps its box from catching up](bad-sector-in-a-block.md) \*
+- [An upgrade stops if every box lacks a record from 0.1.0](upgrade-stops-at-missing-records.md) \*
 
 ## Tests
 
