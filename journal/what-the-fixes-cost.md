@@ -78,3 +78,47 @@ No recovery failed. The machine was virtual, and in the first pair its cores wai
 | p99, ms | 192, 191, 193 | 193, 190, 193 |
 | p99 of the attacked accounts' owners, ms | 225, 218, 216 | 225, 215, 220 |
 | boxes' CPU for each honest try, µs | 2,318, 2,254, 2,225 | 2,317, 2,140, 2,469 |
+
+## The fixes after 0.2.0
+
+**Without IFMA, a box's cryptography in a batch of 16 takes 1.65 times as long: 181 µs a try, against 110. The fleet's limit was not measured.** We keep the fixes.
+
+0.2.0 (d6d6d373) and 118ce7ef ran by turns, three times each, with no warm-up. The machine was virtual and ran nothing else: 32 cores of an AMD EPYC of family 25, model 1, without AVX-512 IFMA.
+
+```sh
+cargo run --release -p hushvault-curves --example speed -- 128
+```
+
+Each run gives the median and the mean of 128 rounds, in µs a try. Only the mean includes the sampled checks. The runs are in order, and the middle one by size is bold.
+
+| path | batch | | 0.2.0 | 118ce7ef | ratio of the bold |
+|---|---|---|---|---|---|
+| AVX2 | 16 | median | 109.5; 114.5; **109.8** | 177.4; 181.5; **181.1** | 1.65 |
+| | | mean | **114.8**; 122.3; 112.9 | 178.9; **189.7**; 191.7 | 1.65 |
+| AVX2 | 1 | median | 303.3; 188.8; **195.0** | 215.0; **219.6**; 284.0 | 1.13 |
+| | | mean | 327.5; 215.4; **226.7** | **279.7**; 242.2; 316.7 | 1.23 |
+| library | 16 | median | 226.2; **228.4**; 229.3 | 215.8; **221.1**; 222.3 | 0.97 |
+| | | mean | **231.5**; 238.8; 230.4 | 216.4; 233.2; **231.6** | 1.00 |
+| library | 1 | median | 374.7; 243.1; **269.4** | 236.4; **241.2**; 325.7 | 0.90 |
+| | | mean | 378.1; 252.6; **275.8** | **300.7**; 257.6; 342.9 | 1.09 |
+
+For a single try the ranges overlap, so those ratios show nothing. The batch is slower because [the password exchange no longer uses the vectors](bugs/a-fault-in-the-vectors-costs-guesses.md).
+That fix's own runs, in the dev profile on a busy machine, gave 1.2 times for AVX2 and 1.9 for IFMA. The first is far from ours, so the second is only a rough guide.
+
+[The third sync](bugs/two-spoiled-blocks-set-marks-back.md) and [the reading of the whole disk at a start](wholeness.md) were not timed.
+
+### The search for the limit failed
+
+Each run began with this search:
+
+```sh
+hushvault limit workloads/limit.toml --out out --fill --seconds 4 --gateway-cores 2 --account-scale 2 --rate-scale 3.2
+```
+
+On both commits it ended at once, with `box 0 stopped while starting:` and no reason. We had built the box alone, with only the feature `jemalloc`. By the code, a box without `lab` refuses a local fleet's config.
+The next attempt should build it as follows, after the other programs. That has not been run.
+
+```sh
+cargo build --release -p hushvault-box --features jemalloc,lab \
+    --config profile.release.lto=true --config profile.release.codegen-units=1
+```
