@@ -233,12 +233,8 @@ async fn the_receipt_of_a_run_that_sent_no_change_does_not_give_the_result_of_th
             .expect("the erasure is not settled");
         let again = ["change-password", "--after", receipt];
         let found = Phone::of(&rig, 0).expect(&again, "", "unknown", 15);
-        assert!(
-            found["reason"]
-                .as_str()
-                .unwrap()
-                .contains("perhaps not the last one")
-        );
+        let doubt = hushvault_client::Obstacle::MaybeChanged.to_string();
+        assert!(found["reason"].as_str().unwrap().contains(&doubt));
     }
 }
 

@@ -97,7 +97,7 @@ async fn filled_accounts_give_their_keys_and_an_opened_fleet_cannot_be_filled() 
     .unwrap();
     assert_fails(&ask("shipped.json"), "secrets are public");
     assert!(
-        String::from_utf8_lossy(&ask("fleet/fleet.json").stdout)
+        String::from_utf8_lossy(&ask("fleet/fleet.json").stderr)
             .to_lowercase()
             .contains("refused")
     );
