@@ -36,6 +36,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A voter that was catching up made an open vault look closed](catching-up-voter.md)
 - [`fleet restart` and a pending replacement each counted on the other's box](restart-beside-a-replacement.md)
 - [A box fetched one block over and over](one-block-fetched-for-ever.md)
+- [A peer's block was written unread](a-peers-block-is-written-unread.md)
 - [A whole box that misses a reopening waits for a slow one](whole-latecomer-waits.md) \*
 - [A start left a whole ledger for a later one with gaps](start-jumps-to-fetched-blocks.md)
 - [A killed box reported a damaged block, which it had removed itself](killed-box-reports-a-damaged-block.md)

@@ -7,7 +7,7 @@
 **Fix.** A summary is worked out again from the rows. A block's file ends with the XOR of its pages, from which a start makes up any one of them. Release 0.2.0 reads only the block itself, so neither needs a format.
 Sealing blocks page by page was dropped: a lost page would still take lanes or counts that no ledger can do without.
 
-**Limit.** Two spoiled pages of one block on every box are still too many. Blocks that 0.2.0 wrote, or that a box fetched, have no parity.
+**Limit.** Two spoiled pages of one block on every box are still too many. Blocks that 0.2.0 wrote have no parity.
 
 **Cost.** Up to 8 KiB more for each block that is written, and one hash of it.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A block counted as merged if memory had none of its rows left, though memory had never had them. A repair had the same flaw: it wrote a peer's bytes unread over a page that had only failed to be read.
 
-**Fix.** A block goes only once sound segments cover it. A start reads a failing block again, page by page. If that fails too, the box keeps trying, and loads its ledger anew once it can read it. Only pages that open are written over a segment's own, and a block is written over only if it can be read and does not open.
+**Fix.** A block goes only once sound segments cover it. A start reads a failing block again, page by page. If that fails too, the box keeps trying, and loads its ledger anew once it can read it. Only pages that open are written over a segment's own, and [likewise a block](a-peers-block-is-written-unread.md).
 
 **Cost.** Blocks within the range of a page that is lost everywhere are kept with it.
 

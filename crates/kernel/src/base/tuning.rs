@@ -261,6 +261,8 @@ pub(crate) const SPARE_ENTRIES: u64 = 1024;
 pub(crate) const MAX_HELD_READIES: usize = 10_000;
 /// More than a log can hold in memory, and so more than any frame on the disk.
 pub(crate) const MAX_STORED_FRAME_BYTES: usize = 512 << 20;
+/// More of one log's blocks than a host fetches at once. Beyond that, the oldest was given up on.
+pub(crate) const ARRIVING_BLOCKS: usize = 40;
 /// A follower that has yet to be sent this many committed entries would only keep its clients
 /// waiting.
 pub(crate) const BEHIND_ENTRIES: u64 = 32;

@@ -1,11 +1,12 @@
 //! What a log's store does on the disk. Nothing read from it is believed until it opens.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
 use crate::base::Seat;
 use crate::base::hardware::Disk;
+use crate::base::tuning::{ARRIVING_BLOCKS, MAX_STORED_FRAME_BYTES};
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::Ledger;
 use crate::ledger::chain::{Block, Opened};
@@ -99,6 +100,8 @@ pub struct StoreWorker<D> {
     failed: bool,
     /// The files that it has made, until they are removed or found damaged.
     made: BTreeSet<Name>,
+    /// A block is sealed as a whole, so a peer's waits here until it can be judged.
+    arriving: VecDeque<(Name, Vec<u8>)>,
 }
 
 impl<D: Disk> StoreWorker<D> {
@@ -108,6 +111,7 @@ impl<D: Disk> StoreWorker<D> {
             keys,
             failed: false,
             made: BTreeSet::new(),
+            arriving: VecDeque::new(),
         }
     }
 
@@ -158,6 +162,9 @@ impl<D: Disk> StoreWorker<D> {
     pub fn patch(&mut self, name: Name, page: u64, bytes: &[u8]) -> io::Result<()> {
         if self.made.contains(&name) {
             return Ok(());
+        } else if name.partition.is_none() {
+            self.gather(name, page, bytes);
+            return Ok(());
         }
         let (file, offset) = (name.to_string(), page * PAGE as u64);
         let own = self.disk.read(&file, offset, bytes.len());
@@ -165,12 +172,6 @@ impl<D: Disk> StoreWorker<D> {
             .as_ref()
             .is_ok_and(|it| it.iter().all(|byte| *byte == 0));
         // A page that has only failed to be read may be the last good copy, and the peer's a spoiled one.
-        if name.partition.is_none()
-            && !is_blank
-            && !matches!(Block::try_open(&self.disk, &self.keys, name), Ok(None))
-        {
-            return Ok(());
-        }
         let judge = (!is_blank).then(|| Segment::judge_of_pages(&self.disk, &self.keys, name));
         match judge.flatten() {
             Some(opens) => (bytes.chunks(PAGE).zip(page..))
@@ -180,8 +181,32 @@ impl<D: Disk> StoreWorker<D> {
         }
     }
 
+    fn gather(&mut self, name: Name, page: u64, bytes: &[u8]) {
+        let mut sealed = (self.take_arriving(name)).unwrap_or_else(|| vec![0; Block::len(name)]);
+        let place = sealed.iter_mut().skip(PAGE.saturating_mul(page as usize));
+        place.zip(bytes).for_each(|(to, byte)| *to = *byte);
+        self.arriving.push_front((name, sealed));
+        self.arriving.truncate(ARRIVING_BLOCKS);
+        // A peer's host chooses the names, and so the sizes.
+        let mut held = 0;
+        self.arriving.retain(|(_, it)| {
+            held += it.len();
+            held <= MAX_STORED_FRAME_BYTES
+        });
+    }
+
+    fn take_arriving(&mut self, name: Name) -> Option<Vec<u8>> {
+        let at = self.arriving.iter().position(|(it, _)| *it == name)?;
+        self.arriving.remove(at).map(|(_, sealed)| sealed)
+    }
+
     /// Syncs a file that is being fetched. A segment that lacks its first page is given one.
     pub fn finish(&mut self, name: Name) -> io::Result<Survey> {
+        if let Some(sealed) = self.take_arriving(name)
+            && !self.made.contains(&name)
+        {
+            Block::adopt(&mut self.disk, &self.keys, name, sealed)?;
+        }
         self.disk.sync(&name.to_string())?;
         Segment::restore_summary(&mut self.disk, &self.keys, name)?;
         Ok(self.survey(name))

@@ -109,14 +109,27 @@ impl Block {
     }
 
     pub fn write(&self, disk: &mut impl Disk, keys: &Keys) -> io::Result<()> {
-        let (file, sealer) = (self.name.to_string(), self.name.sealer(keys));
+        let sealer = self.name.sealer(keys);
         let sealer = sealer.ok_or_else(|| io::Error::other("the epoch's key is gone"))?;
-        // It may have been fetched. A power cut in rewriting it would leave a hole before the later ones.
-        if Self::open(disk, keys, self.name).is_some() {
-            return disk.sync(&file);
-        }
         let mut sealed = [self.text.text(), &[0; TAG]].concat();
         sealer.seal([0; 12], &[], &mut sealed);
+        Self::put(disk, keys, self.name, sealed)
+    }
+
+    /// Writes a peer's copy, if it opens. This disk's may only have failed to be read, and be the last good one.
+    pub fn adopt(disk: &mut impl Disk, keys: &Keys, name: Name, sealed: Vec<u8>) -> io::Result<()> {
+        match Self::unseal(keys, name, &sealed) {
+            Some(_) => Self::put(disk, keys, name, sealed),
+            None => Ok(()),
+        }
+    }
+
+    fn put(disk: &mut impl Disk, keys: &Keys, name: Name, mut sealed: Vec<u8>) -> io::Result<()> {
+        let file = name.to_string();
+        // It may be both fetched and made. A power cut in rewriting it would leave a hole before the later ones.
+        if Self::open(disk, keys, name).is_some() {
+            return disk.sync(&file);
+        }
         let trailer = parity::trailer(&sealed);
         sealed.resize(parity::extent(sealed.len()).0, 0);
         sealed.extend(trailer);

@@ -1,6 +1,7 @@
 //! A ledger and its files against a map in memory. Heads are counters here, so no rule is involved.
 
 mod bounds;
+mod fetching;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -386,6 +387,7 @@ fn a_peers_late_bytes_are_written_over_a_block_that_the_box_has_made_only_once_i
     let sound = copy.worker.disk.file(&name.to_string()).clone();
     // A write that a power cut tears may leave anything.
     copy.worker.patch(name, 0, &[0; 16]).unwrap();
+    copy.worker.finish(name).unwrap();
     let flushed = copy.files().flushed_through();
     copy.restart();
     assert_eq!(copy.ledger.through(), flushed);
@@ -393,7 +395,7 @@ fn a_peers_late_bytes_are_written_over_a_block_that_the_box_has_made_only_once_i
     copy.worker.disk.file(&name.to_string())[0] ^= 1;
     assert_eq!(copy.worker.survey(name).damaged_pages(), [0]);
     copy.worker.patch(name, 0, &sound).unwrap();
-    assert!(copy.worker.survey(name).damaged_pages().is_empty());
+    assert!(copy.worker.finish(name).unwrap().damaged_pages().is_empty());
 }
 
 #[test]
@@ -461,7 +463,7 @@ fn a_peers_spoiled_page_is_not_written_over_a_good_one() {
     let block = copy.files().blocks().last().unwrap();
     for name in [copy.files().segments(Partition::ALL)[0].name(), block] {
         copy.worker.patch(name, 0, &[7; 2 * PAGE]).unwrap();
-        assert!(copy.worker.survey(name).damaged_pages().is_empty());
+        assert!(copy.worker.finish(name).unwrap().damaged_pages().is_empty());
     }
 }
 
