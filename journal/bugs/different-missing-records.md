@@ -13,4 +13,4 @@ Fetching the peer's segment and merging the two was dropped: two such files ofte
 
 **Cost.** None for a fleet with no missing record.
 
-**Test.** `boxes_that_each_lack_another_record_of_that_release_mend_each_other`.
+**Test.** `a_peers_record_is_folded_in_with_no_new_entry_unless_it_is_another_version`. The exchange between boxes was checked only by the review's script: `boxes_that_each_lack_another_record_of_that_release_mend_each_other` passes without it.

@@ -125,3 +125,19 @@ fn a_record_from_another_opening_of_the_same_era_is_not_believed() {
         assert!(!reloaded(disk, apart).has_the_record(disk));
     }
 }
+
+#[test]
+fn a_peers_record_is_folded_in_with_no_new_entry_unless_it_is_another_version() {
+    for is_another in [false, true] {
+        let (disk, mut peer) = (&mut MemoryDisk::default(), Ledgers::new());
+        let mut own = reloaded(disk, first_term(1));
+        assert!(!own.has_the_record(disk) && (!is_another || peer.change(1)));
+        let (key, store) = (Key::of(own.account), &own.home().store);
+        let recovered = [(key, peer.home().store.get(key).unwrap().into())].into();
+        let merging = store.refold(store.gaps()[0].partition, recovered).unwrap();
+        let segment = merging.run(disk, &own.keys, &HeadRules).unwrap().unwrap();
+        own.logs[own.account.home()].adopt(segment);
+        assert_eq!(own.has_the_record(disk), !is_another);
+        assert_eq!(own.home().store.gaps().is_empty(), !is_another);
+    }
+}
