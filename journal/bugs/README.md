@@ -418,7 +418,6 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A repeated erasure can erase a later key](repeated-erasure-erases-a-later-key.md) \*
 - [Receipts on a full disk can hide a doubt, or refuse every recovery](brief-receipts.md) \*
 - [A lost reply beside a second write can mislead an app](doubts-beside-a-second-write.md) \*
-- [A bad sector in a block keeps its box from catching up](bad-sector-in-a-block.md) \*
 - [An upgrade stops if every box lacks a record from 0.1.0](upgrade-stops-at-missing-records.md) \*
 
 ## Tests
