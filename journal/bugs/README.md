@@ -416,7 +416,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [`make pepper` and `make chip` fail and keep their file](failed-make-keeps-its-file.md) \*
 - [Faults that have no test yet](seen-and-not-traced.md) \*
 - [A repeated erasure can erase a later key](repeated-erasure-erases-a-later-key.md) \*
-- [Receipts on a full disk can hide a doubt, or refuse every recovery](brief-receipts.md) \*
+- [A brief receipt hid a doubt from release 0.2.0](a-brief-receipt-hides-a-doubt.md)
+- [Several writes in doubt on a full disk can refuse every recovery](brief-receipts.md) \*
 - [A lost reply beside a second write can mislead an app](doubts-beside-a-second-write.md) \*
 - [An upgrade stops if every box lacks a record from 0.1.0](upgrade-stops-at-missing-records.md) \*
 

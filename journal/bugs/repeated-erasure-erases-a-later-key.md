@@ -6,4 +6,4 @@
 
 **Cause.** `call_here` asks the fleet that knows the try only if the account need not move. Otherwise it makes the call anew.
 
-**Test.** None yet.
+**Test.** `a_repeated_erasure_spares_a_later_key_in_the_old_fleet` is expected to fail.

@@ -28,6 +28,8 @@ export type Store = {
 
 /** No account can read this. */
 export const DAMAGED = "damaged";
+/** How a brief receipt's key ends. */
+export const BRIEF = ".brief";
 const [PREFIX, NOTED] = ["hushvault receipt ", "hushvault noted "];
 const unmarked = (value: string) => `-${value.slice(1)}`;
 
@@ -101,8 +103,10 @@ export class Places {
 
   /** If this fails the older receipt stays, which only doubts more. */
   tidy(text?: string): void {
+    // Release 0.2.0 ignores a brief receipt, so none may replace one that it reads.
+    const mayBeBrief = [...this.#known.keys()].every((key) => key.endsWith(BRIEF));
     if (this.#notes.size > 0 || [...this.#known.values()].join() !== (text ?? ""))
-      succeeds(() => this.#replace(text, true));
+      succeeds(() => this.#replace(text, mayBeBrief));
   }
 
   #notesOf(key: string): string[] {

@@ -404,3 +404,19 @@ test("a damaged file on a full disk refuses one try, and not all", async (t) => 
     }
   }
 });
+
+test("a full disk keeps the receipt that the last release reads", async (t) => {
+  const [phone, keepReceiptsIn] = [new Phone(), newFolder(t)];
+  phone.restart({ keepReceiptsIn });
+  await phone.doubt(change, "hold");
+  const receipt = phone.account.receipt!;
+  writeFileSync(`${keepReceiptsIn}/any.receipt`, "");
+  const blocked = `${bytesToHex(sha256(join(phone.restart({ keepReceiptsIn }).receipt!)))}.receipt`;
+  mkdirSync(`${keepReceiptsIn}/${blocked}`);
+  phone.account.acknowledge();
+  const readable = readdirSync(keepReceiptsIn).filter((it) => it.endsWith(".receipt") && it !== blocked);
+  assert.deepEqual(readable.map((it) => readFileSync(`${keepReceiptsIn}/${it}`, "utf8")).sort(), [
+    "",
+    receipt,
+  ]);
+});

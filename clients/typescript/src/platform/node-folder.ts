@@ -3,9 +3,9 @@
 import { randomUUID } from "node:crypto";
 import * as fs from "node:fs";
 import { join } from "node:path";
-import { hash, type Store, type Stored } from "../store.js";
+import { BRIEF, hash, type Store, type Stored } from "../store.js";
 
-const [ENDING, UNMARKED, BRIEF, NOTED] = [".receipt", ".unmarked.receipt", ".brief", ".noted"];
+const [ENDING, UNMARKED, NOTED] = [".receipt", ".unmarked.receipt", ".noted"];
 
 export const folder = (path: string): Store => ({
   list: () => list(path, []),

@@ -1,6 +1,7 @@
 //! Two fleets, and an app whose file names one as the other's predecessor.
 
 mod doubts;
+mod erasures;
 mod forgeries;
 
 use std::sync::{Arc, Mutex};

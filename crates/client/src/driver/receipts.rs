@@ -6,7 +6,7 @@
 //! ```text
 //! HASH.receipt             a receipt, of any account
 //! HASH.unmarked.receipt    the same, once a later write has found no room for its own
-//! RECEIPT.brief            empty: a receipt that takes the place of others on a full disk
+//! RECEIPT.brief            empty: a receipt that found no room, where the account has no readable one
 //! HASH.noted               empty: one account has taken note of one damaged file
 //! ```
 //!
@@ -94,7 +94,9 @@ impl Receipts {
                     && (folder.known.iter()).all(|it| names.clone().any(|name| name == *it))
             };
             if !is_tidy(folder) || folder.known.len() != receipt.iter().len() {
-                folder.replace(receipt.as_deref(), true).ok();
+                // Release 0.2.0 ignores a brief receipt, so none may replace one that it reads.
+                let may_be_brief = folder.known.iter().all(|it| it.ends_with(BRIEF));
+                folder.replace(receipt.as_deref(), may_be_brief).ok();
             }
             is_tidy(folder)
         })

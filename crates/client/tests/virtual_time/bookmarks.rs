@@ -379,3 +379,33 @@ fn a_typo_stays_known_when_an_earlier_write_is_repeated() {
     assert_eq!(world.recover("typo").name(), "wrong");
     assert_eq!(world.vault.guesses_left(), 9);
 }
+
+/// See journal/bugs/doubts-beside-a-second-write.md.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_typo_in_doubt_is_one_guess_though_an_earlier_write_is_repeated() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, replace());
+    let password = typed("typo");
+    lose_the_answer(&mut world, AppRequest::Recover { password });
+    assert_eq!(world.vault.guesses_left(), 9);
+    assert_eq!(world.call(replace()).name(), "changed");
+    assert_eq!(world.recover("typo").name(), "wrong");
+    assert_eq!(world.vault.guesses_left(), 9, "known issue: it cost two");
+}
+
+/// See journal/bugs/doubts-beside-a-second-write.md.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_account_that_is_reset_and_erased_unheard_names_no_password() {
+    let mut world = World::usual();
+    lose_the_answer(&mut world, reset());
+    let password = typed(NEW);
+    lose_the_answer(&mut world, AppRequest::Erase { password });
+    let outcome = world.recover(NEW);
+    assert_eq!(world.call(AppRequest::Status).name(), "no_account");
+    assert!(
+        !is_refused(&outcome, Obstacle::EarlierChange),
+        "known issue: {outcome}"
+    );
+}

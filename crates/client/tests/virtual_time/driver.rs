@@ -600,6 +600,47 @@ async fn a_damaged_file_on_a_full_disk_refuses_one_try_and_not_all() {
     }
 }
 
+/// A folder that has a receipt's name leaves no room for it. The note keeps that from passing for a damaged receipt.
+fn leave_no_room(folder: &Path, receipt: &str) {
+    let name = hex::encode(Sha256::digest(receipt)) + ".receipt";
+    let note = Sha256::digest([name.as_bytes(), &FLEET.0, b"ana"].concat());
+    fs::write(folder.join(hex::encode(note) + ".noted"), "").unwrap();
+    fs::create_dir(folder.join(name)).unwrap();
+}
+
+/// See journal/bugs/a-brief-receipt-hides-a-doubt.md.
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_keeps_the_receipt_that_the_last_release_reads() {
+    let (network, folder, file) = unheard_change().await;
+    let receipt = fs::read_to_string(file).unwrap();
+    let mut account = network.process(folder.path());
+    account.intend_another_write();
+    leave_no_room(folder.path(), &account.receipt().unwrap());
+    account.acknowledge();
+    let readable = (folder.path().read_dir().unwrap())
+        .map(|it| it.unwrap().path())
+        .filter(|it| it.extension().is_some_and(|it| it == "receipt"))
+        .filter_map(|it| fs::read_to_string(it).ok());
+    assert_eq!(Vec::from_iter(readable), [receipt]);
+}
+
+/// See journal/bugs/brief-receipts.md. The receipt for a damaged one stands for several writes.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn several_writes_in_doubt_on_a_full_disk_refuse_one_process_and_not_all() {
+    let (network, folder, file) = unheard_change().await;
+    fs::write(file, "").unwrap();
+    assert!(network.process(folder.path()).acknowledge());
+    let mut account = network.process(folder.path());
+    assert_eq!(account.recover(Password::new(NEXT)).await.name(), "refused");
+    leave_no_room(folder.path(), &account.receipt().unwrap());
+    account.acknowledge();
+    assert_eq!(key_of(account.recover(Password::new(NEXT)).await), KEY);
+    let mut account = network.process(folder.path());
+    let outcome = account.recover(Password::new(NEXT)).await;
+    assert_eq!(outcome.name(), "key", "known issue: it is refused again");
+}
+
 /// Root ignores permissions, so a link to itself stands for what cannot be read.
 #[tokio::test(start_paused = true)]
 async fn no_password_is_tried_while_the_folder_cannot_be_read() {
@@ -623,10 +664,7 @@ async fn a_receipt_that_cannot_be_replaced_does_not_answer_for_the_change_that_w
     let (network, folder, _) = unheard_change().await;
     let mut other = network.process(folder.path());
     other.intend_another_write();
-    let next = hex::encode(Sha256::digest(other.receipt().unwrap())) + ".receipt";
-    let note = Sha256::digest([next.as_bytes(), &FLEET.0, b"ana"].concat());
-    fs::write(folder.path().join(hex::encode(note) + ".noted"), "").unwrap();
-    fs::create_dir(folder.path().join(next)).unwrap();
+    leave_no_room(folder.path(), &other.receipt().unwrap());
 
     let (mut account, key) = (network.process(folder.path()), BackupKey::new(KEY));
     let outcome = account
