@@ -38,6 +38,8 @@ struct Reading {
 pub struct TimeOfDay {
     /// If it is unsure, the later of the times that it may be, so that no expired token passes.
     pub now: SystemTime,
+    /// If the clocks are evenly split, the earlier of those times. A token must be valid then too.
+    pub or_earlier: Option<SystemTime>,
     /// A majority has been heard lately, and is not evenly split. Only then may the box deny anyone.
     pub is_sure: bool,
 }
@@ -93,9 +95,11 @@ impl Heard {
         let (low, median) = (times[(times.len() - 1) / 2], times[times.len() / 2]);
         let is_right = own.abs_diff(median) <= CLOCK_TOLERANCE;
         let has_a_majority = times.len() >= contacts.majority;
+        let is_split = median - low > CLOCK_TOLERANCE;
         (has_a_majority || times.len() > 1).then(|| TimeOfDay {
             now: UNIX_EPOCH + if is_right { own } else { median },
-            is_sure: has_a_majority && median - low <= CLOCK_TOLERANCE,
+            or_earlier: is_split.then(|| UNIX_EPOCH + low),
+            is_sure: has_a_majority && !is_split,
         })
     }
 }

@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use hushvault_protocol::wire::{Answer, Purpose};
+use tokio::time::{sleep, timeout};
 
 use crate::by_hand::{Link, opening};
 use crate::rig::*;
@@ -28,5 +29,29 @@ async fn no_fresh_token_is_denied_as_all_clocks_are_set_or_one_goes_wrong() {
         rig.boxes()[0].host().unwrap().set_clock(ahead_s).unwrap();
         assert!(!denies(&rig, now()).await, "{ahead_s}");
         assert!(denies(&rig, now() - 58 * MINUTE).await, "{ahead_s}");
+    }
+}
+
+/// To serve one would raise the date in the logs, and every honest token would be expired until then.
+#[tokio::test]
+async fn a_box_that_hears_an_even_split_of_clocks_serves_no_token_from_the_future() {
+    let rig = Rig::on_bad_hosts().await;
+    let majority = rig.boxes().len() / 2 + 1;
+    rig.boxes()[majority - 1].kill();
+    for one in &rig.boxes()[majority..] {
+        one.host().unwrap().set_clock(3600).unwrap();
+    }
+    let (issuer, file) = (rig.folder().issuer(), rig.folder().fleet_file());
+    let (issuer, fleet) = (issuer.unwrap(), file.unwrap().fleet);
+    for _ in 0..8 {
+        let signed = SystemTime::now() + 60 * MINUTE;
+        let token = issuer.mint(&fleet, &account(0), signed, 10 * MINUTE);
+        let (call, pause) = (opening(&rig, token, Purpose::Status), MINUTE / 60);
+        let asking = async { Link::to(&rig, 0).await.ask(&call).await };
+        let (answer, ()) = tokio::join!(timeout(pause, asking), sleep(pause));
+        assert!(
+            matches!(answer, Err(_) | Ok(Answer::Denied(_))),
+            "{answer:?}"
+        );
     }
 }

@@ -112,12 +112,16 @@ impl Worker {
         let Some(time) = self.vault.admission.clock.now() else {
             return calls.iter().map(|_| give_up()).collect();
         };
-        let opened = self.vault.member.unseal_all(time.now, calls).into_iter();
+        let mut opened = self.vault.member.unseal_all(time.now, calls);
+        if let Some(then) = time.or_earlier {
+            let both = zip(self.vault.member.unseal_all(then, calls), opened);
+            opened = both.map(|(earlier, later)| earlier.and(later)).collect();
+        }
         let unless_unsure = |call: Result<Call, Ending>| match call {
             Err(ending) if !time.is_sure && ending.name == "denied" => give_up(),
             call => call,
         };
-        opened.map(unless_unsure).collect()
+        opened.into_iter().map(unless_unsure).collect()
     }
 
     fn take_back(
