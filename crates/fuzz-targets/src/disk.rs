@@ -134,6 +134,7 @@ impl Target for Ledgers {
     fn seeds(&self) -> Vec<Vec<u8>> {
         let seed = |(number, name): (u8, &Name)| {
             let mut file = self.disk.whole(&name.to_string());
+            file.truncate(name.size as usize);
             let clear = cipher_of(*name).open_in_place(zero_nonce(), Aad::empty(), &mut file);
             [&[SEAL, number][..], clear.expect("the seal has changed")].concat()
         };
