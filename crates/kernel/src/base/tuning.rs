@@ -303,7 +303,7 @@ pub(crate) const FAR_TERMS: u64 = 1 << 18;
 /// A report shows where so many eras of each log ended.
 pub(crate) const REPORTED_ERAS: usize = 16;
 /// So many different orders can each have a box give up a ballot early, until it serves.
-pub(crate) const HURRYING_ORDERS: usize = 16;
+pub(crate) const HURRYING_ORDERS: usize = 1024;
 /// A start whose segments are old or gone replays at most so much of a log's chain, and fetches the rest as segments.
 pub(crate) const MAX_REPLAYED_BYTES: u64 = 768 << 20;
 
