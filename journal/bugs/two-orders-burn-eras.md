@@ -4,7 +4,7 @@
 
 **Cause.** A box gave up its ballot whenever it was offered another order than the one that it held, and each tool offers its own every 100 ms.
 
-**Fix.** Only an order that is new to the box does that, and at most 16 until it serves.
+**Fix.** Only an order that is new to the box does that, and at most 1,024 until it serves. We first allowed 16, which retired custodians used up in `no_chip_skips_an_era_even_for_custodians_in_office_or_retired_ones_that_it_has_forgotten`.
 
 **Cost.** An earlier order that is submitted again waits for the present ballot to time out.
 
