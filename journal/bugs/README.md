@@ -432,3 +432,5 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [The benchmark's changes and resets were all refused](bench-makes-no-changes.md)
 - [`merge` failed on a history with a byte order mark](merge-and-byte-order-marks.md)
 - [Each load machine prepared the lean calls of all of them](lean-calls-for-every-machine.md)
+- [The tests' thief could no longer open a block](thief-opens-no-block.md)
+- [A test read a count before a held try was tallied](test-outruns-a-held-try.md)

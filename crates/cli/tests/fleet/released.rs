@@ -70,6 +70,7 @@ async fn boxes_that_each_lack_another_record_of_that_release_mend_each_other() {
         let status = one.status().await.unwrap();
         assert_eq!(status.total(|log| log.missing_records), 0);
     }
+    upgraded.has_the_totals_and_budgets().await;
     upgraded.has_every_account_at_every_box();
 }
 

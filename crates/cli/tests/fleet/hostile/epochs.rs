@@ -4,7 +4,7 @@ use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
 use hushvault_kernel::charter::Charter;
 use hushvault_kernel::hardware::Chip;
 use hushvault_kernel::keys::Keys;
-use hushvault_kernel::segments::PAGE;
+use hushvault_kernel::segments::{Name, PAGE};
 
 use super::*;
 use crate::chips::inside;
@@ -67,10 +67,12 @@ impl BrokenChip {
             let (nonce, sealed) = (Nonce::assume_unique_for_key(nonce), sealed.unwrap_or(&[]));
             (key.open_in_place(nonce, Aad::from(context), &mut sealed.to_vec())).is_ok()
         };
+        // A block's parity follows it, outside the seal.
+        let block = Name::parse(name).and_then(|it| file.get(..it.size as usize));
         let of_the_store = self.epoch_keys.iter().any(|key| {
             let (key, page) = (blake3::keyed_hash(key, name.as_bytes()), PAGE..2 * PAGE);
             let of_page_0 = [1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0];
-            opens(key, [0; 12], &[], Some(file)) || opens(key, of_page_0, &[], file.get(page))
+            opens(key, [0; 12], &[], block) || opens(key, of_page_0, &[], file.get(page))
         });
         let first_frame = (file.split_first_chunk())
             .and_then(|(len, rest)| rest.get(..u32::from_le_bytes(*len) as usize));
@@ -87,10 +89,8 @@ impl BrokenChip {
 /// No chip erases a key while its disk has a file that names it.
 pub async fn erased_below(boxes: &[LocalBox], epoch: u32) {
     for one in boxes {
-        let is_older = |(name, _): &(String, _)| {
-            hushvault_kernel::segments::Name::parse(name)
-                .is_some_and(|it| it.epoch.number() < epoch)
-        };
+        let is_older =
+            |(name, _): &(String, _)| Name::parse(name).is_some_and(|it| it.epoch.number() < epoch);
         eventually("the box has only the new key and its files", async || {
             let has_one_key = one.status().await.is_ok_and(|it| it.epochs.held == [epoch]);
             has_one_key && !Copies::of(std::slice::from_ref(one)).0.iter().any(is_older)
