@@ -38,9 +38,9 @@ struct Reading {
 pub struct TimeOfDay {
     /// If it is unsure, the later of the times that it may be, so that no expired token passes.
     pub now: SystemTime,
-    /// If the clocks are evenly split, the earlier of those times. A token must be valid then too.
+    /// The earlier of those times, if they differ. A token must be valid then too.
     pub or_earlier: Option<SystemTime>,
-    /// A majority has been heard lately, and is not evenly split. Only then may the box deny anyone.
+    /// A majority of the seats have lately agreed on it. Only then may the box deny anyone.
     pub is_sure: bool,
 }
 
@@ -93,13 +93,17 @@ impl Heard {
         let mut times = Vec::from_iter(contacts.ages.iter().filter_map(fresh).chain([own]));
         times.sort_unstable();
         let (low, median) = (times[(times.len() - 1) / 2], times[times.len() / 2]);
-        let is_right = own.abs_diff(median) <= CLOCK_TOLERANCE;
-        let has_a_majority = times.len() >= contacts.majority;
-        let is_split = median - low > CLOCK_TOLERANCE;
-        (has_a_majority || times.len() > 1).then(|| TimeOfDay {
-            now: UNIX_EPOCH + if is_right { own } else { median },
-            or_earlier: is_split.then(|| UNIX_EPOCH + low),
-            is_sure: has_a_majority && !is_split,
+        let is_near = |it: &Duration| it.abs_diff(median) <= CLOCK_TOLERANCE;
+        let is_sure = times.iter().copied().filter(is_near).count() >= contacts.majority;
+        let (earlier, later) = match (is_sure, is_near(&own)) {
+            (true, true) => (own, own),
+            (true, false) => (median, median),
+            (false, _) => (own.min(low), own.max(median)),
+        };
+        (is_sure || times.len() > 1).then(|| TimeOfDay {
+            now: UNIX_EPOCH + later,
+            or_earlier: (later - earlier > CLOCK_TOLERANCE).then(|| UNIX_EPOCH + earlier),
+            is_sure,
         })
     }
 }
@@ -153,6 +157,13 @@ mod tests {
         assert_eq!(minutes_ahead(&among(&[0])), Some((0, false)));
         assert_eq!(minutes_ahead(&among(&[9])), Some((9, false)));
         assert_eq!(minutes_ahead(&among(&[-9, -9, 0])), Some((0, false)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn clocks_that_are_most_of_those_heard_but_no_majority_make_no_box_sure() {
+        assert_eq!(minutes_ahead(&among(&[-60, -60])), Some((0, false)));
+        assert!(among(&[60, 60]).now().unwrap().or_earlier.is_some());
+        assert!(among(&[-60, 0]).now().unwrap().or_earlier.is_none());
     }
 
     #[tokio::test(start_paused = true)]
