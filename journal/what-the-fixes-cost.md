@@ -81,7 +81,7 @@ No recovery failed. The machine was virtual, and in the first pair its cores wai
 
 ## The fixes after 0.2.0
 
-**Without IFMA, a box's cryptography in a batch of 16 takes 1.65 times as long: 181 µs a try, against 110. The fleet's limit was not measured.** We keep the fixes.
+**Without IFMA, a box's cryptography in a batch of 16 takes 1.65 times as long: 181 µs a try, against 110.** [The fleet's limit](#the-limit-after-020) was measured later. We keep the fixes.
 
 0.2.0 (d6d6d373) and 118ce7ef ran by turns, three times each, with no warm-up. The machine was virtual and ran nothing else: 32 cores of an AMD EPYC of family 25, model 1, without AVX-512 IFMA.
 
@@ -107,7 +107,7 @@ That fix's own runs, in the dev profile on a busy machine, gave 1.2 times for AV
 
 [The third sync](bugs/two-spoiled-blocks-set-marks-back.md) and [the reading of the whole disk at a start](wholeness.md) were not timed.
 
-### The search for the limit failed
+### The first search for the limit failed
 
 Each run began with this search:
 
@@ -116,9 +116,79 @@ hushvault limit workloads/limit.toml --out out --fill --seconds 4 --gateway-core
 ```
 
 On both commits it ended at once, with `box 0 stopped while starting:` and no reason. We had built the box alone, with only the feature `jemalloc`. By the code, a box without `lab` refuses a local fleet's config.
-The next attempt should build it as follows, after the other programs. That has not been run.
+
+## The limit after 0.2.0
+
+**Without IFMA the limit is 17,300 tries a second, against 18,800. That is 8% less by the medians, but the ranges overlap. The most that is served at any p99 is 30% less, and there they do not.** We keep the fixes.
+
+0.2.0 (d6d6d373) and d57ff5b3 ran by turns, three times each, with no warm-up, on the same kind of machine. Each had its own tool and gateways. Fixes after d57ff5b3 were not timed.
 
 ```sh
-cargo build --release -p hushvault-box --features jemalloc,lab \
+cargo build --release
+cargo build --release -p hushvault-box --features jemalloc,lab --target-dir target-box \
     --config profile.release.lto=true --config profile.release.codegen-units=1
+rm target/release/hushvault-box && cp target-box/release/hushvault-box target/release/
+target/release/hushvault limit workloads/limit.toml --out out --fill --seconds 4 --gateway-cores 2 --account-scale 2 --rate-scale 3.2
 ```
+
+That is five boxes of one core with stand-in chips, 80 ms apart, and 600,000 accounts. The limit is the most that is served within a p99 of 240 ms. The generator had 17 cores and kept up. No run had a violation, in 1.2 to 1.4 million calls each.
+
+| in order | 0.2.0 | d57ff5b3 | ratio of the medians |
+|---|---|---|---|
+| the limit, tries a second | 18,845; 17,312; 24,391 | 17,985; 17,292; 13,951 | 0.92 |
+| boxes' µs a try there | 248; 263; 197 | 268; 274; 340 | 1.10 |
+| gateways' µs a try there | 71; 71; 58 | 70; 71; 83 | 1.00 |
+| the most served in any step | 22,431; 25,630; 25,755 | 19,258; 17,981; 17,712 | 0.70 |
+| served of 26,000 offered | 22,114; 25,630; 25,755 | 16,471; 16,668; 16,048 | 0.64 |
+| boxes' µs a try at 12,870 offered | 350; 334; 305 | 335; 345; 340 | 1.02 |
+| p99 there, ms | 113; 111; 108 | 132; 135; 163 | 1.22 |
+| the cores' wait for their host, s | 4.9; 0.8; 0.3 | 1.1; 0.4; 0.4 | |
+
+The limit is noisy: the three pairs give 0.95, 1.00 and 0.57. One slow step of 4 s sends a search down for good. So the second run of 0.2.0 ended at 17,312, though it had served 25,630 with a p99 of 271 ms.
+**The 8% probably understates the cost.** Twice 0.2.0 served nearly all of the highest offer, so it may serve more still.
+
+At 12,870 a second the CPU is level, and the p99 is 24 ms longer. As the rate rises, a try falls to 191 µs in 0.2.0, but only to 257 now. That fits the slower batches above. Nothing was profiled, so we cannot say which fix costs what.
+Nothing ran with IFMA, on TPMs, at light load or through a restart.
+
+### Every step
+
+Each limit is bold. In the first step of d57ff5b3's first run, 0.3% of recoveries failed. Every other step shows 0.0%.
+
+| run | offered | served | p50, ms | p99, ms | boxes' µs | gateways' µs | generator's µs | its lag, ms |
+|---|---|---|---|---|---|---|---|---|
+| 0.2.0, 1 | 25,908 | 22,114 | 249 | 4,880 | 225 | 125 | 259 | 8 |
+| | 12,870 | 12,768 | 101 | 113 | 350 | 89 | 135 | 3 |
+| | 18,294 | 18,193 | 114 | 217 | 265 | 73 | 147 | 4 |
+| | 21,745 | 22,431 | 177 | 1,100 | 220 | 83 | 204 | 4 |
+| | 20,154 | 18,487 | 249 | 3,060 | 269 | 113 | 244 | 4 |
+| | 18,984 | **18,845** | 108 | 229 | 248 | 71 | 144 | 3 |
+| d57ff5b3, 1 | 26,083 | 16,471 | 409 | 8,590 | 302 | 150 | 239 | 7 |
+| | 12,877 | 12,820 | 101 | 132 | 335 | 85 | 134 | 3 |
+| | 18,290 | **17,985** | 106 | 205 | 268 | 70 | 126 | 3 |
+| | 21,754 | 19,258 | 242 | 4,440 | 259 | 112 | 251 | 4 |
+| | 20,137 | 18,894 | 191 | 1,750 | 264 | 91 | 193 | 4 |
+| | 19,048 | 19,219 | 141 | 361 | 257 | 77 | 174 | 4 |
+| 0.2.0, 2 | 25,775 | 25,630 | 122 | 271 | 193 | 67 | 152 | 4 |
+| | 12,867 | 12,754 | 101 | 111 | 334 | 88 | 140 | 3 |
+| | 18,293 | 18,150 | 114 | 331 | 264 | 78 | 162 | 4 |
+| | 15,227 | 15,150 | 102 | 115 | 295 | 78 | 142 | 3 |
+| | 16,818 | 16,662 | 102 | 127 | 265 | 73 | 135 | 3 |
+| | 17,430 | **17,312** | 103 | 133 | 263 | 71 | 124 | 3 |
+| d57ff5b3, 2 | 26,052 | 16,668 | 422 | 8,040 | 298 | 151 | 235 | 4 |
+| | 12,870 | 12,740 | 102 | 135 | 345 | 87 | 128 | 3 |
+| | 18,291 | 17,981 | 116 | 269 | 273 | 74 | 151 | 4 |
+| | 15,224 | 15,112 | 104 | 221 | 306 | 78 | 139 | 3 |
+| | 16,822 | 16,670 | 104 | 192 | 284 | 73 | 129 | 3 |
+| | 17,434 | **17,292** | 103 | 179 | 274 | 71 | 125 | 3 |
+| 0.2.0, 3 | 25,776 | 25,755 | 112 | 275 | 191 | 59 | 132 | 3 |
+| | 12,868 | 12,782 | 98 | 108 | 305 | 84 | 117 | 3 |
+| | 18,282 | 18,132 | 100 | 117 | 239 | 68 | 118 | 3 |
+| | 21,634 | 21,442 | 102 | 135 | 210 | 63 | 120 | 3 |
+| | 23,856 | 23,670 | 105 | 197 | 200 | 59 | 124 | 3 |
+| | 24,641 | **24,391** | 106 | 176 | 197 | 58 | 124 | 3 |
+| d57ff5b3, 3 | 26,064 | 16,048 | 486 | 7,250 | 310 | 145 | 218 | 4 |
+| | 12,869 | 12,746 | 100 | 163 | 340 | 84 | 120 | 3 |
+| | 18,291 | 17,712 | 109 | 497 | 275 | 70 | 131 | 3 |
+| | 15,253 | 15,398 | 112 | 290 | 310 | 80 | 159 | 4 |
+| | 14,100 | **13,951** | 110 | 221 | 340 | 83 | 142 | 3 |
+| | 14,658 | 14,125 | 123 | 413 | 339 | 88 | 164 | 4 |
