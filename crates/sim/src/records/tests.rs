@@ -323,6 +323,8 @@ fn a_peer_that_is_too_busy_to_lend_a_page_does_not_count_as_lacking_it() {
 #[ignore = "slow"]
 fn a_sole_lender_does_not_hold_back_while_its_log_waits_for_the_borrowers() {
     in_calm_fleets(1, |world| {
+        // At this rate box 0 could not fetch the fleet's first entries, so it must have them before it stops.
+        world.run_for(seconds(1))?;
         let usual = world.plan.tuning;
         world.plan.tuning.rebuild_bytes_per_s = 100;
         (
