@@ -238,6 +238,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A lane kept a row for good, because it never waited for the read](a-row-kept-for-good.md)
 - [A box whose merges were late stopped before it had handed over](stops-while-it-leads.md)
 - [A box that was losing its seat held the only named copy](leaving-box-holds-the-named-copy.md)
+- [A box that was losing its seat was denied a key while log 0 needed its vote](leaving-box-is-denied-a-key.md)
 - [One dead name server, and no link is ever made again](slow-names-never-link.md)
 - [Three failed routes stopped the whole vault](partial-partition.md)
 - [One failed route kept a restarted box from its seat](snapshot-awaits-a-distant-leader.md)
@@ -428,6 +429,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A port that was just leased is in use](leased-ports-in-use.md)
 - [Two tests of forks could run for ever](crowd-misses-a-log.md)
 - [A test took "not ready" for the ruling on an amendment](not-ready-is-no-ruling.md)
+- [The test of a sole lender could starve it before the scene began](sole-lender-starves-itself.md)
 - [A benchmark's record could miss a short outage](outage-counted-after-the-kills.md)
 - [The benchmark's changes and resets were all refused](bench-makes-no-changes.md)
 - [`merge` failed on a history with a byte order mark](merge-and-byte-order-marks.md)

@@ -163,7 +163,8 @@ impl<H: Host> Vault<H> {
     }
 
     fn give(&mut self, to: Seat, request: KeyRequest) -> Option<KeyJob> {
-        let ledgers = self.logs.iter().map(|log| &log.ledger);
+        // Log 0 wins a tie. It removes a seat last, and until then may need that box's vote.
+        let ledgers = self.logs.iter().rev().map(|log| &log.ledger);
         let ledger =
             ledgers.max_by_key(|it| (it.in_force().decisions, it.in_force().epochs.begun))?;
         let in_force = ledger.in_force();
