@@ -368,7 +368,8 @@ impl AccountService {
         id: [u8; 12],
     ) -> Credentials {
         let expiry = valid.end;
-        let tag = (self.pepper.as_ref()).map(|it| it.tag_of(&self.fleet, account));
+        let secret = (self.pepper.as_ref()).filter(|_| self.scope.needs_the_pepper());
+        let tag = secret.map(|it| it.tag_of(&self.fleet, account));
         let token = (self.issuer).mint_scoped(&self.fleet, account, valid, id, self.scope, tag);
         // A pass travels in the clear, and must not give the token's id away.
         let hash = blake3::hash(token.as_bytes());
