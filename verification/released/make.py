@@ -109,11 +109,17 @@ class Story:
         fleet = self.fleet
         box = fleet.each("leader")[0]
         name = self.enroll_far_from(box)
-        before = fleet.spent(ALLOWANCE, box)
+        seen = [fleet.spent(ALLOWANCE, box)]
+
+        def has_risen() -> bool:
+            """An earlier typo's refund may still be on its way."""
+            seen.append(fleet.spent(ALLOWANCE, box))
+            return seen[-1] > seen[-2]
+
         guess = {"id": 0, "password": TYPO, "box": box, "site": box}
         line = json.dumps(self.request("recover", name) | guess)
         with fleet.begun("batch", "--dir", fleet.folder, stdin=line):
-            wait("the try is held", lambda: fleet.spent(ALLOWANCE, box) > before)
+            wait("the try is held", has_risen)
         self.accounts[name]["guesses_left"] -= 1
 
 
