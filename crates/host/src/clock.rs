@@ -38,7 +38,7 @@ struct Reading {
 pub struct TimeOfDay {
     /// If it is unsure, the later of the times that it may be, so that no expired token passes.
     pub now: SystemTime,
-    /// The earlier of those times, if they differ. A token must be valid then too.
+    /// The earliest of those times, if they differ. A token must be valid then too.
     pub or_earlier: Option<SystemTime>,
     /// A majority of the seats have lately agreed on it. Only then may the box deny anyone.
     pub is_sure: bool,
@@ -92,13 +92,13 @@ impl Heard {
         };
         let mut times = Vec::from_iter(contacts.ages.iter().filter_map(fresh).chain([own]));
         times.sort_unstable();
-        let (low, median) = (times[(times.len() - 1) / 2], times[times.len() / 2]);
+        let median = times[times.len() / 2];
         let is_near = |it: &Duration| it.abs_diff(median) <= CLOCK_TOLERANCE;
         let is_sure = times.iter().copied().filter(is_near).count() >= contacts.majority;
         let (earlier, later) = match (is_sure, is_near(&own)) {
             (true, true) => (own, own),
             (true, false) => (median, median),
-            (false, _) => (own.min(low), own.max(median)),
+            (false, _) => (times[0], own.max(median)),
         };
         (is_sure || times.len() > 1).then(|| TimeOfDay {
             now: UNIX_EPOCH + later,
@@ -163,7 +163,8 @@ mod tests {
     async fn clocks_that_are_most_of_those_heard_but_no_majority_make_no_box_sure() {
         assert_eq!(minutes_ahead(&among(&[-60, -60])), Some((0, false)));
         assert!(among(&[60, 60]).now().unwrap().or_earlier.is_some());
-        assert!(among(&[-60, 0]).now().unwrap().or_earlier.is_none());
+        assert!(among(&[-60, 0]).now().unwrap().or_earlier.is_some());
+        assert!(among(&[-60, 0, 0]).now().unwrap().or_earlier.is_none());
     }
 
     #[tokio::test(start_paused = true)]
