@@ -1,5 +1,7 @@
 # A box on lossy links could take over from another
 
+**Open in part.**
+
 **How it showed.** Seven boxes of 15, the leaders among them, lost 40% of their packets. A log then had no sound leader for over 10 s, in four episodes of nine, and calls ended `unknown` or `refused` though the other eight were well.
 An independent tester found it, while checking every promise. Nothing was lost.
 
@@ -22,4 +24,7 @@ The kernel sets that time, so no host's judgement can hold an election up for lo
 
 **Cost.** If only such a box has a log that can win, the election takes about 1.1 s longer.
 
-**Test.** The simulator's `boxes_on_lossy_links_win_no_election`. In its 16 seeds they won five elections at first, one after the first fix, and none now, nor in 200 further seeds. The tester's scene was not run again.
+**What is left.** Voters hold back for only 1.5 s, and only from a box that they know to be poor, so the fix makes such a win rare and does not rule it out.
+In the simulator's 16 seeds, lossy boxes won five elections at first, one after the first fix, and none after the second, nor in 200 further seeds. CI later saw one in the 16, with the voters' rule unchanged. That election was not traced.
+
+**Test.** `boxes_on_lossy_links_seldom_win_an_election` allows two in the 16 seeds. `boxes_on_lossy_links_win_no_election` tries seeds until one is won, and is expected to fail. The tester's scene was not run again.

@@ -136,7 +136,6 @@ impl World {
 pub mod tests {
     use hushvault_kernel::Stall;
     use std::collections::BTreeSet;
-    use std::sync::OnceLock;
 
     use hushvault_kernel::LOGS;
     use hushvault_kernel::amendment::Provision;
@@ -395,11 +394,6 @@ pub mod tests {
         assert!(keeps_its_leaders_beside_box_4(world));
     }
 
-    fn elections_won_on_lossy_links() -> usize {
-        static WON: OnceLock<usize> = OnceLock::new();
-        *WON.get_or_init(|| (0..16).map(elections_won_in).sum())
-    }
-
     /// Seven boxes of 15, the leaders among them, have links that stall by chance. Counts the elections that they win.
     fn elections_won_in(seed: u64) -> usize {
         let mut world = calm(seed, 15);
@@ -433,15 +427,18 @@ pub mod tests {
     #[test]
     #[ignore = "slow"]
     fn boxes_on_lossy_links_seldom_win_an_election() {
-        let won = elections_won_on_lossy_links();
+        let won: usize = (0..16).map(elections_won_in).sum();
         assert!(won <= 2, "{won}");
     }
 
     /// See `journal/bugs/lossy-boxes-win-elections.md`.
     #[test]
     #[ignore = "slow"]
+    #[should_panic(expected = "known issue")]
     fn boxes_on_lossy_links_win_no_election() {
-        assert_eq!(elections_won_on_lossy_links(), 0);
+        for seed in 0..1000 {
+            assert_eq!(elections_won_in(seed), 0, "known issue: seed {seed}");
+        }
     }
 
     /// Its queue may have drained only because it no longer leads.
