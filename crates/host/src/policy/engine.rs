@@ -15,6 +15,8 @@ use crate::kernel::{self, Files, LOGS, Seat, Situation, Vault};
 pub enum Event {
     Vault(kernel::Event),
     Upkeep(usize, Done),
+    /// The disk's free bytes, if it tells them.
+    Room(Option<u64>),
 }
 
 /// How lately the boxes with a vote have been heard, counting the time that their words spent on the way.
@@ -48,6 +50,7 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
                 let cx = &mut policy.shared.at(at);
                 policy.logs[log].upkeep.done(cx, files, done);
             }
+            Event::Room(free) => self.policy().shared.room.measured(free),
             Event::Vault(event) => self.pass_on(event),
         }
     }

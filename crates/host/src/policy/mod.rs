@@ -26,6 +26,7 @@ mod links;
 mod messages;
 mod pacing;
 mod relay;
+mod room;
 mod routes;
 pub mod tuning;
 mod upkeep;

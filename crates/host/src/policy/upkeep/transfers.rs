@@ -42,6 +42,8 @@ struct Transfer {
     damaged: Vec<u64>,
     wanted: VecDeque<Range<u64>>,
     asked: Vec<Request>,
+    /// The bytes of the disk that are set aside for it. It asks for nothing without them.
+    room: u64,
     /// It asks for nothing before this.
     due: Duration,
 }
@@ -77,6 +79,7 @@ impl Transfers {
                 damaged: Vec::new(),
                 wanted: VecDeque::new(),
                 asked: Vec::new(),
+                room: 0,
                 due: cx.now,
             });
         }
@@ -129,7 +132,15 @@ impl Transfers {
         let (log, asked) = (source.log, self.all.iter().flat_map(|it| &it.asked));
         let mut coming = asked.clone().map(|it| bytes_in(&it.pages)).sum();
         cx.shared.lenders[log] = asked.map(|it| it.peer).collect();
+        cx.shared.room.given[log] = self.all.iter().map(|it| it.room).sum();
         for transfer in &mut self.all {
+            if transfer.room == 0 {
+                let bytes = transfer.missing_bytes();
+                if !cx.shared.room.give(log, bytes) {
+                    continue;
+                }
+                transfer.room = bytes;
+            }
             while let Some(peer) = transfer.peer
                 && transfer.due <= cx.now
                 && transfer.asked.len() < REQUESTS_PER_FILE
@@ -195,6 +206,15 @@ impl Transfers {
 }
 
 impl Transfer {
+    /// Of a segment with no first page, it wants only that for now.
+    fn missing_bytes(&self) -> u64 {
+        let lacks_the_first = self.wanted.front().is_some_and(|it| it.start == 0);
+        match lacks_the_first && self.name.partition.is_some() {
+            true => self.name.size.min(u32::MAX.into()) * PAGE as u64,
+            false => self.wanted.iter().map(bytes_in).sum::<usize>() as u64,
+        }
+    }
+
     fn ask(&mut self, cx: &mut Context, peer: Seat, pages: Range<u64>) {
         let (log, file) = (self.name.log.into(), self.name.to_string());
         let (first, count) = (pages.start, pages.end - pages.start);
