@@ -20,4 +20,4 @@ While a store waits for room, its checks, listings and removals overtake the wri
 `a_write_that_waits_for_room_says_so`, and the other tests in `disk_faults.rs`.
 
 **Still open.** With room for only two or three segments, a box that had missed a rotation began ten, and their parts filled its disk. It was still waiting after 45 s, though in another run it came back.
-We tried beginning only as many as fit. That box was still waiting for room after 120 s, and we have not found why.
+We tried beginning only as many as fit (32b33c1c). That box was still waiting for room after 120 s, and we have not found why.
