@@ -352,3 +352,13 @@ An independent review checked `6c5cb942` and `a44062a9`.
 | `a_config_that_is_cut_short…` keeps the thief's link talking from the start, and truncates the file in place | Stricter, by reading. It loads the same prefixes. The link must now be seen to live until its key is revoked, so silence can no longer pass for a revocation. |
 | A fuzzer's seed for `Wait::Rest` loses a field | Yes, by reading. The command has only one, and a test still demands that every such seed parses. |
 | The clients' relay also holds late copies of a held write | Yes. No expectation changed. Under load, Swift's case of a receipt once got `wrong 9` before the release. We sent one late copy by hand, in Node: the old relay gave that same failure, and the new one passed. That shows the race, but not that Swift's run met it. All 49 cases then passed in Node. |
+
+## From 553e724d to 6809690c
+
+An independent review read every change to an existing test. All are as strict but these three, whose demands have yet to be restored.
+
+| change | what was lost |
+|---|---|
+| `a_rebuild_survives_an_interruption…` accepts an unfolded segment | It no longer shows [the bug that it was for](bugs/rebuild-misses-a-fold.md). |
+| `three_connected_sites_serve…` leaves one graph to an expected failure | [That seed passed in 0.2.0](bugs/hub-catches-up-late.md), and no fix was tried. |
+| `boxes_on_lossy_links_win_no_election` is expected to fail | [The win](bugs/lossy-boxes-win-elections.md) was not traced, and may be a regression. |

@@ -235,7 +235,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [Overloaded boxes said that there was no majority](overload-says-no-majority.md)
 - [A reset among rivals reached its deadline](a-reset-among-rivals-timed-out.md) \*
 - [A rotation waited for recent typos to age](rotation-waits-for-old-typos.md)
-- [A rebuilt box missed a fold](rebuild-misses-a-fold.md)
+- [A rebuilt box missed a fold](rebuild-misses-a-fold.md) \*
 - [A lane kept a row for good, because it never waited for the read](a-row-kept-for-good.md)
 - [A box whose merges were late stopped before it had handed over](stops-while-it-leads.md)
 - [A box that was losing its seat held the only named copy](leaving-box-holds-the-named-copy.md)
@@ -292,7 +292,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 - [Writes and recoveries lost four races to one steady writer](losing-to-one-steady-writer.md)
 - [A box that had missed a change of issuers denied the new tokens](paused-box-denies-a-new-issuer.md)
-- [A box that was unsure of the time served tokens from the future](unsure-box-serves-the-future.md)
+- [A box that was unsure of the time served tokens from the future](unsure-box-serves-the-future.md) \*
 - [Stale pings set a box's clock back, and it denied valid tokens](stale-pings-set-the-clock.md)
 - [A start stood on segments that hid rows which it had in memory](loose-segments-after-a-start.md)
 - [Node never connected over a slow link with only IPv4](node-refused-on-a-slow-link.md)

@@ -8,6 +8,8 @@
 
 **Cost.** It opens each call twice. Unless a majority of the seats run with clocks that agree, one clock that is far behind stops all service. Release 0.2.0 served then.
 
+**Not checked.** By reading, a fast box that hears only other fast ones still accepts such tokens. It could commit their calls only through relays.
+
 **A first attempt** took the earlier of the box's own time and the median. Two fast clocks of five, with two boxes down, then still raised the date.
 
 **Tests.** `a_box_that_hears_an_even_split_of_clocks_serves_no_token_from_the_future` and `clocks_that_are_most_of_those_heard_but_no_majority_make_no_box_sure`.
