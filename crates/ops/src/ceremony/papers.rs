@@ -405,7 +405,11 @@ async fn reopen(admins: &Admins, signed: &SignedOrder, shown: &[Status]) -> Resu
         }
         let without = order.without.iter().copied().collect();
         let now = draft(order.fleet, &charter, &statuses, &without, order.inexact);
-        if !was_taken && spent_since.is_none() && serving.is_none() {
+        // An order that no box can act on discards nothing, and the boxes say whether it is spent.
+        let is_void = !order.incarnations.is_empty()
+            && check_lapse(order, &charter, &statuses).is_err()
+            && !(heard.iter()).any(|it| order.incarnations.contains(&it.incarnation));
+        if !was_taken && spent_since.is_none() && serving.is_none() && !is_void {
             check_latecomers(order, &charter, shown, &heard)?;
         }
         let logs = statuses.iter().flat_map(|status| &status.logs);
