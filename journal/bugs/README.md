@@ -415,7 +415,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [Phones are slow to give up on sites with no power](slow-news-of-dead-sites.md) \*
 - [A typo is refunded to the allowance only for minutes](late-typo-is-not-refunded.md) \*
 - [Typos in a write shut the nearest lane](typos-in-a-write-shut-the-near-lane.md) \*
-- [One share of another split stops `pepper restore`](one-stray-share-stops-a-restore.md) \*
+- [One share of another split stopped `pepper restore`](one-stray-share-stops-a-restore.md)
 - [`make pepper` and `make chip` fail and keep their file](failed-make-keeps-its-file.md) \*
 - [Faults that have no test yet](seen-and-not-traced.md) \*
 - [A repeated erasure can erase a later key](repeated-erasure-erases-a-later-key.md) \*

@@ -124,8 +124,12 @@ async fn restore(args: Restore) -> Result<()> {
     let fleet: FleetFile = files::read(&args.fleet)?;
     let founders = fleet.pepper.context("this fleet has no pepper")?;
     let shares = args.shares.iter().map(|path| read_share(path, founders));
-    let secret = shares::restore(&shares.collect::<Result<Vec<_>>>()?, founders)?;
+    let (secret, strays) = shares::restore(&shares.collect::<Result<Vec<_>>>()?, founders)?;
     println!("the shares give the founders' secret");
+    for stray in strays {
+        let path = args.shares[stray].display();
+        eprintln!("{path} does not fit the others: it is of another split, or false");
+    }
     // This comes before the proof, since an account service that has lost its secret gives no credentials.
     if let Some(path) = &args.out {
         pepper::save(path, &secret)?;

@@ -1,13 +1,19 @@
 //! The pepper secret in k-of-n shares: Shamir's scheme over GF(256), from `vsss-rs`.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use hushvault_client::pepper::{PepperFingerprint, PepperSecret};
 use hushvault_protocol::format::Format;
 use hushvault_protocol::{public_bytes, secret_bytes};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use vsss_rs::Gf256;
 use zeroize::Zeroizing;
+
+/// How many choices among the shares are tried. That is all of them, for up to 16 shares.
+const MAX_CHOICES: usize = 12_870;
 
 secret_bytes! {
     /// The holder's number as `x`, and then one `y` for each byte of the secret.
@@ -64,23 +70,41 @@ pub fn split(secret: &PepperSecret, threshold: u8, holders: u8) -> Result<Vec<Sh
     shares.collect()
 }
 
-/// Gives the founders' secret or an error, and never another secret.
-pub fn restore(shares: &[Share], founders: PepperFingerprint) -> Result<PepperSecret> {
-    let threshold = shares.first().context("there are no shares")?.threshold;
+/// Gives the founders' secret or an error, and never another secret. With it come the places of the shares that did not
+/// fit those that gave it: they are of another split, or false.
+pub fn restore(
+    shares: &[Share],
+    founders: PepperFingerprint,
+) -> Result<(PepperSecret, Vec<usize>)> {
+    let thresholds = BTreeSet::from_iter(shares.iter().map(|it| usize::from(it.threshold)));
+    let least = *thresholds.first().context("there are no shares")?;
+    let distinct = Vec::from_iter(shares.iter().unique_by(|it| it.points.expose()));
     ensure!(
-        shares.len() >= threshold.into(),
-        "the secret takes {threshold} shares; bring more"
+        distinct.len() >= least,
+        "the secret takes {least} shares; bring more, and each holder's once"
     );
+    let counts = std::iter::once(distinct.len()).chain(thresholds);
+    let mut choices = counts.flat_map(|count| {
+        let all = distinct.iter().copied().combinations(count);
+        all.take(MAX_CHOICES)
+    });
+    let (fitting, secret) = choices
+        .find_map(|chosen| combine(&chosen, founders).map(|secret| (chosen, secret)))
+        .context("these shares do not give the founders' secret; they may be from different splits, or one is false")?;
+    let fits = |share: &Share| {
+        let others = fitting
+            .iter()
+            .filter(|it| it.points.expose() != share.points.expose());
+        combine(&Vec::from_iter(others.copied().chain([share])), founders).is_some()
+    };
+    Ok((secret, shares.iter().positions(|it| !fits(it)).collect()))
+}
+
+fn combine(shares: &[&Share], founders: PepperFingerprint) -> Option<PepperSecret> {
     let points = shares.iter().map(|share| share.points.expose().to_vec());
     let points = Zeroizing::new(points.collect::<Vec<_>>());
-    let bytes = Gf256::combine_bytes(&*points).ok().map(Zeroizing::new);
-    let bytes = bytes.context("two of the shares have one number; bring each holder's once")?;
-    let secret = PepperSecret::new(bytes[..].try_into()?);
-    ensure!(
-        secret.fingerprint() == founders,
-        "these shares do not give the founders' secret; they may be from different splits, or one is false"
-    );
-    Ok(secret)
+    let bytes = Zeroizing::new(Gf256::combine_bytes(&*points).ok()?);
+    Some(PepperSecret::new(bytes[..].try_into().ok()?)).filter(|it| it.fingerprint() == founders)
 }
 
 fn checksum(points: &Points) -> Checksum {
@@ -103,7 +127,7 @@ mod tests {
             shares.iter_mut().for_each(|share| share.threshold = 1);
             let restored = restore(&shares, secret.fingerprint()).ok();
             assert_eq!(
-                restored.map(|it| *it.expose()),
+                restored.map(|it| *it.0.expose()),
                 (chosen.count_ones() >= 3).then_some(*secret.expose())
             );
         }
@@ -135,14 +159,15 @@ mod tests {
 
     /// See `journal/bugs/one-stray-share-stops-a-restore.md`.
     #[test]
-    #[should_panic(expected = "known issue")]
     fn three_good_shares_restore_the_secret_beside_one_of_another_split() {
         let secret = generate();
-        let [mut shares, mut others] = [(); 2].map(|()| split(&secret, 3, 5).unwrap());
-        shares.truncate(3);
-        assert!(restore(&shares, secret.fingerprint()).is_ok());
-        shares.push(others.remove(3));
-        let restored = restore(&shares, secret.fingerprint());
-        assert!(restored.is_ok(), "known issue: all four are combined");
+        for (good, place, number, threshold) in itertools::iproduct!(3..=5, 0..=3, 0..5, 2..=4) {
+            let mut shares = split(&secret, 3, 5).unwrap();
+            shares.truncate(good);
+            assert_eq!(restore(&shares, secret.fingerprint()).unwrap().1, [0; 0]);
+            shares.insert(place, split(&secret, threshold, 5).unwrap().remove(number));
+            let (restored, strays) = restore(&shares, secret.fingerprint()).unwrap();
+            assert_eq!((restored.expose(), strays), (secret.expose(), vec![place]));
+        }
     }
 }
