@@ -416,7 +416,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A typo is refunded to the allowance only for minutes](late-typo-is-not-refunded.md) \*
 - [Typos in a write shut the nearest lane](typos-in-a-write-shut-the-near-lane.md) \*
 - [One share of another split stopped `pepper restore`](one-stray-share-stops-a-restore.md)
-- [`make pepper` and `make chip` fail and keep their file](failed-make-keeps-its-file.md) \*
+- [`make pepper` and `make chip` failed and kept their file](failed-make-keeps-its-file.md)
 - [Faults that have no test yet](seen-and-not-traced.md) \*
 - [A repeated erasure can erase a later key](repeated-erasure-erases-a-later-key.md) \*
 - [A brief receipt hid a doubt from release 0.2.0](a-brief-receipt-hides-a-doubt.md)

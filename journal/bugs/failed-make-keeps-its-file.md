@@ -1,11 +1,11 @@
-# `make pepper` and `make chip` fail and keep their file
+# `make pepper` and `make chip` failed and kept their file
 
-**Open.** An independent test found this bug.
+**How it showed.** In an independent test their output could not be written. They failed, and the fingerprint or chip's key was never shown. The secret file stayed, and a second run refused to replace it. `make custodian`, `gateway`, `issuer` and `reader` did the same.
 
-**How it shows.** If their output cannot be written, they fail, and the fingerprint or chip's key is never shown. The secret file stays, and a second run refuses to replace it.
+**Cause.** They write the file first, and the lost output was noticed only at the exit.
 
-**Cause.** They write the file first, and do not remove it on an error.
+**Fix.** All six print through `announce`, which removes a file that it has just made if the output is lost. A key that is given with `--existing` stays.
 
-**What is left.** No fix has been tried. Remove the unused file, and run the command again.
+**Cost.** None.
 
-**Test.** `a_make_whose_output_was_lost_can_be_repeated`, which is expected to fail.
+**Test.** `a_make_whose_output_was_lost_can_be_repeated`.

@@ -1,9 +1,10 @@
 //! What a fleet is made from: `make`, for one thing at a time.
 
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hushvault_client::machine::Fleet;
 use hushvault_edge::token::Issuer;
 use hushvault_kernel::charter::PublicKey;
@@ -143,7 +144,7 @@ pub fn run(thing: Thing) -> Result<ExitCode> {
         Thing::Factory { file } => Factory::generate().save(&file)?,
         Thing::Chip { factory, file } => {
             let chip = Factory::load(&factory)?.make_chip(&file)?;
-            println!("{}", KeyKind::Chip.print(&chip.0));
+            announce(Some(&file), KeyKind::Chip.print(&chip.0))?;
         }
         Thing::Custodian { existing, file } => custodian(&file, existing)?,
         Thing::Gateway { existing, file } => gateway(&file, existing)?,
@@ -192,41 +193,54 @@ fn successor(new: &Path, old: &Path, file: &Path) -> Result<()> {
     files::publish(file, &**Fleet::allowing_test_fleets(new)?.file())
 }
 
+/// Prints a secret's public half. If that is lost, the file that was just `made` goes too, so the command can be repeated.
+fn announce(made: Option<&Path>, public: impl Display) -> Result<()> {
+    println!("{public}");
+    if let (Err(error), Some(file)) = (hushvault_ops::output::confirm(), made) {
+        let name = file.display();
+        std::fs::remove_file(file).with_context(|| format!("{error}; remove {name}"))?;
+        bail!("{error}; {name} was not kept");
+    }
+    Ok(())
+}
+
 fn custodian(file: &Path, existing: bool) -> Result<()> {
     if !existing {
         files::create_secret(file, &Custodian::generate())?;
     }
     let key = KeyFile::read(file)?.public_key();
-    println!("{}", KeyKind::Custodian.print(&key.0));
-    Ok(())
+    announce(
+        (!existing).then_some(file),
+        KeyKind::Custodian.print(&key.0),
+    )
 }
 
 fn gateway(file: &Path, existing: bool) -> Result<()> {
     if !existing {
         files::create_secret(file, &LinkKey::new(rand::random()))?;
     }
-    println!("{}", files::read::<LinkKey>(file)?.id());
-    Ok(())
+    announce(
+        (!existing).then_some(file),
+        files::read::<LinkKey>(file)?.id(),
+    )
 }
 
 fn issuer(file: &Path) -> Result<()> {
     let issuer = Issuer::generate();
     files::create_secret(file, &issuer)?;
-    println!("{}", KeyKind::Issuer.print(&issuer.public_key().0));
-    Ok(())
+    announce(Some(file), KeyKind::Issuer.print(&issuer.public_key().0))
 }
 
 fn reader(file: &Path) -> Result<()> {
     let key = ReaderKey::generate();
     files::create_secret(file, &key)?;
-    println!("{}", KeyKind::Reader.print(&key.public_key().0));
-    Ok(())
+    announce(Some(file), KeyKind::Reader.print(&key.public_key().0))
 }
 
 fn pepper(file: &Path) -> Result<()> {
     let secret = hushvault_ops::pepper::generate();
     hushvault_ops::pepper::save(file, &secret)?;
-    println!("{}", KeyKind::Pepper.print(&secret.fingerprint().0));
+    announce(Some(file), KeyKind::Pepper.print(&secret.fingerprint().0))?;
     eprintln!(
         "If this secret is lost, so is every backup key. Keep it in shares: `hushvault pepper split`."
     );

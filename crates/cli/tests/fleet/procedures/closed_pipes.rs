@@ -39,12 +39,19 @@ fn output_that_a_full_disk_loses_is_an_error() {
 
 /// See `journal/bugs/failed-make-keeps-its-file.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_make_whose_output_was_lost_can_be_repeated() {
     let dir = TempDir::new().unwrap();
     let desk = Desk::at(dir.path());
     stdout_of(desk.run("hushvault make factory factory.key"));
-    let repeats = ["pepper pepper.key", "chip --factory factory.key chip"].map(|thing| {
+    let things = [
+        "pepper p",
+        "chip --factory factory.key chip",
+        "custodian c",
+        "gateway g",
+        "issuer i",
+        "reader r",
+    ];
+    let repeats = things.map(|thing| {
         let line = format!("hushvault make {thing}");
         assert_fails(
             &desk.run(&format!("{line} > /dev/full")),
@@ -52,5 +59,12 @@ fn a_make_whose_output_was_lost_can_be_repeated() {
         );
         desk.run(&line).status.success()
     });
-    assert_eq!(repeats, [true; 2], "known issue: the file is in the way");
+    assert_eq!(repeats, [true; 6]);
+    for (thing, file) in [("custodian", "c"), ("gateway", "g")] {
+        let lost = desk.run(&format!(
+            "hushvault make {thing} --existing {file} > /dev/full"
+        ));
+        assert_fails(&lost, "could not be written");
+        assert!(dir.path().join(file).exists());
+    }
 }
