@@ -11,7 +11,8 @@ A stranger gets no secret there, but can read the metrics, hold the lock on rest
 | A login on the port | It adds a secret, TLS and code to every box. The runbook already needs SSH to every machine. |
 | A private address in each config | One file would no longer serve every box, and a private network is no login. |
 
-**What is left.** `lay-out` still writes configs that listen on every address, since `bench --remote` reads those ports from other machines. It is for rehearsals only.
-The tunnels' unit has not run under systemd.
+**`lay-out` did the same,** as a later review found. `found --dir` and `bench --remote` read those ports from other machines, so it cannot use loopback. It now writes the one address that the host's name has on the operator's machine, or loopback if there is none. The cost is an edit of `listen.admin` for a host behind NAT.
 
-**Test.** `no_shipped_admin_port_can_be_reached_from_another_machine`, and the two after it.
+**What is left.** The tunnels' unit has not run under systemd.
+
+**Test.** `no_shipped_admin_port_can_be_reached_from_another_machine`, the two after it, and `an_admin_port_is_laid_out_on_its_hosts_one_address`.

@@ -91,11 +91,14 @@ fn lay_out(args: &LayOut) -> Result<ExitCode> {
     let folder = Folder::at(&args.dir)?;
     folder.lay_out(&layout, args.cost.stretching())?;
     for member in layout.members() {
-        println!(
-            "copy {} to {}",
-            folder.home_of(member).display(),
-            layout.place(member).host
-        );
+        let (place, home) = (layout.place(member), folder.home_of(member));
+        println!("copy {} to {}", home.display(), place.host);
+        if !place.is_local() && place.listen_admin().ip().is_loopback() {
+            eprintln!(
+                "{} has no address here but loopback; to reach its admin port from afar, set `listen.admin` in that copy",
+                place.host
+            );
+        }
     }
     println!("run in each copy: hushvault-box --config config.toml, or hushvault-gateway likewise");
     println!(

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
@@ -85,6 +85,13 @@ impl Place {
         self.host
             .parse::<Ipv4Addr>()
             .is_ok_and(|ip| ip.is_loopback())
+    }
+
+    /// The port has no login, so it is only on the address by which the operator knows the host, or else on loopback.
+    pub fn listen_admin(&self) -> SocketAddr {
+        let known = self.admin().0.to_socket_addrs().ok();
+        let first = known.and_then(|mut all| all.find(|it| !it.ip().is_unspecified()));
+        first.unwrap_or((Ipv4Addr::LOCALHOST, self.port + 2).into())
     }
 
     fn listen(&self, offset: u16) -> SocketAddr {
@@ -259,7 +266,7 @@ impl Layout {
             listen: hushvault_box::Listen {
                 gateways: at(0),
                 peers: at(1),
-                admin: at(2),
+                admin: self.boxes[number].listen_admin(),
             },
             tpm: None,
         }
@@ -268,7 +275,7 @@ impl Layout {
     /// The config of one gateway, likewise.
     pub fn gateway_config(&self, number: usize) -> hushvault_gateway::Config {
         let place = &self.gateways[number];
-        let (calls, admin) = (Some(place.listen(0)), place.listen(2));
+        let (calls, admin) = (Some(place.listen(0)), place.listen_admin());
         let http = place.is_local().then(|| place.listen(1));
         hushvault_gateway::Config {
             site: u8::try_from(place.site).unwrap_or(u8::MAX),
@@ -331,5 +338,29 @@ impl fmt::Display for Member {
             if self.is_box() { "box" } else { "gateway" },
             self.number()
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// See `journal/bugs/admin-ports-on-every-address.md`.
+    #[test]
+    fn an_admin_port_is_laid_out_on_its_hosts_one_address() {
+        for (host, address) in [
+            ("192.0.2.1", "192.0.2.1"),
+            ("[2001:db8::1]", "2001:db8::1"),
+            ("0.0.0.0", "127.0.0.1"),
+        ] {
+            let hosts = [vec![host.to_owned()]];
+            let layout = Layout::of_hosts(&hosts, &hosts, 7000).unwrap();
+            for admin in [
+                layout.config(0).listen.admin,
+                layout.gateway_config(0).listen.admin,
+            ] {
+                assert_eq!(admin.ip().to_string(), address);
+            }
+        }
     }
 }
