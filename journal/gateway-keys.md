@@ -24,4 +24,4 @@ These were weighed by reading. None but the last was built.
 
 **What it gains.** On the queue alone, with a box that serves 2,000 calls a second: a true gateway that offers 600 beside a hundred lying addresses got a three-hundredth of the turns, and now gets all 600 served.
 
-**What is left.** Frames are not signed, so someone on the path can take over a link, as they could always cut it. A stolen key competes with its owner until it is revoked.
+**What is left.** Frames were not signed, so someone on the path could take over a link, [until version 4](bugs/gateway-link-is-taken-over.md). A stolen key competes with its owner until it is revoked.

@@ -389,6 +389,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A token without `nbf` could be used for a day after it expired](undated-tokens.md)
 - [A real founding used stand-in chips unless told otherwise](stand-ins-by-default.md)
 - [The shipped configs put the admin ports on every address](admin-ports-on-every-address.md)
+- [Anyone on the path could take over a gateway's link](gateway-link-is-taken-over.md)
 - [Ordinary files were refused, with a misleading cause](ordinary-files-are-refused.md)
 - [Commands aborted on a closed pipe](closed-pipe-aborts.md)
 - [`widen-links` could cut a box off, and exit 0](widen-links-cuts-a-box-off.md)

@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use hushvault_edge::packet::{CallId, Packer, ReplyExt};
 use hushvault_edge::pass::{Pass, PassSecret};
 use hushvault_gateway::{Config, Listen};
-use hushvault_link::handshake::{Challenge, LinkKey, Proof, PublicKey};
+use hushvault_link::handshake::{Challenger, LinkKey, Proof, PublicKey};
 use hushvault_link::{self as link, GREETING, Room, State, ToBox, ToGateway};
 use hushvault_protocol::envelope::SealedAnswer;
 use hushvault_protocol::wire::Reply;
@@ -235,19 +235,24 @@ fn start_box(seat: u8) -> Result<String> {
 fn answer(mut stream: TcpStream, state: State) -> Result<()> {
     let (mut buffer, mut unread, mut unsent) = (vec![0; 1 << 16], Vec::new(), Vec::new());
     stream.set_nodelay(true)?;
-    // It takes any key, and any proof.
-    let (seat, nonce) = (state.seat, [0; 32]);
+    // It takes any key.
+    let challenger = Challenger::new(state.seat, link::VERSIONS.newest, [0; 32]);
     link::write(&ToGateway::Speaks(link::VERSIONS), &mut unsent);
-    link::write(&Some(Challenge { seat, nonce }), &mut unsent);
+    link::write(&Some(challenger.challenge), &mut unsent);
     stream.write_all(&std::mem::take(&mut unsent))?;
     let handshake = GREETING.len() + 2 + size_of::<PublicKey>() + 2 + size_of::<Proof>();
     stream.read_exact(&mut buffer[..handshake])?;
+    let mut words = &buffer[GREETING.len()..handshake];
+    let proved = link::read(&mut words)?.zip(link::read(&mut words)?);
+    let tags = proved.and_then(|(key, proof)| challenger.accept(&key, &proof));
+    let (mut tags, mut wire) = (tags.ok_or(link::BadFrame)?, Vec::new());
     link::write(&ToGateway::State { ping: None, state }, &mut unsent);
     loop {
         stream.write_all(&std::mem::take(&mut unsent))?;
         let count = stream.read(&mut buffer)?;
         anyhow::ensure!(count > 0, "the gateway has gone");
-        unread.extend(&buffer[..count]);
+        wire.extend(&buffer[..count]);
+        tags.check(&mut wire, &mut unread)?;
         let mut rest = &unread[..];
         while let Some(frame) = link::read(&mut rest)? {
             let reply = Reply::Answer(SealedAnswer([0; _]).into());

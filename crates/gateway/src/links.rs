@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use hushvault_link::dial::{Name, VACANT};
 use hushvault_link::handshake::{Failure, LinkKey};
+use hushvault_link::tags::Tags;
 use hushvault_link::{self as link, ToGateway};
 use hushvault_protocol::envelope::MAX_CALL;
 use mio::net::TcpStream;
@@ -94,9 +95,9 @@ impl Dialer {
             self.unknown_to[usize::from(seat)].store(is_unknown, Relaxed);
             let failure = linked.as_ref().err().map(std::mem::discriminant);
             match linked {
-                Ok(stream) => {
+                Ok((stream, tags)) => {
                     let (alive, dropped) = oneshot::channel();
-                    if pump.send((seat, Link::new(stream, alive))).is_err() {
+                    if pump.send((seat, Link::new(stream, tags, alive))).is_err() {
                         return;
                     }
                     hub.wake_pump();
@@ -118,14 +119,14 @@ impl Dialer {
         }
     }
 
-    async fn connect(&self, name: &mut Name, seat: Seat) -> Result<TcpStream, Failure> {
+    async fn connect(&self, name: &mut Name, seat: Seat) -> Result<(TcpStream, Tags), Failure> {
         let (mut stream, key) = (name.connect().await?, self.key.get());
         stream.set_nodelay(true)?;
         // BBR's pacing lengthens the slowest waits. Not every kernel lets us choose.
         let _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"cubic");
         let in_time = timeout(HANDSHAKE_WITHIN, key.introduce(&mut stream, seat)).await;
-        in_time.map_err(io::Error::from)??;
-        Ok(TcpStream::from_std(stream.into_std()?))
+        let tags = in_time.map_err(io::Error::from)??;
+        Ok((TcpStream::from_std(stream.into_std()?), tags))
     }
 }
 
@@ -139,13 +140,14 @@ pub struct Link {
     unread: Vec<u8>,
     arriving: VecDeque<(Instant, ToGateway)>,
     leaving: VecDeque<(Instant, Vec<u8>)>,
+    tags: Tags,
     unwritten: Vec<u8>,
     /// Dropping it tells the dialer that the link has ended. The dialer closes it to end the link.
     alive: oneshot::Sender<()>,
 }
 
 impl Link {
-    fn new(stream: TcpStream, alive: oneshot::Sender<()>) -> Self {
+    fn new(stream: TcpStream, tags: Tags, alive: oneshot::Sender<()>) -> Self {
         Self {
             stream,
             readable: false,
@@ -154,6 +156,7 @@ impl Link {
             unread: Vec::new(),
             arriving: VecDeque::new(),
             leaving: VecDeque::new(),
+            tags,
             unwritten: Vec::new(),
             alive,
         }
@@ -202,7 +205,8 @@ impl Link {
     /// Takes the bytes out of `frames`.
     pub fn queue(&mut self, frames: &mut Vec<u8>, now: Instant) {
         if self.delay.is_zero() {
-            self.unwritten.append(frames);
+            self.tags.add(frames, &mut self.unwritten);
+            frames.clear();
             frames.shrink_to(KEPT_BYTES);
         } else if !frames.is_empty() {
             self.leaving
@@ -213,7 +217,7 @@ impl Link {
     pub fn write(&mut self, now: Instant) -> io::Result<()> {
         self.readable |= self.alive.is_closed();
         while let Some((_, frames)) = self.leaving.pop_front_if(|(due, _)| *due <= now) {
-            self.unwritten.extend(frames);
+            self.tags.add(&frames, &mut self.unwritten);
         }
         if !self.unwritten.is_empty() {
             match self.stream.write(&self.unwritten) {

@@ -1,13 +1,16 @@
 //! How a gateway and a box of different releases agree on their link.
 //!
 //! The gateway's greeting has the versions that it knows, and the box's first frame has its own. Each then takes the
-//! highest that both know. A gateway sends no call before the box has spoken, so this costs no round trip. Anyone on the
-//! path can lower the version, as they can cut the link: no promise may rest on it.
+//! highest that both know. A gateway sends no call before the box has spoken, so this costs no round trip. The
+//! [`handshake`](crate::handshake) keeps anyone on the path from lowering it to 3, which has no [`tags`](crate::tags).
 
 use hushvault_protocol::format::Versions;
 
 /// Those that this release knows.
-pub const VERSIONS: Versions = Versions::only(3);
+pub const VERSIONS: Versions = Versions {
+    oldest: 3,
+    newest: 4,
+};
 
 /// A gateway's first bytes.
 pub const GREETING: &[u8; 16] = &greeting(VERSIONS);

@@ -8,9 +8,13 @@
 //! A box's config lists only the hash of each public key. So a stranger, even one who has read that config, cannot say
 //! a gateway's first words, and a full port tells the two apart with no round trip and no signature check. Those words
 //! can be overheard, so only the [`Proof`] opens the link.
+//!
+//! From version 4 the challenge's nonce is a fresh X25519 key of the box's. With the gateway's key, that gives the two of
+//! them the key for the link's [`Tags`].
 
 use std::io;
 
+use curve25519_dalek::MontgomeryPoint;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use hushvault_protocol::{public_bytes, secret_bytes};
 use serde::de::DeserializeOwned;
@@ -18,12 +22,20 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use zeroize::Zeroizing;
 
 use crate::greeting::{Mismatch, agree};
+use crate::tags::Tags;
 use crate::{BadFrame, GREETING, ToGateway};
 
 /// No frame of the handshake is longer, so this is all that a stranger can make a box hold.
 pub const MAX_FRAME: usize = 64;
+
+/// The first version with [`Tags`].
+const TAGGED: u16 = 4;
+/// Begins the nonce of a box that could have had tags, and was greeted without. The proof covers the nonce, and no
+/// gateway that knows tags signs such a one. So nobody on the path can talk two such ends out of them.
+const LOWERED: &[u8; 8] = b"untagged";
 
 secret_bytes!(
     /// The seed of one gateway's Ed25519 key.
@@ -49,6 +61,12 @@ pub struct Challenge {
     pub nonce: [u8; 32],
 }
 
+/// The box's side of one [`Challenge`].
+pub struct Challenger {
+    pub challenge: Challenge,
+    secret: Option<Zeroizing<[u8; 32]>>,
+}
+
 /// Why a gateway got no link.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -60,6 +78,10 @@ pub enum Failure {
     Unknown(GatewayId),
     #[error("the box there has seat {0}; `boxes` in this gateway's config must list them by seat")]
     OtherSeat(u8),
+    #[error(
+        "the box got another greeting than this gateway sent; find out what is on the path between them"
+    )]
+    Lowered,
 }
 
 impl Challenge {
@@ -67,10 +89,44 @@ impl Challenge {
         [&b"hushvault gateway proof"[..], &[self.seat], &self.nonce].concat()
     }
 
-    pub fn is_met(&self, key: &PublicKey, proof: &Proof) -> bool {
+    fn is_met(&self, key: &PublicKey, proof: &Proof) -> bool {
         VerifyingKey::from_bytes(&key.0)
             .and_then(|key| key.verify_strict(&self.message(), &Signature::from_bytes(&proof.0)))
             .is_ok()
+    }
+
+    fn tags(&self, key: &PublicKey, shared: MontgomeryPoint) -> Tags {
+        let hash = Sha256::new_with_prefix(b"hushvault gateway tags").chain_update(self.nonce);
+        Tags::under(
+            &hash
+                .chain_update(key.0)
+                .chain_update(shared.0)
+                .finalize()
+                .into(),
+        )
+    }
+}
+
+impl Challenger {
+    pub fn new(seat: u8, version: u16, random: [u8; 32]) -> Self {
+        let secret = (version >= TAGGED).then(|| Zeroizing::new(random));
+        let mut nonce = random;
+        match secret {
+            Some(_) => nonce = MontgomeryPoint::mul_base_clamped(random).0,
+            None => nonce[..LOWERED.len()].copy_from_slice(LOWERED),
+        }
+        let challenge = Challenge { seat, nonce };
+        Self { challenge, secret }
+    }
+
+    /// `None` unless the proof is that key's, for this challenge.
+    pub fn accept(self, key: &PublicKey, proof: &Proof) -> Option<Tags> {
+        self.challenge.is_met(key, proof).then_some(())?;
+        let Some(secret) = self.secret else {
+            return Some(Tags::default());
+        };
+        let theirs = VerifyingKey::from_bytes(&key.0).ok()?.to_montgomery();
+        Some(self.challenge.tags(key, theirs.mul_clamped(*secret)))
     }
 }
 
@@ -93,19 +149,31 @@ impl LinkKey {
         Proof(self.signer().sign(&challenge.message()).to_bytes())
     }
 
+    pub fn tags(&self, challenge: &Challenge, version: u16) -> Tags {
+        if version < TAGGED {
+            return Tags::default();
+        }
+        let shared = MontgomeryPoint(challenge.nonce).mul_clamped(self.signer().to_scalar_bytes());
+        challenge.tags(&self.public_key(), shared)
+    }
+
     /// The gateway's side, on a new connection to the box in `seat`. It reads nothing past the handshake.
-    pub async fn introduce(&self, tcp: &mut TcpStream, seat: u8) -> Result<(), Failure> {
+    pub async fn introduce(&self, tcp: &mut TcpStream, seat: u8) -> Result<Tags, Failure> {
         let mut first_words = GREETING.to_vec();
         crate::write(&self.public_key(), &mut first_words);
         tcp.write_all(&first_words).await?;
         let ToGateway::Speaks(theirs) = receive(tcp).await? else {
             return Err(io::Error::other(BadFrame).into());
         };
-        agree(theirs)?;
+        let version = agree(theirs)?;
         match receive::<Option<Challenge>>(tcp).await? {
             None => Err(Failure::Unknown(self.id())),
             Some(challenge) if challenge.seat != seat => Err(Failure::OtherSeat(challenge.seat)),
-            Some(challenge) => Ok(send(tcp, &self.prove(&challenge)).await?),
+            Some(challenge) if challenge.nonce.starts_with(LOWERED) => Err(Failure::Lowered),
+            Some(challenge) => {
+                send(tcp, &self.prove(&challenge)).await?;
+                Ok(self.tags(&challenge, version))
+            }
         }
     }
 

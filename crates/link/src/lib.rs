@@ -19,8 +19,8 @@
 //! room             0 for everyone | 1 crowded | 2 full | 3 leaving | 4 unready | 5 no majority
 //! ```
 //!
-//! A gateway proves its key in a [`handshake`]. The frames after that are neither secret nor signed: all that matters
-//! in them is sealed. The two programs also share a [`queue`], a [`log`], and their limit on [`files`].
+//! A gateway proves its key in a [`handshake`]. From version 4 its frames after that have [`tags`]. None is secret, since
+//! all that matters in them is sealed. The two programs also share a [`queue`], a [`log`], and their limit on [`files`].
 
 pub mod dial;
 pub mod files;
@@ -28,6 +28,7 @@ pub mod greeting;
 pub mod handshake;
 pub mod log;
 pub mod queue;
+pub mod tags;
 
 use hushvault_protocol::bytes::encoded_size;
 use hushvault_protocol::envelope::{Envelope, MAX_CALL};

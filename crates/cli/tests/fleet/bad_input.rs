@@ -97,9 +97,9 @@ async fn a_malformed_call_is_unreadable_and_a_malformed_frame_ends_its_link() {
         b"GET / HTTP/1.1\r\n\r\n",
     ] {
         let mut link = Link::to(&rig, 0).await;
-        link.stream.write_all(frame).await.unwrap();
+        link.write_all(frame).await.unwrap();
         // A link that was still read would answer this.
-        link.stream.write_all(&[0, 2, 1, 7]).await.ok();
+        link.write_all(&[0, 2, 1, 7]).await.ok();
         while let Some(frame) = link.hear().await {
             assert!(
                 matches!(frame, ToGateway::State { ping: None, .. }),
@@ -211,7 +211,7 @@ async fn slow_and_silent_connections_are_closed_and_hold_nobody_up() {
         silent.push(TcpStream::connect(address).await.unwrap());
     }
     let mut slow = Link::to(&rig, 0).await;
-    slow.stream.write_all(&[1, 0, 0]).await.unwrap();
+    slow.write_all(&[1, 0, 0]).await.unwrap();
     assert_unharmed(&rig);
 
     while slow.hear().await.is_some() {}
@@ -243,12 +243,9 @@ async fn random_bytes_on_any_port_harm_nothing() {
     }
     let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     for start in 0..50 {
-        Link::to(&rig, 0)
-            .await
-            .stream
-            .write_all(&noise[start * 1000..])
-            .await
-            .ok();
+        let (mut tagged, mut bare) = (Link::to(&rig, 0).await, Link::to(&rig, 0).await);
+        tagged.write_all(&noise[start * 1000..]).await.ok();
+        bare.stream.write_all(&noise[start * 1000..]).await.ok();
         socket
             .send_to(
                 &noise[start..][..start * 40],

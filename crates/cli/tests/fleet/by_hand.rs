@@ -16,6 +16,7 @@ use crate::rig::*;
 
 pub struct Link {
     pub stream: TcpStream,
+    tags: link::tags::Tags,
     unread: Vec<u8>,
 }
 
@@ -26,9 +27,10 @@ impl Link {
             .await
             .unwrap();
         let key = rig.folder().spare_gateway_key().unwrap();
-        key.introduce(&mut stream, number as u8).await.unwrap();
+        let tags = key.introduce(&mut stream, number as u8).await.unwrap();
         Self {
             stream,
+            tags,
             unread: Vec::new(),
         }
     }
@@ -43,7 +45,14 @@ impl Link {
             },
             &mut frame,
         );
-        self.stream.write_all(&frame).await.unwrap();
+        self.write_all(&frame).await.unwrap();
+    }
+
+    /// With the tags that the box expects.
+    pub async fn write_all(&mut self, frames: &[u8]) -> std::io::Result<()> {
+        let mut wire = Vec::new();
+        self.tags.add(frames, &mut wire);
+        self.stream.write_all(&wire).await
     }
 
     /// `None` once the box has hung up.

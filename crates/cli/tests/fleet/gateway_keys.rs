@@ -57,10 +57,9 @@ async fn a_config_that_is_cut_short_revokes_nobody_and_a_whole_one_ends_a_live_l
     let talking = tokio::spawn(async move {
         while thief.hear().await.is_some() {
             tokio::time::sleep(Duration::from_millis(50)).await;
-            let ping = hushvault_link::ToBox::Ping(0);
-            hushvault_link::handshake::send(&mut thief.stream, &ping)
-                .await
-                .ok();
+            let mut ping = Vec::new();
+            hushvault_link::write(&hushvault_link::ToBox::Ping(0), &mut ping);
+            thief.write_all(&ping).await.ok();
         }
     });
     let has_links = async |count: usize| {

@@ -177,7 +177,7 @@ async fn a_stopping_box_takes_no_new_link_and_goes_though_calls_keep_coming() {
     let (deadline, mut was_warned) = (Instant::now() + PATIENCE, false);
     // Reading goes on after the box has hung up, so a test that has fallen behind still finds the warning.
     loop {
-        link.stream.write_all(&frame).await.ok();
+        link.write_all(&frame).await.ok();
         assert!(
             Instant::now() < deadline,
             "one link keeps the box from stopping"

@@ -12,7 +12,7 @@ use http_body_util::{BodyExt, Full};
 use hushvault_edge::packet::{CallId, PATH, Packer, ReplyExt};
 use hushvault_edge::pass::{Pass, PassSecret};
 use hushvault_gateway::{Config, Listen, Tls};
-use hushvault_link::handshake::{Challenge, LinkKey, receive, send};
+use hushvault_link::handshake::{Challenger, LinkKey, receive, send};
 use hushvault_link::{self as link, GREETING, Room, State, ToBox, ToGateway};
 use hushvault_protocol::envelope::SealedAnswer;
 use hushvault_protocol::wire::Reply;
@@ -238,13 +238,14 @@ async fn fake_link(
     let (mut unread, mut unsent, mut replies) = (vec![0; GREETING.len()], Vec::new(), Vec::new());
     stream.read_exact(&mut unread).await.ok()?;
     assert_eq!(std::mem::take(&mut unread), GREETING);
-    let (key, nonce) = (receive(&mut stream).await.ok()?, rand::random());
-    let challenge = Challenge { seat, nonce };
+    let (key, mut wire) = (receive(&mut stream).await.ok()?, Vec::new());
+    let challenger = Challenger::new(seat, link::VERSIONS.newest, rand::random());
     send(&mut stream, &ToGateway::Speaks(link::VERSIONS))
         .await
         .ok()?;
-    send(&mut stream, &Some(challenge)).await.ok()?;
-    assert!(challenge.is_met(&key, &receive(&mut stream).await.ok()?));
+    send(&mut stream, &Some(challenger.challenge)).await.ok()?;
+    let proof = receive(&mut stream).await.ok()?;
+    let mut tags = challenger.accept(&key, &proof).unwrap();
     link::write(&ToGateway::State { ping: None, state }, &mut unsent);
     loop {
         if !*held.borrow_and_update() {
@@ -252,9 +253,10 @@ async fn fake_link(
         }
         stream.write_all(&std::mem::take(&mut unsent)).await.ok()?;
         tokio::select! {
-            read = stream.read_buf(&mut unread) => drop(read.ok().filter(|count| *count > 0)?),
+            read = stream.read_buf(&mut wire) => drop(read.ok().filter(|count| *count > 0)?),
             changed = held.changed() => changed.ok()?,
         }
+        tags.check(&mut wire, &mut unread).unwrap();
         let mut rest = &unread[..];
         while let Some(frame) = link::read(&mut rest).unwrap() {
             match frame {

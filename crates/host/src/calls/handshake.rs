@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use hushvault_link::handshake::{Challenge, MAX_FRAME, PublicKey, receive, send};
+use hushvault_link::handshake::{Challenge, Challenger, MAX_FRAME, PublicKey, receive, send};
+use hushvault_link::tags::Tags;
 use hushvault_link::{GREETING, ToGateway, VERSIONS, greeting};
 use rustix::rand::{GetRandomFlags, getrandom};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -11,13 +12,13 @@ use tokio::net::TcpStream;
 use super::gateways::{Gateway, Gateways};
 use crate::connection_limit::{Origin, Place};
 
-/// Gives the gateway that has proved its key, and the link's version.
+/// Gives the gateway that has proved its key, and what checks its frames.
 pub async fn identify(
     tcp: &mut TcpStream,
     place: &Place,
     seat: u8,
     gateways: &Gateways,
-) -> Option<(Arc<Gateway>, u16)> {
+) -> Option<(Arc<Gateway>, Tags)> {
     let (key, version) = place.wait(first_words(tcp)).await??;
     let Some(gateway) = gateways.find(&key.id()) else {
         place.wait(send(tcp, &None::<Challenge>)).await;
@@ -25,8 +26,8 @@ pub async fn identify(
     };
     // From here on, no crowd of strangers or of another key's connections turns this one out.
     let from = Origin::Gateway(gateway.id);
-    place.wait_for(from, challenge(tcp, seat, &key)).await??;
-    Some((gateway, version))
+    let proved = place.wait_for(from, challenge(tcp, seat, version, &key));
+    Some((gateway, proved.await??))
 }
 
 async fn first_words(tcp: &mut TcpStream) -> Option<(PublicKey, u16)> {
@@ -44,12 +45,11 @@ async fn first_words(tcp: &mut TcpStream) -> Option<(PublicKey, u16)> {
     Some((receive(tcp).await.ok()?, version))
 }
 
-async fn challenge(tcp: &mut TcpStream, seat: u8, key: &PublicKey) -> Option<()> {
-    let mut nonce = [0; 32];
+async fn challenge(tcp: &mut TcpStream, seat: u8, version: u16, key: &PublicKey) -> Option<Tags> {
+    let mut random = [0; 32];
     // Linux never cuts short a request for so few bytes.
-    getrandom(&mut nonce, GetRandomFlags::empty()).ok()?;
-    let challenge = Challenge { seat, nonce };
-    send(tcp, &Some(challenge)).await.ok()?;
-    let proof = receive(tcp).await.ok()?;
-    challenge.is_met(key, &proof).then_some(())
+    getrandom(&mut random, GetRandomFlags::empty()).ok()?;
+    let challenger = Challenger::new(seat, version, random);
+    send(tcp, &Some(challenger.challenge)).await.ok()?;
+    challenger.accept(key, &receive(tcp).await.ok()?)
 }

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use hushvault_link::tags::Tags;
 use hushvault_link::{self as link, Blame, Report, Room, SILENCE_S, ToBox, ToGateway};
 use hushvault_protocol::envelope::Envelope;
 use hushvault_protocol::wire::{Hint, Reply};
@@ -42,7 +43,7 @@ pub struct Delivery {
 
 pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Option<()> {
     let gateways = &calls.admission.gateways;
-    let (gateway, _version) = handshake::identify(&mut tcp, &place, calls.seat, gateways).await?;
+    let (gateway, tags) = handshake::identify(&mut tcp, &place, calls.seat, gateways).await?;
     let link = Link::new(calls, gateway);
     let (reader, writer) = tcp.split();
     let links = &link.calls.metrics.gateway_links;
@@ -51,7 +52,7 @@ pub async fn serve(calls: Arc<Calls>, mut tcp: TcpStream, place: Place) -> Optio
         biased;
         () = link.gateway.hold_link() => None,
         ended = link.write(writer) => ended,
-        ended = link.read(reader) => ended,
+        ended = link.read(reader, tags) => ended,
     };
     links.dec();
     ended
@@ -69,8 +70,8 @@ impl Link {
         })
     }
 
-    async fn read(self: &Arc<Self>, mut reader: ReadHalf<'_>) -> Option<()> {
-        let mut buffer = Vec::with_capacity(READ_BYTES);
+    async fn read(self: &Arc<Self>, mut reader: ReadHalf<'_>, mut tags: Tags) -> Option<()> {
+        let (mut wire, mut buffer) = (Vec::with_capacity(READ_BYTES), Vec::new());
         let mut left_over = false;
         loop {
             let more = async {
@@ -82,12 +83,13 @@ impl Link {
                     return Some(0);
                 }
                 reader
-                    .read_buf(&mut buffer)
+                    .read_buf(&mut wire)
                     .await
                     .ok()
                     .filter(|read| *read > 0)
             };
             timeout(Duration::from_secs(SILENCE_S), more).await.ok()??;
+            tags.check(&mut wire, &mut buffer).ok()?;
             let mut unread = &buffer[..];
             let idle = self.take_frames(&mut unread).ok()?;
             self.gateway.charge(IDLE_FRAME * idle);

@@ -5,8 +5,10 @@ use std::time::Instant;
 
 use futures_util::future::join_all;
 use hushvault_link::handshake::{Challenge, Failure, LinkKey, Proof, receive, send};
+use hushvault_link::tags::Tags;
 use hushvault_link::{GREETING, ToBox, ToGateway, VERSIONS, greeting, write};
-use tokio::io::AsyncWriteExt;
+use hushvault_protocol::format::Versions;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
@@ -28,6 +30,17 @@ pub fn calls() -> Arc<Calls> {
 
 fn key(number: u8) -> LinkKey {
     LinkKey::new([number; 32])
+}
+
+/// The gateway's end of a connection.
+struct Wire(TcpStream, Tags);
+
+impl Wire {
+    async fn write_all(&mut self, frames: &[u8]) -> std::io::Result<()> {
+        let mut wire = Vec::new();
+        self.1.add(frames, &mut wire);
+        self.0.write_all(&wire).await
+    }
 }
 
 struct TestPort(SocketAddr, Arc<Gateways>);
@@ -65,20 +78,23 @@ impl TestPort {
         tcp
     }
 
-    /// Says what an eavesdropper could.
-    async fn claim(&self, number: u8) -> (TcpStream, Challenge) {
+    /// Says what an eavesdropper could. The tags are the true key's, so that only a proof can be at fault.
+    async fn claim(&self, number: u8) -> (Wire, Challenge) {
         let mut tcp = self.greet_from(1).await;
         send(&mut tcp, &key(number).public_key()).await.unwrap();
-        let challenge = receive::<Option<_>>(&mut tcp).await.unwrap();
-        (tcp, challenge.unwrap())
+        let challenge = receive::<Option<_>>(&mut tcp).await.unwrap().unwrap();
+        (
+            Wire(tcp, key(number).tags(&challenge, VERSIONS.newest)),
+            challenge,
+        )
     }
 
-    async fn link(&self, number: u8) -> Result<TcpStream, Failure> {
+    async fn link(&self, number: u8) -> Result<Wire, Failure> {
         let (mut tcp, key) = (self.connect_from(1).await, key(number));
         let in_time = timeout(PATIENCE, key.introduce(&mut tcp, 0)).await;
-        in_time.expect("it was never let in")?;
+        let tags = in_time.expect("it was never let in")?;
         assert!(hear(&mut tcp).await.is_some());
-        Ok(tcp)
+        Ok(Wire(tcp, tags))
     }
 }
 
@@ -88,9 +104,11 @@ async fn hear(tcp: &mut TcpStream) -> Option<ToGateway> {
     in_time.expect("the box neither speaks nor hangs up").ok()
 }
 
-async fn is_served(link: &mut TcpStream) -> bool {
-    send(link, &ToBox::Ping(7)).await.ok();
-    while let Some(frame) = hear(link).await {
+async fn is_served(link: &mut Wire) -> bool {
+    let mut ping = Vec::new();
+    write(&ToBox::Ping(7), &mut ping);
+    link.write_all(&ping).await.ok();
+    while let Some(frame) = hear(&mut link.0).await {
         if let ToGateway::State { ping: Some(7), .. } = frame {
             return true;
         }
@@ -98,26 +116,69 @@ async fn is_served(link: &mut TcpStream) -> bool {
     false
 }
 
-async fn is_served_for(proof: Proof, tcp: &mut TcpStream) -> bool {
-    send(tcp, &proof).await.is_ok() && is_served(tcp).await
+async fn is_served_for(proof: Proof, link: &mut Wire) -> bool {
+    send(&mut link.0, &proof).await.is_ok() && is_served(link).await
 }
 
 #[tokio::test]
 async fn any_gateway_is_told_the_boxes_versions_and_is_served_if_it_shares_one() {
     let port = TestPort::with(8).await;
-    for oldest in [VERSIONS.newest, VERSIONS.newest + 1] {
-        let (mut tcp, mut theirs) = (port.connect_from(1).await, VERSIONS);
-        (theirs.oldest, theirs.newest) = (oldest, VERSIONS.newest + 2);
+    let (first, last) = (VERSIONS.oldest, VERSIONS.newest);
+    for (oldest, newest) in [(first, first), (last, last + 2), (last + 1, last + 2)] {
+        let (mut tcp, theirs) = (port.connect_from(1).await, Versions { oldest, newest });
         let mut first_words = greeting::greeting(theirs).to_vec();
         write(&key(TRUE).public_key(), &mut first_words);
         tcp.write_all(&first_words).await.unwrap();
         assert_eq!(hear(&mut tcp).await, Some(ToGateway::Speaks(VERSIONS)));
         let is_served = match receive(&mut tcp).await {
-            Ok(Some(challenge)) => is_served_for(key(TRUE).prove(&challenge), &mut tcp).await,
+            Ok(Some(challenge)) => {
+                let mut link = Wire(tcp, key(TRUE).tags(&challenge, oldest));
+                is_served_for(key(TRUE).prove(&challenge), &mut link).await
+            }
             _ => false,
         };
-        assert_eq!(is_served, oldest == VERSIONS.newest);
+        assert_eq!(is_served, oldest <= last);
     }
+}
+
+/// See `journal/bugs/gateway-link-is-taken-over.md`.
+#[tokio::test]
+async fn nobody_on_the_path_can_speak_on_a_link_that_a_gateway_has_opened() {
+    let port = TestPort::with(8).await;
+    for forger in [None, Some(STOLEN)] {
+        let (mut link, challenge) = port.claim(TRUE).await;
+        assert!(is_served_for(key(TRUE).prove(&challenge), &mut link).await);
+        link.1 = forger.map_or_else(Tags::default, |it| {
+            key(it).tags(&challenge, VERSIONS.newest)
+        });
+        let mut pings = Vec::new();
+        (0..7).for_each(|number| write(&ToBox::Ping(number), &mut pings));
+        link.write_all(&pings).await.unwrap();
+        while let Some(frame) = hear(&mut link.0).await {
+            assert!(matches!(frame, ToGateway::State { ping: None, .. }));
+        }
+    }
+}
+
+#[tokio::test]
+async fn nobody_on_the_path_can_talk_a_gateway_and_a_box_out_of_their_tags() {
+    let (port, path) = (
+        TestPort::with(8).await,
+        TcpListener::bind("127.0.0.1:0").await.unwrap(),
+    );
+    let mut tcp = TcpStream::connect(path.local_addr().unwrap())
+        .await
+        .unwrap();
+    tokio::spawn(async move {
+        let (mut gateway, mut onward) = (path.accept().await?.0, port.connect_from(1).await);
+        gateway.read_exact(&mut [0; GREETING.len()]).await?;
+        onward
+            .write_all(&greeting::greeting(Versions::only(3)))
+            .await?;
+        copy_bidirectional(&mut gateway, &mut onward).await
+    });
+    let linked = key(TRUE).introduce(&mut tcp, 0).await;
+    assert!(matches!(linked, Err(Failure::Lowered)));
 }
 
 #[tokio::test]
@@ -145,8 +206,9 @@ async fn a_proof_opens_only_its_own_connection_under_its_own_key_at_its_own_box(
 #[tokio::test]
 async fn a_stranger_who_sends_a_ping_or_begins_a_long_frame_is_hung_up_on() {
     let port = TestPort::with(8).await;
-    assert!(!is_served(&mut port.greet_from(1).await).await);
-    assert!(!is_served(&mut port.claim(TRUE).await.0).await);
+    for tcp in [port.greet_from(1).await, port.claim(TRUE).await.0.0] {
+        assert!(!is_served(&mut Wire(tcp, Tags::default())).await);
+    }
     let mut tcp = port.greet_from(1).await;
     tcp.write_u16(1649).await.unwrap();
     assert_eq!(hear(&mut tcp).await, None);
@@ -227,7 +289,10 @@ async fn links_that_never_stop_sending_junk_make_way_for_a_gateway() {
     };
     write(&call, &mut junk);
     for _ in 0..2 * LINKS_OF_A_GATEWAY {
-        for mut tcp in [port.link(STOLEN).await.unwrap(), port.greet_from(1).await] {
+        for mut tcp in [
+            port.link(STOLEN).await.unwrap(),
+            Wire(port.greet_from(1).await, Tags::default()),
+        ] {
             let junk = junk.clone();
             tokio::spawn(async move { while tcp.write_all(&junk).await.is_ok() {} });
         }

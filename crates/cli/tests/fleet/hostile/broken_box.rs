@@ -72,13 +72,13 @@ impl Loot {
         loot
     }
 
-    fn open_calls(&mut self, membership: &Membership, calls: Vec<&[u8]>) {
+    fn open_calls(&mut self, membership: &Membership, calls: Vec<Vec<u8>>) {
         let fleet = Keys::new(membership).fleet();
         let tickets = blake3::keyed_hash(&derive("hushvault 2 tickets", membership), &fleet.0);
         let fleet_key = derive("hushvault 2 fleet key", membership);
         let unsealer = Unsealer::new(fleet, &fleet_key, <[u8; 32]>::from(tickets).into());
         let ticket_keys = derive("hushvault 1 ticket keys", membership);
-        for call in calls {
+        for call in &calls {
             let message = match Envelope::of(call).unwrap() {
                 Envelope::Open(envelope) => {
                     postcard::to_stdvec(&unsealer.open(envelope).unwrap().message.unwrap())

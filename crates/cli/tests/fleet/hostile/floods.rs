@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use hushvault_kernel::amendment::{Amendment, Provision};
 use hushvault_link::{self as link, ToBox, ToGateway};
-use tokio::io::AsyncWriteExt;
 
 use super::*;
 use crate::by_hand::Link;
@@ -28,7 +27,7 @@ async fn a_link_that_floods_pings_or_scraps_is_left_unread() {
         let (mut link, mut bytes, started) = (Link::to(&rig, 0).await, Vec::new(), Instant::now());
         link::write(&frame, &mut bytes);
         for count in [BURST, 1] {
-            link.stream.write_all(&bytes.repeat(count)).await.unwrap();
+            link.write_all(&bytes.repeat(count)).await.unwrap();
             for _ in 0..count {
                 while matches!(
                     link.hear().await.unwrap(),

@@ -133,7 +133,7 @@ async fn replay(to: &str, bytes: &[u8]) {
 }
 
 /// Every call that a gateway sent to this port.
-pub fn calls_in(recordings: &[Recording], port: String) -> Vec<&[u8]> {
+pub fn calls_in(recordings: &[Recording], port: String) -> Vec<Vec<u8>> {
     let mut calls = Vec::new();
     for one in recordings
         .iter()
@@ -142,9 +142,17 @@ pub fn calls_in(recordings: &[Recording], port: String) -> Vec<&[u8]> {
         let mut unread = one.bytes.strip_prefix(GREETING).unwrap_or_default();
         link::read::<PublicKey>(&mut unread).unwrap();
         link::read::<Proof>(&mut unread).unwrap();
+        let mut frames = Vec::new();
+        while let Some((length, rest)) = unread.split_first_chunk()
+            && let Some((record, rest)) = rest.split_at_checked(u16::from_be_bytes(*length).into())
+        {
+            frames.extend(record);
+            unread = rest.get(16..).unwrap_or_default();
+        }
+        let mut unread = &frames[..];
         while let Some(frame) = link::read(&mut unread).unwrap() {
             if let ToBox::Call { call, .. } = frame {
-                calls.push(call);
+                calls.push(call.to_vec());
             }
         }
     }

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use hushvault_edge::packet::{CallId, MAX_DATAGRAM, ReplyExt};
 use hushvault_link::handshake::LinkKey;
+use hushvault_link::tags::Tags;
 use hushvault_link::{self as link, Freshness, Report, ToBox, ToGateway};
 use hushvault_protocol::wire::{Hint, Reply};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
@@ -149,7 +150,7 @@ async fn read_datagrams(counted: Arc<Counted<UdpSocket>>, waiting: Arc<Waiting>)
 
 /// A link to one box, such as a gateway has. It calls nothing suspect, and every pass new and unused.
 pub struct Link {
-    writer: tokio::sync::Mutex<Option<OwnedWriteHalf>>,
+    writer: tokio::sync::Mutex<Option<(OwnedWriteHalf, Tags)>>,
     reader: Reader,
     _place: OwnedSemaphorePermit,
 }
@@ -163,10 +164,10 @@ impl Link {
     ) -> io::Result<Self> {
         let Counted { mut socket, place } = sockets.tcp(address).await?;
         let proved = key.introduce(&mut socket, seat).await;
-        proved.map_err(io::Error::other)?;
+        let tags = proved.map_err(io::Error::other)?;
         let (reader, writer) = socket.into_split();
         Ok(Self {
-            writer: Some(writer).into(),
+            writer: Some((writer, tags)).into(),
             _place: place,
             reader: Reader::spawn(|waiting| read_frames(reader, waiting)),
         })
@@ -195,9 +196,11 @@ impl Link {
     /// A write that is given up halfway closes the link, since the next frame could not be told from this one.
     pub async fn send(&self, frames: &[u8]) -> io::Result<()> {
         let mut place = self.writer.lock().await;
-        let mut writer = place.take().ok_or(io::ErrorKind::BrokenPipe)?;
-        writer.write_all(frames).await?;
-        *place = Some(writer);
+        let (mut writer, mut tags) = place.take().ok_or(io::ErrorKind::BrokenPipe)?;
+        let mut wire = Vec::new();
+        tags.add(frames, &mut wire);
+        writer.write_all(&wire).await?;
+        *place = Some((writer, tags));
         Ok(())
     }
 
