@@ -409,7 +409,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A blank chip can get the seed after it has lost its seat](blank-chip-is-admitted-late.md) \*
 - [A new fleet spends 30 days under a key that cannot be erased](a-month-in-epoch-0.md) \*
 - [A chip takes an epoch's key without checking it](epochs-key-is-not-checked.md) \*
-- [The default build and the admin ports are guarded only by advice](guarded-only-by-advice.md) \*
+- [A box that was built with `lab` could hold a real fleet's secrets](lab-box-in-a-real-fleet.md)
 - [An inherited lock bypasses the budget for deletions](inherited-lock-is-free.md) \*
 - [Marks that were torn under 0.2.0 keep a later release closed](torn-marks-of-0.2.0.md) \*
 - [The standing permit is spent though the vault never closed](permit-is-spent-early.md) \*

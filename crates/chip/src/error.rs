@@ -35,6 +35,10 @@ pub enum ChipError {
     OtherKind,
     #[error("this program was built without TPM support; build it with `--features tpm`")]
     NotBuilt,
+    #[error(
+        "this box was built with `lab`, so it takes no production fleet and no real TPM; run one from `deploy/build`"
+    )]
+    LabBuild,
     #[error("no TPM answers at `{0}`; check that the firmware has the TPM switched on")]
     Missing(String),
     #[error("this host has a TPM, so the box takes no stand-in chip; add `[tpm]` to the config")]

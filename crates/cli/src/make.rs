@@ -259,6 +259,7 @@ fn charter(args: Charter) -> Result<()> {
         stretching,
         args.pepper.made()?,
     )?;
+    charter.production = !cfg!(feature = "lab");
     charter.tpm = args.tpm.read()?;
     ensure!(
         charter.tpm.is_some() || args.stand_in_chips,

@@ -55,6 +55,7 @@ pub static MEMBERSHIP: LazyLock<Membership> = LazyLock::new(|| {
         block_facts: 2,
         format: hushvault_kernel::formats::FORMATS.newest,
         test_fleet: false,
+        production: false,
         tpm: None,
     };
     Membership {

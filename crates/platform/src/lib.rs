@@ -140,7 +140,10 @@ impl Platform {
             started,
         };
         match chip.membership().cloned() {
-            Some(membership) => drop(platform.become_member(chip, membership)),
+            Some(membership) => {
+                process::may_serve(&membership.charter)?;
+                platform.become_member(chip, membership);
+            }
             None => *lock(&platform.blank) = Some(chip),
         }
         Ok(platform)
@@ -168,6 +171,7 @@ impl Platform {
 
     /// Makes a new fleet's seed, or says why this chip may not.
     pub fn found(&self, charter: &Signed<Charter>) -> Result<Offer, String> {
+        process::may_serve(&charter.order).map_err(|error| error.to_string())?;
         hello::found(&self.tls, charter)
     }
 
@@ -179,6 +183,7 @@ impl Platform {
 
     /// For good.
     pub fn join(&self, offer: &Offer) -> Result<Arc<Member>, ChipError> {
+        process::may_serve(&offer.membership.charter)?;
         let mut chip = lock(&self.blank).take().ok_or(ChipError::Twice)?;
         chip.join(offer.membership.clone(), offer.approved.clone(), offer.late)?;
         Ok(self.become_member(chip, offer.membership.clone()))

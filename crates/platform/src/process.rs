@@ -8,6 +8,7 @@ use std::time::Duration;
 use hushvault_chip::tpm::{BUILT, DEVICE, TpmConfig, TpmHandle, the_hosts_own};
 use hushvault_chip::{ChipError, ChipKey, HeldChip};
 use hushvault_kernel::Tuning;
+use hushvault_kernel::charter::Charter;
 use hushvault_kernel::releases::DatedApprovals;
 use rustix::process::{DumpableBehavior, Resource, Rlimit, set_dumpable_behavior, setrlimit};
 
@@ -36,10 +37,20 @@ pub fn take_chip(
             // Whoever names the connection is on the bus, and reads the root.
             if !LAB {
                 config.connection = the_hosts_own();
+            } else if BUILT && !config.connection.starts_with("swtpm:") {
+                return Err(ChipError::LabBuild);
             }
             // The keeper is this very release, whatever has become of its file.
             HeldChip::on_tpm(path, &config, Path::new("/proc/self/exe"))
         }
+    }
+}
+
+/// With `lab`, a config can leave a chip unsealed and set the kernel's timeouts.
+pub fn may_serve(charter: &Charter) -> Result<(), ChipError> {
+    match LAB && charter.production {
+        true => Err(ChipError::LabBuild),
+        false => Ok(()),
     }
 }
 

@@ -132,6 +132,7 @@ impl World {
             block_facts: plan.block_facts,
             format: plan.format,
             test_fleet: false,
+            production: false,
             tpm: options.tpm.then(|| TpmTerms {
                 makers: Vec::new(),
                 approvals: Approvals {

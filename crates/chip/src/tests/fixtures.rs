@@ -57,6 +57,7 @@ pub fn membership(chips: &[&TestChip]) -> Membership {
         block_facts: Charter::BLOCK_FACTS,
         format: hushvault_kernel::formats::FORMATS.newest,
         test_fleet: false,
+        production: false,
         tpm: None,
     };
     Membership {

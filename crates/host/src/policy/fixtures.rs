@@ -29,6 +29,7 @@ pub fn situation(boxes: Seat) -> Situation {
         block_facts: 1,
         format: crate::kernel::formats::FORMATS.newest,
         test_fleet: false,
+        production: false,
         tpm: None,
     };
     Situation {

@@ -461,6 +461,7 @@ mod tests {
             block_facts: 1,
             format: formats::FORMATS.newest,
             test_fleet: false,
+            production: false,
             tpm: None,
         };
         InForce::at_founding(FleetId([7; 32]), charter)

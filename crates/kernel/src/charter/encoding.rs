@@ -1,11 +1,14 @@
 //! A charter's bytes. They are in every chip and in the fleet's id, so those of an older fleet must never change.
 //!
-//! Releases 0.1.0 and 0.2.0 had no field for the format. So it shares a number with `test_fleet`, which they wrote as 0
-//! or 1. They cannot decode any other, and so never take a later fleet for one of their own.
+//! Releases 0.1.0 and 0.2.0 had no field for the format or for `production`. So those share a number with `test_fleet`,
+//! which they wrote as 0 or 1. They cannot decode any other, and so never take a later fleet for one of their own.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::{Charter, formats};
+
+/// The bit of that number that lies above any format.
+const PRODUCTION: u32 = 1 << 17;
 
 impl Serialize for Charter {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -26,10 +29,12 @@ impl Serialize for Charter {
             block_facts,
             format,
             test_fleet,
+            production,
             tpm,
         } = self;
         let later = format.wrapping_sub(formats::unstated());
-        let shared = 2 * u32::from(later) + u32::from(*test_fleet);
+        let shared =
+            PRODUCTION * u32::from(*production) + 2 * u32::from(later) + u32::from(*test_fleet);
         let people = (seats, custodians, threshold, issuers);
         let budgets = (guesses, allowance, deletions, writes);
         let rest = (stretching, pepper, block_facts, shared, tpm);
@@ -46,7 +51,8 @@ impl<'de> Deserialize<'de> for Charter {
         let (seats, custodians, threshold, issuers) = people;
         let (guesses, allowance, deletions, writes) = budgets;
         let (stretching, pepper, block_facts, shared, tpm): (_, _, _, u32, _) = rest;
-        let later = u16::try_from(shared / 2).map_err(de::Error::custom)?;
+        let production = shared & PRODUCTION != 0;
+        let later = u16::try_from((shared & !PRODUCTION) / 2).map_err(de::Error::custom)?;
         let (format, test_fleet) = (later.wrapping_add(formats::unstated()), shared % 2 == 1);
         Ok(Self {
             seats,
@@ -62,6 +68,7 @@ impl<'de> Deserialize<'de> for Charter {
             block_facts,
             format,
             test_fleet,
+            production,
             tpm,
         })
     }

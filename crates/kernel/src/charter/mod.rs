@@ -56,6 +56,9 @@ pub struct Charter {
     // journal/no-way-out-of-a-chip.md.
     #[serde(default)]
     pub test_fleet: bool,
+    /// A release made this charter, so no box that was built with `lab` serves the fleet.
+    #[serde(default)]
+    pub production: bool,
     /// The fleet's chips are TPMs. Without this they are stand-in files.
     // Only approved releases then get the secrets, a gain that was not measured. It is off because it has run only on
     // `swtpm`. Founders who have TPMs and a measured image set it with `--tpm-maker`. See journal/tpm-chip.md.

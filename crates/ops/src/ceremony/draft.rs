@@ -383,6 +383,7 @@ mod tests {
             block_facts: 8,
             format: hushvault_kernel::formats::FORMATS.newest,
             test_fleet: false,
+            production: false,
             tpm: None,
         }
     }

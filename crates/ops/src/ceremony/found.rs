@@ -48,6 +48,7 @@ pub fn charter(
         block_facts: Charter::BLOCK_FACTS,
         format: hushvault_kernel::formats::FORMATS.newest,
         test_fleet: false,
+        production: false,
         tpm: None,
     };
     charter.validate()?;

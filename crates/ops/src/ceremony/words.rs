@@ -458,6 +458,12 @@ impl Display for Words<'_, Charter> {
         for seat in charter.all_seats() {
             Words(&(seat, charter.seats[usize::from(seat)])).fmt(f)?;
         }
+        if !charter.production {
+            writeln!(
+                f,
+                "Boxes that were built for tests, with `lab`, can serve this fleet."
+            )?;
+        }
         // This comes last, or the seats would scroll it off the signer's screen.
         match &charter.tpm {
             None => writeln!(

@@ -109,6 +109,7 @@ impl Fleet {
             block_facts: 4096,
             format: hushvault_kernel::formats::FORMATS.newest,
             test_fleet: false,
+            production: false,
             tpm: None,
         };
         let membership = Membership {

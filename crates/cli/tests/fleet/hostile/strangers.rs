@@ -505,3 +505,29 @@ async fn a_stranger_spoils_no_chip_that_waits_for_its_fleets_founding() {
     assert!(!fleet.joins_through(0, trusting(&keys[..4].join(","))).await);
     assert!(fleet.joins_through(0, trusting(&keys.join(","))).await);
 }
+
+/// See `journal/bugs/lab-box-in-a-real-fleet.md`.
+#[tokio::test]
+async fn a_box_that_was_built_with_lab_neither_founds_a_production_fleet_nor_runs_on_its_chip() {
+    let fleet = ByHand::new().await;
+    let mut charter = fleet.folder.charter().unwrap();
+    charter.production = true;
+    let signed = sign(charter.clone(), &fleet.folder.custodians().unwrap());
+    let (_first, admins) = (fleet.start(0), fleet.layout.admins());
+    eventually("the box refuses", async || {
+        let refusal = admins[0].found(&signed).await.unwrap_err();
+        refusal.to_string().contains("built with `lab`")
+    })
+    .await;
+
+    let membership = hushvault_kernel::keys::Membership {
+        seed: hushvault_kernel::keys::Seed::new([7; 32]),
+        charter,
+        tenure: Default::default(),
+        signatures: signed.signatures,
+    };
+    let chip = fleet.folder.hold_chip(1, Duration::ZERO);
+    chip.unwrap().join(membership, None, false).unwrap();
+    let refused = run(hushvault_box(["--config"]).arg(fleet.folder.config(1)), "");
+    assert_fails(&refused, "built with `lab`");
+}

@@ -102,6 +102,11 @@ async fn a_box_whose_tpm_is_missing_locked_out_or_cleared_says_so_and_stays_out(
     reconfigure(&rig, 4, |tpm| {
         tpm.connection = "device:/dev/no-such-tpm".into()
     });
+    assert_stops_saying(one, "no real TPM").await;
+    let unused = hushvault_lab::local::Lease::take(0).unwrap();
+    reconfigure(&rig, 4, |tpm| {
+        tpm.connection = emulator.config(unused.port).connection
+    });
     assert_stops_saying(one, "no TPM answers").await;
     people.mistype(0..1, 9);
 
