@@ -2,13 +2,19 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
+import { ANY_WRITES, type Bookmark } from "./bookmark.js";
 import type { Settings } from "./options.js";
 import type { Owner } from "./protocol/fleet.js";
 import { join } from "./protocol/primitives.js";
 import { decodeReceipt, encodeReceipt, hasReceiptsShape } from "./protocol/receipt.js";
 
-/** It is `unmarked` if it is whole, and a later write has found no room for its own. */
-export type Stored = { key: string; text: string; is: "whole" | "unmarked" | "damaged" };
+export type Stored = {
+  key: string;
+  text: string;
+  isDamaged: boolean;
+  /** The floor that was told of it under this note. */
+  told: (note: string) => number | undefined;
+};
 
 /**
  * A set of receipts, of any accounts. So no process or tab overwrites another's: it removes only what it has read.
@@ -16,22 +22,26 @@ export type Stored = { key: string; text: string; is: "whole" | "unmarked" | "da
  */
 export type Store = {
   list(): Stored[];
-  /** Gives its key. A brief form needs no room, but release 0.2.0 cannot read it. */
-  add(receipt: string, mayBeBrief: boolean): string;
-  /** It needs no room. Gives the key from then on. */
-  unmark(key: string): string;
+  /** Gives its key. */
+  add(receipt: string): string;
+  /**
+   * Keeps the floor of a receipt that should have replaced this one, and found no room. This one would have the person
+   * warned again, and might pass for the latest write's. It needs no room, and gives the key from then on.
+   */
+  tell(key: string, note: string, floor: number): string;
+  /** Drops the floors under this note, if they would outlast their receipt. */
+  untell?(note: string): void;
   remove(key: string): void;
-  addNote(note: string): void;
-  removeNote(note: string): void;
+  addNote: (note: string) => void;
+  removeNote: (note: string) => void;
   hasNote(note: string): boolean;
 };
 
 /** No account can read this. */
 export const DAMAGED = "damaged";
-/** How a brief receipt's key ends. */
-export const BRIEF = ".brief";
 const [PREFIX, NOTED] = ["hushvault receipt ", "hushvault noted "];
-const unmarked = (value: string) => `-${value.slice(1)}`;
+/** A note's start and a floor, in place of the start of an item's value. */
+const TOLD = /^-([0-9a-f]{8})([0-9a-f]{4})/;
 
 export const hash = (...parts: (string | Uint8Array)[]): string => bytesToHex(sha256(join(...parts)));
 
@@ -41,18 +51,23 @@ export const storeIn = (storage: Storage): Store => ({
     Array.from({ length: storage.length }, (_, at) => storage.key(at) ?? "")
       .filter((key) => key.startsWith(PREFIX))
       .map((key) => {
-        const [text, value] = [key.slice(PREFIX.length), storage.getItem(key)];
-        const checks = hasReceiptsShape(text) ? [hash(text), ""] : [];
-        if (checks.includes(value ?? "")) return { key, text, is: "whole" };
-        return { key, text, is: checks.map(unmarked).includes(value!) ? "unmarked" : "damaged" };
+        const [text, value] = [key.slice(PREFIX.length), storage.getItem(key) ?? ""];
+        const [start = "", by, floor] = TOLD.exec(value) ?? [];
+        const isWhole =
+          hasReceiptsShape(text) && [start, start + hash(text).slice(start.length)].includes(value);
+        const told = (note: string) => (by && note.startsWith(by) ? parseInt(floor!, 16) : undefined);
+        return { key, text, isDamaged: !isWhole, told };
       }),
   add(receipt) {
     storage.setItem(PREFIX + receipt, hash(receipt));
     return PREFIX + receipt;
   },
-  unmark(key) {
-    const value = storage.getItem(key);
-    if (value !== null) storage.setItem(key, unmarked(value));
+  tell(key, note, floor) {
+    const [value, start] = [
+      storage.getItem(key),
+      `-${note.slice(0, 8)}${floor.toString(16).padStart(4, "0")}`,
+    ];
+    if (value !== null) storage.setItem(key, start + value.slice(start.length));
     return key;
   },
   remove: (key) => storage.removeItem(key),
@@ -64,8 +79,8 @@ export const storeIn = (storage: Storage): Store => ({
 export class Places {
   /** The receipts in the store that the account's own stands for, by their keys. */
   #known = new Map<string, string>();
-  /** To add once a receipt is saved that stands for the damaged ones too. */
-  readonly #notes = new Set<string>();
+  /** The keys to note once a receipt is saved that stands for them too. */
+  readonly #damaged = new Set<string>();
 
   /** The account has an owner in each of its fleets. */
   constructor(
@@ -81,69 +96,95 @@ export class Places {
   /** Hands over what has appeared since the last look, and may be the account's. Gives false if it cannot look. */
   load(takeUp: (receipt: string) => void): boolean {
     return succeeds(() => {
-      for (const { key, text, is } of this.store?.list() ?? []) {
-        const receipt = this.#own(text, is === "whole");
-        if (receipt) {
+      for (const stored of this.store?.list() ?? []) {
+        const [{ key }, receipt] = [stored, this.#read(stored)];
+        if (this.#parse(stored.text)) {
           if (this.#known.get(key) !== receipt) takeUp(receipt);
           this.#known.set(key, receipt);
-        } else if (is === "damaged") {
-          const notes = this.#notesOf(key);
-          if (notes.some((it) => this.#notes.has(it) || this.store!.hasNote(it))) continue;
-          takeUp(DAMAGED);
-          for (const it of notes) this.#notes.add(it);
+        } else if (stored.isDamaged && !this.#damaged.has(key)) {
+          if (this.#notesOf(key).some((it) => this.store!.hasNote(it))) continue;
+          takeUp(receipt);
+          this.#damaged.add(key);
         }
       }
     });
   }
 
   async save(text: string): Promise<void> {
-    this.#replace(text, false);
+    this.#replace(text);
     await this.onReceipt?.(text);
   }
 
   /** If this fails the older receipt stays, which only doubts more. */
   tidy(text?: string): void {
-    // Release 0.2.0 ignores a brief receipt, so none may replace one that it reads.
-    const mayBeBrief = [...this.#known.keys()].every((key) => key.endsWith(BRIEF));
-    if (this.#notes.size > 0 || [...this.#known.values()].join() !== (text ?? ""))
-      succeeds(() => this.#replace(text, mayBeBrief));
+    if (this.#damaged.size > 0 || [...this.#known.values()].join() !== (text ?? ""))
+      succeeds(() => this.#replace(text));
   }
 
   #notesOf(key: string): string[] {
-    return this.owners.map(({ fleet, account }) => hash(key, fleet, account));
+    return this.owners.map((owner) => noteOf(key, owner));
   }
 
-  /** The receipt as it is written today, if it is the account's. */
-  #own(text: string, mayBeLatest: boolean): string | undefined {
+  #parse(text: string): [Bookmark, Owner] | undefined {
+    const owner = this.owners.find((it) => decodeReceipt(text, it));
+    return owner && [decodeReceipt(text, owner)!, owner];
+  }
+
+  /** What it stands for if it is the account's, as that is written today. */
+  #read({ key, text, isDamaged, told }: Stored): string {
     for (const owner of this.owners) {
-      const it = decodeReceipt(text, owner);
-      if (it) return encodeReceipt({ ...it, isLatest: it.isLatest && mayBeLatest }, owner);
+      const floor = told(noteOf(key, owner));
+      if (floor !== undefined) return withFloor(text, owner, floor);
     }
-    return undefined;
+    const [it, owner] = this.#parse(text) ?? [];
+    return it ? encodeReceipt({ ...it, isLatest: it.isLatest && !isDamaged }, owner!) : DAMAGED;
   }
 
   /** The new receipt is in the store before any old one goes. */
-  #replace(text: string | undefined, mayBeBrief: boolean): void {
+  #replace(text?: string): void {
     const { store } = this;
     if (!store) return;
     const known = new Map<string, string>();
     try {
-      if (text) known.set(store.add(text, mayBeBrief), text);
+      if (text) known.set(store.add(text), text);
     } catch (error) {
-      // A receipt that could not be replaced is no longer that of the latest write.
-      for (const [key, old] of this.#known)
-        if (!succeeds(() => known.set(store.unmark(key), this.#own(old, false)!))) known.set(key, old);
-      this.#known = known;
+      this.#tell(store, ...this.#parse(text!)!);
       throw error;
     }
-    for (const it of this.#notes) if (succeeds(() => store.addNote(it))) this.#notes.delete(it);
+    const close = (key: string, work: (note: string) => void) =>
+      succeeds(() => this.#notesOf(key).forEach((note) => (work(note), store.untell?.(note))));
+    for (const key of this.#damaged) if (close(key, store.addNote)) this.#damaged.delete(key);
     // A receipt with that key may have been damaged before, and may be again.
-    for (const key of known.keys()) succeeds(() => this.#notesOf(key).forEach((it) => store.removeNote(it)));
+    for (const key of known.keys()) close(key, store.removeNote);
     // One that will not go stays known. If it were read again, it would have every try refused.
     for (const [key, old] of this.#known)
-      if (!known.has(key) && !succeeds(() => store.remove(key))) known.set(key, old);
+      if (!known.has(key) && !close(key, () => store.remove(key))) known.set(key, old);
     this.#known = known;
   }
+
+  /** This receipt has found no room, so its floor is told of each that it should have replaced. */
+  #tell(store: Store, { floor }: Bookmark, owner: Owner): void {
+    const tell = (key: string) => {
+      const later = store.tell(key, noteOf(key, owner), floor);
+      for (const it of this.owners) if (it !== owner) store.untell?.(noteOf(key, it));
+      return later;
+    };
+    const known = new Map<string, string>();
+    for (const [key, old] of this.#known)
+      if (!succeeds(() => known.set(tell(key), withFloor(old, owner, floor)))) known.set(key, old);
+    this.#known = known;
+    for (const key of this.#damaged) succeeds(() => tell(key));
+  }
+}
+
+/** Names one account's notes on one receipt, which it goes on doing if its file is renamed. */
+const noteOf = (key: string, { fleet, account }: Owner) =>
+  hash(key.replace(/\..*/, ".receipt"), fleet, account);
+
+/** One fleet knows nothing of another's writes. */
+function withFloor(text: string, owner: Owner, floor: number): string {
+  const it = decodeReceipt(text, owner) ?? ANY_WRITES;
+  return encodeReceipt({ ...it, floor: Math.max(it.floor, floor), isLatest: false }, owner);
 }
 
 function succeeds(work: () => void): boolean {

@@ -3,27 +3,34 @@
 import { randomUUID } from "node:crypto";
 import * as fs from "node:fs";
 import { join } from "node:path";
-import { BRIEF, hash, type Store, type Stored } from "../store.js";
+import { hash, type Store, type Stored } from "../store.js";
 
-const [ENDING, UNMARKED, NOTED] = [".receipt", ".unmarked.receipt", ".noted"];
+const [ENDING, TOLD, NOTED] = [".receipt", ".told", ".noted"];
 
 export const folder = (path: string): Store => ({
   list: () => list(path, []),
-  add(receipt, mayBeBrief) {
+  add(receipt) {
     fs.mkdirSync(path, { recursive: true });
     const draft = `${randomUUID()}.draft`;
     try {
       sync(fs.openSync(join(path, draft), "wx"), receipt);
       return rename(path, draft, hash(receipt) + ENDING);
-    } catch (error) {
-      if (!mayBeBrief) throw error;
-      fs.writeFileSync(join(path, draft), "");
-      return rename(path, draft, receipt + BRIEF);
     } finally {
       fs.rmSync(join(path, draft), { force: true });
     }
   },
-  unmark: (name) => (name.endsWith(UNMARKED) ? name : rename(path, name, name.replace(ENDING, UNMARKED))),
+  tell(name, note, floor) {
+    const told = `${note}.${floor}${TOLD}`;
+    try {
+      fs.writeFileSync(join(path, told), "");
+      syncFolder(path);
+    } catch {
+      name = rename(path, name, `${name.split(".")[0]}.${told}${ENDING}`);
+    }
+    untell(path, note, told);
+    return name;
+  },
+  untell: (note) => untell(path, note),
   remove: (name) => fs.rmSync(join(path, name), { force: true }),
   addNote: (note) => fs.writeFileSync(join(path, note + NOTED), ""),
   removeNote: (note) => fs.rmSync(join(path, note + NOTED), { force: true }),
@@ -32,8 +39,7 @@ export const folder = (path: string): Store => ({
 
 function list(path: string, gone: string[]): Stored[] {
   const names = namesIn(path);
-  const brief = names.filter((name) => name.endsWith(BRIEF));
-  const found = brief.map((key): Stored => ({ key, text: key.slice(0, -BRIEF.length), is: "unmarked" }));
+  const [found, notes] = [[] as Stored[], names.filter((name) => name.includes(TOLD)).join()];
   for (const key of names.filter((name) => name.endsWith(ENDING))) {
     let text = "";
     try {
@@ -42,8 +48,9 @@ function list(path: string, gone: string[]): Stored[] {
       // Another process has just replaced it, with one that this listing may lack.
       if (isGone(error) && !gone.includes(key)) return list(path, [...gone, key]);
     }
-    const is = key === hash(text) + ENDING ? "whole" : key === hash(text) + UNMARKED ? "unmarked" : "damaged";
-    found.push({ key, text, is });
+    const told = (note: string) =>
+      new RegExp(`${note}\\.(\\d{1,5})\\${TOLD}`).exec(notes)?.slice(1).map(Number)[0];
+    found.push({ key, text, isDamaged: !key.startsWith(hash(text)), told });
   }
   return found;
 }
@@ -61,8 +68,18 @@ const isGone = (error: unknown) => ["ENOENT", "ENOTDIR"].includes((error as Node
 
 function rename(path: string, from: string, to: string): string {
   fs.renameSync(join(path, from), join(path, to));
-  if (process.platform !== "win32") sync(fs.openSync(path, "r"));
+  syncFolder(path);
   return to;
+}
+
+function untell(path: string, note: string, kept?: string): void {
+  for (const name of namesIn(path))
+    if (name.startsWith(note) && name.endsWith(TOLD) && name !== kept)
+      fs.rmSync(join(path, name), { force: true });
+}
+
+function syncFolder(path: string): void {
+  if (process.platform !== "win32") sync(fs.openSync(path, "r"));
 }
 
 function sync(file: number, text?: string): void {

@@ -4,13 +4,16 @@
 //! those that it has read or made. It gets that name only once it is whole, so one that fails its check is damaged.
 //!
 //! ```text
-//! HASH.receipt             a receipt, of any account
-//! HASH.unmarked.receipt    the same, once a later write has found no room for its own
-//! RECEIPT.brief            empty: a receipt that found no room, where the account has no readable one
-//! HASH.noted               empty: one account has taken note of one damaged file
+//! HASH.receipt       a receipt, of any account
+//! NOTE.noted         empty: one account has a receipt that stands for one damaged file, or needs none
+//! NOTE.FLOOR.told    empty: one account found no room for the receipt that should replace one file, and it had this floor
 //! ```
 //!
 //! Nothing shows whose a damaged file is. So it stays, and each account takes it for its own, once.
+//!
+//! A file that cannot be replaced doubts more than its successor, but for two things: it would have the person warned
+//! again, and may pass for the latest write's. A `.told` file mends both, and needs no room. If not even that can be
+//! made, its name goes into the receipt's own, where release 0.2.0 no longer finds that receipt.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -18,14 +21,14 @@ use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use hushvault_protocol::Version;
 use hushvault_protocol::exchange::Binding;
 use sha2::{Digest, Sha256};
 
 use crate::machine::Bookmark;
 
 const ENDING: &str = ".receipt";
-const UNMARKED: &str = ".unmarked.receipt";
-const BRIEF: &str = ".brief";
+const TOLD: &str = ".told";
 const NOTED: &str = ".noted";
 /// No account can read this.
 const DAMAGED: &str = "damaged";
@@ -47,20 +50,24 @@ struct Folder {
     bindings: Vec<Binding>,
     /// The files in it that this account's own receipt stands for.
     known: Vec<String>,
-    /// To make once a receipt is saved that stands for the damaged files too.
-    notes: Vec<String>,
-    /// Every file that it has read or made. If one that will not go were read again, it would have every try refused.
-    seen: HashSet<String>,
+    /// To note once a receipt is saved that stands for them too.
+    damaged: Vec<String>,
+    /// Every file that it has read or made, with the floor that was told of it. If one that will not go were read again,
+    /// it would have every try refused.
+    seen: HashSet<(String, Option<Told>)>,
 }
+
+/// A floor, and the number of the binding that it is for.
+type Told = (Version, usize);
 
 impl Receipts {
     pub fn set_folder(&self, path: PathBuf, bindings: Vec<Binding>) {
-        let (known, notes, seen) = Default::default();
+        let (known, damaged, seen) = Default::default();
         self.lock().folder = Some(Folder {
             path,
             bindings,
             known,
-            notes,
+            damaged,
             seen,
         });
     }
@@ -76,29 +83,24 @@ impl Receipts {
 
     pub fn save(&self, receipt: &str) -> io::Result<()> {
         let Places { folder, callback } = &mut *self.lock();
-        folder
-            .iter_mut()
-            .try_for_each(|it| it.replace(Some(receipt), false))?;
+        if let Some(folder) = folder {
+            let saved = folder.replace(Some(receipt));
+            saved.inspect_err(|_| drop(folder.tell(receipt)))?;
+        }
         callback.iter_mut().for_each(|keep| keep(receipt));
         Ok(())
     }
 
-    /// Gives false if an older receipt stays, which is safe: it only doubts more.
+    /// Gives false if the folder doubts more than this receipt, which is safe.
     pub fn tidy(&self, receipt: Option<String>) -> bool {
         (self.lock().folder.as_mut()).is_none_or(|folder| {
-            let names = receipt
-                .iter()
-                .flat_map(|it| [hash(it) + ENDING, it.clone() + BRIEF]);
-            let is_tidy = |folder: &Folder| {
-                folder.notes.is_empty()
-                    && (folder.known.iter()).all(|it| names.clone().any(|name| name == *it))
-            };
-            if !is_tidy(folder) || folder.known.len() != receipt.iter().len() {
-                // Release 0.2.0 ignores a brief receipt, so none may replace one that it reads.
-                let may_be_brief = folder.known.iter().all(|it| it.ends_with(BRIEF));
-                folder.replace(receipt.as_deref(), may_be_brief).ok();
-            }
+            let name = receipt.as_ref().map(|it| hash(it) + ENDING);
+            let is_tidy = |it: &Folder| it.damaged.is_empty() && it.known == name.as_slice();
             is_tidy(folder)
+                || match folder.replace(receipt.as_deref()) {
+                    Ok(()) => is_tidy(folder),
+                    Err(_) => receipt.is_some_and(|it| folder.tell(&it).is_ok()),
+                }
         })
     }
 
@@ -110,42 +112,73 @@ impl Receipts {
 impl Folder {
     fn load(&mut self) -> io::Result<Vec<String>> {
         let mut new = Vec::new();
-        for (name, text) in self.unseen_files()? {
-            let own = (self.bindings.iter()).find_map(|it| Some((Bookmark::parse(&text, it)?, it)));
-            match (own, name.strip_prefix(&hash(&text))) {
-                (None, _) if name.ends_with(BRIEF) => continue,
-                (Some((mut bookmark, binding)), ending) => {
-                    bookmark.is_latest &= ending == Some(ENDING);
-                    new.push(bookmark.receipt(binding));
-                    self.known.push(name.clone());
+        for (name, told, text) in self.unseen_files()? {
+            let own = self.parse(&text);
+            let is_noted = |it| self.path.join(note(&name, it) + NOTED).exists();
+            let list = match own {
+                Some(_) => &mut self.known,
+                None if name.starts_with(&hash(&text)) => continue,
+                None if self.bindings.iter().any(is_noted) => continue,
+                None => &mut self.damaged,
+            };
+            list.retain(|it| *it != name);
+            list.push(name.clone());
+            new.push(match (own, told) {
+                (own, Some((floor, fleet))) => {
+                    // One fleet knows nothing of another's writes.
+                    let own = own.filter(|(_, its)| *its == fleet);
+                    let mut bookmark = own.map_or_else(Bookmark::damaged, |(it, _)| it.unmarked());
+                    bookmark.floor = bookmark.floor.max(floor);
+                    bookmark.receipt(&self.bindings[fleet])
                 }
-                (None, Some(ENDING | UNMARKED)) => continue,
-                (None, _) => {
-                    let notes = self.bindings.iter().map(|it| note(&name, it));
-                    if !notes.clone().any(|it| self.path.join(it).exists()) {
-                        new.push(DAMAGED.into());
-                        self.notes.extend(notes);
-                    }
+                (Some((mut bookmark, fleet)), None) => {
+                    bookmark.is_latest &= name == hash(&text) + ENDING;
+                    bookmark.receipt(&self.bindings[fleet])
                 }
-            }
-            self.seen.insert(name);
+                (None, None) => DAMAGED.into(),
+            });
+            self.seen.insert((name, told));
         }
         Ok(new)
     }
 
+    /// With the number of its binding.
+    fn parse(&self, receipt: &str) -> Option<(Bookmark, usize)> {
+        let mut bindings = self.bindings.iter().zip(0..);
+        bindings.find_map(|(it, number)| Some((Bookmark::parse(receipt, it)?, number)))
+    }
+
+    fn names(&self) -> io::Result<Vec<String>> {
+        let files = match fs::read_dir(&self.path) {
+            Err(error) if is_gone(&error) => Vec::new(),
+            files => files?.collect::<io::Result<_>>()?,
+        };
+        let names = (files.iter()).filter_map(|it| it.file_name().into_string().ok());
+        Ok(names.collect())
+    }
+
+    /// Those of these names that tell a floor of that file.
+    fn told<'a>(&self, names: &'a [String], file: &str) -> Vec<(&'a str, Told)> {
+        let mut found = Vec::new();
+        for (binding, fleet) in self.bindings.iter().zip(0..) {
+            let note = note(file, binding) + ".";
+            found.extend(names.iter().filter_map(|name| {
+                let (_, floor) = name.split_once(TOLD)?.0.split_once(&note)?;
+                Some((name.as_str(), (floor.parse().ok()?, fleet)))
+            }));
+        }
+        found
+    }
+
     /// Their names and texts. One that cannot be read has no text.
-    fn unseen_files(&self) -> io::Result<Vec<(String, String)>> {
+    fn unseen_files(&self) -> io::Result<Vec<(String, Option<Told>, String)>> {
         let mut gone = HashSet::new();
         'listing: loop {
-            let files = match fs::read_dir(&self.path) {
-                Err(error) if is_gone(&error) => Vec::new(),
-                files => files?.collect::<io::Result<_>>()?,
-            };
-            let mut unseen = Vec::new();
-            let names = (files.iter()).filter_map(|it| it.file_name().into_string().ok());
-            for name in names.filter(|it| !self.seen.contains(it)) {
-                unseen.extend((name.strip_suffix(BRIEF)).map(|text| (name.clone(), text.into())));
-                if !name.ends_with(ENDING) {
+            let (names, mut unseen) = (self.names()?, Vec::new());
+            let notes = Vec::from_iter(names.iter().filter(|it| it.contains(TOLD)).cloned());
+            for name in names.into_iter().filter(|it| it.ends_with(ENDING)) {
+                let told = self.told(&notes, &name).iter().map(|it| it.1).max();
+                if self.seen.contains(&(name.clone(), told)) {
                     continue;
                 }
                 let read = fs::read(self.path.join(&name));
@@ -154,33 +187,41 @@ impl Folder {
                     continue 'listing;
                 }
                 let text = String::from_utf8_lossy(&read.unwrap_or_default()).into_owned();
-                unseen.push((name, text));
+                unseen.push((name, told, text));
             }
             return Ok(unseen);
         }
     }
 
     /// The new receipt is durable before any old one goes.
-    fn replace(&mut self, receipt: Option<&str>, may_be_brief: bool) -> io::Result<()> {
-        let name = receipt.map(|it| match self.write(it) {
-            Err(_) if may_be_brief => self.write_briefly(it),
-            written => written,
-        });
-        let name = name.transpose();
-        let name = name.inspect_err(|_| self.unmark())?;
-        self.notes
-            .retain(|it| File::create(self.path.join(it)).is_err());
+    fn replace(&mut self, receipt: Option<&str>) -> io::Result<()> {
+        let name = receipt.map(|it| self.write(it)).transpose()?;
+        let (path, bindings) = (&self.path, &self.bindings);
+        let notes = |file: &str| {
+            Vec::from_iter(bindings.iter().map(|it| path.join(note(file, it) + NOTED)))
+        };
+        let is_noted = |it: &mut String| notes(it).iter().all(|it| File::create(it).is_ok());
+        let mut over = Vec::from_iter(self.damaged.extract_if(.., is_noted));
         // A file of that name may have been damaged before, and may be again.
-        for (name, binding) in name.iter().cycle().zip(&self.bindings) {
-            fs::remove_file(self.path.join(note(name, binding))).ok();
+        for note in name.iter().flat_map(|it| notes(it)) {
+            fs::remove_file(note).ok();
         }
-        self.known.retain(|old| {
-            Some(old) != name.as_ref()
-                && fs::remove_file(self.path.join(old)).is_err_and(|it| !is_gone(&it))
-        });
+        over.extend(self.known.extract_if(.., |old| {
+            Some(&*old) == name.as_ref()
+                || !fs::remove_file(path.join(old)).is_err_and(|it| !is_gone(&it))
+        }));
+        over.extend(name.clone());
+        self.forget_floors(&over, &self.names().unwrap_or_default());
         self.known.extend(name.clone());
-        self.seen.extend(name);
+        self.seen.extend(name.map(|it| (it, None)));
         Ok(())
+    }
+
+    fn forget_floors(&self, files: &[String], names: &[String]) {
+        let told = files.iter().flat_map(|it| self.told(names, it));
+        for (name, _) in told.filter(|(name, _)| name.ends_with(TOLD)) {
+            fs::remove_file(self.path.join(name)).ok();
+        }
     }
 
     /// Gives the file's name.
@@ -200,23 +241,33 @@ impl Folder {
         self.sync().map(|()| name)
     }
 
-    /// An empty file needs no room. Without it, each new process would be refused for what the last was told.
-    fn write_briefly(&self, receipt: &str) -> io::Result<String> {
-        let name = receipt.to_owned() + BRIEF;
-        File::create(self.path.join(&name))?;
-        self.sync().map(|()| name)
-    }
-
-    /// A receipt that could not be replaced is no longer that of the latest write. Renaming needs no room.
-    fn unmark(&mut self) {
-        for name in self.known.iter_mut().filter(|it| !it.ends_with(UNMARKED)) {
-            let unmarked = name.replace(ENDING, UNMARKED);
-            if fs::rename(self.path.join(&name), self.path.join(&unmarked)).is_ok() {
-                self.seen.insert(unmarked.clone());
-                *name = unmarked;
+    /// This receipt has found no room, so its floor is told of each file that it should have replaced.
+    fn tell(&mut self, receipt: &str) -> io::Result<()> {
+        let (Bookmark { floor, .. }, fleet) = self.parse(receipt).ok_or(ErrorKind::InvalidData)?;
+        let mut result = Ok(());
+        for (mut file, at) in [&self.known[..], &self.damaged]
+            .concat()
+            .into_iter()
+            .zip(0..)
+        {
+            let told = format!("{}.{floor}{TOLD}", note(&file, &self.bindings[fleet]));
+            let mut earlier = self.names().unwrap_or_default();
+            earlier.retain(|it| *it != told);
+            let mut made = File::create(self.path.join(&told)).map(drop);
+            if let Some(known) = self.known.get_mut(at).filter(|_| made.is_err()) {
+                let renamed = format!("{}.{told}{ENDING}", stem(&file));
+                made = fs::rename(self.path.join(&file), self.path.join(&renamed));
+                if made.is_ok() {
+                    (*known, file) = (renamed.clone(), renamed);
+                }
             }
+            if made.is_ok() {
+                self.seen.insert((file.clone(), Some((floor, fleet))));
+                self.forget_floors(&[file], &earlier);
+            }
+            result = result.and(made.and_then(|()| self.sync()));
         }
-        self.sync().ok();
+        result
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -234,6 +285,12 @@ fn hash(bytes: impl AsRef<[u8]>) -> String {
     hex::encode(Sha256::digest(bytes))
 }
 
+fn stem(file: &str) -> &str {
+    file.split_once('.').map_or(file, |(stem, _)| stem)
+}
+
+/// Names one account's notes on one file, which it goes on doing if that is renamed.
 fn note(file: &str, Binding { fleet, account }: &Binding) -> String {
-    hash([file.as_bytes(), &fleet.0, account.as_str().as_bytes()].concat()) + NOTED
+    let file = stem(file).to_owned() + ENDING;
+    hash([file.as_bytes(), &fleet.0, account.as_str().as_bytes()].concat())
 }

@@ -626,7 +626,6 @@ async fn a_full_disk_keeps_the_receipt_that_the_last_release_reads() {
 
 /// See journal/bugs/brief-receipts.md. The receipt for a damaged one stands for several writes.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue")]
 async fn several_writes_in_doubt_on_a_full_disk_refuse_one_process_and_not_all() {
     let (network, folder, file) = unheard_change().await;
     fs::write(file, "").unwrap();
@@ -638,7 +637,7 @@ async fn several_writes_in_doubt_on_a_full_disk_refuse_one_process_and_not_all()
     assert_eq!(key_of(account.recover(Password::new(NEXT)).await), KEY);
     let mut account = network.process(folder.path());
     let outcome = account.recover(Password::new(NEXT)).await;
-    assert_eq!(outcome.name(), "key", "known issue: it is refused again");
+    assert_eq!(outcome.name(), "key", "it is refused again");
 }
 
 /// Root ignores permissions, so a link to itself stands for what cannot be read.
