@@ -256,10 +256,7 @@ export class Account {
       return invalid("the receipt is damaged, or is for another account or fleet");
     return this.#act("resume", undefined, options, () => {
       doubts.takeUp(receipt);
-      // Writes whose names are lost may have gone to either fleet.
-      return doubts.keeper!.receipts.bookmark!.hasUnnamed
-        ? this.#route(undefined, (call) => this.#session.resume(call), options)
-        : this.#timed(options)((call) => doubts.keeper!.resume(call));
+      return this.#route(undefined, (call) => this.#session.resume(call), options);
     });
   }
 
@@ -356,6 +353,8 @@ export class Account {
     const [moving, timed] = [this.#moving, this.#timed(options)];
     if (!moving) return timed(run);
     const here = () => this.#doubts.here(moving, request, run, timed);
+    // After an erasure the old fleet cannot tell whether the new one has a record.
+    if (moving.old.mayHaveErased(request)) moving.lookAgain();
     return moving.route(request?.name ?? "resume", here, options?.signal);
   }
 

@@ -117,7 +117,8 @@ export type Verdict =
 export function verdictOn(it: Bookmark, isDone: boolean, present: number): Verdict {
   const { floor, first, last } = it;
   if (isDone) return present > first + 1 || (hasOthers(it) && present <= last) ? "unsure" : "in_force";
-  if (hasOthers(it)) return present > floor ? "unsure" : "unchanged";
+  // No write replaces version 0, so those were made elsewhere.
+  if (hasOthers(it)) return present > floor || present === 0 ? "unsure" : "unchanged";
   return present > last ? "overtaken" : "unchanged";
 }
 

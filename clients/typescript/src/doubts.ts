@@ -2,10 +2,13 @@
 //
 // With a predecessor, one call of the app's is several requests, of two sessions. All that the app is told speaks of the
 // whole call. And only one session has a bookmark at a time, so one receipt stands for every write in doubt.
+//
+// The two fleets' records make one history. Only the fleet that an attempt went to can settle it, and until then the
+// same request is not made anew in either. Only the fleet that answers for the account can say what is in force.
 
 import { ANY_WRITES, carried, merged, namesAWrite, type Bookmark } from "./bookmark.js";
 import { toFailure, type Call } from "./call.js";
-import { inDoubt, isGone, type Moving } from "./moving.js";
+import { inDoubt, isGone, isLocked, type Moving } from "./moving.js";
 import { Stop, type Outcome } from "./outcome.js";
 import { decodeReceipt, encodeReceipt } from "./protocol/receipt.js";
 import type { Request } from "./request.js";
@@ -97,16 +100,22 @@ export class Doubts {
     const { session, old } = moving;
     const other = this.sessions.find((it) => it !== session)!;
     const mayAsk = other === old && request?.name !== "delete";
-    // Only that fleet knows the try. But no password may go to a record there that does not count.
+    const { name } = request ?? { name: "resume" };
+    // An erasure in the new fleet turns the account to the old one. It is still the last word if that has no record.
+    const mayBeTheLastWord = session === old && !moving.shouldMove && (name === "erase" || name === "resume");
+    // Each fleet gets its own deletion.
     if (
-      request &&
-      other.repeatedBy(request) &&
-      (mayAsk || (request.name === "erase" && !moving.shouldMove))
+      request ? name !== "delete" && other.repeatedBy(request) : other.receipts.bookmark?.hasUnnamed === false
     ) {
-      moving.session = other;
-      const outcome = await timed(run).finally(() => (moving.session = session));
+      [moving.session, other.isSuperseded] = [other, !mayBeTheLastWord];
+      const outcome = await timed(run).finally(
+        () => ([moving.session, other.isSuperseded] = [session, false]),
+      );
+      // A lock in the new fleet has not ended the record in the old one.
+      if (moving.shouldMove && isLocked(outcome)) return toFailure(new Stop("maybe_changed"), true);
       if (!isGone(outcome)) return outcome;
     }
+    if (request && other === old && moving.copied) session.inheritTypo(request, old, moving.copied);
     // A move copies the record, and so whichever password a write in doubt has left in it.
     const it = other.receipts.bookmark;
     if (it) {

@@ -13,6 +13,9 @@ const MOST_REFUNDS = 9;
 export type Intent = { whole: Spelt; current: Spelt; next: string };
 type Spelt = Record<Spelling, string>;
 
+/** It is inherited if the predecessor judged it, on the record of which this fleet's is a copy. */
+type Typo = { name: Uint8Array; first: number; last: number; isInherited?: true };
+
 /** Each entry is under the spelling of the record that it tried, or one text could hear the verdict on another. */
 class BySpelling<T> extends Map<string, T> {
   find({ folded, nfkc }: Spelt): T | undefined {
@@ -28,13 +31,13 @@ export class Memory {
   /** The attempts in doubt, by their whole intent. The same request takes its own up again, at no second guess. */
   readonly doubts = new BySpelling<{ intent: Intent; attempt: Attempt }>();
   /** The tries that the app has heard to be wrong, by their password, with the versions that they were sent against. */
-  readonly typos = new BySpelling<{ name: Uint8Array; first: number; last: number }>();
+  readonly typos = new BySpelling<Typo>();
   /** The wrong tries since the last right one. The next right try names them, which refunds the fleet's allowance. */
   unrefunded: Uint8Array[] = [];
 
-  /** The typos stay, since the write that is acknowledged may be older than they are. */
-  startAfresh(): void {
-    this.doubts.clear();
+  /** What went to the version that the write `made` came after it, and stays. So do the typos, which have their versions. */
+  startAfresh(made: number): void {
+    for (const [key, { attempt }] of this.doubts) if (attempt.sent!.last < made) this.doubts.delete(key);
     this.unrefunded = [];
   }
 

@@ -4,7 +4,7 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { Call, during, toFailure } from "./call.js";
 import type { Settings } from "./options.js";
-import { Stop, denied, hasMoved, isOutOfScope, objected, type Outcome } from "./outcome.js";
+import { Stop, denied, hasMoved, isOutOfScope, objected, type Failure, type Outcome } from "./outcome.js";
 import { sealFinish } from "./protocol/envelope.js";
 import type { Answer, Move, Whereabouts } from "./protocol/messages.js";
 import { destination, parkingId } from "./protocol/moving.js";
@@ -44,6 +44,8 @@ export class Moving {
   session: Session;
   /** That fleet is known to have the account. For the new one, that is for good. */
   #isLocated = false;
+  /** The version of the record that it has parked, in the old fleet and in the new. The second may be too low. */
+  copied?: [number, number];
 
   /** `from` is the old fleet's id and root. */
   constructor(
@@ -57,6 +59,11 @@ export class Moving {
 
   get shouldMove(): boolean {
     return this.#isLocated && this.session === this.old;
+  }
+
+  /** The next call does not take it on trust that the old fleet has the record. */
+  lookAgain(): void {
+    this.#isLocated &&= this.session === this.next;
   }
 
   /** Says whether there is a fleet to prepare with. */
@@ -142,10 +149,7 @@ export class Moving {
   /** The new fleet hears of the end of a name that `wasUsed`, since it may hold a copy, and must keep a lock. */
   async #callTheOld(here: Here, wasUsed: boolean, signal?: AbortSignal): Promise<Outcome> {
     const outcome = await here();
-    const hasEnded =
-      outcome.result === "wrong"
-        ? outcome.guessesLeft === 0
-        : ["erased", "locked", "no_account"].includes(outcome.result);
+    const hasEnded = isLocked(outcome) || ["erased", "no_account"].includes(outcome.result);
     if (wasUsed && hasEnded) await this.#tryToCarryANotice(signal);
     return outcome;
   }
@@ -212,7 +216,17 @@ export class Moving {
     let { is } = await park();
     // A copy of an earlier key may be in the way.
     if (is === "vacant") ({ is } = await this.#carryANotice(signal).then(park));
+    // Earlier copies have taken versions. One that is heard while this copy is parked is no later than its own.
+    const asks = is === "parked" && old.memory.typos.size > 0;
+    const said = asks && (await this.#step(next, { step: "ask" }, signal).catch(toFailure));
+    const parkedAs = (said && "version" in said && said.version) || 1;
+    if (parkedAs > 1) {
+      const again = await park().catch(toFailure);
+      if ("result" in again) throw new Stop(inDoubt(again) as Failure);
+      is = again.is;
+    }
     if (is !== "parked") return undefined;
+    this.copied = [version, parkedAs];
     const [to, secret] = [destination(next.owner.fleet, id), resetSecret(key, old.owner)];
     return { step: "leave", version, to, secret };
   }
@@ -314,6 +328,9 @@ function heard(answer: Answer): Heard {
 
 /** The old fleet has no record, and has counted nothing for this call. */
 export const isGone = (outcome: Outcome): boolean => outcome.result === "no_account" || hasMoved(outcome);
+
+export const isLocked = (it: Outcome): boolean =>
+  it.result === "locked" || (it.result === "wrong" && it.guessesLeft === 0);
 
 const invalid = (reason: string): Stop => new Stop({ result: "invalid", reason });
 

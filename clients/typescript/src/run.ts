@@ -75,9 +75,12 @@ export class Run {
     const { memory, tickets, credentials } = this.session;
     const typo = memory.typos.find(this.#intent.current);
     if (!typo) return undefined;
-    const { fate, present } = unlessLocked(await tickets.inquire(typo.name, credentials, this.call));
+    // Of an inherited one, this fleet has only the count.
+    const { fate, present } = typo.isInherited
+      ? { fate: await tickets.open("status", credentials, this.call), present: await this.#present() }
+      : unlessLocked(await tickets.inquire(typo.name, credentials, this.call));
     if (present > typo.first) memory.typos.forget(this.#intent.current);
-    if (fate.kind !== "wrong" || present > typo.last) return undefined;
+    if (!("guessesLeft" in fate) || present > typo.last) return undefined;
     return this.session.wasWrong(typo.name, fate.guessesLeft, present > typo.first);
   }
 
@@ -290,22 +293,32 @@ export class Run {
       this.call,
       this.#isRepeat,
     );
+    if (fate.kind === "unseen" && session.isSuperseded) {
+      // These two would go on to a later record here as well.
+      if (this.request.name === "recover" || attempt.kind === "reset") {
+        if (present > sent.last) return { result: "no_account" };
+        // It may yet arrive, so it stays in the bookmark.
+        session.memory.doubts.forget(this.#intent.whole);
+        throw new Stop({ result: "no_account" });
+      }
+      if (present <= sent.last) throw new Stop("overtaken");
+    }
     if (fate.kind === "unseen") {
       // A reset goes on from version to version, since it tries no password.
       if (present > sent.last && attempt.kind !== "reset" && !persists) return this.#bury(attempt, present);
       sent.first = present;
       return undefined;
     }
-    if (fate.kind === "changed")
-      return (
-        (this.#isRepeat && (await this.#ifReplaced(attempt, present))) || this.#read(attempt, sent, fate)
-      );
+    if (fate.kind === "changed") {
+      if (!this.#isRepeat || attempt.kind === "recover") return this.#read(attempt, sent, fate);
+      return (await this.#ifReplaced(attempt, present)) ?? session.changed(attempt.kind, present);
+    }
     // A recall has the present count, which another try may have been told. The `Finish` hears the one that it left.
     const own = this.#isRepeat ? fate : await this.#send(attempt, sent);
     return session.wasWrong(
       attempt.name!,
       (own.kind === "wrong" ? own : fate).guessesLeft,
-      present > sent.first,
+      present > sent.first || session.isSuperseded,
     );
   }
 
@@ -327,8 +340,8 @@ export class Run {
     // A reset that lost a race is done, though its password is wrong.
     const against = [receipts.besides(name), memory.typos.get(this.#intent.next)];
     const [mayBeFollowed, isRefuted] = against.map((it) => it && it.last >= present);
-    if (present <= sent!.first + 1 && !mayBeFollowed && !memory.mayEnrollAt(present) && !isRefuted)
-      return undefined;
+    const isInForce = present <= sent!.first + 1 && !this.session.isSuperseded;
+    if (isInForce && !mayBeFollowed && !memory.mayEnrollAt(present) && !isRefuted) return undefined;
     const obstacle = name && !isRefuted ? await this.session.explain(present, this.call) : "maybe_changed";
     if (!obstacle) return this.#ifReplaced(attempt, await this.#present());
     receipts.tell(present);
@@ -346,9 +359,11 @@ export class Run {
     // The app has been told of this version already.
     if (present <= it.floor) return;
     const verdict = verdictOn(it, fate.kind === "changed", present);
-    const hasThisPassword =
-      keepsThePassword(it) || memory.doubtOf(it)?.intent.next === this.#intent.current.folded;
-    if (verdict === "unchanged" || (verdict === "in_force" && hasThisPassword)) return;
+    const isHarmless =
+      keepsThePassword(it) ||
+      it.kind === "erase" ||
+      memory.doubtOf(it)?.intent.next === this.#intent.current.folded;
+    if (verdict === "unchanged" || (verdict === "in_force" && isHarmless)) return;
     // Unless it was the latest, the person may think of a later change, which never left.
     const isUnclear = verdict === "unsure" || (verdict === "in_force" && !this.session.knewLatest);
     const plain = verdict === "overtaken" ? verdict : "earlier_change";

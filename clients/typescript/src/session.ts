@@ -1,6 +1,6 @@
 // What lasts from one call of an account to the next, and the calls that carry no password.
 
-import { boundBy, hasOthers, names, trace, verdictOn, type Bookmark } from "./bookmark.js";
+import { boundBy, hasOthers, names, trace, verdictOn, writesOf, type Bookmark } from "./bookmark.js";
 import type { Attempt } from "./attempt.js";
 import { toFailure, type Call } from "./call.js";
 import { Courier } from "./courier.js";
@@ -26,6 +26,11 @@ export class Session {
   passwordSetAt?: number;
   /** When the app made its call, the bookmark was of its latest write. */
   knewLatest = false;
+  /**
+   * Another fleet answers for the account. So a repeat or a `resume` only learns what became of earlier requests here, and
+   * confirms no write. It hears `no_account` if it may be made anew there.
+   */
+  isSuperseded = false;
   /** The record's, as far as is known. */
   #terms: Terms;
 
@@ -111,6 +116,25 @@ export class Session {
     return this.memory.doubts.find(intentOf(request, this.credentials.pepper).whole)?.attempt;
   }
 
+  /** Whether the bookmark has an erasure, or this request repeats one. */
+  mayHaveErased(request?: Request): boolean {
+    const it = this.receipts.bookmark;
+    const writes = [request && this.repeatedBy(request), ...(it ? writesOf(it) : [])];
+    return writes.some((write) => write?.kind === "erase");
+  }
+
+  /**
+   * Takes over this request's typo from the record at version `from` in the predecessor, whose copy has version `to` here.
+   * A copy is folded, so text that was wrong in the other spelling may be right for it.
+   */
+  inheritTypo(request: Request, old: Session, [from, to]: [number, number]): void {
+    const passwordIn = (it: Session) => intentOf(request, it.credentials.pepper).current;
+    const [{ typos }, typo] = [this.memory, old.memory.typos.get(passwordIn(old).folded)];
+    old.memory.typos.forget(passwordIn(old));
+    if (typo?.first === from && !typos.find(passwordIn(this)))
+      typos.set(passwordIn(this).folded, { ...typo, first: to, last: to, isInherited: true });
+  }
+
   /** A write may never leave, whatever the reason, and `resume` must not then give it an earlier one's result. */
   async announce(repeated: Attempt | undefined, call: Call): Promise<void> {
     const it = this.receipts.bookmark;
@@ -143,7 +167,7 @@ export class Session {
     if (hasOthers(it) !== hasOthers(receipts.bookmark!)) return undefined;
     if (isOwn && (await tickets.present(credentials, call)) > present) return undefined;
     this.passwordSetAt = passwordSetAt;
-    return isOwn ? "own_change" : "maybe_changed";
+    return isOwn && !this.isSuperseded ? "own_change" : "maybe_changed";
   }
 
   /** Asks what became of the bookmark's last write. */
@@ -161,16 +185,17 @@ export class Session {
   /** Only the app's latest write has its result given. Any other's could be taken for that of a later call. */
   async #resume(call: Call): Promise<Outcome> {
     const [it, { fate, present }] = await this.recallBookmark(call);
-    const verdict = verdictOn(it, fate.kind === "changed", present);
+    const here = verdictOn(it, fate.kind === "changed", present);
+    const verdict = here === "in_force" && this.isSuperseded ? "unsure" : here;
     if (fate.kind === "wrong" && fate.guessesLeft === 0)
       return this.wrote(it.isLatest ? { result: "wrong", guessesLeft: 0 } : { result: "locked" });
     const isUnclear = verdict === "unsure" || (verdict === "in_force" && !it.isLatest);
     const obstacle = isUnclear ? await this.explain(present, call) : "not_yet";
     if (!obstacle) return this.#resume(call);
     this.receipts.tell(verdict === "in_force" ? Infinity : present);
-    if (it.isLatest && verdict === "in_force") return this.changed(it.kind);
+    if (it.isLatest && verdict === "in_force") return this.changed(it.kind, present);
     if (it.isLatest && verdict !== "unsure" && fate.kind === "wrong")
-      return this.wasWrong(it.name, fate.guessesLeft, present > it.first);
+      return this.wasWrong(it.name, fate.guessesLeft, present > it.first || this.isSuperseded);
     if (verdict === "overtaken") return toFailure(new Stop(verdict), !it.isLatest);
     throw new Stop(obstacle);
   }
@@ -181,15 +206,18 @@ export class Session {
     return { result: "wrong", guessesLeft, ...(isOutdated && { isOutdated }) };
   }
 
-  changed(kind: string): Outcome {
-    return this.wrote({ result: kind === "erase" ? "erased" : "changed" });
+  changed(kind: string, made?: number): Outcome {
+    return this.wrote({ result: kind === "erase" ? "erased" : "changed" }, made);
   }
 
-  /** The record is another now. An old attempt, taken up again, would hear what it did to the old one. */
-  wrote(outcome: Outcome): Outcome {
+  /**
+   * The record is another now. An old attempt, taken up again, would hear what it did to the old one. A write from before
+   * this call names the version that it `made`, since tries may have gone to that.
+   */
+  wrote(outcome: Outcome, made = Infinity): Outcome {
     this.tickets.drop();
     this.receipts.tell(Infinity);
-    this.memory.startAfresh();
+    this.memory.startAfresh(made);
     this.#terms = newTerms(this.fleet.stretching);
     return outcome;
   }

@@ -73,7 +73,7 @@ export type Whereabouts =
   | { is: "vacant"; version: number }
   | { is: "here"; version: number }
   | { is: "left"; voucher: Uint8Array }
-  | { is: "stayed"; notice: Uint8Array }
+  | { is: "stayed"; notice: Uint8Array; version?: number }
   | { is: "parked" | "arrived" };
 
 export type Ticket = { sealed: Uint8Array; key: Uint8Array };
@@ -196,8 +196,12 @@ function readWhereabouts(reader: Reader): Whereabouts {
   const is = reader.oneOf(WHEREABOUTS);
   if (is === "vacant" || is === "here") return { is, version: reader.varint() };
   if (is === "stayed") {
-    const version = reader.oneOf(["locked", "open"]) === "open" ? join(1, varint(reader.varint())) : 0;
-    return { is, notice: join(version, reader.bytes(64)) };
+    const version = reader.oneOf(["locked", "open"]) === "open" ? reader.varint() : undefined;
+    return {
+      is,
+      version,
+      notice: join(version === undefined ? 0 : join(1, varint(version)), reader.bytes(64)),
+    };
   }
   return is === "left" ? { is, voucher: reader.bytes(81) } : { is };
 }

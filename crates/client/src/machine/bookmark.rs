@@ -32,7 +32,7 @@ impl Write {
         matches!(self, Self::Password(_) | Self::Reset(_))
     }
 
-    fn erases(self) -> bool {
+    pub fn erases(self) -> bool {
         matches!(self, Self::Erasure(_))
     }
 
@@ -202,7 +202,8 @@ impl Bookmark {
             (true, _) if present.saturating_sub(self.sent.first) > 1 => Verdict::Unsure,
             (true, true) if !is_over => Verdict::Unsure,
             (true, _) => Verdict::InForce,
-            (false, true) if present > self.floor => Verdict::Unsure,
+            // No write replaces version 0, so these were made elsewhere.
+            (false, true) if present > self.floor || present == 0 => Verdict::Unsure,
             (false, false) if is_over => Verdict::Overtaken,
             (false, _) => Verdict::Unchanged,
         }

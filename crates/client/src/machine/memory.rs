@@ -39,6 +39,8 @@ pub struct Typo {
     pub share: Share,
     pub first: Version,
     pub last: Version,
+    /// The predecessor judged it, on the record of which this fleet's is a copy.
+    pub is_inherited: bool,
     spelling: Spelling,
 }
 
@@ -148,10 +150,10 @@ impl Memory {
     }
 
     /// A write is acknowledged. An old attempt, taken up again, would hear what it did to the old record.
-    /// The typos stay, since the write may be older than they are.
-    pub fn start_afresh(&mut self) {
+    /// What went to the version that the write `made` came after it, and stays. So do the typos, which have their versions.
+    pub fn start_afresh(&mut self, made: Version) {
         self.end_bookmark();
-        self.doubts.iter_mut().for_each(|it| it.is_settled = true);
+        (self.doubts.iter_mut()).for_each(|it| it.is_settled |= it.attempt.last < made);
         self.unrefunded.clear();
     }
 
@@ -178,11 +180,17 @@ impl Memory {
                     share,
                     first,
                     last,
+                    is_inherited: false,
                     spelling,
                 },
             );
             self.typos.extend((!is_outdated).then_some(typo));
         }
+    }
+
+    #[cfg(feature = "driver")]
+    pub fn has_typos(&self) -> bool {
+        !self.typos.is_empty()
     }
 
     /// The latest wrong try with this request's current password.
@@ -192,6 +200,16 @@ impl Memory {
             .iter()
             .rfind(|(it, typo)| it.tries_as(intent, typo.spelling));
         same.map(|(_, typo)| *typo)
+    }
+
+    /// Takes over a typo from the record at version `from` in the predecessor, whose copy has version `to` here.
+    /// A copy is folded, so text that was wrong in the other spelling may be right for it.
+    #[cfg(feature = "driver")]
+    pub fn inherit(&mut self, intent: Intent, mut typo: Typo, (from, to): (Version, Version)) {
+        if typo.first == from && typo.spelling == Spelling::Folded && self.typo(&intent).is_none() {
+            (typo.first, typo.last, typo.is_inherited) = (to, to, true);
+            self.typos.push((intent, typo));
+        }
     }
 
     pub fn forget_typo(&mut self, share: Share) {

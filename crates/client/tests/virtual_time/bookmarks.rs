@@ -382,7 +382,6 @@ fn a_typo_stays_known_when_an_earlier_write_is_repeated() {
 
 /// See journal/bugs/doubts-beside-a-second-write.md.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_typo_in_doubt_is_one_guess_though_an_earlier_write_is_repeated() {
     let mut world = World::usual();
     lose_the_answer(&mut world, replace());
@@ -391,12 +390,11 @@ fn a_typo_in_doubt_is_one_guess_though_an_earlier_write_is_repeated() {
     assert_eq!(world.vault.guesses_left(), 9);
     assert_eq!(world.call(replace()).name(), "changed");
     assert_eq!(world.recover("typo").name(), "wrong");
-    assert_eq!(world.vault.guesses_left(), 9, "known issue: it cost two");
+    assert_eq!(world.vault.guesses_left(), 9, "it cost two");
 }
 
 /// See journal/bugs/doubts-beside-a-second-write.md.
 #[test]
-#[should_panic(expected = "known issue")]
 fn an_account_that_is_reset_and_erased_unheard_names_no_password() {
     let mut world = World::usual();
     lose_the_answer(&mut world, reset());
@@ -404,8 +402,5 @@ fn an_account_that_is_reset_and_erased_unheard_names_no_password() {
     lose_the_answer(&mut world, AppRequest::Erase { password });
     let outcome = world.recover(NEW);
     assert_eq!(world.call(AppRequest::Status).name(), "no_account");
-    assert!(
-        !is_refused(&outcome, Obstacle::EarlierChange),
-        "known issue: {outcome}"
-    );
+    assert!(!is_refused(&outcome, Obstacle::EarlierChange), "{outcome}");
 }

@@ -88,7 +88,6 @@ async fn a_screen_that_still_faces_the_old_fleet_keeps_a_receipt_of_the_new() {
 /// See `journal/bugs/typo-costs-again-after-a-move.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 #[ignore = "slow"]
-#[should_panic(expected = "known issue")]
 async fn a_known_typo_costs_no_second_guess_after_a_move() {
     let fleets = Fleets::start().await;
     fleets.old.people().enroll(0..1);
@@ -100,9 +99,5 @@ async fn a_known_typo_costs_no_second_guess_after_a_move() {
     assert_eq!(mistype(&mut phone).await, 9);
     assert_eq!(phone.move_to_successor(typed(0)).await.name(), "active");
     assert_eq!(fleets.new.people().ask_one(status(0))["guesses_left"], 9);
-    assert_eq!(
-        mistype(&mut phone).await,
-        9,
-        "known issue: it is counted again"
-    );
+    assert_eq!(mistype(&mut phone).await, 9, "it is counted again");
 }

@@ -52,7 +52,6 @@ async fn erase_unheard(phone: &mut Account, way: &Mutex<Rule>) {
 /// See `journal/bugs/repeated-erasure-erases-a-later-key.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 #[ignore = "slow"]
-#[should_panic(expected = "known issue")]
 async fn a_repeated_erasure_spares_a_later_key_in_the_old_fleet() {
     let fleets = Fleets::start().await;
     fleets.new.people().enroll(0..1);
@@ -63,13 +62,12 @@ async fn a_repeated_erasure_spares_a_later_key_in_the_old_fleet() {
         let _ = phone.erase(typed(0)).await;
     }
     let heard = fleets.old.people().ask_one(recover(0));
-    assert_eq!(heard["result"], "key", "known issue: it is erased");
+    assert_eq!(heard["result"], "key", "it is erased");
 }
 
 /// See `journal/bugs/doubts-beside-a-second-write.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 #[ignore = "slow"]
-#[should_panic(expected = "known issue")]
 async fn an_erasure_that_is_done_is_not_awaited_once_the_name_has_moved() {
     let fleets = Fleets::start().await;
     fleets.old.people().enroll(0..1);
@@ -90,6 +88,6 @@ async fn an_erasure_that_is_done_is_not_awaited_once_the_name_has_moved() {
                 reason: Obstacle::NotYet
             }
         ),
-        "known issue: {outcome}"
+        "{outcome}"
     );
 }

@@ -2,9 +2,14 @@
 //!
 //! With a predecessor, one call of the app's is several requests, of two sessions. All that the app is told speaks of the
 //! whole call. And only one session has a bookmark at a time, so one receipt stands for every write in doubt.
+//!
+//! The two fleets' records make one history. Only the fleet that an attempt went to can settle it, and until then the
+//! same request is not made anew in either. Only the fleet that answers for the account can say what is in force.
 
 use std::collections::HashSet;
 use std::io;
+
+use hushvault_protocol::Version;
 
 use super::Account;
 use super::moving::{in_doubt, is_gone};
@@ -107,21 +112,24 @@ impl Account {
         if request.only_looks() {
             return self.make(request).await;
         }
+        let is_for_the_other = match request {
+            // Each fleet gets its own.
+            AppRequest::Delete => false,
+            AppRequest::Resume { .. } => {
+                (self.other().memory().bookmark()).is_some_and(|it| !it.has_unnamed)
+            }
+            _ => self.other().is_repeated_by(&request),
+        };
         if self.other().is_repeated_by(&request) {
             self.may_take_effect();
-            // Only that fleet knows the try. But no password may go to a record there that does not count.
-            let may_ask = match request {
-                AppRequest::Delete => false,
-                AppRequest::Erase { .. } => !self.should_move(),
-                _ => self.faces_the_new(),
-            };
-            if may_ask {
-                let outcome = self.make_in_the_other(request.clone()).await;
-                if !is_gone(&outcome) {
-                    return outcome;
-                }
+        }
+        if is_for_the_other {
+            let outcome = self.recall_in_the_other(request.clone()).await;
+            if !is_gone(&outcome) {
+                return outcome;
             }
         }
+        self.fetch_a_typo(&request);
         self.fetch_the_bookmark(!matches!(request, AppRequest::Delete))
             .await;
         if let (AppRequest::Resume { receipt }, Some(own)) = (&mut request, self.session.receipt())
@@ -130,7 +138,7 @@ impl Account {
         }
         let outcome = self.make(request).await;
         if let Outcome::Enrolled { .. } | Outcome::Changed | Outcome::Erased = outcome {
-            self.other().memory_mut().start_afresh();
+            self.other().memory_mut().start_afresh(Version::MAX);
         }
         outcome
     }
@@ -144,7 +152,9 @@ impl Account {
         let (is_over, mut date) = (self.faces_the_new(), None);
         if is_over && may_ask && bookmark.names_a_write() {
             let receipt = bookmark.clone().unmarked().receipt(self.other().binding());
-            let outcome = self.make_in_the_other(AppRequest::Resume { receipt }).await;
+            let outcome = self
+                .recall_in_the_other(AppRequest::Resume { receipt })
+                .await;
             date = self.doubts.password_set_at.take();
             let had_no_effect = matches!(
                 outcome,

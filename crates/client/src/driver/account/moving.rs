@@ -52,6 +52,8 @@ pub(super) struct Moving {
     faces: Side,
     /// The fleet that it faces is known to have the account. For the new one, that is for good.
     is_located: bool,
+    /// The version of the record that it has parked, in the old fleet and in the new. The second may be too low.
+    copied: Option<(Version, Version)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -206,11 +208,21 @@ impl Account {
         // A copy of an earlier key may be in the way.
         if matches!(heard, Some(Whereabouts::Vacant(_))) {
             self.carry_a_notice().await?;
-            heard = self.step(Side::New, park).await?;
+            heard = self.step(Side::New, park.clone()).await?;
+        }
+        // Earlier copies have taken versions. One that is heard while this copy is parked is no later than its own.
+        let mut parked_as = 1;
+        if heard == Some(Whereabouts::Parked)
+            && self.side(Side::Old).memory().has_typos()
+            && let Ok(Some(Whereabouts::Stayed(notice))) = self.step(Side::New, Move::Ask).await
+            && let Some(later @ 2..) = notice.version
+        {
+            (parked_as, heard) = (later, self.step(Side::New, park).await.map_err(in_doubt)?);
         }
         if heard != Some(Whereabouts::Parked) {
             return Ok(false);
         }
+        self.pair().copied = Some((version, parked_as));
         let leave = Move::Leave {
             version,
             to,
@@ -227,16 +239,23 @@ impl Account {
     pub(super) async fn route(&mut self, request: AppRequest) -> Result<Outcome, Outcome> {
         match &request {
             _ if request.is_stretched() => return Err(invalid(STRETCHED)),
-            AppRequest::Resume { receipt } if self.face_the_fleet_of(receipt) => {
-                return Ok(self.make(request).await);
+            AppRequest::Resume { receipt } => {
+                if (self.sessions()).all(|it| Bookmark::parse(receipt, it.binding()).is_none()) {
+                    return Ok(self.make(request).await);
+                }
+                self.take_up(receipt);
             }
             AppRequest::Enroll { .. } => return self.enroll_in_the_new(request).await,
             AppRequest::Delete => return self.delete_in_both().await,
             _ => {}
         }
         // What is in doubt in the old fleet is settled there, even if another device has moved the account since.
-        // But a receipt of the new fleet shows that another screen has been there.
-        if self.should_move() && self.side(Side::New).receipt().is_none() {
+        // But a receipt of the new fleet shows that another screen has been there. And after an erasure the old fleet
+        // cannot tell whether the new one has a record.
+        let bookmark = self.side(Side::Old).memory().bookmark();
+        let may_be_erased = bookmark.is_some_and(|it| it.writes().any(|it| it.write.erases()))
+            || matches!(request, AppRequest::Erase { .. }) && self.session.is_repeated_by(&request);
+        if self.should_move() && self.side(Side::New).receipt().is_none() && !may_be_erased {
             let outcome = self.call_the_old(request.clone(), true).await;
             if !is_gone(&outcome) {
                 return Ok(outcome);
@@ -438,41 +457,52 @@ impl Account {
             from,
             faces: Side::New,
             is_located: false,
+            copied: None,
         }));
-    }
-
-    /// Takes up the receipt. Gives false if there are writes whose names are lost, which may have gone to either fleet.
-    fn face_the_fleet_of(&mut self, receipt: &str) -> bool {
-        if (self.sessions()).any(|it| Bookmark::parse(receipt, it.binding()).is_some()) {
-            self.take_up(receipt);
-            let side = self
-                .side(Side::Old)
-                .receipt()
-                .map_or(Side::New, |_| Side::Old);
-            if (self.side(side).memory().bookmark()).is_some_and(|it| it.has_unnamed) {
-                return false;
-            } else if self.pair().faces != side {
-                self.face(side, false);
-            }
-        }
-        true
     }
 
     pub(super) fn faces_the_new(&mut self) -> bool {
         self.pair().faces == Side::New
     }
 
-    /// Makes a request in the fleet that it does not face.
-    pub(super) async fn make_in_the_other(&mut self, request: AppRequest) -> Outcome {
+    /// Makes a repeat or a `resume` in the fleet that it does not face.
+    pub(super) async fn recall_in_the_other(&mut self, request: AppRequest) -> Outcome {
         let (side, is_located) = (self.pair().faces, self.pair().is_located);
         let other = match side {
             Side::Old => Side::New,
             Side::New => Side::Old,
         };
+        // An erasure in the new fleet turns the account to the old one. It is still the last word if that has no record.
+        let may_be_the_last_word = (side, is_located) == (Side::Old, false)
+            && matches!(
+                request,
+                AppRequest::Erase { .. } | AppRequest::Resume { .. }
+            );
         self.face(other, false);
+        if !may_be_the_last_word {
+            self.session.supersede();
+        }
         let outcome = self.make(request).await;
         self.face(side, is_located);
-        outcome
+        match outcome {
+            // A lock in the new fleet has not ended the record in the old one.
+            Outcome::Locked
+            | Outcome::Wrong {
+                guesses_left: 0, ..
+            } if self.should_move() => {
+                let reason = Obstacle::MaybeChanged;
+                Outcome::Unknown { reason }
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// A copy has the password of its original, and so the same typos.
+    pub(super) fn fetch_a_typo(&mut self, request: &AppRequest) {
+        let pair = self.moving.as_mut().expect("it has a predecessor");
+        if let Some(versions) = pair.copied.filter(|_| pair.faces == Side::New) {
+            (pair.session).bequeath_typo(request, &mut self.session, versions);
+        }
     }
 
     pub(super) fn renew_each(&mut self, mut credentials: Credentials) -> Result<(), BadAccount> {

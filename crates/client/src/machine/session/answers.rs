@@ -75,7 +75,8 @@ impl State {
             (Step::Dating(it, fate, _), &Answer::Unseen { version }) => {
                 return self.judge(it, fate, version);
             }
-            (Step::Recalling(it), &Answer::Wrong { guesses_left }) => {
+            (Step::Recalling(it), &Answer::Wrong { guesses_left })
+            | (Step::Recalling(it @ Subject::Typo(_)), &Answer::Active { guesses_left }) => {
                 (it, Fate::Wrong { guesses_left })
             }
             (Step::Recalling(it), Answer::Changed) => (it, Fate::Changed),

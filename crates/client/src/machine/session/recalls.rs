@@ -26,6 +26,8 @@ impl State {
                 (own.share().map(Purpose::Recall)).or(own.write().map(Write::recall))
             }
             Step::Recalling(Subject::Bookmark) => Some(self.memory.bookmark()?.sent.write.recall()),
+            // This fleet has only its count.
+            Step::Recalling(Subject::Typo(typo)) if typo.is_inherited => Some(Purpose::Status),
             Step::Recalling(Subject::Typo(typo)) => Some(Purpose::Recall(typo.share)),
             Step::Dating(.., unused) => Some(Purpose::RecallReset(unused)),
             Step::Tracing(_, write) => Some(write.recall()),
@@ -109,7 +111,7 @@ impl State {
         let is_dead = attempt.last < present && attempt.share().is_some();
         match (fate, if_alive) {
             (Fate::Wrong { guesses_left }, _) => {
-                let is_outdated = attempt.first < present;
+                let is_outdated = attempt.first < present || running.is_superseded;
                 self.was_wrong(guesses_left, is_outdated)
             }
             (Fate::Changed, _) => {
@@ -118,6 +120,18 @@ impl State {
             }
             (Fate::Enrolled { guesses_left }, _) => {
                 self.took_effect_earlier(Outcome::Enrolled { guesses_left }, present)
+            }
+            // These two would go on to a later record here as well.
+            (Fate::Unseen, _)
+                if running.is_superseded
+                    && (running.operation.goal == Goal::Recover || running.operation.resets()) =>
+            {
+                // If it may yet arrive, it stays in the bookmark.
+                running.attempt.take_if(|it| it.last >= present);
+                self.settle(Outcome::NoAccount)
+            }
+            (Fate::Unseen, _) if running.is_superseded && !is_dead => {
+                Some(self.fail(Obstacle::Overtaken))
             }
             (Fate::Unseen, _) if is_dead && !matches!(if_alive, IfAlive::Persist) => {
                 self.try_is_dead(present)
@@ -173,8 +187,9 @@ impl State {
             && others.is_none_or(|it| it.sent.last < present)
             && !self.memory.may_enroll_at(present)
             && !is_refuted
+            && !running.is_superseded
         {
-            return self.wrote(outcome);
+            return self.had_made(present, outcome);
         }
         let reason = match is_refuted || attempt.write().is_none() {
             true => Obstacle::MaybeChanged,
@@ -198,7 +213,7 @@ impl State {
             // The app has been told of this version already.
             _ if present <= it.floor => return None,
             Verdict::Unchanged => return None,
-            Verdict::InForce if it.keeps_the_password() => return None,
+            Verdict::InForce if it.keeps_the_password() || it.sent.write.erases() => return None,
             Verdict::InForce if self.memory.sets_password_of(it.sent.write, intent) => return None,
             Verdict::InForce if running.knows_latest => Obstacle::EarlierChange,
             Verdict::Overtaken => Obstacle::Overtaken,
@@ -211,11 +226,15 @@ impl State {
 
     /// Only the app's latest write has its result given. Any other's could be taken for that of a later call.
     fn resumed(&mut self, it: Bookmark, fate: Fate, present: Version) -> Option<Ending> {
-        let verdict = it.verdict(matches!(fate, Fate::Changed), present);
+        let is_superseded = self.running.as_ref()?.is_superseded;
+        let verdict = match it.verdict(matches!(fate, Fate::Changed), present) {
+            Verdict::InForce if is_superseded => Verdict::Unsure,
+            verdict => verdict,
+        };
         let reason = match (verdict, fate, it.sent.write.recall()) {
             (Verdict::Unsure, ..) => self.explain(Subject::Bookmark)?,
             (_, Fate::Wrong { guesses_left }, Purpose::Recall(share)) if it.is_latest => {
-                let is_outdated = it.sent.first < present;
+                let is_outdated = it.sent.first < present || is_superseded;
                 self.memory.tell(present);
                 self.memory.has_no_more_effect(it.sent.write);
                 self.memory.was_wrong(share, is_outdated);
@@ -224,7 +243,9 @@ impl State {
                     is_outdated,
                 });
             }
-            (Verdict::InForce, ..) if it.is_latest => return self.wrote(success(it.sent.write)),
+            (Verdict::InForce, ..) if it.is_latest => {
+                return self.had_made(present, success(it.sent.write));
+            }
             (Verdict::InForce, ..) => self.explain(Subject::Bookmark)?,
             (Verdict::Unchanged, ..) => Obstacle::NotYet,
             (Verdict::Overtaken, ..) => Obstacle::Overtaken,

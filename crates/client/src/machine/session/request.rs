@@ -25,6 +25,8 @@ pub struct Running {
     pub attempt: Option<Attempt>,
     /// An earlier request left the attempt in doubt.
     pub is_repeat: bool,
+    /// Another fleet answers for the account. No record here is in force, so it sends no `Finish`, and confirms no write.
+    pub is_superseded: bool,
     /// When it began, the bookmark was of the app's latest write.
     pub knows_latest: bool,
     /// As of this version, no write in doubt has made its password wrong.
@@ -152,6 +154,7 @@ impl State {
 
     pub(super) fn start(&mut self, request: AppRequest, turn: &mut Turn) -> Option<Ending> {
         self.abandon();
+        let is_superseded = std::mem::take(&mut self.is_superseded);
         let (only_looks, writes) = (request.only_looks(), request.writes());
         if !only_looks {
             self.memory.outcome_arrived(true);
@@ -210,6 +213,7 @@ impl State {
             operation,
             step: subject.map_or(Step::Acting, Step::Recalling),
             is_repeat: attempt.is_some(),
+            is_superseded,
             attempt,
             knows_latest,
             cleared,
@@ -306,8 +310,13 @@ impl State {
 
     /// The same, if no earlier write matters any more.
     pub(super) fn wrote(&mut self, outcome: Outcome) -> Option<Ending> {
+        self.had_made(Version::MAX, outcome)
+    }
+
+    /// The same, for a write that made this version before the request began. Tries may have gone to it since.
+    pub(super) fn had_made(&mut self, version: Version, outcome: Outcome) -> Option<Ending> {
         (self.ticket, self.record_terms) = (None, Terms::new(self.fleet.file().stretching));
-        self.memory.start_afresh();
+        self.memory.start_afresh(version);
         self.settle(outcome)
     }
 

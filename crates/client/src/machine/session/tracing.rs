@@ -18,11 +18,11 @@ impl State {
                 running.step = Step::Tracing(subject, write);
                 None
             }
-            Some(Trace::Own(date)) => {
+            Some(Trace::Own(date)) if !running.is_superseded => {
                 self.password_set_at = date;
                 Some(Obstacle::OwnChange)
             }
-            Some(Trace::Unsure(date)) => {
+            Some(Trace::Own(date) | Trace::Unsure(date)) => {
                 self.password_set_at = date;
                 Some(Obstacle::MaybeChanged)
             }
