@@ -96,6 +96,12 @@ def check_lists(command, fleet, name):
         assert not delete(command, fleet, b"ben")
 
 
+def check_line_ends(command, fleet, name):
+    names = [f"{name}{character}x" for character in "\x85\u2028\u2029"]
+    assert delete(command, fleet, "\r".join(names).encode())
+    assert [fleet.rust("status", it) for it in (name, *names)] == ["no_account", *["locked"] * 3]
+
+
 def check_lookalikes(command, fleet):
     sessions = {"a": "ana\rx", "b": "ana\n", "c": "\ufeffana"}
     with replaced(fleet.folder / "sessions.json", json.dumps(sessions)), serving(command, fleet) as url:
@@ -171,6 +177,8 @@ with Fleet.start("--cheap-stretching") as fleet:
         check(command, fleet, key)
         check_a_name_through_its_life(command, fleet, f"--{NAME} $({language})")
         check_lists(command, fleet, language)
+        check_line_ends(command, fleet, language)
         check_lookalikes(command, fleet)
         check_other_fleets(command, fleet)
         print(f"ok     the account service in {language}")
+    check_line_ends([os.environ["NEWER_NODE"], HERE / "service.mjs"], fleet, "newer")

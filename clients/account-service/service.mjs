@@ -8,7 +8,6 @@ import { once } from "node:events";
 import { existsSync, mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
-import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 import { SignJWT } from "jose";
@@ -126,10 +125,22 @@ async function startAgain(person) {
   return generation(person);
 }
 
+/** Unlike `node:readline`, it ends no line at U+2028 or U+2029, which a name may hold. */
+async function* linesOf(stream) {
+  let line = "";
+  for await (const chunk of stream.setEncoding("utf8")) {
+    const [end, ...others] = chunk.split(/[\r\n]/);
+    const lines = [line + end, ...others];
+    line = lines.pop();
+    yield* lines.filter(Boolean);
+  }
+  if (line) yield line;
+}
+
 async function followEvents() {
   const command = hushvault("events", "--follow", "--after", get("feed", "cursor") ?? "start");
   const reader = spawn(...command, { stdio: ["ignore", "pipe", "inherit"] });
-  for await (const text of createInterface({ input: reader.stdout })) {
+  for await (const text of linesOf(reader.stdout)) {
     const line = JSON.parse(text);
     const person = line.alias && get("people", line.alias);
     if (line.cursor) put("feed", "cursor", line.cursor);
@@ -156,7 +167,7 @@ async function deletion(line) {
 }
 
 async function deleteAll() {
-  for await (const text of createInterface({ input: process.stdin.setEncoding("utf8") })) {
+  for await (const text of linesOf(process.stdin)) {
     // Lists that were joined have a byte order mark each.
     const line = text.replace(/^\ufeff+/, "");
     if (/[\0\ufffd]/.test(line)) throw new Error("the names are not in UTF-8; save them as that");
