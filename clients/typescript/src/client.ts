@@ -6,9 +6,11 @@ import type { Failure } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
 import { laterFleet, type Fleet } from "./protocol/fleet.js";
 import { fetchFleet } from "./refresh.js";
+import { inTurn, type Saves } from "./store.js";
 
 /** An app's way to one fleet. */
 export class Client {
+  readonly #saves: Saves = new Map();
   readonly #own: Partial<Platform>;
   #fleet: Fleet;
   #platform: Platform;
@@ -46,7 +48,8 @@ export class Client {
    * Throws a `BadAccount` if the credentials are for another name or fleet.
    */
   account(name: string, credentials: string, options: Options = {}): Account {
-    return new Account(this.#platform, this.#fleet, name, credentials, withDefaults(options), this.#fetchOld);
+    const settings = { ...withDefaults(options), onReceipt: inTurn(this.#saves, name, options.onReceipt) };
+    return new Account(this.#platform, this.#fleet, name, credentials, settings, this.#fetchOld);
   }
 
   /**

@@ -24,7 +24,7 @@ export type Options = {
   keepReceiptsIn?: Storage | string;
   /**
    * For an app that stores the receipt itself. It is awaited before each write leaves, and must replace the stored text
-   * durably. The text has no secret. If this throws, the write is not sent.
+   * durably. The text has no secret. If this throws, the write is not sent. A `Client` makes one such call at a time for each name.
    */
   onReceipt?: (receipt: string) => void | Promise<void>;
   /** What such an app last stored for this account, if anything. */

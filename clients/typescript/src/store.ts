@@ -76,6 +76,21 @@ export const storeIn = (storage: Storage): Store => ({
   hasNote: (note) => storage.getItem(NOTED + note) !== null,
 });
 
+/** By account, the end of the latest `onReceipt` that has not ended. */
+export type Saves = Map<string, Promise<unknown>>;
+
+/** A call may give up on a save that stalls. If a later one did not wait for that, the older receipt could be stored last. */
+export const inTurn = (saves: Saves, name: string, onReceipt: Settings["onReceipt"]): Settings["onReceipt"] =>
+  onReceipt &&
+  ((receipt) => {
+    const saved = saves.get(name)?.then(() => onReceipt(receipt)) ?? onReceipt(receipt);
+    const ended: Promise<unknown> = Promise.allSettled([saved]).then(
+      () => saves.get(name) === ended && saves.delete(name),
+    );
+    saves.set(name, ended);
+    return saved;
+  });
+
 export class Places {
   /** The receipts in the store that the account's own stands for, by their keys. */
   #known = new Map<string, string>();

@@ -18,7 +18,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { join } from "../src/protocol/primitives.js";
 import { decodeReceipt, encodeReceipt } from "../src/protocol/receipt.js";
-import { OWNER, type Heard } from "./fake-fleet.js";
+import { OWNER, PEPPER, credentialsWith, type Heard } from "./fake-fleet.js";
 import {
   KEY,
   NEW,
@@ -299,15 +299,19 @@ test("a store that cannot be read does not pass for one with no receipt", async 
   );
 });
 
+function fill(storage: Storage): void {
+  const roomy = { ...storage };
+  storage.setItem = (key, value) => {
+    assert.ok(value.length <= (roomy.getItem(key)?.length ?? -1), "over the quota");
+    roomy.setItem(key, value);
+  };
+}
+
 test("a receipt in a full storage does not answer for the change that was refused", async () => {
   const [phone, keepReceiptsIn] = [new Phone(), newStorage()];
   phone.restart({ keepReceiptsIn });
   await phone.doubt(change, "lose");
-  const roomy = { ...keepReceiptsIn };
-  keepReceiptsIn.setItem = (key, value) => {
-    assert.ok(value.length <= (roomy.getItem(key)?.length ?? -1), "over the quota");
-    roomy.setItem(key, value);
-  };
+  fill(keepReceiptsIn);
   assert.equal(await phone.ask(reset("medlar-row-9")), "refused not_saved");
   phone.restart({ keepReceiptsIn });
   assert.equal(await phone.ask(resume), "unknown own_change");
@@ -419,4 +423,44 @@ test("a full disk keeps the receipt that the last release reads", async (t) => {
     "",
     receipt,
   ]);
+});
+
+test("several writes in doubt in a full store refuse one process, and not all", async (t) => {
+  for (const keepReceiptsIn of [newStorage(), newFolder(t)]) {
+    const phone = new Phone();
+    for (const how of ["lose", "hold", "hold"] as const) {
+      phone.restart({ keepReceiptsIn });
+      await phone.doubt(reset(NEW), how, isFinish);
+    }
+    if (typeof keepReceiptsIn === "string") {
+      // A folder that has the next receipt's name leaves no room for it. The note keeps it from passing for damage.
+      const next = encodeReceipt({ ...decodeReceipt(phone.receipt!, OWNER)!, floor: 2 }, OWNER);
+      const name = `${bytesToHex(sha256(join(next)))}.receipt`;
+      mkdirSync(`${keepReceiptsIn}/${name}`);
+      writeFileSync(`${keepReceiptsIn}/${bytesToHex(sha256(join(name, OWNER.fleet, "ana")))}.noted`, "");
+    } else fill(keepReceiptsIn);
+    const inANewProcess = async () => {
+      phone.restart({ keepReceiptsIn });
+      return (await phone.ask(recover(NEW)).finally(() => phone.account.acknowledge())).split(" ")[0];
+    };
+    assert.deepEqual([await inANewProcess(), await inANewProcess()], ["refused", "key"]);
+    phone.vault.serve(phone.held[0]!);
+    assert.deepEqual([await inANewProcess(), await inANewProcess()], ["refused", "key"]);
+  }
+});
+
+test("a save that stalls is not overtaken, even by another account's", async () => {
+  const [phone, stored, stalls] = [new Phone(), [] as string[], [] as (() => void)[]];
+  const onReceipt = async (receipt: string) => {
+    if (stalls.length === 0) await new Promise<void>((resolve) => stalls.push(resolve));
+    stored.push(receipt);
+  };
+  const client = phone.fleet.client();
+  for (const _ of [1, 2]) {
+    phone.account = client.account("ana", credentialsWith(PEPPER), { site: 0, onReceipt });
+    for (const _ of [1, 2]) assert.equal(await phone.ask(change), "refused not_saved");
+  }
+  stalls[0]!();
+  await phone.doubt(change, "lose");
+  assert.equal(stored.at(-1), phone.account.receipt);
 });
