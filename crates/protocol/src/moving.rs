@@ -68,6 +68,12 @@ pub struct Notice {
 }
 
 impl Notice {
+    /// The phone's own word. It counts only with a token that may delete the name, and so could end the copy anyway.
+    pub fn unsigned(version: Version) -> Self {
+        let (version, signature) = (Some(version), [0; _]);
+        Self { version, signature }
+    }
+
     /// What the old fleet's root signs.
     pub fn digest(from: &FleetId, account: &AccountId, version: Option<Version>) -> [u8; 32] {
         let hash = Sha256::new_with_prefix(b"hushvault v6 notice")

@@ -59,6 +59,12 @@ pub(super) fn check(
             })
         }
         Move::Ask => Asked::Notice,
+        Move::Tell { from, notice }
+            if scope.may_delete() && notice.version.map(Notice::unsigned) == Some(notice) =>
+        {
+            moving.from = Some(keys.lineage(account, &from));
+            Asked::Heed(notice.version)
+        }
         Move::Tell { from, notice } => {
             let digest = Notice::digest(&from.fleet, name, notice.version);
             moving.from = Some(signer(from, digest, notice.signature)?);

@@ -186,3 +186,40 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
     assert_eq!(fleets.phone(0).status().await.name(), "no_account");
     fleets.count([0, 0, 0]).await;
 }
+
+/// See journal/bugs/no-notice-from-0.2.0.md.
+#[tokio::test]
+#[ignore = "slow"]
+async fn an_unsigned_notice_ends_a_copy_only_with_a_token_that_may_delete() {
+    let fleets @ Fleets { old, new } = &Fleets::start().await;
+    let binding = Binding {
+        fleet: new.folder().fleet_file().unwrap().fleet,
+        account: account(0),
+    };
+    let (from, key, cost) = (as_predecessor(old), key_of(0), Stretching::CHEAP);
+    let stretched = typed(0).stretch(&binding.fleet, &account(0), None, cost);
+    let check = Checks::new(new.credentials(0).pepper.as_ref(), &binding).of(Spelling::Folded);
+    let park = Move::Park {
+        id: key.parking_id(&binding, 1),
+        from,
+        version: 1,
+        record: NewRecord::new(&binding, &stretched.unwrap(), cost, check, &key),
+    };
+    assert_eq!(take(new, park).await, Ok(Whereabouts::Parked));
+    let notice = Notice::unsigned(2);
+    let tell = |scope, notice| {
+        let token = within(new, scope).parse::<Credentials>().unwrap().token;
+        answer_to(new, token, Move::Tell { from, notice })
+    };
+    let version = None;
+    for answer in [
+        tell("enroll recover change erase reset move", notice).await,
+        tell("delete", Notice { version, ..notice }).await,
+    ] {
+        assert!(matches!(answer, Answer::Invalid(Objection::Voucher)));
+    }
+    fleets.count([0, 0, 1]).await;
+    tell("delete", notice).await;
+    fleets.count([0, 0, 0]).await;
+    assert_spent(new, Budget::Deletions, 1).await;
+}

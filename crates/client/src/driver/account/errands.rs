@@ -14,7 +14,7 @@ use super::{EVENTS_AT_ONCE, LONGEST_SLEEP, Wires};
 use crate::machine::{Effect, Errand, Event, Question, Session};
 use crate::{BadAccount, Obstacle, Outcome};
 
-const OUTDATED: &str =
+pub const OUTDATED: &str =
     "a fleet does not know how accounts move; upgrade both before an app names a predecessor";
 
 /// `None` is a locked account.
@@ -74,6 +74,11 @@ pub async fn ask(
         Answer::Denied(denial) => Err(BadAccount::Token(denial).into()),
         Answer::Invalid(Objection::Malformed) => Err(invalid(OUTDATED)),
         Answer::Invalid(objection) => Err(invalid(objection)),
+        // A gateway may deliver it again once the budget is raised.
+        Answer::AllowanceSpent if errand.is_in_doubt() => {
+            let reason = Obstacle::AllowanceSpent;
+            Err(Outcome::Unknown { reason })
+        }
         Answer::AllowanceSpent => Err(failure(Obstacle::AllowanceSpent)),
         _ => Err(failure(Obstacle::FalseFleet)),
     }

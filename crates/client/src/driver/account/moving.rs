@@ -13,14 +13,14 @@ use std::task::Poll;
 use std::time::Duration;
 
 use hushvault_protocol::Version;
-use hushvault_protocol::moving::{Destination, Move, Predecessor, Voucher, Whereabouts};
+use hushvault_protocol::moving::{Destination, Move, Notice, Predecessor, Voucher, Whereabouts};
 use hushvault_protocol::scope::Scope;
 use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::Objection;
 use tokio::time::timeout;
 
 use super::doubts::Steps;
-use super::errands::{Heard, ask, failure, invalid};
+use super::errands::{Heard, OUTDATED, ask, failure, invalid};
 use super::{Account, Wires};
 use crate::machine::{AppRequest, Bookmark, Question, Session};
 use crate::{BackupKey, BadAccount, Credentials, Obstacle, Outcome, Password, Spelling};
@@ -35,6 +35,7 @@ const MOST_LOOKS: usize = 3;
 const TAKEN: &str =
     "this name is taken or locked in the new fleet, so the key stays in the old one";
 const ASTRAY: &str = "this account has left the old fleet, but not for this one, or its place here is gone; check that the fleet file names the right successor";
+const IN_THE_WAY: &str = "the new fleet has a copy of an earlier key, so this one stays in the old fleet; upgrade that, or move with a token that may delete";
 const UNSPELLABLE: &str = "a new record cannot have this password; change it, and then move";
 const STRETCHED: &str = "a stretched password fits only one fleet; pass the typed one";
 
@@ -207,7 +208,7 @@ impl Account {
         let mut heard = self.step(Side::New, park.clone()).await?;
         // A copy of an earlier key may be in the way.
         if matches!(heard, Some(Whereabouts::Vacant(_))) {
-            self.carry_a_notice().await?;
+            self.clear_the_way(version).await?;
             heard = self.step(Side::New, park.clone()).await?;
         }
         // Earlier copies have taken versions. One that is heard while this copy is parked is no later than its own.
@@ -353,6 +354,19 @@ impl Account {
             let from = self.pair().from;
             self.step(Side::New, Move::Tell { from, notice }).await?;
         }
+        Ok(())
+    }
+
+    /// Ends any copy from before this version, at which the old fleet has been heard to have the record.
+    async fn clear_the_way(&mut self, version: Version) -> Result<(), Outcome> {
+        match self.carry_a_notice().await {
+            // A fleet of 0.2.0 signs no notice.
+            Err(Outcome::Invalid { reason }) if reason == OUTDATED => {}
+            carried => return carried,
+        }
+        (self.side(Side::New).check_scope(Scope::may_delete)).map_err(|_| invalid(IN_THE_WAY))?;
+        let (from, notice) = (self.pair().from, Notice::unsigned(version));
+        self.step(Side::New, Move::Tell { from, notice }).await?;
         Ok(())
     }
 
