@@ -1,6 +1,8 @@
 """Cases for an app whose fleet file names the other fleet as its predecessor."""
 
+import base64
 import functools
+import json
 import threading
 from collections.abc import Callable
 
@@ -187,6 +189,23 @@ def nothing_leaves_for_a_successor_whose_pepper_is_wrong(stage: Stage) -> None:
     enroll_in_the_old(stage)
     stage.expect("denied other_pepper", "move", PASSWORD)
     same(stage.other.rust("status", stage.name), "active 10")
+
+
+@case
+def no_record_is_made_in_a_successor_whose_token_says_nothing_of_its_pepper(stage: Stage) -> None:
+    head, middle, signature = stage.fleet.credentials(stage.name).split(".")
+    claims = json.loads(base64.urlsafe_b64decode(middle + "=="))
+    del claims["pepper_tag"]
+    untagged = ".".join([head, base64.urlsafe_b64encode(json.dumps(claims).encode()).decode().rstrip("="), signature])
+    # A box would deny this token too, so the library must be seen to ask none.
+    new, old = stage.relay(), stage.relay(stage.other)
+    stage.new_phone(new.file, untagged)
+    stage.expect("denied", "enroll", PASSWORD, stage.key)
+    same(new.calls, set())
+    enroll_in_the_old(stage)
+    stage.new_phone({**new.file, "predecessor": old.file}, f"{untagged},{stage.other.credentials(stage.name)}")
+    stage.expect("denied", "move", PASSWORD)
+    same(old.finishes, [])
 
 
 @case

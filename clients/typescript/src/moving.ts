@@ -5,10 +5,12 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { Call, during, toFailure } from "./call.js";
 import type { Settings } from "./options.js";
 import { Stop, denied, hasMoved, isOutOfScope, objected, type Failure, type Outcome } from "./outcome.js";
+import { varint } from "./protocol/encoding.js";
 import { sealFinish } from "./protocol/envelope.js";
 import type { Answer, Move, Whereabouts } from "./protocol/messages.js";
 import { destination, parkingId } from "./protocol/moving.js";
 import { Secrets, jobFor, resetSecret } from "./protocol/password.js";
+import { join } from "./protocol/primitives.js";
 import { normalised } from "./protocol/spelling.js";
 import type { Session } from "./session.js";
 
@@ -22,6 +24,8 @@ const MOST_LOOKS = 3;
 const TAKEN = "this name is taken or locked in the new fleet, so the key stays in the old one";
 const ASTRAY =
   "this account has left the old fleet, but not for this one, or its place here is gone; check that the fleet file names the right successor";
+const IN_THE_WAY =
+  "the new fleet has a copy of an earlier key, so this one stays in the old fleet; upgrade that, or move with a token that may delete";
 const UNSPELLABLE = "a new record cannot have this password; change it, and then move";
 
 type Place =
@@ -166,6 +170,17 @@ export class Moving {
       await this.#step(this.next, { step: "tell", from: this.from, notice: old.notice }, signal);
   }
 
+  /** Ends any copy from before this version, at which the old fleet has been heard to have the record. */
+  async #clearTheWay(version: number, signal?: AbortSignal): Promise<void> {
+    const failure = await this.#carryANotice(signal).catch(toFailure);
+    if (!failure) return;
+    if (!isSame(failure, objected("malformed"))) throw new Stop(failure);
+    // A fleet of 0.2.0 signs no notice.
+    if (this.next.credentials.scope?.includes("delete") === false) throw invalid(IN_THE_WAY);
+    const notice = join(1, varint(version), new Uint8Array(64));
+    await this.#step(this.next, { step: "tell", from: this.from, notice }, signal);
+  }
+
   async move(password: string, recover: Here, status: Here, signal?: AbortSignal): Promise<Outcome> {
     const place = await this.#locate(signal);
     if (place.is === "old") {
@@ -195,7 +210,7 @@ export class Moving {
   #checkTheCredentialsOfAMove(): void {
     this.old.checkScope("move");
     for (const word of ["enroll", "recover"]) this.next.checkScope(word);
-    this.next.checkPepper(false);
+    this.next.checkPepper();
   }
 
   /**
@@ -215,7 +230,7 @@ export class Moving {
     const park = () => this.#step(next, { step: "park", id, from, version, record }, signal);
     let { is } = await park();
     // A copy of an earlier key may be in the way.
-    if (is === "vacant") ({ is } = await this.#carryANotice(signal).then(park));
+    if (is === "vacant") ({ is } = await this.#clearTheWay(version, signal).then(park));
     // Earlier copies have taken versions. One that is heard while this copy is parked is no later than its own.
     const asks = is === "parked" && old.memory.typos.size > 0;
     const said = asks && (await this.#step(next, { step: "ask" }, signal).catch(toFailure));
@@ -305,6 +320,10 @@ export class Moving {
         if (opened.kind !== "ticket") throw new Stop("false_fleet");
         const finish = sealFinish(opened.ticket, { kind: "move", account: owner.account, move });
         const answer = await courier.deliver(finish, credentials, call, leaving);
+        // Another box may have had a copy while the token was good, or get one once the budget is raised.
+        if (answer.kind === "allowance_spent") throw new Stop(answer.kind);
+        if (answer.kind === "denied" && answer.denial !== "out_of_scope")
+          throw new Stop(denied(answer.denial));
         if (answer.kind !== "again") return answer;
         await tickets.waitOutLag(agains, call);
       }
@@ -331,6 +350,8 @@ export const isGone = (outcome: Outcome): boolean => outcome.result === "no_acco
 
 export const isLocked = (it: Outcome): boolean =>
   it.result === "locked" || (it.result === "wrong" && it.guessesLeft === 0);
+
+const isSame = (a: Failure, b: Failure) => "reason" in a && "reason" in b && a.reason === b.reason;
 
 const invalid = (reason: string): Stop => new Stop({ result: "invalid", reason });
 

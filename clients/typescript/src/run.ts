@@ -63,8 +63,7 @@ export class Run {
     // A write asks whatever the version, since its own name is about to take the other's place.
     if (name === "recover") this.#cleared = it?.floor ?? 0;
     if (name === "change" && !this.#isRepeat) this.session.checkScope("change");
-    if ((name === "enroll" || name === "repair") && !this.#isRepeat)
-      this.session.checkPepper(name === "repair");
+    if ((name === "enroll" || name === "repair") && !this.#isRepeat) this.session.checkPepper();
     // An older ticket could pass it off as earlier than a reset that ended before it, whose password would then stay.
     if (resets) tickets.drop();
     return this.#isRepeat ? undefined : this.#recallTypo();

@@ -59,13 +59,13 @@ export class Session {
     if (this.credentials.scope?.includes(word) === false) throw new Stop(denied("out_of_scope"));
   }
 
-  /** For a write that no earlier record guards against a wrong pepper. One that `overwrites` a record needs the tag. */
-  checkPepper(overwrites: boolean): void {
+  /** For a write that no earlier record guards against a wrong pepper. */
+  checkPepper(): void {
     const [{ pepper, pepperTag }, secret] = [this.credentials, this.fleet.pepper];
     if (!pepper || !secret || pepperTag === pepper.tag(secret, this.owner)) return;
-    if (pepperTag !== undefined) throw new Stop("other_pepper");
-    const reason = "a repair needs a token with the claim pepper_tag; update the account service";
-    if (overwrites) throw new Stop({ result: "denied", reason });
+    const reason =
+      "an enrollment, a move or a repair needs a token with the claim pepper_tag; update the account service";
+    throw new Stop(pepperTag === undefined ? { result: "denied", reason } : "other_pepper");
   }
 
   termsFor(field: Field): Terms {

@@ -14,6 +14,7 @@ import { G, join, kdf, seal, unseal } from "../src/protocol/primitives.js";
 const UNSEALED = 0;
 export const COST: Stretching = { memory_kib: 8, passes: 1, lanes: 1 };
 export const FLEET_ID = new Uint8Array(32);
+const FINGERPRINT = "04".repeat(32);
 export const PEPPER = new Uint8Array(32).fill(0xa7);
 const TICKET_KEY = randomBytes(32);
 export const OWNER = { fleet: FLEET_ID, account: "ana" };
@@ -83,9 +84,10 @@ export function purposeIn({ message }: Heard): number {
   return reader.byte();
 }
 
-export function credentialsWith(pepper: Uint8Array): string {
+export function credentialsWith(pepper: Uint8Array, isTagged = true): string {
   const base64 = (bytes: Uint8Array) => Buffer.from(bytes).toString("base64url");
-  const claims = join(JSON.stringify({ sub: "ana", aud: bytesToHex(FLEET_ID), iat: 0, exp: 1 }));
+  const tag = isTagged && { pepper_tag: new Pepper(PEPPER, OWNER).tag(FINGERPRINT, OWNER) };
+  const claims = join(JSON.stringify({ sub: "ana", aud: bytesToHex(FLEET_ID), iat: 0, exp: 1, ...tag }));
   return `${base64(join(new Uint8Array(48), pepper))}~e30.${base64(claims)}.AA`;
 }
 
@@ -144,26 +146,26 @@ export class FakeFleet {
       key: PUBLIC_KEY,
       stretching: cost,
       leastStretching: cost,
-      pepper: "04".repeat(32),
+      pepper: FINGERPRINT,
       sites,
     };
   }
 
-  account(options: Options = {}, cost = COST, least = cost) {
+  client(cost = COST, least = cost): Client {
     const sealOpen: Platform["sealOpen"] = async (_, open) => {
       const answerSecret = randomBytes(32);
       return { id: randomBytes(8), bytes: join(UNSEALED, answerSecret, encodeOpen(open)), answerSecret };
     };
     const fleet = { ...this.fleet(cost), leastStretching: least };
-    return new Client(fleet, { ...this.#platform, ...(!this.seals && { sealOpen }) }).account(
-      "ana",
-      credentialsWith(PEPPER),
-      {
-        site: 0,
-        onReceipt() {},
-        ...options,
-      },
-    );
+    return new Client(fleet, { ...this.#platform, ...(!this.seals && { sealOpen }) });
+  }
+
+  account(options: Options = {}, cost = COST, least = cost) {
+    return this.client(cost, least).account("ana", credentialsWith(PEPPER), {
+      site: 0,
+      onReceipt() {},
+      ...options,
+    });
   }
 
   get finishes(): Heard[] {

@@ -65,9 +65,12 @@ test("a retry sends no finish once the record has another pepper", async () => {
   }
 });
 
-test("a token that says nothing of its pepper repairs nothing", async () => {
+test("a token that says nothing of its pepper makes no record", async () => {
   const fleet = new FakeFleet([new Vault().store(PASSWORD, KEY).serve]);
-  assert.equal((await fleet.run(fleet.account().repair(KEY, "quince-hedge-7"))).result, "denied");
+  const account = fleet.account();
+  account.renew(credentialsWith(PEPPER, false));
+  assert.equal((await fleet.run(account.repair(KEY, "quince-hedge-7"))).result, "denied");
+  assert.equal((await fleet.run(account.enroll(PASSWORD, KEY))).result, "denied");
   assert.equal(fleet.finishes.length, 0);
 });
 

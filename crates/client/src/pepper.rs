@@ -14,8 +14,7 @@ use sha2::Sha256;
 
 use crate::{Credentials, FleetFile, Obstacle, Outcome, Spelling};
 
-const UNTAGGED: &str =
-    "a repair needs a token with the claim pepper_tag; update the account service";
+const UNTAGGED: &str = "an enrollment, a move or a repair needs a token with the claim pepper_tag; update the account service";
 
 secret_bytes! {
     /// The account service's, and never an app's. It cannot be changed, and losing it loses every key.
@@ -60,19 +59,17 @@ pub fn tag(
     hex::encode(&mac[..8])
 }
 
-/// For a write that no earlier record guards against a wrong pepper. One that `overwrites` a record needs the tag.
+/// For a write that no earlier record guards against a wrong pepper.
 pub(crate) fn check_tag(
     credentials: &Credentials,
     file: &FleetFile,
     account: &AccountId,
-    overwrites: bool,
 ) -> Result<(), Outcome> {
     let (Some(pepper), Some(secret)) = (&credentials.pepper, &file.pepper) else {
         return Ok(());
     };
     let reason = match claimed_pepper_tag(&credentials.token) {
         Ok(Some(claimed)) if claimed == tag(pepper, secret, &file.fleet, account) => return Ok(()),
-        Ok(None) if !overwrites => return Ok(()),
         Ok(None) => UNTAGGED.into(),
         _ => Obstacle::OtherPepper.to_string(),
     };

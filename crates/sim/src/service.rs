@@ -10,6 +10,7 @@ use hushvault_edge::pass::{Credentials, Pass, PassSecret};
 use hushvault_edge::token::Issuer;
 use hushvault_kernel::keys::Keys;
 use hushvault_protocol::FleetId;
+use hushvault_protocol::scope::Scope;
 use hushvault_protocol::token::{IssuerKey, Issuers, MAX_LIFETIME};
 use hushvault_protocol::wire::{Open, Purpose};
 
@@ -145,11 +146,13 @@ impl AccountService {
         forger
             .as_ref()
             .unwrap_or(&self.issuers[self.signing])
-            .mint_with_id(
+            .mint_scoped(
                 &self.fleet,
                 &subject,
                 EXPIRY - MAX_LIFETIME..EXPIRY,
                 dice.bytes(),
+                Scope::UNSTATED,
+                Some(pepper_secret().tag_of(&self.fleet, &subject)),
             )
     }
 }

@@ -183,7 +183,7 @@ fn only_a_repair_with_the_key_replaces_such_a_record() {
 }
 
 #[test]
-fn a_token_that_says_nothing_of_its_pepper_enrolls_but_repairs_nothing() {
+fn a_token_that_says_nothing_of_its_pepper_makes_no_record() {
     let mut world = World::usual();
     let issuer = hushvault_edge::token::Issuer::from_seed([9; 32]);
     let token = issuer.mint_with_id(&FLEET, &binding().account, ms(0)..ms(1 << 40), [0; 12]);
@@ -197,8 +197,10 @@ fn a_token_that_says_nothing_of_its_pepper_enrolls_but_repairs_nothing() {
     let (key, password) = (BackupKey::new(KEY), typed(NEW));
     assert_eq!(
         world.call(AppRequest::Enroll { password, key }).name(),
-        "exists"
+        "denied"
     );
+    assert_eq!(world.vault.opens, 0);
+    assert_eq!(key_of(world.recover(PASSWORD)), KEY);
 }
 
 #[test]

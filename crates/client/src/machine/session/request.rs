@@ -204,11 +204,8 @@ impl State {
         let cleared = (self.memory.bookmark().map(|it| it.floor)).filter(|_| !writes);
         let may_begin = may_begin && (self.save.is_some() || !operation.replaces_the_password());
         let needs_scope = operation.goal == Goal::ChangePassword && attempt.is_none();
-        let (repairs, enrolls) = (
-            operation.goal == Goal::Repair,
-            operation.goal == Goal::Enroll,
-        );
-        let needs_tag = (repairs || enrolls) && attempt.is_none() && may_begin;
+        let needs_tag =
+            matches!(operation.goal, Goal::Repair | Goal::Enroll) && attempt.is_none() && may_begin;
         self.running = Some(Running {
             operation,
             step: subject.map_or(Step::Acting, Step::Recalling),
@@ -231,7 +228,7 @@ impl State {
         if needs_scope && let Err(denial) = self.check_scope(Scope::may_change) {
             return Some(Ending::With(denial.into()));
         }
-        if needs_tag && let Err(denial) = self.check_pepper(repairs) {
+        if needs_tag && let Err(denial) = self.check_pepper() {
             return Some(Ending::With(denial));
         }
         (!may_begin).then(|| self.fail(Obstacle::NotSaved))
