@@ -1,11 +1,15 @@
 # A rebuilt box missed a fold
 
-**How it showed.** Once [merges were paced](../pacing-the-store.md), a wiped box ended with another old segment than its peers had. Its answers were right.
+**How it showed.** Once [merges were paced](../pacing-the-store.md), a wiped box ended with another old segment than its peers had. Its answers were right, but their pages could not mend that file.
 
-**Cause.** A box that rebuilds merges its own changes over nothing, which uses up their fold. If it then took the old segment from a peer that had yet to fold, it kept that until the next fold, with any erased records in it. Before, that took a rebuild in the very second of a fold.
+**Cause.** A box that rebuilds merges its own changes over nothing, which used up their fold. If it then took the old segment from a peer that had yet to fold, it kept that until the next fold, with any erased records in it.
 
-**Fix.** A lender hurries a fold that is due, and offers that partition only afterwards. After 8 s it offers what it has, since its merges may be stuck.
+**A first fix failed.** A lender hurried its fold, and offered the partition only afterwards, or after 8 s. The bug recurred on a loaded machine. That could never be enough: a fold can outlast any wait, or fall due while the file is on its way.
+We then mistook the recurrence for a race in the test, and ee91fe98 let it accept the unfolded segment. An independent review caught that.
 
-**Still open.** It recurred in two runs of `a_rebuild_survives_an_interruption_and_damage_at_its_source` on a loaded machine. The likely cause is a fold that outlasts those 8 s, but that was not traced.
+**Fix.** The box itself remembers a fold that found the older segments missing or damaged, and makes it once they are there. It gets the very file that its peers have. The lender's wait is gone.
+A restart forgets the fold if its block is no longer replayed. The files then differ until the next fold, but [a purge](../purging.md) blanks the erased records all the same.
 
-**Test.** None at present. That test showed the fix: three at once on two cores all failed without it, and all passed with it. We then mistook the recurrence for a race in the test, and ee91fe98 let it accept the unfolded segment. An independent review caught that. It needs its demand back, and the open part a test of its own.
+**Cost.** One more merge for each such partition, and one more young segment until then.
+
+**Test.** `a_box_that_fetches_segments_from_before_a_fold_ends_with_the_same_files_as_its_peers`. `a_rebuild_survives_an_interruption_and_damage_at_its_source` has its demand back.

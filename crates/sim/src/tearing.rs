@@ -34,6 +34,7 @@ impl World {
         for copy in hardware.take_copies() {
             copy.cut_power(&mut dice);
             copy.mend();
+            hushvault_kernel::distrust_the_cache(&mut copy.clone()).expect("it was mended");
             let found = self.journal_of(&copy);
             if let Some((log, flushed, is_whole)) = durable {
                 let (through, gaps) = self.after_a_restart(&copy, &found, log);

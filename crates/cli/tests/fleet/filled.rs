@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::process::Command;
 
 use hushvault_kernel::LOGS;
@@ -55,12 +54,12 @@ fn segments(one: &LocalBox) -> Vec<(String, Vec<u8>)> {
 }
 
 /// Its newest old segment.
-fn first_partition(disk: &Path, log: u8) -> Option<Vec<u8>> {
-    let files = disk.read_dir().unwrap().flatten();
-    let names = files.filter_map(|it| Name::parse(it.file_name().to_str()?));
+fn first_partition(one: &LocalBox, log: u8) -> Option<Vec<u8>> {
+    let files = crate::disks::files_named(one, "segment-").into_iter();
+    let names = files.filter_map(|it| Name::parse(it.file_name()?.to_str()?));
     let is_first = |it: &Name| it.partition.is_some_and(|it| it.number() == 0);
     let old = names.filter(|it| it.log == log && it.is_old() && is_first(it));
-    fs::read(disk.join(old.max_by_key(|it| it.cut)?.to_string())).ok()
+    fs::read(one.disk().join(old.max_by_key(|it| it.cut)?.to_string())).ok()
 }
 
 #[tokio::test]
@@ -115,8 +114,6 @@ async fn filled_accounts_give_their_keys_and_an_opened_fleet_cannot_be_filled() 
 async fn a_rebuild_survives_an_interruption_and_damage_at_its_source() {
     let _turn = turn(3).await;
     let dir = filled(1_800_000);
-    let disk = dir.path().join("fleet/boxes/0/disk");
-    let unfolded = Vec::from_iter((0..LOGS as u8).map(|log| first_partition(&disk, log)));
     let fleet = LocalFleet::start(&Options::new(PROGRAM, dir.path().join("fleet")))
         .await
         .unwrap();
@@ -142,11 +139,10 @@ async fn a_rebuild_survives_an_interruption_and_damage_at_its_source() {
     rebuilt.restart().unwrap();
     fleet.wait_until_ready(PATIENCE).await.unwrap();
     assert!(sound.len() == 15 && segments(rebuilt) == sound);
-    // It may have fetched that partition before its source had folded it.
-    for (log, unfolded) in (0..).zip(unfolded) {
+    for log in 0..LOGS as u8 {
         eventually("it has the first partition as its peers do", async || {
-            let own = first_partition(&rebuilt.disk(), log);
-            own.is_some() && (own == unfolded || own == first_partition(&first.disk(), log))
+            let own = first_partition(rebuilt, log);
+            own.is_some() && own == first_partition(first, log)
         })
         .await;
     }

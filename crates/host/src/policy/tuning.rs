@@ -129,8 +129,6 @@ pub const ASK_AGAIN_TICKS: u32 = 50;
 pub const PAGES_PER_REST: u64 = 10_000;
 /// A log is searched for gaps in every tick, or as seldom as it has more partitions than this.
 pub const PARTITIONS_PER_TICK: u64 = 32;
-/// The longest that a box keeps a peer waiting for a fold. One that is under way may rest for 6 s.
-pub const FOLD_TICKS: u32 = 400;
 /// Between two looks for needless files, and one more for so many files.
 pub const TIDY_TICKS: u32 = 250;
 pub const FILES_PER_TIDY_TICK: usize = 16;

@@ -30,7 +30,7 @@ pub struct Tuning {
     /// With more of one log's changes waiting for the disk, a box stops applying that log, and takes no calls.
     /// A cut of every partition freezes about 135 MB. Much more, in five logs, would not fit a box of 4 GB.
     pub backlog_bytes: usize,
-    /// So much service rewrites every segment. An erased record leaves a box's files within two of these.
+    /// So much service rewrites every segment.
     pub sweep: Duration,
     /// After so many sweeps, which is 30 days of service, a new epoch begins by itself.
     pub sweeps_per_epoch: u64,
@@ -284,6 +284,14 @@ pub(crate) const DATE_WITNESSES: usize = 16;
 pub(crate) const DATE_STEP_S: u64 = 60;
 /// A box begins a new journal at least this often. A record stays in the journal for at most twice as long.
 pub(crate) const RENEWAL_TIME: Duration = Duration::from_secs(300);
+/// The rest between two purges of a log. Records that end meanwhile share their syncs.
+pub(crate) const PURGE_TIME: Duration = Duration::from_secs(10);
+/// After a start or a rebuild, each purge reads the young segments of so many partitions. All take three minutes.
+pub(crate) const PARTITIONS_PER_PURGE: usize = 64;
+/// A purge rests less than a merge, since flushes and merges wait for it.
+pub(crate) const PURGE_LEISURE: f32 = 0.1;
+/// About so much is overwritten at once, which is the room that a purge needs.
+pub(crate) const OVERWRITE_BYTES: usize = 1 << 20;
 /// Beyond what it needs, a log keeps so many laps of its chain for peers that have been away, or else so many blocks.
 pub(crate) const SPARE_CHAIN_LAPS: usize = 3;
 pub(crate) const SPARE_CHAIN_CUTS: usize = 16;

@@ -2,15 +2,19 @@
 
 pub(crate) mod frames;
 pub(crate) mod journal;
+pub(crate) mod purge;
 pub(crate) mod salvage;
 pub(crate) mod store;
 
 use std::io;
 
 use crate::base::hardware::Disk;
+use crate::segments::Overwrite;
 
 /// A start must do this first. When a sync fails, Linux keeps the bytes in its cache and never tries to write them
 /// again. The next incarnation would read them, sync them without an error, and vouch for what is on no disk.
+///
+/// It also finishes any overwrite that was cut short.
 pub fn distrust_the_cache(disk: &mut impl Disk) -> io::Result<()> {
     let files = disk.list()?;
     let are_synced = disk.sync_all_instead_of(files.len());
@@ -19,5 +23,5 @@ pub fn distrust_the_cache(disk: &mut impl Disk) -> io::Result<()> {
         let _ = (!are_synced).then(|| disk.sync(&file));
         let _ = disk.uncache(&file);
     }
-    Ok(())
+    Overwrite::finish_all(disk)
 }

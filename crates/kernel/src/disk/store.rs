@@ -4,9 +4,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
+use super::purge::{Purge, Purged};
 use crate::base::Seat;
 use crate::base::hardware::Disk;
-use crate::base::tuning::{ARRIVING_BLOCKS, MAX_STORED_FRAME_BYTES};
+use crate::base::tuning::{ARRIVING_BLOCKS, MAX_STORED_FRAME_BYTES, PURGE_LEISURE};
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::Ledger;
 use crate::ledger::chain::{Block, Opened};
@@ -26,6 +27,7 @@ impl StoreJob {
     pub fn leisure(&self) -> f32 {
         match self.1 {
             Task::Merge(_, leisure) => leisure,
+            Task::Purge(_) => PURGE_LEISURE,
             _ => 0.0,
         }
     }
@@ -40,6 +42,7 @@ pub(crate) enum Task {
     Flush(Vec<Arc<Block>>),
     /// With its leisure.
     Merge(Box<Merging>, f32),
+    Purge(Box<Purge>),
     Load,
     LookUp(Step),
     /// Lists the accounts whose records these lack.
@@ -59,6 +62,7 @@ impl StoreDone {
 pub(crate) enum Done {
     Flushed,
     Merged(Option<Box<Segment>>),
+    Purged(Purged),
     Loaded(Box<Ledger>),
     LookedUp(Result<Stored, Unreadable>),
     Listed(Vec<AccountHash>),
@@ -142,6 +146,7 @@ impl<D: Disk> StoreWorker<D> {
                 self.made.extend(merged.iter().map(Segment::name));
                 Done::Merged(merged.map(Box::new))
             }
+            Task::Purge(it) => Done::Purged(it.run(disk, keys, &HeadRules)?),
             Task::Load => Done::Loaded(Ledger::reload(log, disk, keys)?.into()),
             Task::LookUp(step) => Done::LookedUp(step.finish(disk)),
             Task::List(segments) => Done::Listed(

@@ -276,8 +276,8 @@ impl Ledger {
     }
 
     pub(super) fn learn_block(&mut self, opened: Opened) {
-        let Opened { block, notes, .. } = opened;
-        let (restates, mut rows) = (block.restates, &block.text.text()[opened.rows_at..]);
+        let Opened { block, notes } = opened;
+        let (restates, mut rows) = (block.restates, block.rows());
         (self.tip, self.standing, self.progress) = (notes.tip, notes.standing, notes.progress);
         for enacted in notes
             .charter_commands

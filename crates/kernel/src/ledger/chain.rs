@@ -2,7 +2,7 @@
 //! fallen behind fetches.
 //!
 //! A *block* runs from one cut to the next, and is sealed by itself, under its name. A flush writes the open block as far
-//! as it has come, and a later one writes it again under a new name. So nothing is ever overwritten.
+//! as it has come, and a later one writes it again under a new name. Only a purge overwrites one.
 
 mod parity;
 
@@ -17,7 +17,7 @@ use crate::base::encode;
 use crate::base::hardware::{Disk, Position};
 use crate::base::tuning::MAX_STORED_FRAME_BYTES;
 use crate::keys::{Keys, TAG};
-use crate::segments::{Name, PAGE, Plain, Row};
+use crate::segments::{Key, Name, Overwrite, PAGE, Plain, Row};
 use crate::store::Sizes;
 
 /// What a block has the whole of, so that no earlier block is needed for it.
@@ -34,15 +34,36 @@ pub(crate) struct Block {
     pub name: Name,
     pub(super) restates: Restates,
     /// What it restates, the ledger's notes, and then rows.
-    pub(super) text: Plain,
+    text: Plain,
+    rows_at: usize,
+    holders: Holders,
+}
+
+/// Some bits of each account whose record a block has, so that a purge need not read the other blocks.
+#[derive(Clone)]
+pub(crate) struct Holders(Arc<[u32]>);
+
+impl Holders {
+    fn of(mut rows: &[u8]) -> Self {
+        let rows = std::iter::from_fn(|| Row::take(&mut rows));
+        Self::among(rows.filter(|it| it.record.is_secret()).map(|it| it.key))
+    }
+
+    pub fn among(keys: impl Iterator<Item = Key>) -> Self {
+        let mut all = Vec::from_iter(keys.map(|it| (it.spread() >> 32) as u32));
+        all.sort_unstable();
+        Self(all.into())
+    }
+
+    pub fn may_meet(&self, others: &Self) -> bool {
+        self.0.iter().any(|it| others.0.binary_search(it).is_ok())
+    }
 }
 
 /// A block from the disk, whose seal is true and whose shape has been checked.
 pub(crate) struct Opened {
-    pub(super) block: Block,
+    pub block: Block,
     pub(super) notes: Notes,
-    /// Where its rows begin.
-    pub(super) rows_at: usize,
 }
 
 impl Block {
@@ -56,7 +77,25 @@ impl Block {
             name: Name { size, ..name },
             restates,
             text,
+            rows_at: notes.len(),
+            holders: Holders::of(rows),
         }
+    }
+
+    pub fn rows(&self) -> &[u8] {
+        &self.text.text()[self.rows_at..]
+    }
+
+    /// `None` if it has no such record.
+    pub fn blanked(&self, has_ended: impl Fn(&Row) -> bool) -> Option<Self> {
+        let (mut text, rows) = (Plain::default(), self.rows_at..self.text.text().len());
+        text.extend(self.text.text());
+        let holders = self.holders.clone();
+        (text.blank(rows, has_ended)).then_some(Self {
+            text,
+            holders,
+            ..*self
+        })
     }
 
     pub fn open(disk: &impl Disk, keys: &Keys, name: Name) -> Option<Opened> {
@@ -97,23 +136,38 @@ impl Block {
             postcard::take_from_bytes(text.text()).ok()?;
         let is_sound = notes.are_possible(&name, &Sizes::of(&keys.founding().charter))
             && Row::are_all(rows, |_| true);
-        is_sound.then_some(Opened {
-            rows_at: text.text().len() - rows.len(),
-            block: Self {
-                name,
-                restates,
-                text,
-            },
-            notes,
-        })
+        let holders = is_sound.then(|| Holders::of(rows))?;
+        let rows_at = text.text().len() - rows.len();
+        let block = Self {
+            name,
+            restates,
+            text,
+            rows_at,
+            holders,
+        };
+        Some(Opened { block, notes })
+    }
+
+    fn seal(&self, keys: &Keys) -> Option<Vec<u8>> {
+        let sealer = self.name.sealer(keys)?;
+        let mut sealed = [self.text.text(), &[0; TAG]].concat();
+        sealer.seal([0; 12], &[], &mut sealed);
+        Some(sealed)
     }
 
     pub fn write(&self, disk: &mut impl Disk, keys: &Keys) -> io::Result<()> {
-        let sealer = self.name.sealer(keys);
-        let sealer = sealer.ok_or_else(|| io::Error::other("the epoch's key is gone"))?;
-        let mut sealed = [self.text.text(), &[0; TAG]].concat();
-        sealer.seal([0; 12], &[], &mut sealed);
+        let sealed = self.seal(keys);
+        let sealed = sealed.ok_or_else(|| io::Error::other("the epoch's key is gone"))?;
         Self::put(disk, keys, self.name, sealed)
+    }
+
+    /// Of all its file.
+    pub fn overwrite(&self, keys: &Keys) -> Option<Overwrite> {
+        Some(Overwrite {
+            file: self.name.to_string(),
+            offset: 0,
+            sealed: parity::with_trailer(self.seal(keys)?),
+        })
     }
 
     /// Writes a peer's copy, if it opens. This disk's may only have failed to be read, and be the last good one.
@@ -124,17 +178,14 @@ impl Block {
         }
     }
 
-    fn put(disk: &mut impl Disk, keys: &Keys, name: Name, mut sealed: Vec<u8>) -> io::Result<()> {
+    fn put(disk: &mut impl Disk, keys: &Keys, name: Name, sealed: Vec<u8>) -> io::Result<()> {
         let file = name.to_string();
         // It may be both fetched and made. A power cut in rewriting it would leave a hole before the later ones.
         if Self::open(disk, keys, name).is_some() {
             return disk.sync(&file);
         }
-        let trailer = parity::trailer(&sealed);
-        sealed.resize(parity::extent(sealed.len()).0, 0);
-        sealed.extend(trailer);
         disk.remove(&file)?;
-        disk.write(&file, 0, &sealed)?;
+        disk.write(&file, 0, &parity::with_trailer(sealed))?;
         disk.sync(&file)
     }
 }
@@ -142,7 +193,7 @@ impl Block {
 /// The blocks that this box has, or is about to write. Each begins where the one before it ends.
 #[derive(Default)]
 pub(crate) struct Chain {
-    links: VecDeque<(Name, Restates)>,
+    links: VecDeque<(Name, Restates, Holders)>,
     /// Those of the last window, which can be written again from here.
     recent: VecDeque<Arc<Block>>,
     pub unwritten: Vec<Arc<Block>>,
@@ -153,19 +204,35 @@ impl Chain {
     pub(super) fn add(&mut self, block: Arc<Block>, window: u64) {
         let Name { after, cut, .. } = block.name;
         let replaces = |last: &Name| last.after == after && (last.cut > after || cut == after);
-        (self.links).pop_back_if(|(last, _)| replaces(last));
+        (self.links).pop_back_if(|(last, ..)| replaces(last));
         (self.recent).pop_back_if(|last| replaces(&last.name));
         if self.end() < after {
             self.links.clear();
         }
-        self.links.push_back((block.name, block.restates));
+        self.links
+            .push_back((block.name, block.restates, block.holders.clone()));
         self.recent.push_back(block);
         let is_old = |it: &mut Arc<Block>| it.name.cut.index + window <= cut.index;
         while self.recent.pop_front_if(is_old).is_some() {}
     }
 
     pub fn names(&self) -> impl DoubleEndedIterator<Item = Name> {
-        self.links.iter().map(|(name, _)| *name)
+        self.links.iter().map(|(name, ..)| *name)
+    }
+
+    pub fn holders(&self) -> Vec<(Name, Holders)> {
+        Vec::from_iter(self.links.iter().map(|(name, _, it)| (*name, it.clone())))
+    }
+
+    /// In the blocks that may yet be written from memory.
+    pub fn blank(&mut self, holders: &Holders, has_ended: impl Fn(&Row) -> bool) {
+        for block in self.recent.iter_mut().chain(&mut self.unwritten) {
+            if block.holders.may_meet(holders)
+                && let Some(blanked) = block.blanked(&has_ended)
+            {
+                *block = blanked.into();
+            }
+        }
     }
 
     pub fn end(&self) -> Position {
@@ -174,8 +241,8 @@ impl Chain {
     }
 
     pub fn has(&self, name: &Name) -> bool {
-        let first = self.links.partition_point(|(it, _)| it.cut < name.cut);
-        self.links.range(first..).take(2).any(|(it, _)| it == name)
+        let first = self.links.partition_point(|(it, ..)| it.cut < name.cut);
+        self.links.range(first..).take(2).any(|(it, ..)| it == name)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -190,8 +257,8 @@ impl Chain {
 
     /// Where the last block begins that restates this.
     pub(super) fn restated_after(&self, what: impl Fn(&Restates) -> bool) -> u64 {
-        let last = self.links.iter().rfind(|(_, restates)| what(restates));
-        last.map_or(Position::GENESIS, |(it, _)| it.after).index
+        let last = self.links.iter().rfind(|(_, restates, _)| what(restates));
+        last.map_or(Position::GENESIS, |(it, ..)| it.after).index
     }
 
     /// The least index that lets this block go. One that spans no entry restates what is needed after its cut.

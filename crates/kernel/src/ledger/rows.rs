@@ -200,12 +200,15 @@ impl Ledger {
             (Some(_), Some(written)) => segments::Record::Some(written),
             (Some(_), None) => segments::Record::AsBefore,
         };
-        self.store
-            .put(Row::new(Key::of(account), &head.to_bytes(), record));
+        let bytes = head.to_bytes();
+        let row = Row::new(Key::of(account), &bytes, record);
+        self.store.put(row);
+        self.store.note_if_successor(row, &HeadRules);
     }
 
     /// An account's own row, which has come in a block and from no command.
     pub(crate) fn absorbed_row(&mut self, account: AccountHash, row: Row) {
+        self.store.note_if_successor(row, &HeadRules);
         let Some(head) = Head::from_bytes(account, Stamp::default(), row.head) else {
             return;
         };

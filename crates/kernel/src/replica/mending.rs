@@ -101,12 +101,12 @@ impl Replica {
                 *peer,
                 &Frame::Log(self.log as u8, LogFrame::Records(Records::Wanted(next))),
             );
-        } else if !self.storage.is_merging
-            && !self.storage.is_loading
+        } else if self.storage.may_merge()
             && let Some(done) = own.search.take()
             && let Some(merge) = self.ledger.store.refold(done.partition, done.recovered)
         {
             self.storage.is_merging = true;
+            self.ledger.store.purge_anew(done.partition);
             cx.tell(Effect::Store(StoreJob(
                 self.log,
                 Task::Merge(merge.into(), 0.0),

@@ -25,10 +25,11 @@ use crate::charter::permit::Permit;
 use crate::consensus::{Consensus, Joiners, Touch};
 use crate::context::Context;
 use crate::context::host::Effect;
-use crate::disk::store::Done;
+use crate::disk::store::{Done, StoreJob, Task};
 use crate::frames::{Batch, Frame, Kind, LogFrame, RaftFrame};
 use crate::ledger::Ledger;
 use crate::ledger::command::Command;
+use crate::ledger::head::HeadRules;
 use crate::ledger::history::Tip;
 use crate::operator::{LogStatus, Notice, RefusedCopy, Wholeness};
 use crate::segments::{PAGE, Partition};
@@ -186,6 +187,7 @@ impl Replica {
                 }
                 segment.into_iter().for_each(|it| self.ledger.adopt(*it));
             }
+            Done::Purged(done) => self.storage.purged(&mut self.ledger, done, cx.now),
             Done::Loaded(ledger) => {
                 self.storage.is_loading = false;
                 let may_fill_gaps = ledger.through() == self.ledger.through()
@@ -308,6 +310,8 @@ impl Replica {
         self.consensus.cut_entries(cx, is_open);
         self.advance(cx, ruled);
         cx.host.poll_files(&cx.situation, self.files());
+        let agrees = self.agrees();
+        let purge = (self.storage).purge_if_due(&mut self.ledger, agrees, cx.now, &HeadRules);
         let (goal, applied) = (
             self.pending.as_ref().map(PendingRestore::tip),
             self.consensus.view().applied,
@@ -316,6 +320,9 @@ impl Replica {
             (self.storage).flush_if_due(&mut self.ledger, goal, applied, &cx.tuning)
         {
             cx.tell(Effect::Store(flush));
+        }
+        if let Some(purge) = purge {
+            cx.tell(Effect::Store(StoreJob(self.log, Task::Purge(purge.into()))));
         }
         self.consensus.end_poll();
     }

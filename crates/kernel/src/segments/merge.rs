@@ -19,6 +19,20 @@ pub(crate) trait Heads {
     /// Whether both name the same version of the record.
     fn share_a_record(&self, older: &[u8], newer: &[u8]) -> bool;
 
+    /// Whether the account may have had another record than the one that this head names.
+    fn has_a_past(&self, _head: &[u8]) -> bool {
+        true
+    }
+
+    /// Whether older rows of its key may hold a record that is of no more use.
+    fn ends_a_record(&self, row: &Row) -> bool {
+        match row.record {
+            Record::AsBefore | Record::MISSING => false,
+            Record::None => row.key.is_an_accounts_own(),
+            Record::Some(_) => self.has_a_past(row.head),
+        }
+    }
+
     /// A record that was missing on the box that wrote the newer row must not replace a good copy.
     fn mend<'a>(&self, older: Row, mut newer: Row<'a>) -> Row<'a> {
         if newer.record == Record::MISSING && self.share_a_record(older.head, newer.head) {

@@ -1,4 +1,4 @@
-//! Segments: immutable files of sorted rows, in sealed pages, with no index.
+//! Segments: files of sorted rows, in sealed pages, with no index. Nothing in one changes, but that records are [`blank`]ed.
 //!
 //! A segment's rows follow from its [`Name`], and its key is derived from that name. So a file that is old, or
 //! another's, does not open. Each page states the range of keys that it speaks for, so any one page that opens proves
@@ -10,11 +10,13 @@
 //! | the next | rows. Hashes are uniform, so arithmetic gives a key's page, and a full page spills into the next |
 //! | the last | in a young segment, a Bloom filter, which spares most lookups their read |
 
+mod blank;
 mod filter;
 mod lookup;
 mod mend;
 mod merge;
 mod name;
+mod overwrite;
 mod page;
 mod row;
 mod scan;
@@ -28,10 +30,12 @@ use std::sync::{Mutex, PoisonError};
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::blank::Successors;
 use self::filter::Filter;
 pub(crate) use self::lookup::{Lookup, Search};
 pub(crate) use self::merge::{Heads, Unmerged, merge};
 pub use self::name::{Name, Partition};
+pub(crate) use self::overwrite::Overwrite;
 pub use self::page::PAGE;
 use self::page::Part;
 pub(crate) use self::page::Plain;
@@ -129,7 +133,7 @@ pub struct Segment {
     filter: Filter,
     is_damaged: AtomicBool,
     finding: Mutex<Finding>,
-    /// Those that lack records, and that this box has merged into it.
+    /// Those that this box has merged into it, and that would not give way to it otherwise.
     pub(crate) replaces: Vec<Name>,
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::row::{Key, Row};
+use super::row::{Key, Record, Row};
 use crate::base::hardware::DISK_BLOCK;
 use crate::keys::{Sealer, TAG};
 
@@ -85,6 +85,26 @@ impl Plain {
         &self.0
     }
 
+    /// Blanks the records of those rows in this range that have ended, and says whether there were any.
+    pub fn blank(&mut self, mut rows: Range<usize>, has_ended: impl Fn(&Row) -> bool) -> bool {
+        let mut any = false;
+        loop {
+            let mut rest = &self.0[rows.clone()];
+            let Some(row) = Row::take(&mut rest) else {
+                return any;
+            };
+            rows.start = rows.end - rest.len();
+            if let Record::Some(record) = row.record
+                && has_ended(&row)
+            {
+                // A row ends with its record.
+                let place = rows.start - record.len()..rows.start;
+                self.0[place].fill(Record::BLANK);
+                any = true;
+            }
+        }
+    }
+
     pub fn push(&mut self, row: &Row) {
         row.encode(|part| self.extend(part));
     }
@@ -155,6 +175,20 @@ impl Span {
         let is_in_place = |it: Row| keys.contains(&it.key) && last.replace(it.key) < Some(it.key);
         let is_sound = Row::are_all(page.text().get(unread.clone())?, is_in_place);
         is_sound.then_some(Self { keys, page, unread })
+    }
+
+    /// The page that it came from, sealed again, if it had any such record.
+    pub fn blanked(
+        mut self,
+        sealer: &Sealer,
+        number: u64,
+        has_ended: impl Fn(&Row) -> bool,
+    ) -> Option<Vec<u8>> {
+        self.page.blank(self.unread, has_ended).then(|| {
+            let mut sealed = Vec::new();
+            Plain::seal(sealer, Part::Rows(number), &[self.page.text()], &mut sealed);
+            sealed
+        })
     }
 
     pub fn of_rows(keys: Range<Key>, rows: &[Row]) -> Self {

@@ -84,14 +84,9 @@ impl Segment {
     /// The accounts whose records are `Record::MISSING`, in the pages that open.
     pub(crate) fn unconverted(&self, disk: &impl Disk) -> Vec<AccountHash> {
         let mut accounts = Vec::new();
-        for number in 0..self.summary.row_pages {
-            let span = Span::open(&self.sealer, number, &self.read(disk, 1 + number, 1));
-            let rows = span.iter().flat_map(Span::rows);
-            accounts.extend(
-                rows.filter(|it| it.record == Record::MISSING)
-                    .map(|it| it.key.account()),
-            );
-        }
+        self.each_row(disk, |row| {
+            accounts.extend((row.record == Record::MISSING).then(|| row.key.account()))
+        });
         accounts
     }
 

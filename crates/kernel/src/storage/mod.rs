@@ -7,12 +7,14 @@
 //! A box may lack older segments all the same, or have yet to read them. The host fetches and reads those, through
 //! [`Files`]. What that has proved is for the kernel alone to say: see `vault/census.rs`.
 
+mod purging;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use self::purging::Purging;
 use crate::base::hardware::Position;
 use crate::base::tuning::{
     LEISURE_BACKLOG_PARTS, LEISURE_WINDOWS, SPARE_CHAIN_CUTS, SPARE_CHAIN_LAPS, Tuning,
@@ -43,6 +45,7 @@ pub(crate) struct Storage {
     /// One that the ledger had to be loaded without can now be read.
     pub has_regained_a_block: bool,
     pub is_merging: bool,
+    purging: Purging,
     /// Some box that is catching up waits for the merges that are due.
     pub is_awaited: bool,
     has_had_its_turn: bool,
@@ -98,6 +101,10 @@ impl Storage {
         Some(flushed).filter(|it| it.tip.through.index >= it.at.index)
     }
 
+    pub fn may_merge(&self) -> bool {
+        !self.is_merging && !self.is_loading && !self.purging.has_the_turn()
+    }
+
     /// Forgets what it may, and begins the next merge.
     pub fn tend(
         &mut self,
@@ -106,7 +113,7 @@ impl Storage {
         line: &mut Vec<usize>,
     ) -> Option<StoreJob> {
         ledger.store.shed(ledger.through());
-        let is_free = !self.is_merging && !self.is_loading;
+        let is_free = self.may_merge();
         let (bytes, merge) = ledger
             .store
             .backlog(is_free.then_some(self.flushed_through));
@@ -134,7 +141,10 @@ impl Storage {
         let leisure = (1.0 - late.max(full).max(self.is_awaited.into())).max(0.0);
         let is_long = (merge.iter()).any(|it| it.bytes > sizes.cuts_per_fold * sizes.cut_bytes);
         let may_begin = self.wait_in(line, ledger.log(), is_long && leisure > 0.0);
-        let merge = merge.filter(|_| may_begin)?;
+        let merge = match merge {
+            None if is_free => ledger.store.take_owed_fold()?,
+            _ => merge.filter(|_| may_begin)?,
+        };
         self.is_merging = true;
         Some(StoreJob(ledger.log(), Task::Merge(merge.into(), leisure)))
     }
@@ -236,10 +246,6 @@ impl Files<'_> {
         }
     }
 
-    pub fn is_folding(&self) -> bool {
-        self.ledger.store.is_folding(Partition::ALL)
-    }
-
     pub fn gaps(&self) -> Vec<Gap> {
         self.ledger.store.gaps()
     }
@@ -325,13 +331,6 @@ impl Files<'_> {
         reaches
     }
 
-    /// For a peer that wants these accounts. Returns whether any fold of them has yet to end.
-    pub fn hurry_folds(&mut self, partition: Partition) -> bool {
-        let is_folding = self.ledger.store.is_folding(partition);
-        self.storage.is_awaited |= is_folding;
-        is_folding
-    }
-
     /// The ledger stands on a segment that adds anything, learns from a block that goes on from it, and notes damage.
     /// The file must have been synced.
     pub fn take(&mut self, survey: Survey) {
@@ -344,6 +343,12 @@ impl Files<'_> {
         if was_trusted && !is_sound {
             self.ledger.store.doubt();
             self.storage.doubted_blocks = self.blocks().filter(|it| *it != name).collect();
+        }
+        if let Some(partition) = name
+            .partition
+            .filter(|_| same.iter().all(|it| it.is_damaged()))
+        {
+            self.ledger.store.purge_anew(partition);
         }
         match survey.content {
             Some(Content::Segment(segment)) => self.ledger.adopt(*segment),

@@ -2,6 +2,7 @@
 
 mod bounds;
 mod fetching;
+mod purging;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,6 +22,9 @@ use crate::store::Sizes;
 
 /// For each account: how often it has changed, its record, and the entry of its last change.
 type Model = BTreeMap<AccountHash, (u32, Option<u8>, u64)>;
+
+/// A start reads heads by the real rules. To those, this bit says that the account may have had another record.
+const PAST: u32 = 0x20 << 24;
 
 struct Counters;
 
@@ -106,12 +110,10 @@ impl Copy {
                 *kept = (record != Record::None).then_some(new[0]);
             }
             (*count, *changed) = (*count + 1, index);
-            self.ledger.store.put(Row {
-                key: Key::of(account),
-                head: &count.to_be_bytes(),
-                record,
-                is_disputed: false,
-            });
+            let head = (*count | PAST).to_be_bytes();
+            let row = Row::new(Key::of(account), &head, record);
+            self.ledger.store.put(row);
+            self.ledger.store.note_if_successor(row, &Counters);
         }
         if sweeps {
             self.ledger.sweep(self.ledger.progress.schedule.steps);
@@ -200,7 +202,7 @@ impl Copy {
             assert!(store.has_every_change_after(account, stored.as_of.index));
             let rows = stored.row.iter().map(|it| it.row()).chain(latest);
             let found = rows.reduce(|older, newer| newer.over(older)).map(|row| {
-                let count = u32::from_be_bytes(row.head.try_into().unwrap());
+                let count = u32::from_be_bytes(row.head.try_into().unwrap()) & !PAST;
                 match row.record {
                     Record::Some(record) => (count, Some(record[0])),
                     _ => (count, None),
@@ -555,6 +557,43 @@ fn a_box_that_is_loaded_anew_keeps_its_own_rows_sheds_new_ones_and_takes_any_seg
     assert!(copy.check().is_empty() && copy.files().gaps().is_empty());
 }
 
+/// See `journal/bugs/rebuild-misses-a-fold.md`.
+#[test]
+fn a_box_that_fetches_segments_from_before_a_fold_ends_with_the_same_files_as_its_peers() {
+    let (mut peer, mut copy) = (Copy::new(6), Copy::new(6));
+    peer.serve(600);
+    copy.serve(600);
+    let (lent, before) = (
+        copy.worker.disk.clone(),
+        copy.files().segments(Partition::ALL),
+    );
+    (copy.worker.disk.0).retain(|name, _| name.starts_with("block"));
+    copy.restart();
+    for one in [&mut peer, &mut copy] {
+        one.apply(0, false);
+        let (partition, folds) = (Partition::ALL, true);
+        one.ledger.cut(Cut { partition, folds });
+        one.work();
+        one.apply(0, false);
+        one.ledger.cut(Cut::EVERYTHING);
+        one.work();
+    }
+    for segment in before {
+        *copy.worker.disk.file(segment.file()) = lent.0[segment.file()].clone();
+        copy.scrub(segment.name());
+    }
+    copy.work();
+    let [own, theirs] = [&mut copy, &mut peer].map(|one| {
+        let segments = one.files().segments(Partition::ALL);
+        Vec::from_iter(
+            segments
+                .iter()
+                .map(|it| one.worker.disk.0[it.file()].clone()),
+        )
+    });
+    assert!(own == theirs && copy.check().is_empty());
+}
+
 #[test]
 fn no_file_of_an_abandoned_fork_is_used_whether_it_is_offered_or_found_at_a_start() {
     let (mut fork, mut copy) = (Copy::new(7), Copy::new(7));
@@ -754,13 +793,6 @@ fn a_long_merge_waits_for_another_logs_until_it_is_late_or_a_peer_needs_it() {
         copy.apply(0, false);
     }
     assert_eq!(copy.next_merge(&mut vec![1]).unwrap().leisure(), 0.0);
-
-    let mut copy = with_folds_due();
-    assert!(copy.files().hurry_folds(Partition::ALL));
-    assert_eq!(copy.next_merge(&mut vec![1]).unwrap().leisure(), 0.0);
-    copy.storage.is_merging = false;
-    copy.work();
-    assert!(!copy.files().hurry_folds(Partition::ALL));
 
     let mut copy = with_folds_due();
     let (partition, through) = (Partition::ALL, copy.ledger.through());

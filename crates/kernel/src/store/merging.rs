@@ -127,7 +127,7 @@ impl Merging {
             bytes += (self.beneath.iter().map(|it| share(it, partition))).sum::<u64>();
         }
         let names = self.beneath.iter().map(|it| it.name());
-        let replaces = Vec::from_iter(names.filter(|it| it.lacks_records));
+        let replaces = Vec::from_iter(names.filter(|it| it.lacks_records || it.cut == name.cut));
         // It must not take the name of an input, and so remove that.
         for input in replaces
             .iter()

@@ -8,7 +8,9 @@
 //! keeps every row on this box. The second lets every box rule alike, with no read.
 
 mod chunks;
+mod folds;
 mod merging;
+mod purge;
 mod schedule;
 mod shelf;
 mod sizes;
@@ -17,10 +19,11 @@ mod stock;
 mod table;
 mod unconverted;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub(crate) use self::merging::Merging;
+pub(crate) use self::purge::Purging;
 pub(crate) use self::schedule::{Cut, Schedule};
 use self::shelf::Stacks;
 pub use self::shelf::{Reading, Shelf, Step, Stored};
@@ -33,7 +36,7 @@ pub(crate) use self::unconverted::Recovered;
 use crate::base::hardware::Position;
 use crate::base::keyring::Epoch;
 use crate::keys::AccountHash;
-use crate::segments::{Key, Name, Partition, Plain, Record, Row, Segment};
+use crate::segments::{Key, Name, Partition, Plain, Record, Row, Segment, Successors};
 
 const FIRST: u64 = Position::GENESIS.index;
 
@@ -48,6 +51,9 @@ pub(crate) struct Store {
     shelf: Arc<Shelf>,
     /// Files that it could use, and that the disk fails to open.
     unreadable: Vec<Name>,
+    /// By partition, the cut of the last fold, until that has been made. See [`folds`].
+    owed_folds: BTreeMap<usize, Position>,
+    unpurged: Successors,
     /// The rows of the chain's open block, in the order of their changes.
     pub changes: Plain,
 }
@@ -59,6 +65,8 @@ struct Part {
     after: Position,
     /// The oldest comes first.
     frozen: VecDeque<Frozen>,
+    /// But for `unpurged`, its segments hold no record that has ended.
+    is_purged: bool,
 }
 
 #[derive(Clone)]
@@ -111,11 +119,14 @@ impl Store {
                 table: Table::default(),
                 after: from,
                 frozen: VecDeque::new(),
+                is_purged: false,
             }],
             with_frozen: BTreeSet::new(),
             from,
             shelf,
             unreadable: Vec::new(),
+            owed_folds: BTreeMap::new(),
+            unpurged: Successors::default(),
             changes: Plain::default(),
         }
     }
@@ -215,6 +226,9 @@ impl Store {
     pub fn cut(&mut self, Cut { partition, folds }: Cut, at: Position, epoch: Epoch) {
         let parts = partition.parts(self.bits());
         self.with_frozen.extend(parts.clone());
+        if folds {
+            self.owed_folds.extend(parts.clone().map(|it| (it, at)));
+        }
         for part in self.parts[parts].iter_mut().filter(|it| it.after < at) {
             part.table.index();
             part.frozen.push_back(Frozen {
@@ -239,6 +253,7 @@ impl Store {
                     table: Table::default(),
                     after: whole.after,
                     frozen,
+                    is_purged: whole.is_purged,
                 }
             };
             self.parts = self
@@ -247,6 +262,9 @@ impl Store {
                 .flat_map(|it| [it, it])
                 .map(half)
                 .collect();
+            let halves =
+                |(number, cut): (&usize, &Position)| [0, 1].map(|it| (2 * number + it, *cut));
+            self.owed_folds = self.owed_folds.iter().flat_map(halves).collect();
             self.with_frozen = (0..self.parts.len()).collect();
             let stacks = &mut self.shelf.write(self.log).by_partition;
             *stacks = stacks.iter().flat_map(|it| [it, it]).cloned().collect();
@@ -256,6 +274,8 @@ impl Store {
     /// The entries up to this one will never be seen. Everything must have just been cut.
     pub fn skip_to(&mut self, from: Position) {
         self.parts.iter_mut().for_each(|part| part.after = from);
+        // They may no longer be their accounts' latest.
+        self.unpurged = Successors::default();
         (self.from, self.shelf.write(self.log).memory_from) = (from, from);
     }
 
@@ -293,16 +313,10 @@ impl Store {
         let next = oldest.filter(|(_, it)| Some(it.cut.index) <= durable);
         let plan = |(number, frozen)| {
             let stack = &self.shelf.read(self.log).by_partition[number];
-            Merging::plan(self.log as u8, self.partition(number), frozen, stack)
+            let stack = self.above_an_owed_fold(number, frozen, stack);
+            Merging::plan(self.log as u8, self.partition(number), frozen, &stack)
         };
         (bytes, next.map(plan))
-    }
-
-    /// Whether a fold of any of these accounts is due or under way.
-    pub fn is_folding(&self, partition: Partition) -> bool {
-        let (numbers, mut any) = (partition.parts(self.bits()), false);
-        self.unmerged(|number, it| any |= it.folds && numbers.contains(&number));
-        any
     }
 
     /// Of these accounts' changes, memory has none from this index or before that waits for a merge.

@@ -109,6 +109,15 @@ impl Stack {
         Self(older.cloned().collect())
     }
 
+    pub fn after(&self, index: u64) -> Self {
+        let newer = self.0.iter().filter(|it| it.name().cut.index > index);
+        Self(newer.cloned().collect())
+    }
+
+    pub fn is_folded_through(&self, cut: Position) -> bool {
+        (self.0.iter()).any(|it| it.name().is_old() && it.name().cut >= cut)
+    }
+
     /// The newest cut of any that is not whole.
     pub fn last_flaw(&self) -> Option<Position> {
         let flawed = self.0.iter().find(|it| Worth::of(it) < Worth::Whole);
@@ -120,13 +129,13 @@ impl Stack {
         // Two damaged segments may each have pages that the other lacks.
         let is_as_good =
             |it: &Arc<Segment>| it.name() == new.name() && Worth::of(it) >= Worth::of(new);
-        if self.0.iter().any(is_as_good) || cover(self.0.iter(), Worth::to_spare(new), range(new)) {
-            return None;
-        }
         let kept = self
             .0
             .iter()
             .filter(|it| !new.replaces.contains(&it.name()));
+        if self.0.iter().any(is_as_good) || cover(kept.clone(), Worth::to_spare(new), range(new)) {
+            return None;
+        }
         let mut all = Vec::from_iter(kept.chain([new]).cloned());
         all.sort_by_key(|it| (Reverse(it.name().cut), it.name().after));
         for at in (0..all.len()).rev() {

@@ -81,9 +81,13 @@ impl Table {
         self.rows.bytes()
     }
 
+    /// Each key's latest, in any order.
+    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        self.offsets.iter().map(|(_, at)| self.rows.at(*at))
+    }
+
     pub fn sorted(&self, partition: Partition) -> Vec<Row<'_>> {
-        let (keys, rows) = (partition.keys(), self.offsets.iter());
-        let rows = rows.map(|(_, at)| self.rows.at(*at));
+        let (keys, rows) = (partition.keys(), self.rows());
         let mut rows = Vec::from_iter(rows.filter(|row| keys.contains(&row.key)));
         rows.sort_unstable_by_key(|row| row.key);
         rows

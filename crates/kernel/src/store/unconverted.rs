@@ -2,10 +2,8 @@
 //! `Record::MISSING`. If every box lacks another, none has a segment that would fill a gap, so they go one by one.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use super::stack::Worth;
-use super::{FIRST, Frozen, Merging, Store};
+use super::{Merging, Store};
 use crate::segments::{Key, Partition, RowBuf};
 
 /// Rows that peers have sent, with their records.
@@ -30,20 +28,13 @@ impl Store {
         let stacks = self.shelf.read(self.log);
         let stack =
             (partition.bits() == self.bits()).then(|| &stacks.by_partition[partition.number()])?;
-        let top = stack.segments().first()?.name();
-        let is_sound = stack.segments().iter().all(|it| !it.is_damaged())
-            && stack.covers(Worth::Sound, FIRST, top.cut.index);
         let (_, upper) = stack.segments().split_last()?;
         let hides_some = upper.iter().any(|it| it.name().lacks_records);
-        let nothing = Frozen {
-            table: Arc::default(),
-            bytes: 0,
-            after: top.cut,
-            cut: top.cut,
-            epoch: top.epoch,
-            folds: true,
-        };
-        (is_sound && (hides_some || !recovered.is_empty()))
-            .then(|| Merging::plan(self.log as u8, partition, &nothing, stack).with(recovered))
+        let gains = hides_some || !recovered.is_empty();
+        Some(
+            self.fold_of(partition, stack)
+                .filter(|_| gains)?
+                .with(recovered),
+        )
     }
 }

@@ -11,17 +11,13 @@ use crate::kernel::segments::{Name, Partition};
 use crate::kernel::{Files, Gap, Seat, Situation};
 use crate::policy::context::Context;
 use crate::policy::messages::{LogMessage, Pages, Want};
-use crate::policy::tuning::{
-    FOLD_TICKS, MAX_LENT_PAGES, OFFERED_BLOCKS, REMEMBERED_LOANS, STANDSTILL_TICKS,
-};
+use crate::policy::tuning::{MAX_LENT_PAGES, OFFERED_BLOCKS, REMEMBERED_LOANS, STANDSTILL_TICKS};
 
 pub(super) struct Lender {
     log: usize,
     throttle: Throttle,
     /// The ledger's last entry while the log waits for a commit, and since when it has been that one.
     waits_at: Option<(u64, Duration)>,
-    /// Since when peers have been kept waiting for folds, until none is left.
-    folding_since: Option<Duration>,
     /// The latest, by the asker, the segment and the first page.
     loans: VecDeque<(Seat, Name, u64)>,
     /// Segments whose pages a peer has asked for twice. They may have rotted here, a day before the scrub would find it.
@@ -34,7 +30,6 @@ impl Lender {
             log,
             throttle: Throttle::default(),
             waits_at: None,
-            folding_since: None,
             loans: VecDeque::new(),
             lent_in_vain: Vec::new(),
         }
@@ -46,7 +41,6 @@ impl Lender {
         if self.waits_at.map(|(at, _)| at) != through {
             self.waits_at = through.map(|at| (at, cx.now));
         }
-        self.folding_since.take_if(|_| !files.is_folding());
         if self.has_waited(cx, STANDSTILL_TICKS) {
             self.throttle = Throttle::default();
         }
@@ -55,13 +49,6 @@ impl Lender {
     /// Whether the log has had entries to commit for longer than this, and has committed none.
     pub fn has_waited(&self, cx: &Situation, ticks: u32) -> bool {
         (self.waits_at).is_some_and(|(_, since)| !cx.within(ticks, since))
-    }
-
-    /// A peer that took a segment just before its fold would miss that fold, and keep erased records until the next.
-    /// But a box whose merges are stuck may have the last copy.
-    fn folds_first(&mut self, cx: &Situation, files: &mut Files, partition: Partition) -> bool {
-        files.hurry_folds(partition)
-            && cx.within(FOLD_TICKS, *self.folding_since.get_or_insert(cx.now))
     }
 
     pub fn offer(
@@ -86,10 +73,7 @@ impl Lender {
                 // The asker begins with the last.
                 let mut names = Vec::from_iter(tidy.remnants().filter(is_of_it));
                 names.extend(files.segments(partition).iter().map(|it| it.name()));
-                match self.folds_first(cx, &mut files, partition) {
-                    true => (Vec::new(), true),
-                    false => (names, !reaches),
-                }
+                (names, !reaches)
             }
         };
         let files = names.iter().map(Name::to_string).collect();

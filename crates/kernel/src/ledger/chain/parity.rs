@@ -14,7 +14,14 @@ pub(super) fn extent(len: usize) -> (usize, usize) {
     (pages * PAGE, len.min(PAGE) + pages * CHECKSUM)
 }
 
-pub(super) fn trailer(sealed: &[u8]) -> Vec<u8> {
+pub(super) fn with_trailer(mut sealed: Vec<u8>) -> Vec<u8> {
+    let trailer = trailer(&sealed);
+    sealed.resize(extent(sealed.len()).0, 0);
+    sealed.extend(trailer);
+    sealed
+}
+
+fn trailer(sealed: &[u8]) -> Vec<u8> {
     let mut trailer = vec![0; sealed.len().min(PAGE)];
     sealed.chunks(PAGE).for_each(|page| xor(&mut trailer, page));
     for page in sealed.chunks(PAGE) {

@@ -118,6 +118,10 @@ impl Heads for HeadRules {
         head == [IS_CLOSED]
     }
 
+    fn has_a_past(&self, head: &[u8]) -> bool {
+        head.first().is_some_and(|flags| flags & HAS_PAST != 0)
+    }
+
     fn share_a_record(&self, older: &[u8], newer: &[u8]) -> bool {
         let version = |bytes| parse(bytes)?.record;
         version(older).is_some_and(|it| Some(it) == version(newer))

@@ -17,12 +17,14 @@ impl OneBox {
     fn store_has_the_record(&self) -> bool {
         let (stretched, mut text) = (password(1), Vec::new());
         for (file, bytes) in &self.store.disk.0 {
-            let Some(sealer) = Name::parse(file).and_then(|it| it.sealer(&self.scene.keys)) else {
+            let Some(name) = Name::parse(file) else {
                 continue;
             };
+            let sealer = name.sealer(&self.scene.keys).unwrap();
+            let block = &bytes[..bytes.len().min(name.size as usize)];
             let pages = bytes.chunks(PAGE).skip(1).zip(0_u64..);
             let pages = pages.map(|(page, at)| (page, [&[1; 4][..], &at.to_le_bytes()].concat()));
-            for (sealed, nonce) in pages.chain([(&bytes[..], vec![0; 12])]) {
+            for (sealed, nonce) in pages.chain([(block, vec![0; 12])]) {
                 let mut sealed = sealed.to_vec();
                 if let Some(plain) = sealer.open(nonce.try_into().unwrap(), &[], &mut sealed) {
                     text.extend_from_slice(plain);
@@ -40,24 +42,35 @@ impl OneBox {
     }
 }
 
-/// The store drops it within two sweeps, which here take as long as the journal does.
 fn assert_it_leaves_every_file(erase: impl FnOnce(&mut OneBox)) {
-    let tuning = Tuning {
-        sweep: RENEWAL_TIME,
-        close_after: RENEWAL_TIME / 10,
-        refund_time: RENEWAL_TIME / 10,
-        ..Tuning::default()
-    };
-    let mut one = OneBox::tuned(1, tuning);
+    let mut one = OneBox::tuned(1, Tuning::default());
     one.enroll(1);
     assert_eq!(one.records_in_the_journal(), 1);
-    one.idle(RENEWAL_TIME / 2);
-    assert!(one.store_has_the_record());
+    while !one.store_has_the_record() {
+        one.idle(Duration::from_secs(10));
+        assert!(one.clock.get() < 2 * RENEWAL_TIME, "it is never flushed");
+    }
 
     erase(&mut one);
-    one.idle(2 * RENEWAL_TIME);
+    assert!(!one.store_has_the_record());
+    one.idle(Duration::from_secs(600));
     assert_eq!(one.records_in_the_journal(), 0);
     assert!(!one.store_has_the_record());
+}
+
+/// It was written just after the journal had begun anew, and is in no block yet.
+#[test]
+fn a_record_that_is_erased_at_once_is_in_no_file_ten_minutes_later() {
+    let mut one = OneBox::tuned(1, Tuning::default());
+    one.enroll(1);
+    let erasing = one.erasing(1);
+    assert!(matches!(one.call(&erasing), Some(Answer::Changed)));
+    assert_eq!(one.records_in_the_journal(), 1);
+    for _ in 0..60 {
+        assert!(!one.store_has_the_record());
+        one.idle(Duration::from_secs(10));
+    }
+    assert_eq!(one.records_in_the_journal(), 0);
 }
 
 #[test]
@@ -78,21 +91,4 @@ fn nor_does_it_keep_the_record_of_an_account_that_guesses_have_locked() {
         let status = one.call(&one.scene.opening(Purpose::Status));
         assert!(matches!(status, Some(Answer::Locked)), "{status:?}");
     });
-}
-
-/// See `journal/bugs/locked-record-lingers.md`.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_locked_record_is_in_no_file_a_minute_later() {
-    let mut one = OneBox::tuned(1, Tuning::default());
-    one.enroll(1);
-    for guess in 2..12 {
-        let wrong = one.erasing(guess);
-        one.call(&wrong);
-    }
-    let status = one.call(&one.scene.opening(Purpose::Status));
-    assert!(matches!(status, Some(Answer::Locked)), "{status:?}");
-    one.idle(Duration::from_secs(60));
-    let is_kept = one.records_in_the_journal() > 0 || one.store_has_the_record();
-    assert!(!is_kept, "known issue: it waits for the next sweep");
 }

@@ -1,0 +1,75 @@
+//! The only way in which a sound file of the store changes: through a double-write buffer.
+//!
+//! A power cut can spoil what is being written, and the same bytes on every box. So the new bytes are first synced in a
+//! file of their own, from which a start writes them again. They are sealed already, so that file needs no trust.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use super::Name;
+use crate::base::hardware::Disk;
+use crate::base::tuning::MAX_STORED_FRAME_BYTES;
+use crate::base::{LOGS, encode};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Overwrite {
+    pub file: String,
+    pub offset: u64,
+    pub sealed: Vec<u8>,
+}
+
+fn buffer(log: usize) -> String {
+    format!("overwrites-{log}")
+}
+
+impl Overwrite {
+    /// After a power cut and a start, all of them have been made, or none.
+    pub fn make_all(disk: &mut impl Disk, log: usize, all: &[Self]) -> io::Result<()> {
+        if all.is_empty() {
+            return Ok(());
+        }
+        let (file, bytes) = (buffer(log), encode(&all));
+        disk.remove(&file)?;
+        disk.write(
+            &file,
+            0,
+            &[blake3::hash(&bytes).as_bytes(), &bytes[..]].concat(),
+        )?;
+        disk.sync(&file)?;
+        Self::in_place(disk, log, all)
+    }
+
+    /// For a start, before it reads the store.
+    pub fn finish_all(disk: &mut impl Disk) -> io::Result<()> {
+        for log in 0..LOGS {
+            let stored = disk
+                .read(&buffer(log), 0, MAX_STORED_FRAME_BYTES)
+                .unwrap_or_default();
+            if let Some((hash, bytes)) = stored.split_first_chunk::<{ blake3::OUT_LEN }>()
+                && blake3::hash(bytes) == *hash
+                && let Ok(mut all) = postcard::from_bytes::<Vec<Self>>(bytes)
+            {
+                all.retain(|it| it.has_a_place(disk));
+                Self::in_place(disk, log, &all)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The file may have gone since. A torn sector may fail to be read.
+    fn has_a_place(&self, disk: &impl Disk) -> bool {
+        Name::parse(&self.file).is_some()
+            && !(disk.read(&self.file, self.offset, 1)).is_ok_and(|it| it.is_empty())
+    }
+
+    fn in_place(disk: &mut impl Disk, log: usize, all: &[Self]) -> io::Result<()> {
+        for of_one_file in all.chunk_by(|a, b| a.file == b.file) {
+            for it in of_one_file {
+                disk.write(&it.file, it.offset, &it.sealed)?;
+            }
+            disk.sync(&of_one_file[0].file)?;
+        }
+        disk.remove(&buffer(log))
+    }
+}

@@ -1,0 +1,148 @@
+//! No file keeps a record that has ended, and every other record stays.
+
+use super::*;
+use crate::disk::distrust_the_cache;
+use crate::disk::purge::Purge;
+use crate::fixtures::TearingDisk;
+use crate::ledger::chain::Block;
+
+impl Copy {
+    fn purge(&mut self) {
+        if let Some(purge) = Purge::begin(&mut self.ledger, &Counters) {
+            self.flush();
+            let done = purge.run(&mut self.worker.disk, &self.keys, &Counters);
+            (self.storage).purged(&mut self.ledger, done.unwrap(), Duration::ZERO);
+        }
+        self.work();
+    }
+
+    /// In any file.
+    fn ended_records(&self) -> usize {
+        let has_ended = |row: &Row| {
+            let (_, kept, _) = self.model[&row.key.account()];
+            row.record.is_secret() && kept.is_none_or(|it| row.record != Record::Some(&[it; 100]))
+        };
+        let (disk, mut count) = (&self.worker.disk, 0);
+        let mut each = |row: Row| count += usize::from(has_ended(&row));
+        for name in self.names() {
+            if let Some(segment) = Segment::open(disk, &self.keys, name) {
+                segment.each_row(disk, &mut each);
+            } else {
+                let block = Block::open(disk, &self.keys, name).unwrap().block;
+                let mut rows = block.rows();
+                std::iter::from_fn(|| Row::take(&mut rows)).for_each(&mut each);
+            }
+        }
+        count
+    }
+
+    fn assert_that_a_purge_leaves_none(&mut self) {
+        assert!(self.ended_records() > 0);
+        self.purge();
+        assert_eq!((self.ended_records(), self.check()), (0, vec![]));
+    }
+}
+
+#[test]
+fn a_purge_leaves_no_ended_record_through_splits_folds_and_late_merges() {
+    for (seed, scale) in [(0, 4), (1, 16), (2, 64)] {
+        let mut copy = Copy::of_scale(seed, scale);
+        for round in 0..60 {
+            (0..10).for_each(|entry| copy.apply(3, entry % 4 == 0));
+            if round % 2 == 0 {
+                copy.purge();
+            }
+            copy.work();
+            copy.purge();
+            assert_eq!((copy.ended_records(), copy.check()), (0, vec![]));
+        }
+        copy.restart();
+        assert!(!copy.ledger.found_damage && copy.check().is_empty());
+    }
+}
+
+#[test]
+fn a_start_purges_what_had_ended_long_before_it() {
+    for entries in [150, 300, 900] {
+        let mut copy = Copy::of_scale(3, 16);
+        copy.serve(entries);
+        copy.restart();
+        copy.assert_that_a_purge_leaves_none();
+    }
+}
+
+#[test]
+fn records_that_come_back_with_a_peers_pages_are_purged_again() {
+    let (mut copy, mut peer) = (Copy::of_scale(4, 16), Copy::of_scale(4, 16));
+    copy.serve(600);
+    peer.serve(600);
+    copy.purge();
+    for segment in copy.files().segments(Partition::ALL) {
+        copy.worker.disk.file(segment.file())[PAGE] ^= 1;
+        copy.scrub(segment.name());
+        copy.fetch(&peer, segment.name());
+    }
+    copy.assert_that_a_purge_leaves_none();
+}
+
+#[test]
+fn a_block_that_is_written_again_from_memory_brings_no_record_back() {
+    let mut copy = Copy::of_scale(5, 64);
+    copy.serve(100);
+    copy.purge();
+    for name in Vec::from_iter(copy.files().blocks()) {
+        copy.worker.disk.0.remove(&name.to_string());
+        copy.scrub(name);
+    }
+    copy.apply(0, false);
+    copy.work();
+    assert_eq!(copy.ended_records(), 0);
+}
+
+#[test]
+fn a_power_cut_in_any_sync_of_a_purge_spoils_nothing() {
+    for syncs in 0.. {
+        let mut copy = Copy::of_scale(6, 64);
+        copy.serve(200);
+        let mut disk = TearingDisk::default();
+        (disk.files, disk.syncs_left) = (copy.worker.disk.clone(), Some(syncs));
+        let purge = Purge::begin(&mut copy.ledger, &Counters).unwrap();
+        if purge.run(&mut disk, &copy.keys, &Counters).is_ok() {
+            return assert!(syncs > 4);
+        }
+        distrust_the_cache(&mut disk).unwrap();
+        copy.worker.disk = disk.files;
+        for name in copy.names() {
+            assert!(copy.worker.survey(name).damaged_pages().is_empty());
+        }
+        copy.restart();
+        copy.purge();
+        assert_eq!((copy.ended_records(), copy.check()), (0, vec![]));
+    }
+}
+
+#[test]
+fn one_erasure_changes_one_page_of_a_large_segment() {
+    let mut copy = Copy::of_scale(7, 2048);
+    copy.apply(3000, false);
+    copy.ledger.cut(Cut::EVERYTHING);
+    copy.work();
+    copy.purge();
+    let segment = copy.files().segments(Partition::ALL).remove(0);
+    let before = copy.worker.disk.file(segment.file()).clone();
+    let (account, _) = copy.model.iter().find(|(_, it)| it.1.is_some()).unwrap();
+    let row = Row::new(Key::of(*account), &[99; 4], Record::None);
+    copy.ledger.store.note_if_successor(row, &Counters);
+    copy.purge();
+    let pages = copy.worker.disk.file(segment.file()).chunks(PAGE);
+    let changed = pages.zip(before.chunks(PAGE)).filter(|(a, b)| a != b);
+    assert!(changed.count() == 1 && before.len() > 5 * PAGE);
+}
+
+#[test]
+fn a_blank_is_no_record_of_any_length() {
+    for len in 0..256 {
+        let blank = vec![Record::BLANK; len];
+        assert!(postcard::from_bytes::<crate::ledger::record::Record>(&blank).is_err());
+    }
+}

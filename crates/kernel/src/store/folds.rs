@@ -1,0 +1,47 @@
+//! A fold that finds the older segments missing or damaged is *owed*, and is made once they are there. Otherwise a box
+//! that rebuilds could end with other files than its peers, whose pages would then not mend its own.
+
+use std::sync::Arc;
+
+use super::stack::{Stack, Worth};
+use super::{FIRST, Frozen, Merging, Store};
+use crate::segments::Partition;
+
+impl Store {
+    /// What a merge may take in. It leaves the segments that end at an owed fold as they are.
+    pub(super) fn above_an_owed_fold(&self, number: usize, it: &Frozen, stack: &Stack) -> Stack {
+        match self.owed_folds.get(&number) {
+            Some(cut) if *cut < it.cut && !stack.is_folded_through(*cut) => stack.after(cut.index),
+            _ => stack.clone(),
+        }
+    }
+
+    /// One that can now be made. Call it only while no other merge can begin.
+    pub fn take_owed_fold(&mut self) -> Option<Merging> {
+        let stacks = &self.shelf.read(self.log).by_partition;
+        (self.owed_folds).retain(|number, cut| !stacks[*number].is_folded_through(*cut));
+        let (number, fold) = self.owed_folds.iter().find_map(|(number, cut)| {
+            let stack = Some(&stacks[*number]).filter(|it| cut.index <= it.reach())?;
+            let stack = Some(stack.up_to(cut.index)).filter(|it| it.reach() == cut.index)?;
+            Some((*number, self.fold_of(self.partition(*number), &stack)?))
+        })?;
+        self.owed_folds.remove(&number);
+        Some(fold)
+    }
+
+    /// It makes one of these segments, and takes no new entry of the log. `None` if pages must be fetched first.
+    pub(super) fn fold_of(&self, partition: Partition, stack: &Stack) -> Option<Merging> {
+        let top = stack.segments().first()?.name();
+        let is_sound = stack.segments().iter().all(|it| !it.is_damaged())
+            && stack.covers(Worth::Sound, FIRST, top.cut.index);
+        let nothing = Frozen {
+            table: Arc::default(),
+            bytes: 0,
+            after: top.cut,
+            cut: top.cut,
+            epoch: top.epoch,
+            folds: true,
+        };
+        is_sound.then(|| Merging::plan(self.log as u8, partition, &nothing, stack))
+    }
+}
