@@ -17,7 +17,7 @@ class Relay:
     """`file` is the fleet file that leads here. `tamper` gets each answer to a `finish`, and may lose it as None.
 
     A `finish` for whose call id `holds` is true goes no further, until `release`. Nor do its later copies.
-    While it `is_down` it passes nothing on, and only its first site answers, with the `hint` if there is one.
+    While it `is_down` it passes nothing on, and answers with the `hint` if there is one: at its first site, or if `all_sites_hint`.
     """
 
     def __init__(self, file):
@@ -25,6 +25,7 @@ class Relay:
         self.holds = lambda call_id: False
         self.is_down = False
         self.hint = None
+        self.all_sites_hint = False
         self._first_site = file["sites"][0][0]["url"]
         self.turned_away = threading.Event()
         self.finishes = []
@@ -60,7 +61,8 @@ class Relay:
     def _forward(self, url, path, packet):
         if self.is_down:
             self.turned_away.set()
-            return bytes([2, *packet[CALL_ID], 1, self.hint]) if self.hint and url == self._first_site else None
+            hints = self.hint and (self.all_sites_hint or url == self._first_site)
+            return bytes([2, *packet[CALL_ID], 1, self.hint]) if hints else None
         if len(packet) > PROBE_LENGTH:
             self.calls.add(packet[CALL_ID])
         is_finish = len(packet) > PROBE_LENGTH and packet[CALL_KIND] == FINISH

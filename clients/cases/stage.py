@@ -81,14 +81,20 @@ class Fleet:
         answer = json.loads(self._run("batch", text=json.dumps({"id": 1, "op": op, "account": account, **fields})))
         return " ".join(str(answer[field]) for field in ("result", "key", "guesses_left") if field in answer)
 
-    def issue(self, like):
-        """Has the custodians order a later fleet file, and gives it as the fleet signs it."""
+    def order(self, *terms: str) -> None:
+        """Has the custodians sign an amendment, and carries it out."""
         run = functools.partial(subprocess.run, cwd=self.folder, stdout=subprocess.DEVNULL, check=True)
-        (self.folder / "like.json").write_text(json.dumps(like))
-        run([hushvault(), "order", "propose", "--dir", ".", "--out", "order", "fleet-file", "--like", "like.json"])
+        (self.folder / "order").unlink(missing_ok=True)
+        run([hushvault(), "order", "propose", "--dir", ".", "--out", "order", *terms])
         for custodian in range(3):
             run([hushvault(), *f"order sign --yes --fleet fleet.json --key custodians/{custodian}.key order".split()])
         run([hushvault(), "order", "submit", "--dir", ".", "order"])
+
+    def issue(self, like):
+        """Has the custodians order a later fleet file, and gives it as the fleet signs it."""
+        run = functools.partial(subprocess.run, cwd=self.folder, stdout=subprocess.DEVNULL)
+        (self.folder / "like.json").write_text(json.dumps(like))
+        self.order("fleet-file", "--like", "like.json")
         serial = json.loads((self.folder / "order").read_text())["amendment"]["order"]["serial"]
 
         def is_signed():

@@ -7,6 +7,7 @@ let client: Client;
 let account: Account;
 let told: string[] = [];
 let receipt = "none";
+let folder = "";
 
 export async function obey(line: string): Promise<string> {
   const [request, first = "", second = "", ...rest] = line.split("\t");
@@ -29,6 +30,7 @@ export async function obey(line: string): Promise<string> {
     move: () => account.moveToSuccessor(first),
     should_move: async () => String(account.shouldMove),
     renew: async () => renew(first),
+    folder: async () => ((folder = first), "ok"),
     receipt: async () => receipt,
     resume: () => account.resume(first),
     refresh: () => client.refresh().then((signed) => (signed ? bytesToHex(signed) : "none")),
@@ -53,6 +55,7 @@ function signIn(file: string, name: string, credentials = "", deadlineMs = "", s
       site: 0,
       deadlineMs: Number(deadlineMs),
       onObstacle: (obstacle: string) => told.push(obstacle),
+      ...(folder && { keepReceiptsIn: "document" in globalThis ? localStorage : folder }),
       ...(stored !== "unsaved" && {
         storedReceipt: stored,
         onReceipt: (latest: string) => void (receipt = latest),

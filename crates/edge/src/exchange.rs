@@ -3,7 +3,7 @@
 use curve25519_dalek::Scalar;
 use hushvault_protocol::arithmetic::encode_doubles;
 use hushvault_protocol::exchange::{
-    Agreed, BadPoint, Binding, M, N, Parcel, Proof, Share, Transcript, WrappedKey,
+    Agreed, BadPoint, Binding, M, N, Offset, Parcel, Proof, Share, Transcript, WrappedKey,
 };
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
@@ -48,6 +48,11 @@ impl Prover {
 
     pub fn share(&self) -> Share {
         self.share
+    }
+
+    /// With `stored` this gives `x`, so it must only ever be sealed.
+    pub fn offset_from(&self, stored: &[u8; 32]) -> Offset {
+        Offset::new((*self.x - Scalar::from_bytes_mod_order(*stored)).to_bytes())
     }
 
     pub fn password(&self) -> &Stretched {

@@ -23,6 +23,9 @@ secret_bytes! {
     PassSecret, 32
 }
 
+/// As long as a token may last, and five minutes for the rounding up and for clocks that differ.
+pub const MAX_PASS_S: u64 = hushvault_protocol::token::MAX_LIFETIME.as_secs() + 300;
+
 public_bytes! {
     /// Its expiry in minutes since the Unix epoch, as 4 bytes, big-endian. Then 12 random bytes.
     Pass, 16

@@ -1,9 +1,8 @@
 //! The first look at a packet: its shape, its pass and its MAC. It needs no state, so any thread can take it.
 
 use hushvault_edge::packet::{CallId, Label, MAX_DATAGRAM, Packet};
-use hushvault_edge::pass::PassSecret;
+use hushvault_edge::pass::{MAX_PASS_S, PassSecret};
 use hushvault_protocol::envelope::SealedAnswer;
-use hushvault_protocol::token::MAX_LIFETIME;
 
 /// The length of a reply that carries an answer: version, call id, kind, answer.
 const LONGEST_REPLY: usize = 1 + size_of::<CallId>() + 1 + size_of::<SealedAnswer>();
@@ -11,8 +10,6 @@ const LONGEST_REPLY: usize = 1 + size_of::<CallId>() + 1 + size_of::<SealedAnswe
 const ACKNOWLEDGEMENT: usize = 1 + size_of::<CallId>() + 2 + 48;
 /// A packet with a bad MAC is tried under each secret.
 const MAX_SECRETS: usize = 4;
-/// As long as a token may last, and five minutes for the rounding up and for clocks that differ.
-const MAX_PASS_S: u64 = MAX_LIFETIME.as_secs() + 300;
 
 pub enum Checked<'a> {
     Junk,

@@ -84,12 +84,19 @@ impl AnswerKey {
         Self(key)
     }
 
-    pub fn seal(&self, answer: &Answer, salt: Salt) -> SealedAnswer {
+    pub fn seal(&self, mut answer: &Answer, mut salt: Salt) -> SealedAnswer {
+        if let Answer::Barred = answer {
+            salt[SALT - BARRED.len()..].copy_from_slice(BARRED);
+            answer = &Answer::AllowanceSpent;
+        }
         SealedAnswer(seal_padded(&*self.0, salt, b"hushvault v2 answer", answer))
     }
 
     pub fn open(&self, sealed: &SealedAnswer) -> Option<Answer> {
-        open_padded(&*self.0, &sealed.0, b"hushvault v2 answer")
+        match open_padded(&*self.0, &sealed.0, b"hushvault v2 answer")? {
+            Answer::AllowanceSpent if sealed.0[..SALT].ends_with(BARRED) => Some(Answer::Barred),
+            answer => Some(answer),
+        }
     }
 }
 
@@ -114,6 +121,8 @@ impl Ticket {
     }
 }
 
+/// How the salt of [`Answer::Barred`] ends. All that have such a salt say the same, so it need not be fresh.
+const BARRED: &[u8] = b"never stored";
 const FINISHES: &[u8] = b"hushvault v2 finish";
 const ANSWERS: &[u8] = b"hushvault v2 answers";
 const TICKETS: &[u8] = b"hushvault v2 ticket";

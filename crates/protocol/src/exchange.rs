@@ -40,11 +40,23 @@ secret_bytes! {
     Parcel, 64
 }
 
+secret_bytes! {
+    /// A phone's `x`, less the scalar that it stores with a memo.
+    Offset, 32
+}
+
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("not a valid ristretto255 encoding, or the identity")]
 pub struct BadPoint;
 
 impl Share {
+    /// Is the same for two shares of one password, if their offsets are from one stored scalar.
+    pub fn less(&self, offset: &Offset) -> Result<Proof, BadPoint> {
+        let offset = Zeroizing::new(Scalar::from_bytes_mod_order(offset.0));
+        let rest = Zeroizing::new(self.point()? - RistrettoPoint::mul_base(&offset));
+        Ok(Proof(Sha256::digest(rest.compress().0).into()))
+    }
+
     fn point(&self) -> Result<RistrettoPoint, BadPoint> {
         self.accept(CompressedRistretto(self.0).decompress())
     }

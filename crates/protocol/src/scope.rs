@@ -66,7 +66,8 @@ impl Scope {
 
     pub fn may_finish(self, finish: &Finish) -> bool {
         self.has_any(match finish {
-            Finish::Try(typed) => match typed.aim {
+            Finish::Memo(..) => return false,
+            Finish::Try(typed) | Finish::TryAfter(typed, _) => match typed.aim {
                 Aim::Recover | Aim::RecoverAgain => RECOVER,
                 Aim::Change(_) => CHANGE,
                 Aim::Erase => ERASE,

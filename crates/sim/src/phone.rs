@@ -384,7 +384,7 @@ impl World {
                 progress.reopenings += 1;
                 self.open(index);
             }
-            Answer::Vacant { .. } | Answer::Again | Answer::AllowanceSpent => {}
+            Answer::Vacant { .. } | Answer::Again | Answer::AllowanceSpent | Answer::Barred => {}
             // Only the real client recalls a try.
             Answer::Unseen { .. } => {}
             // Its issuer may have been retired, so the next `Open` takes a new token.
@@ -431,6 +431,7 @@ impl World {
             }
             Answer::Exists => self.conclude(index, Got::Exists, None, None),
             Answer::Locked => self.conclude(index, Got::Locked, None, None),
+            Answer::Retyped { .. } => unreachable!("this phone keeps no memos"),
             Answer::Whereabouts(_) => unreachable!("this phone knows one fleet"),
             Answer::NoAccount => self.conclude(index, Got::NoAccount, None, None),
         }

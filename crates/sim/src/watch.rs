@@ -360,7 +360,8 @@ impl World {
             Answer::Again
             | Answer::Exchange { .. }
             | Answer::SameKey { .. }
-            | Answer::AllowanceSpent,
+            | Answer::AllowanceSpent
+            | Answer::Barred,
             Some(guess),
         ) = (answer, &self.clients.envelopes[envelope].guess)
         {
@@ -423,7 +424,8 @@ impl World {
             | Answer::SameKey { .. }
             | Answer::Ticket(_)
             | Answer::Again
-            | Answer::AllowanceSpent => {
+            | Answer::AllowanceSpent
+            | Answer::Barred => {
                 return Ok(());
             }
             // A reset makes no attempt.
@@ -463,7 +465,8 @@ impl World {
             | Answer::Unseen { .. }
             | Answer::Ticket(_)
             | Answer::Again
-            | Answer::AllowanceSpent => {}
+            | Answer::AllowanceSpent
+            | Answer::Barred => {}
             _ => _ = self.watch.existing.insert(account),
         }
         Ok(())

@@ -329,6 +329,7 @@ fn apply(
             let changing = change.map(|(account, by, _)| (account, by, ledger.writes(account)));
             let at_stake = match &command {
                 Command::Enroll(Enrollment { account, .. })
+                | Command::EnrollIn(_, Enrollment { account, .. })
                 | Command::Settle(Milestone { account, .. }) => Some(*account),
                 _ => change.map(|(account, ..)| account),
             };

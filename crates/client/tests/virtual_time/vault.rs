@@ -264,6 +264,26 @@ impl Vault {
         let is_current = era == self.era && version == self.version;
         match finish {
             Finish::Move(..) => unreachable!("this fleet has no predecessor"),
+            Finish::Memo(..) => unreachable!("a memo is no call"),
+            Finish::TryAfter(tried, links) => {
+                let same = (0..).zip(&links).find_map(|(memo, link)| {
+                    let Finish::Memo(share, offset) = self.finish_in(&link.memo)? else {
+                        return None;
+                    };
+                    let own = tried.share.less(&link.offset).unwrap();
+                    (share.less(&offset).unwrap().expose() == own.expose()).then_some((memo, share))
+                });
+                let (expected, _) =
+                    (exchange.as_ref().unwrap().finish(&binding(), &tried.share)).unwrap();
+                match same.filter(|_| expected.expose() != tried.proof.expose()) {
+                    None => self.finish((era, version, exchange), Finish::Try(tried)),
+                    Some((memo, share)) => {
+                        self.count(share);
+                        let guesses_left = self.guesses_left();
+                        Answer::Retyped { memo, guesses_left }
+                    }
+                }
+            }
             Finish::Try(tried) if self.wrong.contains(&tried.share) => Answer::Wrong {
                 guesses_left: self.left[&tried.share],
             },

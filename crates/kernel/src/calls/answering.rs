@@ -39,6 +39,10 @@ pub(super) enum Waiting {
     Mismatch(ResetCheck),
     /// For an answer, or else for the account's record.
     Record(Ticket),
+    /// For what this ticket must know of the budgets.
+    Funds(Ticket),
+    /// A write whose ticket lacks the funds. It may have been counted or done under an earlier one.
+    Barred,
     /// For an answer, or else for the record that was there first.
     Enrollment(EnrollmentId),
     /// For an answer, or else for word that this account has left or stayed.
@@ -61,7 +65,7 @@ impl Line {
         let again = (stored.account, operation.clone());
         let (mut request, receipt) = Request::new(stored, operation);
         request.era = Some(self.era);
-        request.grant = self.grant;
+        (request.grant, request.funds) = (self.grant, self.funds);
         (request.goes_first, request.has_waited) = (self.goes_first, self.has_waited);
         let asked = Asked {
             line: self,
@@ -133,6 +137,11 @@ impl Asked {
                 };
                 return offer(line, ticket, precedence, at, kept_key);
             }
+            (Waiting::Funds(mut ticket), Decision::Funds(funds)) => {
+                ticket.funds = funds;
+                open::bare_ticket(&line, ticket)
+            }
+            (Waiting::Barred, Decision::Answer(Answer::Again)) => Answer::Barred,
             // Comparing verifiers instead of ids would be a guess that nobody counts.
             (Waiting::Enrollment(id), Decision::Taken(first, guesses_left))
                 if id == first.record.enrollment_id =>

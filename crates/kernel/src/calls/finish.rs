@@ -5,12 +5,12 @@ use hushvault_protocol::exchange::{
 };
 use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::wire::{
-    Aim, Answer, Enroll, Finish, MAX_EARLIER, NewRecord, Objection, Reset, Try,
+    Aim, Answer, Enroll, Finish, Link, MAX_EARLIER, NewRecord, Objection, Reset, Try,
 };
 use hushvault_protocol::{EnrollmentId, MAX_VERSION, Version};
 
 use super::ticket::{Opened, Precedence, Subject, Ticket};
-use super::{Call, Content, Line, Step, Waiting, moving};
+use super::{Call, Content, Line, Step, Waiting, memos, moving};
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::command::{Attempt, Change, Enrollment, Matched, Milestone, Successor};
 use crate::ledger::record::{Record, Sealed};
@@ -26,6 +26,7 @@ pub(super) fn exchanges(calls: &[Call]) -> Vec<Option<Finished>> {
             ticket,
             finish,
             current: true,
+            ..
         } = content
         else {
             return None;
@@ -60,7 +61,7 @@ pub(super) fn exchanges(calls: &[Call]) -> Vec<Option<Finished>> {
 pub(super) fn start(
     mut line: Line,
     mut ticket: Ticket,
-    finish: Finish,
+    (finish, links): (Finish, Vec<Link>),
     current: bool,
     finished: Option<Finished>,
 ) -> Step {
@@ -75,10 +76,13 @@ pub(super) fn start(
         _ => ticket.precedence == Precedence::HasTurn,
     };
     line.has_waited = ticket.precedence == Precedence::HasWaited;
+    line.funds = ticket.funds;
+    let is_barred = current && ticket.lacks_funds_for(&finish);
     let head = Some(std::mem::take(&mut ticket.head)).filter(|_| current);
     let (keys, account) = (&*line.keys, ticket.account);
     let recall = |id| Ok((Operation::Read(Read::Recall(id)), Waiting::Answer));
     let request = match (finish, ticket.take_record()) {
+        (Finish::Memo(..) | Finish::TryAfter(..), _) => Err(Objection::Malformed),
         (Finish::Try(_) | Finish::Reset(_), None)
         | (Finish::Enroll(_) | Finish::Delete | Finish::Move(..), Some(_)) => {
             Err(Objection::OtherTicket)
@@ -93,13 +97,21 @@ pub(super) fn start(
         // Its phone can get no later ticket once the record has been erased.
         (Finish::Reset(new), _) if !current => recall(keys.reset(account, &new.id)),
         _ if !current => return line.answer(Answer::Again),
-        (Finish::Try(typed), Some(opened)) => attempt(keys, ticket, *opened, typed, finished),
+        (Finish::Try(typed), Some(opened)) => {
+            attempt(keys, ticket, *opened, (typed, &links), finished)
+        }
         (Finish::Reset(new), Some(opened)) => reset(keys, ticket, &opened, new),
         (Finish::Enroll(enroll), None) => enrollment(keys, &ticket, enroll),
         (Finish::Delete, None) => Ok((Operation::Delete, Waiting::Answer)),
         (Finish::Move(name, step), None) => moving::check(keys, &name, ticket.scope, step)
             .map(|it| (Operation::Move(it), Waiting::Whereabouts(name))),
     };
+    let request = request.and_then(|(operation, waiting)| match operation.write() {
+        Some(id) if is_barred && !matches!(waiting, Waiting::Mismatch(_)) => {
+            Ok((recall(id)?.0, Waiting::Barred))
+        }
+        _ => Ok((operation, waiting)),
+    });
     match request {
         Ok((operation, waiting)) => {
             match head.and_then(|it| it.as_if_read(line.era, account, operation.write())) {
@@ -117,7 +129,7 @@ fn attempt(
     keys: &Keys,
     ticket: Ticket,
     opened: Opened,
-    typed: Try,
+    (typed, links): (Try, &[Link]),
     finished: Option<Finished>,
 ) -> Result<(Operation, Waiting), Objection> {
     let Opened {
@@ -149,7 +161,8 @@ fn attempt(
     let (expected, reply) = finished.map_err(|_| Objection::Share)?;
     // The id leaves out the ticket, or a retry under a new one would be another guess.
     let try_id = keys.try_id(account, &typed.share);
-    let attempt = Attempt::new(keys, (account, version, try_id), &expected, &typed.proof);
+    let mut attempt = Attempt::new(keys, (account, version, try_id), &expected, &typed.proof);
+    attempt.forerunners = memos::forerunners(keys, (account, version), &typed.share, links);
     let waiting = Waiting::Finish {
         ticket,
         verdict: successor

@@ -8,6 +8,7 @@
 
 mod answering;
 mod finish;
+mod memos;
 mod moving;
 mod open;
 mod reading;
@@ -24,7 +25,7 @@ use hushvault_protocol::arithmetic::only;
 use hushvault_protocol::envelope::{AnswerKey, Envelope, FinishEnvelope, Unsealed};
 use hushvault_protocol::pace::{Pace, QuickSites};
 use hushvault_protocol::token::{Bearer, Denial, IssuerKey, Issuers};
-use hushvault_protocol::wire::{Answer, Finish, Hint, Objection, Open, Purpose, Reply};
+use hushvault_protocol::wire::{Answer, Finish, Hint, Link, Objection, Open, Purpose, Reply};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
@@ -37,6 +38,7 @@ pub(crate) use self::ticket::{Precedence, Ticket};
 use crate::base::encode;
 use crate::base::hardware::Position;
 use crate::keys::Keys;
+use crate::ledger::funds::Funds;
 use crate::requests::{Grant, Operation, Read, Request, unused};
 use crate::store::Shelf;
 
@@ -97,6 +99,7 @@ enum Content {
     Finish {
         ticket: Ticket,
         finish: Box<Finish>,
+        links: Vec<Link>,
         current: bool,
     },
     /// An `open` whose token names none of these. This box may have yet to hear of its issuer.
@@ -113,6 +116,7 @@ struct Line {
     era: u32,
     /// If the call counts on its token or ticket.
     grant: Option<Grant>,
+    funds: Funds,
     goes_first: bool,
     has_waited: bool,
     entropy: Zeroizing<[u8; 32]>,
@@ -155,6 +159,7 @@ impl Call {
                 answers,
                 era: circumstances.era,
                 grant: None,
+                funds: Funds::Unstated,
                 goes_first: false,
                 has_waited: false,
                 entropy: keys.harden(&entropy, place, &digest),
@@ -208,8 +213,9 @@ impl Call {
             Content::Finish {
                 ticket,
                 finish,
+                links,
                 current,
-            } => finish::start(self.line, ticket, *finish, current, finished),
+            } => finish::start(self.line, ticket, (*finish, links), current, finished),
             Content::UnknownIssuer(known) => {
                 // Log 0 is the first to enact an amendment.
                 let stored = unused(0, Position::GENESIS);
@@ -254,7 +260,9 @@ fn unseal_finish(keys: &Keys, circumstances: Circumstances, envelope: FinishEnve
         if !ticket.scope.may_finish(&finish) {
             return Err(Denial::OutOfScope);
         }
+        let (finish, links) = finish.without_links();
         Ok(Content::Finish {
+            links,
             current: ticket.is_current(circumstances),
             ticket,
             finish: Box::new(finish),

@@ -175,7 +175,7 @@ impl Scene {
         self.seal(ana(), token, purpose)
     }
 
-    fn deliver(&self, bytes: &[u8]) -> Step {
+    fn start(&self, bytes: &[u8]) -> Step {
         let issuers = (self.issuers.as_ref()).unwrap_or(&self.keys.founding().charter.issuers);
         let circumstances = Circumstances {
             now: self.now,
@@ -185,6 +185,18 @@ impl Scene {
         };
         let entropy = self.entropy.unwrap_or_else(rand::random);
         Call::unseal(&self.keys, circumstances, bytes, entropy).map_or_else(Step::End, Call::start)
+    }
+
+    /// The same, but a write's ticket is issued at once, as by a vault in format 5.
+    fn deliver(&self, bytes: &[u8]) -> Step {
+        match self.start(bytes) {
+            Step::Request(it, requesting)
+                if matches!(it.operation, Operation::Read(Read::Funds)) =>
+            {
+                requesting.answered(it.receipt.decide(Decision::Funds(Funds::Unstated)))
+            }
+            step => step,
+        }
     }
 
     /// Delivers an `open` while the account has this password at this version.

@@ -8,9 +8,9 @@ use hushvault_protocol::pepper::PepperCheck;
 use hushvault_protocol::reset::ResetCheck;
 use hushvault_protocol::scope::Scope;
 use hushvault_protocol::token::{Bearer, Fingerprint, IssuerName};
-use hushvault_protocol::wire::Finish;
+use hushvault_protocol::wire::{Aim, Finish, Try};
 use hushvault_protocol::{EnrollmentId, Version};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use zeroize::Zeroizing;
 
 use super::Circumstances;
@@ -18,6 +18,7 @@ use crate::base::encode;
 use crate::base::tuning::TICKET_LIFETIME;
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::dates::Date;
+use crate::ledger::funds::Funds;
 use crate::ledger::rows::TicketHead;
 use crate::requests::Grant;
 
@@ -39,6 +40,14 @@ pub(crate) struct Ticket {
     pub precedence: Precedence,
     /// The account's, if that fits. Otherwise it is empty, and the box that finishes reads the disk.
     pub head: TicketHead,
+    /// A ticket of format 5 ends before this, and its key follows from its bytes.
+    #[serde(skip_serializing_if = "Funds::is_unstated")]
+    #[serde(deserialize_with = "if_there")]
+    pub funds: Funds,
+}
+
+fn if_there<'a, D: Deserializer<'a>>(from: D) -> Result<Funds, D::Error> {
+    Ok(Funds::deserialize(from).unwrap_or_default())
 }
 
 /// What makes a ticket's key a new one.
@@ -99,6 +108,7 @@ impl Ticket {
             subject: Subject::None,
             precedence: Precedence::None,
             head: TicketHead::default(),
+            funds: Funds::Unstated,
         }
     }
 
@@ -122,6 +132,27 @@ impl Ticket {
         match std::mem::take(&mut self.subject) {
             Subject::Record(opened) => Some(opened),
             Subject::None | Subject::Nonce(_) => None,
+        }
+    }
+
+    pub fn lacks_funds_for(&self, finish: &Finish) -> bool {
+        let Funds::Lacking {
+            for_a_record,
+            to_erase,
+        } = self.funds
+        else {
+            return false;
+        };
+        match finish {
+            Finish::Try(Try {
+                aim: Aim::Erase, ..
+            }) => to_erase,
+            Finish::Try(Try {
+                aim: Aim::Change(_),
+                ..
+            })
+            | Finish::Reset(_) => for_a_record,
+            _ => false,
         }
     }
 

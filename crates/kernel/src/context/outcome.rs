@@ -7,6 +7,7 @@ use hushvault_protocol::moving::Destination;
 use hushvault_protocol::wire::{Answer, Hint};
 
 use crate::ledger::command::Matched;
+use crate::ledger::funds::Funds;
 use crate::ledger::rows::Found;
 
 pub(crate) enum Decision {
@@ -14,6 +15,8 @@ pub(crate) enum Decision {
     Hint(Hint),
     /// The account must be read again, and nothing has been proposed.
     Unread,
+    /// For a ticket that has no record.
+    Funds(Funds),
     /// The record in force.
     Located(Box<Found>),
     /// The same, if it has taken effect since the request was made.

@@ -9,6 +9,7 @@ use crate::base::hardware::Position;
 use crate::charter::amendment::CharterCommand;
 use crate::keys::{AccountHash, Keys, TryId};
 use crate::ledger::dates::Dateline;
+use crate::ledger::funds::Round;
 use crate::ledger::lanes::LaneHead;
 use crate::ledger::moves::{Move, Step};
 use crate::ledger::record::{Record, Sealed};
@@ -59,6 +60,9 @@ pub(crate) enum Command {
     Move(Move),
     /// To a lane that has tombstones, and so is in format 6.
     Relocked(Box<Relocked>),
+    /// From format 6 on, this and the next stand for `Enroll` and `Delete`. In another round they are declined.
+    EnrollIn(Round, Enrollment),
+    DeleteIn(Round, Deletion),
 }
 
 impl Command {
@@ -67,6 +71,7 @@ impl Command {
         match self {
             Self::Attempt(_) | Self::Enroll(_) | Self::Change(_) | Self::Delete(_) => true,
             Self::Rewrite(_) | Self::Prove(_) | Self::Move(_) => true,
+            Self::EnrollIn(..) | Self::DeleteIn(..) => true,
             Self::Tally(_) | Self::Fence(_) | Self::Settle(_) | Self::Skip(_) => false,
             Self::Enact(_) | Self::Refund(_) | Self::Refill(_) | Self::Dateline(_) => false,
             Self::Wait(_) | Self::HoldCopy(_) | Self::Close(_) => false,
@@ -79,7 +84,7 @@ impl Command {
     /// If it is ruled on a head: whose, and the write of which it must know whether that is done.
     pub fn needs_head(&self) -> Option<(AccountHash, Option<TryId>)> {
         match self {
-            Self::Enroll(it) => Some((it.account, Some(it.id))),
+            Self::Enroll(it) | Self::EnrollIn(_, it) => Some((it.account, Some(it.id))),
             Self::Change(it) => Some((it.account, Some(it.by))),
             Self::Rewrite(it) => Some((it.attempt.account, Some(it.attempt.try_id))),
             Self::Wait((account, Wait::Place(it))) => Some((*account, Some(it.write.id))),
@@ -88,6 +93,7 @@ impl Command {
             | Self::Skip(Milestone { account, .. })
             | Self::Move(Move { account, .. })
             | Self::Delete(Deletion(account))
+            | Self::DeleteIn(_, Deletion(account))
             | Self::Wait((account, _)) => Some((*account, None)),
             _ => None,
         }
@@ -108,7 +114,7 @@ impl Command {
     /// The record that it proposes, if any, and for whom.
     fn record(&self) -> Option<(AccountHash, &Sealed)> {
         let (account, successor) = match self {
-            Self::Enroll(enrollment) => return Some((enrollment.account, &enrollment.record)),
+            Self::Enroll(it) | Self::EnrollIn(_, it) => return Some((it.account, &it.record)),
             Self::Move(it) if let Step::Park(_, record) = &it.step => {
                 return Some((it.account, record));
             }

@@ -73,13 +73,17 @@ impl Committed<Command> {
             Command::Prove(it) => CommittedCommand::Prove(Committed(it)),
             Command::Tally(it) => CommittedCommand::Tally(Committed(it)),
             Command::HoldCopy(it) => CommittedCommand::HoldCopy(Committed(it)),
-            Command::Enroll(it) => CommittedCommand::Enroll(Committed(it)),
+            Command::Enroll(it) | Command::EnrollIn(_, it) => {
+                CommittedCommand::Enroll(Committed(it))
+            }
             Command::Change(it) => CommittedCommand::Change(Committed(it)),
             Command::Fence(it) => CommittedCommand::Fence(Committed(it)),
             Command::Settle(it) => CommittedCommand::Settle(Committed(it)),
             Command::Enact(it) => CommittedCommand::Enact(Committed(it)),
             Command::Refund(it) => CommittedCommand::Refund(Committed(it)),
-            Command::Delete(it) => CommittedCommand::Delete(Committed(it)),
+            Command::Delete(it) | Command::DeleteIn(_, it) => {
+                CommittedCommand::Delete(Committed(it))
+            }
             Command::Skip(it) => CommittedCommand::Skip(Committed(it)),
             Command::Refill(it) => CommittedCommand::Refill(Committed(it)),
             Command::RefillDeletions(it) => CommittedCommand::RefillDeletions(Committed(it)),

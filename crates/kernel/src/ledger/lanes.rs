@@ -232,12 +232,15 @@ impl Ledger {
         if self.is_crowded() {
             return Some(Ruling::Declined);
         }
-        let (account, id) = (attempt.account, attempt.try_id);
-        let (ruling, is_newly_held) = self.with_lane_head(account, |lane, budgets| {
+        let account = attempt.account;
+        let (ruling, newly_held) = self.with_lane_head(account, |lane, budgets| {
             let before = lane.held;
-            (lane.judge(budgets, attempt, keys), lane.held != before)
+            (
+                lane.judge(budgets, attempt, keys),
+                lane.held.filter(|_| lane.held != before),
+            )
         })?;
-        if is_newly_held {
+        if let Some(id) = newly_held {
             self.standing.totals.spend(Budget::Allowance, 1);
             self.charge(account, id);
         }

@@ -16,6 +16,7 @@ pub(crate) mod dates;
 #[path = "../../../twin/src/facts.rs"]
 pub(crate) mod facts;
 pub(crate) mod feed;
+pub(crate) mod funds;
 pub(crate) mod head;
 pub(crate) mod history;
 pub(crate) mod lanes;
@@ -177,6 +178,7 @@ impl Ledger {
             _ if self.batch.is_outdated && command.rests_on_a_token() => None,
             _ if self.must_wait_for_takeover(&command) => None,
             _ if self.has_no_room_for(&command) => None,
+            _ if self.has_left_the_round_of(&command) => Some(Ruling::Declined),
             None => self.rule_without_head(command, keys),
             Some((of, carried)) => carried
                 .and_then(|carried| self.head_for(of, carried))

@@ -18,6 +18,7 @@ mod attempt;
 
 use hushvault_protocol::GUESSES;
 
+pub(crate) use self::attempt::Forerunner;
 #[cfg(forgeries)]
 pub use self::attempt::Here;
 pub use self::attempt::{Attempt, Matched};
@@ -68,8 +69,17 @@ impl LaneHead {
         if !pardoned || attempt.version < self.fence || budgets.is_spent(Budget::Allowance) {
             return Ruling::Declined;
         }
+        // Any other password now costs a guess, so this tests none for free. A try that is counted is not compared again.
+        let repeated = attempt.repeats(keys);
+        if let Some(earlier) = repeated.filter(|it| it.is_counted) {
+            return Ruling::Retyped(earlier.place, earlier.id);
+        }
         if let Some(matched) = attempt.compare(keys) {
             return Ruling::Right(matched);
+        }
+        if let Some(earlier) = repeated {
+            self.held = Some(earlier.id);
+            return Ruling::Retyped(earlier.place, earlier.id);
         }
         self.held = Some(attempt.try_id);
         Ruling::Held
@@ -104,6 +114,16 @@ impl Head {
                 Err(NoPardon::NotYetShut)
             }
             Some(_) => Ok(Some(Pardon(id, lane as u8))),
+        }
+    }
+
+    /// Every attempt passes here before it is proposed. It may then do as a forerunner just what a retry of that one could.
+    pub fn mark_forerunners(&self, attempt: &mut Attempt, lanes_format: u16) {
+        if lanes_format < 6 || attempt.forerunners.iter().any(|it| self.has_done(it.id)) {
+            attempt.forerunners = Box::default();
+        }
+        for earlier in &mut attempt.forerunners {
+            earlier.is_counted = self.tallies.has(earlier.id);
         }
     }
 

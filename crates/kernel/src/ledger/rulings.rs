@@ -2,6 +2,7 @@
 
 use hushvault_protocol::Version;
 
+use crate::keys::TryId;
 use crate::ledger::command::Matched;
 
 /// What became of a committed command.
@@ -9,8 +10,10 @@ pub(crate) enum Ruling {
     Right(Matched),
     /// The try is wrong, and its lane holds it.
     Held,
+    /// It is wrong, and only a retry of the forerunner with this place and id. That one is counted, or now held.
+    Retyped(u8, TryId),
     /// Nothing was compared: the attempt has no pardon for the try that the lane holds, the record is outdated,
-    /// or the lane is crowded or has spent its allowance.
+    /// or the lane is crowded or has spent its allowance. Or a write names a round of the budgets that is over.
     Declined,
     Enrollment(Enrolling),
     /// It did nothing. It may rest on a token that has expired, or whose issuer this log has retired, or on too old a head.

@@ -46,7 +46,7 @@ impl Ledger {
     pub(super) fn has_no_room_for(&self, command: &Command) -> bool {
         let may_begin = matches!(
             command,
-            Command::Change(_) | Command::Delete(_) | Command::Move(_)
+            Command::Change(_) | Command::Delete(_) | Command::DeleteIn(..) | Command::Move(_)
         );
         may_begin && self.finishes_writes() && self.is_crowded()
     }

@@ -110,7 +110,10 @@ impl Proposer {
         }
         self.bytes += bytes;
         self.waiters.attempts += usize::from(command.attempt().is_some());
-        self.waiters.enrollments += usize::from(matches!(command, Command::Enroll(_)));
+        self.waiters.enrollments += usize::from(matches!(
+            command,
+            Command::Enroll(_) | Command::EnrollIn(..)
+        ));
         self.commands.push(command);
         self.waiters.commands.push(request_id);
     }

@@ -5,6 +5,7 @@ use hushvault_protocol::wire::{Answer, Hint, Objection};
 
 use super::{Decision, Next, Scene, moving};
 use crate::ledger::command::{Command, Enrollment};
+use crate::ledger::funds::Funds;
 use crate::ledger::rulings::{Enrolling, Ruling};
 
 pub(super) fn begin(enrollment: &Enrollment, scene: &mut Scene) -> Next {
@@ -43,7 +44,7 @@ pub(super) fn ruled(enrollment: &Enrollment, scene: &mut Scene, ruling: Ruling) 
         Enrolling::Barred(why) => why.into(),
         Enrolling::Left => moving::gone(&scene.head).into(),
         Enrolling::Parked => meet_the_parked(enrollment, scene),
-        Enrolling::Full => Answer::AllowanceSpent.into(),
+        Enrolling::Full => scene.found_no_room(),
         Enrolling::Unreadable => Next::Reply(Decision::Hint(Hint::GaveUp)),
     }
 }
@@ -62,8 +63,12 @@ fn meet_the_parked(enrollment: &Enrollment, scene: &mut Scene) -> Next {
 }
 
 fn propose(enrollment: &Enrollment, scene: &mut Scene, may_evict: bool) -> Next {
-    scene.propose_at_home(Command::Enroll(Enrollment {
+    let enrollment = Enrollment {
         may_evict,
         ..enrollment.clone()
-    }))
+    };
+    scene.propose_at_home(match scene.funds {
+        Funds::Round(round) => Command::EnrollIn(round, enrollment),
+        _ => Command::Enroll(enrollment),
+    })
 }

@@ -56,6 +56,7 @@ pub(crate) fn place(
             let (from, mut attempt) = (attempt.version, attempt.clone());
             attempt.version = head.version_in_lanes(&attempt);
             attempt.pardon = pardon;
+            head.mark_forerunners(&mut attempt, logs[lane].ledger.in_force().format);
             let is_distant = logs[lane].consensus.reach(cx) >= Reach::LedElsewhere;
             let proposer = &mut logs[lane].proposer;
             proposer.totals.attempts += 1;

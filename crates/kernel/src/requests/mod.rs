@@ -63,6 +63,7 @@ use crate::context::{Context, Decision, Receipt};
 use crate::keys::{AccountHash, TryId};
 use crate::ledger::Ledger;
 use crate::ledger::command::{Command, Enrollment, Matched, Milestone};
+use crate::ledger::funds::Funds;
 use crate::ledger::head::Head;
 use crate::ledger::rows::Found;
 use crate::ledger::rulings::{Known, NoRecord, Ruling};
@@ -79,6 +80,8 @@ pub struct Request {
     /// The one in which its ticket was judged. A reopening may be a rollback, which reuses versions.
     pub(crate) era: Option<u32>,
     pub(crate) grant: Option<Grant>,
+    /// As its ticket has them.
+    pub(crate) funds: Funds,
     /// It is a write whose ticket came with its turn, or a recovery that has lost to a write before.
     pub(crate) goes_first: bool,
     /// It is an `open` that has met a change which was not yet settled, or a `finish` under the ticket of one.
@@ -87,6 +90,8 @@ pub struct Request {
     has_asked: bool,
     /// It is a barrier, and home stood here when it passed.
     passed_at: Option<u64>,
+    /// It is a try, and had the password of the memo in this place.
+    retyped: Option<u8>,
 }
 
 impl Request {
@@ -102,10 +107,12 @@ impl Request {
             receipt: receipt.clone(),
             era: None,
             grant: None,
+            funds: Funds::Unstated,
             goes_first: false,
             has_waited: false,
             has_asked: false,
             passed_at: None,
+            retyped: None,
         };
         (request, receipt)
     }
@@ -246,6 +253,7 @@ struct Scene<'a> {
     /// No ledger moves while there is a scene.
     head: Head,
     stored: Arc<Stored>,
+    funds: Funds,
     goes_first: bool,
     has_waited: bool,
     has_asked: bool,
@@ -267,6 +275,7 @@ impl<'a> Scene<'a> {
             request_id,
             account: of.account,
             stored: of.stored.clone(),
+            funds: of.funds,
             goes_first: of.goes_first,
             has_waited: of.has_waited,
             has_asked: of.has_asked,
@@ -295,6 +304,14 @@ impl<'a> Scene<'a> {
         match (known, self.head.in_force()) {
             (Known::Superseded, Err(gone @ NoRecord::NoAccount)) => gone.into(),
             (known, _) => known.into(),
+        }
+    }
+
+    /// Home has ruled that there is no room for this enrollment or deletion.
+    fn found_no_room(&self) -> Next {
+        match self.funds {
+            Funds::Round(_) => wire::Answer::Barred.into(),
+            _ => wire::Answer::AllowanceSpent.into(),
         }
     }
 
@@ -357,7 +374,9 @@ impl Requests {
             return request.end(cx, request_id, Decision::Hint(Hint::GaveUp));
         }
         let (since, home) = (cx.now, request.account.home());
-        if let Operation::Read(Read::Barrier | Read::UnknownIssuer(_)) = request.operation {
+        if let Operation::Read(Read::Barrier | Read::Funds | Read::UnknownIssuer(_)) =
+            request.operation
+        {
             request.stored = Arc::new(unused(home, logs[home].ledger.tip().through));
         }
         let Some(scene) = &mut Scene::new(cx, logs, request_id, &request) else {
@@ -478,15 +497,27 @@ impl Requests {
         ruling: Ruling,
     ) {
         // An attempt may be in two lanes at once. Only a verdict matters from the one that it has left.
-        let is_verdict = matches!(ruling, Ruling::Right(_) | Ruling::Held);
+        let is_verdict = matches!(
+            ruling,
+            Ruling::Right(_) | Ruling::Held | Ruling::Retyped(..)
+        );
         let awaited = |open: &Open| matches!(open.stage, Stage::Awaiting(awaited) if awaited == log || is_verdict);
-        let Some(open) = self.take_if(request_id, awaited) else {
+        let Some(mut open) = self.take_if(request_id, awaited) else {
             return self.note_commit(log, request_id);
         };
+        if let (Ruling::Retyped(place, id), Operation::Try(it)) =
+            (&ruling, &mut open.request.operation)
+        {
+            it.go_on_as(*id);
+            open.request.retyped = Some(*place);
+        }
         let step =
             |this: &mut Self, scene: &mut Scene, request: &Request, _| match &request.operation {
                 _ if matches!(ruling, Ruling::Void) => this.begin(scene, request),
                 Operation::Read(read) => read.passed_barrier(scene),
+                Operation::Enroll(_) | Operation::Delete if matches!(ruling, Ruling::Declined) => {
+                    wire::Answer::Again.into()
+                }
                 Operation::Enroll(enrollment) => enrolling::ruled(enrollment, scene, ruling),
                 Operation::Try(trying) => trying.ruled(scene, log, ruling),
                 Operation::Reset(resetting) => resetting.ruled(scene),
@@ -509,6 +540,12 @@ impl Requests {
             {
                 scene.logs[lane].proposer.barrier(Some(request_id));
                 Next::Await(lane)
+            }
+            Next::Decide(Decision::Answer(wire::Answer::Wrong { .. }))
+                if let Some(memo) = request.retyped =>
+            {
+                let guesses_left = scene.head.guesses_left();
+                wire::Answer::Retyped { memo, guesses_left }.into()
             }
             _ => next,
         };

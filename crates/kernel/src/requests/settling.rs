@@ -61,6 +61,7 @@ impl Scene<'_> {
             && is_bound_to_settle(self.logs, head, from);
         let mut attempt = is_due.then(|| write.attempt.clone())?;
         attempt.pardon = pardon(self.logs, self.account.home(), &self.head).ok()?;
+        head.mark_forerunners(&mut attempt, self.home().in_force().format);
         let rewrite = Rewrite {
             attempt,
             from,

@@ -51,12 +51,16 @@ impl Trying {
     pub(super) fn ruled(&self, scene: &mut Scene, log: usize, ruling: Ruling) -> Next {
         if let Ruling::Right(matched) = &ruling {
             refund(scene.cx, scene.logs, &self.attempt, matched, &self.earlier);
+            let unanswered = Vec::from_iter(self.attempt.forerunners.iter().map(|it| it.id));
+            refund(scene.cx, scene.logs, &self.attempt, matched, &unanswered);
         }
-        if let Ruling::Held = ruling {
+        if let Ruling::Held | Ruling::Retyped(..) = ruling {
             copy_ahead(scene.cx, scene.logs, &scene.head, self.attempt.try_id);
             scene.end_the_rest(&self.attempt);
         }
         match (ruling, &self.successor) {
+            // It is judged, so this leads to its tally, and to a barrier for the present count.
+            (Ruling::Retyped(..), _) => self.begin(scene),
             (Ruling::Right(matched), None) => Next::CatchUp { lane: log, matched },
             (Ruling::Right(_), Some(_)) if let Some(next) = self.turn(scene) => next,
             // Step 1 may have been taken already, with the attempt or by a rival.
@@ -78,6 +82,12 @@ impl Trying {
                 }
             }
         }
+    }
+
+    /// A lane has found it to be a retry of this wrong try.
+    pub(super) fn go_on_as(&mut self, id: TryId) {
+        (self.attempt.try_id, self.successor) = (id, None);
+        self.attempt.forerunners = Box::default();
     }
 
     /// The password was right, and the home ledger now shows every tally that anybody had heard of by then.

@@ -1,8 +1,10 @@
 //! A fleet of one box is rolled back, and its host keeps what it had from the abandoned history.
 
+mod budgets;
 mod erasure;
 mod formats;
 mod issuers;
+mod memos;
 mod resets;
 
 use std::cell::Cell;
@@ -14,6 +16,7 @@ use ed25519_dalek::{Signer, SigningKey};
 use super::*;
 use crate::base::hardware::{Chip, Disk, Marks, Position, SealingKey};
 use crate::base::{LOGS, PublicKey, Signature};
+use crate::charter::Charter;
 use crate::charter::order::{Order, Reopening, Signed};
 use crate::fixtures::MemoryDisk;
 use crate::keys::{Membership, Seed};
@@ -62,8 +65,13 @@ impl OneBox {
     }
 
     fn tuned(era: u32, tuning: Tuning) -> Self {
+        Self::founded(era, tuning, |_| {})
+    }
+
+    fn founded(era: u32, tuning: Tuning, choose: fn(&mut Charter)) -> Self {
         let key = PublicKey(signer().verifying_key().to_bytes());
         let mut charter = context(1).situation.charter;
+        choose(&mut charter);
         (charter.seats[0].chip, charter.custodians) = (key, vec![key]);
         let (seed, tenure) = (Seed::new([0; 32]), Default::default());
         let keys = Arc::new(Keys::new(&Membership {
@@ -151,7 +159,7 @@ impl OneBox {
 
     /// `None` is a hint.
     fn call(&mut self, call: &SealedCall) -> Option<Answer> {
-        let mut step = self.scene.deliver(&call.bytes);
+        let mut step = self.scene.start(&call.bytes);
         loop {
             step = match step {
                 Step::Request(request, requesting) => {
@@ -180,11 +188,7 @@ impl OneBox {
     }
 
     fn erasing(&mut self, password: u8) -> SealedCall {
-        let open = self.scene.opening(Purpose::Exchange);
-        let Some(Answer::Exchange { ticket, share, .. }) = self.call(&open) else {
-            panic!("no exchange began")
-        };
-        let opened = Opened { ticket, share };
+        let opened = self.exchange();
         let message = Try {
             aim: Aim::Erase,
             ..self.scene.message(&opened, &typed(password))

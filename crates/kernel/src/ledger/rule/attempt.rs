@@ -27,8 +27,50 @@ pub struct Attempt {
     pub try_id: TryId,
     /// For the try that the lane held when the proposer looked.
     pub pardon: Option<Pardon>,
-    /// The expected one, encrypted, and the presented one.
-    proofs: (ShortProof, ShortProof),
+    proofs: Box<Pair>,
+    pub(crate) forerunners: Box<[Forerunner]>,
+}
+
+/// The expected one, encrypted, and the presented one.
+#[derive(Clone, Serialize, Deserialize)]
+struct Pair(ShortProof, ShortProof);
+
+/// An earlier try whose phone heard no answer. If it had the same password, the attempt is only a retry of it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Forerunner {
+    /// Its memo's, in the call.
+    pub place: u8,
+    pub id: TryId,
+    /// As far as the proposer had seen.
+    pub is_counted: bool,
+    passwords: Pair,
+}
+
+/// An attempt's pardon, whose bytes are those of an `Option` unless there are forerunners. Those need format 6.
+#[derive(Serialize, Deserialize)]
+enum Preamble {
+    None,
+    Some((TryId, u8)),
+    After(Option<(TryId, u8)>, Box<[Forerunner]>),
+}
+
+impl Pair {
+    fn new(keys: &Keys, expected: &Proof, presented: &Proof) -> Self {
+        let shorten = |proof: &Proof| std::array::from_fn(|at| proof.expose()[at]);
+        let expected = ShortProof(keys.encrypt_proof(shorten(expected), Here(())));
+        Self(expected, ShortProof(shorten(presented)))
+    }
+}
+
+impl Forerunner {
+    pub fn new(keys: &Keys, (place, id): (u8, TryId), [earlier, own]: &[Proof; 2]) -> Self {
+        Self {
+            place,
+            id,
+            is_counted: false,
+            passwords: Pair::new(keys, earlier, own),
+        }
+    }
 }
 
 /// Evidence that a committed attempt had the right password. Nothing else releases a key.
@@ -42,11 +84,20 @@ impl NeedsWitness for Keys {
 }
 
 impl Committed<Attempt> {
-    /// The only place where a box learns anything about a typed password.
+    /// This and the next are the only places where a box learns anything about a typed password.
     pub(super) fn compare(&self, keys: &Keys) -> Option<Matched> {
-        let (expected, presented) = &self.proofs;
+        self.agrees(&self.proofs, keys).then_some(Matched(()))
+    }
+
+    /// The forerunner with this same password. Of several, one that is counted, or else the oldest.
+    pub(super) fn repeats(&self, keys: &Keys) -> Option<&Forerunner> {
+        let same = (self.forerunners.iter()).filter(|it| self.agrees(&it.passwords, keys));
+        same.min_by_key(|it| !it.is_counted)
+    }
+
+    fn agrees(&self, Pair(expected, presented): &Pair, keys: &Keys) -> bool {
         let presented = keys.encrypt_proof(*presented.expose(), Here(()));
-        bool::from(expected.expose().ct_eq(&presented)).then_some(Matched(()))
+        expected.expose().ct_eq(&presented).into()
     }
 }
 
@@ -57,20 +108,23 @@ impl Attempt {
         expected: &Proof,
         presented: &Proof,
     ) -> Self {
-        let shorten = |proof: &Proof| std::array::from_fn(|at| proof.expose()[at]);
-        let expected = ShortProof(keys.encrypt_proof(shorten(expected), Here(())));
         Self {
             account,
             version,
             try_id,
             pardon: None,
-            proofs: (expected, ShortProof(shorten(presented))),
+            proofs: Pair::new(keys, expected, presented).into(),
+            forerunners: Box::default(),
         }
     }
 
     /// This and the next are for `Command` alone.
     pub(in crate::ledger) fn encode<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let pardon = self.pardon.map(|Pardon(held, lane)| (held, lane));
+        let pardon = match self.forerunners.is_empty() {
+            true => pardon.map_or(Preamble::None, Preamble::Some),
+            false => Preamble::After(pardon, self.forerunners.clone()),
+        };
         (
             self.account,
             self.version,
@@ -83,12 +137,18 @@ impl Attempt {
 
     pub(in crate::ledger) fn decode<'a, D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
         let (account, version, try_id, pardon, proofs) = Deserialize::deserialize(from)?;
+        let (pardon, forerunners) = match pardon {
+            Preamble::None => (None, Box::default()),
+            Preamble::Some(pardon) => (Some(pardon), Box::default()),
+            Preamble::After(pardon, forerunners) => (pardon, forerunners),
+        };
         Ok(Self {
             account,
             version,
             try_id,
             pardon: Option::map(pardon, |(held, lane)| Pardon(held, lane)),
             proofs,
+            forerunners,
         })
     }
 }

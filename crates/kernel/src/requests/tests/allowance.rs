@@ -306,3 +306,23 @@ fn deletions_come_back_in_120_days_and_no_sooner_whatever_hosts_repeat() {
     pass_days(&mut siege, 200);
     assert_eq!(drain(&mut siege), DELETIONS);
 }
+
+#[test]
+fn a_deletion_that_was_barred_is_declined_after_a_refill() {
+    use crate::ledger::{command::Deletion, funds::Funds};
+    let mut siege = Siege::new();
+    let Funds::Round(round) = siege.bench.logs[HOME].ledger.funds(None) else {
+        panic!("there are no rounds")
+    };
+    for number in 1..=DELETIONS {
+        let mut other = account();
+        other.0[..8].copy_from_slice(&number.to_le_bytes());
+        siege.rule_on(HOME, Command::DeleteIn(round, Deletion(other)));
+    }
+    let held_back = || Command::DeleteIn(round, Deletion(account()));
+    assert!(matches!(siege.rule_on(HOME, held_back()), Ruling::Passed));
+    siege.rule_on(HOME, Command::RefillDeletions(0));
+    assert!(!siege.bench.logs[HOME].ledger.is_spent(Budget::Deletions));
+    assert!(matches!(siege.rule_on(HOME, held_back()), Ruling::Declined));
+    assert_eq!(siege.bench.head().in_force(), Ok(1));
+}
