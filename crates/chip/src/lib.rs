@@ -144,6 +144,7 @@ impl Chip for HeldChip {
         match &self.kind {
             Kind::StandIn(file) if file.marks.current().lost => Recall::Lost,
             Kind::StandIn(file) if file.new_home.is_some() => Recall::Inexact,
+            Kind::StandIn(file) if file.marks.trailer.may_lack_a_rise => Recall::Inexact,
             Kind::StandIn(_) => Recall::Exact,
             Kind::Tpm(tpm) => tpm.anchor().recall(),
         }

@@ -51,6 +51,9 @@ pub(crate) struct Trailer {
     pub has_keyring: bool,
     /// Where a stand-in's marks were last exact.
     pub home: Option<Home>,
+    /// Release 0.2.0 left one pair of copies spoiled. The marks are exact if a power cut tore that pair, and lack one
+    /// rise if it was damaged later. Nothing in the file tells which.
+    pub may_lack_a_rise: bool,
 }
 
 pub(crate) struct MarksFile {
@@ -102,7 +105,7 @@ impl MarksFile {
         if trailer.is_none() && bytes.len() > twins {
             // Release 0.2.0 may have had later marks in the other pair alone.
             if read(other).or(read(twins + other)).is_none() {
-                own.current.lost = true;
+                own.trailer.may_lack_a_rise = true;
                 return Ok(own);
             }
             own.write_again(&bytes, [place, twins + place], &pack(key, &latest))?;

@@ -113,7 +113,7 @@ impl HeldChip {
         let mut marks = MarksFile::new(path, file, TWINS, CHECKSUM, 0)?;
         let membership = match marks.current() {
             copy if copy.count == JOINED => Some(take(path, opener, rest)?.0),
-            copy if copy.lost => return Err(damaged()),
+            copy if copy.lost || marks.trailer.may_lack_a_rise => return Err(damaged()),
             _ => None,
         };
         membership.iter().try_for_each(|it| check_mark(path, it))?;
@@ -143,8 +143,8 @@ impl HeldChip {
             key,
         };
         stand_in.mend_keyring(path, &bytes)?;
-        // The last run may have ended between the two writes of an update. Nobody counts on marks that are lost.
-        if !stand_in.marks.current().lost {
+        // The last run may have ended between the two writes of an update. Marks that are in doubt stay as they are.
+        if !stand_in.marks.current().lost && !stand_in.marks.trailer.may_lack_a_rise {
             stand_in.marks.update(|_| ())?;
         }
         Ok(Self {
@@ -183,6 +183,7 @@ impl StandIn {
 
     pub fn regain(&mut self) -> Result<()> {
         self.marks.trailer.home = self.new_home.take().or(self.marks.trailer.home);
+        self.marks.trailer.may_lack_a_rise = false;
         self.marks.update(|copy| copy.lost = false)
     }
 

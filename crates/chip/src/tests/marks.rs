@@ -148,6 +148,30 @@ fn no_damage_sets_back_a_file_of_the_second_release_before_or_after_its_first_st
     assert_no_damage_sets_back(&chip, &chip.blocks(), marks(2, 9));
 }
 
+/// See `journal/bugs/torn-marks-of-0.2.0.md`.
+#[test]
+fn a_pair_that_was_torn_under_the_second_release_leaves_the_marks_inexact_until_they_are_regained()
+{
+    for rises in [1, 2] {
+        let chip = TestChip::member();
+        let mut blocks = chip.blocks();
+        (0..rises).for_each(|_| as_released_writes(&mut blocks, marks(2, 6), true));
+        let next = (as_released_reads(&blocks).0 as usize + 1) % 2;
+        chip.put(&spoiled(&blocks, &[next, next + 2], 0x55));
+        for era in [2, 3] {
+            let mut held = chip.hold().unwrap();
+            let promised = |era| Marks { era, ..marks(2, 6) };
+            assert_eq!(
+                (held.marks(), held.recall()),
+                (promised(era), Recall::Inexact)
+            );
+            held.raise(promised(3)).unwrap();
+        }
+        chip.hold().unwrap().regain().unwrap();
+        assert_eq!(chip.hold().unwrap().recall(), Recall::Exact);
+    }
+}
+
 #[test]
 fn both_releases_read_the_latest_marks_and_what_they_then_write_is_kept() {
     let chip = TestChip::member();
