@@ -57,7 +57,11 @@ const STUBS: [(&str, &str); 15] = [
     ("sleep", r#"[ -n "$DESTDIR" ] || exec /bin/sleep "$@""#),
     ("useradd", ""),
     ("mountpoint", ""),
-    ("systemd-creds", r#"for to; do :; done; cat > "$to""#),
+    (
+        "systemd-creds",
+        r#"[ "$4" = - ] || exec > "$4"
+        [ "$1" = encrypt ] && { pwd; base64; } || { grep -qx "$PWD" "$3" && sed 1d "$3" | base64 -d; }"#,
+    ),
     ("sysctl", ""),
     ("curl", ""),
     ("openssl", r#"od -An -N32 -tx1 /dev/urandom | tr -d ' \n'"#),
@@ -224,13 +228,15 @@ fn the_founding_loop_may_be_run_again() {
     assert!(has_line(config, "\nfounders = []") && !a.join(CHIP).exists());
     stdout_of(desk.run("hushvault make custodian mine.key > custodians.txt"));
 
+    let b = desk.machine("b");
+    stdout_of(desk.run("touch machines/b/running"));
     assert!(!desk.run(&the_loop).status.success());
     assert!(has_line(
         a.join("etc/hushvault/config.toml"),
         "\nfounders = [\""
     ));
-    let (first, b) = (ids(), desk.machine("b"));
-    let waiting = fs::read(dir.path().join("b.chip")).ok();
+    let unseal = "ssh b 'rm running && systemd-creds decrypt --name=chip ../../b.chip -'";
+    let (first, waiting) = (ids(), Some(desk.run(unseal).stdout));
     let output = desk.run(&the_loop);
     assert_eq!(ids(), first);
     stdout_of(output);
@@ -239,6 +245,24 @@ fn the_founding_loop_may_be_run_again() {
         stdout_of(desk.run("find . -name '*.chip' -o -path './machines/?/chip'")),
         ""
     );
+}
+
+/// See `journal/bugs/stand-in-is-not-sealed.md`.
+#[test]
+fn a_failed_install_leaves_nothing_behind_that_another_machine_could_run_as_its_chip() {
+    let dir = TempDir::new().unwrap();
+    let desk = Desk::at(dir.path());
+    let [a, thief] = ["a", "thief"].map(|it| desk.machine(it));
+    let is_a_chip =
+        |path: PathBuf| hushvault_chip::HeldChip::stand_in(&path, None, Default::default()).is_ok();
+    stdout_of(desk.run("hushvault make factory factory.key && touch machines/a/running"));
+    assert_fails(&desk.run("./provision a"), "still runs");
+    for leftover in [dir.path().join("a.chip"), a.join("chip")] {
+        assert!(leftover.exists() && !is_a_chip(leftover));
+    }
+    desk.run("cp a.chip thief.chip && cp a.id thief.id && ./provision thief");
+    stdout_of(desk.run("rm machines/a/running && ./provision a"));
+    assert!(is_a_chip(a.join(CHIP)) && !thief.join(CHIP).exists());
 }
 
 #[test]
