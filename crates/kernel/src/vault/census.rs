@@ -11,13 +11,14 @@ use super::Vault;
 use crate::base::keyring::Epoch;
 use crate::base::tuning::{ANNOUNCE_TICKS, INVENTORY_TICKS, UNFILLED_TICKS};
 use crate::base::{LOGS, Seat};
+use crate::charter::order::Incarnation;
 use crate::context::host::Host;
 use crate::frames::{Frame, Holding, Inventory, Moment, Service};
 use crate::operator::Wholeness;
 use crate::store::{Cause, Holes, Stock};
 
 /// Until this one is in force, a peer may run release 0.2.0, which sends no inventory.
-const FORMAT_OF_INVENTORIES: u16 = 6;
+pub(super) const FORMAT_OF_INVENTORIES: u16 = 6;
 
 #[derive(Default)]
 pub(super) struct Census {
@@ -158,6 +159,12 @@ impl<H: Host> Vault<H> {
         let is_recent = asker == self.cx.me && self.cx.within(INVENTORY_TICKS, asked);
         let is_retired = self.in_force().is_retired(inventory.sent.0.tenure());
         (is_recent && !is_retired).then_some((inventory, asked))
+    }
+
+    /// Whether that incarnation has lately said that its ledgers have no hole. They may be old.
+    pub(super) fn has_full_stock(&self, one: Incarnation) -> bool {
+        let said = self.inventory_of(one.seat());
+        said.is_some_and(|(it, _)| it.sent.0 == one && it.stocks == [Stock::Full; LOGS])
     }
 
     fn sends_no_inventory(&self, seat: Seat) -> bool {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Vault;
+use super::census::FORMAT_OF_INVENTORIES;
 use crate::base::Seat;
 use crate::base::keyring::Epoch;
 use crate::base::tuning::{LOST_KEY_TICKS, MAX_EPOCH_KEYS, SWITCH_TICKS};
@@ -13,6 +14,8 @@ use crate::disk::journal::KeyJob;
 use crate::frames::Holding;
 use crate::operator::EpochStatus;
 use crate::store::Sizes;
+
+const FOUNDING_EPOCH: Duration = Duration::from_secs(9 * 60);
 
 /// The last epoch that has begun, and since when this box has served in the knowledge of that.
 #[derive(Default)]
@@ -46,9 +49,8 @@ impl<H: Host> Vault<H> {
             return false;
         }
         let (epochs, begun) = (&in_force.epochs, in_force.epochs.begun.number());
-        let month = self.cx.tuning.sweeps_per_epoch * Sizes::of(&self.cx.charter).sweep_steps();
         let is_due = match begun.saturating_sub(epochs.current.number()) {
-            0 => self.sweep_steps() >= epochs.begun_at_step.saturating_add(month),
+            0 => self.sweep_steps() >= epochs.begun_at_step.saturating_add(self.steps_in_epoch()),
             // Its maker may have died with it. The wait doubles, so that hosts which withhold keys wear no TPM out.
             tries => {
                 !self.cx.keys.keyring().keys.contains_key(&epochs.begun)
@@ -57,6 +59,21 @@ impl<H: Host> Vault<H> {
         };
         let has_room = begun.saturating_sub(epochs.dropped) < MAX_EPOCH_KEYS as u32 / 2;
         has_room && (is_due || epochs.wanted > begun)
+    }
+
+    /// A month's worth, but for epoch 0, whose key cannot be erased.
+    fn steps_in_epoch(&self) -> u64 {
+        let (in_force, tuning) = (self.in_force(), &self.cx.tuning);
+        let sweep = Sizes::of(&self.cx.charter).sweep_steps();
+        let month = tuning.sweeps_per_epoch * sweep;
+        let brief = (FOUNDING_EPOCH * sweep as u32)
+            .div_duration_f32(tuning.sweep)
+            .ceil();
+        match in_force.epochs.begun == Epoch::FOUNDING && in_force.format >= FORMAT_OF_INVENTORIES {
+            true => month.min(brief as u64),
+            // A box of release 0.2.0 that rebuilds in a rotation can pass for whole, so an upgrade ends first.
+            false => month,
+        }
     }
 
     fn sweep_steps(&self) -> u64 {

@@ -250,12 +250,12 @@ fn boxes_that_get_a_lost_key_back_reopen_from_their_own_disks() {
 
 /// See `journal/bugs/a-month-in-epoch-0.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_new_fleet_leaves_epoch_0_with_no_order() {
     let mut world = World::with_plan(0, FIVE, |plan| {
         (plan.tuning, plan.faults_before_opening) = (Tuning::default(), false);
+        plan.block_facts = 2048;
     });
     world.open_first().unwrap();
-    let has_begun = world.run_until(seconds(60), |it| it.epochs() != Epochs::default());
-    assert!(has_begun.unwrap(), "known issue: it waits for 30 days");
+    let has_left = world.run_until(seconds(600), |it| it.epochs().current.number() == 1);
+    assert!(has_left.unwrap());
 }

@@ -124,7 +124,8 @@ impl<D: Disk, C: Chip> Journal<D, C> {
     ) -> io::Result<()> {
         let old = self.keyring.get();
         let mut new = Keyring::clone(&old);
-        let wanted = keys.into_iter().filter(|(it, _)| old.wants(*it, era));
+        let genuine = (keys.into_iter()).filter(|(it, key)| *it == Epoch::of(it.number(), key));
+        let wanted = genuine.filter(|(it, _)| old.wants(*it, era));
         (new.keys).extend(wanted.take(MAX_EPOCH_KEYS.saturating_sub(old.keys.len())));
         match new.keys.len() > old.keys.len() {
             true => self.keep(new),

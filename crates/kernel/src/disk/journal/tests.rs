@@ -373,7 +373,6 @@ impl<D: Disk, C: Chip> Journal<D, C> {
 
 /// See `journal/bugs/epochs-key-is-not-checked.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_chip_takes_no_key_under_another_keys_name() {
     use crate::base::keyring::{Epoch, EpochKey};
     let epoch = Epoch::of(1, &EpochKey::new([1; 32]));
@@ -391,5 +390,5 @@ fn a_chip_takes_no_key_under_another_keys_name() {
         journal.keyring.get().keys.contains_key(&epoch)
     };
     assert!(takes(1));
-    assert!(!takes(2), "known issue: the fingerprint is not checked");
+    assert!(!takes(2));
 }
