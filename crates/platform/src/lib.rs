@@ -373,8 +373,8 @@ impl Member {
     /// or why the box must stop: the TPM or its keeper has failed, or this release is retired.
     pub fn tend_tpm(&self, vault: &Vault<impl Host>) -> Option<TpmWork> {
         let tpm = self.credentials.tls.tpm.clone()?;
-        let approved = vault.approvals();
-        Some(Box::new(move || process::tend(&tpm, approved)))
+        let (approved, lineage) = (vault.approvals(), vault.lineage());
+        Some(Box::new(move || process::tend(&tpm, approved, &lineage)))
     }
 
     /// Only for tests. The journal begins the advances that bound a rollback, and more of them do no harm to that.

@@ -9,7 +9,7 @@ use hushvault_chip::tpm::{BUILT, DEVICE, TpmConfig, TpmHandle, the_hosts_own};
 use hushvault_chip::{ChipError, ChipKey, HeldChip};
 use hushvault_kernel::Tuning;
 use hushvault_kernel::charter::Charter;
-use hushvault_kernel::releases::DatedApprovals;
+use hushvault_kernel::releases::{DatedApprovals, Lineage};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, set_dumpable_behavior, setrlimit};
 
 const LAB: bool = cfg!(feature = "lab");
@@ -98,11 +98,18 @@ pub fn permitted(wanted: Tuning) -> Tuning {
     }
 }
 
-/// Looks after the keeper, and brings the TPM up to the approvals in force.
-pub fn tend(tpm: &TpmHandle, approved: Option<DatedApprovals>) -> Result<u64, ChipError> {
+/// Looks after the keeper, and brings the TPM up to the approvals and custodians in force.
+pub fn tend(
+    tpm: &TpmHandle,
+    approved: Option<(DatedApprovals, Lineage)>,
+    lineage: &Lineage,
+) -> Result<u64, ChipError> {
     let anchor = tpm.anchor();
     anchor.check_keeper()?;
-    if let Some(next) = approved.filter(|next| next.serial > anchor.approved().serial) {
+    if let Some((next, signers)) = approved
+        && next.serial > anchor.approved().serial
+        && anchor.obeys(&signers)
+    {
         let serial = next.serial;
         anchor.approve(next)?;
         tracing::info!(
@@ -110,5 +117,6 @@ pub fn tend(tpm: &TpmHandle, approved: Option<DatedApprovals>) -> Result<u64, Ch
             "the TPM now unseals for the releases of this amendment, and no others"
         );
     }
+    anchor.remember(lineage)?;
     Ok(tpm.writes())
 }

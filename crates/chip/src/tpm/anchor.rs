@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex};
 
 use hushvault_kernel::hardware::{Marks, Recall};
 use hushvault_kernel::keyring::Keyring;
-use hushvault_kernel::releases::DatedApprovals;
+use hushvault_kernel::order::OrderId;
+use hushvault_kernel::releases::{DatedApprovals, Lineage};
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -35,6 +36,8 @@ struct Promises {
     /// A chip whose owner had removed the keyring's places would take back keys that it has erased. Release 0.1.0 left
     /// zeros here.
     has_keyring: bool,
+    /// The last change of custodians. An old disk would bring back those before it. Earlier releases left zeros here.
+    succession: Option<OrderId>,
 }
 
 pub struct Anchor {
@@ -92,6 +95,7 @@ impl Anchor {
             approved,
             blank_at,
             has_keyring: false,
+            succession: None,
         });
         for copy in COPIES {
             tpm.write_keyed(copy, &key(&root), &promises, true)?;
@@ -253,6 +257,25 @@ impl Anchor {
             self.promise(tpm, |promises| promises.approved = approved)?;
         }
         self.fit_slots(tpm)
+    }
+
+    /// Whether they are the last custodians that it remembers, or their heirs.
+    pub fn obeys(&self, custodians: &Lineage) -> bool {
+        (lock(&self.promises).succession).is_none_or(|it| custodians.0.contains(&it))
+    }
+
+    pub fn remember(&self, custodians: &Lineage) -> Result<()> {
+        let last = custodians.0.last().copied();
+        let is_news = || self.obeys(custodians) && lock(&self.promises).succession != last;
+        if !is_news() {
+            return Ok(());
+        }
+        // A host may run two of these at once.
+        let tpm = &mut **lock(&self.bus.tpm);
+        match is_news() {
+            true => self.promise(tpm, |promises| promises.succession = last),
+            false => Ok(()),
+        }
     }
 
     fn has_left_the_start(&self) -> bool {

@@ -274,14 +274,33 @@ async fn retired_custodians_reopen_nothing_even_at_boxes_that_have_forgotten_the
 
 #[tokio::test]
 async fn a_chip_of_another_factory_says_why_it_cannot_join() {
-    let rig = Rig::on_files().await;
-    fs::remove_file(path(&rig, "factory.key")).unwrap();
-    say(&rig, "make factory factory.key");
-    swap_hardware(&rig, 4).await;
+    let rig = with_a_chip_of_another_factory().await;
     eventually("it says why", async || {
         rig.boxes()[4].log().contains("another factory")
     })
     .await;
+}
+
+/// See `journal/bugs/chip-of-another-factory.md`.
+#[tokio::test]
+#[ignore = "slow"]
+#[should_panic(expected = "known issue")]
+async fn a_fleet_that_has_lost_its_factorys_key_can_replace_a_chip() {
+    let rig = with_a_chip_of_another_factory().await;
+    let one = &rig.boxes()[4];
+    eventually("it joins", async || {
+        assert!(!one.log().contains("another factory"), "known issue");
+        one.status().await.is_ok_and(|it| it.ready)
+    })
+    .await;
+}
+
+async fn with_a_chip_of_another_factory() -> Rig {
+    let rig = Rig::on_files().await;
+    fs::remove_file(path(&rig, "factory.key")).unwrap();
+    say(&rig, "make factory factory.key");
+    swap_hardware(&rig, 4).await;
+    rig
 }
 
 #[tokio::test]

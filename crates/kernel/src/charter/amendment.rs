@@ -19,12 +19,18 @@ use crate::charter::releases::Approvals;
 use crate::charter::seating::{Step, Target};
 use crate::charter::{Charter, formats};
 
+/// From this format on, amendments expire. Logs rule by the next two as well, so only a new format may change them.
+const FORMAT_OF_DATES: u16 = 6;
+const STEPS_PER_DATE: u64 = 2048;
+/// In dates, and so 45 days. An amendment outlasts one monthly rotation, and not two.
+const LIFETIME: u32 = 54;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
     pub fleet: FleetId,
     /// From 1, with no gaps. Each is used once, so an amendment cannot be replayed.
     pub serial: u32,
-    /// Random. A draft from a box that is behind must not pass for an earlier amendment with the same terms.
+    /// From [`InForce::nonce`]. A draft from a box that is behind must not pass for an earlier amendment with the same terms.
     pub nonce: u32,
     pub change: Provision,
 }
@@ -73,6 +79,12 @@ pub struct Inheritance {
 
 impl Inheritance {
     const FORMAT: u16 = 6;
+}
+
+impl Amendment {
+    pub(crate) fn is_succession(&self) -> bool {
+        matches!(self.change, Provision::Custodians { .. })
+    }
 }
 
 impl Order for Amendment {
@@ -147,7 +159,7 @@ pub struct InForce {
     /// The latest, with its amendment's serial.
     pub edition: Option<(u32, Edition)>,
     /// Of the last amendment that appointed custodians.
-    pub(super) custodians_serial: u32,
+    pub(crate) custodians_serial: u32,
     /// Of the last amendment that approved releases.
     pub(super) releases_serial: u32,
     /// Chips that have lost their seats, with those seats.
@@ -245,6 +257,21 @@ impl InForce {
             .filter(|tenure| self.counts(*tenure))
     }
 
+    /// For a new amendment. The upper half dates it, in a field that release 0.2.0 signs and passes over.
+    pub fn nonce(&self, random: u16) -> u32 {
+        self.date() << 16 | u32::from(random)
+    }
+
+    /// When the last epoch began, in log 0's sweeps of 20 hours. The other logs stay at 0, and so take what log 0 has.
+    fn date(&self) -> u32 {
+        (self.epochs.begun_at_step / STEPS_PER_DATE) as u32
+    }
+
+    /// A proposer could keep such an amendment from expiring.
+    pub fn is_postdated(&self, amendment: &Amendment) -> bool {
+        self.format >= FORMAT_OF_DATES && amendment.nonce >> 16 > self.date()
+    }
+
     /// What would be in force after the amendment, whoever signs it.
     pub fn preview(&self, amendment: &Amendment) -> Result<Self, OrderError> {
         if amendment.fleet != self.fleet {
@@ -252,6 +279,9 @@ impl InForce {
         }
         if amendment.serial != self.serial() + 1 {
             return Err(OrderError::OutOfTurn(self.serial() + 1));
+        }
+        if self.format >= FORMAT_OF_DATES && self.date() > (amendment.nonce >> 16) + LIFETIME {
+            return Err(OrderError::Expired);
         }
         if let Provision::NewChip { seat, chip } = &amendment.change
             && (self.target.get(*seat).is_none()
@@ -409,16 +439,24 @@ impl InForce {
             later.charter.threshold = roster.threshold;
         }
         for signed in successions {
-            if let Provision::Custodians { .. } = signed.order.change
-                && signed.order.serial > later.serial
-            {
-                // The amendments in between changed no custodians, or this one has the wrong signatures.
-                let mut before = later.clone();
-                before.serial = signed.order.serial - 1;
-                later = before.accept(signed).unwrap_or(later);
-            }
+            later = later.succeeded_by(signed).unwrap_or(later);
         }
         later.charter
+    }
+
+    /// The amendments in between changed no custodians, or this one has the wrong signatures.
+    pub(super) fn succeeded_by(&self, signed: &Signed<Amendment>) -> Option<Self> {
+        if !signed.order.is_succession() || signed.order.serial <= self.serial {
+            return None;
+        }
+        let serial = signed.order.serial - 1;
+        Self {
+            serial,
+            epochs: Epochs::default(),
+            ..self.clone()
+        }
+        .accept(signed)
+        .ok()
     }
 
     pub(super) fn has_seated(&self, chip: &PublicKey) -> bool {
@@ -540,6 +578,7 @@ mod tests {
             Some(
                 SignedApprovals::among(history.iter())?
                     .verify(founding)?
+                    .0
                     .serial,
             )
         };
@@ -560,6 +599,36 @@ mod tests {
         ] {
             assert_eq!(serial(&founding(), forged), None);
         }
+    }
+
+    /// See `journal/bugs/amendments-never-expire.md`.
+    #[test]
+    fn an_amendment_outlasts_one_monthly_rotation_and_not_two() {
+        use crate::base::tuning::Tuning;
+        let mut in_force = founding();
+        let kept = signed(0, 1, Provision::Rotate);
+        let is_good = |it: &InForce| it.allows(&CharterCommand::Amend(kept.clone()));
+        for months in 0..=2 {
+            in_force.epochs.begun_at_step =
+                months * Tuning::USUAL.sweeps_per_epoch * STEPS_PER_DATE;
+            assert_eq!(is_good(&in_force), months < 2);
+        }
+        let fresh = Amendment {
+            nonce: in_force.nonce(0),
+            ..kept.order.clone()
+        };
+        assert!(in_force.preview(&fresh).is_ok());
+        assert!(founding().is_postdated(&fresh) && !in_force.is_postdated(&fresh));
+        in_force.format = 5;
+        assert!(is_good(&in_force), "as release 0.2.0 rules");
+    }
+
+    #[test]
+    fn a_lineage_counts_no_change_of_custodians_that_is_passed_over() {
+        use crate::charter::releases::Lineage;
+        let is_sound = |all: &[_]| Lineage::among(&founding(), all.iter()).is_some();
+        assert!(is_sound(&[succession(0, 1, 1), succession(1, 5, 2)]));
+        assert!(!is_sound(&[succession(0, 5, 9), succession(0, 1, 1)]));
     }
 
     #[test]

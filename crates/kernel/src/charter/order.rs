@@ -73,7 +73,7 @@ impl Incarnation {
     }
 }
 
-/// Lets the incarnations that it names open a closed vault once, in as many ballots as that takes. A fleet's first opening
+/// Lets a majority of the incarnations that it names open a closed vault once, in as many ballots as that takes. A fleet's first opening
 /// is such an order too, for era 1.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -85,8 +85,8 @@ pub struct Reopening {
     pub previous: EraProof,
     /// For each log, the freshest copy that the custodians were shown. It opens from no older one.
     pub copies: [Position; LOGS],
-    /// Those that may act on it, at most one for each seat. No copy of a machine brings an incarnation back, so this
-    /// holds even where chips forget that the order is spent.
+    /// At most one for each seat. No copy of a machine brings an incarnation back, so these remember that the order is
+    /// spent even where chips forget it.
     #[serde(skip)]
     pub incarnations: Vec<Incarnation>,
     /// Seats that its ballots leave out, though their boxes may be up.
@@ -213,7 +213,7 @@ pub enum OrderError {
     )]
     Spent,
     #[error(
-        "the order does not name this incarnation: the box has started since, or was left out; draft a new one"
+        "the order does not name this incarnation, or any that it hears: the boxes have started since, or were left out; draft a new one"
     )]
     NotNamed,
     #[error(
@@ -252,6 +252,8 @@ pub enum OrderError {
     Uncounted,
     #[error("the next amendment must have serial {0}; propose it again")]
     OutOfTurn(u32),
+    #[error("the amendment has expired; propose it again")]
+    Expired,
     #[error("a new chip needs a seat that exists, and must never have held one")]
     BadChip,
     #[error("format {0} is in force, and an order can switch on only the next")]
@@ -306,6 +308,12 @@ impl Reopening {
     pub fn is_spent_by(&self, logs: &[Position; LOGS]) -> bool {
         let mut ends = logs.iter().zip(&self.copies);
         ends.all(|(end, shown)| end.era() >= self.era || (self.inexact && end > shown))
+    }
+
+    /// Whether these copies have nothing beyond what the custodians were shown, but from the order's own eras.
+    pub(crate) fn foresees(&self, copies: &[Position; LOGS]) -> bool {
+        let mut ends = copies.iter().zip(&self.copies);
+        ends.all(|(end, shown)| end <= shown || end.era() >= self.era)
     }
 
     /// Whether it covers a ballot for this era and these copies.

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::charter::amendment::{Amendment, InForce, Provision};
-use crate::charter::order::{OrderError, Signed};
+use crate::charter::order::{Order, OrderError, OrderId, Signed};
 
 public_bytes! {
     /// The value that measured boot leaves in a TPM's register once it has started one release.
@@ -49,23 +49,47 @@ pub(crate) struct SignedApprovals {
     approvals: Box<Signed<Amendment>>,
 }
 
+/// Changes of custodians, from the founders on. Each is signed by those whom the one before appointed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Lineage(pub Vec<OrderId>);
+
+impl Lineage {
+    /// `founding` comes from the chip, and not from a ledger.
+    pub(crate) fn among<'a>(
+        founding: &InForce,
+        amendments: impl Iterator<Item = &'a Signed<Amendment>>,
+    ) -> Option<(Self, InForce)> {
+        let (mut ids, mut in_office) = (Vec::new(), founding.clone());
+        for signed in amendments.filter(|it| it.order.is_succession()) {
+            in_office = in_office.succeeded_by(signed)?;
+            ids.push(OrderId::of(signed.order.digest()));
+        }
+        Some((Self(ids), in_office))
+    }
+}
+
 impl SignedApprovals {
     /// The latest among all of a log's amendments.
     pub fn among<'a>(amendments: impl Iterator<Item = &'a Signed<Amendment>>) -> Option<Self> {
         let all = Vec::from_iter(amendments);
         let at = (all.iter()).rposition(|it| matches!(it.order.change, Provision::Releases(_)))?;
-        let successions =
-            (all[..at].iter()).filter(|it| matches!(it.order.change, Provision::Custodians { .. }));
+        let successions = all[..at].iter().filter(|it| it.order.is_succession());
         Some(Self {
             successions: successions.copied().cloned().collect(),
             approvals: all[at].clone().into(),
         })
     }
 
-    /// `founding` comes from the chip, and not from a ledger.
-    pub fn verify(self, founding: &InForce) -> Option<DatedApprovals> {
-        let in_office = founding.after(None, &self.successions);
-        self.approvals.check(&in_office).ok()?;
+    /// Whether they come after all that a log has, and from its custodians or their heirs.
+    pub fn could_follow(&self, in_force: &InForce) -> bool {
+        let in_office = in_force.after(None, &self.successions);
+        self.approvals.order.serial > in_force.serial() && self.approvals.check(&in_office).is_ok()
+    }
+
+    /// Their signers may have left office since, so a TPM must be shown their lineage too.
+    pub fn verify(self, founding: &InForce) -> Option<(DatedApprovals, Lineage)> {
+        let (lineage, in_office) = Lineage::among(founding, self.successions.iter())?;
+        self.approvals.check(&in_office.charter).ok()?;
         let Amendment {
             fleet,
             serial,
@@ -76,7 +100,7 @@ impl SignedApprovals {
             return None;
         };
         (fleet == founding.fleet && approvals.is_valid())
-            .then_some(DatedApprovals { serial, approvals })
+            .then_some((DatedApprovals { serial, approvals }, lineage))
     }
 }
 

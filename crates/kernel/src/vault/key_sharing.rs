@@ -10,7 +10,7 @@ use super::Vault;
 use crate::base::Seat;
 use crate::base::keyring::{Epoch, Erased};
 use crate::base::tuning::{HOLDING_TICKS, KEY_REQUEST_TICKS};
-use crate::charter::releases::{DatedApprovals, SignedApprovals};
+use crate::charter::releases::{DatedApprovals, Lineage, SignedApprovals};
 use crate::context::host::Host;
 use crate::disk::journal::{KeyJob, KeysDone};
 use crate::frames::{Frame, Holding, KeyFrame, KeyRequest};
@@ -29,7 +29,9 @@ pub(super) struct KeySharing {
     /// The key that this box has made as leader, and has yet to store.
     pub made: Option<Epoch>,
     /// The latest whose signatures this box has checked.
-    approvals: Option<DatedApprovals>,
+    approvals: Option<(DatedApprovals, Lineage)>,
+    /// Of its ledger's custodians, and the serial that appointed them.
+    lineage: (Lineage, u32),
     swept_into: Epoch,
     requests: usize,
     next_request: Duration,
@@ -40,14 +42,19 @@ pub(super) struct KeySharing {
 
 impl<H: Host> Vault<H> {
     /// The releases that a TPM is to unseal for. A peer may know of later ones than this box's ledger does.
-    pub fn approvals(&self) -> Option<DatedApprovals> {
+    pub fn approvals(&self) -> Option<(DatedApprovals, Lineage)> {
         self.sharing.approvals.clone()
+    }
+
+    /// For a TPM to remember, once it has those approvals.
+    pub fn lineage(&self) -> Lineage {
+        self.sharing.lineage.0.clone()
     }
 
     fn check_approvals(&mut self, signed: SignedApprovals) {
         let checked = signed.verify(self.cx.keys.founding());
         let both = checked.into_iter().chain(self.sharing.approvals.take());
-        self.sharing.approvals = both.max_by_key(|it| it.serial);
+        self.sharing.approvals = both.max_by_key(|(it, _)| it.serial);
     }
 
     pub(super) fn hear_key_frame(&mut self, from: Seat, frame: KeyFrame) {
@@ -60,10 +67,15 @@ impl<H: Host> Vault<H> {
 
     pub(super) fn tick_keys(&mut self) {
         let serial = |it: Option<DatedApprovals>| it.map_or(0, |it| it.serial);
-        if serial(self.in_force().approvals()) > serial(self.approvals())
+        if serial(self.in_force().approvals()) > serial(self.approvals().map(|(it, _)| it))
             && let Some(signed) = SignedApprovals::among(self.logs[0].ledger.amendments(0))
         {
             self.check_approvals(signed);
+        }
+        let appointed = self.in_force().custodians_serial;
+        if appointed > self.sharing.lineage.1 {
+            let checked = Lineage::among(self.cx.keys.founding(), self.amendments(0));
+            self.sharing.lineage = (checked.map(|(it, _)| it).unwrap_or_default(), appointed);
         }
         let is_free = self.sharing.job.is_none();
         let has_rotated = self.cx.keys.keyring().newest() > Epoch::FOUNDING;
@@ -156,7 +168,9 @@ impl<H: Host> Vault<H> {
             (from, KeyFrame::Request(request)) => self.give(from, request),
             (_, KeyFrame::Keys(wrapped)) => Some(KeyJob::Take(wrapped)),
             (_, KeyFrame::Approvals(theirs)) => {
-                self.check_approvals(theirs);
+                if theirs.could_follow(self.in_force()) {
+                    self.check_approvals(theirs);
+                }
                 None
             }
         }

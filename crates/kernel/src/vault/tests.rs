@@ -347,7 +347,6 @@ fn founded(amend: impl FnOnce(&mut crate::charter::Charter)) -> Vault<Policy> {
 
 /// See `journal/bugs/former-custodians-approve-a-release.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn custodians_who_have_left_office_approve_no_release() {
     use crate::releases::{Measurement, Release, SignedApprovals};
     let [founder, heir] = [1, 66].map(|it| ed25519_dalek::SigningKey::from_bytes(&[it; 32]));
@@ -382,34 +381,42 @@ fn custodians_who_have_left_office_approve_no_release() {
     let signed = SignedApprovals::among([Signed { order, signatures }].iter()).unwrap();
     vault.hear_key_frame(1, crate::frames::KeyFrame::Approvals(signed));
     vault.tick_keys();
-    assert_eq!(vault.approvals(), None, "known issue: its TPM gets these");
+    assert_eq!(vault.approvals(), None);
 }
 
 /// See `journal/bugs/blank-chip-is-admitted-late.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_blank_chip_that_loses_its_seat_during_its_hello_is_not_admitted() {
-    let mut vault = founded(|charter| {
-        for (holder, byte) in charter.seats.iter_mut().zip(11..) {
-            holder.chip = PublicKey([byte; 32]);
-        }
-    });
-    let claim = PublicKey([1; 32]);
-    vault.enter(1);
-    enact(&mut vault, CharterCommand::Claimed(SEAT_1, claim));
-    let mut target = vault.in_force().target.clone();
-    let old = std::mem::replace(&mut target.0[1].as_mut().unwrap().chip, PublicKey([7; 32]));
-    vault.logs[0].ledger.assume_amended(&Amendment {
-        fleet: vault.cx.keys.fleet(),
-        serial: 1,
-        nonce: 0,
-        change: Provision::Seats(target),
-    });
-    // The platform checks this as the hello begins, and only the serial as it ends.
-    assert_eq!(vault.in_force().tenure_of(&old), Some(SEAT_1));
-    let after = vault.in_force().decisions;
-    enact(&mut vault, CharterCommand::HandedOver { after, seat: 1 });
-    assert!(vault.in_force().is_retired(SEAT_1) && vault.in_force().serial() == 1);
-    let ruling = vault.admit_by_log(SEAT_1, claim);
-    assert!(ruling.is_err(), "known issue: a retired chip gets the seed");
+    for is_replaced in [true, false] {
+        let mut vault = founded(|charter| {
+            charter.seats.push(charter.seats[1]);
+            for (holder, byte) in charter.seats.iter_mut().zip(11..) {
+                holder.chip = PublicKey([byte; 32]);
+            }
+        });
+        let claim = PublicKey([1; 32]);
+        vault.enter(1);
+        enact(&mut vault, CharterCommand::Claimed(SEAT_1, claim));
+        let mut target = vault.in_force().target.clone();
+        let old = std::mem::replace(&mut target.0[1].as_mut().unwrap().chip, PublicKey([7; 32]));
+        target.0[1].take_if(|_| !is_replaced);
+        vault.logs[0].ledger.assume_amended(&Amendment {
+            fleet: vault.cx.keys.fleet(),
+            serial: 1,
+            nonce: 0,
+            change: Provision::Seats(target),
+        });
+        // The platform checks this as the hello begins, and only the serial as it ends.
+        assert_eq!(vault.in_force().tenure_of(&old), Some(SEAT_1));
+        assert_eq!(vault.admit_by_log(SEAT_1, claim), Ok(()));
+        let (after, seat) = (vault.in_force().decisions, 1);
+        let loss = match is_replaced {
+            true => CharterCommand::HandedOver { after, seat },
+            false => CharterCommand::StepBegun { after, seat },
+        };
+        enact(&mut vault, loss);
+        assert_eq!(vault.in_force().is_retired(SEAT_1), is_replaced);
+        assert_eq!(vault.in_force().serial(), 1);
+        assert_eq!(vault.admit_by_log(SEAT_1, claim), Err(Unwelcome::Retired));
+    }
 }

@@ -20,6 +20,8 @@ pub enum Unwelcome {
     NotTheFounder,
     #[error("the chip or a copy of it has had the secrets, or may have; the seat needs a new chip")]
     NotAwaited,
+    #[error("the chip has lost its seat, and can never have another")]
+    Retired,
 }
 
 impl<H: Host> Vault<H> {
@@ -50,6 +52,10 @@ impl<H: Host> Vault<H> {
                 self.propose_for(seat, command);
             }
             return Err(Unwelcome::NotYet);
+        }
+        // Its hello may have begun before it lost its seat, and that takes no amendment.
+        if in_force.is_retired(chip) || !in_force.after_its_step().is_wanted(chip.seat) {
+            return Err(Unwelcome::Retired);
         }
         // A reopening forgets who voted in a seat that it leaves vacant. So from then on a stand-in is awaited only
         // while its seat changes hands. A TPM is never blank twice under one identity.

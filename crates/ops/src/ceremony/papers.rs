@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use hushvault_kernel::amendment::{Amendment, InForce, Provision};
 use hushvault_kernel::charter::{Charter, PublicKey, Signature};
+use hushvault_kernel::hardware::Recall;
 use hushvault_kernel::order::{Order, OrderError, OrderId, Reopening, Signed, SignedOrder};
 use hushvault_kernel::seating::Target;
 use hushvault_kernel::{Seat, Status};
@@ -83,7 +84,7 @@ impl OrderFile {
         let order = Amendment {
             fleet: in_force.fleet,
             serial: in_force.serial() + 1,
-            nonce: rand::random(),
+            nonce: in_force.nonce(rand::random()),
             change,
         };
         in_force.preview(&order)?;
@@ -405,11 +406,12 @@ async fn reopen(admins: &Admins, signed: &SignedOrder, shown: &[Status]) -> Resu
         }
         let without = order.without.iter().copied().collect();
         let now = draft(order.fleet, &charter, &statuses, &without, order.inexact);
-        // An order that no box can act on discards nothing, and the boxes say whether it is spent.
-        let is_void = !order.incarnations.is_empty()
-            && check_lapse(order, &charter, &statuses).is_err()
-            && !(heard.iter()).any(|it| order.incarnations.contains(&it.incarnation));
-        if !was_taken && spent_since.is_none() && serving.is_none() && !is_void {
+        let beyond_it =
+            |it: &&Status| it.recall != Recall::Lost && order.is_spent_by(&it.marks.logs);
+        if statuses.iter().filter(beyond_it).count() >= charter.majority() {
+            spent_since.get_or_insert(Instant::now());
+        }
+        if !was_taken && spent_since.is_none() && serving.is_none() {
             check_latecomers(order, &charter, shown, &heard)?;
         }
         let logs = statuses.iter().flat_map(|status| &status.logs);

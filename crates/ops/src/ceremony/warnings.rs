@@ -96,6 +96,11 @@ pub fn of_amendment(amendment: &Amendment, now: &Status) -> Vec<String> {
     let known = of_charter(&now.in_force.charter);
     let mut warnings = of_charter(&next.charter);
     warnings.retain(|warning| !known.contains(warning));
+    if now.in_force.is_postdated(amendment) {
+        warnings.push(
+            "it is dated ahead, as by the tool of release 0.2.0, and may never expire".into(),
+        );
+    }
     match amendment.change {
         Provision::TopUp { guesses } => {
             warnings.extend(too_many(guesses, Charter::ALLOWANCE, "wrong guesses"))
