@@ -36,27 +36,34 @@ impl<'a> Readers<'a> {
         }
     }
 
+    fn unready(&self) -> Vec<Seat> {
+        let able = &seats(&self.able) - &seats(&self.unable);
+        let all = self.in_force.keyholders().map(|(seat, _)| seat);
+        all.filter(|it| !able.contains(it)).collect()
+    }
+
     /// For the custodians, unless every seat is ready.
     pub fn warning(&self) -> Option<String> {
-        let (format, able) = (self.format, &seats(&self.able) - &seats(&self.unable));
-        let others = Vec::from_iter(
-            self.in_force
-                .keyholders()
-                .map(|(seat, _)| seat)
-                .filter(|it| !able.contains(it)),
-        );
+        let (format, others) = (self.format, self.unready());
         (!others.is_empty()).then(|| {
             format!("seats {others:?} have not signed that they know format {format}; one that does not stays out until it is upgraded")
         })
     }
 
-    /// Just before the order is submitted, since boxes may have gone back meanwhile. One that is down holds nothing up.
+    /// Just before the order is submitted, since boxes may have gone back meanwhile. A stand-in that is down holds nothing
+    /// up. But a TPM learns of a new release only through its old one, with which no box would link any more.
     pub fn check(self) -> Result<()> {
         let format = self.format;
         ensure!(
             self.unable.is_empty(),
             "seats {:?} run a release that does not know format {format}; upgrade the boxes first",
             Vec::from_iter(seats(&self.unable))
+        );
+        ensure!(
+            self.in_force.charter.tpm.is_none() || self.unready().is_empty(),
+            "seats {:?} do not answer, and a TPM that has missed the upgrade could never return in format {format}; \
+             start and upgrade those boxes, or give their seats new chips",
+            self.unready()
         );
         let able = Vec::from_iter(self.able.into_iter().map(|it| it.status));
         ensure!(
