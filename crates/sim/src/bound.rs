@@ -9,6 +9,7 @@ use hushvault_kernel::hardware::Position;
 use hushvault_kernel::tuning::{LONGEST_ROLLBACK, MAX_SECONDS_ABOVE};
 
 use super::agenda::millis;
+use super::resizing::MOST_SEATS;
 use super::watch::broken;
 use super::world::{Checked, World};
 
@@ -34,11 +35,11 @@ impl Bound {
 impl World {
     /// Call it once in every `period`.
     pub fn check_bound(&mut self, period: Duration) -> Checked {
-        if self.charter.tpm.is_none() || self.plan.resizes {
+        if self.charter.tpm.is_none() {
             return Ok(());
         }
         let ready = self.statuses().iter().filter(|it| it.ready).count();
-        if ready >= self.plan.majority() {
+        if ready >= self.charter.majority() {
             self.bound.service += period;
         }
         (0..LOGS).try_for_each(|log| self.check_bound_of(log))
@@ -75,14 +76,14 @@ impl World {
     /// The lowest that the chips of a majority of the seats would accept, with their marks put back.
     fn lowest_copy(&mut self, log: usize) -> Position {
         let floors = &mut self.bound.floors[log];
-        floors.resize(self.plan.boxes, Position::GENESIS);
+        floors.resize(self.plan.boxes.max(MOST_SEATS), Position::GENESIS);
         for machine in &self.machines {
             let floor = &mut floors[usize::from(machine.seat)];
             *floor = machine.hardware.floor()[log].max(*floor);
         }
-        let mut floors = floors.clone();
+        let mut floors = Vec::from_iter(self.charter.all_seats().map(|it| floors[usize::from(it)]));
         floors.sort_unstable();
-        floors[self.plan.majority() - 1]
+        floors[self.charter.majority() - 1]
     }
 }
 
@@ -208,6 +209,35 @@ mod tests {
         (3..5).for_each(|index| world.kill(index));
         let serve = |world: &World| (0..3).all(|it| world.status(it).unwrap().ready);
         assert!(world.run_until(seconds(5), serve).unwrap());
+    }
+
+    /// See `journal/bugs/rested-tpm-never-returns.md`.
+    #[test]
+    #[ignore = "slow"]
+    fn a_box_that_has_overdrawn_its_ration_is_back_within_three_hours() {
+        assert!(is_back_from_many_long_cuts(180 * MINUTE));
+    }
+
+    /// See `journal/bugs/long-cuts-wear-a-tpm.md`.
+    #[test]
+    #[ignore = "slow"]
+    #[should_panic(expected = "known issue")]
+    fn a_box_that_has_overdrawn_its_ration_is_back_within_minutes() {
+        assert!(
+            is_back_from_many_long_cuts(5 * MINUTE),
+            "known issue: it rests its TPM"
+        );
+    }
+
+    fn is_back_from_many_long_cuts(patience: Duration) -> bool {
+        let (mut world, is_back) = (forgetful(), |it: &World| it.status(0).unwrap().ready);
+        for _ in 0..SPARE_ADVANCES {
+            come_back_log_by_log(&mut world, &mut Vec::new());
+            if !is_back(&world) {
+                break;
+            }
+        }
+        world.run_until(patience, is_back).unwrap()
     }
 
     /// See `journal/bugs/long-cuts-wear-a-tpm.md`. Here the logs' clocks run true.

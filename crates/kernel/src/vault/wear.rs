@@ -17,6 +17,9 @@ pub(super) struct Wear {
     last_sync: Option<Duration>,
     /// Time makes up for the advances of all returns so far by then.
     repaid_at: Duration,
+    /// The return that overdraws the ration goes on until then. A box that left after its snapshot would need another
+    /// at the end of each rest, and would never be back.
+    rests_from: Duration,
 }
 
 impl<H: Host> Vault<H> {
@@ -45,15 +48,23 @@ impl<H: Host> Vault<H> {
             self.logs[log].consensus.touch(&self.cx, now) > Touch::Out && !self.rests_its_tpm(log)
         };
         if advances > 0 && (0..LOGS).any(may_be_returning) {
+            if !self.has_overdrawn() {
+                self.wear.rests_from = now + each / 25 + self.cx.ticks(SHARED_SYNC_TICKS);
+            }
             let most = now + each * (SPARE_ADVANCES + LOGS as u32);
             self.wear.repaid_at = most.min(self.wear.repaid_at.max(now) + each * advances);
         }
     }
 
+    fn has_overdrawn(&self) -> bool {
+        self.wear.repaid_at > self.cx.now + self.cx.tuning.rollback * SPARE_ADVANCES
+    }
+
     /// Whether the box stays away from a log that it has lost touch with. It never does while the vault lacks its vote.
     pub(super) fn rests_its_tpm(&self, log: usize) -> bool {
         let now = self.cx.now;
-        self.wear.repaid_at > now + self.cx.tuning.rollback * SPARE_ADVANCES
+        self.has_overdrawn()
+            && now >= self.wear.rests_from
             && self.logs[log].consensus.touch(&self.cx, now) > Touch::Out
             && !self.joiners.make_a_majority_with_us(&self.cx)
     }
