@@ -360,6 +360,9 @@ impl World {
         if !(self.amendments.usurped).is_disjoint(&self.wiretap.replay.orders_used) {
             return Err("has opened log 0 for retired custodians".into());
         }
+        if status.era > self.custodians.served_era && self.amendments.may_have_permit() {
+            self.end_outage();
+        }
         if status.ready && self.wiretap.replay.permit_used.contains(&status.era) {
             self.note("the vault reopened under the standing permit");
             if !(1..=PERMIT_USES_IN_A_ROW).contains(&status.in_force.permit.uses) {

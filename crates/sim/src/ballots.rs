@@ -113,3 +113,22 @@ fn an_order_outlasts_the_only_box_that_showed_an_uncommitted_tail() {
     (world.demand("no order opens it", |it| it.steady_seats() == 4)).unwrap();
     assert!(opens, "known issue: it takes a second signing");
 }
+
+/// See `journal/bugs/second-signing.md`.
+#[test]
+fn an_order_for_a_bare_majority_outlasts_a_restart_of_any_one() {
+    for one in 0..3 {
+        let mut world = calm(0, 5);
+        world.schedule_calls(12, millis(300));
+        world.run_for(millis(300)).unwrap();
+        (0..5).for_each(|index| world.kill(index));
+        (0..3).try_for_each(|index| world.start(index)).unwrap();
+        world.run_for(millis(200)).unwrap();
+        let order = world.draft_honestly().unwrap();
+        world.kill(one);
+        world.start(one).unwrap();
+        world.run_for(seconds(1)).unwrap();
+        world.sign_and_submit(order, world.running());
+        (world.demand("the order is void", |it| it.all_ready())).unwrap();
+    }
+}

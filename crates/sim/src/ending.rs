@@ -141,9 +141,9 @@ impl World {
             .count()
     }
 
-    /// One signing must be enough. If boxes restart before they have chosen their copies, so must one more.
+    /// One signing must be enough, unless a majority restarts. That is how a rollback looks, so then one more must be.
     pub fn reopen_honestly(&mut self, owed: bool) -> Checked<bool> {
-        let is_owed = self.reopen() && owed;
+        let (is_owed, shown) = (self.reopen() && owed, self.sound_statuses());
         if is_owed && self.charter.tpm.is_none() && self.dice.chance(0.3) {
             self.restart_in_mid_reopening()?;
         }
@@ -152,7 +152,7 @@ impl World {
             world.all_ready() && eras.len() == 1
         };
         let mut has_opened = self.run_until(if is_owed { PATIENCE } else { HOPE }, is_open)?;
-        if is_owed && !has_opened && self.order_names_a_useless_copy() && self.reopen() {
+        if is_owed && !has_opened && self.order_names_a_useless_copy(&shown) && self.reopen() {
             self.note("an order named a copy that no sound voter had");
             has_opened = self.run_until(PATIENCE, is_open)?;
         }
@@ -169,15 +169,17 @@ impl World {
         Ok(false)
     }
 
+    fn sound_statuses(&self) -> Vec<Status> {
+        let sound = (0..self.machines.len()).filter(|at| self.machines[*at].tampered.is_none());
+        sound.filter_map(|at| self.status(at)).collect()
+    }
+
     /// The one excuse for a second signing: whoever showed that copy has a hostile host, a tampered disk, or no say in its log.
-    fn order_names_a_useless_copy(&self) -> bool {
+    fn order_names_a_useless_copy(&self, shown_by_the_sound: &[Status]) -> bool {
         let Some(signed) = self.custodians.unspent().last() else {
             return false;
         };
-        let statuses = self.statuses();
-        let sound = (0..self.machines.len()).filter(|at| self.machines[*at].tampered.is_none());
-        let sound = Vec::from_iter(sound.filter_map(|at| self.status(at)));
-        let is_tampered = self.machines.iter().any(|it| it.tampered.is_some());
+        let (statuses, sound) = (self.statuses(), self.sound_statuses());
         (0..LOGS).any(|log| {
             let objections = statuses.iter().flat_map(|it| &it.logs[log].objection);
             let latest = objections.max_by_key(|it| it.era);
@@ -185,6 +187,7 @@ impl World {
                 it.logs[log].copy >= signed.order.copies[log]
                     && latest.is_none_or(|by| by.counted.contains(&it.incarnation.tenure()))
             };
+            let is_tampered = !shown_by_the_sound.iter().any(can_open);
             (self.plan.hostile || is_tampered || latest.is_some()) && !sound.iter().any(can_open)
         })
     }
@@ -209,8 +212,16 @@ impl World {
             .sample(self.running().iter().map(|it| it.machine), count);
         victims.iter().for_each(|index| self.kill(*index));
         victims.iter().try_for_each(|index| self.start(*index))?;
-        self.run_for(millis(200))?;
-        self.reopen();
+        if count <= self.plan.minority() {
+            // As `order submit` does.
+            for _ in 0..5 {
+                self.run_for(millis(200))?;
+                self.submit_order(signed.clone(), self.running());
+            }
+        } else {
+            self.run_for(millis(200))?;
+            self.reopen();
+        }
         Ok(())
     }
 

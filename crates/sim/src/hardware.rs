@@ -40,6 +40,7 @@ struct State {
     keyring: Keyring,
     /// As a TPM that lost power with no warning: the true marks, which the operator may have kept back.
     inexact: Option<[Position; LOGS]>,
+    has_lost_its_marks: bool,
     files: Files,
     unsynced: BTreeMap<Rc<str>, Unsynced>,
     /// Files whose removal a power cut may still undo.
@@ -100,6 +101,7 @@ impl Hardware {
             marks,
             keyring: Keyring::default(),
             inexact: None,
+            has_lost_its_marks: false,
             files,
             unsynced: BTreeMap::new(),
             removed: Files::new(),
@@ -185,6 +187,10 @@ impl Hardware {
     pub fn break_after(&self, operations: usize) {
         self.fail_after(operations);
         self.0.borrow_mut().loses_writes = true;
+    }
+
+    pub fn join_late(&self) {
+        self.0.borrow_mut().has_lost_its_marks = true;
     }
 
     pub fn fail_to_read_segments(&self, fails: bool) {
@@ -393,12 +399,16 @@ impl Chip for Hardware {
     }
 
     fn recall(&self) -> Recall {
-        let inexact = self.0.borrow().inexact;
-        inexact.map_or(Recall::Exact, |_| Recall::Inexact)
+        let state = self.0.borrow();
+        match state.inexact {
+            _ if state.has_lost_its_marks => Recall::Lost,
+            Some(_) => Recall::Inexact,
+            None => Recall::Exact,
+        }
     }
 
     fn regain(&mut self) -> io::Result<()> {
-        self.operate(|state| state.inexact = None)
+        self.operate(|state| (state.inexact, state.has_lost_its_marks) = (None, false))
     }
 
     fn raise(&mut self, marks: Marks) -> io::Result<()> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use hushvault_kernel::amendment::{Amendment, InForce, Provision};
 use hushvault_kernel::charter::{PublicKey, SeatHolder};
-use hushvault_kernel::hardware::{Chip, Position};
+use hushvault_kernel::hardware::{Chip, Position, Recall};
 use hushvault_kernel::seating::Target;
 use hushvault_kernel::{LOGS, Seat, Status};
 use hushvault_ops::ceremony::{self, Progress};
@@ -262,6 +262,9 @@ impl World {
             let tenure = latest.tenure_of(&hardware.public_key());
             if let Some(tenure) = tenure.filter(|it| *it == latest.tenure(it.seat)) {
                 self.note("a seat was handed over");
+                if self.charter.tpm.is_none() {
+                    hardware.join_late();
+                }
                 self.machines.push(Machine {
                     generation: tenure.generation,
                     ..Machine::new(tenure.seat, hardware)
@@ -296,7 +299,7 @@ impl World {
         (self.machines.iter()).find(|it| it.hardware.public_key() == chip)
     }
 
-    /// A seat that is added must have had a box with all that was committed before its order.
+    /// A seat that is added must have had a box whose marks cover all that was committed before its order.
     fn check_newcomers(&self, works: &Works, new: &InForce) -> Checked {
         let is_old = |(_, it): &&(Position, InForce)| it.serial() == 0;
         let founded = works
@@ -308,7 +311,8 @@ impl World {
         let mut added = new.charter.all_seats();
         let is_empty = |seat: &Seat| {
             let boxes = self.machines.iter().filter(|it| it.seat == *seat);
-            let mark = boxes.map(|it| it.hardware.marks().logs[0]).max();
+            let with_marks = boxes.filter(|it| it.hardware.recall() != Recall::Lost);
+            let mark = with_marks.map(|it| it.hardware.marks().logs[0]).max();
             self.charter.site_of(*seat).is_none() && mark < founded
         };
         match added.find(is_empty) {

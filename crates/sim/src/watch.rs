@@ -225,7 +225,9 @@ impl World {
         else {
             return Ok(());
         };
-        match (0..LOGS).find(|log| status.logs[*log].copy < status.marks.logs[*log]) {
+        // A chip that joined late shows no marks until it has regained them.
+        let is_ahead = |mark, copy| mark != Position::UNKNOWN && copy < mark;
+        match (0..LOGS).find(|log| is_ahead(status.marks.logs[*log], status.logs[*log].copy)) {
             Some(log) => Err(broken(
                 5,
                 format!("box {index} acknowledged more of log {log} than its honest disk holds"),
@@ -630,9 +632,7 @@ impl World {
             .collect();
         if seats.len() < self.plan.least_majority() && self.watch.outage.is_none() {
             self.note("a majority was down at once");
-            if !self.amendments.may_have_permit() {
-                self.watch.outage = Some(self.now() + Duration::from_micros(1));
-            }
+            self.watch.outage = Some(self.now() + Duration::from_micros(1));
         }
     }
 

@@ -1,12 +1,14 @@
 //! A ballot: one attempt to begin an era. Any box drafts it once chips have promised, and nothing rests on that box.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::base::hardware::{Position, Recall};
-use crate::base::{LOGS, Seat, encode};
+use crate::base::{LOGS, encode};
 use crate::charter::Charter;
-use crate::charter::amendment::{CharterCommand, InForce};
-use crate::charter::order::{Incarnation, OrderError, OrderId, SignedOrder};
+use crate::charter::amendment::{CharterCommand, InForce, Tenure};
+use crate::charter::order::{Incarnation, OrderError, OrderId, Signed, SignedOrder};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ballot {
@@ -50,12 +52,33 @@ impl Ballot {
         blake3::derive_key("hushvault 2 acceptance", &encode(self))
     }
 
-    /// Whether these seats are enough to open the vault.
+    /// Whether these acceptances open the vault.
     ///
+    /// A majority of the incarnations that an order names must accept, so that any two of its ballots share a memory.
+    /// *Substitutes* may make up the rest, but only on the copies that the custodians were shown, or what this order has
+    /// made of those. Otherwise a few boxes that were kept apart could save it for a later closing.
+    pub fn is_carried_by(
+        &self,
+        charter: &Charter,
+        has_a_say: impl Fn(Tenure) -> bool,
+        acceptors: impl Iterator<Item = Incarnation>,
+    ) -> bool {
+        let all = Vec::from_iter(acceptors.filter(|it| has_a_say(it.tenure())));
+        let Some(Signed { order, .. }) = self.warrant.order() else {
+            return self.are_a_majority(charter, &all);
+        };
+        let named = || (order.incarnations.iter().copied()).filter(|it| has_a_say(it.tenure()));
+        let accepting = Vec::from_iter(named().filter(|it| all.contains(it)));
+        self.are_a_majority(charter, &accepting)
+            || (self.are_a_majority(charter, &all)
+                && 2 * accepting.len() > named().count()
+                && order.foresees(&self.copies))
+    }
+
     /// Until its chip promises an era, the founder gives out the secrets by the founding charter. So log 0, which
     /// amends that charter, cannot begin without it.
-    pub fn is_carried_by(&self, charter: &Charter, seats: impl Iterator<Item = Seat>) -> bool {
-        let seats = Vec::from_iter(seats.filter(|seat| charter.site_of(*seat).is_some()));
+    fn are_a_majority(&self, charter: &Charter, boxes: &[Incarnation]) -> bool {
+        let seats = BTreeSet::from_iter(boxes.iter().map(|it| it.seat()));
         let is_first = self.copies[0] == Position::GENESIS;
         seats.len() >= charter.majority() && (!is_first || seats.contains(&0))
     }

@@ -91,7 +91,7 @@ impl Opening {
         let voters =
             (copy.charter.all_seats()).map(|it| voter(it).unwrap_or(Incarnation::vacancy(it)));
         (self.ballot)
-            .is_carried_by(&copy.charter, genuine.map(Incarnation::seat))
+            .is_carried_by(&copy.charter, |it| copy.counts(it), genuine)
             .then(|| voters.collect())
     }
 }

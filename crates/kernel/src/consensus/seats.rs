@@ -7,6 +7,7 @@ use std::time::Duration;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use serde::{Deserialize, Serialize};
 
+use super::Consensus;
 use super::leader::Leader;
 use super::node::Node;
 use super::touch::Touch;
@@ -97,6 +98,11 @@ impl Joiners {
         (self.last.keys()).filter_map(|seat| Some((*seat, self.recent(cx, *seat)?.era)))
     }
 
+    /// Those that have lately asked.
+    pub fn incarnations(&self, cx: &Context) -> impl Iterator<Item = Incarnation> {
+        (self.last.keys()).filter_map(|seat| Some(self.recent(cx, *seat)?.incarnation))
+    }
+
     /// Whether that chip's box has caught up with every log.
     pub fn is_fit(&self, cx: &Context, chip: Tenure) -> bool {
         let join = self.recent(cx, chip.seat);
@@ -112,6 +118,22 @@ impl Joiners {
             .get(&seat)
             .filter(|(_, at)| cx.within(JOIN_MEMORY_TICKS, *at))
             .map(|(join, _)| join)
+    }
+}
+
+impl Consensus {
+    /// By the ballot or by a commit.
+    pub fn is_voter(&self, one: Incarnation) -> bool {
+        self.node.memory().seats.voters.contains(&one.raft_id())
+    }
+
+    /// Whether a commit has made that incarnation a learner, while no other of its chip has a vote.
+    pub fn is_sole_learner(&self, one: Incarnation) -> bool {
+        let seats = &self.node.memory().seats;
+        let mut voters = seats.voters.iter().chain(&seats.voters_outgoing);
+        let is_rival = |it: Incarnation| it.tenure() == one.tenure();
+        seats.learners.contains(&one.raft_id())
+            && !voters.any(|id| is_rival(Incarnation::of_raft_id(*id)))
     }
 }
 

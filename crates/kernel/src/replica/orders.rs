@@ -7,7 +7,7 @@ use crate::base::encode;
 use crate::base::tuning::{CHARTER_COMMAND_TICKS, ORDER_TICKS, PERMIT_REST};
 use crate::charter::amendment::{CharterCommand, InForce};
 use crate::charter::ballot::Ballot;
-use crate::charter::order::{Incarnation, Order, OrderError, OrderId};
+use crate::charter::order::{Order, OrderError, OrderId};
 use crate::charter::permit::Permit;
 use crate::charter::seating::Step;
 use crate::consensus::opening::{Opening, counted};
@@ -133,8 +133,8 @@ impl Replica {
         {
             return Err(OrderError::SkipsEras);
         }
-        let seats = counted(ballot, in_force).map(Incarnation::seat);
-        if !ballot.is_carried_by(&in_force.charter, seats) {
+        let all = counted(ballot, in_force);
+        if !ballot.is_carried_by(&in_force.charter, |it| in_force.counts(it), all) {
             return Err(OrderError::Uncounted);
         }
         // The custodians and chips in force came from the ledger, so it must be of the copy's own history.

@@ -43,7 +43,7 @@ impl Canvass {
 
 /// A ballot that a majority of these boxes would accept, if there is one.
 ///
-/// It names the freshest copies. But a host can show one and never open it, so a `lean` ballot does without every copy
+/// It takes substitutes for an order's incarnations only if it must. It names the freshest copies. But a host can show one and never open it, so a `lean` ballot does without every copy
 /// that a majority can spare.
 pub(super) fn draft(
     charter: &Charter,
@@ -58,17 +58,35 @@ pub(super) fn draft(
         Warrant::Served => it.has_served,
     };
     let named = Vec::from_iter(stances.iter().copied().filter(may_be_named));
+    draft_among(charter, era, warrant.clone(), &named, lean).or_else(|| {
+        let order = &warrant.order()?.order;
+        let mut all = stances.to_vec();
+        all.retain(|it| {
+            order.foresees(&it.copies) && !order.without.contains(&it.incarnation.seat())
+                || may_be_named(it)
+        });
+        draft_among(charter, era, warrant.clone(), &all, lean)
+    })
+}
+
+fn draft_among(
+    charter: &Charter,
+    era: u32,
+    warrant: Warrant,
+    named: &[&Stance],
+    lean: bool,
+) -> Option<Ballot> {
     let mut ballot = Ballot {
         era,
         warrant,
         incarnations: named.iter().map(|it| it.incarnation).collect(),
-        copies: freshest(&named),
+        copies: freshest(named),
     };
     let has_majority = |ballot: &Ballot| {
         let inexact = ballot.warrant.is_inexact();
         let accepts = |it: &&&Stance| vouch(&it.marks, it.recall, &ballot.copies, inexact).is_ok();
-        let seats = named.iter().filter(accepts).map(|it| it.incarnation.seat());
-        ballot.is_carried_by(charter, seats)
+        let acceptors = named.iter().filter(accepts).map(|it| it.incarnation);
+        ballot.is_carried_by(charter, |it| charter.site_of(it.seat).is_some(), acceptors)
     };
     let is_allowed = |ballot: &Ballot| {
         (ballot.warrant.order()).is_none_or(|it| it.order.allows(era, &ballot.copies).is_ok())

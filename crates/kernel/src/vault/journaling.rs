@@ -157,18 +157,29 @@ impl<H: Host> Vault<H> {
     }
 
     /// A box serves only after a commit has seated this incarnation, and so unseated the earlier ones. Whatever they
-    /// helped to commit comes before that.
+    /// helped to commit comes before that. The same holds for a learner whose chip has no vote.
     fn commits_to_regain(&mut self) -> Option<[Position; LOGS]> {
         if self.journal.found.recall == Recall::Exact || self.journal.fell_short {
             return None;
         }
-        if self.journal.seated_at.is_none() && self.serves() {
+        let is_first =
+            |log: &Replica| log.is_current() && log.consensus.is_sole_learner(self.cx.me);
+        if self.journal.seated_at.is_none() && (self.serves() || self.logs.iter().all(is_first)) {
             self.journal.seated_at = Some(self.status().logs.map(|log| Position {
                 term: log.term,
                 index: log.committed,
             }));
         }
         self.journal.seated_at
+    }
+
+    /// A new chip that got its vote before its marks would raise the majority that a reopening needs, and be none of it.
+    pub(super) fn is_about_to_regain(&self) -> bool {
+        let chip = self.cx.me.tenure();
+        let has_voted = |log: &Replica| log.consensus.voters().any(|it| it == chip);
+        self.journal.found.recall == Recall::Lost
+            && self.in_force().charter.site_of(chip.seat).is_none()
+            && !self.logs.iter().any(has_voted)
     }
 
     pub(super) fn end_journal_job(&mut self, JournalDone { result, found }: JournalDone) {

@@ -475,7 +475,9 @@ impl<H: Host> Vault<H> {
             incarnation: self.cx.me,
             era: self.era,
             fit: std::array::from_fn(|log| {
-                self.logs[log].is_current() && self.wholeness(log).has_caught_up()
+                self.logs[log].is_current()
+                    && self.wholeness(log).has_caught_up()
+                    && !self.is_about_to_regain()
             }),
         };
         if self.last_join.replace(join) != Some(join) || self.cx.now >= self.next_announcement {

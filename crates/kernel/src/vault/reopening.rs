@@ -7,7 +7,7 @@
 //! If the vault does not serve in time, the boxes try again in the next era. Safety rests on the chip's two steps, on the
 //! opener's checks, and here on `follow` alone. `docs/proofs.md` has the argument.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Vault;
@@ -16,15 +16,17 @@ use crate::base::hardware::{Position, Recall};
 use crate::base::tuning::{
     ANNOUNCE_TICKS, BALLOT_TICKS, DRAFT_TICKS, ERAS_AHEAD, HURRYING_ORDERS, ORDER_TICKS,
 };
-use crate::base::{LOGS, Signature};
+use crate::base::{LOGS, Seat, Signature};
 use crate::charter::ballot::{Ballot, Warrant, vouch};
-use crate::charter::order::{Order, OrderError, Reopening, SignedOrder};
+use crate::charter::order::{Incarnation, Order, OrderError, Reopening, SignedOrder};
 use crate::consensus::opening::Opening;
 use crate::context::host::Host;
 use crate::disk::journal::{Job, LogCopy};
 use crate::frames::{Frame, Stance, Support};
 use crate::operator::Notice;
 use crate::replica::Reopened;
+
+const SILENT_VOTER_TICKS: u32 = 1000;
 
 #[derive(Default)]
 pub(super) enum Phase {
@@ -46,7 +48,14 @@ pub(super) struct Reopener {
     known_orders: BTreeSet<[u8; 32]>,
     /// Whether the standing permit seems usable. A ledger may lack the latest amendments, so a journal is asked.
     has_permit: Option<bool>,
+    /// It has had a vote in every log since it started, with exact marks.
     pub has_served: bool,
+    /// When it last served, or started.
+    served_at: Option<Duration>,
+    /// For each log that is led and has more to commit, its commit, and since when that has stood still.
+    awaited: [Option<(u64, Duration)>; LOGS],
+    /// Who has had each seat in its ballots with substitutes, by their order's era.
+    pinned: BTreeMap<(u32, Seat), Incarnation>,
     /// What it had applied when it last served.
     pub served_through: [Position; LOGS],
     /// The eras that it has entered since it last served, and until when it waits for the last to open.
@@ -75,6 +84,11 @@ impl<H: Host> Vault<H> {
             return Err(OrderError::Spent);
         }
         self.may_act_on(&signed.order)?;
+        let mut running = self.joiners.incarnations(&self.cx).chain([self.cx.me]);
+        if !running.any(|it| signed.order.incarnations.contains(&it)) {
+            return Err(OrderError::NotNamed);
+        }
+        drop(running);
         self.hold(signed);
         Ok(())
     }
@@ -92,11 +106,11 @@ impl<H: Host> Vault<H> {
         }
     }
 
-    /// An order is for one closing. It ends for this box with a restart, and once the box has served beyond its copies.
+    /// An order is for one closing. It ends for this box once the box has served beyond its copies.
     fn may_act_on(&self, order: &Reopening) -> Result<(), OrderError> {
         if order.incarnations.is_empty() {
             Err(OrderError::NamesNobody)
-        } else if !order.incarnations.contains(&self.cx.me) {
+        } else if order.without.contains(&self.cx.me.seat()) {
             Err(OrderError::NotNamed)
         } else if (0..LOGS).any(|log| self.reopener.served_through[log] > order.copies[log]) {
             Err(OrderError::Spent)
@@ -127,14 +141,45 @@ impl<H: Host> Vault<H> {
         }
     }
 
+    /// Whether a log has had a leader for as long as a ballot may take, and has committed nothing that it should.
+    fn is_stuck(&self) -> bool {
+        let mut awaited = self.reopener.awaited.iter().flatten();
+        awaited.any(|(_, since)| !self.cx.within(BALLOT_TICKS, *since))
+    }
+
+    /// Boxes that seem whole and lack a vote. It takes a commit to give them one, or else a ballot.
+    fn latecomers(&self) -> impl Iterator<Item = Incarnation> {
+        self.joiners.incarnations(&self.cx).filter(|one| {
+            self.in_force().counts(one.tenure())
+                && self.has_full_stock(*one)
+                && !self.logs.iter().all(|log| log.consensus.is_voter(*one))
+        })
+    }
+
+    fn watch_the_logs(&mut self) {
+        let (own, found, now) = (&mut self.reopener, &self.journal.found, self.cx.now);
+        for (log, awaited) in self.logs.iter().zip(&mut own.awaited) {
+            let view = log.consensus.view();
+            let same = awaited.filter(|(committed, _)| *committed == view.committed);
+            let waits = view.leader.is_some() && view.committed < view.last_index;
+            *awaited = waits.then(|| same.unwrap_or((view.committed, now)));
+        }
+        let has_voted = |log: usize| {
+            self.logs[log].consensus.is_voter(self.cx.me) && found.marks.logs[log].era() == self.era
+        };
+        own.has_served |= found.recall == Recall::Exact && (0..LOGS).all(has_voted);
+        own.served_at.get_or_insert(now);
+    }
+
     pub(super) fn tick_reopening(&mut self) {
+        self.watch_the_logs();
         if self.serves() {
             let has_permit = self.in_force().permit.is_usable();
             let own = &mut self.reopener;
             (own.phase, own.attempts) = (Phase::Unbound, None);
             (own.has_permit, own.refusal) = (Some(has_permit), None);
             own.has_served |= self.journal.found.recall == Recall::Exact;
-            own.served_through = self.cx.seen;
+            (own.served_through, own.served_at) = (self.cx.seen, Some(self.cx.now));
             own.known_orders.clear();
             // A box that has just resumed seems to serve, by the frames that waited for it.
             (own.order).take_if(|(_, at)| !self.cx.within(ORDER_TICKS, *at));
@@ -147,6 +192,7 @@ impl<H: Host> Vault<H> {
         let is_led = (self.logs.iter()).all(|log| log.consensus.view().leader.is_some());
         if is_led
             && self.abstains()
+            && self.latecomers().next().is_none()
             && let Some((_, until)) = &mut self.reopener.attempts
             && self.cx.now < *until
         {
@@ -189,7 +235,7 @@ impl<H: Host> Vault<H> {
             };
         }
         let has_warrant = order.is_some() || own.has_permit == Some(true);
-        if !self.wants_renewal() && (!has_warrant || self.serves()) {
+        if !self.wants_renewal() && (!has_warrant || (self.serves() && !self.is_stuck())) {
             return None;
         }
         // A box that is stranded and says nothing can follow only into a later era than its own.
@@ -200,12 +246,16 @@ impl<H: Host> Vault<H> {
         Some(self.describe(eras.fold(next, u32::max), false))
     }
 
-    /// A box in a later era is stranded: its chip acknowledges nothing of this one. So the others join it.
+    /// A box in a later era is stranded: its chip acknowledges nothing of this one. So the others join it. Likewise they
+    /// bring in a latecomer that a stuck log cannot seat.
     fn wants_renewal(&self) -> bool {
         let is_ahead =
             |(_, era): (_, u32)| (1..=ERAS_AHEAD).contains(&era.saturating_sub(self.era));
         let own = &self.reopener;
-        own.has_served && (own.attempts.is_some() || self.joiners.eras(&self.cx).any(is_ahead))
+        own.has_served
+            && (own.attempts.is_some()
+                || self.joiners.eras(&self.cx).any(is_ahead)
+                || (self.is_stuck() && self.latecomers().next().is_some()))
     }
 
     fn describe(&self, era: u32, is_promised: bool) -> Stance {
@@ -265,12 +315,29 @@ impl<H: Host> Vault<H> {
         let lean = own.attempts.is_some_and(|(count, _)| count % 2 == 0);
         let under = |warrant| draft(&self.cx.charter, era, warrant, stances, lean);
         let renewal = under(Warrant::Served);
-        if renewal.is_some() && self.wants_renewal() {
-            return renewal;
+        if let Some(mut ballot) = renewal.clone().filter(|_| self.wants_renewal()) {
+            for one in self.latecomers() {
+                if !ballot.incarnations.iter().any(|it| it.seat() == one.seat()) {
+                    ballot.incarnations.push(one);
+                }
+            }
+            return Some(ballot);
         }
-        let by_order = (own.order.clone()).and_then(|(it, _)| under(Warrant::Order(it.into())));
-        // A majority that has served was only cut off, and will elect leaders.
-        let is_closed = renewal.is_none() && own.has_permit == Some(true);
+        // A substitute does not know whom the others have pinned.
+        let order =
+            (own.order.clone()).filter(|(it, _)| it.order.incarnations.contains(&self.cx.me));
+        let by_order = order.and_then(|(it, _)| under(Warrant::Order(it.into())));
+        let by_order = by_order.filter(|it| self.may_accept(it));
+        // A majority that has served was only cut off, and will elect leaders. Silent boxes may belong to one.
+        let charter = &self.cx.charter;
+        let has_restarted = |seat: &Seat| {
+            (stances.iter()).any(|it| it.incarnation.seat() == *seat && !it.has_served)
+        };
+        let may_vote = charter.all_seats().filter(|it| !has_restarted(it)).count();
+        let is_awaited = may_vote >= charter.majority()
+            && (own.served_at).is_some_and(|at| self.cx.within(SILENT_VOTER_TICKS, at))
+            && !stances.iter().any(|it| it.is_promised);
+        let is_closed = renewal.is_none() && !is_awaited && own.has_permit == Some(true);
         by_order.or_else(|| under(Warrant::StandingPermit).filter(|_| is_closed))
     }
 
@@ -295,7 +362,15 @@ impl<H: Host> Vault<H> {
 
     pub(super) fn hear_support(&mut self, support: Support) {
         (self.reopener.canvass).has_ballot(support.seat, support.ballot.era);
-        if matches!(self.reopener.phase, Phase::Promised(_)) {
+        let awaits_a_ballot = match self.reopener.phase {
+            Phase::Promised(_) => true,
+            // A latecomer promises nothing, and learns of its vote once the ballot has carried.
+            Phase::Unbound => {
+                self.reopener.attempts.is_some() && support.voters.iter().any(Option::is_some)
+            }
+            Phase::Following(_) => false,
+        };
+        if awaits_a_ballot {
             self.follow(support.ballot.clone());
         }
         if let Phase::Following(opening) = &mut self.reopener.phase
@@ -307,16 +382,42 @@ impl<H: Host> Vault<H> {
 
     /// A box follows the first ballot that names it, whatever its chip makes of that: it may alone have a named copy.
     fn follow(&mut self, ballot: Ballot) {
-        let is_named = ballot.era == self.era && ballot.incarnations.contains(&self.cx.me);
-        let is_entitled = match &ballot.warrant {
-            Warrant::Order(signed) => self.may_act_on(&signed.order).is_ok(),
+        if ballot.era != self.era || !ballot.incarnations.contains(&self.cx.me) {
+            return;
+        }
+        if self.may_accept(&ballot) && matches!(self.reopener.phase, Phase::Promised(_)) {
+            self.pin_substitutes(&ballot);
+            self.reopener.job = Some(Job::Accept(ballot.clone().into()));
+        } else if ballot.warrant != Warrant::Served {
+            return;
+        }
+        self.reopener.phase = Phase::Following(Opening::new(ballot).into());
+        self.logs.iter_mut().for_each(|log| log.own_copy.name());
+    }
+
+    fn may_accept(&self, ballot: &Ballot) -> bool {
+        match &ballot.warrant {
+            Warrant::Order(signed) => {
+                let order = &signed.order;
+                let pinned = |one: &Incarnation| self.reopener.pinned.get(&(order.era, one.seat()));
+                let voters = || ballot.incarnations.iter();
+                self.may_act_on(order).is_ok()
+                    && voters().any(|one| order.incarnations.contains(one))
+                    && voters().all(|one| pinned(one).is_none_or(|it| it == one))
+            }
             Warrant::StandingPermit => true,
             Warrant::Served => self.reopener.has_served,
-        };
-        if is_named && is_entitled {
-            self.reopener.job = Some(Job::Accept(ballot.clone().into()));
-            self.reopener.phase = Phase::Following(Opening::new(ballot).into());
-            self.logs.iter_mut().for_each(|log| log.own_copy.name());
+        }
+    }
+
+    /// Substitutes may serve with no word to this box, and then be put back. So under that order it accepts no others in
+    /// those seats, and any later majority includes one that remembers.
+    fn pin_substitutes(&mut self, ballot: &Ballot) {
+        if let Some(SignedOrder { order, .. }) = ballot.warrant.order()
+            && !(ballot.incarnations.iter()).all(|it| order.incarnations.contains(it))
+        {
+            let seats = (ballot.incarnations.iter()).map(|it| ((order.era, it.seat()), *it));
+            self.reopener.pinned.extend(seats);
         }
     }
 

@@ -65,7 +65,8 @@ pub enum StaysClosed {
     #[error(
         "the chips of boxes {0:?} are copies, or on other machines than when they last served, and too few others can \
          accept. Their originals may have acknowledged more. Bring up those, or the boxes that are down. If they are gone \
-         for good, propose `reopen --give-up-exactness`"
+         for good, propose `reopen --give-up-exactness`. Chips say the same if a power cut tore their marks under release \
+         0.2.0. That order then loses nothing, unless a disk was put back too"
     )]
     Copied(Vec<Seat>),
     #[error(
@@ -87,10 +88,12 @@ pub fn draft(
     without: &BTreeSet<Seat>,
     may_be_inexact: bool,
 ) -> Result<Reopening, StaysClosed> {
-    let mut named = sound_boxes(charter, statuses);
+    let mut named = running_boxes(statuses);
     let followed = era_to_follow(charter.majority(), statuses);
     named.retain(|seat, status| status.era <= followed && !without.contains(seat));
+    // A copy may have given a seat its vote, though no ledger shows that yet.
     let incarnations = named.values().map(|it| it.incarnation).collect();
+    named.retain(|seat, _| charter.site_of(*seat).is_some());
     let all = terms(charter, &named, may_be_inexact);
     // Some chips have no say, by the ledgers or by a copy. Their boxes cannot lead, so their copies are no use either.
     let latest = latest_in_force(statuses);
@@ -337,6 +340,13 @@ pub(super) fn has_serving_majority(charter: &Charter, mut statuses: Vec<Status>)
 }
 
 fn sound_boxes<'a>(charter: &Charter, statuses: &'a [Status]) -> BTreeMap<Seat, &'a Status> {
+    let mut boxes = running_boxes(statuses);
+    boxes.retain(|seat, _| charter.site_of(*seat).is_some());
+    boxes
+}
+
+/// With a seat or without.
+fn running_boxes(statuses: &[Status]) -> BTreeMap<Seat, &Status> {
     let latest = latest_in_force(statuses);
     let retired = |status: &Status| {
         latest.is_some_and(|latest| latest.is_retired(status.incarnation.tenure()))
@@ -344,9 +354,8 @@ fn sound_boxes<'a>(charter: &Charter, statuses: &'a [Status]) -> BTreeMap<Seat, 
     let sound = statuses
         .iter()
         .filter(|status| status.halted.is_none() && !retired(status));
-    let by_seat = sound.map(|status| (status.incarnation.seat(), status));
-    by_seat
-        .filter(|(seat, _)| charter.site_of(*seat).is_some())
+    sound
+        .map(|status| (status.incarnation.seat(), status))
         .collect()
 }
 

@@ -234,8 +234,9 @@ pub(super) fn check_lapse(order: &Reopening, charter: &Charter, statuses: &[Stat
         let mut running = statuses.iter().map(|it| it.incarnation);
         running.all(|it| it == **named || it.tenure() != named.tenure())
     };
+    let named = || (order.incarnations.iter()).filter(|it| charter.site_of(it.seat()).is_some());
     ensure!(
-        order.incarnations.iter().filter(may_run).count() >= charter.majority(),
+        2 * named().filter(may_run).count() > named().count(),
         "the custodians signed for era {}, and too many boxes have restarted since. The vault may have opened and closed \
          again, so find out why before they sign a new order",
         order.era

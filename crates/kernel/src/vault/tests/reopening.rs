@@ -136,12 +136,15 @@ fn only_a_box_that_has_served_accepts_a_ballot_with_no_order() {
         scene.vault.reopener.has_served = has_served;
         scene.ballot.warrant = Warrant::Served;
         let jobs = scene.jobs_for(&[scene.ballot.clone()]);
-        assert_eq!(jobs.is_empty(), !has_served);
+        assert_eq!(
+            jobs.iter().any(|it| matches!(it, Job::Accept(_))),
+            has_served
+        );
     }
 }
 
 #[test]
-fn a_box_acts_on_no_order_that_was_drafted_before_it_started_or_last_served() {
+fn a_box_acts_on_no_order_that_was_drafted_before_all_started_or_it_last_served() {
     let acts = |change: fn(&mut Scene, &mut SignedOrder)| {
         let mut scene = Scene::new(NAMED);
         let mut signed = scene.ballot.warrant.order().unwrap().clone();
@@ -156,9 +159,46 @@ fn a_box_acts_on_no_order_that_was_drafted_before_it_started_or_last_served() {
         |scene, _| scene.vault.reopener.served_through[3] = Position { index: 10, ..NAMED }
     ));
     assert!(!acts(
-        |_, it| it.order.incarnations[0] = incarnation(0, 0, 1)
+        |_, it| it.order.incarnations = [0, 1, 2].map(|seat| incarnation(seat, 0, 1)).into()
     ));
     assert!(!acts(|_, it| it.order.incarnations.clear()));
+    assert!(!acts(|_, it| it.order.without.push(0)));
+}
+
+/// See `journal/bugs/second-signing.md`.
+#[test]
+fn substitutes_count_only_beside_most_of_those_named_and_on_the_copies_that_were_shown() {
+    let cx = context(5);
+    let mut signed = order(&cx, [OLDER; LOGS]);
+    signed.order.incarnations.truncate(3);
+    let carries = |copy, starts: &[u8]| {
+        let warrant = Warrant::Order(signed.clone().into());
+        let acceptors = (0..)
+            .zip(starts)
+            .map(|(seat, it)| incarnation(seat, 0, *it));
+        Ballot {
+            warrant,
+            ..ballot(&cx, [copy, OLDER, OLDER, OLDER, OLDER])
+        }
+        .is_carried_by(&cx.charter, |_| true, acceptors)
+    };
+    assert!(carries(NAMED, &[0, 0, 0]) && carries(OLDER, &[0, 0, 1]));
+    assert!(!carries(NAMED, &[0, 0, 1]), "the vault may have gone on");
+    assert!(!carries(OLDER, &[0, 1, 1, 1, 1]), "so could the other two");
+    assert!(!carries(OLDER, &[0, 0]));
+}
+
+#[test]
+fn a_box_that_has_accepted_a_substitute_takes_no_other_in_that_seat_under_that_order() {
+    let mut scene = Scene::new(NAMED);
+    for (era, (start, accepts)) in
+        (1..).zip([(0, true), (1, true), (2, false), (0, false), (1, true)])
+    {
+        (scene.ballot.era, scene.ballot.incarnations[2]) = (era, incarnation(2, 0, start));
+        scene.vault.promised(era);
+        let jobs = scene.jobs_for(&[scene.ballot.clone()]);
+        assert_eq!(jobs.iter().any(|it| matches!(it, Job::Accept(_))), accepts);
+    }
 }
 
 #[test]
@@ -412,9 +452,8 @@ fn the_standing_permit_opens_three_times_in_a_row_and_only_by_the_copys_own_char
 
 /// See `journal/bugs/permit-is-spent-early.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_voter_that_is_silent_for_six_seconds_beside_a_restart_costs_no_use_of_the_permit() {
-    let begins_an_era = |granted| {
+    let begins_an_era = |granted, rounds| {
         let mut scene = Scene::new(NAMED);
         let vault = &mut scene.vault;
         let order = Amendment {
@@ -432,7 +471,7 @@ fn a_voter_that_is_silent_for_six_seconds_beside_a_restart_costs_no_use_of_the_p
         let entries = Vec::new();
         vault.copy_read(0, NAMED, Some(LogCopy { base, entries }.into()));
         vault.reopener.has_served = true;
-        (0..8).any(|_| {
+        (0..rounds).any(|_| {
             let restarted = Stance {
                 has_served: false,
                 ..stance(2, 1, false)
@@ -441,6 +480,6 @@ fn a_voter_that_is_silent_for_six_seconds_beside_a_restart_costs_no_use_of_the_p
             scene.jobs().iter().any(|it| matches!(it, Job::Promise(_)))
         })
     };
-    assert!(!begins_an_era(false));
-    assert!(!begins_an_era(true), "known issue: box 1 is not awaited");
+    assert!(!begins_an_era(false, 30) && !begins_an_era(true, 8));
+    assert!(begins_an_era(true, 30), "box 1 may be dead");
 }

@@ -320,7 +320,6 @@ fn a_bad_sector_in_the_last_copy_does_not_keep_the_vault_closed_and_proves_no_lo
 
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "known issue")]
 fn a_whole_box_that_misses_the_reopening_takes_the_place_of_a_slow_one() {
     let mut world = crate::ailments::tests::calm_with(0, 3, |it| {
         (it.block_facts, it.tuning) = (1, Tuning::default())
@@ -334,5 +333,5 @@ fn a_whole_box_that_misses_the_reopening_takes_the_place_of_a_slow_one() {
     world.machines[2].retired = false;
     world.start(2).unwrap();
     let serves = world.run_until(seconds(30), |world| says(world, 2).ready);
-    assert!(serves.unwrap(), "known issue: a whole majority waits");
+    assert!(serves.unwrap());
 }
