@@ -8,8 +8,8 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cases import NEW_KEY, NEW_PASSWORD, TYPO, lose, same
-from stage import PASSWORD, PATIENCE_S, WORKSPACE
+from cases import NEW_KEY, NEW_PASSWORD, TYPO, hold_back, lose, same
+from stage import PASSWORD, PATIENCE_S, WORKSPACE, wait_until
 
 # A call that waited for this deadline would be taken for hung.
 NEVER_MS = 10 * PATIENCE_S * 1000
@@ -183,6 +183,30 @@ def an_acknowledgement_during_a_call_is_not_for_that_call(stage):
     stage.expect("ok", "join")
     stage.new_phone(stored="unsaved")
     stage.expect("refused earlier_change", "recover", PASSWORD)
+
+
+@case
+def a_write_that_waits_its_turn_or_has_a_bad_key_does_not_get_the_result_of_the_one_before(stage):
+    stage.enroll()
+    for is_queued in (True, False):
+        relay = hold_back(stage, "reset_password", stage.key, NEW_PASSWORD)
+        relay.release()
+        relay.is_down, marked = True, stage.phone.ask("receipt")
+        stage.new_phone(relay.file, deadline_ms=NEVER_MS, stored=marked)
+        if is_queued:
+            stage.expect("ok", "start", "status")
+            assert relay.turned_away.wait(PATIENCE_S)
+            stage.expect("ok", "start", "reset_password", stage.key, TYPO)
+        else:
+            stage.expect("invalid", "reset_password", "11", TYPO)
+        wait_until(lambda marked=marked: stage.phone.ask("receipt") != marked, "the receipt was saved anew")
+        receipt = stage.phone.ask("receipt")
+        if is_queued:
+            stage.phone.ask("cancel")
+        relay.is_down = False
+        stage.expect("active 10", "status")
+        stage.new_phone()
+        stage.expect("unknown own_change", "resume", receipt)
 
 
 @case

@@ -194,7 +194,20 @@ impl RawSession {
         cancellation: Option<Arc<RawCancellation>>,
     ) -> MayPanic<Option<Outcome>> {
         let _running = (!matches!(request, RawRequest::Status)).then(|| self.calls.clone());
-        let call = async { request.make(&mut *self.turn().await).await };
+        let call = async {
+            let mut account = match self.account.try_lock() {
+                Ok(account) => account,
+                Err(_) => {
+                    let _place = request.writes().then(|| self.watch.queue_a_write());
+                    self.turn().await
+                }
+            };
+            // The account never hears of a write whose key is bad.
+            request.make(&mut account).await.inspect_err(|_| {
+                account.intend_another_write();
+                drop(self.watch.queue_a_write());
+            })
+        };
         Ok(tokio::select! {
             biased;
             () = cancelled(cancellation) => None,
@@ -239,6 +252,16 @@ impl RawSession {
 }
 
 impl RawRequest {
+    fn writes(&self) -> bool {
+        !matches!(
+            self,
+            Self::Recover { .. }
+                | Self::MoveToSuccessor { .. }
+                | Self::Status
+                | Self::Resume { .. }
+        )
+    }
+
     async fn make(self, account: &mut rust::Account) -> Result<rust::Outcome, BadKey> {
         Ok(match self {
             Self::Enroll {

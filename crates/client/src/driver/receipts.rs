@@ -60,6 +60,12 @@ struct Folder {
 /// A floor, and the number of the binding that it is for.
 type Told = (Version, usize);
 
+impl std::fmt::Debug for Receipts {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Receipts")
+    }
+}
+
 impl Receipts {
     pub fn set_folder(&self, path: PathBuf, bindings: Vec<Binding>) {
         let (known, damaged, seen) = Default::default();
@@ -81,8 +87,12 @@ impl Receipts {
         (self.lock().folder.as_mut()).map_or(Ok(Vec::new()), Folder::load)
     }
 
-    pub fn save(&self, receipt: &str) -> io::Result<()> {
+    /// No other thread saves between the making of the receipt and its saving.
+    pub fn save(&self, make: impl FnOnce() -> Option<String>) -> io::Result<()> {
         let Places { folder, callback } = &mut *self.lock();
+        let Some(receipt) = &make() else {
+            return Ok(());
+        };
         if let Some(folder) = folder {
             let saved = folder.replace(Some(receipt));
             saved.inspect_err(|_| drop(folder.tell(receipt)))?;

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use hushvault_protocol::exchange::Binding;
 
+use super::receipts::Receipts;
 use crate::machine::{Bookmark, Memory, Session};
 
 /// Tells whoever drops a call whether it was `refused` or `unknown`. It waits for no call.
@@ -29,6 +30,9 @@ struct Watched {
     /// The receipt in each case of `Lost`.
     receipts: [Option<String>; 3],
     password_set_at: Option<u64>,
+    places: Receipts,
+    /// Each write that waits for its turn holds a copy.
+    queue: Arc<()>,
 }
 
 /// What a cancel has come between, of which the session has yet to hear.
@@ -98,10 +102,40 @@ impl Watch {
         std::mem::take(&mut watched.lost)
     }
 
-    /// What to store in place of this receipt, if a call that waited behind the present one has been dropped.
-    pub(super) fn unmarked(&self, receipt: &str, binding: &Binding) -> Option<String> {
-        let bookmark = Bookmark::parse(receipt, binding)?;
-        (self.lock().lost != Lost::Nothing).then(|| bookmark.unmarked().receipt(binding))
+    /// For an app that queues its calls. A write waits for its turn until the result is dropped, so no receipt that is
+    /// stored now or meanwhile is the latest write's.
+    #[must_use]
+    pub fn queue_a_write(&self) -> impl Send + use<> {
+        let watched = self.lock();
+        let (place, receipts) = (watched.queue.clone(), watched.places.clone());
+        drop(watched);
+        // If this fails, so will the write's own receipt.
+        let unmarked = || self.lock().receipts[Lost::Outcome as usize].clone();
+        receipts.save(unmarked).ok();
+        place
+    }
+
+    /// Saves a session's receipts. None is the latest write's if a call waits behind the present one, or was dropped there.
+    pub(super) fn saver(
+        &self,
+        places: Receipts,
+        binding: Binding,
+    ) -> impl FnMut(&str) -> bool + use<> {
+        self.lock().places = places.clone();
+        let watch = self.clone();
+        move |receipt| {
+            let to_store = || {
+                let mut watched = watch.lock();
+                let unmarked = Bookmark::parse(receipt, &binding)?
+                    .unmarked()
+                    .receipt(&binding);
+                watched.receipts[Lost::Outcome as usize] = Some(unmarked.clone());
+                let is_alone =
+                    watched.lost == Lost::Nothing && Arc::strong_count(&watched.queue) == 1;
+                Some(if is_alone { receipt.into() } else { unmarked })
+            };
+            places.save(to_store).is_ok()
+        }
     }
 
     pub(super) fn follow<'a>(

@@ -455,6 +455,22 @@ async fn no_receipt_gives_the_result_of_a_write_during_which_an_outcome_was_lost
     }
 }
 
+/// See journal/bugs/a-queued-write-is-not-announced.md.
+#[tokio::test(start_paused = true)]
+async fn no_receipt_gives_the_result_of_a_write_that_another_waits_behind() {
+    for is_queued_first in [true, false] {
+        let (mut account, network) = Network::phone(Server::AppsOwnStack, fleet_file(), at_home());
+        let (folder, watch) = (tempfile::tempdir().unwrap(), account.watch());
+        account.keep_receipts_in(folder.path()).unwrap();
+        let place = is_queued_first.then(|| watch.queue_a_write());
+        assert_eq!(change(&mut account).await.name(), "changed");
+        let _place = place.unwrap_or_else(|| watch.queue_a_write());
+        let mut later = network.process(folder.path());
+        let outcome = later.resume(&later.receipt().unwrap()).await;
+        assert!(is_unknown(&outcome, Obstacle::OwnChange), "{outcome}");
+    }
+}
+
 async fn change(account: &mut Account) -> Outcome {
     (account.change_password(Password::new(PASSWORD), Password::new(NEXT))).await
 }

@@ -284,14 +284,7 @@ impl Account {
     pub(super) fn save_receipts(&mut self) {
         let (receipts, watch) = (self.receipts.clone(), self.watch.clone());
         for session in self.sessions_mut() {
-            let (receipts, watch) = (receipts.clone(), watch.clone());
-            let binding = session.binding().clone();
-            session.on_receipt(move |receipt| {
-                let unmarked = watch.unmarked(receipt, &binding);
-                receipts
-                    .save(unmarked.as_deref().unwrap_or(receipt))
-                    .is_ok()
-            });
+            session.on_receipt(watch.saver(receipts.clone(), session.binding().clone()));
         }
     }
 

@@ -102,7 +102,11 @@ class Account(
     override fun close() = session.close()
 
     private suspend fun call(request: RawRequest, vararg passwords: String): Outcome = when {
-        passwords.any(HALF_PAIR::containsMatchIn) -> Outcome.Invalid("the password is not valid Unicode; type it again")
+        passwords.any(HALF_PAIR::containsMatchIn) -> {
+            // The library must hear that a write was asked for, so it gets another that is invalid.
+            if (request !is RawRequest.Recover && request !is RawRequest.MoveToSuccessor) call(RawRequest.Erase(""))
+            Outcome.Invalid("the password is not valid Unicode; type it again")
+        }
         request is RawRequest.Status -> checkNotNull(session.call(request, null))
         else -> session.watch().use { watch ->
             try {
