@@ -22,6 +22,7 @@ So once the version has passed such a reset's, the first try with another passwo
 **Cost.** One more round trip and a read index for a repeat. While a try is in doubt the `Account` holds a plain hash of its passwords. Speed was not measured.
 
 **Test.** `clients/typescript/test/repeats.test.ts`, against a box that judges real proofs, and one test in `retry.test.ts`. `stories.test.ts` tells 40 seeded stories of lost and late answers, renewals, cancels, new costs, other devices and restarts.
+On real processes, every library runs the case `a_write_that_is_repeated_with_new_credentials_and_at_a_new_cost_hears_its_result_for_nothing`.
 
 **Review.** An independent review read this beside the Rust client, and found no difference that costs a guess, but [one flaw in both](cli-says-to-repeat-a-change.md).
 The stories drop a reset that is held back when the app restarts, so they do not show [that open case](a-new-process-forgets.md).

@@ -1,10 +1,17 @@
 //! The rest of an account's life: typos that are refunded, a forgotten password, and deletion.
 
-use hushvault_client::{Outcome, Password};
+use futures_util::future::join_all;
+use hushvault_client::{Outcome, Password, Stretching};
+use hushvault_edge::envelope::TicketExt;
+use hushvault_edge::exchange::Prover;
 use hushvault_kernel::budget::Budget;
 use hushvault_kernel::charter::Charter;
+use hushvault_protocol::GUESSES;
+use hushvault_protocol::exchange::Binding;
+use hushvault_protocol::wire::{Aim, Answer, Finish, Purpose, Try};
 use serde_json::{Value, json};
 
+use crate::by_hand::{Link, opening};
 use crate::custodians::{FOUNDERS, assert_says, order, power_cut, statement};
 use crate::rig::*;
 
@@ -67,6 +74,51 @@ async fn a_phones_own_typos_are_refunded_in_every_lane_and_an_insiders_guesses_a
     .await;
     assert!(insiders > 0);
     rig.people().recover(0..1, 2, None);
+}
+
+/// See journal/bugs/charged-five-times.md.
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_wrong_try_that_is_sent_to_every_site_at_once_stays_charged_once() {
+    let rig = &Rig::five().await;
+    rig.people().enroll(0..1);
+    let binding = Binding {
+        fleet: rig.folder().fleet_file().unwrap().fleet,
+        account: account(0),
+    };
+    let mut links = join_all((0..5).map(|number| Link::to(rig, number))).await;
+    for tries in 1..=GUESSES {
+        let typo = Password::new("a typo").stretch(
+            &binding.fleet,
+            &binding.account,
+            None,
+            Stretching::CHEAP,
+        );
+        let prover = Prover::new(typo.unwrap(), &[tries; _]);
+        let open = opening(rig, rig.token(0), Purpose::Exchange);
+        let Answer::Exchange { ticket, share, .. } = links[0].ask(&open).await else {
+            panic!("there is no ticket")
+        };
+        let tried = Try {
+            account: account(0),
+            share: prover.share(),
+            proof: prover.prove(&binding, &share).unwrap().1,
+            aim: Aim::Recover,
+            earlier: Vec::new(),
+        };
+        let finish = ticket.seal(&Finish::Try(tried), rand::random());
+        for answer in join_all(links.iter_mut().map(|it| it.ask(&finish))).await {
+            assert!(
+                matches!(answer, Answer::Wrong { guesses_left } if guesses_left == GUESSES - tries),
+                "{answer:?}"
+            );
+        }
+    }
+    eventually("every copy is refunded", async || {
+        let status = rig.boxes()[0].status().await.unwrap();
+        status.total(|log| log.refunds) > 0 && status.spent(Budget::Allowance) == u64::from(GUESSES)
+    })
+    .await;
 }
 
 #[tokio::test]
