@@ -33,6 +33,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [A forgotten password, and deletion](reset-and-deletion.md)
 - [A successor fleet](a-successor-fleet.md): park, leave, arrive
 - [Two fleets, one table](two-fleets-one-table.md), and a notice for what does not move
+- [Two fleets, one history](two-fleets-one-history.md): which fleet settles a doubt
 - [Moves, events, scopes and generations, reviewed](moves-and-events-reviewed.md): a wrong root, an evicted copy, and a count that a stranger reset
 - [Typos must not spend the allowance](refunds.md)
 - [A broken box must not be enough](pepper.md): a pepper from the account service

@@ -1,5 +1,6 @@
 """A hostile gateway: it stands before the true ones, sees every call, and loses or forges replies."""
 
+import functools
 import http.client
 import http.server
 import ssl
@@ -47,9 +48,17 @@ class Relay:
 
     def release(self):
         """Delivers the last `finish` that was held, and waits for its answer."""
-        while self._post(*self._held[-1])[REPLY_KIND] != ANSWER:
-            time.sleep(0.05)
+        self._deliver(self._held[-1])
         self.held_calls.clear()
+
+    def way_to_deliver(self, call_id):
+        """The same for that `finish`, if it was held here. Its later copies stay held."""
+        held = next((it for it in reversed(self._held) if it[2][CALL_ID] == call_id), None)
+        return held and functools.partial(self._deliver, held)
+
+    def _deliver(self, held):
+        while self._post(*held)[REPLY_KIND] != ANSWER:
+            time.sleep(0.05)
 
     def _post(self, url, path, packet):
         gateway = http.client.HTTPSConnection(urllib.parse.urlsplit(url).netloc, context=self._tls)

@@ -6,7 +6,7 @@ import json
 import threading
 from collections.abc import Callable
 
-from cases import NEW_PASSWORD, SHORT_MS, TYPO, lose, same, with_pepper
+from cases import NEW_PASSWORD, SHORT_MS, TYPO, lose, same, with_check, with_pepper
 from relay import Relay
 from stage import PASSWORD, Stage
 from two_fleets import KEY, Name
@@ -179,6 +179,13 @@ def a_repeated_erasure_is_not_confirmed_once_the_successor_has_a_key(stage: Stag
     again = stage.phone.ask("erase", PASSWORD)
     assert again.split()[0] in ("unknown", "refused"), again
     stage.expect_guesses_left(10)
+
+
+@case
+def a_receipt_that_was_carried_to_the_successor_awaits_no_write_there(stage: Stage) -> None:
+    nameless = bytes([5, 64, 0, 0, 0, 0, 3]) + bytes(48)
+    stage.new_phone()
+    stage.expect("unknown maybe_changed", "resume", with_check(5, bytes.fromhex(stage.fleet.file["fleet"]), nameless, stage.name))
 
 
 @case

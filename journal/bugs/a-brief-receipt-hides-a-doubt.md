@@ -8,6 +8,6 @@
 
 To drop brief receipts altogether would bring their bug back: one empty file from 0.2.0 would have every account refused while the disk is full.
 
-**Cost.** With a readable receipt that cannot be replaced, [each new process is refused again](brief-receipts.md).
+**Cost.** With a readable receipt that could not be replaced, each new process was refused again. [The fix of that](brief-receipts.md) has replaced brief receipts.
 
 **Test.** `a_full_disk_keeps_the_receipt_that_the_last_release_reads`, and its twin in TypeScript's `receipts.test.ts`.
