@@ -19,8 +19,18 @@
 
 **Cost.** The tenth wrong guess waits for one more commit. Each lockout or deletion takes 60 to 240 bytes of disk for good, by arithmetic. After such a rollback a fifth of the accounts wait while the lists are read, and for good if no box can read one that is needed. A lockout that is made again shows as `deleted`, and draws on that budget.
 
-**What is left.** Accounts that were locked before the switch to format 6 have no tombstone. Wrong guesses short of a lockout are given back by such a rollback. Release 0.1.0 kept the last one of each other lane.
-
 **Test.** `a_lockout_or_deletion_outlasts_rollbacks_of_home_however_late_they_come`, and the three after it. `an_account_whose_lockout_or_deletion_was_undone_at_home_alone_is_locked_to_every_request` has its demand of 0.1.0 again. The simulator's rollback of one log now has a lockout, and comes late in half the seeds.
 
-**Still open.** `a_late_rollback_of_home_alone_leaves_the_other_lanes_last_guesses_counted` shows the guesses that come back, and is expected to fail. No such test shows the locks from before format 6.
+## Wrong guesses short of a lockout
+
+Release 0.1.0 also kept each other lane's last hold for good, and the first fix did not.
+
+**Fix.** A lane now lists every hold that it forgets, and home tallies those again. That is all that 0.1.0 kept, and each earlier hold too that lasted five seconds. As in 0.1.0, a guess that only home held goes with home.
+
+**Cost.** By arithmetic, 25 to 70 bytes for good for each such hold. After a rollback, home's accounts wait until every account with a lost guess has been read.
+
+**Test.** `a_late_rollback_of_home_alone_leaves_the_other_lanes_last_guesses_counted`, and the next.
+
+## Locks from before format 6
+
+Those have no tombstone, so a rollback of home to before the switch would undo them. But the switch is an amendment, and no rollback on TPMs undoes one. That leaves [stand-ins that are restored with their disks](restored-stand-in.md), whose holder can as well put back all five logs.

@@ -1,7 +1,7 @@
-//! What a lane keeps for good of the accounts that are locked or deleted, so that a rollback of their home log alone
-//! brings none back.
+//! What a lane keeps for good of locks, deletions and wrong tries, so that a rollback of their home log alone undoes
+//! none of them.
 //!
-//! As a lane forgets such an account's last fence, it writes a *tombstone* into its own store. Those go in numbered
+//! As a lane forgets an account's last fence, or a try that it held, it writes a *tombstone* into its own store. Those go in numbered
 //! lists, with the lane's floors. They take no memory, and are read only if a home log has lost the entry at a floor:
 //! see `requests/forgetting/relocking.rs`.
 
@@ -13,18 +13,19 @@ use super::versions::DELETED;
 use super::{Committed, Ledger};
 use crate::base::encode;
 use crate::base::hardware::Position;
-use crate::keys::AccountHash;
+use crate::keys::{AccountHash, TryId};
 use crate::segments::{Key, Record, Row};
 use crate::store::Stored;
 
-/// So many fit in a row, beside the longest floors.
-const IN_A_LIST: usize = 14;
+/// So many accounts fit in a row, beside the longest floors. So do so many wrong tries.
+const IN_A_LIST: (usize, usize) = (14, 8);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Tombstones {
-    /// By then each account was locked at home.
+    /// By then home had locked each of these accounts, and tallied each of these tries.
     pub floors: Stamps,
-    pub accounts: Vec<AccountHash>,
+    pub locked: Vec<AccountHash>,
+    pub wrong: Vec<(AccountHash, TryId)>,
 }
 
 impl Ledger {
@@ -37,17 +38,34 @@ impl Ledger {
         if !self.keeps_tombstones() {
             return;
         }
-        let dropped =
-            (self.lanes.rows()).filter(|it| it.fence >= DELETED && it.changed <= forget.through);
-        let mut accounts = Vec::from_iter(dropped.map(|it| it.account));
         let is_kept = |account| (forget.keep.iter()).any(|it| it.account == account);
-        accounts.retain(|it| it.home() != self.log() && !is_kept(*it));
+        let dropped = (self.lanes.rows()).filter(|it| {
+            it.changed <= forget.through && it.account.home() != self.log() && !is_kept(it.account)
+        });
+        let (mut locked, mut wrong) = (Vec::new(), Vec::new());
+        for row in dropped {
+            match row.fence >= DELETED {
+                true => locked.push(row.account),
+                false => wrong.extend(row.held.map(|id| (row.account, id))),
+            }
+        }
         // Every box must write the same rows.
-        accounts.sort_unstable();
-        for accounts in accounts.chunks(IN_A_LIST) {
-            let (forgotten, accounts) = (self.standing.forgotten, accounts.to_vec());
+        locked.sort_unstable();
+        wrong.sort_unstable_by_key(|(account, _)| *account);
+        let locked = locked
+            .chunks(IN_A_LIST.0)
+            .map(|it| (it.to_vec(), Vec::new()));
+        let wrong = wrong
+            .chunks(IN_A_LIST.1)
+            .map(|it| (Vec::new(), it.to_vec()));
+        for (locked, wrong) in locked.chain(wrong) {
+            let forgotten = self.standing.forgotten;
             let (key, floors) = (Key::of(self.key_of_list(forgotten.lists)), forgotten.floors);
-            let list = encode(&Tombstones { floors, accounts });
+            let list = encode(&Tombstones {
+                floors,
+                locked,
+                wrong,
+            });
             self.store.put(Row::new(key, &[], Record::Some(&list)));
             self.standing.forgotten.lists += 1;
         }

@@ -1,9 +1,9 @@
-//! Keeps a lockout or a deletion through a rollback of its home log.
+//! Keeps a lockout, a deletion or a wrong try through a rollback of its home log.
 //!
-//! Either gives the lanes a last fence, which they keep as [a tombstone](crate::ledger::tombstones). If home has lost
+//! The lanes keep a last fence, or a try that they held, as [a tombstone](crate::ledger::tombstones). If home has lost
 //! the entry at such a lane's floor, its requests wait, and the lane forgets nothing more. A box goes through the lists,
-//! from the newest back to one whose floors all stand, and has home delete each account that is not locked. Then it
-//! raises the floors. Only that ends the wait, so the work outlasts any restart.
+//! from the newest back to one whose floors all stand, and has home delete each account that is not locked, and tally
+//! each try that it lacks. Then it raises the floors. Only that ends the wait, so the work outlasts any restart.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use super::Needed;
 use crate::base::LOGS;
 use crate::base::tuning::{MAX_LOOKUPS, RETRY_TICKS};
 use crate::context::Context;
-use crate::keys::AccountHash;
+use crate::keys::{AccountHash, TryId};
 use crate::ledger::DELETED;
 use crate::ledger::command::{Command, Milestone, Relocked};
 use crate::ledger::head::Head;
@@ -19,6 +19,7 @@ use crate::ledger::rulings::NoRecord;
 use crate::ledger::tombstones::Tombstones;
 use crate::replica::Logs;
 use crate::requests::lanes::views;
+use crate::requests::tallying::tally;
 
 /// Proposes the last fences of an account that a try has just locked, unless a lane besides home has one. If so, it
 /// returns the nearest lane to wait for. A deletion has its fences from step 2.
@@ -64,6 +65,8 @@ pub(super) struct Relocking {
     next: u64,
     /// Lists, which are in the lane's own store, and accounts, which never are.
     pub wanted: BTreeMap<AccountHash, Needed>,
+    /// What each of those accounts must show, unless it is locked. `None` is a lock.
+    owed: BTreeMap<AccountHash, Vec<Option<TryId>>>,
     next_proposal: u64,
 }
 
@@ -79,6 +82,7 @@ impl Relocking {
                 lists,
                 next: lists,
                 wanted: BTreeMap::new(),
+                owed: BTreeMap::new(),
                 next_proposal: 0,
             })
         });
@@ -106,21 +110,22 @@ impl Relocking {
                 self.take_list(logs, list);
                 continue;
             }
-            if head.as_ref().is_some_and(|it| !it.lacks_cause_of(DELETED)) {
-                continue;
+            let mut owed = self.owed.remove(&account).unwrap_or_default();
+            if let Some(head) = &head {
+                owed.retain(|it| it.is_none_or(|id| !head.tallies.has(id)));
+                if owed.is_empty() || !head.lacks_cause_of(DELETED) {
+                    continue;
+                }
             }
             if needed.next_look <= now {
                 needed.next_look = now + RETRY_TICKS;
-                let skip = Command::Skip(Milestone {
-                    account,
-                    version: DELETED,
-                });
                 match &head {
-                    Some(head) => {
-                        (logs[account.home()].proposer).commit_with(cx, None, (skip, head))
-                    }
+                    Some(head) => make_up_for(cx, logs, lane, head, &owed),
                     None => unread.push(account),
                 }
+            }
+            if !owed.is_empty() {
+                self.owed.insert(account, owed);
             }
             self.wanted.insert(account, needed);
         }
@@ -133,16 +138,37 @@ impl Relocking {
         unread
     }
 
-    fn take_list(&mut self, logs: &Logs, Tombstones { floors, accounts }: Tombstones) {
+    fn take_list(&mut self, logs: &Logs, list: Tombstones) {
+        let Tombstones {
+            floors,
+            locked,
+            wrong,
+        } = list;
         let has_lost = |home: usize| logs[home].ledger.has_lost(floors[home]);
         // Floors only rise, and pass a rollback only once that is made up for.
         if !(0..LOGS).any(has_lost) {
             self.next = 0;
         }
-        (accounts.into_iter().filter(|it| has_lost(it.home()))).for_each(|it| self.want(it));
+        let locks = locked.into_iter().map(|account| (account, None));
+        let tries = wrong.into_iter().map(|(account, id)| (account, Some(id)));
+        for (account, owed) in locks.chain(tries).filter(|it| has_lost(it.0.home())) {
+            self.owed.entry(account).or_default().push(owed);
+            self.want(account);
+        }
     }
 
     fn want(&mut self, key: AccountHash) {
         self.wanted.entry(key).or_default();
+    }
+}
+
+fn make_up_for(cx: &Context, logs: &mut Logs, lane: usize, head: &Head, owed: &[Option<TryId>]) {
+    let (account, version) = (head.account, DELETED);
+    if owed.contains(&None) {
+        let skip = Command::Skip(Milestone { account, version });
+        return (logs[account.home()].proposer).commit_with(cx, None, (skip, head));
+    }
+    for id in owed.iter().flatten() {
+        tally(cx, logs, lane, head, *id);
     }
 }

@@ -273,13 +273,28 @@ fn a_thousand_deletions_are_made_again_before_a_live_account_is_served() {
 
 /// See `journal/bugs/lanes-forget-a-lockout.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_late_rollback_of_home_alone_leaves_the_other_lanes_last_guesses_counted() {
     let mut bench = Bench::enrolled();
     bench.hold(LANE, 1);
     (1..=9).for_each(|number| _ = bench.serve(trying(number)));
     assert_eq!(guesses_left(bench.serve(trying(RIGHT))), Some(1));
     bench.roll_back_home();
-    let left = guesses_left(bench.serve_in_time(trying(RIGHT))).unwrap();
-    assert!(left < 10, "known issue: all nine guesses are given back");
+    assert_eq!(guesses_left(bench.serve_in_time(trying(RIGHT))), Some(6));
+}
+
+#[test]
+fn guesses_that_other_lanes_judged_outlast_two_rollbacks_and_the_tenth_still_locks() {
+    let mut bench = Bench::enrolled();
+    for number in 1..=9 {
+        bench.hold(LANE, number);
+        bench.tidy_up();
+    }
+    bench.restart();
+    for _ in 0..2 {
+        bench.roll_back_home();
+        assert_eq!(guesses_left(bench.serve_in_time(trying(RIGHT))), Some(1));
+    }
+    bench.serve(trying(10));
+    let last = bench.serve(trying(RIGHT));
+    assert!(matches!(last, Decision::Answer(Answer::Locked)));
 }
