@@ -365,6 +365,10 @@ impl Datagrams {
         let patience = doubled(patience(self.round_trip()), self.tour.stalls());
         match self.visit.sends {
             0 => self.visit.begins,
+            // A busy site is left only if it ignores this, so it must not wait for the slowest of commits.
+            1 if self.work(call) > call.due => {
+                self.visit.sent_at + patience + call.due.min(UNMEASURED)
+            }
             1 => self.visit.sent_at + patience + self.work(call).min(call.due),
             // The gateway has just said that it is still at work.
             sends if self.visit.call_arrived && self.visit.heard_at >= Some(self.visit.sent_at) => {

@@ -30,6 +30,10 @@ pub struct Https {
     pub tour: Tour,
     /// No site was named, so the first call connects to them all and keeps the quickest.
     must_locate: bool,
+    /// This call has done the same, since its gateway took no connection.
+    has_looked_around: bool,
+    /// And another took one first.
+    has_met_a_dead_site: bool,
     connections: Vec<Connection>,
     next_id: u32,
     /// When the datagrams set out, for as long as they may yet make a handshake needless.
@@ -83,6 +87,8 @@ impl Https {
         Self {
             tour,
             must_locate,
+            has_looked_around: false,
+            has_met_a_dead_site: false,
             connections: Vec::new(),
             next_id: 0,
             race: None,
@@ -106,6 +112,7 @@ impl Https {
             .here()
             .any(|connection| connection.state != State::Connecting);
         self.race = (racing && !has_posted).then_some(turn.now);
+        (self.has_looked_around, self.has_met_a_dead_site) = (false, false);
         self.tour.begin_call(call.distances.other_site);
         self.search.put_off(turn);
         self.visit = Visit {
@@ -123,6 +130,7 @@ impl Https {
         earliest([
             self.post_at(),
             self.connect_at(),
+            self.look_around_at(),
             Some(self.leave_at(call)),
             self.search.wake_at(),
         ])
@@ -136,6 +144,10 @@ impl Https {
             self.next_id += 1;
             self.search
                 .probe_next(&self.tour, ConnectionId(self.next_id), turn);
+        }
+        if turn.is_past(self.look_around_at()) {
+            (self.must_locate, self.has_looked_around) = (true, true);
+            (self.tour.other_sites().into_iter()).for_each(|it| self.connect(it, turn));
         }
         while turn.is_past(self.post_at()) {
             self.post(call, turn);
@@ -173,8 +185,28 @@ impl Https {
             self.tour.measured(gateway, took);
         }
         if std::mem::take(&mut self.must_locate) {
+            if self.has_looked_around && gateway != self.tour.current() {
+                self.has_met_a_dead_site = true;
+                self.visit = Visit {
+                    begins: turn.now,
+                    probing: self.visit.probing,
+                    ..Visit::default()
+                };
+            }
             self.tour.go_to(gateway);
-            self.close(|connection| connection.gateway != gateway, turn);
+            let asks_all = self.asks_every_site();
+            self.close(
+                |connection| connection.gateway != gateway && !asks_all,
+                turn,
+            );
+        } else if let Some(call) =
+            call.filter(|_| self.asks_every_site() && gateway != self.tour.current())
+        {
+            self.find(id).expect("it was just found").state = State::Posting { warm: false };
+            turn.emit(Effect::Post {
+                connection: id,
+                bytes: call.probe(),
+            });
         } else if gateway != self.tour.current() && !self.visit.awaits_acknowledgement {
             // The standby is not needed, unless it has shown that the gateway is slow, and not the phone's link.
             if timed && took < clearly_under(self.round_trip()) && self.is_preparing {
@@ -372,6 +404,22 @@ impl Https {
     /// It goes by the phone's own link. The way to another site loses nothing, and must not double a crowd's handshakes.
     fn is_far(&self) -> bool {
         self.tour.nearest().is_some_and(|nearest| nearest >= FAR)
+    }
+
+    /// A site with no power refuses nothing, so it shows only by taking no connection. On a link that is known, a
+    /// second connection gets its time too.
+    fn look_around_at(&self) -> Option<Duration> {
+        let is_due = !(self.has_looked_around || self.must_locate || self.race.is_some())
+            && self.visit.connects > 0
+            && self.visit.posts == 0
+            && self.best_idle().is_none();
+        let known = self.tour.round_trip().map(|it| patience(it) * 2);
+        is_due.then(|| self.visit.begins + patience(UNMEASURED).max(known.unwrap_or_default()))
+    }
+
+    /// On a long link there is no time to ask sites one by one whether they have a majority.
+    fn asks_every_site(&self) -> bool {
+        self.has_met_a_dead_site && self.is_far()
     }
 
     fn may_post(&self) -> bool {

@@ -73,7 +73,10 @@ fn a_busy_box_gets_the_time_of_a_wrong_password_before_its_call_goes_to_a_second
 #[test]
 fn a_site_that_dies_with_the_call_is_left_soon_after_its_answer_was_due() {
     let calm = [(80, 230), (175, 320), (395, 540)].map(|(it, by)| (pace(ms(it)), by));
-    for (pace, hedge_by) in calm.into_iter().chain([(busy(ms(80)), 350)]) {
+    for (pace, hedge_by) in calm
+        .into_iter()
+        .chain([(busy(ms(80)), 350), (busy(ms(5000)), 540)])
+    {
         let mut world = phone_told(pace, pace.nearest);
         world.mood = Box::new(|gateway, now| match gateway.site {
             HOME if now > TYPING + ms(80) => Mood::Off,

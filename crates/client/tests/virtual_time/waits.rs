@@ -525,15 +525,13 @@ fn the_new_phones_of_two_silent_sites_ask_all_others_by_100_ms_and_spread_evenly
 
 /// See `journal/bugs/slow-news-of-dead-sites.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_site_with_no_power_costs_a_phone_with_only_https_as_little_as_a_dead_one() {
     let wait = worst_wait(Mood::Off, &https_only());
-    assert!(wait <= ms(1060), "known issue: it waits {wait:?}");
+    assert!(wait <= ms(1060), "it waits {wait:?}");
 }
 
 /// See `journal/bugs/slow-news-of-dead-sites.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_lost_majority_is_told_within_two_seconds_on_a_slow_link() {
     let told = both_ways(5).map(|(seed, options)| {
         let [.., (slowest, _)] = steady();
@@ -548,5 +546,5 @@ fn a_lost_majority_is_told_within_two_seconds_on_a_slow_link() {
     });
     let told = Vec::from_iter(told);
     let is_prompt = told.iter().all(|it| it.is_some_and(|at| at <= ms(2000)));
-    assert!(is_prompt, "known issue: it is told after {told:?}");
+    assert!(is_prompt, "it is told after {told:?}");
 }
