@@ -89,6 +89,7 @@ fn found(version: Version, body: NewRecord) -> Box<Found> {
             body,
         },
         head: Default::default(),
+        funds: Default::default(),
     })
 }
 

@@ -178,7 +178,6 @@ impl Ledger {
             _ if self.batch.is_outdated && command.rests_on_a_token() => None,
             _ if self.must_wait_for_takeover(&command) => None,
             _ if self.has_no_room_for(&command) => None,
-            _ if self.has_left_the_round_of(&command) => Some(Ruling::Declined),
             None => self.rule_without_head(command, keys),
             Some((of, carried)) => carried
                 .and_then(|carried| self.head_for(of, carried))
@@ -223,6 +222,9 @@ impl Ledger {
         head: &mut Head,
         keys: &Keys,
     ) -> Option<Ruling> {
+        if self.has_left_the_round_of(&command) {
+            return Some(Ruling::Declined);
+        }
         self.lines.notice_a_lapse(head);
         let proposed = command.proposed_record(keys);
         let (opens, proposed) = (proposed.is_some(), proposed.as_ref());

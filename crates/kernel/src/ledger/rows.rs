@@ -7,6 +7,7 @@ use zeroize::Zeroizing;
 
 use super::Ledger;
 use super::budgets::Budgets;
+use super::funds::Funds;
 use super::head::{Fact, Head, HeadRules};
 use super::record::Record;
 use super::rulings::NoRecord;
@@ -24,6 +25,7 @@ pub(crate) struct Found {
     pub record: Record,
     pub head: TicketHead,
     pub quick_sites: QuickSites,
+    pub funds: Funds,
 }
 
 /// What spares a `finish` its read. It has no bytes if some of the account's writes have rows of their own.
@@ -145,6 +147,7 @@ impl Ledger {
             record,
             head: carried.unwrap_or_default(),
             quick_sites: QuickSites::default(),
+            funds: self.funds(Some(head)),
         }))
     }
 

@@ -36,6 +36,12 @@ impl OneBox {
         Opened { ticket, share }
     }
 
+    fn changing(&mut self, password: u8) -> SealedCall {
+        let (opened, aim) = (self.exchange(), Aim::Change(self.scene.record(2)));
+        let message = self.scene.message(&opened, &typed(password));
+        (opened.ticket).seal(&Finish::Try(Try { aim, ..message }), rand::random())
+    }
+
     /// The account's count and version.
     fn state(&mut self) -> String {
         let asked = [Purpose::Status, Purpose::RecallReset(ResetId([9; _]))];
@@ -53,7 +59,16 @@ fn a_write_that_finds_its_budget_spent_is_barred_and_does_nothing_once_there_is_
             record,
         }))
     };
-    let writes: [fn(&mut OneBox) -> SealedCall; _] = [enrolling, |one| one.writing(Finish::Delete)];
+    let writes: [fn(&mut OneBox) -> SealedCall; _] = [
+        enrolling,
+        |one| one.writing(Finish::Delete),
+        |one| one.changing(1),
+        |one| one.changing(4),
+        |one| {
+            let opened = one.exchange();
+            one.scene.resetting(&opened.ticket, one.scene.record(2))
+        },
+    ];
     for (number, write) in writes.into_iter().enumerate() {
         let mut one = OneBox::founded(1, Tuning::default(), |charter| charter.deletions = 0);
         if number > 0 {
