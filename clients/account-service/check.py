@@ -72,7 +72,7 @@ def check(command, fleet, key):
 
     with replaced(fleet.folder / "passes.json", json.dumps(["5a" * 32])), serving(command, fleet) as url:
         outcome = call(fleet, sign_in(url, SESSION))
-        assert outcome["result"] == "denied" and "another secret" in outcome["reason"], outcome
+        assert outcome["result"] == "refused" and "another secret" in outcome["reason"], outcome
         assert "expired" not in outcome["reason"], outcome
 
 

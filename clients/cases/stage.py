@@ -85,7 +85,7 @@ class Fleet:
         """Has the custodians sign an amendment, and carries it out."""
         run = functools.partial(subprocess.run, cwd=self.folder, stdout=subprocess.DEVNULL, check=True)
         (self.folder / "order").unlink(missing_ok=True)
-        run([hushvault(), "order", "propose", "--dir", ".", "--out", "order", *terms])
+        run([hushvault(), "order", "propose", "--dir", ".", "--out", "order", "--despite-warnings", *terms])
         for custodian in range(3):
             run([hushvault(), *f"order sign --yes --fleet fleet.json --key custodians/{custodian}.key order".split()])
         run([hushvault(), "order", "submit", "--dir", ".", "order"])

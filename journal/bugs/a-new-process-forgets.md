@@ -1,6 +1,6 @@
 # A new process can spend a guess that the old one would have saved
 
-The reset is mended. The change cannot be made free, but the app could be warned. The typo would need another protocol. Both are listed as open bugs.
+The reset and the typo are mended. The change cannot be, as the last section shows.
 Since [the bookmark](../one-bookmark.md), no change leaves without a saved receipt, so the third case needs one that was lost.
 
 **How it showed.** An independent review wrote three tests, each with a call that ends as `unknown` and then a restart.
@@ -20,36 +20,30 @@ That replaces a blind warning, which also came when another device had written. 
 
 **Test.** `a_new_process_does_not_try_the_password_that_a_reset_in_doubt_has_replaced` and the next in `crates/client/tests/virtual_time/repeats.rs`, a case that all clients run, and both clients' random stories, which now leave resets in doubt across restarts.
 In TypeScript a second run of them resets to new passwords; without the fix its story 1 costs a guess.
-`a_typo_that_is_held_back_and_typed_again_in_a_new_process_is_one_guess` and `a_change_that_a_new_process_repeats_without_its_receipt_costs_no_guess` show 2 and 3, and are expected to fail.
 
-## Why this protocol cannot spare the typo
+## The typo
 
-The claim is that no client, whatever it stores, can do all of these with the boxes as they are: charge the same typo once, give the key for the right password, and keep its storage useless for testing what was typed.
+**Fix.** Before a try leaves, the library stores a [*memo*](../../docs/protocol.md#memos) beside the receipts. It splits `x` into a random part, which it stores, and the rest, which it seals with the share so that only a box can read them. A later process sends its tries with those memos. From format 6 on, the lane finds out whether the password is the same, at the very point where it would compare. If it is, the try goes on as a retry of the earlier one.
 
-1. *The first try cannot be voided.* The gateway that holds it also carries the new process's first packet, and can deliver the try just before. So take it as counted, under its share `X`.
-2. *The client alone decides whether the second is counted.* A box never compares `X` again, and compares any other share, counting it if it is wrong. It cannot link two shares, since each hides its password.
-   So the new process must send no new share for the same typo, and must send one for the right password.
-3. *So it has a test for "this is what was typed before".* Until it sends that share it has only the typed text, its storage, its credentials, and answers that cost no guess. The test is made of those.
-4. *Whoever picks up the signed-in phone has the same test.* He runs the client on each word of a dictionary, and drops each new share before it leaves. The one word for which none would leave is the one that was typed. Nothing is counted.
-5. *That word is as good as the password.* If the test needs no box, it finds the right password too: the storage was written before any verdict, so it is the same for a right try (promise 4).
-   If it asks a box, as with `x` derived from a stored seed and a recall of each word's share, it finds only a word that was counted. That is a letter away from the password, or is the password before the last change, or after the next.
+**Why that gives no free test.** The stored part is random, and the phone never has the earlier share again, so it cannot recall that. The new try has its own random share, by which every free answer goes. Sameness shows only after the commit, and only where any other wrong password would have been counted. Two shares whose difference is a known multiple of `G` commit to one password, so one id still stands for one password.
 
-A short hash of the typing does not get between these. It must not hold back the right password, so a match cannot stop the try, and each bit that it has halves the thief's dictionary.
-To store `x` itself is the offline test of step 5. To recall `X` alone tells the person that *something* was counted, which `status` does already, and not what.
-An independent tester checked this, and found no client that escapes it. One that derives `x` from a stored seed needs no test of its own, and only step 5 covers it. It leaks just a counted word, and only online, so to rule it out is our judgement, and not promise 8.
+| dropped | why |
+|---|---|
+| Storing `x`, or a hash of the typing | Either tests passwords offline. |
+| `x` from a stored seed | A thief recalls the share of each word for free, and finds the typo. |
+| The same with a second, random id | A box would have to keep both ids of every tally, or else know before the commit that a share is counted. |
+| Comparing memos before the commit | A host could see the outcome, and drop the attempt. |
+| Refusing once if the last try was counted | It only warns, and refuses the right password too. |
 
-Another protocol might close that. Each try would have a second, random id that stays in memory, and every free answer would go by that id, and never by the share. Only a counted attempt would find that its share
-was counted already. That changes what the ledger keeps of every try, and each path by which a retry is answered. It was neither built nor proved, since no promise is broken.
+**Cost.** With a place for receipts, each try first writes and syncs 649 bytes. That was not measured on a phone. A try with memos is up to 2 kB longer, and costs its box two more multiplications for each. Whoever has the fleet's secrets and the pepper can test passwords against a memo, as he can against any recorded call.
 
-## Why the change cannot be spared without its receipt
+The typo still costs two guesses in format 5, with no such place or a full one, or once three later tries have gone unanswered too.
 
-A process with no receipt has only the two passwords, so anyone with a token can send what it sends. The fleet would have to answer "that change is made" for nothing, and so say whether the new password is the right one.
-A wrong pair must therefore cost a guess, and the same try must also work as an ordinary change, which says whether the *old* password is the right one. One guess would then test two passwords, which breaks promise 1.
-The fleet would also have to keep old verifiers, and accept a password that has been replaced.
+**Test.** `a_typo_that_is_held_back_and_typed_again_in_a_new_process_is_one_guess`, the kernel's `calls/tests/rollback/memos.rs`, and the case `a_typo_that_got_no_answer_is_one_guess_after_a_restart`.
 
-Asking the two questions in turn is no better: whichever comes first costs a guess when the other is the true one. The libraries hand over the receipt before the change leaves, and the command line prints it then.
+## The review of the reset
 
-**Review.** An independent review found three flaws in the reset's fix, and mended each, with a test that failed before.
+An independent review found three flaws in the reset's fix, and mended each, with a test that failed before.
 
 - *News of a reset dropped a later change that was still in doubt,* since a reset may be sent once more under the version that it made. The change then arrived, and the old password cost a guess.
   Test: `hearing_of_a_reset_leaves_a_change_of_the_version_that_it_made_in_doubt`, and its twin in TypeScript.
@@ -58,17 +52,22 @@ Asking the two questions in turn is no better: whichever comes first costs a gue
 - *Admission counted a reset's recall among the token's opens,* and not among its recalls. Test: the host's `ten_tries_that_each_follow_a_recall_and_a_status_are_not_hostile`.
 
 After that, 8,000 stories passed in Rust, and 900 of each kind in TypeScript. By reading, a recall tells a token's holder only the version, unless he has the reset's random id.
-The review accepts the argument for the change. That for the typo holds only for this protocol, as it now says.
 
 The second mend changed one expectation in `the_password_that_a_reset_in_doubt_may_have_replaced_is_not_tried_before_the_app_is_warned`: the repeat hears that the earlier change went through, where it heard `changed`.
 Someone who did not write it tried to keep `changed`, by making the repeat a new reset at once. TypeScript's stories then failed, since one reset took effect twice. So the change stands, and that test now also demands that nothing is written again.
 
-## Looked at again
+## Why the change cannot be spared without its receipt
 
-An independent review showed 2 and 3 on the programs, and asked for three more fixes to be weighed. None was built.
+A process with no receipt has only the old password A and the new one B. So anyone with a token can send what it sends. Take three accounts, each of which has just had one write whose phone heard no answer.
 
-| fix | finding |
+| the last write left | a change from A to B must |
 |---|---|
-| The second id, with `x` derived from a stored seed | It would spare the typo: a thief's every test would then be a counted guess. But each free answer, in the lanes and at home, must go by the new id, while released libraries go on recalling by share. That is a second kind of try in the ledger, and a write to the phone's disk before every recovery. So the typo is an open bug, and no limit. |
-| Save each recovery's share, and have the next process refuse once if it was counted | It only warns, and it would refuse the right password too. |
-| Have `open` tell when the record last changed, and refuse a change once if that was lately | "Once" needs the storage whose loss is the premise. Without it, every change is refused for a while, though the password is right, and the repeat after that still costs its guess. |
+| A, since it only replaced the key | go through, by promises 2 and 5 |
+| B | cost nothing: that is the wish |
+| some other password | cost a guess, or pairs could be tested without end |
+
+Then a change that costs a guess shows that neither A nor B is right. Ten guesses rule out eleven passwords, which breaks promise 1. That holds for any protocol, even one that keeps the old verifier, and checks after the commit that A was the last password.
+
+A refusal does not get round it. Before a verdict the three accounts look alike, so an `open` that says "changed lately" refuses the first as well, with a majority up. The next call then meets the same table. To say that the *password* has changed is itself a verdict on A that nobody counts.
+
+So the libraries send no change until its receipt is saved, and the command line prints it too. `a_change_that_a_new_process_repeats_without_its_receipt_costs_no_guess` is expected to fail.

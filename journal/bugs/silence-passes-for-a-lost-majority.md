@@ -8,6 +8,16 @@
 
 **Cost.** If half of the sites are gone with their gateways, the app hears `no_answer` and not `no_majority`. It does the same for both.
 
-**What is left.** The hint is not sealed, so whoever has the gateways of most sites can forge it, as they can withhold the service. A box's seal would not help: its host can cut it off, and it then says so truthfully. [A stall of 400 ms in most sites at once](overload-says-no-majority.md) is reported too.
-
 **Test.** `the_word_of_too_few_sites_is_told_within_two_seconds_and_not_as_a_lost_majority`, and its twin in TypeScript. They replace tests that demanded `no_majority` in the very scene of the bug, and keep their scenes, seeds and bound.
+
+## Why no phone can know it
+
+`no_majority` is never a result, only the reason beside `refused` or `unknown`, which are true without it. Its text used to state that the vault has no majority. It now says what the phone does know: that most sites' gateways report none.
+
+No protocol can say more. Take a fleet in which 23 boxes are dead, and one in which those 23 serve each other, while all that they send to the rest and to this phone is late. Phone, gateways and the other 22 boxes see the same in both. Promise 6 wants a prompt refusal in the first, so the second gets it too. [The 400 ms](overload-says-no-majority.md) only choose how late is too late.
+
+A box's seal would stop gateways from inventing the word while every box is well. It would not make the word true: one box that is cut off seals it honestly, and any gateway can carry calls to that box. Only the seals of 23 boxes would prove it, and dead boxes seal nothing. So we did not build that.
+
+A site takes its word back with an unsealed reply to a probe, or with `overload`. That speaks only for itself, and can only turn the reason into a weaker one.
+
+The case `all_gateways_together_can_only_have_a_call_refused` shows that a forged hint changes no result.

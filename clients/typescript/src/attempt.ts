@@ -1,6 +1,7 @@
 // What stays the same in every `Finish` of one try or write, so that the fleet acts on it once.
 
 import type { Bookmark } from "./bookmark.js";
+import type { Memos } from "./memos.js";
 import { Stop } from "./outcome.js";
 import { sealFinish, type SealedCall } from "./protocol/envelope.js";
 import { Exchange, type Proved } from "./protocol/exchange.js";
@@ -67,7 +68,7 @@ export class Attempt {
   }
 
   /** Gives what `sent` becomes if this `Finish` leaves. `earlier` has the shares of this phone's own wrong tries. */
-  seal(opened: Opened, account: string, earlier: Uint8Array[]): Sent {
+  seal(opened: Opened, account: string, earlier: Uint8Array[], memos?: Memos): Sent {
     const { deed, sent } = this;
     const last = "version" in opened ? opened.version : "version" in deed ? deed.version : 0;
     const counts = { copies: (sent?.copies ?? 0) + 1, first: Math.min(sent?.first ?? last, last), last };
@@ -77,7 +78,12 @@ export class Attempt {
     const proved = fromTrueFleet(() => deed.exchange.prove(opened.share));
     const aim: Aim = this.kind === "recover" && sent ? { kind: "recover_again" } : deed.aim;
     const [share, proof] = [deed.exchange.share, proved.proof];
-    const finish = sealFinish(opened.ticket, { kind: "try", account, share, proof, aim, earlier });
+    const links = memos?.linksFor(deed.exchange) ?? [];
+    const kind = links.length > 0 ? "try_after" : "try";
+    const finish = sealFinish(opened.ticket, { kind, account, share, proof, aim, earlier, links });
+    // The second half of a change of password has just shown that to be right.
+    if (deed.onlyFrom === undefined && counts.first === last && last !== sent?.last)
+      memos?.note(deed.exchange, opened.ticket, Math.max(Date.now(), 0));
     return { ...counts, finish, proved };
   }
 }

@@ -9,9 +9,6 @@ const TELL_AFTER_MS = 1500;
 
 const rank = (obstacle?: Obstacle) => Object.keys(OBSTACLES).indexOf(obstacle ?? "");
 
-/** The deadline has come, or the app has cancelled. */
-class CallEnded extends Stop {}
-
 /** The only way to `refused`. Once a `Finish` has left, nothing but `locked` proves that it no longer matters. */
 export function toFailure(error: unknown, inDoubt = false): Failure {
   if (!(error instanceof Stop)) throw error;
@@ -20,9 +17,7 @@ export function toFailure(error: unknown, inDoubt = false): Failure {
     if (!inDoubt || why.result === "locked") return why;
     return toFailure(new Stop(why.result === "denied" ? "credentials" : "overtaken"), true);
   }
-  // It takes several sites to deny a call, even at its deadline.
-  if (["bad_pass", "credentials", "other_pepper"].includes(why) && !inDoubt && !(error instanceof CallEnded))
-    return { result: "denied", reason: OBSTACLES[why] };
+  if (why === "other_pepper" && !inDoubt) return { result: "denied", reason: OBSTACLES[why] };
   return { result: inDoubt ? "unknown" : "refused", obstacle: why, reason: OBSTACLES[why] };
 }
 
@@ -66,7 +61,7 @@ export class Call {
   }
 
   end(why: Obstacle): void {
-    this.#ended.abort(new CallEnded(why));
+    this.#ended.abort(new Stop(why));
   }
 
   liftDeadline(): void {

@@ -2,11 +2,12 @@
 //
 // Any call may be sent any number of times, anywhere, so nothing here bears on safety.
 
+import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { RetryBudget } from "./budget.js";
 import type { Call } from "./call.js";
 import type { Settings } from "./options.js";
-import { Stop, type Obstacle } from "./outcome.js";
+import { OBSTACLES, Stop, type Obstacle } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
 import type { Credentials } from "./protocol/credentials.js";
 import { farthestCommitMs, isFinish, openAnswer, quickSites, type SealedCall } from "./protocol/envelope.js";
@@ -36,6 +37,8 @@ const AFTER_OVERLOAD_MS = { first: 100, longest: 1600 };
 const WAIT_WORTH_TELLING_MS = 500;
 /** A phone that is told to wait keeps its connection for this many attempts, since a handshake costs more. */
 const STAY = 4;
+/** As long as a token may last, and five minutes for the rounding up and for clocks that differ. */
+const LONGEST_PASS_MS = (24 * 60 + 5) * 60_000;
 
 const OBSTACLE_OF: Record<Hint, Obstacle> = {
   working: "no_answer",
@@ -146,7 +149,7 @@ export class Courier {
         } else if (post && result && typeof result !== "number") {
           if (typeof result !== "string") return this.#answered(post.gateway, result, call);
           call.met(result === "no_majority" ? "no_answer" : result);
-          if (this.#isHopeless(said.set(post.gateway, result), result)) throw new Stop(result);
+          if (this.#isHopeless(said.set(post.gateway, result), result)) throw rejection(result, credentials);
           // A gateway lets a refused call in if it comes back patiently, so it gets two chances.
           if (result !== "overload" || overloads % 2 === 1) this.#leave(post.gateway);
           if (result === "overload") {
@@ -378,6 +381,13 @@ export class Courier {
     if (site === undefined) call.met("unreachable");
     return site ?? 0;
   }
+}
+
+/** Anyone can forge the gateways' word. So it denies a call only if the phone's own clock bears it out. */
+function rejection(why: Obstacle, { pass }: Credentials): Stop {
+  const leftMs = 60_000 * Number(bytesToNumberBE(pass.subarray(0, 4))) - Date.now();
+  const isTrue = why === "credentials" ? leftMs <= 0 : why === "bad_pass" && leftMs > LONGEST_PASS_MS;
+  return new Stop(isTrue ? { result: "denied", reason: OBSTACLES[why] } : why);
 }
 
 /** A hostile gateway could send a body without end. */

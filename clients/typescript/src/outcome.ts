@@ -34,7 +34,7 @@ export const OBSTACLES = {
     "the gateways refuse the pass: the account service makes it with another secret than theirs, or for over 24 hours",
   credentials: "the credentials have expired, or are no longer accepted; get new ones",
   overload: "the vault is busy; try again later",
-  no_majority: "the vault has no live majority; try again later",
+  no_majority: "most sites' gateways report no live majority; try again later",
   allowance_spent:
     "the vault has done all of this that its custodians allow for now; the key is safe, so try again later",
   cost: "the record was stretched at a cost that this app does not accept; update the app",

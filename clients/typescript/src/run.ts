@@ -95,6 +95,7 @@ export class Run {
       const ending = typo || recalled || (await this.#settle(attempt));
       this.session.memory.doubts.forget(this.#intent.whole);
       this.session.receipts.strike(attempt.name);
+      this.session.memos.settle(attempt.name);
       if (ending.result === "dead") {
         [attempt, this.#isRepeat] = [undefined, false];
       } else if (ending.result === "key" && request.withKey) {
@@ -208,7 +209,7 @@ export class Run {
       // A change of password begins with a recovery. A typo in that must cost no guess if no record can follow.
       if (this.request.name === "change" && !sent && highest >= LAST_VERSION)
         throw new Stop(objected("too_many_changes"));
-      next = attempt.seal(opened, session.owner.account, session.memory.unrefunded);
+      next = attempt.seal(opened, session.owner.account, session.memory.unrefunded, session.memos);
     } catch (stop) {
       session.tickets.drop();
       throw stop;
@@ -228,12 +229,16 @@ export class Run {
         if (kind !== "recover") return undefined;
         const key = fromTrueFleet(() => sent.proved!.openParcel(answer.proof, answer.parcel));
         session.memory.unrefunded = [];
+        session.memos.clear();
         // The app now sees which key is in force, and such a bookmark has no more to say.
         if (!this.request.withKey && keepsThePassword(session.receipts.bookmark))
           session.receipts.tell(sent.last);
         return recovered(key, answer.guessesLeft);
       }
       case "wrong":
+        return isTry ? session.wasWrong(name!, answer.guessesLeft, false) : undefined;
+      case "retyped":
+        session.memos.settleInherited(answer.memo);
         return isTry ? session.wasWrong(name!, answer.guessesLeft, false) : undefined;
       case "changed":
         return name && kind !== "recover" ? session.changed(kind) : undefined;
@@ -252,6 +257,11 @@ export class Run {
         // A reset hears it only if no copy is done, and every version that it named is gone.
         return sent.copies === 1 || kind === "reset" ? { result: "no_account" } : this.#overtaken(attempt);
       case "invalid":
+        if (isTry && answer.objection === "malformed" && session.memos.areSent) {
+          // Release 0.2.0 knows no memos.
+          session.memos.areUnknown = true;
+          return undefined;
+        }
         session.tickets.drop();
         if (sent.copies === 1 || answer.objection === "other_key" || answer.objection === "parked")
           return objected(answer.objection);
@@ -264,6 +274,11 @@ export class Run {
         throw new Stop(denied(answer.denial));
       case "locked":
         throw new Stop({ result: "locked" });
+      // It speaks for this `Finish` alone. An earlier one, under another ticket, may yet find room.
+      case "barred":
+        session.tickets.drop();
+        if (sent.copies === 1) return toFailure(new Stop("allowance_spent"));
+        throw new Stop("allowance_spent");
       case "allowance_spent":
         throw new Stop(answer.kind);
       default:

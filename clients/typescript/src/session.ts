@@ -5,6 +5,7 @@ import type { Attempt } from "./attempt.js";
 import { toFailure, type Call } from "./call.js";
 import { Courier } from "./courier.js";
 import { Memory } from "./memory.js";
+import { Memos } from "./memos.js";
 import type { Settings } from "./options.js";
 import { Stop, denied, type Failure, type Outcome, type Wrong } from "./outcome.js";
 import type { Platform } from "./platform/platform.js";
@@ -23,6 +24,7 @@ export class Session {
   readonly tickets: Tickets;
   readonly receipts: Receipts;
   readonly memory = new Memory();
+  readonly memos: Memos;
   passwordSetAt?: number;
   /** When the app made its call, the bookmark was of its latest write. */
   knewLatest = false;
@@ -45,6 +47,7 @@ export class Session {
     this.courier = new Courier(platform, fleet, settings);
     this.tickets = new Tickets(platform, fleet, owner.account, this.courier);
     this.receipts = new Receipts(owner, places);
+    this.memos = new Memos(owner, places.store?.memos);
     this.#terms = newTerms(fleet.stretching);
   }
 
@@ -217,6 +220,7 @@ export class Session {
   wrote(outcome: Outcome, made = Infinity): Outcome {
     this.tickets.drop();
     this.receipts.tell(Infinity);
+    this.memos.clear();
     this.memory.startAfresh(made);
     this.#terms = newTerms(this.fleet.stretching);
     return outcome;

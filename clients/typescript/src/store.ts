@@ -1,7 +1,7 @@
 // The places where an account's receipt is saved. What is saved never doubts less than the app knows.
 
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { ANY_WRITES, type Bookmark } from "./bookmark.js";
 import type { Settings } from "./options.js";
 import type { Owner } from "./protocol/fleet.js";
@@ -35,29 +35,40 @@ export type Store = {
   addNote: (note: string) => void;
   removeNote: (note: string) => void;
   hasNote(note: string): boolean;
+  memos?: MemoStore;
+};
+
+export type MemoStore = {
+  list(prefix: string): [name: string, memo: Uint8Array][];
+  add(name: string, memo: Uint8Array): void;
+  remove(name: string): void;
 };
 
 /** No account can read this. */
 export const DAMAGED = "damaged";
+const MEMO = "hushvault memo ";
 const [PREFIX, NOTED] = ["hushvault receipt ", "hushvault noted "];
 /** A note's start and a floor, in place of the start of an item's value. */
 const TOLD = /^-([0-9a-f]{8})([0-9a-f]{4})/;
 
 export const hash = (...parts: (string | Uint8Array)[]): string => bytesToHex(sha256(join(...parts)));
 
+const keysIn = (storage: Storage, prefix: string) =>
+  Array.from({ length: storage.length }, (_, at) => storage.key(at) ?? "").filter((it) =>
+    it.startsWith(prefix),
+  );
+
 /** A receipt is an item's key, and its hash the value. Release 0.2.0 left the value empty. */
 export const storeIn = (storage: Storage): Store => ({
   list: () =>
-    Array.from({ length: storage.length }, (_, at) => storage.key(at) ?? "")
-      .filter((key) => key.startsWith(PREFIX))
-      .map((key) => {
-        const [text, value] = [key.slice(PREFIX.length), storage.getItem(key) ?? ""];
-        const [start = "", by, floor] = TOLD.exec(value) ?? [];
-        const isWhole =
-          hasReceiptsShape(text) && [start, start + hash(text).slice(start.length)].includes(value);
-        const told = (note: string) => (by && note.startsWith(by) ? parseInt(floor!, 16) : undefined);
-        return { key, text, isDamaged: !isWhole, told };
-      }),
+    keysIn(storage, PREFIX).map((key) => {
+      const [text, value] = [key.slice(PREFIX.length), storage.getItem(key) ?? ""];
+      const [start = "", by, floor] = TOLD.exec(value) ?? [];
+      const isWhole =
+        hasReceiptsShape(text) && [start, start + hash(text).slice(start.length)].includes(value);
+      const told = (note: string) => (by && note.startsWith(by) ? parseInt(floor!, 16) : undefined);
+      return { key, text, isDamaged: !isWhole, told };
+    }),
   add(receipt) {
     storage.setItem(PREFIX + receipt, hash(receipt));
     return PREFIX + receipt;
@@ -71,6 +82,16 @@ export const storeIn = (storage: Storage): Store => ({
     return key;
   },
   remove: (key) => storage.removeItem(key),
+  memos: {
+    list: (prefix) =>
+      keysIn(storage, MEMO + prefix).map((key) => {
+        let memo: Uint8Array = new Uint8Array();
+        succeeds(() => (memo = hexToBytes(storage.getItem(key)!)));
+        return [key.slice(MEMO.length), memo];
+      }),
+    add: (name, memo) => storage.setItem(MEMO + name, bytesToHex(memo)),
+    remove: (name) => storage.removeItem(MEMO + name),
+  },
   addNote: (note) => storage.setItem(NOTED + note, ""),
   removeNote: (note) => storage.removeItem(NOTED + note),
   hasNote: (note) => storage.getItem(NOTED + note) !== null,
@@ -100,7 +121,7 @@ export class Places {
   /** The account has an owner in each of its fleets. */
   constructor(
     private readonly owners: Owner[],
-    private readonly store?: Store,
+    readonly store?: Store,
     private readonly onReceipt?: Settings["onReceipt"],
   ) {}
 
@@ -202,7 +223,7 @@ function withFloor(text: string, owner: Owner, floor: number): string {
   return encodeReceipt({ ...it, floor: Math.max(it.floor, floor), isLatest: false }, owner);
 }
 
-function succeeds(work: () => void): boolean {
+export function succeeds(work: () => void): boolean {
   try {
     work();
     return true;

@@ -24,7 +24,8 @@ import {
   type Heard,
 } from "./fake-fleet.js";
 
-const [TRY, ENROLL, RESET] = [0, 1, 2];
+/** It ignores memos, as a box does in format 5. */
+const [TRIES, ENROLL, RESET] = [[0, 6], 1, 2];
 const [RECOVER, CHANGE] = [0, 1];
 const [WRITE, STATUS, RECALL, RECALL_RESET] = [1, 2, 4, 5];
 
@@ -35,7 +36,7 @@ export function secretsOf(password: string, cost = COST): Secrets {
 
 /** The share of a try, or the id of another write. */
 export const idIn = (finish: Heard) =>
-  finish.message[0] === TRY ? shareIn(finish) : hex(finish.message.subarray(1, 17));
+  TRIES.includes(finish.message[0]!) ? shareIn(finish) : hex(finish.message.subarray(1, 17));
 
 export const RECOVER_AGAIN = 3;
 
@@ -163,4 +164,4 @@ const isWriting = (aim: number) => aim !== RECOVER && aim !== RECOVER_AGAIN;
 
 /** Whether it is the `Finish` of a try that changes or erases the record. */
 export const isWritingTry = ({ kind, message }: Heard) =>
-  kind === "finish" && message[0] === TRY && isWriting(message[69]!);
+  kind === "finish" && TRIES.includes(message[0]!) && isWriting(message[69]!);

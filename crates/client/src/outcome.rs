@@ -74,7 +74,7 @@ pub enum Obstacle {
     Credentials,
     #[error("the vault is busy; try again later")]
     Overload,
-    #[error("the vault has no live majority; try again later")]
+    #[error("most sites' gateways report no live majority; try again later")]
     NoMajority,
     #[error(
         "the vault has done all of this that its custodians allow for now; the key is safe, so try again later"

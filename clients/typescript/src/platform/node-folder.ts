@@ -32,6 +32,17 @@ export const folder = (path: string): Store => ({
   },
   untell: (note) => untell(path, note),
   remove: (name) => fs.rmSync(join(path, name), { force: true }),
+  memos: {
+    list: (prefix) =>
+      namesIn(path)
+        .filter((name) => name.startsWith(prefix))
+        .map((name) => [name, fs.readFileSync(join(path, name))]),
+    add(name, memo) {
+      fs.mkdirSync(path, { recursive: true });
+      fs.writeFileSync(join(path, name), memo, { flush: true });
+    },
+    remove: (name) => fs.rmSync(join(path, name), { force: true }),
+  },
   addNote: (note) => fs.writeFileSync(join(path, note + NOTED), ""),
   removeNote: (note) => fs.rmSync(join(path, note + NOTED), { force: true }),
   hasNote: (note) => fs.existsSync(join(path, note + NOTED)),

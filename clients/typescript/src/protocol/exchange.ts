@@ -34,6 +34,11 @@ export class Exchange {
     this.share = G.multiply(this.#x).add(M.multiply(secrets.w0)).toBytes();
   }
 
+  /** With `stored` this gives `x`, so it must only ever be sealed. */
+  offsetFrom(stored: Uint8Array): Uint8Array {
+    return scalarBytes(Point.Fn.sub(this.#x, wide(stored)));
+  }
+
   /** Throws if the box's share does not decode or is the identity. */
   prove(boxShare: Uint8Array): Proved {
     const main = sha256(this.#transcript(boxShare));

@@ -14,6 +14,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::{Instant, Sleep, sleep};
 
 use self::doubts::Steps;
+use super::memos::MemoFolder;
 use super::receipts::Receipts;
 use super::typing::{Stretcher, Typing};
 use super::watch::Watch;
@@ -89,7 +90,11 @@ impl Account {
     /// While the folder cannot be read, so is every call but a status.
     pub fn keep_receipts_in(&mut self, folder: impl Into<PathBuf>) -> io::Result<()> {
         let bindings = self.sessions().map(|it| it.binding().clone()).collect();
-        self.receipts.set_folder(folder.into(), bindings);
+        let folder = folder.into();
+        for session in self.sessions_mut() {
+            session.keep_memos_in(MemoFolder::new(folder.clone(), session.binding()));
+        }
+        self.receipts.set_folder(folder, bindings);
         self.save_receipts();
         self.load_receipts()
     }
@@ -297,8 +302,7 @@ impl Account {
     }
 
     async fn run(&mut self, request: AppRequest) -> Option<Outcome> {
-        let date = UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.session.set_date(date.as_millis() as u64);
+        self.session.set_date(date());
         let (mut request, mut stretching) = (Some(request), None);
         let mut timer = pin!(sleep(LONGEST_SLEEP));
         poll_fn(|context| {
@@ -371,4 +375,8 @@ impl Account {
         }
         ending
     }
+}
+
+fn date() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

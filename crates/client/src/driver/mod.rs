@@ -4,6 +4,7 @@ mod account;
 mod generations;
 mod http;
 mod last_flight;
+mod memos;
 mod race;
 mod receipts;
 mod refresh;

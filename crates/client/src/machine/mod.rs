@@ -3,6 +3,7 @@
 //! ```text
 //! session    one account: tickets, tries and doubt. It alone decides what an answer means.
 //!   memory, bookmark    what outlives a request, and what outlives the process
+//!   memos               what outlives it of a try
 //! courier    gets one sealed call to a box, and its answer back. It decides nothing but the wait.
 //!   datagrams, https    the two ways that it races
 //!     lookout           probes while the person types
@@ -22,6 +23,7 @@ mod held_password;
 mod https;
 mod lookout;
 mod memory;
+mod memos;
 mod operation;
 mod receipt;
 mod search;
@@ -41,6 +43,7 @@ pub(crate) use bookmark::Bookmark;
 pub use fleet::{BadFleet, Fleet, GatewayId};
 #[cfg(feature = "driver")]
 pub(crate) use memory::Memory;
+pub use memos::MemoStore;
 pub use operation::{AppRequest, Stretch, StretchResult};
 #[cfg(feature = "driver")]
 pub(crate) use session::errand::{Errand, Question};

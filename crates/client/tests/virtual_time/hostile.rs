@@ -162,10 +162,6 @@ fn before_any_finish_every_hint_is_a_refusal_and_nothing_can_be_delivered_later(
         let mut world = World::usual();
         world.conduct = Box::new(move |_, _| vec![(ms(1), Reply::Hint(hint))]);
         match world.recover("typo") {
-            Outcome::Denied { reason } => {
-                assert!(matches!(hint, Hint::BadPass | Hint::ExpiredPass));
-                assert_eq!(reason.contains("expired"), hint == Hint::ExpiredPass);
-            }
             Outcome::Refused { reason } => assert_eq!(reason, obstacle),
             other => panic!("{hint:?}: {other:?}"),
         }
@@ -196,9 +192,24 @@ fn the_nearest_gateway_is_no_third_site_to_deny_a_call() {
                         false => Mood::Says(Hint::BadPass),
                     },
                 );
-            let result = if honest_from < 5 { "key" } else { "denied" };
+            let result = if honest_from < 5 { "key" } else { "refused" };
             assert_eq!(world.recover(PASSWORD).name(), result);
         }
+    }
+}
+
+#[test]
+fn every_gateway_together_denies_a_call_only_if_the_phones_clock_agrees() {
+    let expiry = credentials().pass.expiry_unix_s();
+    for (hint, now, result) in [
+        (Hint::ExpiredPass, expiry - 1, "refused"),
+        (Hint::ExpiredPass, expiry, "denied"),
+        (Hint::BadPass, expiry - 24 * 3600, "refused"),
+        (Hint::BadPass, expiry - 25 * 3600, "denied"),
+    ] {
+        let mut world = World::usual();
+        (world.date, world.mood) = (now * 1000, Box::new(move |_, _| Mood::Says(hint)));
+        assert_eq!(world.recover(PASSWORD).name(), result, "{hint:?}");
     }
 }
 

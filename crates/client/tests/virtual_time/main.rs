@@ -10,6 +10,7 @@ mod distances;
 mod driver;
 mod failover;
 mod hostile;
+mod memos;
 mod model;
 mod onset;
 mod pepper;

@@ -783,22 +783,7 @@ fn a_new_key_that_arrives_after_a_restart_is_not_taken_for_another_devices() {
     assert!(world.session.receipt().is_none());
 }
 
-/// See `journal/bugs/a-new-process-forgets.md`, for this and the next.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_typo_that_is_held_back_and_typed_again_in_a_new_process_is_one_guess() {
-    let mut world = World::usual();
-    world.conduct = at_finish(|_, _, _| None);
-    assert_eq!(world.recover("typo").name(), "unknown");
-    world.conduct = honest();
-    world.restart(Stretching::CHEAP);
-    let status = world.call(AppRequest::Status);
-    assert!(matches!(status, Outcome::Active { guesses_left: 10 }));
-    assert_eq!(world.recover("typo").name(), "wrong");
-    deliver_everything(&mut world);
-    assert!(world.vault.wrong.len() == 1, "known issue: it cost two");
-}
-
+/// See `journal/bugs/a-new-process-forgets.md`.
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_change_that_a_new_process_repeats_without_its_receipt_costs_no_guess() {

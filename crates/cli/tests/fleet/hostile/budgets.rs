@@ -83,7 +83,6 @@ async fn an_account_that_writes_until_it_is_refused_has_taken_eight_of_everyones
 /// See `journal/bugs/spent-budget-ends-unknown.md`.
 #[tokio::test]
 #[ignore = "slow"]
-#[should_panic(expected = "known issue")]
 async fn an_enrollment_that_finds_the_budget_spent_is_refused() {
     let rig = Rig::five().await;
     stdout_of(order(&rig, "write-budget --writes 5", &FOUNDERS));
@@ -94,8 +93,5 @@ async fn an_enrollment_that_finds_the_budget_spent_is_refused() {
         (answer["reason"].as_str()).is_some_and(|why| why.contains("allow"))
     })
     .await;
-    assert_eq!(
-        answer["result"], "refused",
-        "known issue: it stays in doubt"
-    );
+    assert_eq!(answer["result"], "refused");
 }

@@ -26,6 +26,7 @@ pub async fn ask(
     (epoch, tell): (Instant, &Tell<'_>),
     question: Question,
 ) -> Heard {
+    session.set_date(super::date());
     let mut errand = Errand::new(session, question, epoch.elapsed());
     let (mut timer, mut buffer) = (pin!(sleep(LONGEST_SLEEP)), Vec::new());
     let answer = poll_fn(|context| {

@@ -51,6 +51,15 @@ impl State {
                 None
             }
             (_, Answer::AllowanceSpent) => Some(self.fail(Obstacle::AllowanceSpent)),
+            // It speaks for this `Finish` alone. An earlier one, under another ticket, may yet find room.
+            (_, Answer::Barred) => {
+                let reason = Obstacle::AllowanceSpent;
+                self.ticket = None;
+                match self.running.as_ref()?.attempt_in_doubt() {
+                    Some(it) if it.unsettled == 1 => self.settle(Outcome::Refused { reason }),
+                    _ => Some(self.fail(reason)),
+                }
+            }
             (Asked::Recall, answer) => self.recalled(answer, turn),
             (Asked::Open { purpose, early }, answer) => self.opened(purpose, early, answer, turn),
             (Asked::Finish { .. }, answer @ (Answer::Exchange { .. } | Answer::SameKey { .. })) => {
@@ -234,6 +243,7 @@ impl State {
                     return Some(self.fail(Obstacle::FalseFleet));
                 };
                 self.memory.unrefunded.clear();
+                self.memos.iter_mut().for_each(|it| it.clear());
                 let version = self.ticket.as_ref()?.record?.version;
                 if running.operation.goal != Goal::ChangePassword {
                     // The app sees which key is in force, and that is all that such a bookmark could tell it.
@@ -250,6 +260,17 @@ impl State {
             }
             (Deed::Try { .. }, Answer::Wrong { guesses_left }) => {
                 self.was_wrong(guesses_left, false)
+            }
+            (Deed::Try { .. }, Answer::Retyped { memo, guesses_left }) => {
+                (self.memos.iter_mut()).for_each(|it| it.settle_inherited(memo));
+                self.was_wrong(guesses_left, false)
+            }
+            // Release 0.2.0 knows no memos.
+            (Deed::Try { .. }, Answer::Invalid(Objection::Malformed))
+                if let Some(memos) = self.memos.as_mut().filter(|it| it.are_sent()) =>
+            {
+                memos.send_no_more();
+                None
             }
             (_, Answer::Changed) if let Some(write) = write => self.wrote(success(write)),
             // An enrollment hears this even once its record is gone.

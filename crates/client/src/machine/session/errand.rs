@@ -50,7 +50,7 @@ impl Errand {
         self.has_sent_a_write
     }
 
-    /// Whether several sites have turned it down. It takes that to deny a call, even at its deadline.
+    /// Whether its pass is out of date, by the gateways and by this phone too.
     pub fn is_rejected(&self) -> bool {
         self.is_rejected
     }
@@ -86,8 +86,8 @@ impl Errand {
             (Some(answer), _) => return Some(Ok(answer)),
             (None, _) => {}
         }
-        self.is_rejected = state.courier.is_hopeless();
-        if now >= self.deadline || self.is_rejected {
+        self.is_rejected = state.is_denied();
+        if now >= self.deadline || state.courier.is_hopeless() {
             let obstacle = state.courier.obstacle();
             state.courier.stop();
             return Some(Err(obstacle));

@@ -295,6 +295,9 @@ impl State {
     /// Ends the request with an outcome that leaves its attempt in no doubt.
     pub(super) fn settle(&mut self, outcome: Outcome) -> Option<Ending> {
         let running = self.running.as_mut()?;
+        if let Some(share) = running.attempt.as_ref().and_then(Attempt::share) {
+            self.memos.iter_mut().for_each(|it| it.settle(share));
+        }
         // A right password that only recovers leaves nothing to learn, and must not linger.
         if let Some(attempt) = running.attempt.take()
             && !matches!(outcome, Outcome::Key { .. })
@@ -312,6 +315,7 @@ impl State {
 
     /// The same, for a write that made this version before the request began. Tries may have gone to it since.
     pub(super) fn had_made(&mut self, version: Version, outcome: Outcome) -> Option<Ending> {
+        self.memos.iter_mut().for_each(|it| it.clear());
         (self.ticket, self.record_terms) = (None, Terms::new(self.fleet.file().stretching));
         self.memory.start_afresh(version);
         self.settle(outcome)
@@ -319,6 +323,7 @@ impl State {
 
     /// Forgets the request in progress and its passwords, but for an attempt in doubt.
     pub(super) fn abandon(&mut self) {
+        self.memos.iter_mut().for_each(|it| it.release());
         if let Some(running) = self.running.take()
             && let Some(attempt) = running.attempt.filter(|it| it.unsettled > 0)
         {

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use hushvault_edge::envelope::{SealedCall, TicketExt};
 use hushvault_edge::exchange::ClientExchange;
+use hushvault_edge::pass::MAX_PASS_S;
 use hushvault_protocol::MAX_VERSION;
 use hushvault_protocol::wire::{Objection, Open, Purpose};
 
 use super::request::{Clock, Ending};
 use super::{Asked, State};
-use crate::machine::attempt::{Attempt, MOST_FINISHES};
+use crate::machine::attempt::{Attempt, Deed, MOST_FINISHES};
 use crate::machine::bookmark::{Bookmark, Sent};
 use crate::machine::held_password::Need;
 use crate::machine::operation::Goal;
@@ -23,8 +24,7 @@ impl State {
     pub(super) fn advance(&mut self, turn: &mut Turn) -> Option<Ending> {
         if turn.is_past(self.running.as_ref()?.deadline()) || self.courier.is_hopeless() {
             let reason = self.courier.obstacle();
-            // It takes several sites to deny a call, even at its deadline.
-            return Some(match self.courier.is_hopeless() || self.is_in_doubt() {
+            return Some(match self.is_denied() || self.is_in_doubt() {
                 true => self.fail(reason),
                 false => Ending::With(Outcome::Refused { reason }),
             });
@@ -65,6 +65,17 @@ impl State {
         };
         running.clock = Clock::Running { deadline };
         (has_ticket && self.asked.is_none() && recall.is_none()).then(|| self.finish(turn))?
+    }
+
+    /// Anyone can forge the gateways' word. So it denies a call only if the phone's own clock bears it out.
+    pub(super) fn is_denied(&self) -> bool {
+        let (now, expiry) = (self.date / 1000, self.credentials.pass.expiry_unix_s());
+        self.courier.is_hopeless()
+            && match self.courier.obstacle() {
+                Obstacle::Credentials => expiry <= now,
+                Obstacle::BadPass => now > 0 && expiry > now + MAX_PASS_S,
+                _ => false,
+            }
     }
 
     fn open(&mut self, purpose: Purpose, asked: Asked, turn: &mut Turn) {
@@ -180,7 +191,7 @@ impl State {
         }
         // A lean phone goes on at its next timer, which is in its thread's next round.
         #[cfg(feature = "load-tests")]
-        if let crate::machine::attempt::Deed::Try { typed, .. } = &mut attempt.deed
+        if let Deed::Try { typed, .. } = &mut attempt.deed
             && held.record.is_some_and(|it| typed.joins_a_batch(&it.share))
         {
             running.retries.reopen_at.get_or_insert(turn.now);
@@ -190,6 +201,26 @@ impl State {
         let Some((finish, exchange)) = finish else {
             self.ticket = None;
             return Some(self.fail(Obstacle::FalseFleet));
+        };
+        let finish = match (&mut self.memos, &attempt.deed) {
+            // The second half of a change of password has just shown that to be right.
+            (
+                Some(memos),
+                Deed::Try {
+                    typed,
+                    only_from: None,
+                    ..
+                },
+            ) => {
+                if held
+                    .record
+                    .is_some_and(|it| attempt.last < it.version && it.version <= attempt.first)
+                {
+                    memos.note(typed, &held.ticket, self.date, turn);
+                }
+                memos.attach(typed, finish)
+            }
+            _ => finish,
         };
         let sealed = held.ticket.seal(&finish, turn.bytes());
         let last = held.record.map_or(0, |record| record.version);

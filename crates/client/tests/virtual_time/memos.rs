@@ -1,0 +1,62 @@
+//! A try is in doubt when the app's process ends.
+
+use std::sync::{Arc, Mutex};
+
+use hushvault_client::machine::{AppRequest, MemoStore};
+use hushvault_client::{Outcome, Stretching};
+use hushvault_protocol::wire::{Answer, Objection};
+
+use crate::hostile::{at_finish, deliver_everything};
+use crate::vault::PASSWORD;
+use crate::world::*;
+
+#[derive(Clone, Default)]
+struct Disk(Arc<Mutex<Vec<Vec<u8>>>>);
+
+impl MemoStore for Disk {
+    fn load(&mut self) -> Vec<Vec<u8>> {
+        self.0.lock().unwrap().clone()
+    }
+
+    fn save(&mut self, memo: &[u8]) {
+        self.0.lock().unwrap().push(memo.to_vec());
+    }
+
+    fn remove(&mut self, memo: &[u8]) {
+        self.0.lock().unwrap().retain(|it| it != memo);
+    }
+}
+
+fn restarted_after(typed: &str) -> (World, Disk) {
+    let (mut world, disk) = (World::usual(), Disk::default());
+    world.session.keep_memos_in(disk.clone());
+    world.conduct = at_finish(|_, _, _| None);
+    assert_eq!(world.recover(typed).name(), "unknown");
+    world.conduct = honest();
+    world.restart(Stretching::CHEAP);
+    world.session.keep_memos_in(disk.clone());
+    (world, disk)
+}
+
+/// See `journal/bugs/a-new-process-forgets.md`.
+#[test]
+fn a_typo_that_is_held_back_and_typed_again_in_a_new_process_is_one_guess() {
+    let (mut world, mut disk) = restarted_after("typo");
+    let status = world.call(AppRequest::Status);
+    assert!(matches!(status, Outcome::Active { guesses_left: 10 }));
+    for _ in 0..2 {
+        assert_eq!(world.recover("typo").name(), "wrong");
+        assert!(disk.load().is_empty());
+    }
+    deliver_everything(&mut world);
+    assert_eq!(world.vault.wrong.len(), 1);
+}
+
+#[test]
+fn a_box_that_knows_no_memos_still_gives_the_key() {
+    let (mut world, mut disk) = restarted_after(PASSWORD);
+    world.prepare(ms(100));
+    world.vault.say = Some(Answer::Invalid(Objection::Malformed));
+    assert_eq!(world.recover(PASSWORD).name(), "key");
+    assert!(disk.load().is_empty());
+}
