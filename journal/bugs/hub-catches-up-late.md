@@ -1,7 +1,5 @@
 # One of three connected sites served late
 
-**Open.**
-
 **How it showed.** CI found it in the simulator, on graph 3467 of the cut links between five boxes. From 8 to 10 s after the cut, box 3 refused a status with `no_majority`, though it had whole routes to two other sites.
 Boxes 2 and 4 served. That breaks promise 5. The run showed no loss and no wrong answer.
 
@@ -15,9 +13,12 @@ Boxes 2 and 4 served. That breaks promise 5. The run showed no loss and no wrong
 | 7.9 s | Box 3 has caught up from a snapshot, by when the log has moved on. |
 | 9.3 s | Box 3 is level. The call was refused twice by then, and is not sent again within its 2 s. |
 
-Why catching up takes so long is not proven. A host's own frames take no detour, so box 3 may be asking box 2 for blocks over the cut link.
-On this graph, 2 of 200 other seeds fail too. The same seed passed in 0.2.0. No search was made for the commit that changed that.
+A host's own frames take no detour, and a box chose whom to ask for blocks by each link's last round trip. A link that is cut but open keeps its last, good one. So box 3 asked over its cut links, and waited 0.8 s for each.
+The same seed passed in 0.2.0. No search was made for the commit that changed that.
 
-**Fix.** None has been tried.
+**Fix.** A peer whose link has echoed nothing for 1.6 s is asked last, for blocks and for segments. [Candidates also wait](lossy-boxes-win-elections.md) until grades show whose links are cut. The two were not measured apart.
+On this graph 2 of 300 seeds failed before, and none of 600 after.
 
-**Test.** `a_hub_that_catches_up_by_a_detour_serves_in_time`, which is expected to fail. `three_connected_sites_serve_whatever_else_is_cut` leaves this one case to it.
+**Cost.** None beyond that wait.
+
+**Test.** `a_hub_that_catches_up_by_a_detour_serves_in_time` has 300 seeds. `three_connected_sites_serve_whatever_else_is_cut` leaves no graph out any more.

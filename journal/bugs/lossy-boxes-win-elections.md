@@ -1,7 +1,5 @@
 # A box on lossy links could take over from another
 
-**Open in part.**
-
 **How it showed.** Seven boxes of 15, the leaders among them, lost 40% of their packets. A log then had no sound leader for over 10 s, in four episodes of nine, and calls ended `unknown` or `refused` though the other eight were well.
 An independent tester found it, while checking every promise. Nothing was lost.
 
@@ -19,12 +17,25 @@ The tester's scene ran six times for each seed, before and after, side by side o
 
 That was not enough. A lossy box misses its leader long before the others do, so even a late turn can come first.
 
-**Fix.** Voters decide. For 1.5 s after it last heard a leader, a box ignores the pre-vote of a candidate whose [cost](../one-cost.md) is poor, or whose report of it is stale.
+**Second fix.** Voters decide. For 1.5 s after it last heard a leader, a box ignores the pre-vote of a candidate whose [cost](../one-cost.md) is poor, or whose report of it is stale.
 The kernel sets that time, so no host's judgement can hold an election up for longer. A lossy leader also hands its log to a named sound box, where it used to step down.
 
 **Cost.** If only such a box has a log that can win, the election takes about 1.1 s longer.
 
-**What is left.** Voters hold back for only 1.5 s, and only from a box that they know to be poor, so the fix makes such a win rare and does not rule it out.
-In the simulator's 16 seeds, lossy boxes won five elections at first, one after the first fix, and none after the second, nor in 200 further seeds. CI later saw one in the 16, with the voters' rule unchanged. That election was not traced.
+**It came back.** CI saw one such win in the simulator's 16 seeds. In 400 seeds there were five, and the four that were traced had one cause, which was new. Each came within 1.7 s of the first stall, when no grade showed yet whose links were bad.
+The leader was alive, and a majority had merely missed it for 0.4 s.
 
-**Test.** `boxes_on_lossy_links_seldom_win_an_election` allows two in the 16 seeds. `boxes_on_lossy_links_win_no_election` tries seeds until one is won, and is expected to fail. The tester's scene was not run again.
+**Third fix.** A candidate waits 1.6 s longer while it may be links that have failed, and not boxes. The leader is then heard again, and hands over in order, or the grades catch up.
+
+| it waits if | seeds with a win |
+|---|---|
+| never | 5 of 400 |
+| some box is alive, and has not said that it misses the leader | 3 of 800 |
+| that, or boxes in most sites have just fallen silent | 0 of 1,000 |
+
+The last two rows ran only the first 5 and 4 s of stalls. In the one seed of the second row that was traced, the winner had itself been the last to hear the leader.
+
+**Cost.** If the leader and boxes in three or more sites fall silent at once, with their links still open, the election comes about 1 s later. Links that close, and the loss of one or two sites, do not count as that.
+A leader that some boxes still hear is replaced up to 1.6 s later. No rule can exclude every such win, since a lossy box may by chance lose nothing for as long as it is watched.
+
+**Tests.** `boxes_on_lossy_links_win_no_election` again demands none in its 16 seeds. `boxes_whose_links_have_just_begun_to_stall_win_no_election` has the other seeds that failed. The tester's scene was not run again.

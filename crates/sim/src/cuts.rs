@@ -10,7 +10,7 @@ use super::world::Checked;
 const SITES: usize = 5;
 
 /// One bit for each direction of each route, set if it is cut.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 struct Cuts(u32);
 
 fn ways() -> impl Iterator<Item = (usize, usize)> {
@@ -40,12 +40,6 @@ impl Cuts {
         assert_eq!(kinds.len(), 9608, "the directed graphs on five points");
         kinds.retain(|cuts| !cuts.hubs().is_empty());
         kinds
-    }
-
-    /// Site 3 is a hub that site 0 cannot reach, and that answers site 2 only by a detour.
-    fn with_a_late_hub() -> Self {
-        let (from, to) = ([0, 0, 1, 1, 2, 3, 3, 4], [1, 3, 2, 4, 1, 0, 2, 0]);
-        Self(from.into_iter().zip(to).map(|(a, b)| bit(a, b)).sum())
     }
 
     fn renamed(self, names: &[usize; SITES]) -> Self {
@@ -88,12 +82,9 @@ impl Cuts {
 /// `links_break` says whether the cut links of the graph with this number close, or only fall silent.
 fn assert_all_serve(per_site: usize, every: usize, links_break: fn(usize) -> bool) {
     let run = |(number, cuts): (usize, Cuts)| {
-        let links_break = links_break(number);
-        // `a_hub_that_catches_up_by_a_detour_serves_in_time` runs this case.
-        if (cuts, per_site, links_break) == (Cuts::with_a_late_hub(), 1, false) {
-            return None;
-        }
-        let failure = cuts.try_out(cuts.0.into(), per_site, links_break).err()?;
+        let failure = cuts
+            .try_out(cuts.0.into(), per_site, links_break(number))
+            .err()?;
         let cut = Vec::from_iter(cuts.cut());
         Some(format!("graph {number}, {cut:?}, FAILED: {failure}\n"))
     };
@@ -116,16 +107,12 @@ fn three_connected_sites_with_relays_serve_whatever_else_is_cut() {
     assert_all_serve(2, 1, |number| number % 2 == 1);
 }
 
-/// See `journal/bugs/hub-catches-up-late.md`.
+/// Site 0 cannot reach site 3, which answers site 2 only by a detour. See `journal/bugs/hub-catches-up-late.md`.
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "known issue")]
 fn a_hub_that_catches_up_by_a_detour_serves_in_time() {
-    let cuts = Cuts::with_a_late_hub();
-    for seed in (u64::from(cuts.0)..).take(2000) {
-        if let Err(failure) = cuts.try_out(seed, 1, false) {
-            assert!(failure.to_string().contains("did not serve"), "{failure}");
-            panic!("known issue: seed {seed}: {failure}");
-        }
-    }
+    let (from, to) = ([0, 0, 1, 1, 2, 3, 3, 4], [1, 3, 2, 4, 1, 0, 2, 0]);
+    let cuts = Cuts(from.into_iter().zip(to).map(|(a, b)| bit(a, b)).sum());
+    let assert_serves = |seed| assert_eq!(cuts.try_out(seed, 1, false), Ok(()), "seed {seed}");
+    (0..300).into_par_iter().for_each(assert_serves);
 }

@@ -6,26 +6,35 @@
 //! vote. None is left for a box that is silent, or cannot win.
 //!
 //! A box with a poor grade lets the others go first. It does stand in the end, since it may have the only log that can win.
+//!
+//! If some box is alive and misses no leader, or boxes in most sites have just fallen silent, it may be links that have
+//! failed. No grade shows yet whose they are, and the winner of an election might be as bad. So all wait, until the leader
+//! is heard again or the grades have caught up.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use super::context::Context;
 use super::costs::Grade;
 use super::messages::LogMessage;
-use super::tuning::{CANDIDACY_TICKS, LONGEST_TRIP_TICKS};
+use super::tuning::{CANDIDACY_TICKS, LONGEST_TRIP_TICKS, SOUND_LINK_TICKS};
 use crate::kernel::hardware::Position;
 use crate::kernel::host::Candidacy;
 use crate::kernel::{Seat, Situation};
 
-/// Where each box without a leader last said that its log ends, and when. This box is among them.
 #[derive(Default)]
-pub struct Candidates(BTreeMap<Seat, (Position, Duration)>);
+pub struct Candidates {
+    /// Where each box without a leader last said that its log ends, and when. This box is among them.
+    ends: BTreeMap<Seat, (Position, Duration)>,
+    /// The first tick and the latest of this box's present wait.
+    waiting: Range<Duration>,
+}
 
 impl Candidates {
     pub fn heard(&mut self, cx: &Situation, from: Seat, end: Position) {
-        self.0.insert(from, (end, cx.now));
+        self.ends.insert(from, (end, cx.now));
     }
 
     /// How many ticks this box leaves for others to stand.
@@ -35,9 +44,13 @@ impl Candidates {
             self.heard(cx, me, own.end);
             cx.say_to_all(own.log, LogMessage::Leaderless(own.end));
         }
+        if !cx.within(CANDIDACY_TICKS, self.waiting.end) {
+            self.waiting.start = cx.now;
+        }
+        self.waiting.end = cx.now;
         let links = &cx.shared.links;
         let said = |seat: &Seat| self.end_of(cx, *seat, 3 * CANDIDACY_TICKS);
-        let ends = Vec::from_iter(self.0.keys().filter_map(said));
+        let ends = Vec::from_iter(self.ends.keys().filter_map(said));
         // Until a majority has spoken, it may be this box that hears badly.
         let presumed = (ends.len() < cx.charter.majority()).then_some(own.presumed_end);
         let end = |seat: &Seat| said(seat).or(presumed);
@@ -53,11 +66,25 @@ impl Candidates {
         let turns = before.filter_map(end).filter(could_win).count();
         let trips = usize::from(own.field[0] != me) + 2 * turns;
         let trip = 1 + links.longest_trip(cx).min(LONGEST_TRIP_TICKS.into()) as usize;
-        trips * trip
+
+        // After a reopening, some have no log to speak of.
+        let quiet = Vec::from_iter(own.field.iter().copied().filter(|it| said(it).is_none()));
+        let has_stalled = own.presumed_end == own.end && self.blames_links_for(cx, &quiet);
+        trips * trip + usize::from(has_stalled) * SOUND_LINK_TICKS as usize
+    }
+
+    /// `quiet` are those that have not said that they miss the leader.
+    fn blames_links_for(&self, cx: &Context, quiet: &[Seat]) -> bool {
+        let (links, before) = (&cx.shared.links, cx.ticks(CANDIDACY_TICKS));
+        // Boxes that died with the leader have been silent for longer.
+        let is_alive = |it: &Seat| links.is_alive_since(*it, self.waiting.start, before);
+        let newly = quiet.iter().filter(|it| links.answers(**it));
+        let sites = BTreeSet::from_iter(newly.map(|it| cx.site_of(*it)));
+        quiet.iter().any(is_alive) || 2 * sites.len() > cx.charter.sites()
     }
 
     fn end_of(&self, cx: &Situation, seat: Seat, ticks: u32) -> Option<Position> {
-        let (end, at) = self.0.get(&seat)?;
+        let (end, at) = self.ends.get(&seat)?;
         cx.within(ticks, *at).then_some(*end)
     }
 }

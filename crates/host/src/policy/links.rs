@@ -117,8 +117,7 @@ impl Links {
     }
 
     fn reckon_costs(&mut self, at: &Situation) {
-        let answers = |it: &Peer| self.clock - it.echoed.max(it.proven) <= SOUND_LINK_TICKS.into();
-        let direct = (at.linked.iter()).filter(|seat| self.peers.get(seat).is_none_or(answers));
+        let direct = at.linked.iter().filter(|seat| self.answers(**seat));
         // An average remembers trouble, but trails a growing delay by seconds.
         let latest = |seat| Cost::of_ticks(self.peers.get(seat).map_or(0, |it| it.last_trip));
         let mut trips = Vec::from_iter(direct.map(|seat| self.link_cost(*seat).max(latest(seat))));
@@ -127,6 +126,20 @@ impl Links {
         let to_a_majority = trips.get(at.charter.majority() - 1);
         self.cost = Costs::new(*to_a_majority.unwrap_or(&Cost::INFINITE), self.syncs);
         self.median = Costs::median(self.reported.values().copied().chain([self.cost]));
+    }
+
+    /// Whether its link is new, or has lately carried a report there and back, however slowly.
+    pub fn answers(&self, seat: Seat) -> bool {
+        let peer = self.peers.get(&seat);
+        peer.is_none_or(|it| self.clock - it.echoed.max(it.proven) <= SOUND_LINK_TICKS.into())
+    }
+
+    /// Whether a report has come since then, or so little before that the next is not overdue.
+    pub fn is_alive_since(&self, seat: Seat, then: Duration, before: Duration) -> bool {
+        self.peers.get(&seat).is_some_and(|it| {
+            let before = before * u32::from(!it.is_silent(self.clock));
+            it.heard_at.is_some_and(|(_, came)| came + before > then)
+        })
     }
 
     fn own_word(&self, at: &Situation) -> Costs {

@@ -42,7 +42,7 @@ impl Source {
         }
     }
 
-    /// Those whose links are far slower than most come after all others.
+    /// Those whose links are far slower than most come late. Last are those that echo nothing, though their links are open.
     pub fn linked(&self, cx: &Context) -> Vec<Seat> {
         let trips = BTreeMap::from_iter(cx.shared.links.round_trips());
         let mut times = Vec::from_iter(trips.values());
@@ -52,7 +52,8 @@ impl Source {
             .map(|it| **it * 2 + cx.tuning.tick);
         let mut linked = self.peers.clone();
         linked.retain(|seat| cx.linked.contains(seat));
-        linked.sort_by_key(|seat| trips.get(seat).copied() > usual);
+        let links = &cx.shared.links;
+        linked.sort_by_key(|seat| (!links.answers(*seat), trips.get(seat).copied() > usual));
         linked
     }
 
