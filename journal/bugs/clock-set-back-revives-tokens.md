@@ -15,7 +15,7 @@ An independent review found this bug.
 The floor is one for all issuers, or an issuer that has stopped signing would keep its old tokens alive. But each date counts only while the issuer that signed it is in force.
 
 A box takes a token only if its date has come by the host's clock. So with sound clocks no mistake of an issuer puts the floor in the future, and a host cannot raise it without the issuer's signatures.
-It takes both: a false clock, and tokens from the future for 16 accounts, which one server of the account service with a false clock would also sign. Everyone is then denied as `expired` until that date comes, or the custodians replace that issuer's key.
+It takes both: a false clock, and tokens from the future for 16 accounts, which one server of the account service with a false clock would also sign. In format 5, everyone is then denied as `expired` until that date comes, or the custodians replace that issuer's key.
 
 **What is left.** The floor lags. With `nbf`, as the example services now set it, it lags by `nbf`'s own margin and a minute, and a ticket adds its ten minutes. In a quiet fleet add the time that one box takes to see 16 accounts, which it forgets at a restart or an amendment. Without, a token can last until the fleet serves tokens that end 24 hours after it,
 since nothing that the issuer signed says that it is later. Hosts that let no newer token reach a log stop its time, and serve nobody there. No fix exists for that: to the boxes, such a run is the same as one in which the time has not passed.
@@ -29,4 +29,16 @@ A box that lags can still open an exchange, which changes nothing.
 That needs the log's date to rise while the batch is on its way, at most once for each minute, and the box then ends that request and proposes the others again. A request that may have been counted gets a hint, and never `denied`.
 No command that rests on a token reaches a batch without its expiry. It corrected what this file said of restarts, of quiet fleets and of false dates.
 
-**Still open.** `a_host_that_sets_its_clock_back_cannot_use_a_token_that_has_only_just_expired` and `a_token_that_is_dated_ahead_gets_no_other_denied` are expected to fail.
+**False dates, mended in format 6.** An independent review objected that one such accident denies everyone. The date that a box believes now rises at most twice as fast as the platform's monotonic clock, and a quiet time saves up only a minute.
+So it gets no further ahead than the fault lasted, and a minute, and the true time then overtakes it. A log now keeps the date to the second. With steps of a minute, a host could have stopped it by restarting each box before it had earned one.
+
+We dropped two other ways. If the host could cap a token's date by its peers' clocks, a hostile one would cap every date. If fresh tokens could lower the date, a host would replay old ones.
+
+**Cost.** A date that lags catches up by only a second each second, and a minute each time that it rises. A host that slows the monotonic clock to less than half makes it lag.
+The first date after a founding, a reopening or its issuer's retirement may still jump, since nobody knows how long a vault was closed.
+
+**Tests.** `everyone_is_served_after_all_clocks_and_tokens_were_a_day_ahead`, `a_token_that_is_dated_ahead_gets_no_other_denied` and `tokens_from_the_future_only_double_the_pace_of_the_date_and_only_while_they_come`.
+`tokens_from_the_future_deny_nobody_until_enough_accounts_have_shown_them` now lets time pass, so that it still tests the count of accounts.
+
+**A limit: 30 s.** In a busy fleet the floor lagged by 90 s, and now lags by the 30 s that an issuer's clock may be ahead. A token that was signed by such a clock, beside a box with a right one, looks just like a right token beside a box that is set 30 s back.
+To deny more would deny valid tokens in the first case. `a_host_that_sets_its_clock_back_cannot_use_a_token_that_has_only_just_expired` is expected to fail.

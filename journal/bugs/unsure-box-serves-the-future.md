@@ -4,12 +4,12 @@
 
 **Cause.** Since 6dc1e8c6, a box that hears an even split takes the later time, so that no expired token passes. That also let tokens pass that were not yet valid. A box was also sure once it had heard a majority, though no majority agreed. No release had these bugs.
 
-**Fix.** A box is sure only if a majority of the seats agree. Otherwise it serves a call only if it would at both the earlier and the later time.
+**Fix.** A box is sure only if a majority of the seats agree. Otherwise it denies nobody, and serves a call only if it would both by its own clock and by the median. Where half the clocks that it hears are fast, its own among them, it does serve tokens from the future.
+That gets nobody denied for long, since [the date in the logs cannot jump](clock-set-back-revives-tokens.md).
 
-**Cost.** It opens each call twice. Unless a majority of the seats run with clocks that agree, one clock that is far behind stops all service. Release 0.2.0 served then.
+**A fix that was undone** had an unsure box ask the slowest clock too. With no box to spare, one slow clock then stopped all service, which 0.2.0 had kept up. No rule on clocks alone can do both jobs: two right clocks beside a slow one look just like two fast ones beside a right one.
 
-**Not checked.** By reading, a fast box that hears only other fast ones still accepts such tokens. It could commit their calls only through relays.
+**Cost.** An unsure box whose clock is off the median opens each call twice, and leaves most to its peers. If half or more of the running clocks are wrong, and no majority of the seats agree, calls may be refused: to serve them would elsewhere be to take expired tokens.
+In format 5 the date still jumps, as in 0.2.0.
 
-**A first attempt** took the earlier of the box's own time and the median. Two fast clocks of five, with two boxes down, then still raised the date.
-
-**Tests.** `a_box_that_hears_an_even_split_of_clocks_serves_no_token_from_the_future` and `clocks_that_are_most_of_those_heard_but_no_majority_make_no_box_sure`.
+**Tests.** `a_bare_majority_serves_though_one_of_its_clocks_is_wrong`, `one_slow_clock_has_no_say_however_few_are_heard`, `a_box_that_hears_an_even_split_of_clocks_serves_no_token_from_the_future` and `clocks_that_are_most_of_those_heard_but_no_majority_make_no_box_sure`.

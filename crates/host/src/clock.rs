@@ -38,7 +38,7 @@ struct Reading {
 pub struct TimeOfDay {
     /// If it is unsure, the later of the times that it may be, so that no expired token passes.
     pub now: SystemTime,
-    /// The earliest of those times, if they differ. A token must be valid then too.
+    /// The earlier of those times, if they differ. A token must be valid then too.
     pub or_earlier: Option<SystemTime>,
     /// A majority of the seats have lately agreed on it. Only then may the box deny anyone.
     pub is_sure: bool,
@@ -98,7 +98,7 @@ impl Heard {
         let (earlier, later) = match (is_sure, is_near(&own)) {
             (true, true) => (own, own),
             (true, false) => (median, median),
-            (false, _) => (times[0], own.max(median)),
+            (false, _) => (own.min(median), own.max(median)),
         };
         (is_sure || times.len() > 1).then(|| TimeOfDay {
             now: UNIX_EPOCH + later,
@@ -163,8 +163,15 @@ mod tests {
     async fn clocks_that_are_most_of_those_heard_but_no_majority_make_no_box_sure() {
         assert_eq!(minutes_ahead(&among(&[-60, -60])), Some((0, false)));
         assert!(among(&[60, 60]).now().unwrap().or_earlier.is_some());
-        assert!(among(&[-60, 0]).now().unwrap().or_earlier.is_some());
-        assert!(among(&[-60, 0, 0]).now().unwrap().or_earlier.is_none());
+        assert!(among(&[-60, -60]).now().unwrap().or_earlier.is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_slow_clock_has_no_say_however_few_are_heard() {
+        for peers in [&[-60][..], &[-60, 0], &[-60, 0, 0]] {
+            assert_eq!(minutes_ahead(&among(peers)).unwrap().0, 0);
+            assert!(among(peers).now().unwrap().or_earlier.is_none());
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use hushvault_client::{Outcome, Password};
 use hushvault_protocol::wire::{Answer, Purpose};
 use tokio::time::{sleep, timeout};
 
@@ -54,4 +55,43 @@ async fn a_box_that_hears_an_even_split_of_clocks_serves_no_token_from_the_futur
             "{answer:?}"
         );
     }
+}
+
+/// See `journal/bugs/unsure-box-serves-the-future.md`.
+#[tokio::test]
+#[ignore = "slow"]
+async fn a_bare_majority_serves_though_one_of_its_clocks_is_wrong() {
+    let rig = Rig::on_bad_hosts().await;
+    rig.people().enroll(0..20);
+    let majority = rig.boxes().len() / 2 + 1;
+    rig.boxes()[majority..].iter().for_each(|one| one.kill());
+    for ahead_s in [-3600, 3600] {
+        rig.boxes()[0].host().unwrap().set_clock(ahead_s).unwrap();
+        // By then its peers have read that clock.
+        sleep(Duration::from_secs(3)).await;
+        rig.people().recover(0..20, 10, None);
+    }
+}
+
+/// See `journal/bugs/clock-set-back-revives-tokens.md`.
+#[tokio::test]
+#[ignore = "slow"]
+async fn everyone_is_served_after_all_clocks_and_tokens_were_a_day_ahead() {
+    let (rig, day) = (Rig::on_bad_hosts().await, 24 * 60 * MINUTE);
+    rig.people().enroll(0..40);
+    let set_all = |ahead_s| {
+        let hosts = rig.boxes().iter().map(|one| one.host().unwrap());
+        hosts.for_each(|host| host.set_clock(ahead_s).unwrap());
+    };
+    set_all(24 * 3600);
+    let (issuer, file) = (rig.folder().issuer(), rig.folder().fleet_file());
+    let (issuer, fleet) = (issuer.unwrap(), file.unwrap().fleet);
+    for person in 0..20 {
+        let token = issuer.mint(&fleet, &account(person), SystemTime::now() + day, MINUTE);
+        let typed = Password::new(&password(person));
+        let outcome = rig.phone(person, token, 0).recover(typed).await;
+        assert!(matches!(outcome, Outcome::Key { .. }), "{outcome}");
+    }
+    set_all(0);
+    rig.people().recover(0..40, 10, None);
 }

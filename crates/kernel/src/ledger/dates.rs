@@ -38,11 +38,21 @@ impl Ledger {
         dates.copied().max_by_key(|it| it.seconds)
     }
 
+    /// With coarser steps, a host could stop the date for good by restarting each box before it had earned one.
+    pub(crate) fn has_paced_dates(&self) -> bool {
+        self.in_force.format >= 6
+    }
+
     pub(super) fn take_dateline(&mut self, line: Committed<Dateline>) {
+        let step = if self.has_paced_dates() {
+            1
+        } else {
+            DATE_STEP_S
+        };
         let known = self.date().map_or(0, |it| it.seconds);
         self.batch.is_outdated |= line.expiry <= known;
         if let Some(date) = line.date
-            && date.seconds.saturating_sub(known) >= DATE_STEP_S
+            && date.seconds.saturating_sub(known) >= step
             && self.in_force.charter.issuers.includes(date.issuer)
         {
             self.standing.dates.retain(|it| it.issuer != date.issuer);
