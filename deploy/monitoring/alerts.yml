@@ -70,7 +70,7 @@ groups:
         expr: hushvault:allowance_spent:ratio >= 0.5
         labels: {severity: page}
         annotations:
-          summary: Half the allowance of wrong guesses is spent. When all is, every try is refused.
+          summary: Half the allowance of wrong guesses is spent. From two thirds on, tries are refused.
           runbook: docs/runbook.md#a-flood
 
       - alert: AllowanceRunningOut

@@ -219,7 +219,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 ## A majority that did not serve
 
-- [One of three connected sites served late](hub-catches-up-late.md) \*
+- [One of three connected sites served late](hub-catches-up-late.md)
 - [On Debian 12's kernel, one scrape of the metrics closed the vault](box-aborts-before-linux-6.4.md)
 - [A box that had no room for a new epoch's key halted](new-key-on-a-full-disk.md)
 - [A full disk halted a box, or kept it waiting for room that only it could make](full-disk-halts-or-waits-for-itself.md) \*
@@ -278,7 +278,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A detour let one host speak for any seat](detours-speak-for-any-seat.md)
 - [A log stood still if only its leader had a block, and could not lend it](only-the-leader-has-a-block.md)
 - [Leaders on lossy links, or that stuttered, kept their logs](unsteady-leaders.md)
-- [A box on lossy links could take over from another](lossy-boxes-win-elections.md) \*
+- [A box on lossy links could take over from another](lossy-boxes-win-elections.md)
 - [Leaders gave way to a box whose disk was hung](leaders-give-way-to-a-hung-box.md)
 - [On real distances, calls were refused with a majority up](refusals-with-a-majority.md)
 - [Two candidates split the vote twice, and calls were refused with a majority up](rivals-split-the-vote.md)
@@ -292,7 +292,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 - [Writes and recoveries lost four races to one steady writer](losing-to-one-steady-writer.md)
 - [A box that had missed a change of issuers denied the new tokens](paused-box-denies-a-new-issuer.md)
-- [A box that was unsure of the time served tokens from the future](unsure-box-serves-the-future.md) \*
+- [A box that was unsure of the time served tokens from the future](unsure-box-serves-the-future.md)
 - [Stale pings set a box's clock back, and it denied valid tokens](stale-pings-set-the-clock.md)
 - [A start stood on segments that hid rows which it had in memory](loose-segments-after-a-start.md)
 - [Node never connected over a slow link with only IPv4](node-refused-on-a-slow-link.md)

@@ -1,4 +1,4 @@
-# Guessing outruns the refills (open)
+# Guessing outruns the refills
 
 **How it shows.** Once over 4,600 wrong guesses a second have used up a lane's 50 million, that lane judges no try for part of each minute. If that happens in all five, right passwords are refused. By arithmetic it takes about 5 million accounts to get there, and about 1,000 more each second to stay.
 An independent review named this limit.
@@ -12,6 +12,16 @@ With no cap, whoever can mint tokens locks every account as fast as the boxes go
 it refunds such copies no faster than it refills. So an account's tries can be charged [40 times](charged-five-times.md), and its erasure charges nine more. The flood of a million accounts stays far below that, at 19 million in any one lane.
 A separate allowance for accounts' first guesses would make the attack dearer. It would need a cap as well, or an insider could try the commonest password on everyone.
 
-**Test.** `a_right_password_is_judged_while_guesses_outrun_the_refills` in `crates/kernel/src/requests/tests/allowance.rs`, expected to fail.
+**Fix.** That argument shows that someone must be refused, and not that everyone must. The last third of each log's allowance is now a reserve for the accounts whose home it is. Each wrong guess closes a fifth of it to that account, so those with the fewest are refused last.
+Erasures and counts that arrive from another fleet are held back likewise. A box decides this before it proposes, from the account's count alone. No ruling changed, so it needs no new format, and the cap is the same. Boxes of 0.2.0 keep no reserve.
 
-**Still open.** The argument covers only one cap for all. A reserve for accounts with no recent wrong guess, or a budget for each issuer, has not been tried.
+To refuse someone with no wrong guess now takes 83 million accounts that have had none, and 23,000 more each second, or 2 billion a day. Each can do that once in its life. With one wrong guess it takes half that rate, and with four a fifth.
+
+**Cost.** Accounts with five or more wrong guesses are refused once two thirds of the allowance are spent, which takes about 3 million accounts, and 1,000 more each second. If the reserve was spent too, they wait up to an hour after the attack for the refills, or for a top-up. A try from the reserve goes to its home log, which may be in another site.
+
+**Dropped.** With no cap on first guesses, nobody could get them refused, but an insider could try the commonest password on everyone at full speed. A budget for each issuer does nothing for a fleet with one.
+
+**Tests.** `strangers_who_use_up_their_accounts_faster_than_the_refills_get_no_bystander_refused` and `the_reserve_gives_an_insider_no_guess_beyond_the_allowance`.
+In `an_insider_with_tokens_for_everyone_is_stopped_at_the_allowance` he now needs 100 more accounts to spend it all. Its demands are the same.
+
+**A limit.** If every guess is another account's first, each looks just like a bystander's try, and a cap must refuse both. `a_right_password_is_judged_while_guesses_outrun_the_refills` shows that, and is expected to fail.

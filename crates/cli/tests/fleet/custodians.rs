@@ -106,16 +106,17 @@ async fn an_insider_with_tokens_for_everyone_is_stopped_at_the_allowance() {
     })
     .await;
     let people = rig.people();
-    people.enroll(0..100);
+    people.enroll(0..200);
     people.lock(0);
 
-    // Three common passwords on everyone, until no lane judges any more.
+    // Three common passwords on some, and one on enough others to spend the reserve, until no lane judges any more.
     let briefly = |request| with(request, "deadline_ms", BRIEF_MS);
     let mut verdicts = 10;
     eventually("the allowance is spent", async || {
         let answers = people.ask(
             (1..50)
                 .flat_map(|person| [guess(person), guess(person), guess(person)])
+                .chain((100..200).map(guess))
                 .map(briefly),
         );
         verdicts += answers

@@ -10,6 +10,10 @@
 //! Strangers can guess at accounts of their own, so the allowance also refills, a step at a time, up to the founders'
 //! figure. So do the deletions, far more slowly. `requests/refilling.rs` paces the steps.
 //!
+//! No box can tell a guess from a right password, so guessing that outruns the refills gets somebody refused. Those are
+//! first the accounts with the most wrong guesses: the last part of a log's allowance is a *reserve* for its own accounts
+//! that have had few. Boxes propose nothing else that would draw on it. The logs themselves enforce only the whole.
+//!
 //! Accounts can be picked for one log, so the extra writes are not divided. A change needs a fence in every lane, and
 //! by those each log knows what the others have spent.
 
@@ -22,6 +26,7 @@ use super::Ledger;
 use super::head::{Fact, Head};
 use super::lanes::LaneHead;
 use super::moves::{Step, Transit};
+use super::rule::PARDONS;
 use super::tallies::Tallies;
 use super::versions::DELETED;
 use crate::base::LOGS;
@@ -38,6 +43,8 @@ use crate::ledger::command::{Fence, Refund, Successor};
 const ORDINARY_VERSIONS: Version = 8;
 /// No account gets more than one in so many of its log's extra writes. In a large fleet `MAX_VERSION` comes first.
 const EXTRA_SHARES: u64 = 75;
+/// One part in so many of the allowance is the reserve. So the alert at a half comes before any refusal.
+const RESERVE_PARTS: u64 = 3;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Totals {
@@ -123,6 +130,8 @@ impl Tallies {
 pub(crate) struct Budgets<'a> {
     charter: &'a Charter,
     totals: &'a Totals,
+    /// So much of the allowance is kept for other accounts. No ruling keeps any.
+    kept: u64,
 }
 
 impl Budgets<'_> {
@@ -137,6 +146,7 @@ impl Budgets<'_> {
             Budget::ExtraWrites => {
                 spent + self.totals.extra_writes_elsewhere >= self.charter.granted(budget)
             }
+            Budget::Allowance => spent >= self.granted(budget) - self.kept,
             _ => spent >= self.granted(budget),
         }
     }
@@ -199,13 +209,36 @@ impl Ledger {
         Budgets {
             charter: &self.in_force.charter,
             totals: &self.standing.totals,
+            kept: 0,
         }
+    }
+
+    /// Each wrong guess closes more of the reserve, and all is closed before a tally could shut home.
+    fn budgets_after(&self, wrong: usize) -> Budgets<'_> {
+        let reserve = self.granted(Budget::Allowance) / RESERVE_PARTS;
+        Budgets {
+            kept: (reserve * wrong.min(PARDONS) as u64).div_ceil(PARDONS as u64),
+            ..self.budgets()
+        }
+    }
+
+    /// Only home offers its reserve, or five first guesses could be made at once.
+    pub(super) fn budgets_for(&self, head: &Head) -> Budgets<'_> {
+        self.budgets_after(match head.account.home() == self.log() {
+            true => head.tallies.iter().len(),
+            false => PARDONS,
+        })
+    }
+
+    pub(crate) fn has_allowance_for(&self, head: &Head) -> bool {
+        !self.budgets_for(head).is_spent(Budget::Allowance)
     }
 
     pub(crate) fn granted(&self, budget: Budget) -> u64 {
         self.budgets().granted(budget)
     }
 
+    #[cfg(test)]
     pub(crate) fn is_spent(&self, budget: Budget) -> bool {
         self.budgets().is_spent(budget)
     }
@@ -217,11 +250,11 @@ impl Ledger {
     }
 
     pub(crate) fn can_afford(&self, head: &Head, successor: &Successor) -> bool {
-        head.can_afford(self.budgets(), successor)
+        head.can_afford(self.budgets_for(head), successor)
     }
 
     pub(crate) fn can_take(&self, head: &Head, step: &Step) -> bool {
-        head.can_take(self.budgets(), step)
+        head.can_take(self.budgets_after(PARDONS), step)
     }
 
     /// If a refill would change anything: how long it must come after the last, and what it does.

@@ -38,7 +38,7 @@ impl Ledger {
 
     /// For a ticket with this account's record, or with none.
     pub(crate) fn funds(&self, of: Option<&Head>) -> Funds {
-        let budgets = self.budgets();
+        let budgets = of.map_or(self.budgets(), |it| self.budgets_for(it));
         match of.map(|it| (!it.can_write(budgets), budgets.is_spent(Budget::Allowance))) {
             _ if self.in_force.format < 6 => Funds::Unstated,
             None => Funds::Round(self.round()),

@@ -12,7 +12,6 @@ use hushvault_protocol::pace::QuickSites;
 use super::tallying::{tally, unblock};
 use crate::base::tuning::LATE_TICKS;
 use crate::base::{LOGS, RequestId};
-use crate::charter::budget::Budget;
 use crate::consensus::Reach;
 use crate::context::Context;
 use crate::keys::{AccountHash, TryId};
@@ -50,7 +49,7 @@ pub(crate) fn place(
     spare_the_depleted(&mut lanes, logs, reach);
     lanes.sort_by_key(|lane| successor.is_some() && *lane != home);
     for lane in lanes {
-        if has_room(&logs[lane])
+        if has_room(&logs[lane], head)
             && let Ok(pardon) = pardon(logs, lane, head)
         {
             let (from, mut attempt) = (attempt.version, attempt.clone());
@@ -241,12 +240,12 @@ pub(super) fn views(logs: &Logs, account: AccountHash) -> [LaneView; LOGS] {
     logs.each_ref().map(|lane| lane.ledger.lane_view(account))
 }
 
-fn has_room(lane: &Replica) -> bool {
-    !lane.ledger.is_spent(Budget::Allowance) && !lane.ledger.is_crowded()
+fn has_room(lane: &Replica, head: &Head) -> bool {
+    lane.ledger.has_allowance_for(head) && !lane.ledger.is_crowded()
 }
 
 fn is_free(logs: &Logs, lane: usize, head: &Head) -> bool {
-    has_room(&logs[lane]) && pardon(logs, lane, head).is_ok()
+    has_room(&logs[lane], head) && pardon(logs, lane, head).is_ok()
 }
 
 /// What an attempt must show in this lane. A lane that holds nothing needs no pardon.
@@ -254,9 +253,9 @@ pub(super) fn pardon(logs: &Logs, lane: usize, head: &Head) -> Result<Option<Par
     head.pardon(lane, |lane| logs[lane].ledger.lane_view(head.account))
 }
 
-/// Whether every lane in which the account has a guess left has spent its allowance.
+/// Whether every lane in which the account has a guess left has spent the allowance that is open to it.
 pub(crate) fn is_out_of_allowance(logs: &Logs, head: &Head) -> bool {
-    let spent = |lane: usize| logs[lane].ledger.is_spent(Budget::Allowance);
+    let spent = |lane: usize| !logs[lane].ledger.has_allowance_for(head);
     let blocked = |lane: usize| pardon(logs, lane, head) == Err(NoPardon::Final);
     (0..LOGS).any(spent) && (0..LOGS).all(|lane| spent(lane) || blocked(lane))
 }

@@ -163,11 +163,15 @@ impl Bench {
         assert!(self.are_lanes_empty());
     }
 
-    /// This and the next two return the outcome of the last request, if it has just come.
+    /// This and the next three return the outcome of the last request, if it has just come.
     fn request(&mut self, operation: Operation) -> Option<Decision> {
+        self.request_for(account(), operation)
+    }
+
+    fn request_for(&mut self, of: AccountHash, operation: Operation) -> Option<Decision> {
         self.last_id += 1;
         let request;
-        (request, self.last_receipt) = self.new_request(account(), operation);
+        (request, self.last_receipt) = self.new_request(of, operation);
         self.requests
             .request(&mut self.cx, &mut self.logs, self.last_id, request);
         self.outcome()
@@ -220,7 +224,11 @@ impl Bench {
 
     /// Makes a request, and commits in every log until it has an outcome.
     fn serve(&mut self, operation: Operation) -> Decision {
-        let at_once = self.request(operation);
+        self.serve_for(account(), operation)
+    }
+
+    fn serve_for(&mut self, of: AccountHash, operation: Operation) -> Decision {
+        let at_once = self.request_for(of, operation);
         let round = |_| {
             (0..LOGS)
                 .find_map(|log| self.commit(log))

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use hushvault_protocol::GUESSES;
+
 use super::*;
 use crate::base::tuning::{LOOK_TICKS, ORPHAN_TICKS, REFILL_TIME};
 use crate::charter::Charter;
@@ -75,6 +77,30 @@ impl Siege {
         self.strangers += 1;
         let attempt = self.attempt(self.strangers, 1);
         matches!(self.rule_on(lane, Command::Attempt(attempt)), Ruling::Held)
+    }
+
+    /// At one more stranger's account, through the box. Gives the number that were judged.
+    fn guess_until_refused(&mut self, most: u8) -> u64 {
+        self.strangers += 1;
+        let stranger = self.attempt(self.strangers, 1).account;
+        let Operation::Enroll(mut enrollment) = self.bench.enrolling() else {
+            unreachable!()
+        };
+        let record: Record = postcard::from_bytes(&[0; 200]).unwrap();
+        enrollment.account = stranger;
+        enrollment.record = record.seal_proposed(&self.bench.cx.keys, stranger).into();
+        self.bench
+            .serve_for(stranger, Operation::Enroll(enrollment));
+        let is_judged = |number: &u8| {
+            let guess = Operation::Try(Trying {
+                attempt: self.attempt(self.strangers, *number),
+                successor: None,
+                earlier: Vec::new(),
+            });
+            let decision = self.bench.serve_for(stranger, guess);
+            !matches!(decision, Decision::Answer(Answer::AllowanceSpent))
+        };
+        (1..=most).take_while(is_judged).count() as u64
     }
 
     fn drain(&mut self, lane: usize) -> u64 {
@@ -163,6 +189,35 @@ fn a_try_passes_over_a_lane_that_is_half_spent_unless_it_has_no_other() {
     assert!(siege.gives_the_key());
 }
 
+/// See `journal/bugs/guessing-outruns-the-refills.md`.
+#[test]
+fn strangers_who_use_up_their_accounts_faster_than_the_refills_get_no_bystander_refused() {
+    let mut siege = Siege::new();
+    let (mut judged, mut refused) = (0, 0);
+    for stranger in 0..4000 {
+        siege.pass_a_second();
+        let wrong = siege.guess_until_refused(GUESSES);
+        (judged, refused) = (judged + wrong, refused + u64::from(GUESSES) - wrong);
+        assert!(siege.gives_the_key(), "after {stranger}");
+    }
+    let refills = siege.bench.cx.now.div_duration_f64(REFILL_TIME);
+    let cap = LOGS as u64 * (LANES_PART as f64 * (1.0 + refills)) as u64;
+    assert!(judged <= cap && refused > 1000, "{judged}, {refused}");
+    siege.bench.serve(trying(1));
+    assert_eq!(siege.bench.logs[HOME].ledger.standing(account()), Ok(9));
+    assert!(siege.gives_the_key(), "after a typo");
+}
+
+#[test]
+fn the_reserve_gives_an_insider_no_guess_beyond_the_allowance() {
+    let mut siege = Siege::new();
+    let cap = LOGS as u64 * LANES_PART;
+    let most = |account| if account < cap / 10 { GUESSES } else { 1 };
+    let judged = (0..cap / 2).map(|it| siege.guess_until_refused(most(it)));
+    assert_eq!(judged.sum::<u64>(), cap);
+}
+
+/// Each guess is another account's first, as the bystander's try is.
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_right_password_is_judged_while_guesses_outrun_the_refills() {
