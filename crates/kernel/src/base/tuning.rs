@@ -193,6 +193,8 @@ pub(crate) const ORDER_TICKS: u32 = 250;
 pub(crate) const DRAFT_TICKS: u32 = 25;
 /// Boxes try again if a new era has not served after this long, which doubles each time.
 pub(crate) const BALLOT_TICKS: u32 = 500;
+/// Boxes wait this long for silent ones that may still make a majority with them, before they use the standing permit.
+pub(crate) const SILENT_VOTER_TICKS: u32 = 1000;
 /// A box follows a peer that is at most so many eras ahead of it and of its order.
 pub(crate) const ERAS_AHEAD: u32 = 1024;
 /// The standing permit allows so many reopenings in a row, and one more for each rest.
@@ -319,6 +321,8 @@ pub(crate) const MAX_REPLAYED_BYTES: u64 = 768 << 20;
 
 /// A chip has room for so many keys. No epoch begins while half as many wait to be dropped.
 pub const MAX_EPOCH_KEYS: usize = 1024;
+/// A fleet leaves epoch 0 after so much service. By then its founding boxes have joined, and no app has its file yet.
+pub(crate) const FOUNDING_EPOCH: Duration = Duration::from_secs(9 * 60);
 /// So often a box looks at what its disk still needs, and repeats which keys it has.
 pub(crate) const HOLDING_TICKS: u32 = 50;
 /// A box that lacks a key asks another peer after this long.

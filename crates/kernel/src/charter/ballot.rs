@@ -25,7 +25,7 @@ pub(crate) struct Ballot {
 pub(crate) enum Warrant {
     Order(Box<SignedOrder>),
     StandingPermit,
-    /// The vault never closed. Only boxes that have served since they started accept this.
+    /// The vault never closed. Only boxes that have had their votes since they started accept this.
     Served,
 }
 

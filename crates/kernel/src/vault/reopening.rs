@@ -15,6 +15,7 @@ use super::canvass::{Canvass, draft, freshest};
 use crate::base::hardware::{Position, Recall};
 use crate::base::tuning::{
     ANNOUNCE_TICKS, BALLOT_TICKS, DRAFT_TICKS, ERAS_AHEAD, HURRYING_ORDERS, ORDER_TICKS,
+    SILENT_VOTER_TICKS,
 };
 use crate::base::{LOGS, Seat, Signature};
 use crate::charter::ballot::{Ballot, Warrant, vouch};
@@ -25,8 +26,6 @@ use crate::disk::journal::{Job, LogCopy};
 use crate::frames::{Frame, Stance, Support};
 use crate::operator::Notice;
 use crate::replica::Reopened;
-
-const SILENT_VOTER_TICKS: u32 = 1000;
 
 #[derive(Default)]
 pub(super) enum Phase {
@@ -50,6 +49,8 @@ pub(super) struct Reopener {
     has_permit: Option<bool>,
     /// It has had a vote in every log since it started, with exact marks.
     pub has_served: bool,
+    /// Since it started.
+    entered: BTreeSet<u32>,
     /// When it last served, or started.
     served_at: Option<Duration>,
     /// For each log that is led and has more to commit, its commit, and since when that has stood still.
@@ -125,6 +126,7 @@ impl<H: Host> Vault<H> {
         if era > self.era {
             self.era = era;
             let own = &mut self.reopener;
+            own.entered.insert(era);
             let failed = own.attempts.map_or(0, |(count, _)| count);
             // Boxes may be fetching a large copy, and each attempt wears a TPM.
             let patience = self.cx.ticks(BALLOT_TICKS << failed.min(20));
@@ -303,7 +305,7 @@ impl<H: Host> Vault<H> {
             self.cx.notice(Notice::RefusedOrder(refusal));
         }
         match ballot.filter(|_| now >= since + self.cx.ticks(turns * DRAFT_TICKS)) {
-            Some(ballot) if is_promised => self.follow(ballot),
+            Some(ballot) if is_promised => self.follow(ballot, false),
             Some(_) => self.reopener.job = Some(Job::Promise(era)),
             None if is_led => self.reopener.job = Some(Job::Promise(era)),
             None => {}
@@ -313,7 +315,13 @@ impl<H: Host> Vault<H> {
     fn draft(&self, era: u32, stances: &[&Stance]) -> Option<Ballot> {
         let own = &self.reopener;
         let lean = own.attempts.is_some_and(|(count, _)| count % 2 == 0);
-        let under = |warrant| draft(&self.cx.charter, era, warrant, stances, lean);
+        let under = |warrant: Warrant| {
+            let is_named =
+                |one| (warrant.order()).is_some_and(|it| it.order.incarnations.contains(one));
+            let mut stances = stances.to_vec();
+            stances.retain(|it| self.knows_the_eras_of(&it.copies) || is_named(&it.incarnation));
+            draft(&self.cx.charter, era, warrant, &stances, lean)
+        };
         let renewal = under(Warrant::Served);
         if let Some(mut ballot) = renewal.clone().filter(|_| self.wants_renewal()) {
             for one in self.latecomers() {
@@ -362,16 +370,14 @@ impl<H: Host> Vault<H> {
 
     pub(super) fn hear_support(&mut self, support: Support) {
         (self.reopener.canvass).has_ballot(support.seat, support.ballot.era);
+        let has_carried = support.voters.iter().any(Option::is_some);
         let awaits_a_ballot = match self.reopener.phase {
             Phase::Promised(_) => true,
-            // A latecomer promises nothing, and learns of its vote once the ballot has carried.
-            Phase::Unbound => {
-                self.reopener.attempts.is_some() && support.voters.iter().any(Option::is_some)
-            }
+            Phase::Unbound => self.reopener.attempts.is_some(),
             Phase::Following(_) => false,
         };
         if awaits_a_ballot {
-            self.follow(support.ballot.clone());
+            self.follow(support.ballot.clone(), has_carried);
         }
         if let Phase::Following(opening) = &mut self.reopener.phase
             && support.seat != self.cx.me.seat()
@@ -381,14 +387,15 @@ impl<H: Host> Vault<H> {
     }
 
     /// A box follows the first ballot that names it, whatever its chip makes of that: it may alone have a named copy.
-    fn follow(&mut self, ballot: Ballot) {
+    /// One that may not accept, such as a latecomer, takes up its vote once the ballot has carried.
+    fn follow(&mut self, ballot: Ballot, has_carried: bool) {
         if ballot.era != self.era || !ballot.incarnations.contains(&self.cx.me) {
             return;
         }
         if self.may_accept(&ballot) && matches!(self.reopener.phase, Phase::Promised(_)) {
             self.pin_substitutes(&ballot);
             self.reopener.job = Some(Job::Accept(ballot.clone().into()));
-        } else if ballot.warrant != Warrant::Served {
+        } else if ballot.warrant != Warrant::Served || !has_carried {
             return;
         }
         self.reopener.phase = Phase::Following(Opening::new(ballot).into());
@@ -406,8 +413,18 @@ impl<H: Host> Vault<H> {
                     && voters().all(|one| pinned(one).is_none_or(|it| it == one))
             }
             Warrant::StandingPermit => true,
-            Warrant::Served => self.reopener.has_served,
+            Warrant::Served => self.reopener.has_served && self.knows_the_eras_of(&ballot.copies),
         }
+    }
+
+    /// Stand-ins that were put back forget their era. So a copy from a later one, which this box had no part in, may be
+    /// of the history that was abandoned then. Only custodians may choose that.
+    fn knows_the_eras_of(&self, copies: &[Position; LOGS]) -> bool {
+        let mut ends = copies.iter().zip(&self.journal.found.marks.logs);
+        self.cx.charter.tpm.is_some()
+            || ends.all(|(end, own)| {
+                end.era() <= own.era() || self.reopener.entered.contains(&end.era())
+            })
     }
 
     /// Substitutes may serve with no word to this box, and then be put back. So under that order it accepts no others in

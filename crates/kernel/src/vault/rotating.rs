@@ -6,7 +6,7 @@ use super::Vault;
 use super::census::FORMAT_OF_INVENTORIES;
 use crate::base::Seat;
 use crate::base::keyring::Epoch;
-use crate::base::tuning::{LOST_KEY_TICKS, MAX_EPOCH_KEYS, SWITCH_TICKS};
+use crate::base::tuning::{FOUNDING_EPOCH, LOST_KEY_TICKS, MAX_EPOCH_KEYS, SWITCH_TICKS};
 use crate::charter::amendment::CharterCommand;
 use crate::charter::epochs::Rotation;
 use crate::context::host::Host;
@@ -14,8 +14,6 @@ use crate::disk::journal::KeyJob;
 use crate::frames::Holding;
 use crate::operator::EpochStatus;
 use crate::store::Sizes;
-
-const FOUNDING_EPOCH: Duration = Duration::from_secs(9 * 60);
 
 /// The last epoch that has begun, and since when this box has served in the knowledge of that.
 #[derive(Default)]

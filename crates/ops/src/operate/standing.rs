@@ -500,8 +500,7 @@ impl fmt::Display for Standing {
             ..0 if count(|it| it.catching_up) > 0 => write!(
                 f,
                 "the vault does not serve yet, since boxes that it needs are checking their disks or fetching records.\n\
-                 Restart no box, and empty no disk. Start those that are down: they may have what the others lack.\n\
-                 Boxes that have missed the reopening get their votes only once it serves, or by a second reopening."
+                 Restart no box, and empty no disk. Start those that are down: they may have what the others lack."
             ),
             ..0 if answering >= *majority && unfounded > 0 && voters + silent < *majority => {
                 write!(

@@ -565,11 +565,11 @@ async fn an_order_that_is_drafted_while_four_logs_elect_is_carried_out() {
     stdout_of(submit(&rig, &files));
 }
 
-/// The first have the shortest copies of log 0. An order lapses with the only box that showed its copy.
+/// The first have the longest copies of log 0, which the order may rest on.
 async fn by_first_copy(rig: &Rig) -> Vec<&LocalBox> {
     let all = statuses(&rig.layout().admins()).await;
     let mut boxes = Vec::from_iter(rig.boxes());
-    boxes.sort_by_key(|one| all[one.number].logs[0].copy);
+    boxes.sort_by_key(|one| std::cmp::Reverse(all[one.number].logs[0].copy));
     boxes
 }
 

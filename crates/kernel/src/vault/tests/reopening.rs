@@ -165,6 +165,45 @@ fn a_box_acts_on_no_order_that_was_drafted_before_all_started_or_it_last_served(
     assert!(!acts(|_, it| it.order.without.push(0)));
 }
 
+/// See `journal/bugs/renewal-returns-to-an-abandoned-history.md`.
+#[test]
+fn with_no_order_a_box_neither_drafts_nor_accepts_a_copy_of_an_era_that_it_had_no_part_in() {
+    let later = [Position {
+        term: 3 << 32,
+        index: 20,
+    }; LOGS];
+    let accepted = |jobs: Vec<Job>| {
+        jobs.into_iter().find_map(|job| match job {
+            Job::Accept(ballot) => Some(ballot.copies),
+            _ => None,
+        })
+    };
+    for (had_a_part, drafts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut scene = Scene::new(NAMED);
+        scene.vault.reopener.has_served = true;
+        scene.vault.enter(1);
+        scene.vault.enter(if had_a_part { 3 } else { 2 });
+        scene.vault.promised(6);
+        if drafts {
+            let returning = Stance {
+                marks: later,
+                copies: later,
+                ..stance(2, 6, true)
+            };
+            (scene.vault).receive(1, Frame::Stance(stance(1, 6, true).into()));
+            scene.vault.receive(2, Frame::Stance(returning.into()));
+        } else {
+            (scene.ballot.era, scene.ballot.warrant, scene.ballot.copies) =
+                (6, Warrant::Served, later);
+            scene.vault.receive(2, support(&scene.ballot, 2));
+        }
+        let expected = had_a_part
+            .then_some(later)
+            .or(drafts.then_some([NAMED; LOGS]));
+        assert_eq!(accepted(scene.jobs()), expected);
+    }
+}
+
 /// See `journal/bugs/second-signing.md`.
 #[test]
 fn substitutes_count_only_beside_most_of_those_named_and_on_the_copies_that_were_shown() {
