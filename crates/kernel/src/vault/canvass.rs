@@ -61,11 +61,11 @@ pub(super) fn draft(
     draft_among(charter, era, warrant.clone(), &named, lean).or_else(|| {
         let order = &warrant.order()?.order;
         let mut all = stances.to_vec();
-        all.retain(|it| {
-            order.foresees(&it.copies) && !order.without.contains(&it.incarnation.seat())
-                || may_be_named(it)
-        });
-        draft_among(charter, era, warrant.clone(), &all, lean)
+        all.retain(|it| !order.without.contains(&it.incarnation.seat()));
+        draft_among(charter, era, warrant.clone(), &all, lean).or_else(|| {
+            all.retain(|it| order.foresees(&it.copies));
+            draft_among(charter, era, warrant.clone(), &all, lean)
+        })
     })
 }
 

@@ -324,7 +324,12 @@ impl<H: Host> Vault<H> {
         };
         let renewal = under(Warrant::Served);
         if let Some(mut ballot) = renewal.clone().filter(|_| self.wants_renewal()) {
-            for one in self.latecomers() {
+            let is_whole = |one: &&Incarnation| match **one == self.cx.me {
+                true => !self.abstains(),
+                false => self.has_full_stock(**one),
+            };
+            let whole = ballot.incarnations.iter().filter(is_whole).count();
+            for one in (self.latecomers()).filter(|_| whole < self.cx.charter.majority()) {
                 if !ballot.incarnations.iter().any(|it| it.seat() == one.seat()) {
                     ballot.incarnations.push(one);
                 }

@@ -47,8 +47,12 @@ impl<H: Host> Vault<H> {
             return false;
         }
         let (epochs, begun) = (&in_force.epochs, in_force.epochs.begun.number());
+        let month = self.cx.tuning.sweeps_per_epoch * Sizes::of(&self.cx.charter).sweep_steps();
         let is_due = match begun.saturating_sub(epochs.current.number()) {
-            0 => self.sweep_steps() >= epochs.begun_at_step.saturating_add(self.steps_in_epoch()),
+            0 => {
+                self.sweep_steps() >= epochs.begun_at_step.saturating_add(month)
+                    || self.should_leave_epoch_0()
+            }
             // Its maker may have died with it. The wait doubles, so that hosts which withhold keys wear no TPM out.
             tries => {
                 !self.cx.keys.keyring().keys.contains_key(&epochs.begun)
@@ -59,19 +63,12 @@ impl<H: Host> Vault<H> {
         has_room && (is_due || epochs.wanted > begun)
     }
 
-    /// A month's worth, but for epoch 0, whose key cannot be erased.
-    fn steps_in_epoch(&self) -> u64 {
-        let (in_force, tuning) = (self.in_force(), &self.cx.tuning);
-        let sweep = Sizes::of(&self.cx.charter).sweep_steps();
-        let month = tuning.sweeps_per_epoch * sweep;
-        let brief = (FOUNDING_EPOCH * sweep as u32)
-            .div_duration_f32(tuning.sweep)
-            .ceil();
-        match in_force.epochs.begun == Epoch::FOUNDING && in_force.format >= FORMAT_OF_INVENTORIES {
-            true => month.min(brief as u64),
-            // A box of release 0.2.0 that rebuilds in a rotation can pass for whole, so an upgrade ends first.
-            false => month,
-        }
+    /// Epoch 0's key cannot be erased. But a box of release 0.2.0 that rebuilds in a rotation can pass for whole, so an
+    /// upgrade ends first.
+    fn should_leave_epoch_0(&self) -> bool {
+        self.in_force().epochs.begun == Epoch::FOUNDING
+            && self.in_force().format >= FORMAT_OF_INVENTORIES
+            && self.cx.now >= self.begun.1 + FOUNDING_EPOCH
     }
 
     fn sweep_steps(&self) -> u64 {
