@@ -478,6 +478,50 @@ mod tests {
         assert_eq!(order.previous, statuses[2].era_proof);
     }
 
+    /// See `journal/bugs/reopening-drafted-to-fail.md`.
+    #[test]
+    fn no_order_rests_on_a_copy_that_only_a_seat_which_changes_hands_has() {
+        let mut statuses = [0, 1, 2, 3].map(|seat| waiting(seat, 5, 5));
+        statuses[3] = waiting(3, 9, 9);
+        assert_eq!(drafted(&statuses, false).unwrap().copies[0].index, 9);
+        (statuses.iter_mut()).for_each(|it| it.in_force.changing_hands.push(3));
+        assert_eq!(drafted(&statuses, false).unwrap().copies[0].index, 5);
+    }
+
+    /// See `journal/bugs/new-seat-has-no-say.md`.
+    #[test]
+    fn an_order_names_a_box_whose_seat_no_ledger_shows_yet() {
+        let statuses = [0, 1, 2, 5].map(|seat| waiting(seat, 5, 5));
+        let order = drafted(&statuses, false).unwrap();
+        assert_eq!(order.incarnations, statuses.map(|it| it.incarnation));
+    }
+
+    /// See `journal/bugs/tpm-misses-an-upgrade.md`.
+    #[test]
+    fn no_format_is_switched_on_while_a_tpm_may_have_missed_the_upgrade() {
+        use hushvault_kernel::releases::{Approvals, TpmTerms};
+        let mut in_force = InForce::at_founding(FLEET, five_seats());
+        let approvals = Approvals {
+            least_version: 1,
+            releases: Vec::new(),
+        };
+        for tpm in [
+            None,
+            Some(TpmTerms {
+                makers: Vec::new(),
+                approvals,
+            }),
+        ] {
+            in_force.charter.tpm = tpm;
+            let silent = || crate::ceremony::formats::Readers::of(6, &in_force, std::iter::empty());
+            let why = silent().check(&silent()).unwrap_err().to_string();
+            assert_eq!(
+                why.contains("could never return"),
+                in_force.charter.tpm.is_some()
+            );
+        }
+    }
+
     #[test]
     fn a_minority_that_was_walked_far_ahead_is_not_followed() {
         let mut statuses = [0, 1, 2, 3, 4].map(|seat| waiting(seat, 9, 9));

@@ -316,7 +316,7 @@ impl OrderFile {
             Paper::Reopening(signed) => reopen(admins, signed, &self.witnesses()?).await,
             Paper::Former(_) => bail!(FormerReopening::VOID),
             Paper::Amendment(signed) => {
-                amend(admins, signed).await?;
+                amend(admins, signed, &self.witnesses).await?;
                 if retires_a_release(&signed.order, &self.status()?.in_force) {
                     await_erasure(admins, signed.order.serial).await?;
                 }
@@ -488,7 +488,11 @@ fn with_advice_on_signers(why: &str) -> String {
 }
 
 /// A box may die with the amendment, so it is offered again until it or a rival is committed.
-async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
+async fn amend(
+    admins: &Admins,
+    signed: &Signed<Amendment>,
+    shown: &[SignedFile<Report>],
+) -> Result<()> {
     let (serial, deadline) = (signed.order.serial, Instant::now() + PATIENCE);
     let mut was_taken = false;
     loop {
@@ -514,7 +518,7 @@ async fn amend(admins: &Admins, signed: &Signed<Amendment>) -> Result<()> {
             }
             None => {
                 if !was_taken {
-                    check_upgraded(admins, &signed.order, &in_force).await?;
+                    check_upgraded(admins, &signed.order, &in_force, shown).await?;
                 }
                 let answers =
                     join_all(admins.ports.iter().map(|admin| admin.amendment(signed))).await;
@@ -553,12 +557,21 @@ fn retires_a_release(amendment: &Amendment, before: &InForce) -> bool {
 }
 
 /// Any box that runs a release which stays can take the amendment, and the others stop as soon as it commits.
-async fn check_upgraded(admins: &Admins, amendment: &Amendment, in_force: &InForce) -> Result<()> {
+async fn check_upgraded(
+    admins: &Admins,
+    amendment: &Amendment,
+    in_force: &InForce,
+    shown: &[SignedFile<Report>],
+) -> Result<()> {
     let next = match &amendment.change {
         Provision::Releases(next) if retires_a_release(amendment, in_force) => next,
         Provision::Format { format } => {
             let reports = admins.signed_reports(None).await.into_iter();
-            return Readers::of(*format, in_force, reports.map(|(_, it)| it)).check();
+            let shown = shown
+                .iter()
+                .filter_map(|it| genuine_report(it, in_force.fleet));
+            return Readers::of(*format, in_force, reports.map(|(_, it)| it))
+                .check(&Readers::of(*format, in_force, shown));
         }
         _ => return Ok(()),
     };
