@@ -58,6 +58,7 @@ repository before gateways and sealed calls, when each phone had a TLS connectio
 - [A reopening names positions](reopening-by-position.md)
 - [Reopening: freeze first, then choose](freeze-then-choose.md): one signing, stranded boxes, and the standing permit
 - [A reopening names incarnations again](orders-name-incarnations.md), in a form that release 0.2.0 can check
+- [Substitutes in a reopening](substitutes.md)
 - [A reopening beside a majority that still votes](reopening-beside-voters.md) forks no log
 - [Reopening and the seats, reviewed](reopening-and-seats-reviewed.md): a dishonest operator, and a check of the changed tests
 - [The store, seats, reopening and epochs, read for new trust](new-trust-reviewed.md): a takeover that did not fit, and what the seed and a disk give

@@ -60,5 +60,5 @@ that a box waited ten minutes for its vote beside peers that served with the sam
 ## What it costs
 
 - A restart reads every page before the box votes. By arithmetic, 600 million accounts take about four minutes at 500 MB/s, where the sample took 8 s. So does a reopening, counted from the boxes' start, and a jump to a peer's chain.
-- If a majority needs boxes that are rebuilding, the vault waits for them. They fetch at full speed meanwhile. A whole box that has missed that reopening cannot shorten the wait without a second order, since its seat takes a commit.
+- If a majority needs boxes that are rebuilding, the vault waits for them. They fetch at full speed meanwhile. A whole box that has missed that reopening [joins by a further era](bugs/whole-latecomer-waits.md).
 - 44 small frames from each box every 300 ms, and up to a second more for `new-chip`. Speed was not measured.

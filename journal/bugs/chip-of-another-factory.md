@@ -10,3 +10,6 @@ An independent tester of the operator's tools found it.
 **Cost.** None.
 
 **Test.** `a_chip_of_another_factory_says_why_it_cannot_join`.
+`a_fleet_that_has_lost_its_factorys_key_can_replace_a_chip` is expected to fail.
+
+**What was weighed.** An order could name a second factory. But a box with an empty disk knows no order, and must link with the new chips to get one. So every chip would have to store the list, in a new format. To drop the certificate would let an order seat any key. We built neither.

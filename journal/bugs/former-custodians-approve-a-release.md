@@ -1,11 +1,15 @@
-# Former custodians can still approve a release
+# Former custodians could still approve a release
 
-**Open.** An independent review found this bug by reading.
+**Open in part.** An independent review found this bug by reading.
 
 **How it shows.** Someone with the seed and a quorum of former custodians' keys sends a box their approval of any release. The box passes it to its TPM, though its own ledger has their successors.
 
 **Cause.** `SignedApprovals::verify` starts from the founding charter, and follows only the changes of custodians that the sender includes. It ignores the ledger, since [the seed can forge one](retired-release-unseals.md).
 
-**What is left.** No fix has been tried. The TPM would have to remember the latest custodians. Until then, destroy former custodians' keys.
+**Fix.** A box refuses approvals that its own ledger contradicts. Against an old, empty or forged disk, the TPM now keeps a digest of the last change of custodians, in 17 bytes that earlier releases left as zeros. It takes approvals only from a chain of changes that has that one, and in which none is passed over.
 
-**Test.** `custodians_who_have_left_office_approve_no_release`, which is expected to fail.
+**What is left.** A TPM that has been kept off or cut off since before the change knows no better, as with [a retired release](retired-release-unseals.md). Nor does one that runs 0.2.0. So still destroy former custodians' keys.
+
+**Cost.** Two writes to each TPM for a change of custodians.
+
+**Test.** `custodians_who_have_left_office_approve_no_release` and `former_custodians_approve_nothing_at_a_tpm_that_has_seen_them_go_though_its_disk_is_empty`. `former_custodians_approve_nothing_at_a_tpm_that_was_off_as_they_went` is expected to fail.

@@ -21,6 +21,12 @@ The flag `safe` shows only that a cut was sudden. Charging everyone for what may
 But ten wrong guesses took five writes on a TPM. At peak's 1,000 guesses a second in five logs, that is 500,000 writes in under 90 minutes, and anyone with tokens could destroy every chip, and so every key.
 Ten years leave about 1,000 writes to spare, so one advance for every 300 million guesses at that rate. The 25 minutes already bound them at 1.5 million. With a ration of advances the attacker spends the ration first, on accounts of his own. And any bound of ten or more still undoes a whole account.
 
+**A second look** weighed three more bounds, and built none.
+
+- *Advance at every lockout.* The operator stops at nine guesses and rolls back, so promise 1 gains nothing. Ten guesses on an account of his own would still cost a write.
+- *Hold the tenth verdict until the next advance.* A right password is answered at once, so the silence is the verdict.
+- *Advance after so many tallies.* Typos that are refunded are tallied too, and nothing limits those. Without them, the allowance is that bound already: one rollback gives back at most its burst and 25 minutes of refills.
+
 **Witnesses with a battery or FRAM** would work, since the argument above needs memory that wears out. But a majority of them must answer before each verdict, and none may be put back. So they are the chips, on other hardware: one more implementation of `Chip`, whose marks are always exact. We have no such device to build it on.
 
 **What is done.** [Every other ending is exact](tpm-rollback-gives-guesses.md). After this one the vault stays closed, with nothing lost and no guess given, until custodians choose otherwise in signed terms.

@@ -10,4 +10,4 @@ The simulator met that (seed 30, hostile, with amendments). It allows a second s
 
 **Cost.** None.
 
-**Test.** `a_chip_with_no_marks_is_no_witness_of_another_history`. The test of a seat that changes hands went when reopening changed to promises first.
+**Test.** `a_chip_with_no_marks_is_no_witness_of_another_history`. `no_order_rests_on_a_copy_that_only_a_seat_which_changes_hands_has` has the seat.

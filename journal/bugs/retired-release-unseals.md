@@ -19,7 +19,7 @@ and a fleet that was down for longer would lose every key. A chip that has lost 
 With the identity its exploiter can ask for later keys as that seat, so a seat that `submit` goes on naming needs a new chip. With the seed he can read recorded calls, and speak as a box. Only a new fleet ends that.
 
 **The seed once approved releases too.** Files of epoch 0 always open, so its holder could forge a ledger, or one frame, that approved his own release. Any box's TPM then sealed its root to that, or with an empty list erased it for good. [An independent review](../new-trust-reviewed.md) found that by reading.
-Now a box changes its TPM's approvals only on custodians' signatures, which it checks from the founding charter in its chip, through each change of custodians. The tests are `the_seed_makes_no_tpm_unseal_for_a_release_that_custodians_did_not_sign_for` and `a_ledger_whose_approvals_no_custodian_signed_changes_no_tpm`. The seed and a quorum of *former* custodians' keys still pass.
+Now a box changes its TPM's approvals only on custodians' signatures, which it checks from the founding charter in its chip, through each change of custodians. The tests are `the_seed_makes_no_tpm_unseal_for_a_release_that_custodians_did_not_sign_for` and `a_ledger_whose_approvals_no_custodian_signed_changes_no_tpm`. The seed and a quorum of *former* custodians' keys [still pass at a TPM that missed their leaving](former-custodians-approve-a-release.md).
 
 **With the seed and a running box, he still reads what is written later.** Signatures show that an order was given, and not that no later one was. The first of these is `the_seed_and_an_identity_that_still_has_its_seat_get_no_later_epochs_key`, which is expected to fail. The rest are by reading.
 

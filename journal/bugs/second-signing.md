@@ -1,6 +1,6 @@
 # A reopening fails if the only box with the freshest copy dies after the signing
 
-**This is open.** The fix that we built lost a key.
+**This is open** for a box that dies, where the fix that we built lost a key. For one that restarts it is mended.
 
 **How it shows.** An independent review cut the power under load, one box 50 ms after the others. That box died once the order was signed. The other four held every commit, and needed a second signing.
 
@@ -17,4 +17,12 @@ To the boxes that answer, the two cases are the same: one box showed more than t
 
 **Test.** `an_order_outlasts_the_only_box_that_showed_an_uncommitted_tail` is expected to fail.
 
-**Still open.** Since [orders name incarnations](../orders-name-incarnations.md), one restart also voids an order that was signed for a bare majority, though more boxes have come up. Release 0.2.0 opened then. An independent test showed that, and no test in CI does.
+## A restart
+
+**How it showed.** Since [orders name incarnations](../orders-name-incarnations.md), one restart voided an order that was signed for a bare majority, or that rested on that box's copy. Release 0.2.0 opened then. An independent test showed that.
+
+**Fix.** A ballot needs a majority of the incarnations that the order names. [Other boxes may make up the rest](../substitutes.md) of the seats' majority, and may supply the copies.
+
+**Cost.** None. If half of those named restart, it still takes a second signing, since that is how a rollback looks.
+
+**Tests.** `an_order_for_a_bare_majority_outlasts_a_restart_of_any_one`, `substitutes_count_only_beside_most_of_those_named_and_on_the_copies_that_were_shown` and `a_box_that_has_accepted_a_substitute_takes_no_other_in_that_seat_under_that_order`.

@@ -32,4 +32,8 @@ The unit's credential has not run under systemd.
 A second review read the claims, and found no second welcome. Only a seated chip can have one proposed, and the ledger keeps one for each tenure. A torn write of the founder's claim, or two power cuts that tear both salts before a chip has joined, cost that seat a new chip and no more.
 Whoever can write the founder's file can erase its claims, as they can put it back. The review added `the_factorys_file_and_the_salt_give_no_claim_without_the_chips_key` and `a_welcome_says_whether_the_fleet_has_opened`, which pass.
 
-**Still open.** The argument covers only a copy in the installer's hands. If custodians signed the claim that the installed chip makes at its first start, a leftover copy would get nothing. That has not been tried.
+**Leftover copies.** That argument covers only a copy that the installer means to keep. A failed or staged install also left the blank chip in the clear, in the operator's folder and in the machine's home folder, and so in their backups.
+Now `provision` makes it in memory, and has its machine seal it as a systemd credential. Only `install` on that machine opens it, straight onto the chip's volume. `a_failed_install_leaves_nothing_behind_that_another_machine_could_run_as_its_chip` shows that, with a stub for systemd.
+It costs that a machine must be reachable before its chip is made. A chip from `make chip` alone is still in the clear.
+
+We did not have custodians sign the claim. The installer would report the claim as they report the identity, so it would stop no more than this does. And no order could name a chip before it is installed, which replacing many chips needs.

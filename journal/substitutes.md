@@ -1,0 +1,16 @@
+# Substitutes in a reopening
+
+**The problem.** Only the incarnations that an order names could accept its ballots, so [one restart could void it](bugs/second-signing.md). Yet it must open once, even if every stand-in is put back.
+
+| option | against |
+|---|---|
+| Any box accepts, if one named box vouches for it. | Each named box could open the vault once, with restored machines. |
+| Any box accepts, if most of those named do too. | That was our first guess. Name three of five. Two of them accept and are cut off, and the other three boxes serve. Put those back, and the two accept again. |
+| `submit` adds the latecomers to the order. | That needs a custodian's key. |
+| **As the second, and a box that has accepted substitutes accepts no others in those seats under that order.** | If a substitute restarts after such a ballot, its seat has no further say. |
+
+We built only the last. [The proof](../docs/proofs.md#reopening) is short: two ballots share a named acceptor, so they agree on who has each seat.
+
+Two named boxes that were kept cut off could also have saved an order for a later closing. So where substitutes are needed for the majority, the copies must be those that the custodians were shown.
+
+Orders, ballots and links keep their bytes. Boxes try a ballot without substitutes first, so that nobody is pinned needlessly. Kernel tests and the simulator cover these rules, and the model does not.
