@@ -14,6 +14,7 @@
 | Refusing the `open` | It does not say which write will follow. And of 200 deletions that race for the last ten, all open in time. |
 | Rounds for changes too | A box that lags can have any lane count the try, and lanes do not know home's budgets. |
 | A new answer | Released libraries would take it for a false fleet. The mark is in the answer's salt, which they ignore. |
+| A constant mark | A review noted that gateways would learn from it that a reset had the right key. |
 
 **Cost.** A write's `open` now passes the vault's thread. A prepared enrollment opens again if a round has ended meanwhile, as one may each hour. A ticket that found no room goes on refusing after a top-up: once in today's libraries, and for up to nine minutes in released ones.
 

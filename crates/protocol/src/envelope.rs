@@ -86,15 +86,23 @@ impl AnswerKey {
 
     pub fn seal(&self, mut answer: &Answer, mut salt: Salt) -> SealedAnswer {
         if let Answer::Barred = answer {
-            salt[SALT - BARRED.len()..].copy_from_slice(BARRED);
+            salt = self.barred(salt);
             answer = &Answer::AllowanceSpent;
         }
         SealedAnswer(seal_padded(&*self.0, salt, b"hushvault v2 answer", answer))
     }
 
+    /// Marks the salt of an [`Answer::Barred`], in a way that only its caller can see.
+    fn barred(&self, mut salt: Salt) -> Salt {
+        let mark = Root::salted(&salt[..8], &*self.0).expand::<8>(b"hushvault v6 barred");
+        salt[8..].copy_from_slice(&*mark);
+        salt
+    }
+
     pub fn open(&self, sealed: &SealedAnswer) -> Option<Answer> {
+        let salt = *sealed.0.first_chunk()?;
         match open_padded(&*self.0, &sealed.0, b"hushvault v2 answer")? {
-            Answer::AllowanceSpent if sealed.0[..SALT].ends_with(BARRED) => Some(Answer::Barred),
+            Answer::AllowanceSpent if salt == self.barred(salt) => Some(Answer::Barred),
             answer => Some(answer),
         }
     }
@@ -121,8 +129,6 @@ impl Ticket {
     }
 }
 
-/// How the salt of [`Answer::Barred`] ends. All that have such a salt say the same, so it need not be fresh.
-const BARRED: &[u8] = b"never stored";
 const FINISHES: &[u8] = b"hushvault v2 finish";
 const ANSWERS: &[u8] = b"hushvault v2 answers";
 const TICKETS: &[u8] = b"hushvault v2 ticket";

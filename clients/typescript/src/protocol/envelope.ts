@@ -14,8 +14,6 @@ export const SUITE: CipherSuite = new CipherSuite(KEM_MLKEM768_X25519, KDF_HKDF_
 
 const [OPEN, FINISH] = [1, 2];
 const PADDING = 256;
-/** How the salt ends if no copy of the `Finish` can ever be counted or stored. */
-const BARRED = join("never stored");
 const ANSWERS = join("hushvault v2 answers");
 
 /** Every retry sends the same bytes under the same id, so that a gateway knows it for a copy. */
@@ -55,8 +53,10 @@ export const shows = ({ sealed, key }: Ticket, pepperCheck?: Uint8Array): boolea
 export function openAnswer({ answerSecret }: Pick<SealedCall, "answerSecret">, sealed: Uint8Array): Answer {
   const key = kdf(answerSecret, "hushvault v2 answer", 32, sealed.subarray(0, 16));
   const answer = decodeAnswer(unseal(key, sealed.subarray(16)));
-  const isBarred = answer.kind === "allowance_spent" && equalBytes(sealed.subarray(4, 16), BARRED);
-  return isBarred ? { kind: "barred" } : answer;
+  if (answer.kind !== "allowance_spent") return answer;
+  // So the salt ends if no copy of the `Finish` can ever be counted or stored.
+  const mark = kdf(answerSecret, "hushvault v6 barred", 8, sealed.subarray(0, 8));
+  return equalBytes(sealed.subarray(8, 16), mark) ? { kind: "barred" } : answer;
 }
 
 const tellsPace = ([mark, nearest = 0, farthest = 0]: Uint8Array): boolean =>
