@@ -1,11 +1,11 @@
 # Typos in a write shut the nearest lane
 
-**Open.** An independent test found this bug.
+**How it showed.** An independent review made nine typos in `erase` or `replace_key` at one site. The right password then took two round trips there for good, and not one.
 
-**How it shows.** After nine typos in `erase` or `replace_key` at one site, the right password takes two round trips there for good, and not one.
+**Cause.** A write's attempt went to the home log, which saves it a commit. `least_needed_first` then took home for the owner's usual lane.
 
-**Cause.** A write's attempt goes to the home log. `least_needed_first` then takes home for the owner's usual lane, and the ninth tally shuts the nearest.
+**Fix.** Once an account has three wrong guesses, a write is judged by the nearest lane, like a recovery. To mark the tallies of writes instead would have needed a new format.
 
-**What is left.** No fix has been tried.
+**Cost.** A write to such an account takes one more commit.
 
-**Test.** None yet. It was shown on real processes.
+**Test.** `nine_typos_in_a_write_leave_the_nearest_lane_open`.

@@ -47,7 +47,9 @@ pub(crate) fn place(
     let reach = logs.each_ref().map(|lane| lane.consensus.reach(cx));
     let mut lanes = quickest_first(cx, logs, reach, home);
     spare_the_depleted(&mut lanes, logs, reach);
-    lanes.sort_by_key(|lane| successor.is_some() && *lane != home);
+    if successor.is_some() {
+        home_first_for_a_write(&mut lanes, head);
+    }
     for lane in lanes {
         if has_room(&logs[lane], head)
             && let Ok(pardon) = pardon(logs, lane, head)
@@ -76,6 +78,13 @@ pub(crate) fn place(
     }
     logs[home].proposer.barrier(Some(request_id));
     home
+}
+
+/// Not from the fourth guess on. Those show which lane the owner needs, and so which is to be shut last.
+pub(super) fn home_first_for_a_write(lanes: &mut [usize; LOGS], head: &Head) {
+    if head.tallies.iter().len() < 3 {
+        lanes.sort_by_key(|lane| *lane != head.account.home());
+    }
 }
 
 /// A busy site's wrong guesses can outrun its own lane's refills, long before they outrun the fleet's. So they then draw

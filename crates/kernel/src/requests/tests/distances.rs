@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::consensus::Reach;
-use crate::requests::lanes::quickest_first;
+use crate::requests::lanes::{home_first_for_a_write, quickest_first};
 
 const NEAR: usize = 3;
 
@@ -61,4 +61,19 @@ fn distance_is_no_backlog_but_a_lasting_queue_is() {
         bench.logs[HOME].proposer.tick(&bench.cx, true);
         assert_eq!(bench.logs[HOME].proposer.late_attempts, late, "{usual} ms");
     }
+}
+
+/// See `journal/bugs/typos-in-a-write-shut-the-near-lane.md`.
+#[test]
+fn nine_typos_in_a_write_leave_the_nearest_lane_open() {
+    let mut bench = Bench::enrolled();
+    for number in 1..=9 {
+        let mut lanes = [NEAR, HOME, 1, 2, 4];
+        home_first_for_a_write(&mut lanes, &bench.head());
+        assert!(number > 1 || lanes[0] == HOME);
+        bench.hold(lanes[0], number);
+        bench.serve(trying(number));
+        bench.tidy_up();
+    }
+    assert!(!bench.head().tallies.names(NEAR as u8));
 }
