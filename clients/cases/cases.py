@@ -231,9 +231,9 @@ def weak_and_empty_passwords_and_bad_credentials_cost_nothing(stage):
     own, foreign = stage.fleet.credentials(stage.name), stage.other.credentials(stage.name)
     with_forged_signature = own.rsplit(".", 1)[0] + "." + foreign.rsplit(".", 1)[1]
     with_foreign_pass = foreign.split("~")[0] + "~" + own.split("~")[1]
-    for credentials in (with_forged_signature, with_foreign_pass):
+    for credentials, outcome in [(with_forged_signature, "denied"), (with_foreign_pass, "refused bad_pass")]:
         stage.new_phone(credentials=credentials)
-        stage.expect("denied", "recover", TYPO)
+        stage.expect(outcome, "recover", TYPO)
     stage.expect_guesses_left(10)
 
 
