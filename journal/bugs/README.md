@@ -140,6 +140,10 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A repeat said `erased` while the phone's own enrollment was on its way](erased-before-an-enrollment.md)
 - [A typo cost a guess in a change that could never succeed](a-hopeless-change-costs-a-guess.md)
 - [A verdict went to standard output, in place of the key](a-verdict-in-place-of-the-key.md)
+- [A write that found its budget spent ended `unknown`](spent-budget-ends-unknown.md) \*
+- [Phones were slow to give up on sites with no power](slow-news-of-dead-sites.md) \*
+- [Typos in a write shut the nearest lane](typos-in-a-write-shut-the-near-lane.md) \*
+- [An `open` shows that an account is worn](open-shows-wear.md)
 - [With a predecessor, one gateway could have a call denied](one-site-denies-an-errand.md) \*
 - [One site's word and the others' silence passed for a lost majority](silence-passes-for-a-lost-majority.md) \*
 - [A typo from another keypad was another guess](another-keypad-is-another-guess.md)
@@ -404,7 +408,6 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 - [A box that was long away may not use the last copy that it has](long-absence-discards-a-copy.md) \*
 - [A known typo costs a second guess after a move](typo-costs-again-after-a-move.md) \*
-- [A write that finds its budget spent ends `unknown`](spent-budget-ends-unknown.md) \*
 - [Former custodians can still approve a release](former-custodians-approve-a-release.md) \*
 - [A locked record stays in the files for two days](locked-record-lingers.md) \*
 - [A blank chip can get the seed after it has lost its seat](blank-chip-is-admitted-late.md) \*
@@ -414,9 +417,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [An inherited lock bypasses the budget for deletions](inherited-lock-is-free.md) \*
 - [Marks that were torn under 0.2.0 keep a later release closed](torn-marks-of-0.2.0.md) \*
 - [The standing permit is spent though the vault never closed](permit-is-spent-early.md) \*
-- [Phones are slow to give up on sites with no power](slow-news-of-dead-sites.md) \*
 - [A typo is refunded to the allowance only for minutes](late-typo-is-not-refunded.md) \*
-- [Typos in a write shut the nearest lane](typos-in-a-write-shut-the-near-lane.md) \*
 - [One share of another split stopped `pepper restore`](one-stray-share-stops-a-restore.md)
 - [`make pepper` and `make chip` failed and kept their file](failed-make-keeps-its-file.md)
 - [Faults that have no test yet](seen-and-not-traced.md) \*

@@ -16,6 +16,7 @@ And `۱۲۳۴۵۶۷` passed as a strong password. An independent review found th
 An independent review showed it again on such a record. Its verifier is of the digits as they were typed, and nothing shows their script. One proof tests one text.
 To test the others, a box would have to take several proofs for one guess. It cannot see that they are spellings of one PIN, so that breaks promise 1.
 A refusal in place of the try would meet the enrolled digits just as well, since phone and box can tell them apart only by the comparison.
+Nor can the phone try the spellings in turn, since each that misses is a guess. A box could believe that several proofs are for one PIN only on a zero-knowledge proof over Argon2id, and one guess would then still rule out several of the texts that 0.1.0 told apart.
 A change or a reset ends it for that record. `a_pin_of_the_first_release_costs_no_guess_from_another_keypad` shows it, and is expected to fail.
 
 The same review piped `さくぼのたねあ` to the command line in UTF-16, with no mark and no line ending. Those bytes are the ASCII text `U0O0|0n0_0m0B0`, which may be someone's password, so no reader can get both right.

@@ -25,3 +25,9 @@ In format 5 all boxes must go on making the same events. There, a box that has a
 **What is left.** A box learns which events are owed from the blocks that it replays. If hosts keep one write unsettled until its block has left the chain, and restart the box, its barrier passes. The event still comes with the settling.
 
 **Test.** `a_write_whose_box_died_before_any_fence_is_finished_and_only_then_told`, and the two after it. The simulator checks that home forgets no such row.
+
+## Why format 5 keeps it
+
+A fleet in format 5 may have boxes of 0.2.0, and must be able to go back to them. One of those tells a reader of the write at step 1. Another, which lags, proposes a try to a lane that has no fence yet, rules that it is right, and releases the key. No new box has a say in any of that, and one that ruled otherwise would split the replicas. New boxes cannot even tell of the write later: a reader's cursor is a position that all boxes share, so it would get the event twice or never.
+
+Only the switch ends it. `in_format_5_no_lane_serves_a_record_whose_erasure_has_been_told` is expected to fail.

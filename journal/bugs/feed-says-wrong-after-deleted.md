@@ -9,3 +9,7 @@
 We had argued that this order could not be had, since a host could then hide a write by holding back its settling. A reader's barrier now waits for that.
 
 **Test.** `a_guess_that_raced_a_deletion_shows_before_it_and_a_tenth_in_its_stead`, and the check `sequence` in `verification/faults`.
+
+**Cost.** That of [the same fix](erased-record-is-still-served.md).
+
+**Format 5 keeps it,** since [every box must put each event where 0.2.0 does](erased-record-is-still-served.md#why-format-5-keeps-it). A reader could only drop the late guess, which would hide one that was counted. `in_format_5_no_guess_shows_after_a_deletion` is expected to fail.

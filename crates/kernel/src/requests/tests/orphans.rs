@@ -267,6 +267,31 @@ fn a_write_that_format_5_has_told_of_ends_its_record_and_is_not_told_again() {
     }
 }
 
+/// See `journal/bugs/erased-record-is-still-served.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn in_format_5_no_lane_serves_a_record_whose_erasure_has_been_told() {
+    let (mut bench, (erasure, kind)) = (Bench::enrolled(), WRITES[WRITES.len() - 2]);
+    (bench.logs.iter_mut()).for_each(|it| it.ledger.assume_format(5));
+    bench.commit_alone(HOME, erasure(&bench));
+    assert_eq!(bench.has_told(Position::GENESIS, kind), 1);
+    assert!(!bench.serves_the_first_record(), "known issue");
+}
+
+/// See `journal/bugs/feed-says-wrong-after-deleted.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn in_format_5_no_guess_shows_after_a_deletion() {
+    let mut bench = Bench::enrolled();
+    (bench.logs.iter_mut()).for_each(|it| it.ledger.assume_format(5));
+    bench.commit_alone(HOME, Command::Delete(Deletion(account())));
+    assert_eq!(bench.has_told(Position::GENESIS, Kind::Deleted), 1);
+    let deleted = bench.logs[HOME].ledger.tip().through;
+    bench.hold(HOME + 1, 1);
+    bench.tidy_up();
+    assert!(bench.has_told(deleted, Kind::Wrong) == 0, "known issue");
+}
+
 #[test]
 fn a_readers_barrier_waits_for_the_events_of_writes_that_may_have_been_answered() {
     let mut bench = Bench::enrolled();
