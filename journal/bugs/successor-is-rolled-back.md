@@ -1,16 +1,20 @@
 # A rollback of the successor loses a key that had moved
 
-**A limit, and open.**
+**Open.** This was first called a limit that no fix can remove. That argument does not hold.
 
-**How it shows.** An independent review put back a successor's machines, with their stand-in chips, to before a move. The custodians reopened it, and the key was in neither fleet. [Giving up exactness](giving-up-exactness.md) can do the same. No exact reopening on real chips does.
+**How it shows.** An independent review put back a successor's machines, with their stand-in chips, to before a move. The custodians reopened it, and the key was in neither fleet. [Giving up exactness](giving-up-exactness.md) can do the same. No exact reopening on real chips does, and each of these also loses the enrollments of that time.
 
-**Why no fix removes it.** After the rollback the new fleet has nothing of the account. So the old one must hold enough to give the key for the password. Fleets never talk, and whoever has moved is served with the old one down. So it holds the same after the tenth guess, an erasure or a deletion in the new one, and none of those would destroy the record.
+**The first argument.** After the rollback the new fleet has nothing of the account, so the old one must hold enough to give the key. Fleets never talk. So it would hold the same after the tenth guess, an erasure or a deletion in the new one.
 
-| tried on paper | why not |
+**Its flaw.** The rollback also brings back the new fleet's secrets of that day. The old fleet could keep a copy that is sealed under one of them, which the new fleet erases when the record arrives. Only a rollback could then open the copy.
+
+**What was tried.** The test keeps the copy itself, and parks it again after the rollback. The old voucher then brings the key back. So only a safe place for the copy is missing, and none has been built:
+
+| place, on paper | why not |
 |---|---|
-| The old fleet keeps its record, and serves it again on the new one's word that the name never came | That is the record which outlives a deletion, in the very fleet that is being left because it was broken. |
-| It keeps a copy that is sealed to the new fleet | The same, until the sealing key is erased. No row has room for it. |
-| It keeps either for an hour | That would cover giving up exactness, but no image, which may be of any age. An erased record would stay for that hour. |
+| The old fleet keeps its own record, or the plain copy | It outlives a deletion, in the very fleet that is being left because it was broken. |
+| A copy under the new fleet's epoch key | That key lasts for a month, so the two running fleets would hold a locked record for as long. |
+| A copy under a key of the account's own, which is erased on arrival | This would do. But the key must be in every earlier image, so it takes a tree of keys that is punctured at each move. The old fleet also needs a new kind of row, and the move three new messages. |
 | The phone waits between `park` and `leave` | An image from before the `park` undoes both. |
 
 **What happens.** Calls say `invalid`, and never `no_account`. Delete the name in the new fleet alone. A phone that holds the key then enrolls it under the next generation.

@@ -412,6 +412,12 @@ async fn a_key_outlives_a_rollback_of_the_successor_to_before_its_move() {
     reopen().await;
     let outcome = fleets.phone(0).recover(typed(0)).await;
     assert!(["key", "invalid"].contains(&outcome.name()), "{outcome}");
+    // A kept copy is all that it lacks.
+    forgeries::park_a_copy(fleets).await;
+    assert_eq!(
+        fleets.phone(0).recover(typed(0)).await.to_json(),
+        key_answer(0, 10)
+    );
     assert_eq!(
         outcome.name(),
         "key",

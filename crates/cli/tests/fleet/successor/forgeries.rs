@@ -187,18 +187,16 @@ async fn only_the_predecessors_own_voucher_brings_the_one_record_that_it_names_i
     fleets.count([0, 0, 0]).await;
 }
 
-/// See journal/bugs/no-notice-from-0.2.0.md.
-#[tokio::test]
-#[ignore = "slow"]
-async fn an_unsigned_notice_ends_a_copy_only_with_a_token_that_may_delete() {
-    let fleets @ Fleets { old, new } = &Fleets::start().await;
+/// As the move of person 0's first record does.
+pub async fn park_a_copy(Fleets { old, new }: &Fleets) {
+    let pepper = new.credentials(0).pepper;
     let binding = Binding {
         fleet: new.folder().fleet_file().unwrap().fleet,
         account: account(0),
     };
     let (from, key, cost) = (as_predecessor(old), key_of(0), Stretching::CHEAP);
-    let stretched = typed(0).stretch(&binding.fleet, &account(0), None, cost);
-    let check = Checks::new(new.credentials(0).pepper.as_ref(), &binding).of(Spelling::Folded);
+    let stretched = typed(0).stretch(&binding.fleet, &account(0), pepper.as_ref(), cost);
+    let check = Checks::new(pepper.as_ref(), &binding).of(Spelling::Folded);
     let park = Move::Park {
         id: key.parking_id(&binding, 1),
         from,
@@ -206,6 +204,15 @@ async fn an_unsigned_notice_ends_a_copy_only_with_a_token_that_may_delete() {
         record: NewRecord::new(&binding, &stretched.unwrap(), cost, check, &key),
     };
     assert_eq!(take(new, park).await, Ok(Whereabouts::Parked));
+}
+
+/// See journal/bugs/no-notice-from-0.2.0.md.
+#[tokio::test]
+#[ignore = "slow"]
+async fn an_unsigned_notice_ends_a_copy_only_with_a_token_that_may_delete() {
+    let fleets @ Fleets { old, new } = &Fleets::start().await;
+    park_a_copy(fleets).await;
+    let from = as_predecessor(old);
     let notice = Notice::unsigned(2);
     let tell = |scope, notice| {
         let token = within(new, scope).parse::<Credentials>().unwrap().token;
