@@ -1,11 +1,13 @@
-# An inherited lock bypasses the budget for deletions
+# An inherited lock bypassed the budget for deletions
 
-**Open.** An independent review found this bug by reading.
+**How it showed.** An independent review found this by reading. Until custodians named a predecessor, anyone could sign as one. With a token that could lock the name, such a notice locked a name that had no record, for good. It cost one write, and neither a deletion nor guesses.
 
-**How it shows.** Until custodians name a predecessor, anyone can sign as one. With a token that could lock the name, such a notice locks a name that has no record, for good. It costs one write, and neither a deletion nor guesses. It takes no record that is in force.
+**Cause.** [The lock](lock-stays-behind.md) is stored as a move to nowhere, and so was charged as a move.
 
-**Cause.** [The lock](lock-stays-behind.md) is stored as a move to nowhere, and so is charged as a move.
+**Fix.** A production fleet takes no voucher, notice or copy until its custodians name the predecessor. In any other fleet, a lock from a predecessor that nobody named costs a deletion. The log itself rules on that, so a host gains nothing by holding the command back.
 
-**What is left.** No fix has been tried. We left it because an insider can also take a free name by enrolling it, for the same write. Naming the predecessor shuts strangers out.
+We did not require the order of the lab's fleets, or of those that an earlier release founded. That would stop every move that follows the released runbook. There a stranger's word does no more than its token could, and now draws on the same budgets.
 
-**Test.** `a_lock_from_a_predecessor_that_nobody_named_costs_a_deletion_or_guesses`, which is expected to fail.
+**Cost.** Without the order, handing the locks on takes one deletion each.
+
+**Test.** `a_lock_from_a_fleet_that_nobody_named_or_a_move_to_one_costs_a_deletion`, and `a_production_fleet_takes_only_the_word_of_the_predecessor_that_its_custodians_named`.

@@ -6,7 +6,7 @@
 
 **Fix.** Custodians [name the predecessor](a-fleet-that-is-left-out.md), and the fleet then takes no other's word. Until they do, a voucher adds nothing to its token. To park needs `enroll` and `recover`, and to bring a count or a lock needs those, or `enroll` and `move`, or `delete`: such a token can end the name anyway. A count that comes with no record shows as `wrong`, and a lock as `locked`.
 
-**Dropped.** To refuse every voucher until the order would stop each move that is under way at an upgrade, and each that follows the released runbook.
+**Dropped.** To refuse every voucher until the order would stop each move that is under way at an upgrade, and each that follows the released runbook. [A later fix](inherited-lock-is-free.md) does so in production fleets, which have no such moves.
 
 **Cost.** An erased name that moves with a typo on its count gives one `wrong` in the new fleet's feed.
 

@@ -156,6 +156,12 @@ pub enum Proposal {
         #[arg(long)]
         gone: bool,
     },
+    /// Name the fleet that succeeds this one, so that accounts may move there.
+    Successor {
+        /// That fleet's fleet.json.
+        #[arg(long, value_name = "FILE")]
+        file: PathBuf,
+    },
     /// Replace the list of releases that may hold the secrets, in a fleet on TPMs.
     Releases {
         /// Give it once for each. One that is approved now must stay.
@@ -371,6 +377,10 @@ async fn propose(admins: &Admins, proposal: Proposal) -> Result<OrderFile> {
                 from: Predecessor { fleet, root },
                 is_gone: gone,
             })
+        }
+        Proposal::Successor { file } => {
+            let FleetFile { fleet, .. } = files::read(&file)?;
+            Provision::Successor { fleet }
         }
         Proposal::Rotate => Provision::Rotate,
         Proposal::Format { to } => Provision::Format { format: to },

@@ -68,6 +68,8 @@ pub enum Provision {
     Rotate,
     /// Names the one fleet from which accounts may move here.
     Predecessor(Inheritance),
+    /// Names the one fleet to which accounts may move from here.
+    Successor { fleet: FleetId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -307,6 +309,12 @@ impl InForce {
             let why = "a predecessor must be another fleet, with a root, and needs format 6";
             return Err(super::BadCharter(why).into());
         }
+        if let Provision::Successor { fleet } = amendment.change
+            && (self.format < Inheritance::FORMAT || fleet == self.fleet)
+        {
+            let why = "a successor must be another fleet, and needs format 6";
+            return Err(super::BadCharter(why).into());
+        }
         if let Provision::FleetFile(edition) = &amendment.change {
             edition.may_follow(self)?;
         }
@@ -424,8 +432,8 @@ impl InForce {
             }
             Provision::Seats(target) => self.aim_at(target),
             Provision::Rotate => self.epochs.want_another(),
-            // The ledger finds it among the amendments. A field here would change the reports that 0.2.0 reads.
-            Provision::Predecessor(_) => {}
+            // The ledger finds these among the amendments. A field here would change the reports that 0.2.0 reads.
+            Provision::Predecessor(_) | Provision::Successor { .. } => {}
         }
     }
 

@@ -1,5 +1,7 @@
 //! What a ledger knows of the charter: the charter commands that its log has enacted.
 
+use hushvault_protocol::FleetId;
+
 use super::Ledger;
 use crate::base::PublicKey;
 use crate::base::hardware::Position;
@@ -68,11 +70,24 @@ impl Ledger {
 
     /// What the custodians last said of a predecessor.
     pub(crate) fn inheritance(&self) -> Option<Inheritance> {
-        let mut newest_first = self.charter_commands.iter().rev();
-        newest_first.find_map(|(_, command)| match command {
-            CharterCommand::Amend(it) if let Provision::Predecessor(it) = it.order.change => {
-                Some(it)
-            }
+        self.provisions().find_map(|it| match *it {
+            Provision::Predecessor(it) => Some(it),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn successor(&self) -> Option<FleetId> {
+        self.provisions().find_map(|it| match *it {
+            Provision::Successor { fleet } => Some(fleet),
+            _ => None,
+        })
+    }
+
+    /// The newest first.
+    fn provisions(&self) -> impl Iterator<Item = &Provision> {
+        let newest_first = self.charter_commands.iter().rev();
+        newest_first.filter_map(|(_, command)| match command {
+            CharterCommand::Amend(it) => Some(&it.order.change),
             _ => None,
         })
     }

@@ -273,9 +273,7 @@ impl Ledger {
             CommittedCommand::Delete(it) => {
                 self.with_head(head, None, |head, budgets| head.delete(budgets, it))
             }
-            CommittedCommand::Move(it) => self.with_head(head, proposed, |head, budgets| {
-                head.take_step(budgets, it, opens)
-            }),
+            CommittedCommand::Move(it) => self.take_step(head, proposed, it),
             CommittedCommand::Skip(it) => self.with_head(head, None, |head, _| head.skip(it)),
             CommittedCommand::Wait(it) => self.lines.wait(head, it),
             _ => return None,

@@ -7,22 +7,25 @@
 //! come for it, or to another record of the same key. Either draws on the budget for deletions.
 //!
 //! A name that its predecessor has locked leaves for *nowhere*. Unlike a deletion, that takes only a name with no record.
+//!
+//! A name that leaves is gone from this fleet for good. So that draws on the budget for deletions too, unless the
+//! custodians have named the fleet that it goes to, or whose lock it inherits.
 
 use hushvault_protocol::moving::Destination;
 use hushvault_protocol::{GUESSES, Version};
 use serde::{Deserialize, Serialize};
 
-use super::Committed;
 use super::budgets::Budgets;
 use super::head::{Fact, Head};
-use super::record::Sealed;
+use super::record::{Record, Sealed};
 use super::rulings::NoRecord;
 use super::tallies::Tallied;
+use super::{Committed, Ledger};
 use crate::base::LOGS;
 use crate::charter::budget::Budget;
 use crate::keys::{AccountHash, Lineage, TryId};
 
-/// The first format with [`Step::Discard`].
+/// The first format with [`Step::Discard`], and in which leaving may cost a deletion.
 pub(crate) const DISCARDS_FROM: u16 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,6 +76,44 @@ pub(crate) enum Step {
     },
 }
 
+impl Step {
+    pub fn inherits_a_lock(&self) -> bool {
+        matches!(*self, Self::Leave { to, .. } if locker(to).is_some())
+    }
+}
+
+impl Ledger {
+    /// Whether the step would end a name on the word of a token alone.
+    pub(crate) fn ends_a_name(&self, step: &Step) -> bool {
+        matches!(step, Step::Leave { .. })
+            && self.in_force.format >= DISCARDS_FROM
+            && match step.inherits_a_lock() {
+                true => self.inheritance().is_none(),
+                false => self.successor().is_none(),
+            }
+    }
+
+    pub(crate) fn lacks_a_deletion_for(&self, step: &Step) -> bool {
+        self.ends_a_name(step) && self.budgets().is_spent(Budget::Deletions)
+    }
+
+    pub(super) fn take_step(
+        &mut self,
+        head: &mut Head,
+        proposed: Option<&Record>,
+        it: Committed<Move>,
+    ) {
+        if self.lacks_a_deletion_for(&it.step) {
+            return;
+        }
+        let may_cost = self.ends_a_name(&it.step) && !head.has_left();
+        self.with_head(head, proposed, |head, budgets| {
+            head.take_step(budgets, it, proposed.is_some())
+        });
+        (self.standing.totals).spend(Budget::Deletions, (may_cost && head.has_left()).into());
+    }
+}
+
 impl Head {
     pub fn is_parked(&self) -> bool {
         matches!(self.transit, Some(Transit::Parked(..)))
@@ -109,9 +150,7 @@ impl Head {
     pub fn origin(&self) -> Option<Lineage> {
         match self.transit? {
             Transit::Arrived(from) => Some(from),
-            Transit::Left(to) => {
-                Some(Lineage(*to.0.first_chunk()?)).filter(|it| nowhere(*it) == to)
-            }
+            Transit::Left(to) => locker(to),
             Transit::Parked(_) => None,
         }
     }
@@ -163,7 +202,7 @@ impl Head {
         }
     }
 
-    /// A record needs no budget to leave or to arrive, so no key is stranded between the fleets.
+    /// A record needs no write to leave or to arrive, so no key is stranded between the fleets.
     pub(super) fn can_take(&self, budgets: Budgets, step: &Step) -> bool {
         match *step {
             Step::Leave {
@@ -181,7 +220,7 @@ impl Head {
         }
     }
 
-    pub(super) fn take_step(&mut self, budgets: Budgets, it: Committed<Move>, opens: bool) {
+    fn take_step(&mut self, budgets: Budgets, it: Committed<Move>, opens: bool) {
         if !self.is_due(&it.step, it.may_evict) || !self.can_take(budgets, &it.step) {
             return;
         }
@@ -242,6 +281,11 @@ impl Head {
 /// A real destination is a hash, and so never ends in so many zeros.
 fn nowhere(from: Lineage) -> Destination {
     Destination(std::array::from_fn(|at| *from.0.get(at).unwrap_or(&0)))
+}
+
+/// The predecessor whose lock this destination stands for, if it is nowhere.
+fn locker(to: Destination) -> Option<Lineage> {
+    Some(Lineage(*to.0.first_chunk()?)).filter(|it| nowhere(*it) == to)
 }
 
 /// Real ids are keyed hashes, so nobody can aim for one of these.

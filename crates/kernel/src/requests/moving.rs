@@ -1,7 +1,7 @@
 //! A step of a move between fleets, if it is due, and then the account's whereabouts. It begins with a barrier at home.
 
 use hushvault_protocol::Version;
-use hushvault_protocol::moving::Whereabouts;
+use hushvault_protocol::moving::{Destination, Whereabouts};
 use hushvault_protocol::reset::ResetSecret;
 use hushvault_protocol::token::Denial;
 use hushvault_protocol::wire::{Answer, Hint, Objection};
@@ -51,7 +51,11 @@ impl Moving {
         let can_discard = format >= DISCARDS_FROM;
         let named = (scene.home().inheritance())
             .map(|it| (scene.cx.keys.lineage(scene.account, &it.from), it.is_gone));
-        if let Some(objection) = named.and_then(|(named, _)| self.leaves_out(named, scene)) {
+        // A fleet of 0.2.0 or of the lab may have a move under way that no order has named.
+        let is_strict = scene.home().in_force().charter.production && can_discard;
+        if (named.is_some() || is_strict)
+            && let Some(objection) = self.leaves_out(named.map(|it| it.0), scene)
+        {
             return Answer::Invalid(objection).into();
         }
         let is_trusted = named.is_some_and(|(it, is_gone)| self.from == Some(it) && !is_gone);
@@ -89,7 +93,12 @@ impl Moving {
         }
         if !scene.head.is_due(&step, may_evict) {
             self.report(scene)
-        } else if !scene.home().can_take(&scene.head, &step) {
+        } else if self.goes_astray(scene) {
+            Answer::Invalid(Objection::Voucher).into()
+        } else if !scene.home().can_take(&scene.head, &step)
+            || scene.home().lacks_a_deletion_for(&step)
+            || is_strict && scene.home().ends_a_name(&step)
+        {
             Answer::AllowanceSpent.into()
         } else {
             let order = least_needed_first(scene.cx, scene.logs, &scene.head, TryId([0; _]));
@@ -102,9 +111,21 @@ impl Moving {
         }
     }
 
+    /// Whether it leaves for what cannot be the successor. No box can tell that of a record, whose key names its place.
+    fn goes_astray(&self, scene: &Scene) -> bool {
+        let Asked::Step(step @ Step::Leave { to, .. }) = &self.asked else {
+            return false;
+        };
+        let successor = scene
+            .home()
+            .successor()
+            .filter(|_| scene.head.in_force().is_err());
+        step.inherits_a_lock() || successor.is_some_and(|it| Destination::new(&it, None) != *to)
+    }
+
     /// Why the caller's file does not fit the predecessor that the custodians have named. What came or was parked before
     /// their order is served as it was, so that no key is stranded.
-    fn leaves_out(&self, named: Lineage, scene: &Scene) -> Option<Objection> {
+    fn leaves_out(&self, named: Option<Lineage>, scene: &Scene) -> Option<Objection> {
         let (from, earlier) = match (&self.asked, scene.head.transit) {
             (Asked::Step(Step::Park(it, _)), _) => (Some(it.voucher.0), None),
             (_, Some(Transit::Parked(it))) => (self.from, Some(it.voucher.0)),
@@ -112,7 +133,7 @@ impl Moving {
         };
         match from {
             None => awaits_a_voucher(scene).then_some(Objection::Parked),
-            _ => (![Some(named), earlier].contains(&from)).then_some(Objection::Voucher),
+            _ => (![named, earlier].contains(&from)).then_some(Objection::Voucher),
         }
     }
 

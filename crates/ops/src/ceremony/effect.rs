@@ -63,6 +63,7 @@ async fn stands(admins: &Admins, order: &Amendment, now: &InForce) -> Result<boo
         | Provision::FleetFile(_)
         | Provision::WriteBudget { .. }
         | Provision::StandingPermit { .. }
+        | Provision::Successor { .. }
         | Provision::Predecessor(_) => last_of_its_kind(admins, order, now).await? == order.change,
     })
 }

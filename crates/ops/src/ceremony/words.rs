@@ -116,6 +116,9 @@ fn caution(change: &Provision) -> &'static str {
         Provision::Predecessor(it) if it.is_gone => {
             "Whoever has not moved can then enroll with ten new guesses. Check that its locks were handed on."
         }
+        Provision::Successor { .. } => {
+            "Tokens with the scope `move` can then send names away for good. Compare its id with its own statement."
+        }
         Provision::Predecessor(_) => {
             "Its word can lock any name that has no record here. Compare its id and root with its own statement."
         }
@@ -183,6 +186,9 @@ impl Display for Words<'_, Amendment> {
             ),
             Provision::StandingPermit { granted: false } => {
                 writeln!(f, "withdraw the standing permit.")
+            }
+            Provision::Successor { fleet } => {
+                writeln!(f, "let accounts move to this fleet.\n  fleet {fleet}")
             }
             Provision::Predecessor(it) => {
                 let terms = match it.is_gone {

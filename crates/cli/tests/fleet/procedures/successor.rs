@@ -38,6 +38,8 @@ async fn people_move_to_a_new_fleet_and_those_who_hold_their_keys_outlive_the_lo
     };
 
     name_the_old("");
+    let terms = format!("successor --file {}", new.folder().fleet_path().display());
+    stdout_of(custodians::order(old, &terms, &custodians::FOUNDERS));
     assert_eq!(new.people().ask_one(enroll(1))["result"], "invalid");
     let moving = "Moving to a new fleet";
     stdout_of(follow(moving, "make successor", 0, ""));

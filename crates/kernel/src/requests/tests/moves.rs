@@ -1,12 +1,14 @@
 //! The two halves of a move between fleets, each on a box of its own.
 
-use hushvault_protocol::GUESSES;
-use hushvault_protocol::moving::{Destination, Whereabouts};
+use hushvault_protocol::fleet::RootKey;
+use hushvault_protocol::moving::{Destination, Predecessor, Whereabouts};
 use hushvault_protocol::reset::ResetSecret;
+use hushvault_protocol::{FleetId, GUESSES};
 
 use super::*;
 use crate::base::hardware::Position;
-use crate::charter::amendment::{Amendment, CharterCommand, Provision};
+use crate::charter::Charter;
+use crate::charter::amendment::{Amendment, CharterCommand, Inheritance, Provision};
 use crate::charter::budget::Budget;
 use crate::charter::order::Signed;
 use crate::keys::Lineage;
@@ -215,6 +217,23 @@ impl Bench {
         )
     }
 
+    fn amend(&mut self, change: Provision, edit: impl FnOnce(&mut Charter)) {
+        let home = &mut self.logs[HOME].ledger;
+        let order = Amendment {
+            fleet: home.in_force().fleet,
+            serial: 1,
+            nonce: 0,
+            change,
+        };
+        let (mut charter, signatures) = (home.in_force().charter.clone(), Vec::new());
+        edit(&mut charter);
+        home.forge(charter, CharterCommand::Amend(Signed { order, signatures }));
+    }
+
+    fn deletions(&self) -> u64 {
+        self.logs[HOME].ledger.standing.totals.spent[Budget::Deletions as usize]
+    }
+
     fn feed(&self) -> Vec<(Kind, u8)> {
         let feed = self.logs[HOME].ledger.events_after(Position::GENESIS);
         let events = feed.events.iter().flat_map(|(_, events)| events.iter());
@@ -355,51 +374,105 @@ fn a_strangers_voucher_needs_a_token_that_could_lock_the_name_and_shows_in_the_f
 #[test]
 fn in_format_5_a_notice_leaves_nothing_that_the_last_release_would_misread() {
     let mut bench = Bench::empty();
-    let home = &mut bench.logs[HOME].ledger;
-    let order = Amendment {
-        fleet: home.in_force().fleet,
-        serial: 1,
-        nonce: 0,
-        change: Provision::Format { format: 5 },
-    };
-    let signatures = Vec::new();
-    home.forge(
-        home.in_force().charter.clone(),
-        CharterCommand::Amend(Signed { order, signatures }),
-    );
+    bench.amend(Provision::Format { format: 5 }, |_| ());
     bench.serve(asking(Asked::Heed(None), FROM, true));
     assert_eq!(bench.head().transit, None);
 }
 
-/// See `journal/bugs/inherited-lock-is-free.md`.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_lock_from_a_predecessor_that_nobody_named_costs_a_deletion_or_guesses() {
-    let mut bench = Bench::empty();
-    bench.serve(asking(Asked::Heed(None), FROM, true));
-    let is_locked = matches!(
-        bench.serve(bench.enrolling()),
-        Decision::Answer(Answer::Locked)
-    );
-    let spent = bench.logs[HOME].ledger.standing.totals.spent;
-    let cost = spent[Budget::Deletions as usize] + spent[Budget::Allowance as usize];
-    assert!(!is_locked || cost > 0, "known issue: it cost only a write");
-}
+const NO_CHANGE: Provision = Provision::TopUp { guesses: 0 };
+const NEIGHBOUR: Predecessor = Predecessor {
+    fleet: FleetId([3; _]),
+    root: RootKey([4; _]),
+};
 
-/// See `journal/bugs/token-with-no-scope.md`.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_name_that_is_sent_to_a_fleet_that_nobody_named_can_be_deleted() {
-    let mut bench = Bench::empty();
-    bench.serve(taking(Step::Leave {
-        to: TO,
+fn leaving(to: Destination) -> Step {
+    Step::Leave {
+        to,
         from: 0,
         enrollment: None,
-    }));
-    let is_deleted = matches!(
-        bench.serve(Operation::Delete),
-        Decision::Answer(Answer::Locked)
-    );
-    assert!(is_deleted || bench.head().has_left());
-    assert!(is_deleted, "known issue: the name has left for good");
+    }
+}
+
+/// See journal/bugs/inherited-lock-is-free.md and journal/bugs/token-with-no-scope.md.
+#[test]
+fn a_lock_from_a_fleet_that_nobody_named_or_a_move_to_one_costs_a_deletion() {
+    for ending in [asking(Asked::Heed(None), FROM, true), taking(leaving(TO))] {
+        let mut bench = Bench::empty();
+        for _ in 0..2 {
+            bench.serve(ending.clone());
+            assert_eq!((bench.head().has_left(), bench.deletions()), (true, 1));
+        }
+
+        let mut bench = Bench::empty();
+        bench.amend(NO_CHANGE, |it| it.deletions = 0);
+        let heard = bench.serve(ending);
+        assert!(matches!(heard, Decision::Answer(Answer::AllowanceSpent)));
+        // A host may have held the command back.
+        for step in [leaving(TO), bench.head().inherit_a_lock(FROM)] {
+            let held_back = Move {
+                account: account(),
+                step,
+                may_evict: false,
+                order: [0, 1, 2, 3, 4],
+            };
+            bench.commit_alone(HOME, Command::Move(held_back));
+        }
+        assert!(!bench.head().has_left());
+    }
+}
+
+#[test]
+fn in_format_5_a_name_leaves_at_no_deletion() {
+    let mut bench = Bench::empty();
+    bench.amend(Provision::Format { format: 5 }, |it| it.deletions = 0);
+    bench.serve(taking(leaving(TO)));
+    assert_eq!((bench.head().has_left(), bench.deletions()), (true, 0));
+}
+
+#[test]
+fn a_production_fleet_lets_a_name_leave_only_for_the_successor_that_its_custodians_named() {
+    let (mut bench, fleet) = (Bench::empty(), NEIGHBOUR.fleet);
+    let to = Destination::new(&fleet, None);
+    bench.amend(NO_CHANGE, |it| it.production = true);
+    bench.serve(taking(leaving(to)));
+    bench.amend(Provision::Successor { fleet }, |_| ());
+    bench.serve(taking(leaving(TO)));
+    assert!(!bench.head().has_left());
+    assert!(matches!(
+        bench.serve(taking(leaving(to))),
+        Decision::Left(..)
+    ));
+    assert_eq!(bench.deletions(), 0);
+}
+
+#[test]
+fn a_production_fleet_takes_only_the_word_of_the_predecessor_that_its_custodians_named() {
+    let mut bench = Bench::empty();
+    let named = bench.cx.keys.lineage(account(), &NEIGHBOUR);
+    let count = Asked::Step(Step::Arrive {
+        record: None,
+        from: FROM,
+        guesses_left: 1,
+    });
+    let (from, is_gone) = (NEIGHBOUR, true);
+    for order in [
+        NO_CHANGE,
+        Provision::Predecessor(Inheritance { from, is_gone }),
+    ] {
+        bench.amend(order, |it| it.production = true);
+        for strangers in [
+            taking(bench.parking(TO)),
+            asking(count.clone(), FROM, true),
+            asking(Asked::Heed(None), FROM, true),
+            taking(bench.head().inherit_a_lock(named)),
+        ] {
+            let heard = bench.serve(strangers);
+            assert!(matches!(
+                heard,
+                Decision::Answer(Answer::Invalid(Objection::Voucher))
+            ));
+        }
+    }
+    bench.serve(asking(Asked::Heed(None), named, true));
+    assert_eq!((bench.head().has_left(), bench.deletions()), (true, 0));
 }
