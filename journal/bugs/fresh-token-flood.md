@@ -26,4 +26,12 @@ And until a box has decrypted an `open`, in about 70 µs, it knows neither token
 `tokens_that_were_picked_for_their_fingerprints_still_show_an_account_to_be_flooded`. And an eavesdropper could make an account look flooded with four old tickets, so expired ones no longer count: `hoarded_tickets_sink_and_do_not_make_an_account_look_flooded`.
 It also saw that [a call that was shed came back as a copy](a-shed-call-returns-as-a-copy.md).
 
-**Still open.** The argument holds only if the attacker is the issuer and the CPU is full. For reused tokens, neither a client puzzle nor shedding at the gateways has been tried.
+**Reused tokens.** A box forgot a token five minutes after its first call, however many had followed. So a fixed set was fresh again and again, and a million tokens could keep up 73,000 calls a second in each site at people's ranks.
+More than six calls are now remembered longer in proportion, up to 18 minutes. However it is paced, a token then ranks beside people once in 50 s. For a million that is 20,000 calls a second in a site. This was not measured on real boxes.
+
+**Cost.** An app that calls more often than every 26 s with one token is at times treated as hostile. That took a call every 7 s.
+
+**Test.** `a_reused_token_ranks_beside_people_only_once_in_50_seconds_however_it_is_paced`.
+
+**Still open.** A set can still spend its 22 calls each in one burst, and while that lasts, an owner whose token is older and no less used competes with it. Each account can have three tokens before it looks flooded.
+Shedding at the gateways would save CPU, but would tell them apart no better. A client puzzle needs a new protocol, and was not tried.

@@ -7,7 +7,7 @@ use std::hint::black_box;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use crate::policy::tuning::COUNTS_KEPT_S;
+use crate::policy::tuning::{BUDGET_CALLS, COUNTS_KEPT_S, USUAL_CALLS};
 
 /// A keyed hash, so that nobody can aim at a bucket. Its low bits choose the shard, and its high bits are its tag.
 pub type Name = u64;
@@ -19,7 +19,11 @@ struct Bucket([u64; 8]);
 
 /// A tag's low bits choose the bucket.
 #[derive(Default)]
-struct Shard(Box<[Bucket]>);
+struct Shard {
+    buckets: Box<[Bucket]>,
+    /// The second at which its forgotten cells were last emptied.
+    swept: u64,
+}
 
 pub struct Counts {
     shards: Vec<Mutex<Shard>>,
@@ -37,7 +41,7 @@ struct Entry {
 /// names of one bucket apart.
 const BUCKETS_OF_A_SHARD: usize = 512;
 const TAG_SHIFT: u32 = 26;
-/// The seconds that fit into a cell. They wrap after three days, which no token outlives.
+/// The seconds that fit into a cell. They wrap after three days, by when a sweep has emptied it.
 const CLOCK: u32 = 1 << (TAG_SHIFT - 8);
 
 impl Counts {
@@ -60,19 +64,19 @@ impl Counts {
     }
 
     pub fn get(&self, now: Duration, name: Name) -> u8 {
-        find(self.shard(name).bucket(tag(name)), now, name).map_or(0, |(_, entry)| entry.count)
+        find(self.shard(now, name).bucket(tag(name)), now, name).map_or(0, |(_, entry)| entry.count)
     }
 
     /// Gives the count before, unless the name is new. A count that was taken back leaves its name known.
     pub fn add(&self, now: Duration, name: Name, more: i8) -> Option<u8> {
-        let (mut shard, tag) = (self.shard(name), tag(name));
+        let (mut shard, tag) = (self.shard(now, name), tag(name));
         if let Some((cell, before)) = find(shard.bucket(tag), now, name) {
             let count = before.count.saturating_add_signed(more);
             *cell = Entry { count, ..before }.bits();
             return Some(before.count);
         }
         let is_live = |cell: &u64| Entry::read(*cell).life(now) > 0;
-        while shard.0.len() < self.most_buckets && shard.bucket(tag).iter().all(is_live) {
+        while shard.buckets.len() < self.most_buckets && shard.bucket(tag).iter().all(is_live) {
             shard.double();
         }
         let cells = shard.bucket(tag).iter_mut();
@@ -82,8 +86,10 @@ impl Counts {
         None
     }
 
-    fn shard(&self, name: Name) -> MutexGuard<'_, Shard> {
-        self.mutex(name).lock().expect("a panic ends the process")
+    fn shard(&self, now: Duration, name: Name) -> MutexGuard<'_, Shard> {
+        let mut shard = self.mutex(name).lock().expect("a panic ends the process");
+        shard.sweep_if_due(now);
+        shard
     }
 
     fn mutex(&self, name: Name) -> &Mutex<Shard> {
@@ -94,14 +100,25 @@ impl Counts {
 impl Shard {
     /// It has no cells if the shard was never used.
     fn bucket(&mut self, tag: u64) -> &mut [u64] {
-        let at = (tag as usize).checked_rem(self.0.len());
-        at.map_or(&mut [], |at| &mut self.0[at].0)
+        let at = (tag as usize).checked_rem(self.buckets.len());
+        at.map_or(&mut [], |at| &mut self.buckets[at].0)
+    }
+
+    /// Every cell dates from within a quarter of the clock after the last sweep. So after half, all are forgotten.
+    fn sweep_if_due(&mut self, now: Duration) {
+        let quarters = now.as_secs().saturating_sub(self.swept) / u64::from(CLOCK / 4);
+        if quarters > 0 {
+            self.swept = now.as_secs();
+            let cells = self.buckets.iter_mut().flat_map(|it| &mut it.0);
+            let forgotten = cells.filter(|it| quarters > 1 || Entry::read(**it).life(now) == 0);
+            forgotten.for_each(|it| *it = 0);
+        }
     }
 
     /// Each bucket splits in two, and an entry keeps its place within its bucket.
     fn double(&mut self) {
-        let larger = vec![Bucket::default(); (2 * self.0.len()).max(1)];
-        for Bucket(cells) in std::mem::replace(&mut self.0, larger.into()) {
+        let larger = vec![Bucket::default(); (2 * self.buckets.len()).max(1)];
+        for Bucket(cells) in std::mem::replace(&mut self.buckets, larger.into()) {
             for (at, cell) in cells.into_iter().enumerate().filter(|it| it.1 != 0) {
                 self.bucket(Entry::read(cell).tag)[at] = cell;
             }
@@ -139,10 +156,16 @@ impl Entry {
         self.tag << TAG_SHIFT | u64::from(self.since) << 8 | u64::from(self.count)
     }
 
-    /// The seconds for which it is still kept.
+    fn age(self, now: Duration) -> u32 {
+        (now.as_secs() as u32).wrapping_sub(self.since) % CLOCK
+    }
+
+    /// The seconds for which it is still kept. More than the usual calls are kept longer in proportion. So however a
+    /// token is reused, it keeps up no higher rate within its budget than one usual person does.
     fn life(self, now: Duration) -> u32 {
-        let age = (now.as_secs() as u32).wrapping_sub(self.since) % CLOCK;
-        COUNTS_KEPT_S.saturating_sub(age) * u32::from(self.tag != 0)
+        let calls = u32::from(self.count.clamp(USUAL_CALLS, BUDGET_CALLS));
+        let kept = COUNTS_KEPT_S * calls / u32::from(USUAL_CALLS);
+        kept.saturating_sub(self.age(now)) * u32::from(self.tag != 0)
     }
 
     /// An entry of this very second goes last. Otherwise a full bucket could leave its newcomers one cell, where two
@@ -150,7 +173,7 @@ impl Entry {
     fn worth(self, now: Duration) -> (bool, u32) {
         let life = self.life(now);
         let credit = 8 * u32::from(self.count) * u32::from(life > 0);
-        (life == COUNTS_KEPT_S, life + credit)
+        (life > 0 && self.age(now) == 0, life + credit)
     }
 }
 
@@ -172,6 +195,19 @@ mod tests {
             let add = |then| counts.add(Duration::from_secs(start + then), name(0), 1);
             let before = [0, 0, 299, 300, 9999].map(add);
             assert_eq!(before, [None, Some(1), Some(2), None, None]);
+        }
+    }
+
+    /// See `journal/bugs/counts-return-after-three-days.md`.
+    #[test]
+    fn a_forgotten_count_does_not_return_when_the_clock_comes_round() {
+        for gap in [3600, CLOCK / 3, CLOCK] {
+            let counts = Counts::new(8);
+            counts.add(Duration::ZERO, name(0), 50);
+            for then in (0..CLOCK).step_by(gap as usize) {
+                counts.get(Duration::from_secs(then.into()), name(1));
+            }
+            assert_eq!(counts.get(Duration::from_secs(CLOCK.into()), name(0)), 0);
         }
     }
 
@@ -198,7 +234,7 @@ mod tests {
         let bytes = || {
             let shards = counts.shards.iter();
             shards
-                .map(|it| size_of_val(&*it.lock().unwrap().0))
+                .map(|it| size_of_val(&*it.lock().unwrap().buckets))
                 .sum::<usize>()
         };
         let names = |numbers: Range<u64>| {

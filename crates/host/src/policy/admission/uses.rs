@@ -229,14 +229,18 @@ mod tests {
         }
 
         fn opened(self, uses: &Uses) -> Priority {
+            self.opened_at(NOW, uses)
+        }
+
+        fn opened_at(self, now: Duration, uses: &Uses) -> Priority {
             let name = |kind, number| std::array::from_fn(|at| (number >> (8 * at)) as u8 ^ kind);
             let caller = Caller {
                 token: name(1, self.token),
                 account: name(2, self.account),
                 expired: self.expired,
             };
-            let mut priority = self.sealed_at(NOW, uses);
-            uses.opened(NOW, caller, &mut priority);
+            let mut priority = self.sealed_at(now, uses);
+            uses.opened(now, caller, &mut priority);
             priority
         }
     }
@@ -271,6 +275,24 @@ mod tests {
             [Opening, Repeated, Repeated, Deferred]
         );
         assert!(calls[44].hostile_sender.is_some());
+    }
+
+    /// See `journal/bugs/fresh-token-flood.md`. Each call has a new pass.
+    #[test]
+    fn a_reused_token_ranks_beside_people_only_once_in_50_seconds_however_it_is_paced() {
+        for (burst, gap_s) in [(1, 1), (1, 14), (1, 50), (6, 301), (22, 301), (22, 1101)] {
+            let (uses, mut numbers, mut beside_people) = (Uses::default(), 0.., 0);
+            for then in (0..11_000).step_by(gap_s).map(Duration::from_secs) {
+                for pass in numbers.by_ref().take(burst) {
+                    let call = Call {
+                        pass,
+                        ..open(1, pass)
+                    };
+                    beside_people += u32::from(call.opened_at(then, &uses).rank < Deferred);
+                }
+            }
+            assert!(beside_people <= 222, "{beside_people} every {gap_s} s");
+        }
     }
 
     /// See `journal/bugs/used-tokens-ranked-as-people.md`.
