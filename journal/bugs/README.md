@@ -340,7 +340,9 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [Much used tokens ranked as people](used-tokens-ranked-as-people.md)
 - [Apps were told of no majority in an overload](no-majority-in-an-overload.md)
 - [A flood with a fresh token for every call](fresh-token-flood.md) \*
-- [Phones with only HTTPS wait behind a storm's dead connections](https-behind-a-storm.md) \*
+- [Phones with only HTTPS wait behind a storm's dead connections](https-behind-a-storm.md)
+- [A gateway that is short of CPU ignores most opens that return](returns-hear-nothing.md) \*
+- [Forgotten counts of calls came back after three days](counts-return-after-three-days.md)
 - [Calls fail when two sites die in a storm on the world map](deaths-in-a-world-storm.md) \*
 
 ## Ceremonies and tools

@@ -8,8 +8,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tokio::net::TcpStream;
+
 use super::Connections;
 use crate::policy::Budget;
+use crate::policy::tuning::BUSY_TICK;
 
 /// The most that a turn lets in. It then resets at most so many, or resets could take all the time.
 const LET_IN: u32 = 4;
@@ -21,9 +24,6 @@ const BORNE_AGAIN: Duration = Duration::from_millis(30);
 const PERCENT_WHILE_SCARCE: u32 = 75;
 /// So few handshakes crowd nobody, whatever else keeps the machine busy.
 const ALWAYS_LET_IN_PER_S: f64 = 200.0;
-/// While people are refused by datagram, which no flood brings about, a handshake takes the place of five of them.
-const PERCENT_WHILE_SHEDDING: u32 = 90;
-const LET_IN_WHILE_SHEDDING_PER_S: f64 = 25.0;
 
 pub struct Crowding {
     connections: Arc<Connections>,
@@ -33,19 +33,16 @@ pub struct Crowding {
     /// The connections of this turn.
     taken: u32,
     always_let_in: Budget,
-    let_in_while_shedding: Budget,
 }
 
 impl Crowding {
     pub fn new(connections: Arc<Connections>, now: Instant) -> Self {
-        let budget = |per_s| Budget::new(per_s, per_s, now);
         Self {
             connections,
             waiting_since: None,
             overdue_at: None,
             taken: 0,
-            always_let_in: budget(ALWAYS_LET_IN_PER_S),
-            let_in_while_shedding: budget(LET_IN_WHILE_SHEDDING_PER_S),
+            always_let_in: Budget::new(ALWAYS_LET_IN_PER_S, ALWAYS_LET_IN_PER_S, now),
         }
     }
 
@@ -62,15 +59,34 @@ impl Crowding {
         is_over
     }
 
+    /// Waits until datagrams can spare the time, but not once the backlog has lasted. Those behind would then wait for
+    /// longer than their phones do, and every turn would go to one that is about to give up.
+    pub async fn gets_a_turn(
+        &mut self,
+        stream: &TcpStream,
+        mut has_time: impl FnMut() -> bool,
+    ) -> bool {
+        self.waiting_since.get_or_insert_with(Instant::now);
+        while !has_hung_up(stream) {
+            if has_time() {
+                return true;
+            }
+            if self.is_overdue(Instant::now()) {
+                self.connections.count_turned_away();
+                break;
+            }
+            tokio::time::sleep(BUSY_TICK).await;
+        }
+        false
+    }
+
     /// Takes a connection. Scarce places go by lot, since whoever sends the most would win any race for them.
-    pub fn turns_away(&mut self, is_shedding: bool, now: Instant) -> bool {
+    pub fn turns_away(&mut self, now: Instant) -> bool {
         self.waiting_since.get_or_insert(now);
         self.taken += 1;
         let loses =
             |let_in: &mut Budget, percent| !let_in.spend(now) && rand::random_ratio(percent, 100);
-        let is_turned_away = if is_shedding {
-            loses(&mut self.let_in_while_shedding, PERCENT_WHILE_SHEDDING)
-        } else if self.taken > LET_IN {
+        let is_turned_away = if self.taken > LET_IN {
             self.overdue_at = Some(now);
             loses(&mut self.always_let_in, 100)
         } else {
@@ -89,11 +105,27 @@ impl Crowding {
     }
 }
 
+/// A read would not show that, since the phone's hello comes first.
+#[cfg(target_os = "linux")]
+fn has_hung_up(stream: &TcpStream) -> bool {
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+    let closed = &mut [PollFd::new(stream, PollFlags::RDHUP)];
+    poll(closed, Some(&Timespec::default())) == Ok(1)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn has_hung_up(_: &TcpStream) -> bool {
+    false
+}
+
 #[cfg(test)]
 mod tests {
     use hushvault_edge::pass::Pass;
+    use tokio::io::{AsyncWriteExt, Interest};
+    use tokio::net::TcpListener;
 
     use super::*;
+    use crate::policy::tuning::CONNECTIONS_PER_S;
 
     const MS: Duration = Duration::from_millis(1);
 
@@ -101,7 +133,7 @@ mod tests {
     fn turned_away(backlog: usize, crowding: &mut Crowding, now: &mut Instant) -> usize {
         let take = |_: &usize| {
             *now += MS * crowding.ends_turn(*now).into();
-            crowding.turns_away(false, *now)
+            crowding.turns_away(*now)
         };
         let count = (0..backlog).filter(take).count();
         crowding.note_empty_backlog();
@@ -117,12 +149,52 @@ mod tests {
         assert!((72..78).contains(&turned_away(100_000, crowding, now)));
         assert!(turned_away(1000, crowding, now) > 60);
         // So few get in even from a backlog that has lasted.
-        crowding.turns_away(false, *now);
+        crowding.turns_away(*now);
         *now += 1000 * MS;
-        assert!((0..200).all(|_| !crowding.turns_away(false, *now)));
+        assert!((0..200).all(|_| !crowding.turns_away(*now)));
         crowding.note_empty_backlog();
         *now += 1000 * MS;
         assert_eq!(turned_away(1000, crowding, now), 0);
+    }
+
+    /// The phone's end and the gateway's.
+    async fn connection() -> (TcpStream, TcpStream) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let phone = TcpStream::connect(listener.local_addr().unwrap()).await;
+        (phone.unwrap(), listener.accept().await.unwrap().0)
+    }
+
+    /// See `journal/bugs/https-behind-a-storm.md`. Linux keeps 4,096, unless `net.core.somaxconn` is changed.
+    #[tokio::test]
+    async fn a_full_backlog_is_served_or_told_long_before_its_deadline() {
+        let ((_phone, held), began) = (connection().await, Instant::now());
+        let mut crowding = Crowding::new(Connections::new(8), began);
+        let mut pace = Budget::new(CONNECTIONS_PER_S, CONNECTIONS_PER_S, began);
+        let mut served = 0;
+        for _ in 0..4096 {
+            let has_time = || pace.spend(Instant::now());
+            served += u64::from(crowding.gets_a_turn(&held, has_time).await);
+            assert!(began.elapsed() < Duration::from_secs(5));
+        }
+        assert!(served > 200 && served + crowding.connections.turned_away() == 4096);
+    }
+
+    #[tokio::test]
+    #[cfg(target_os = "linux")]
+    async fn a_connection_that_was_closed_in_order_takes_no_turn() {
+        let (mut phone, closed) = connection().await;
+        phone.write_all(b"hello").await.unwrap();
+        drop(phone);
+        while !closed
+            .ready(Interest::READABLE)
+            .await
+            .unwrap()
+            .is_read_closed()
+        {
+            tokio::time::sleep(MS).await;
+        }
+        let mut crowding = Crowding::new(Connections::new(8), Instant::now());
+        assert!(!crowding.gets_a_turn(&closed, || true).await);
     }
 
     #[test]
@@ -131,7 +203,7 @@ mod tests {
         let crowding = &mut Crowding::new(connections.clone(), now);
         let mut take = || {
             crowding.note_empty_backlog();
-            crowding.turns_away(false, now)
+            crowding.turns_away(now)
         };
         let mut percent = || (0..100_000).filter(|_| take()).count() / 1000;
         let slots: Vec<_> = (0..8).map(|_| connections.take_slot()).collect();

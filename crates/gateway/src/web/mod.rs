@@ -28,7 +28,7 @@ use self::requests::Visitor;
 pub use self::requests::{Response, text};
 use crate::hub::Hub;
 use crate::policy::Source;
-use crate::policy::tuning::{BUSY_TICK, GIVE_UP};
+use crate::policy::tuning::GIVE_UP;
 use crate::reload::Reloaded;
 
 /// The most bytes of a request's headers.
@@ -110,8 +110,7 @@ impl Door {
                 never = on_empty_backlog => never,
             };
             // A proxy has done the handshakes already, and its connection carries many phones.
-            if self.tls.is_some() && crowding.turns_away(self.wait_for_time().await, Instant::now())
-            {
+            if self.tls.is_some() && self.turns_away(&stream, &mut crowding).await {
                 // The reset sends the phone to another site.
                 let _ = stream.set_zero_linger();
                 continue;
@@ -140,17 +139,12 @@ impl Door {
         }
     }
 
-    /// Leaves further connections to the system until datagrams can spare the time. Says whether they are short of it.
-    async fn wait_for_time(&self) -> bool {
-        loop {
-            {
-                let (mut policy, now) = self.hub.policy();
-                if policy.has_time_for_a_connection(now) {
-                    return policy.is_shedding(now);
-                }
-            }
-            tokio::time::sleep(BUSY_TICK).await;
-        }
+    async fn turns_away(&self, stream: &TcpStream, crowding: &mut Crowding) -> bool {
+        let has_time = || {
+            let (mut policy, now) = self.hub.policy();
+            policy.has_time_for_a_connection(now)
+        };
+        !crowding.gets_a_turn(stream, has_time).await || crowding.turns_away(Instant::now())
     }
 
     async fn shake_hands(self, stream: TcpStream, visitor: &Arc<Visitor>) {

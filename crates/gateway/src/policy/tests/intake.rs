@@ -31,6 +31,8 @@ struct Fates {
     returned: usize,
     finished: usize,
     told: usize,
+    /// New opens that were read, and neither served nor told. Once in 100,000 runs, two calls share a fingerprint.
+    ignored: usize,
     /// Of a new `open`.
     longest: Duration,
 }
@@ -108,6 +110,7 @@ impl Core {
                     // The flood's copy is answered from the cache.
                     Checked::Piece(_) => (&mut 0, REFUSING),
                     Checked::Shed(Some(_)) => (&mut fates.told, REFUSING),
+                    _ if inbox == Inbox::Opens => (&mut fates.ignored, READING),
                     _ => (&mut 0, READING),
                 };
                 *count += 1;
@@ -129,6 +132,8 @@ fn a_storm_leaves_the_backlog_short_and_every_newcomer_served_or_told() {
         fates.served + fates.returned > 3300 && fates.returned > 50,
         "{fates:?}"
     );
+    assert!(fates.ignored <= 1, "{fates:?}");
+    // The others have only just come.
     assert!(
         fates.served + fates.told > 14_400 && fates.longest < Duration::from_millis(30),
         "{fates:?}"
@@ -147,6 +152,7 @@ fn a_stall_in_a_storm_costs_little_more_than_its_own_time() {
     core.offer(30, 90, &[]);
     core.free_at += Duration::from_millis(50);
     let fates = core.offer(30, 90, &[]);
+    assert!(fates.ignored <= 1, "{fates:?}");
     assert!(
         fates.served + fates.returned > 2600 && fates.served + fates.told > 14_400,
         "{fates:?}"
@@ -295,19 +301,12 @@ fn connections_are_paced_only_while_people_are_refused_by_datagram() {
     assert_eq!(accepted(&mut world), 1000);
 }
 
-/// See `journal/bugs/https-behind-a-storm.md`.
+/// See `journal/bugs/returns-hear-nothing.md`.
 #[test]
 #[should_panic(expected = "known issue")]
-fn a_connection_behind_a_full_backlog_has_its_turn_before_its_deadline() {
-    let (mut world, mut accepted) = (World::new(), 0);
-    for _ in 0..1000 {
-        let (shed, source) = (Checked::Shed(Some(CallId([1; 8]))), address(1));
-        (world.policy).receive(shed, Caller { source, way: 1 }, world.now);
-        accepted += (0..100)
-            .filter(|_| world.policy.has_time_for_a_connection(world.now))
-            .count();
-        world.wait(10);
-    }
-    // Linux keeps so many, unless `net.core.somaxconn` is changed.
-    assert!(accepted > 4096, "known issue: {accepted} in 10 s");
+fn every_open_that_returns_in_a_storm_is_served_or_told() {
+    let mut core = Core::new();
+    let all = [core.offer(15, 15, &[]), core.offer(0, 0, &[])];
+    let heard = all.iter().map(|it| it.served + it.returned + it.told);
+    assert_eq!(heard.sum::<usize>(), 15_000, "known issue: {all:?}");
 }
