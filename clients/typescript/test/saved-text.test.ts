@@ -28,3 +28,13 @@ test("a fleet file in upper-case hex is the same file", () => {
   const clean = fleetFile({ fleet: "ab".repeat(32), root: "cd".repeat(32) });
   assert.deepEqual(parseFleet(clean.replace(/\w{64,}/g, (hex) => hex.toUpperCase())), parseFleet(clean));
 });
+
+test("a token may name its fleet in upper case, as it may for a box", () => {
+  const aud = "AB".repeat(32);
+  const claims = Buffer.from(JSON.stringify({ sub: "ana", aud })).toString("base64url");
+  const owner = { ...OWNER, fleet: new Uint8Array(32).fill(0xab) };
+  assert.equal(
+    typeof parseCredentials(credentialsWith(PEPPER).replace(/\..*\./, `.${claims}.`), owner),
+    "object",
+  );
+});

@@ -30,7 +30,8 @@ export function parseCredentials(word: string, owner: Owner): Credentials | Deni
   try {
     const json = new TextDecoder("utf-8", { fatal: true }).decode(fromBase64Url(claims));
     const { sub, aud, scope, pepper_tag } = JSON.parse(json) as Record<string, unknown>;
-    if (![aud].flat().includes(bytesToHex(owner.fleet))) return "other_fleet";
+    const fleets = [aud].flat().map((it) => typeof it === "string" && it.toLowerCase());
+    if (!fleets.includes(bytesToHex(owner.fleet))) return "other_fleet";
     if (sub !== owner.account) return "other_account";
     if (typeof scope === "string") words = scope.split(" ");
     if (Array.isArray(scope)) words = scope.map(String);
