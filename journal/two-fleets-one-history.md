@@ -21,9 +21,10 @@ So a repeat or a `resume` first finds the account, and then always goes to the f
 |---|---|---|
 | TypeScript, before the rule | the 11 that are always played | 10 |
 | TypeScript, first try | the same | 2: one of the four places that confirm a write had been missed |
-| Rust | 600 short, 300 long | 0 |
+| Rust | all the short ones, and 300 long | 0 |
+| Kotlin | 80 short, 20 long | 0 |
 
-Four of those ten failures were known. The others were a repeated new key or change of password that overwrote a later record, and a repeat or `resume` that said `erased` while the other fleet had a key.
+Five of those ten failures were of known kinds. The others were a repeated new key or change of password that overwrote a later record, and a repeat or `resume` that said `erased` while the other fleet had a key.
 
 **Left out.** Records in both fleets at once, lockouts, cancels, damaged receipts and a fleet that is down. [The table](two-fleets-one-table.md) and the other cases have those, one at a time.
 

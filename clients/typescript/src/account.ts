@@ -283,6 +283,8 @@ export class Account {
   async #ask<T extends Outcome>(request: Request, options?: CallOptions): Promise<T | Failure> {
     const flaw = this.#flawIn(request);
     const sound = flaw ? undefined : request;
+    // It must end at once, though an earlier save may hang.
+    if (this.#isBusy && request.name !== "recover") this.#doubts.turnDown().catch(() => {});
     return this.#act<T>(request.name, sound, options, async () => {
       if ((flaw || this.#moving) && request.name !== "recover")
         await this.#doubts.announce(sound, this.#timed(options));

@@ -74,7 +74,10 @@ export class Doubts {
     this.#load();
     for (const it of this.sessions)
       [it.passwordSetAt, it.knewLatest] = [undefined, !!it.receipts.bookmark?.isLatest];
+    this.places.call = { receipt: this.keeper?.receipts.text };
     const outcome = this.#isLoaded ? await work().catch(toFailure) : toFailure(new Stop("not_saved"));
+    if (this.places.call.hasTurnedDown) this.#unmark();
+    this.places.call = undefined;
     const hasSteps = name === "delete" || name === "move" || (name === "enroll" && this.sessions.length > 1);
     if (outcome.result === "unknown" && hasSteps) this.#unfinished.add(name);
     if (["locked", "active", "enrolled", "exists"].includes(outcome.result)) this.#unfinished.delete(name);
@@ -88,6 +91,21 @@ export class Doubts {
   async announce(request: Request | undefined, timed: Timed): Promise<void> {
     const { keeper } = this;
     if (keeper) await timed((call) => keeper.announce(request && keeper.repeatedBy(request), call));
+  }
+
+  /** For a write that comes while another call is under way, and so is never made. */
+  async turnDown(): Promise<void> {
+    const { places } = this;
+    if (places.call) places.call.hasTurnedDown = true;
+    else this.#unmark();
+    const receipt = places.call ? places.call.receipt : this.keeper?.receipts.text;
+    if (receipt) await places.save(receipt);
+    else places.tidy();
+  }
+
+  #unmark(): void {
+    const receipts = this.keeper?.receipts;
+    if (receipts) receipts.bookmark = { ...receipts.bookmark!, isLatest: false };
   }
 
   /** Makes a request in `moving.session`, heeding what is in doubt in the other. A `resume` has no request. */

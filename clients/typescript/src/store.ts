@@ -113,6 +113,8 @@ export const inTurn = (saves: Saves, name: string, onReceipt: Settings["onReceip
   });
 
 export class Places {
+  /** The call under way: its latest receipt, and whether a later write has been turned down, so that none is the latest's. */
+  call?: { receipt?: string; hasTurnedDown?: true };
   /** The receipts in the store that the account's own stands for, by their keys. */
   #known = new Map<string, string>();
   /** The keys to note once a receipt is saved that stands for them too. */
@@ -147,6 +149,8 @@ export class Places {
   }
 
   async save(text: string): Promise<void> {
+    if (this.call) this.call.receipt = text;
+    if (this.call?.hasTurnedDown) text = withFloor(text, this.#parse(text)![1], 0);
     this.#replace(text);
     await this.onReceipt?.(text);
   }

@@ -464,3 +464,21 @@ test("a save that stalls is not overtaken, even by another account's", async () 
   await phone.doubt(change, "lose");
   assert.equal(stored.at(-1), phone.account.receipt);
 });
+
+test("a write that comes during another call does not get an earlier write's result", async () => {
+  for (const isDuringAStatus of [true, false]) {
+    const phone = new Phone();
+    const withASecond =
+      (first: Request): Request =>
+      async (account) => {
+        const outcome = first(account);
+        assert.equal((await reset("medlar-row-9")(account)).result, "invalid");
+        return outcome;
+      };
+    await phone.doubt(isDuringAStatus ? change : withASecond(change), "lose");
+    if (isDuringAStatus) await phone.ask(withASecond((account) => account.status()));
+    assert.equal(phone.account.receipt, phone.receipt);
+    phone.restart({ storedReceipt: phone.receipt });
+    assert.equal(await phone.ask(resume), "unknown own_change");
+  }
+});
