@@ -85,9 +85,10 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A repeated erasure said `erased` while a key was in force](erasure-confirmed-after-a-move.md)
 - [A token for `enroll` spent nine guesses, with no event](self-signed-voucher.md)
 - [A stolen sign-in could park over a key's only copy](sign-in-parks-over-a-copy.md)
-- [A token with no scope could send a name nowhere, and a list was no scope](token-with-no-scope.md) \*
+- [A token with no scope could send a name nowhere, and a list was no scope](token-with-no-scope.md)
+- [An inherited lock bypassed the budget for deletions](inherited-lock-is-free.md)
 - [A token's limit of 24 hours was put to the time that it had left](token-lifetime.md)
-- [A repair under a wrong pepper ruined a good record](wrong-pepper-ruins-a-record.md) \*
+- [A repair under a wrong pepper ruined a good record](wrong-pepper-ruins-a-record.md)
 - [A repeated typo heard the count of a fleet that the account had left](old-fleets-count.md)
 - [A rollback of the successor loses a key that had moved](successor-is-rolled-back.md) \*
 - [A recovery of a later key had the id of an earlier event](recovery-hides-behind-an-earlier-one.md)
@@ -136,6 +137,15 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A receipt had every change refused, for good](a-receipt-refuses-every-change.md)
 - [No password was named once another device had written](no-password-is-named.md)
 - [A known typo cost a second guess if an earlier try of it was in doubt](a-known-typo-costs-again.md)
+- [A known typo cost a second guess after a move](typo-costs-again-after-a-move.md)
+- [A repeated erasure erased a later key](repeated-erasure-erases-a-later-key.md)
+- [A lost reply beside a second write misled an app](doubts-beside-a-second-write.md)
+- [A copy of an earlier key blocked a move out of 0.2.0](no-notice-from-0.2.0.md) \*
+- [A brief receipt hid a doubt from release 0.2.0](a-brief-receipt-hides-a-doubt.md)
+- [Several writes in doubt on a full disk refused every recovery](brief-receipts.md)
+- [A save that stalled overwrote a later receipt](a-stalled-save-is-stored-last.md)
+- [A write that waited its turn got an earlier write's result](a-queued-write-is-not-announced.md)
+- [TypeScript denied a token that named its fleet in upper case](upper-case-fleet-is-denied.md)
 - [An erased account was said to have a password](an-erased-account-has-a-password.md)
 - [A repeat said `erased` while the phone's own enrollment was on its way](erased-before-an-enrollment.md)
 - [A typo cost a guess in a change that could never succeed](a-hopeless-change-costs-a-guess.md)
@@ -409,24 +419,18 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 ## Open, with no fix tried
 
 - [A box that was long away may not use the last copy that it has](long-absence-discards-a-copy.md) \*
-- [A known typo costs a second guess after a move](typo-costs-again-after-a-move.md) \*
 - [Former custodians can still approve a release](former-custodians-approve-a-release.md) \*
 - [A locked record stays in the files for two days](locked-record-lingers.md) \*
 - [A blank chip can get the seed after it has lost its seat](blank-chip-is-admitted-late.md) \*
 - [A new fleet spends 30 days under a key that cannot be erased](a-month-in-epoch-0.md) \*
 - [A chip takes an epoch's key without checking it](epochs-key-is-not-checked.md) \*
 - [A box that was built with `lab` could hold a real fleet's secrets](lab-box-in-a-real-fleet.md)
-- [An inherited lock bypasses the budget for deletions](inherited-lock-is-free.md) \*
 - [Marks that were torn under 0.2.0 keep a later release closed](torn-marks-of-0.2.0.md) \*
 - [The standing permit is spent though the vault never closed](permit-is-spent-early.md) \*
 - [A typo is refunded to the allowance only for minutes](late-typo-is-not-refunded.md) \*
 - [One share of another split stopped `pepper restore`](one-stray-share-stops-a-restore.md)
 - [`make pepper` and `make chip` failed and kept their file](failed-make-keeps-its-file.md)
 - [Faults that have no test yet](seen-and-not-traced.md) \*
-- [A repeated erasure can erase a later key](repeated-erasure-erases-a-later-key.md) \*
-- [A brief receipt hid a doubt from release 0.2.0](a-brief-receipt-hides-a-doubt.md)
-- [Several writes in doubt on a full disk can refuse every recovery](brief-receipts.md) \*
-- [A lost reply beside a second write can mislead an app](doubts-beside-a-second-write.md) \*
 - [An upgrade stops if every box lacks a record from 0.1.0](upgrade-stops-at-missing-records.md) \*
 
 ## Tests
