@@ -4,13 +4,14 @@
 // BAD_HOST names the server's folder. Its file `host` holds `struct host`, which whoever runs the server
 // may change at any time. What a shorter file lacks is 0.
 // For a power cut, kill the server and set `power_was_cut`: before its next start, the writes that it had not
-// synced are undone, reordered or torn. Creating and removing a file are never undone.
+// synced are undone, reordered or torn. So is any creation, renaming or removal since its folder's last sync.
 
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <libgen.h>
 #include <limits.h>
 #include <pthread.h>
 #include <signal.h>
@@ -87,6 +88,54 @@ static void remember(int fd, const struct stat *file, off64_t offset, size_t len
     must(undo->replaced >= 0 && log >= 0 && REAL(write)(log, undo, size) == size, "bad host: cannot note a write");
     close(log);
     free(undo);
+}
+
+// For each name that has changed since its folder's last sync, `unsynced/name-FOLDER-NAME` is a link to the file that
+// it had then. If it had none, that is a symbolic link.
+static char *name_note(char *note, ino_t folder, const char *name) {
+    snprintf(note, PATH_MAX, "%s/unsynced/name-%llu-%s", home, (unsigned long long)folder, name);
+    return note;
+}
+
+// Returns whether this is the name's first change.
+static int remember_name(const char *path, int has_a_file) {
+    char copy[PATH_MAX], note[PATH_MAX];
+    const char *slash = strrchr(path, '/');
+    struct stat folder;
+    snprintf(copy, PATH_MAX, "%s", path);
+    if (!host->notes_writes || stat(dirname(copy), &folder)) return 0;
+    name_note(note, folder.st_ino, slash ? slash + 1 : path);
+    return !(has_a_file ? link(path, note) : symlink("none", note));
+}
+
+// A box opens files without the C library, so the first write stands in for the creation.
+static void remember_creation(int fd) {
+    char link[32], path[PATH_MAX] = "";
+    sprintf(link, "/proc/self/fd/%d", fd);
+    if (readlink(link, path, sizeof path - 1) > 0) remember_name(path, 0);
+}
+
+// With a seed, each change in this folder is undone or not. The others last. Returns how many were undone.
+static long settle_names(int folder, unsigned *seed) {
+    char prefix[PATH_MAX], note[PATH_MAX];
+    struct stat own, old;
+    long undone = 0;
+    if (fstat(folder, &own)) return 0;
+    char *start = strrchr(name_note(prefix, own.st_ino, ""), '/');
+    *start++ = 0;
+    DIR *notes = REAL(opendir)(prefix);
+    for (struct dirent *entry; notes && (entry = readdir(notes));) {
+        if (strncmp(entry->d_name, start, strlen(start))) continue;
+        const char *name = entry->d_name + strlen(start);
+        if (lstat(name_note(note, own.st_ino, name), &old)) continue;
+        if (seed && rand_r(seed) % 2)
+            undone += !(S_ISLNK(old.st_mode) ? unlinkat(folder, name, 0) : renameat(AT_FDCWD, note, folder, name));
+        else if (old.st_nlink == 1)
+            forget(old.st_ino);
+        REAL(unlink)(note);
+    }
+    if (notes) closedir(notes);
+    return undone;
 }
 
 static int is_under(const char *path, const char *part) {
@@ -176,6 +225,7 @@ ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t offset) {
     }
     if (!host->notes_writes) return REAL(pwrite64)(fd, bytes, length, offset);
     pthread_mutex_lock(&locks[file.st_ino % LOCKS]);
+    if (!file.st_size) remember_creation(fd);
     remember(fd, &file, offset, length);
     ssize_t written = REAL(pwrite64)(fd, bytes, length, offset);
     pthread_mutex_unlock(&locks[file.st_ino % LOCKS]);
@@ -192,6 +242,7 @@ static int sync_with(int (*sync)(int), int fd) {
     pthread_mutex_lock(&locks[file.st_ino % LOCKS]);
     int failed = sync(fd);
     if (!failed) forget(file.st_ino);
+    if (!failed && S_ISDIR(file.st_mode)) settle_names(fd, NULL);
     pthread_mutex_unlock(&locks[file.st_ino % LOCKS]);
     return failed;
 }
@@ -204,8 +255,13 @@ int fsync(int fd) { return sync_with(REAL(fsync), fd); }
 int unlink(const char *path) {
     struct stat file;
     if (fails(REMOVE, -1, path)) return -1;
-    if (host && !stat(path, &file)) forget(file.st_ino);
+    if (host && !stat(path, &file) && !remember_name(path, 1)) forget(file.st_ino);
     return REAL(unlink)(path);
+}
+
+int rename(const char *from, const char *to) {
+    if (host) remember_name(to, !access(to, F_OK));
+    return REAL(rename)(from, to);
 }
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
@@ -402,8 +458,11 @@ __attribute__((constructor)) static void start(void) {
     mkdirat(folder, "unsynced", 0700);
     if (mapped->power_was_cut) {
         unsigned seed = mapped->power_was_cut;
-        long lost = lose_writes(folder, "chip", &seed);
-        DIR *disk = fdopendir(openat(folder, "disk", O_RDONLY));
+        int files = openat(folder, "disk", O_RDONLY);
+        long lost = settle_names(folder, &seed);
+        lost += settle_names(files, &seed);
+        lost += lose_writes(folder, "chip", &seed);
+        DIR *disk = fdopendir(files);
         for (struct dirent *entry; disk && (entry = readdir(disk));)
             lost += lose_writes(dirfd(disk), entry->d_name, &seed);
         if (disk) closedir(disk);

@@ -163,7 +163,8 @@ impl Host {
 mod tests {
     use super::*;
 
-    /// Writes its argument at the start of a file and syncs it, unless it begins with a dash. Prints the time.
+    /// Writes its argument at the start of a file and syncs it, unless it begins with a dash. Or it removes the file, or
+    /// renames an empty one over it. Prints the time.
     const WRITER: &str = r#"
         #define _GNU_SOURCE
         #include <fcntl.h>
@@ -176,8 +177,11 @@ mod tests {
             clock_gettime(CLOCK_REALTIME, &now);
             printf("%ld", (long)now.tv_sec);
             if (count < 2) return 0;
+            if (!strcmp(words[1], "remove")) return unlink("disk/file");
+            if (!strcmp(words[1], "rename")) return creat("disk/new", 0600) < 0 || rename("disk/new", "disk/file");
             int fd = open("disk/file", O_RDWR | O_CREAT, 0600);
-            return pwrite64(fd, words[1], strlen(words[1]), 0) < 0 || (*words[1] != '-' && fdatasync(fd));
+            if (pwrite64(fd, words[1], strlen(words[1]), 0) < 0) return 1;
+            return *words[1] != '-' && (fdatasync(fd) || fsync(open("disk", O_RDONLY)));
         }"#;
 
     #[test]
@@ -229,6 +233,28 @@ mod tests {
             after_power_cuts([&"s".repeat(1536), &"-".repeat(1024)]),
             [*b"--s", *b"-ss", *b"s-s", *b"sss", [0xa5; 3]].map(sectors)
         );
+
+        let lengths_after_power_cuts = |deeds: &[&str]| {
+            let cut = |seed| {
+                assert!(deeds.iter().all(|it| run(&[it]).status.success()));
+                host.cut_power(seed).unwrap();
+                run(&[]);
+                let left = fs::read(path("disk/file")).ok();
+                fs::remove_file(path("disk/file")).ok();
+                left.map(|it| it.len())
+            };
+            Vec::from_iter(std::collections::BTreeSet::from_iter((0..40).map(cut)))
+        };
+        assert_eq!(lengths_after_power_cuts(&["-"]), [None, Some(0), Some(1)]);
+        assert_eq!(
+            lengths_after_power_cuts(&["old", "remove"]),
+            [None, Some(3)]
+        );
+        assert_eq!(
+            lengths_after_power_cuts(&["old", "rename"]),
+            [Some(0), Some(3)]
+        );
+        assert_eq!(lengths_after_power_cuts(&["old", "remove", "a"]), [Some(1)]);
 
         host.set_disk_full(true).unwrap();
         assert!(!run(&["more"]).status.success());
