@@ -2,7 +2,7 @@
 
 **The problem.** Release 0.1.0 blanked a record's slot as it was erased. [The store](the-store.md) changed no file, so [a record stayed for two days](bugs/locked-record-lingers.md). It must be gone within ten minutes, on a disk of 257 GB, in the format that 0.2.0 reads.
 
-All figures are arithmetic, for one box with a billion accounts: 5,120 old segments of 46 MB. At peak an attacker can lock 100 accounts a second. Honest use ends two or three records a second.
+All figures are arithmetic, for one box with a billion accounts: 5,120 old segments of 46 MB. At peak an attacker can lock 100 accounts a second. The budget for deletions allows one a second.
 
 | option | writes at 1 a second | at 100 a second | why not |
 |---|---|---|---|
@@ -17,7 +17,9 @@ A *purge* overwrites the record with as many bytes of `ff`, and seals the page a
 
 Blocks hold records too, and are sealed whole. Memory keeps four bytes for each record in the chain, so a purge reads only the blocks that it must rewrite. It also blanks the open block, and those that memory could write again.
 
-**What is blanked.** A record that a later row of its account has erased or replaced. Being older would be enough, since no read gets past the later row. A mistake would destroy a key on every box, so the two heads must show it as well.
+**What is blanked.** A record that a later row of its account has erased, whether or not the name has been enrolled again. Being older would be enough, since no read gets past the later row. A mistake would destroy a key on every box, so the two heads must show it as well.
+
+At first it also blanked a record that a change of password had replaced, as 0.1.0 did. A review asked what a rollback would make of that. It can undo the change while the blank survives in an older segment, and so lose a key that nobody gave up. Such a record now waits for the merges, or for the account's erasure.
 
 **Torn writes.** Overwriting had caused 20 bugs in 0.1.0, and all boxes purge the same page at about the same time. So the new bytes are first synced in `overwrites-LOG`, and a start writes them again before it reads the store.
 
@@ -37,6 +39,6 @@ Blocks hold records too, and are sealed whole. Memory keeps four bytes for each 
 - The journal keeps a record for up to ten minutes after it was written, as in 0.1.0.
 - A file that the box does not stand on is not purged. It is removed within seconds, unless it may have the last copy of a lost page.
 - A call that reads a page in the microsecond of its overwrite sees damage. It goes to another box, and the segment is read again.
-- A rollback can undo an erasure whose blank a lagging box has fetched. That account is then refused, where it was meant to be gone.
+- A rollback can undo an erasure whose blank survives in an older segment. A box with that blank counts as whole, and refuses the account, which was meant to be gone.
 - Release 0.2.0 ignores `overwrites-LOG`. After a power cut, start a box once on this release before taking it back.
 - The drive may keep the old sectors. Only [the end of the epoch](epoch-keys.md) reaches those, and copies.

@@ -14,10 +14,19 @@ A write that waited blocked its log's thread, which also removes the files that 
 Every write of counters or keys waits, and the box then says that its disk is full.
 While a store waits for room, its checks, listings and removals overtake the write. We dropped a separate thread for removals: one that ran late could remove a file that had just been fetched again.
 
-**Cost.** One more sync for each 32 MB of a hurried merge or a fetch. A box still needs room for the files that it is in the middle of fetching.
+**Cost.** One more sync for each 32 MB of a hurried merge or a fetch.
 
 **Test.** `a_box_that_waits_for_room_removes_the_files_that_it_no_longer_needs`, `a_sync_waits_for_room_in_an_older_file_and_drops_what_another_process_left_unsynced`,
 `a_write_that_waits_for_room_says_so`, and the other tests in `disk_faults.rs`.
 
-**Still open.** With room for only two or three segments, a box that had missed a rotation began ten, and their parts filled its disk. It was still waiting after 45 s, though in another run it came back.
-We tried beginning only as many as fit (32b33c1c). That box was still waiting for room after 120 s, and we have not found why.
+## Parts of many segments filled the disk
+
+**How it showed.** With room for only two or three segments, a box that had missed a rotation waited for room for ever.
+
+**Cause.** A segment frees the one that it replaces only once it is whole. We blamed the fetches, and began only as many as fit (32b33c1c), which did not help. A listing of the full disk then showed five parts, one from each log's own merge.
+
+**Fix.** With room for fewer than 110 such segments, merges and fetches of all logs take turns.
+
+**Cost.** With less than about 5 GB free, a full-size box catches up one file at a time. It still needs room for one segment, its journal and its blocks.
+
+**Test.** `with_room_for_two_segments_merges_and_fetches_take_turns` covers the turns. A really full disk needs root, and was tried only by hand.

@@ -1,6 +1,6 @@
 # A locked record stayed in the files for two days
 
-**How it showed.** An independent review found this bug. Promise 3 says that the tenth wrong guess erases the record. It was no longer served, but stayed in a box's files for up to two days of service. So did one that was erased, deleted or replaced. Release 0.1.0 blanked it at once, and its test had been given short sweeps to make it pass.
+**How it showed.** An independent review found this bug. Promise 3 says that the tenth wrong guess erases the record. It was no longer served, but stayed in a box's files for up to two days of service. So did one that was erased or deleted. Release 0.1.0 blanked it at once, and its test had been given short sweeps to make it pass.
 
 **Cause.** [The store](../the-store.md) changed no file in place, so a record went only with the next sweeps.
 

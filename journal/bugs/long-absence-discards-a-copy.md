@@ -1,11 +1,15 @@
-# A box that was long away may not use the last copy that it has
+# A box that was long away dropped entries that only its journal had
 
-**Open.** An independent review found this bug by reading.
+**How it showed.** An independent review found this bug by reading. The simulator then showed it: one box has some enrollments in its journal alone, and the others lose the segments with those rows. It comes back after they have dropped their old blocks, and cannot read its own last ones. When those could be read again, the keys were gone for good.
 
-**How it shows.** It matters only once every other copy is lost. A box that was away for longer than peers keep their chain drops entries that are only in its journal, if its chain has a gap before them. And after the upgrade from 0.1.0, a box that missed a reopening or 1,024 elections disbelieves its good copy of a missing record.
+**Cause.** Entries cannot be applied across a gap, so the box jumped to a peer's chain. It then removed its old journal and blocks, though it held nothing that replaced them. Nor could any later ledger have applied them.
 
-**Cause.** [The store](../the-store.md) cannot apply entries across a gap, and [an old copy might be of another history](two-forks-share-an-era.md).
+**Fix.** A box keeps such entries, and the blocks before them, until its segments reach past them or it counts as a copy. When it loads its ledger again, at a start or once a read has passed, it applies them on the way. Its peers then fetch the rows.
 
-**What is left.** No fix has been tried.
+**Cost.** In that state a box keeps its old journal and chain, with any erased records in them, and each start loads its ledger twice.
 
-**Test.** None. Neither has been reproduced. One try at the first showed nothing.
+**Test.** `records_in_a_journal_behind_a_missing_block_are_kept_and_are_served_once_that_is_back`.
+
+**Still open.** A box that has missed a reopening or 1,024 elections, and whose peers have forgotten its terms, keeps its older files but does not believe them. So after the upgrade from 0.1.0 it may not use the last copy of a missing record.
+Believing them [served another history's key](two-forks-share-an-era.md). To tell the two apart, a ledger must remember where every era ended. Ledgers of 0.2.0 have forgotten that, and those of 0.1.0 never knew.
+`a_box_that_has_missed_a_reopening_uses_its_own_copy` is expected to fail.

@@ -1,11 +1,15 @@
-# A page that is on no box stalls a rotation, and its accounts cannot be deleted
+# A page that was on no box stalled a rotation
 
-**Open.** An independent review found this bug.
+**How it showed.** An independent review found this bug. One page of rows is spoiled on every box. Its segment was never merged, so it kept other accounts' erased records, and the old epoch's key was never dropped.
 
-**How it shows.** One page of rows is spoiled on every box. Its 17 or so accounts are refused, deletions included. Its segment is never merged, so it keeps erased records, and the old epoch's key is never dropped.
+**Cause.** To merge without the page would make its names free, and give each ten new guesses. So the file stayed as it was.
 
-**Cause.** A segment cannot say that it knows nothing of a range of keys. To merge without the page would make its names free, and give each ten new guesses.
+**Fix.** Once [every box has found the same holes](../wholeness.md), each *reseals* that partition's segments: it copies them page by page into the new epoch. The lost page becomes a page that does not open, so its names stay refused. The box then counts as rewritten. [A purge](../purging.md) blanks erased records in the other pages.
 
-**What a fix needs.** A new format, in which a page can state such a range and a deletion can commit with no head. And a custodians' order that gives the page up, since dropping the key also ends every hope of getting it from an old image. Neither has been built.
+We had thought that this needed a new format, in which a page could state a range as unknown. A spoiled page already says that, to both releases.
 
-**Test.** `a_rotation_ends_though_a_page_is_on_no_box`, which is expected to fail.
+**Cost.** One more copy of that partition in each epoch. **An old image helps only until its epoch is erased,** which is within a month, or hours after a chip is retired. Before, the key was kept for ever.
+
+**Test.** `a_rotation_ends_though_a_page_is_on_no_box`.
+
+**Limits.** The lost accounts themselves cannot be deleted. Nothing of them is left to erase, and their names stay taken. While any seat's box is away the loss is unproved, and the rotation waits.

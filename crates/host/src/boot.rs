@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use crate::admin::server::Admin;
 use crate::calls::{Calls, Gateways};
 use crate::config::{Config, ConfigError};
-use crate::disk::{FileDisk, persist};
+use crate::disk::{FileDisk, follow_room, persist};
 use crate::disk_format::{Marker, check_room_to_convert};
 use crate::disk_owner::{Held, Owner};
 use crate::driver::Driver;
@@ -207,6 +207,10 @@ impl Booting {
         let handle = vault.clone();
         let reread = move || handle.report(Event::Vault(kernel::Event::Readable));
         failed_reads.follow(disk.view(), reread)?;
+        let handle = vault.clone();
+        follow_room(config.disk.clone(), move |it| {
+            handle.report(Event::Room(it))
+        })?;
         tracing::info!(seat = member.seat(), fleet = %member.founding().fleet, commit = admin.commit, "started");
         admin.vault.set(vault.clone()).ok();
         let site_delay = Duration::from_millis(config.site_delay_ms.unwrap_or(0));

@@ -15,7 +15,9 @@ use crate::kernel::hardware::{Disk, Listing};
 use crate::kernel::segments::Name;
 use crate::policy::mark_of_doubt;
 use crate::process::lower_thread_priority;
-use crate::tuning::{DISK_TRIES, FILES_LISTED_AT_ONCE, MAX_OPEN_FILES, ROOM_GLANCE};
+use crate::tuning::{
+    DISK_TRIES, FILES_LISTED_AT_ONCE, MAX_OPEN_FILES, MEASURE_ROOM_EVERY, ROOM_GLANCE,
+};
 
 /// One thread's view of the folder.
 pub struct FileDisk {
@@ -221,6 +223,18 @@ fn named(path: &Path, error: io::Error) -> io::Error {
 fn sync_names_in(folder: &Path) -> io::Result<()> {
     let opened = persist(folder, || File::open(folder))?;
     opened.sync_all().map_err(|error| named(folder, error))
+}
+
+/// Tells of the free bytes from now on, on a thread of its own, since a disk may hang.
+pub fn follow_room(folder: PathBuf, tell: impl Fn(Option<u64>) + Send + 'static) -> io::Result<()> {
+    let follow = move || {
+        loop {
+            tell(free_bytes(&folder));
+            thread::sleep(MEASURE_ROOM_EVERY);
+        }
+    };
+    let thread = thread::Builder::new().name("store".into());
+    thread.spawn(follow).map(drop)
 }
 
 pub fn free_bytes(folder: &Path) -> Option<u64> {

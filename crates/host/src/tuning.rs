@@ -41,6 +41,8 @@ pub const DISK_PATIENCE: Duration = Duration::from_secs(3);
 pub const ROOM_GLANCE: Duration = Duration::from_millis(100);
 /// A call to the disk fails for good after so many tries. A sync has only one.
 pub const DISK_TRIES: usize = 3;
+/// The disk's free room is measured this often.
+pub const MEASURE_ROOM_EVERY: Duration = Duration::from_millis(500);
 /// A read that has failed for good is tried again this often.
 pub const REREAD_EVERY: Duration = Duration::from_secs(1);
 /// A file is synced after so many bytes. They are kept until then, to be written again if the sync finds no room.

@@ -185,3 +185,61 @@ impl Disk for TearingDisk {
         self.files.remove(file)
     }
 }
+
+/// A disk that gives errors.
+#[derive(Default)]
+pub struct FailingDisk {
+    pub files: MemoryDisk,
+    /// Files and offsets. A read that touches one fails, until a write has.
+    pub bad_sectors: Vec<(String, u64)>,
+    pub fails_to_sync: bool,
+}
+
+impl FailingDisk {
+    /// At this offset of each file.
+    pub fn with_bad_sectors(files: MemoryDisk, offset: u64) -> Self {
+        Self {
+            bad_sectors: files.0.keys().map(|it| (it.clone(), offset)).collect(),
+            files,
+            fails_to_sync: false,
+        }
+    }
+}
+
+fn touches((bad, at): &(String, u64), file: &str, offset: u64, len: usize) -> bool {
+    bad == file && (offset..offset + len as u64).contains(at)
+}
+
+impl Disk for FailingDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.files.list()
+    }
+
+    fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        match self
+            .bad_sectors
+            .iter()
+            .any(|it| touches(it, file, offset, len))
+        {
+            true => Err(io::Error::other("a bad sector")),
+            false => self.files.read(file, offset, len),
+        }
+    }
+
+    fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.bad_sectors
+            .retain(|it| !touches(it, file, offset, bytes.len()));
+        self.files.write(file, offset, bytes)
+    }
+
+    fn sync(&mut self, _: &str) -> io::Result<()> {
+        match self.fails_to_sync {
+            true => Err(io::Error::other("the disk has failed")),
+            false => Ok(()),
+        }
+    }
+
+    fn remove(&mut self, file: &str) -> io::Result<()> {
+        self.files.remove(file)
+    }
+}

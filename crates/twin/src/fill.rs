@@ -167,6 +167,7 @@ impl Fill {
                 era: 0,
                 edits,
                 next_segment: Vec::new(),
+                stranded: Default::default(),
             }))
             .result
             .map(drop)

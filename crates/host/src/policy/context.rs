@@ -4,6 +4,7 @@ use std::ops::Deref;
 
 use super::links::Links;
 use super::messages::{LogMessage, Message};
+use super::room::Room;
 use super::tuning::BUSY_STORE_JOBS;
 use super::upkeep::store::{Job, Task};
 use super::words::Notice;
@@ -40,6 +41,7 @@ pub struct Shared {
     /// For each log, the peer of each request for pages that is on its way.
     pub lenders: [Vec<Seat>; LOGS],
     pub links: Links,
+    pub room: Room<StoreJob>,
 }
 
 pub struct Context<'a> {

@@ -15,6 +15,8 @@ use crate::kernel::{self, Files, LOGS, Seat, Situation, Vault};
 pub enum Event {
     Vault(kernel::Event),
     Upkeep(usize, Done),
+    /// The disk's free bytes, if it tells them.
+    Room(Option<u64>),
 }
 
 /// How lately the boxes with a vote have been heard, counting the time that their words spent on the way.
@@ -48,6 +50,7 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
                 let cx = &mut policy.shared.at(at);
                 policy.logs[log].upkeep.done(cx, files, done);
             }
+            Event::Room(free) => self.policy().shared.room.free = free,
             Event::Vault(event) => self.pass_on(event),
         }
     }
@@ -59,7 +62,15 @@ impl<H: Host + BorrowMut<Policy>> Engine<H> {
             }
             kernel::Event::Request(..) => self.note_request(),
             kernel::Event::Journal(_) => self.policy().shared.links.note_syncing(false),
-            kernel::Event::Store(done) => self.policy().shared.store_backlog[done.log()] -= 1,
+            kernel::Event::Store(done) => {
+                let (policy, at, _) = self.parts(done.log());
+                let cx = &mut policy.shared.at(at);
+                cx.shared.store_backlog[done.log()] -= 1;
+                if done.ends_a_merge() {
+                    let next = cx.shared.room.merged(done.log());
+                    cx.queue(next);
+                }
+            }
             _ => {}
         }
         self.vault.handle(event);

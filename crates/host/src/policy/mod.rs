@@ -26,6 +26,7 @@ mod links;
 mod messages;
 mod pacing;
 mod relay;
+mod room;
 mod routes;
 pub mod tuning;
 mod upkeep;
@@ -206,7 +207,10 @@ impl Host for Policy {
                 cx.shared.links.note_syncing(true);
                 cx.push(Effect::Journal(job));
             }
-            host::Effect::Store(job) => cx.queue([job]),
+            host::Effect::Store(job) => {
+                let next = cx.shared.room.merge(job.log(), job.segment_bytes(), job);
+                cx.queue(next)
+            }
             host::Effect::Notice(notice) => {
                 cx.notice(notice.clone());
                 self.overhear(at, &notice);

@@ -100,6 +100,8 @@ pub const IMPORT_TICKS: u32 = 200;
 pub const IMPORT_STAGGER_TICKS: u32 = 25;
 /// Segments that one log fetches at once.
 pub const TRANSFERS: usize = 10;
+/// With room for fewer, segments are written one at a time. It is twice what all logs can have begun: 5 GB at full size.
+pub const SEGMENTS_OF_ROOM: u64 = 110;
 /// They come from so many boxes of other sites. With Linux's usual buffers, one link of 80 ms carries 25 to 50 MB/s.
 pub const FAR_LENDERS: usize = 4;
 /// So many requests for one file fill such a link.

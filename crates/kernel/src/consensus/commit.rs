@@ -7,6 +7,7 @@ pub mod replay;
 use super::{Consensus, memory_log};
 use crate::base::NeedsWitness;
 use crate::base::hardware::Position;
+use crate::disk::salvage::Salvage;
 use crate::frames::{Batch, Entry};
 use crate::ledger::Committed;
 use crate::ledger::command::Command;
@@ -49,11 +50,17 @@ impl Consensus {
     /// The same by the word of a leader's ledger, which is made of committed entries alone. A position names one entry.
     pub fn committed_in(&self, tip: &Tip, index: u64) -> Option<CommittedEntry> {
         let (term, logged) = (tip.term_at(index)?, self.node.memory().get(index));
-        let logged = logged.filter(|it| it.term == term).map(Entry::from);
-        let entry = logged
-            .as_ref()
-            .or(self.salvage.get(Position { term, index }))?;
-        Some(with_witness(entry, 0))
+        let logged = logged.filter(|it| it.term == term);
+        (logged.map(|it| with_witness(&it.into(), 0)))
+            .or_else(|| self.salvage.committed_in(tip, index))
+    }
+}
+
+impl Salvage {
+    /// As [`Consensus::committed_in`], on any thread.
+    pub fn committed_in(&self, tip: &Tip, index: u64) -> Option<CommittedEntry> {
+        let term = tip.term_at(index)?;
+        Some(with_witness(self.get(Position { term, index })?, 0))
     }
 }
 

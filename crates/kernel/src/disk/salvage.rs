@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use crate::base::hardware::Position;
 use crate::base::tuning::MAX_LOG_BYTES;
 use crate::frames::{Entry, Payload};
+use crate::ledger::history::Tip;
 
 #[derive(Clone, Default)]
 pub(crate) struct Salvage {
@@ -28,6 +29,12 @@ impl Salvage {
 
     pub fn add(&mut self, more: &Self) {
         more.entries.values().for_each(|it| self.keep(it));
+    }
+
+    /// The index of its last entry in that tip's history, up to a limit.
+    pub fn last_in(&self, tip: &Tip, limit: u64) -> Option<u64> {
+        let counts = |it: &&Position| it.index <= limit && tip.includes(**it) == Some(true);
+        Some(self.entries.keys().rfind(counts)?.index)
     }
 
     pub fn get(&self, at: Position) -> Option<&Entry> {

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use super::purge::{Purge, Purged};
 use crate::base::Seat;
 use crate::base::hardware::Disk;
+use crate::base::keyring::Epoch;
 use crate::base::tuning::{ARRIVING_BLOCKS, MAX_STORED_FRAME_BYTES, PURGE_LEISURE};
 use crate::keys::{AccountHash, Keys};
 use crate::ledger::Ledger;
-use crate::ledger::chain::{Block, Opened};
+use crate::ledger::chain::{Block, Bridge, Opened};
 use crate::ledger::head::HeadRules;
 use crate::segments::{Finding, Name, PAGE, Segment, Unreadable};
-use crate::store::{Merging, Step, Stored};
+use crate::store::{Gleaning, Merging, Recovered, Step, Stored};
 
 pub struct StoreJob(pub(crate) usize, pub(crate) Task);
 
@@ -32,9 +33,18 @@ impl StoreJob {
         }
     }
 
+    /// About the size of the segment that it writes, if any. Later jobs may overtake such a job.
+    pub fn segment_bytes(&self) -> u64 {
+        match &self.1 {
+            Task::Merge(it, _) => it.bytes,
+            Task::Reseal(it, _) => it.summary().row_bytes,
+            _ => 0,
+        }
+    }
+
     /// Whether the jobs before it should hurry for its sake.
     pub fn is_urgent(&self) -> bool {
-        matches!(self.1, Task::Load | Task::LookUp(_))
+        matches!(self.1, Task::Load(_) | Task::LookUp(_))
     }
 }
 
@@ -43,12 +53,15 @@ pub(crate) enum Task {
     /// With its leisure.
     Merge(Box<Merging>, f32),
     Purge(Box<Purge>),
-    Load,
+    /// Into this epoch.
+    Reseal(Arc<Segment>, Epoch),
+    Load(Option<Bridge>),
     LookUp(Step),
     /// Lists the accounts whose records these lack.
     List(Vec<Arc<Segment>>),
     /// Looks up records that a peer lacks.
     Find(Seat, Vec<Step>),
+    Glean(Box<Gleaning>),
 }
 
 pub struct StoreDone(pub(crate) usize, pub(crate) io::Result<Done>);
@@ -56,6 +69,10 @@ pub struct StoreDone(pub(crate) usize, pub(crate) io::Result<Done>);
 impl StoreDone {
     pub fn log(&self) -> usize {
         self.0
+    }
+
+    pub fn ends_a_merge(&self) -> bool {
+        matches!(self.1, Ok(Done::Merged(_)))
     }
 }
 
@@ -67,6 +84,7 @@ pub(crate) enum Done {
     LookedUp(Result<Stored, Unreadable>),
     Listed(Vec<AccountHash>),
     Found(Seat, Vec<Stored>),
+    Gleaned(Recovered),
 }
 
 /// What one file of this disk has proved to be. Give it to `Files::take`.
@@ -147,7 +165,9 @@ impl<D: Disk> StoreWorker<D> {
                 Done::Merged(merged.map(Box::new))
             }
             Task::Purge(it) => Done::Purged(it.run(disk, keys, &HeadRules)?),
-            Task::Load => Done::Loaded(Ledger::reload(log, disk, keys)?.into()),
+            Task::Reseal(it, epoch) => Done::Merged(it.reseal(disk, keys, epoch)?.map(Box::new)),
+            Task::Glean(it) => Done::Gleaned(it.run(disk, keys, &HeadRules)),
+            Task::Load(bridge) => Done::Loaded(Ledger::reload(log, disk, keys, bridge)?.into()),
             Task::LookUp(step) => Done::LookedUp(step.finish(disk)),
             Task::List(segments) => Done::Listed(
                 segments

@@ -12,13 +12,18 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::Ledger;
 use super::blocks::Notes;
+use super::history::Tip;
 use crate::base::encode;
 use crate::base::hardware::{Disk, Position};
 use crate::base::tuning::MAX_STORED_FRAME_BYTES;
 use crate::keys::{Keys, TAG};
 use crate::segments::{Key, Name, Overwrite, PAGE, Plain, Row};
 use crate::store::Sizes;
+
+/// For a gap in the chain. It applies the ledger's next entry in that tip's history, if this box has logged it.
+pub(crate) type Bridge = Box<dyn Fn(&mut Ledger, &Tip, &Keys) -> bool + Send>;
 
 /// What a block has the whole of, so that no earlier block is needed for it.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -289,7 +294,6 @@ impl Chain {
 mod tests {
     use super::*;
     use crate::fixtures::{TearingDisk, context};
-    use crate::ledger::Ledger;
 
     #[test]
     fn a_power_cut_takes_no_block_that_was_on_the_disk_before_the_box_came_to_write_it() {

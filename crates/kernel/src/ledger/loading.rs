@@ -6,7 +6,7 @@ use std::io;
 
 use super::Ledger;
 use super::blocks::{Notes, may_stand_on};
-use super::chain::{Block, Opened};
+use super::chain::{Block, Bridge, Opened};
 use crate::base::hardware::{Disk, Position};
 use crate::base::tuning::MAX_REPLAYED_BYTES;
 use crate::keys::Keys;
@@ -27,6 +27,7 @@ struct Listing {
     /// The oldest comes first.
     blocks: Vec<Name>,
     reloads: Vec<u64>,
+    bridge: Option<Bridge>,
 }
 
 impl Listing {
@@ -45,6 +46,7 @@ impl Listing {
             segments,
             blocks,
             reloads: files.iter().filter_map(index).collect(),
+            bridge: None,
         }
     }
 }
@@ -74,8 +76,16 @@ impl Ledger {
     }
 
     /// For a box that has fetched a peer's chain, and has applied all that it can of its own. No later start goes back.
-    pub(crate) fn reload(log: usize, disk: &mut impl Disk, keys: &Keys) -> io::Result<Self> {
-        let files = Listing::of(log, disk);
+    pub(crate) fn reload(
+        log: usize,
+        disk: &mut impl Disk,
+        keys: &Keys,
+        bridge: Option<Bridge>,
+    ) -> io::Result<Self> {
+        let files = Listing {
+            bridge,
+            ..Listing::of(log, disk)
+        };
         let ledger = Self::load_before(u64::MAX, &files, disk, keys);
         let file = |index| format!("{}{index}", reload_prefix(log));
         disk.write(&file(ledger.through()), 0, b"only the name counts\n")?;
@@ -96,7 +106,7 @@ impl Ledger {
     fn load_before(index: u64, files: &Listing, disk: &impl Disk, keys: &Keys) -> Self {
         let (log, mut blocks) = (files.log, files.blocks.clone());
         blocks.retain(|it| it.cut.index < index);
-        let (mut found_damage, mut is_hasty) = (false, true);
+        let (mut found_damage, mut is_hasty) = (false, files.bridge.is_none());
         while let Some(last) = blocks.last() {
             let opened =
                 Block::open(disk, keys, *last).or_else(|| Block::salvage(disk, keys, *last));
@@ -121,7 +131,8 @@ impl Ledger {
                 .iter()
                 .filter(|it| notes.tip.includes(it.cut) == Some(true));
             let own = own.filter(|it| it.cut.index >= needed || !is_hasty);
-            let complete = ledger.replay(disk, keys, &Vec::from_iter(own.copied()), &notes);
+            let own = Vec::from_iter(own.copied());
+            let complete = ledger.replay(disk, keys, (&own, files.bridge.as_ref()), &notes);
             found_damage |= ledger.found_damage;
             if complete == Some(notes.tip.through) {
                 ledger.store.drop_loose_segments();
@@ -161,11 +172,13 @@ impl Ledger {
         &mut self,
         disk: &impl Disk,
         keys: &Keys,
-        blocks: &[Name],
+        (blocks, bridge): (&[Name], Option<&Bridge>),
         last: &Notes,
     ) -> Option<Position> {
         let (mut complete, mut bytes) = (None, 0);
-        let needless = self.store.needless_through(last.tip.through.index);
+        let mut needless = self.store.needless_through(last.tip.through.index);
+        // A ruling needs every row of its window.
+        needless.retain(|_| bridge.is_none());
         let versions = blocks.chunk_by(|a, b| a.after == b.after && a.cut > a.after);
         let within_reach = versions.rev().take_while(|versions| {
             let longest = versions[versions.len() - 1];
@@ -180,6 +193,12 @@ impl Ledger {
                 continue;
             };
             let name = opened.block.name;
+            if let Some(bridge) =
+                bridge.filter(|_| name.after > self.tip.through && self.is_complete())
+            {
+                self.store.index(Partition::ALL);
+                while self.tip.through < name.after && bridge(self, &last.tip, keys) {}
+            }
             if name.after > self.tip.through {
                 self.skip_to(name);
                 self.store.pass_over_merged(name.cut, &needless);

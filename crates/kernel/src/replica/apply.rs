@@ -57,7 +57,7 @@ impl Replica {
     /// Applies what is newly committed, and returns the boxes that should hear of that at once.
     pub(super) fn apply(&mut self, cx: &mut Context, ruled: &mut Rulings) -> Vec<Seat> {
         let mut origins = Vec::new();
-        self.follow_epoch(&cx.keys);
+        self.ledger.follow_epoch(&cx.keys);
         if !self.can_take_entries() {
             return origins;
         }
@@ -110,7 +110,7 @@ impl Replica {
             // A restart should find a charter command at once.
             self.storage.is_overdue |= self.ledger.has_just_enacted();
             self.storage.unflushed += weight;
-            self.follow_epoch(&cx.keys);
+            self.ledger.follow_epoch(&cx.keys);
             if self.lacks_a_key() {
                 break;
             }
@@ -131,7 +131,7 @@ impl Replica {
 }
 
 /// The commands after it in its entry would have the new format's rulings, and an entry is applied whole or not at all.
-fn later_format_in(command: &Command) -> Option<LaterFormat> {
+pub(super) fn later_format_in(command: &Command) -> Option<LaterFormat> {
     if let Command::Enact(command) = command
         && let CharterCommand::Amend(signed) = &**command
         && let Provision::Format { format } = signed.order.change

@@ -8,40 +8,69 @@ use crate::base::tuning::{
     HURRIED_ACCOUNTS_PER_S, HURRIED_STEPS_PER_TICK, HURRIED_SWEEPS, RESEND_TICKS,
 };
 use crate::context::Context;
+use crate::context::host::Effect;
+use crate::disk::store::{StoreJob, Task};
 use crate::keys::Keys;
+use crate::ledger::Ledger;
 use crate::ledger::command::Command;
 use crate::store::{Sizes, Stock};
 
 #[derive(Default)]
 pub(super) struct Hurry {
     epoch: Epoch,
-    /// A hole that no box can fill keeps an epoch from being dropped, and must not keep the disks busy.
+    /// A hole that an absent box may fill keeps an epoch from being dropped, and must not keep the disks busy.
     last_step: u64,
     next_step: u64,
     next_at: Duration,
 }
 
-impl Replica {
+impl Ledger {
     /// Call before each entry. The ledger takes none after a switch until the chip has the key, or a host could keep
     /// its box writing under one that a retired chip has.
     ///
     /// A box that is far behind may find that the fleet has since erased that key. A later one does as well.
     pub(super) fn follow_epoch(&mut self, keys: &Keys) {
-        let current = self.ledger.in_force().epochs.current;
+        let current = self.in_force().epochs.current;
         if self.lacks_a_key()
             && let Some((epoch, _)) = keys.keyring().keys.range(current..).next()
         {
-            self.ledger.switch_to(*epoch);
+            self.switch_to(*epoch);
         }
     }
 
+    pub(super) fn lacks_a_key(&self) -> bool {
+        self.epoch() < self.in_force().epochs.current
+    }
+}
+
+impl Replica {
     pub fn lacks_a_key(&self) -> bool {
-        self.ledger.epoch() < self.ledger.in_force().epochs.current
+        self.ledger.lacks_a_key()
     }
 
-    /// Every record is in files of this epoch or a later one, and so is all that a restart needs.
+    /// No sweep rewrites a segment that has a hole, or lies beneath one. Until no box can fill that, it must keep the
+    /// name that peers know.
+    pub(super) fn reseal_if_due(&mut self, cx: &mut Context) {
+        let epoch = self.ledger.epoch();
+        if self.lost.is_some()
+            && self.storage.may_merge()
+            && let Some(segment) = self.ledger.store.unmergeable_before(epoch)
+        {
+            self.storage.is_merging = true;
+            cx.tell(Effect::Store(StoreJob(
+                self.log,
+                Task::Reseal(segment, epoch),
+            )));
+        }
+    }
+
+    /// Every record that any box has is in files of this epoch or a later one, and so is all that a restart needs.
     pub fn swept_into(&self) -> Epoch {
-        if self.stock() != Stock::Full || self.is_rewriting() {
+        let has_all = match self.stock() {
+            Stock::Lacks(holes) => self.lost == Some(holes),
+            stock => stock == Stock::Full,
+        };
+        if !has_all || self.is_rewriting() {
             return Epoch::FOUNDING;
         }
         let blocks = self.ledger.chain.names().map(|it| it.epoch);

@@ -15,7 +15,7 @@ use crate::disk::store::{StoreJob, Task};
 use crate::frames::{Frame, LogFrame, Records};
 use crate::keys::AccountHash;
 use crate::segments::{Key, Partition, Plain, Record, Row};
-use crate::store::{Cut, Recovered, Stored};
+use crate::store::{Cut, Merging, Recovered, Stored};
 
 #[derive(Default)]
 pub(super) struct Mending {
@@ -73,6 +73,32 @@ impl Replica {
         }
     }
 
+    /// Those that send inventories.
+    pub fn note_newer_peers(&mut self, peers: BTreeSet<Seat>) {
+        self.storage.gleanings.newer_peers = peers;
+    }
+
+    pub fn is_gleaning(&self) -> bool {
+        self.storage.gleanings.are_pending()
+    }
+
+    pub(super) fn fold_in_gleaned(&mut self, cx: &mut Context) {
+        if self.storage.may_merge()
+            && let Some(fold) = self.storage.gleanings.next_fold(&self.ledger.store)
+        {
+            self.fold_in(cx, fold);
+        }
+    }
+
+    fn fold_in(&mut self, cx: &mut Context, fold: Merging) {
+        self.storage.is_merging = true;
+        self.ledger.store.purge_anew(fold.partition);
+        cx.tell(Effect::Store(StoreJob(
+            self.log,
+            Task::Merge(fold.into(), 0.0),
+        )));
+    }
+
     pub(super) fn records_listed(&mut self, mut accounts: Vec<AccountHash>) {
         accounts.sort_by_key(|it| Key::of(*it));
         if let Some(search) = &mut self.mending.search {
@@ -105,12 +131,7 @@ impl Replica {
             && let Some(done) = own.search.take()
             && let Some(merge) = self.ledger.store.refold(done.partition, done.recovered)
         {
-            self.storage.is_merging = true;
-            self.ledger.store.purge_anew(done.partition);
-            cx.tell(Effect::Store(StoreJob(
-                self.log,
-                Task::Merge(merge.into(), 0.0),
-            )));
+            self.fold_in(cx, merge);
         }
     }
 

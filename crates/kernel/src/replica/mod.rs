@@ -5,6 +5,7 @@ mod epochs;
 mod mending;
 mod orders;
 mod proposer;
+mod stranded;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,7 +35,7 @@ use crate::ledger::history::Tip;
 use crate::operator::{LogStatus, Notice, RefusedCopy, Wholeness};
 use crate::segments::{PAGE, Partition};
 use crate::storage::{Files, Storage};
-use crate::store::{Shelf, Sizes, Stock};
+use crate::store::{Holes, Shelf, Sizes, Stock};
 
 /// A new start for the node. It waits until the store durably holds the ledger that it stands on,
 /// or the node would acknowledge enrollments that it does not have.
@@ -79,6 +80,8 @@ pub(crate) struct Replica {
     swept: (u64, Duration),
     /// It has counted as a copy since its ledger was loaded.
     has_been_whole: bool,
+    /// Its holes, if they are on every box.
+    lost: Option<Holes>,
 }
 
 impl Replica {
@@ -96,6 +99,7 @@ impl Replica {
             log,
             consensus,
             has_been_whole: false,
+            lost: None,
             pending: None,
             own_copy: OwnCopy::Done,
             objection: None,
@@ -181,6 +185,7 @@ impl Replica {
             }
             Done::Merged(segment) => {
                 self.storage.is_merging = false;
+                self.storage.gleanings.merged(segment.is_some());
                 if let Some(count @ 1..) = segment.as_ref().map(|it| it.summary().disputed) {
                     let log = self.log;
                     cx.notice(Notice::Disputed { log, count });
@@ -199,11 +204,13 @@ impl Replica {
                     self.ledger = *ledger;
                     self.ledger.store.move_to(shelf);
                     self.storage.stand_on(&self.ledger);
-                    self.has_been_whole = false;
+                    (self.has_been_whole, self.lost) = (false, None);
+                    self.find_stranded();
                     self.consensus.abstain(true);
                     cx.notice(Notice::Reloaded(self.log));
                 }
             }
+            Done::Gleaned(rows) => self.storage.gleanings.add(rows),
             Done::Listed(accounts) => self.records_listed(accounts),
             Done::Found(asker, found) => self.records_found(cx, asker, &found),
             Done::LookedUp(_) => unreachable!("the vault takes those"),
@@ -262,20 +269,22 @@ impl Replica {
             .tick_as_leader(cx, joiners, in_force, last_step);
         self.send_batches(cx);
         let view = self.consensus.view();
-        if view.is_current && self.is_usable() && self.pending.is_none() {
+        self.release_stranded();
+        let is_settled = self.pending.is_none() && self.stranded().is_none();
+        if view.is_current && self.is_usable() && is_settled {
             // The ledger has all that earlier starts and eras committed.
             self.consensus.salvage = Default::default();
         }
         self.must_reload |= std::mem::take(&mut self.storage.has_regained_a_block);
-        if self.must_reload
-            && let Some(load) = self.files().load()
-        {
+        if self.must_reload && self.files().load().is_some() {
             self.must_reload = false;
-            cx.tell(Effect::Store(load));
+            cx.tell(Effect::Store(StoreJob(self.log, Task::Load(self.bridge()))));
         }
         self.cut_marked_tables();
         self.go_on_seeking(cx);
+        self.fold_in_gleaned(cx);
         self.tend_store(cx);
+        self.reseal_if_due(cx);
         let files = self.files();
         cx.host.tick_files(&cx.situation, files);
         self.consensus.end_tick(cx);
@@ -383,6 +392,9 @@ impl Replica {
     /// later damage, since it holds all that it acknowledges. One that was only level stops if a peer `offers_more`.
     pub fn vote_by(&mut self, wholeness: Wholeness, offers_more: bool) {
         self.has_been_whole |= wholeness.is_a_copy();
+        self.lost = (wholeness == Wholeness::WholeButForTheLost)
+            .then(|| self.stock().holes())
+            .flatten();
         let was_level = !self.consensus.abstains() && !offers_more;
         let votes = self.has_been_whole || wholeness.has_caught_up() || was_level;
         self.consensus.abstain(!votes);

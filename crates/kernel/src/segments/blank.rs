@@ -1,4 +1,5 @@
-//! Blanks the records that later rows have erased or replaced.
+//! Blanks the records that later rows have erased. One that a change of password has replaced is left to the merges:
+//! a rollback could bring it back in force, and its owner has not given up her key.
 //!
 //! A blank is as long as its record was, so the file keeps its name and its layout, and still mends a peer's. No read
 //! reaches a blank on a box that has the later row. To one that has yet to learn of it, the record is unreadable.
@@ -17,7 +18,7 @@ impl Successors {
     /// Being older is enough. But a mistake here would destroy a key on every box, so the heads must show it too.
     pub fn end(&self, older: &Row, heads: &impl Heads) -> bool {
         let ends_it = |newer: Row| {
-            newer.record != older.record
+            !heads.share_a_key(older.record, newer.record)
                 && heads.can_follow(older.head, newer.head)
                 && !heads.share_a_record(older.head, newer.head)
         };

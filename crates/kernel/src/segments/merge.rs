@@ -24,6 +24,11 @@ pub(crate) trait Heads {
         true
     }
 
+    /// Whether two records guard the same backup key, as those before and after a change of password do.
+    fn share_a_key(&self, older: Record, newer: Record) -> bool {
+        older == newer
+    }
+
     /// Whether older rows of its key may hold a record that is of no more use.
     fn ends_a_record(&self, row: &Row) -> bool {
         match row.record {

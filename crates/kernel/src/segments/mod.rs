@@ -18,6 +18,7 @@ mod merge;
 mod name;
 mod overwrite;
 mod page;
+mod reseal;
 mod row;
 mod scan;
 #[cfg(test)]

@@ -123,6 +123,10 @@ impl Name {
         self.after == Position::GENESIS
     }
 
+    pub(crate) fn in_epoch(self, epoch: Epoch) -> Self {
+        Self { epoch, ..self }
+    }
+
     /// `None` if this box lacks the epoch's key.
     pub(crate) fn sealer(&self, keys: &Keys) -> Option<Sealer> {
         keys.file_sealer(self.epoch, &self.to_string())

@@ -7,6 +7,7 @@
 //! A box may lack older segments all the same, or have yet to read them. The host fetches and reads those, through
 //! [`Files`]. What that has proved is for the kernel alone to say: see `vault/census.rs`.
 
+mod gleanings;
 mod purging;
 #[cfg(test)]
 mod tests;
@@ -14,6 +15,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use self::gleanings::Gleanings;
 use self::purging::Purging;
 use crate::base::hardware::Position;
 use crate::base::tuning::{
@@ -44,6 +46,9 @@ pub(crate) struct Storage {
     doubted_blocks: BTreeSet<Name>,
     /// One that the ledger had to be loaded without can now be read.
     pub has_regained_a_block: bool,
+    /// The last entry that is only in the journal, and that the ledger has jumped past. See `replica/stranded.rs`.
+    pub stranded: Option<u64>,
+    pub gleanings: Gleanings,
     pub is_merging: bool,
     purging: Purging,
     /// Some box that is catching up waits for the merges that are due.
@@ -264,6 +269,7 @@ impl Files<'_> {
     pub fn would_fill(&self, gap: Gap, name: &Name) -> bool {
         name.partition.is_some_and(|it| it.contains(gap.partition))
             && self.ledger.may_stand_on(name)
+            && !self.ledger.store.has_resealed(name)
             && !self
                 .ledger
                 .store
@@ -291,6 +297,8 @@ impl Files<'_> {
             |it: &Name| it.cut.index <= kept && store.covers(Worth::Sound, it, u64::MAX);
         let is_needless = |name: &Name| match name.partition {
             _ if self.storage.is_loading || self.stands_on(name) => false,
+            Some(_) if store.has_resealed(name) => true,
+            None if self.storage.stranded >= Some(name.after.index) => false,
             Some(partition) => {
                 // An old segment may have the last copy of a record that its successor lacks.
                 let worth = match name.is_old() {
@@ -377,7 +385,7 @@ impl Files<'_> {
         let is_flushed = storage.holds(self.ledger.tip()) && storage.flushing.is_none();
         storage.is_overdue |= !storage.holds(self.ledger.tip());
         (is_flushed && !std::mem::replace(&mut storage.is_loading, true))
-            .then(|| StoreJob(self.ledger.log(), Task::Load))
+            .then(|| StoreJob(self.ledger.log(), Task::Load(None)))
     }
 
     /// Lets go of old blocks. Some are spare, so that a peer which was away can catch up by them. None outlasts a sweep

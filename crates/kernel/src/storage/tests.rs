@@ -2,6 +2,7 @@
 
 mod bounds;
 mod fetching;
+mod gleaning;
 mod purging;
 
 use std::collections::BTreeMap;
@@ -495,7 +496,7 @@ fn a_start_does_not_leave_a_whole_ledger_for_blocks_that_were_fetched_and_never_
     copy.restart_from(own);
     assert_eq!(copy.ledger.through(), peer.ledger.through());
     copy.worker.disk = unused;
-    copy.worker.run(StoreJob(0, Task::Load)).1.unwrap();
+    copy.worker.run(StoreJob(0, Task::Load(None))).1.unwrap();
     copy.restart_from(own);
     assert_eq!(copy.ledger.through(), peer.ledger.through());
 }

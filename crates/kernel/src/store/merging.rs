@@ -15,7 +15,7 @@ use crate::segments::{
 pub(crate) struct Merging {
     /// All but its size.
     name: Name,
-    partition: Partition,
+    pub partition: Partition,
     table: Arc<Table>,
     beneath: Vec<Arc<Segment>>,
     recovered: Recovered,

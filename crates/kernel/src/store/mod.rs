@@ -32,7 +32,7 @@ use self::stack::Stack;
 pub(crate) use self::stack::Worth;
 pub(crate) use self::stock::{Cause, Holes, Stock};
 use self::table::Table;
-pub(crate) use self::unconverted::Recovered;
+pub(crate) use self::unconverted::{Gleaning, Recovered};
 use crate::base::hardware::Position;
 use crate::base::keyring::Epoch;
 use crate::keys::AccountHash;
@@ -386,6 +386,42 @@ impl Store {
     pub fn stored_through(&self) -> u64 {
         let stacks = self.shelf.read(self.log);
         (stacks.by_partition.iter().map(Stack::reach).min()).unwrap_or(FIRST)
+    }
+
+    /// The same, though some pages may be damaged.
+    pub fn has_files_through(&self, index: u64) -> bool {
+        let stacks = self.shelf.read(self.log);
+        (stacks.by_partition.iter()).all(|it| it.covers(Worth::Damaged, FIRST, index))
+    }
+
+    pub fn memory_from(&self) -> Position {
+        self.from
+    }
+
+    /// A segment of an earlier epoch, in a partition that has a hole.
+    pub fn unmergeable_before(&self, epoch: Epoch) -> Option<Arc<Segment>> {
+        let stacks = self.shelf.read(self.log);
+        let has_a_hole = |it: &&Stack| {
+            it.segments()
+                .first()
+                .is_some_and(|top| it.reach() < top.name().cut.index)
+        };
+        let mut segments = stacks
+            .by_partition
+            .iter()
+            .filter(has_a_hole)
+            .flat_map(Stack::segments);
+        segments.find(|it| it.name().epoch < epoch).cloned()
+    }
+
+    /// Whether it stands on a copy that this incarnation has made of that segment.
+    pub fn has_resealed(&self, name: &Name) -> bool {
+        let all = name.partition.map_or(Vec::new(), |it| self.segments(it));
+        (all.iter()).any(|it| {
+            it.name() != *name
+                && it.name().in_epoch(name.epoch) == *name
+                && it.replaces.contains(name)
+        })
     }
 
     /// After a replay. Where memory joins sound segments, any newer one is torn, or lies above a hole that no read

@@ -1,4 +1,4 @@
-//! Which records are yet to be *purged*: blanked in every file, because a later row has erased or replaced them.
+//! Which records are yet to be *purged*: blanked in every file, because a later row has erased them.
 //!
 //! Nothing of this is stored. A start finds those rows again in its blocks and in its younger segments, and so does a
 //! box that has taken a peer's pages.

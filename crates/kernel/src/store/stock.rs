@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::stack::Worth;
 use super::{Gap, Store};
 use crate::base::encode;
+use crate::base::keyring::Epoch;
 use crate::base::tuning::MAX_UNREADABLE_FILES;
 use crate::segments::{Finding, Flaws, Name, Partition};
 
@@ -80,7 +81,9 @@ impl Store {
                     Finding::Unread | Finding::Failed => return Stock::Unreadable,
                     Finding::Gone => cause = Cause::Vanished,
                     Finding::Read(flaws) => {
-                        pages.extend((flaws.pages != 0).then_some((segment.file(), flaws.pages)));
+                        // Boxes reseal it at different times.
+                        let file = || segment.name().in_epoch(Epoch::FOUNDING).to_string();
+                        pages.extend((flaws.pages != 0).then(|| (file(), flaws.pages)));
                         records = records.wrapping_add(flaws.records);
                         if flaws.has_failed {
                             cause = Cause::Vanished;
@@ -93,6 +96,7 @@ impl Store {
                 }
             }
             pages.sort_unstable();
+            pages.dedup();
             hasher.update(&encode(&(partition, ranges, pages, records)));
         }
         let hash = hasher.finalize();

@@ -4,6 +4,9 @@
 //! its own evidence. One with holes is excused only by peers that have read their disks and have *the same* holes.
 //! Silence, an error, a busy lender or a file that has just gone is no such word.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -45,7 +48,7 @@ struct Witnesses {
     most_have_holes: bool,
     make_a_majority: bool,
     are_all: bool,
-    /// And none of them may get its file back, or is taken on its host's word for more than pages.
+    /// And none of them may get its file back, or is taken on its host's word for a whole file.
     prove_a_loss: bool,
     /// Some box has other holes, or none.
     are_contradicted: bool,
@@ -118,7 +121,7 @@ impl<H: Host> Vault<H> {
                     its.cause < Cause::Vanished
                 }
                 None if self.sends_no_inventory(seat) && by_the_host.contains(&seat) => {
-                    matches!(holes.cause, Cause::Spoiled | Cause::Short)
+                    holes.cause <= Cause::Short && !self.logs[log].is_gleaning()
                 }
                 _ => {
                     unlike += usize::from(matches!(stock, Some(Stock::Lacks(_))));
@@ -236,6 +239,7 @@ impl<H: Host> Vault<H> {
                 .filter(differs)
                 .map(|it| it.sent.0.seat())
                 .collect();
+            self.logs[log].note_newer_peers(self.census.inventories.keys().copied().collect());
             self.logs[log].seek_records(&mut self.cx, peers);
         }
         let (wholeness, offers_more) = (self.judge_stock(log, stock), self.is_offered_more(log));

@@ -149,6 +149,7 @@ impl<H: Host> Vault<H> {
                 era: self.era,
                 edits,
                 next_segment,
+                stranded: self.logs.each_ref().map(Replica::stranded),
                 empty_entry_seconds: self.cx.tuning.empty_entry_seconds(),
             }
         };
@@ -220,7 +221,7 @@ impl<H: Host> Vault<H> {
             Done::Promised(Some(era)) => self.promised(era),
             Done::Surveyed(salvage) => {
                 let logs = self.logs.iter_mut().zip(salvage.iter());
-                logs.for_each(|(log, more)| log.consensus.salvage.add(more));
+                logs.for_each(|(log, more)| log.take_salvage(more));
             }
             Done::Promised(None) => {}
             Done::Keys(done) => done.into_iter().for_each(|it| self.keys_done(it)),

@@ -138,7 +138,7 @@ impl<H: Host> Vault<H> {
             logs: (start.ledgers).map(|ledger| {
                 let salvage = std::mem::take(&mut found.salvage[ledger.log()]);
                 let mut log = Replica::new(&mut cx, era, ledger, &start.shelf);
-                log.consensus.salvage = salvage;
+                log.take_salvage(&salvage);
                 log
             }),
             cx,

@@ -21,22 +21,18 @@ use crate::releases::{Approvals, TpmTerms};
 
 const NAMED: Position = Position { term: 1, index: 9 };
 
-/// Box 0 of three, with a ballot for the named copies.
-fn box_with(own: Position, clock: Rc<Cell<Duration>>) -> (Vault<Policy>, Ballot, Found) {
-    let (cx, found) = (
-        context(3),
-        Found {
-            checkpoints: Default::default(),
-            era_ends: Default::default(),
-            salvage: Default::default(),
-            recall: Default::default(),
-            marks: Marks::default(),
-            copies: [own; LOGS],
-            committed: Default::default(),
-        },
-    );
-    let (keys, ledgers) = (cx.keys.clone(), Ledger::for_each_log(&cx.keys));
-    let start = Start {
+pub(super) fn start(keys: Arc<Keys>, own: Position, clock: Rc<Cell<Duration>>) -> Start {
+    let found = Found {
+        checkpoints: Default::default(),
+        era_ends: Default::default(),
+        salvage: Default::default(),
+        recall: Default::default(),
+        marks: Marks::default(),
+        copies: [own; LOGS],
+        committed: Default::default(),
+    };
+    let ledgers = Ledger::for_each_log(&keys);
+    Start {
         keys,
         tenure: Tenure::default(),
         entropy: [0; 32],
@@ -45,7 +41,14 @@ fn box_with(own: Position, clock: Rc<Cell<Duration>>) -> (Vault<Policy>, Ballot,
         found: found.clone(),
         ledgers,
         shelf: Arc::default(),
-    };
+    }
+}
+
+/// Box 0 of three, with a ballot for the named copies.
+fn box_with(own: Position, clock: Rc<Cell<Duration>>) -> (Vault<Policy>, Ballot, Found) {
+    let cx = context(3);
+    let start = start(cx.keys.clone(), own, clock);
+    let found = start.found.clone();
     let vault = Vault::new(start, context(3).host);
     (vault, ballot(&cx, [NAMED; LOGS]), found)
 }

@@ -1,3 +1,4 @@
+mod last_copies;
 mod wholeness;
 
 use hushvault_box::policy::Pages;

@@ -18,9 +18,9 @@ pub(super) struct Lender {
     throttle: Throttle,
     /// The ledger's last entry while the log waits for a commit, and since when it has been that one.
     waits_at: Option<(u64, Duration)>,
-    /// The latest, by the asker, the segment and the first page.
+    /// The latest, by the asker, the file and the first page.
     loans: VecDeque<(Seat, Name, u64)>,
-    /// Segments whose pages a peer has asked for twice. They may have rotted here, a day before the scrub would find it.
+    /// Files whose pages a peer has asked for twice. They may have rotted here, a day before the scrub would find it.
     pub lent_in_vain: Vec<Name>,
 }
 
@@ -103,7 +103,7 @@ impl Lender {
     /// Sends what the store has read.
     pub fn reply(&mut self, cx: &mut Context, asker: Seat, pages: Pages, bytes: Bytes) {
         self.throttle.lent(cx, bytes.len());
-        if let Some(name) = Name::parse(&pages.file).filter(|it| it.partition.is_some()) {
+        if let Some(name) = Name::parse(&pages.file) {
             let loan = (asker, name, pages.first);
             if self.loans.contains(&loan) && !self.lent_in_vain.contains(&name) {
                 self.lent_in_vain.push(name);

@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::gleaning::Gleaning;
 use super::transfers::Ended;
 use super::{Asking, Source, Transfers};
 use crate::kernel::segments::{Name, PAGE, Partition};
 use crate::kernel::{Files, Gap, Seat};
 use crate::policy::context::Context;
-use crate::policy::messages::Want;
+use crate::policy::messages::{Pages, Want};
 use crate::policy::tuning::{ASK_AGAIN_TICKS, PAGES_PER_REST, TRANSFERS};
 use crate::policy::words::Notice;
 
@@ -29,6 +30,9 @@ struct Errand {
     denials: BTreeSet<Seat>,
     /// Those of them whose last answer showed what they hold, and was not cut short.
     lacking_too: BTreeSet<Seat>,
+    /// The peers whose segments may have single records that this box lacks, and whether the kernel has seen them all.
+    gleaned: BTreeMap<Seat, bool>,
+    gleaning: Option<Gleaning>,
     asking: Asking,
     /// What this peer, or this disk, has offered. The last is on its way.
     offer: Vec<Name>,
@@ -56,10 +60,11 @@ impl Repair {
 
     /// The peers that have shown that they can fill none of the gaps.
     pub fn lacking_too(&self) -> BTreeSet<Seat> {
-        let each = self
-            .errands
-            .values()
-            .map(|it| &it.lacking_too & &it.denials);
+        let each = self.errands.values().map(|it| {
+            let mut peers = &it.lacking_too & &it.denials;
+            peers.retain(|peer| it.gleaned.get(peer) != Some(&false));
+            peers
+        });
         each.reduce(|all, one| &all & &one).unwrap_or_default()
     }
 
@@ -119,6 +124,13 @@ impl Repair {
                 transfers.start(cx, *name, errand.offered_by);
                 continue;
             }
+            if let Some(gleaning) = &mut errand.gleaning {
+                let Some(is_done) = gleaning.poll(cx) else {
+                    continue;
+                };
+                errand.gleaned.insert(gleaning.peer, is_done);
+                errand.gleaning = None;
+            }
             let Gap { partition, through } = errand.gap;
             let (bits, number) = (partition.bits(), partition.number());
             let want = Want::Segments {
@@ -159,6 +171,8 @@ impl Repair {
         };
         // A segment that is ahead of this ledger may do once that has caught up.
         let is_ahead = names.iter().any(|it| it.cut > files.through());
+        let mut unseen = names.clone();
+        unseen.retain(|it| files.would_glean(from, it) && errand.gleaned.get(&from) != Some(&true));
         names.retain(|it| files.would_fill(errand.gap, it));
         if !errand
             .asking
@@ -170,6 +184,10 @@ impl Repair {
         let bytes = bytes.saturating_mul(gaps * PAGE as u64);
         if source.leaves_to_a_neighbour(cx, from, bytes, self.waiting_since) {
             return errand.asking.start_over(cx.now + cx.tuning.tick);
+        }
+        if !unseen.is_empty() {
+            errand.gleaned.insert(from, false);
+            errand.gleaning = Some(Gleaning::new(from, unseen));
         }
         // A box that has no seat yet may well have nothing.
         let is_seated = cx.charter.all_seats().any(|it| it == from);
@@ -184,6 +202,20 @@ impl Repair {
         let own = files.segments(partition).into_iter();
         errand.short = own.filter(|it| it.is_short()).map(|it| it.name()).collect();
         errand.was_cut_short = is_early || is_ahead || !is_seated;
+    }
+
+    /// `None` if the peer was busy.
+    pub fn got(
+        &mut self,
+        cx: &mut Context,
+        files: &mut Files,
+        (from, pages): (Seat, &Pages),
+        bytes: Option<&[u8]>,
+    ) {
+        let all = self.errands.values_mut().flat_map(|it| &mut it.gleaning);
+        for gleaning in all.filter(|it| it.peer == from) {
+            gleaning.got(cx, files, pages, bytes);
+        }
     }
 
     /// Call it once the ledger has taken the survey, and the gaps have been reviewed.
@@ -219,6 +251,8 @@ impl Errand {
             damaged: Vec::new(),
             denials: BTreeSet::new(),
             lacking_too: BTreeSet::new(),
+            gleaned: BTreeMap::new(),
+            gleaning: None,
             asking: Asking::default(),
             offer: Vec::new(),
             offered_by: None,

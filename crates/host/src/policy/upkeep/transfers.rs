@@ -135,7 +135,8 @@ impl Transfers {
                 && transfer.asked.len() < REQUESTS_PER_FILE
                 && self.throttle.is_open(cx, coming)
                 && has_room(cx, log, peer)
-                && let Some(pages) = transfer.wanted.pop_front()
+                && let Some(pages) =
+                    (transfer.wanted).pop_front_if(|_| cx.shared.room.may_fetch(transfer.name))
             {
                 coming += bytes_in(&pages);
                 transfer.ask(cx, peer, pages);

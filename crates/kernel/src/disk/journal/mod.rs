@@ -78,6 +78,8 @@ pub(crate) enum Job {
         next_segment: Vec<Edit>,
         /// On TPMs, what each empty entry counts for.
         empty_entry_seconds: u64,
+        /// For each log, the last entry whose rows the store may lack, though later copies stand beyond it.
+        stranded: [Option<u64>; LOGS],
     },
     /// The chip leaves every earlier era for good.
     Promise(u32),
@@ -184,6 +186,7 @@ pub struct Journal<D, C> {
     custody: Custody,
     current: Option<Segment>,
     older: Vec<Segment>,
+    stranded: [Option<u64>; LOGS],
 }
 
 impl<D: Disk, C: Chip> Journal<D, C> {
@@ -203,6 +206,7 @@ impl<D: Disk, C: Chip> Journal<D, C> {
             custody: Custody::new(&entropy),
             current: None,
             older: Vec::new(),
+            stranded: [None; LOGS],
         };
         let found = Found {
             salvage: journal.survey()?,
@@ -218,7 +222,9 @@ impl<D: Disk, C: Chip> Journal<D, C> {
                 edits,
                 next_segment,
                 empty_entry_seconds,
+                stranded,
             } => {
+                self.stranded = stranded;
                 (self.floor.iter_mut()).for_each(|it| it.empty_entry_seconds = empty_entry_seconds);
                 self.write(era, &edits, &next_segment)
             }
@@ -304,7 +310,16 @@ impl<D: Disk, C: Chip> Journal<D, C> {
         }
         for _ in 0..self.older.len() {
             let segment = self.older.remove(0);
+            let Holds {
+                copies,
+                checkpoints,
+                ..
+            } = &segment.holds;
+            let has_stranded = |log: usize| {
+                checkpoints[log] < copies[log] && Some(checkpoints[log].index) < self.stranded[log]
+            };
             if !segment.is_unread
+                && !(0..LOGS).any(has_stranded)
                 && segment
                     .holds
                     .copies

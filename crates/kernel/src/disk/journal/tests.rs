@@ -4,7 +4,7 @@ use ed25519_dalek::{Signer, SigningKey};
 use super::*;
 use crate::base::hardware::SealingKey;
 use crate::charter::ballot::Warrant;
-use crate::fixtures::{MemoryDisk, TearingDisk, context};
+use crate::fixtures::{FailingDisk, MemoryDisk, TearingDisk, context};
 use crate::frames::{KeyFrame, Payload, WrappedKeys};
 
 #[derive(Default)]
@@ -43,31 +43,6 @@ impl Chip for MemoryChip {
 
     fn raise(&mut self, marks: Marks) -> io::Result<()> {
         self.marks = marks;
-        Ok(())
-    }
-}
-
-/// Takes every write, and fails every sync.
-struct Unsyncable;
-
-impl Disk for Unsyncable {
-    fn list(&self) -> io::Result<Vec<String>> {
-        Ok(Vec::new())
-    }
-
-    fn read(&self, _: &str, _: u64, _: usize) -> io::Result<Vec<u8>> {
-        Ok(Vec::new())
-    }
-
-    fn write(&mut self, _: &str, _: u64, _: &[u8]) -> io::Result<()> {
-        Ok(())
-    }
-
-    fn sync(&mut self, _: &str) -> io::Result<()> {
-        Err(io::Error::other("the disk has failed"))
-    }
-
-    fn remove(&mut self, _: &str) -> io::Result<()> {
         Ok(())
     }
 }
@@ -208,7 +183,11 @@ fn a_frame_does_not_open_in_another_place_under_another_name_or_for_another_chip
 
 #[test]
 fn no_mark_rises_for_a_write_that_was_not_synced() {
-    let mut journal = open(Unsyncable, MemoryChip::default(), 1);
+    let disk = FailingDisk {
+        fails_to_sync: true,
+        ..FailingDisk::default()
+    };
+    let mut journal = open(disk, MemoryChip::default(), 1);
     assert!(journal.write(0, &[edit(2, 2..=3)], &[]).is_err());
     assert_eq!(journal.chip.marks, Marks::default());
 }
@@ -304,42 +283,14 @@ fn the_chip_accepts_one_ballot_for_an_era_and_none_for_a_copy_older_than_its_mar
     );
 }
 
-/// Its reads fail while it says so.
-struct Unreadable(MemoryDisk, bool);
-
-impl Disk for Unreadable {
-    fn list(&self) -> io::Result<Vec<String>> {
-        self.0.list()
-    }
-
-    fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        match self.1 {
-            true => Err(io::Error::other("the disk has failed")),
-            false => self.0.read(file, offset, len),
-        }
-    }
-
-    fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write(file, offset, bytes)
-    }
-
-    fn sync(&mut self, file: &str) -> io::Result<()> {
-        self.0.sync(file)
-    }
-
-    fn remove(&mut self, file: &str) -> io::Result<()> {
-        self.0.remove(file)
-    }
-}
-
 #[test]
 fn a_segment_that_failed_to_be_read_stays_until_its_entries_have_been_salvaged() {
     let Journal { disk, chip, .. } = written();
-    let mut journal = open(Unreadable(disk, true), chip, 2);
+    let mut journal = open(FailingDisk::with_bad_sectors(disk, 0), chip, 2);
     journal.write(0, &[edit(4, 2..=2)], &[]).unwrap();
     assert_eq!(journal.disk.list().unwrap().len(), 2);
 
-    journal.disk.1 = false;
+    journal.disk.bad_sectors.clear();
     assert!(journal.survey().unwrap()[0].get(at(3, 4)).is_some());
     journal.write(0, &[edit(4, 3..=3)], &[]).unwrap();
     assert_eq!(journal.disk.list().unwrap().len(), 1);

@@ -10,14 +10,14 @@
 //! | 5 once it has arrived from another fleet, and 17 or more while it is parked or once it has left | its `Transit` |
 //! | 1 until a write is settled, from format 6 on | what the feed has yet to tell |
 
-use hushvault_protocol::GUESSES;
+use hushvault_protocol::{EnrollmentId, GUESSES};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tinyvec::TinyVec;
 
 use super::{AccountHash, Head, Past, Stamp, Tallied, TryId};
 use crate::ledger::rule::PARDONS;
-use crate::segments::Heads;
+use crate::segments::{Heads, Record};
 
 const TALLIES: u8 = 0x0f;
 const HAS_RECORD: u8 = 0x10;
@@ -120,6 +120,15 @@ impl Heads for HeadRules {
 
     fn has_a_past(&self, head: &[u8]) -> bool {
         head.first().is_some_and(|flags| flags & HAS_PAST != 0)
+    }
+
+    /// A record begins with its enrollment's id.
+    fn share_a_key(&self, older: Record, newer: Record) -> bool {
+        let id = |record| match record {
+            Record::Some(bytes) => bytes.first_chunk().copied().map(EnrollmentId),
+            _ => None,
+        };
+        id(older) == id(newer)
     }
 
     fn share_a_record(&self, older: &[u8], newer: &[u8]) -> bool {

@@ -141,3 +141,12 @@ fn a_peers_record_is_folded_in_with_no_new_entry_unless_it_is_another_version() 
         assert_eq!(own.home().store.gaps().is_empty(), !is_another);
     }
 }
+
+/// See `journal/bugs/long-absence-discards-a-copy.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_box_that_has_missed_a_reopening_uses_its_own_copy() {
+    let disk = &mut MemoryDisk::default();
+    let has_it = reloaded(disk, first_term(1)).has_the_record(disk);
+    assert!(has_it, "known issue: it might be of another history");
+}

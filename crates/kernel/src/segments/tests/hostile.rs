@@ -1,9 +1,7 @@
 //! A disk may keep a row back, and must never change one or make it seem absent.
 
-use std::io;
-
 use super::*;
-use crate::fixtures::TearingDisk;
+use crate::fixtures::{FailingDisk, TearingDisk};
 
 /// Returns how many of the rows it can read.
 fn assert_never_lies(disk: &impl Disk, segment: &Segment, model: &Model) -> usize {
@@ -162,39 +160,11 @@ fn after_a_power_cut_a_segment_is_whole_or_does_not_open() {
     }
 }
 
-/// Every read that touches one offset of the first file fails.
-struct BadSector(MemoryDisk, u64);
-
-impl Disk for BadSector {
-    fn list(&self) -> io::Result<Vec<String>> {
-        self.0.list()
-    }
-
-    fn read(&self, file: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        match self.list()?[0] == file && (offset..offset + len as u64).contains(&self.1) {
-            true => Err(io::Error::other("a bad sector")),
-            false => self.0.read(file, offset, len),
-        }
-    }
-
-    fn write(&mut self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write(file, offset, bytes)
-    }
-
-    fn sync(&mut self, file: &str) -> io::Result<()> {
-        self.0.sync(file)
-    }
-
-    fn remove(&mut self, file: &str) -> io::Result<()> {
-        self.0.remove(file)
-    }
-}
-
 #[test]
 fn a_read_that_fails_is_no_absence_and_stops_a_merge_and_a_scrub_blames_only_its_page() {
     let (model, mut disk) = (accounts(3000, &mut dice(4)), MemoryDisk::default());
     let old = write(&mut disk, name(OLD, 1), &model);
-    let disk = &mut BadSector(disk, 70 * PAGE as u64);
+    let disk = &mut FailingDisk::with_bad_sectors(disk, 70 * PAGE as u64);
     assert!(assert_never_lies(disk, &old, &model) < model.len());
     assert!(merged(disk, name(OLD, 2), vec![all_of(&old)], bytes(&model)).is_none());
     assert_eq!(old.scrub(disk), [70]);

@@ -1,10 +1,14 @@
 //! No file keeps a record that has ended, and every other record stays.
 
 use super::*;
+use crate::base::hardware::Disk;
 use crate::disk::distrust_the_cache;
 use crate::disk::purge::Purge;
 use crate::fixtures::TearingDisk;
 use crate::ledger::chain::Block;
+use crate::ledger::head::HeadRules;
+use crate::segments::Successors;
+use crate::store::{Step, Stock};
 
 impl Copy {
     fn purge(&mut self) {
@@ -145,4 +149,38 @@ fn a_blank_is_no_record_of_any_length() {
         let blank = vec![Record::BLANK; len];
         assert!(postcard::from_bytes::<crate::ledger::record::Record>(&blank).is_err());
     }
+}
+
+/// A rollback may undo the change.
+#[test]
+fn a_change_of_password_blanks_nothing_but_another_enrollment_does() {
+    let ends = |enrollment| {
+        let (old, new) = ([[1; 16], [2; 16]], [[enrollment; 16], [3; 16]]);
+        let [old, new] = [&old, &new].map(|it| Record::Some(it.as_flattened()));
+        // A closed head lets any record end.
+        let [old, new] = [(&[0x10], old), (&[0x40], new)]
+            .map(|(head, it)| Row::new(Key::of(account(0)), head, it));
+        Successors([(new.key, new.into())].into()).end(&old, &HeadRules)
+    };
+    assert_eq!([1, 9].map(ends), [false, true]);
+}
+
+#[test]
+fn a_call_that_reads_half_of_an_overwrite_fails_and_leaves_no_lasting_damage() {
+    let mut copy = Copy::of_scale(8, 64);
+    copy.serve(200);
+    let Step::Read(reading) = copy.ledger.store.shelf().look_up(account(0), None) else {
+        panic!("a segment has it");
+    };
+    let (file, offset, len) = reading.extent();
+    let mut bytes = copy.worker.disk.read(file, offset, len).unwrap();
+    bytes.chunks_mut(PAGE).for_each(|it| it[..PAGE / 2].fill(1));
+    assert!(reading.resume(&bytes).finish(&copy.worker.disk).is_err());
+    for name in copy.files().unchecked() {
+        copy.scrub(name);
+    }
+    assert_eq!(
+        (copy.ledger.store.stock(), copy.check()),
+        (Stock::Full, vec![])
+    );
 }

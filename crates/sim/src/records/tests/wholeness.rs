@@ -269,12 +269,11 @@ fn a_voter_that_catches_up_by_blocks_never_says_that_it_has_no_vote() {
 
 #[test]
 #[ignore = "slow"]
-#[should_panic(expected = "known issue")]
 fn a_rotation_ends_though_a_page_is_on_no_box() {
     let mut world = crate::ailments::tests::calm_with(0, 3, |it| {
         (it.block_facts, it.tuning) = (1, Tuning::default())
     });
-    world.enroll_and_age().unwrap();
+    let accounts = world.enroll_and_age().unwrap();
     world.cut_all_power();
     (0..3).for_each(|index| world.edit_disk(index, spoil_old_segments));
     world.start_and_order().unwrap();
@@ -282,7 +281,15 @@ fn a_rotation_ends_though_a_page_is_on_no_box() {
     assert!(offer(&mut world, Provision::Rotate));
     let has_ended = |world: &World| says(world, 0).in_force.epochs.dropped > 0;
     let ends = world.run_until(seconds(60), has_ended).unwrap();
-    assert!(ends, "known issue: a lost page stalls a rotation");
+    assert!(ends, "a lost page stalls a rotation");
+
+    let is_erased = |world: &World| says(world, 0).in_force.epochs.gone > 0;
+    assert_eq!(world.run_until(seconds(90), is_erased), Ok(true));
+    (0..3).try_for_each(|index| world.restart(index)).unwrap();
+    for account in accounts {
+        let got = world.call_alone(account, Op::Status, Manner::default());
+        assert_eq!(got, Ok(Some(Got::Refused)), "the name must not be free");
+    }
 }
 
 #[test]
