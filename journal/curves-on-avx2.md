@@ -46,3 +46,6 @@ By the count above, Zen 3's four vector units would need about 45 µs. The rest 
 | machine code | It has no gather, masked load, division or vector test. Doubles are slow only when subnormal, and these are whole numbers. |
 
 No Intel processor has run it.
+
+**Whether real secrets leak** was tested later. The example now also times one secret from a hash against fresh ones. In four runs of 300,000 samples, with IFMA and on a busy machine, the twelve such tests gave |t| ≤ 1.9. The best of each kind had an error of 0.9 ns for `Y`, 1.3 for X25519 and 3.4 for `Z` and `V`. The planted product gave 16 to 80.
+The tests with zeros passed too, so these runs neither repeat nor explain the 0.8 ns, and cannot exclude as much for real secrets. A box's secrets are zero with a chance of 2⁻²⁵².

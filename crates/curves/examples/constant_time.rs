@@ -64,6 +64,27 @@ fn main() -> ExitCode {
     ExitCode::from(u8::from(has_failed))
 }
 
+/// A box's secrets come from a hash, so none is zero. Each class is one secret in every sample, or a new one.
+fn real_secrets_leak(path: &Checked, points: &[[u8; 32]; 8]) -> bool {
+    fn one_or_any<T: Clone>(draw: impl Fn() -> T) -> impl Fn(bool) -> T {
+        let one = draw();
+        move |is_one| if is_one { one.clone() } else { draw() }
+    }
+    is_noticed(
+        "X25519: one real key, or any",
+        one_or_any(|| scalar(false).to_bytes()),
+        |key| path.x25519(key, points),
+    ) | is_noticed(
+        "Y: one pair of real secrets, or any",
+        one_or_any(|| [[false; 2].map(scalar)]),
+        |all| Library::shares(all),
+    ) | is_noticed(
+        "Z and V: one real guess, or any",
+        one_or_any(|| [guess(false, false)]),
+        |all| Library::z_and_v(all),
+    )
+}
+
 fn fails(path: &Checked) -> bool {
     let points = [false; 8].map(|it| MontgomeryPoint::mul_base(&scalar(it)).0);
     let mut leaks = is_noticed(
@@ -91,6 +112,7 @@ fn fails(path: &Checked) -> bool {
             work,
         );
     }
+    leaks |= real_secrets_leak(path, &points);
     let sees = is_noticed(
         "a planted product of two scalars if right",
         |right| (right, [guess(right, false)]),
