@@ -6,6 +6,8 @@
 
 **Fix.** Each screen reads the name too. One that began under an earlier name stores and clears nothing. The page also renews its credentials after a denial, since a screen can outlast them.
 
+A later independent test found both halves incomplete. "Lose this phone" in a stale tab still removed the new name's key, and a try in doubt never renewed its credentials, since it ends `unknown` and not `denied`. The key now goes only through `save`, and the page renews on those obstacles too.
+
 **Cost.** None.
 
-**Test.** The end of `clients/typescript/test/example-page.ts`. No test lets the credentials expire.
+**Test.** `clients/typescript/test/example-page.ts`, which has two stale tabs and a pass that goes bad.

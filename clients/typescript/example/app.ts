@@ -11,8 +11,10 @@ const client = new Client(fleet, { fetch: view.timedFetch });
 // All that must outlive a restart is in `localStorage`. A real app has its key in a keystore, and its backup in a cloud.
 // Another tab may start again at any time, and a screen that began under the old name must then change nothing.
 const isCurrent = (name: string) => localStorage.getItem("name") === name;
-function save(name: string, item: string, bytes: Uint8Array): void {
-  if (isCurrent(name)) localStorage.setItem(item, bytes.join());
+function save(name: string, item: string, bytes: Uint8Array | undefined): void {
+  if (!isCurrent(name)) return;
+  if (bytes) localStorage.setItem(item, bytes.join());
+  else localStorage.removeItem(item);
 }
 function load(item: string): Uint8Array<ArrayBuffer> | undefined {
   const text = localStorage.getItem(item);
@@ -38,11 +40,12 @@ async function signIn(name: string): Promise<Account> {
   return account;
 }
 
-/** A screen may stay open for longer than its credentials last. A denial costs no try. */
+/** A screen may stay open for longer than its credentials last. The same call again costs no second try. */
 const ask = <T extends Outcome>(name: string, account: Account, call: () => Promise<T>) =>
   view.timed(async () => {
     const outcome = await call();
-    if (outcome.result !== "denied") return outcome;
+    const isStale = "obstacle" in outcome && ["credentials", "bad_pass"].includes(outcome.obstacle);
+    if (outcome.result !== "denied" && !isStale) return outcome;
     account.renew(await credentials(name));
     return call();
   }, wordsFor);
@@ -145,7 +148,7 @@ async function nextScreen(name: string): Promise<boolean> {
   if (localStorage.getItem("is changing")) return changePassword(name, key);
   if ((await view.showChats(await decrypt(key, backup))) === "change")
     localStorage.setItem("is changing", "yes");
-  else localStorage.removeItem("key");
+  else save(name, "key", undefined);
   return true;
 }
 

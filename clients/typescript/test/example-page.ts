@@ -79,7 +79,12 @@ test("a person sets a password, loses the phone, recovers, and locks the account
     };`);
   // Playwright's own `setOffline` and `route` wait for every worker, with no limit, and one that is ending may never answer.
   await page.addInitScript(`const [realFetch, RealWorker] = [fetch, Worker];
-    self.fetch = (...args) => (self.isOffline ? Promise.reject(new TypeError("offline")) : realFetch(...args));
+    self.fetch = (url, request) => {
+      if (self.isOffline) return Promise.reject(new TypeError("offline"));
+      self.hasBadPass &&= url !== "credentials";
+      if (!self.hasBadPass || !request?.body) return realFetch(url, request);
+      return realFetch(url, { ...request, body: request.body.with(15, ~request.body[15]) });
+    };
     self.Worker = class extends RealWorker {
       constructor(url, options) {
         super(self.isOffline || self.lacksScript ? "no-such-script.js" : url, options);
@@ -104,15 +109,18 @@ test("a person sets a password, loses the phone, recovers, and locks the account
   await submit(PASSWORD, "We couldn't confirm that.");
   await page.evaluate("self.isOffline = false");
   await submit("plum-tree-14", "9 tries left");
+  await page.evaluate("self.hasBadPass = true");
   await typeAndSubmit(PASSWORD, "Right password");
   await page.getByText("gate code is 4417").waitFor();
   assert.equal(await page.locator("#left").textContent(), "9");
   assert.match((await page.locator("#wait").textContent())!, /^\d+$/);
   if (process.argv[2]) await page.screenshot({ path: process.argv[2] });
 
-  const otherTab = await tabs.newPage();
-  await otherTab.goto(url);
-  await otherTab.getByText("gate code is 4417").waitFor();
+  const [otherTab, thirdTab] = [await tabs.newPage(), await tabs.newPage()];
+  for (const tab of [otherTab, thirdTab]) {
+    await tab.goto(url);
+    await tab.getByText("gate code is 4417").waitFor();
+  }
 
   await page.evaluate("self.lacksScript = true");
   await lose();
@@ -140,6 +148,10 @@ test("a person sets a password, loses the phone, recovers, and locks the account
 
   await page.getByRole("button", { name: "Start again" }).click();
   await page.getByText("Protect your backup").waitFor();
+  const newKey = await page.evaluate(`localStorage.getItem("key")`);
+  await thirdTab.getByRole("button", { name: "Lose this phone" }).click();
+  await thirdTab.getByText("Protect your backup").waitFor();
+  assert.equal(await thirdTab.evaluate(`localStorage.getItem("key")`), newKey);
   await submitAndRestart("medlar-row-91");
   await submit("quince-hedge-73", "Your new password is set.");
   await page.getByRole("button", { name: "Change the password" }).click();
