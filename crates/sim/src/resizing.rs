@@ -445,6 +445,43 @@ mod tests {
         }
     }
 
+    /// See `journal/bugs/handover-beside-a-dying-box.md`.
+    #[test]
+    fn no_seat_is_handed_over_or_removed_on_the_vote_of_a_box_that_has_just_died() {
+        let outcomes = [true, false].map(|is_replaced| {
+            let mut world = calm_with(0, 5, |it| it.tuning = Default::default());
+            world.kill(4);
+            world.run_for(seconds(5)).unwrap();
+            let leader = world.status(0).unwrap().logs[0].leader.unwrap();
+            let [seat, dying] = [1, 2].map(|step| (leader + step) % 4);
+            let mut seats = Vec::from_iter(world.charter.seats.iter().copied().map(Some));
+            let (place, chip) = (
+                &mut seats[usize::from(seat)],
+                Custodian::generate().public_key(),
+            );
+            *place = place
+                .filter(|_| is_replaced)
+                .map(|it| SeatHolder { chip, ..it });
+            (seats.iter_mut().flatten().zip(0..)).for_each(|(it, site)| it.site = site);
+            let signed = world.sign_amendment(Provision::Seats(Target(seats)));
+            let at = usize::from(leader);
+            world.process(at).engine.vault.amend(signed).unwrap();
+            world.process(dying.into()).backlog = Some(Vec::new());
+            for _ in 0..50 {
+                world.run_for(millis(100)).unwrap();
+                if let Some(tenure) = world.status(at).unwrap().in_force.tenure_of(&chip) {
+                    world.drive(at, |it| it.vault.admit(tenure, chip));
+                }
+            }
+            let in_force = world.status(at).unwrap().in_force;
+            (
+                in_force.serial(),
+                in_force.retired.is_empty() && in_force.stepping.is_none(),
+            )
+        });
+        assert_eq!(outcomes, [(1, true); 2]);
+    }
+
     /// See `journal/bugs/newcomers-block-a-reload.md`.
     #[test]
     fn a_box_that_is_far_behind_catches_up_while_new_boxes_wait_for_their_seats() {

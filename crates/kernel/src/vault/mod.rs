@@ -30,8 +30,8 @@ pub use self::welcoming::Unwelcome;
 use crate::base::hardware::{Position, Recall};
 use crate::base::tuning::{ANNOUNCE_TICKS, LISTENING_TICKS, Tuning};
 use crate::base::{LOGS, RequestId, Seat};
-use crate::charter::amendment::{Amendment, Tenure};
-use crate::charter::order::{Incarnation, Roster, Signed};
+use crate::charter::amendment::{CharterCommand, Tenure};
+use crate::charter::order::{Incarnation, Roster};
 use crate::consensus::{Joiners, Reach, Touch};
 use crate::context::host::{Effect, Host};
 use crate::context::{Context, Decision, Outcome, Situation};
@@ -115,8 +115,8 @@ pub struct Vault<H> {
     sharing: KeySharing,
     begun: Begun,
     census: Census,
-    /// An amendment that retires a chip, and when it came. It waits for the boxes that stay to answer once more.
-    held_amendment: Option<(Signed<Amendment>, Duration)>,
+    /// Commands that give up a chip or a seat, and since when each waits for the boxes that stay to answer once more.
+    polls: Vec<(CharterCommand, Duration)>,
     /// For each seat, when this box may propose another claim.
     next_claims: BTreeMap<Seat, Duration>,
     /// Of the seats in `cx`.
@@ -165,7 +165,7 @@ impl<H: Host> Vault<H> {
             sharing: KeySharing::default(),
             begun: Begun::default(),
             census: Census::default(),
-            held_amendment: None,
+            polls: Vec::new(),
             next_claims: BTreeMap::new(),
             seating_as_of: Position::default(),
             going: false,
@@ -431,7 +431,7 @@ impl<H: Host> Vault<H> {
         self.cx.tell(Effect::Tick);
         self.follow_own_seating();
         self.tick_census();
-        self.release_amendment();
+        let removal = self.end_polls();
         // Links end by log 0, so it takes each step last. One that it only begins in this tick must wait too.
         let ended = (self.in_force().stepping).filter(|_| self.others_have_stepped());
         let ended = ended.map_or(0, |it| it.number);
@@ -452,7 +452,7 @@ impl<H: Host> Vault<H> {
         self.tick_keys();
         // An amendment of an abandoned fork must not spread to the other logs.
         if self.logs[0].agrees() {
-            let decision = self.next_decision().or_else(|| self.next_rotation());
+            let decision = self.decide(removal).or_else(|| self.next_rotation());
             let [first, others @ ..] = &mut self.logs;
             first.carry_out(&self.cx, decision);
             for log in others {

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use super::Vault;
 use crate::base::Seat;
-use crate::base::tuning::INVENTORY_TICKS;
 use crate::charter::amendment::{Amendment, CharterCommand, InForce};
 use crate::charter::formats::FORMATS;
 use crate::charter::order::{OrderError, Signed};
@@ -36,35 +35,14 @@ impl<H: Host> Vault<H> {
             .signatures
             .retain(|(key, _)| has_a_say(*key) && kept.insert(*key));
         match next.retired.len() > in_force.retired.len() {
-            true => self.hold_amendment(signed),
-            false => self.propose_amendment(signed),
+            true => self.poll_the_rest(CharterCommand::Amend(signed)),
+            false => self.propose(CharterCommand::Amend(signed)),
         }
         Ok(())
     }
 
-    /// A chip is retired at once and for good, and a box that died a moment ago still seems to vote.
-    fn hold_amendment(&mut self, signed: Signed<Amendment>) {
-        let same = (self.held_amendment.take()).filter(|(held, _)| held.order == signed.order);
-        self.held_amendment = same.or(Some((signed, self.now())));
-    }
-
-    pub(super) fn release_amendment(&mut self) {
-        let Some((signed, since)) = self.held_amendment.take() else {
-            return;
-        };
-        let next = self.in_force().accept(&signed).ok();
-        match next.filter(|it| self.serves() && self.could_serve(it).is_ok()) {
-            Some(next) if self.keeps_enough_copies(&next, since) => self.propose_amendment(signed),
-            Some(_) if self.cx.within(INVENTORY_TICKS, since) => {
-                self.held_amendment = Some((signed, since))
-            }
-            _ => {}
-        }
-    }
-
-    fn propose_amendment(&mut self, signed: Signed<Amendment>) {
-        let command = Command::Enact(CharterCommand::Amend(signed).into());
-        self.logs[0].proposer.commit(&self.cx, None, command);
+    pub(super) fn propose(&mut self, command: CharterCommand) {
+        (self.logs[0].proposer).commit(&self.cx, None, Command::Enact(command.into()));
     }
 
     /// A box that is stranded, unseated, out of touch or waiting for its disk keeps asking to join. Only its own link can

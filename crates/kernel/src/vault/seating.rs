@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::Vault;
 use crate::base::Seat;
+use crate::base::tuning::INVENTORY_TICKS;
 use crate::charter::amendment::{CharterCommand, InForce};
 use crate::charter::order::OrderError;
 use crate::context::host::Host;
@@ -55,8 +56,64 @@ impl<H: Host> Vault<H> {
         (self.in_each_log().skip(1)).all(|it| it.decisions >= begun && it.stepping.is_none())
     }
 
+    /// A chip or a seat goes for good, and a box that died a moment ago still seems to vote.
+    pub(super) fn poll_the_rest(&mut self, command: CharterCommand) {
+        let is_same = |(held, _): &(CharterCommand, _)| match (held, &command) {
+            (CharterCommand::Amend(held), CharterCommand::Amend(new)) => held.order == new.order,
+            _ => *held == command,
+        };
+        if !self.polls.iter().any(is_same) && self.could_do_without(&command, Duration::ZERO) {
+            self.polls.push((command, self.now()));
+        }
+    }
+
+    /// Proposes what enough boxes have answered for. A removal is returned instead, since only a leader may begin it.
+    pub(super) fn end_polls(&mut self) -> Option<CharterCommand> {
+        let mut removal = None;
+        for (command, since) in std::mem::take(&mut self.polls) {
+            match (self.could_do_without(&command, since), &command) {
+                (true, CharterCommand::StepBegun { .. }) => removal = Some(command),
+                (true, _) => self.propose(command),
+                _ if self.cx.within(INVENTORY_TICKS, since) => self.polls.push((command, since)),
+                _ => {}
+            }
+        }
+        removal
+    }
+
+    /// Whether the fleet can spare what the command gives up, by what its boxes have said since that time.
+    fn could_do_without(&self, command: &CharterCommand, since: Duration) -> bool {
+        let now = self.in_force();
+        let next = match *command {
+            CharterCommand::StepBegun { seat, .. } => return self.could_remove(now, seat, since),
+            CharterCommand::Amend(ref signed) => now.accept(signed).ok(),
+            CharterCommand::HandedOver { seat, .. }
+                if now.allows(command) && self.may_hand_over(seat) =>
+            {
+                let mut next = now.clone();
+                next.apply(command);
+                Some(next)
+            }
+            _ => None,
+        };
+        next.is_some_and(|it| {
+            self.serves() && self.could_serve(&it).is_ok() && self.keeps_enough_copies(&it, since)
+        })
+    }
+
     /// What the leader of log 0 decides by itself.
-    pub(super) fn next_decision(&self) -> Option<CharterCommand> {
+    pub(super) fn decide(&mut self, removal: Option<CharterCommand>) -> Option<CharterCommand> {
+        let next = self.next_decision()?;
+        let is_held = |seat| self.in_force().charter.site_of(seat).is_some();
+        let removes = matches!(next, CharterCommand::StepBegun { seat, .. } if is_held(seat));
+        if removes && removal.as_ref() != Some(&next) {
+            self.poll_the_rest(next);
+            return None;
+        }
+        Some(next)
+    }
+
+    fn next_decision(&self) -> Option<CharterCommand> {
         let (now, after) = (self.in_force(), self.in_force().decisions);
         // A seat that has no vote has nothing to lose.
         let is_vacant = |seat: &Seat| now.charter.site_of(*seat).is_none();
@@ -67,22 +124,22 @@ impl<H: Host> Vault<H> {
         let seat = now.next_step().filter(|_| now.stepping.is_none())?;
         let is_safe = match is_vacant(&seat) {
             true => self.joiners.is_fit(&self.cx, now.tenure(seat)),
-            false => self.could_remove(now, seat),
+            false => true,
         };
         (is_safe && self.others_have_stepped()).then_some(CharterCommand::StepBegun { after, seat })
     }
 
-    fn could_remove(&self, now: &InForce, seat: Seat) -> bool {
+    fn could_remove(&self, now: &InForce, seat: Seat, since: Duration) -> bool {
         let others = now.counted().map(|it| it.seat);
         let others = others.filter(|it| *it != seat && self.votes(*it));
-        2 * self.count(others, Service::VotesAsACopy, Duration::ZERO) >= now.charter.size()
+        2 * self.count(others, Service::VotesAsACopy, since) >= now.charter.size()
     }
 
     /// A removal may have begun long ago, before a pause or a power cut.
     pub(super) fn may_go_on_stepping(&self) -> bool {
         self.in_each_log().all(|now| {
             let removal = now.stepping.filter(|it| it.site.is_none());
-            removal.is_none_or(|it| self.could_remove(now, it.seat))
+            removal.is_none_or(|it| self.could_remove(now, it.seat, Duration::ZERO))
         })
     }
 
@@ -93,7 +150,7 @@ impl<H: Host> Vault<H> {
     }
 
     /// Whether the chips that `next` keeps have a majority of copies, by what their boxes have said since that time.
-    pub(super) fn keeps_enough_copies(&self, next: &InForce, since: Duration) -> bool {
+    fn keeps_enough_copies(&self, next: &InForce, since: Duration) -> bool {
         // A dead box might have had a page that all others lack. It would keep them from ever being whole, and so from
         // replacing it. Its files stay of use, since no epoch is dropped while a page is lacking.
         let retired = next.retired.iter().skip(self.in_force().retired.len());
@@ -151,10 +208,10 @@ impl<H: Host> Vault<H> {
     }
 
     /// A seat whose box has no vote costs nothing. One that has goes only while nothing else is changing.
-    pub(super) fn could_spare(&self, seat: Seat, next: &InForce) -> bool {
+    fn may_hand_over(&self, seat: Seat) -> bool {
         let is_still =
             |it: &InForce| it.next_step().is_none() && it.counted().count() == it.charter.size();
-        self.could_serve(next).is_ok() && (!self.votes(seat) || self.in_each_log().all(is_still))
+        !self.votes(seat) || self.in_each_log().all(is_still)
     }
 
     pub(super) fn votes(&self, seat: Seat) -> bool {

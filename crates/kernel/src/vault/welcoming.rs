@@ -8,7 +8,6 @@ use crate::base::tuning::CHARTER_COMMAND_TICKS;
 use crate::base::{PublicKey, Seat};
 use crate::charter::amendment::{CharterCommand, Tenure};
 use crate::context::host::Host;
-use crate::ledger::command::Command;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unwelcome {
@@ -45,12 +44,8 @@ impl<H: Host> Vault<H> {
         let in_force = log.ledger.in_force();
         // A seat is handed over only when its new chip is there. Until then the old one may serve.
         if chip.generation > in_force.tenure(chip.seat).generation {
-            let (after, seat, mut next) = (in_force.decisions, chip.seat, in_force.clone());
-            let command = CharterCommand::HandedOver { after, seat };
-            next.apply(&command);
-            if self.could_spare(seat, &next) {
-                self.propose_for(seat, command);
-            }
+            let (after, seat) = (in_force.decisions, chip.seat);
+            self.poll_the_rest(CharterCommand::HandedOver { after, seat });
             return Err(Unwelcome::NotYet);
         }
         // Its hello may have begun before it lost its seat, and that takes no amendment.
@@ -75,7 +70,7 @@ impl<H: Host> Vault<H> {
         let (next, cx) = (self.next_claims.entry(seat).or_default(), &self.cx);
         if cx.now >= *next {
             *next = cx.now + cx.ticks(CHARTER_COMMAND_TICKS);
-            (self.logs[0].proposer).commit(cx, None, Command::Enact(command.into()));
+            self.propose(command);
         }
     }
 }
