@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import hashlib
 import json
 import os
 import shutil
@@ -98,8 +99,15 @@ def check_lists(command, fleet, name):
 
 def check_line_ends(command, fleet, name):
     names = [f"{name}{character}x" for character in "\x85\u2028\u2029"]
-    assert delete(command, fleet, "\r".join(names).encode())
+    assert delete(command, fleet, "\n".join(names).encode())
     assert [fleet.rust("status", it) for it in (name, *names)] == ["no_account", *["locked"] * 3]
+
+    # Release 0.2.0 signed such names in.
+    alias = fleet.folder / "tables/aliases" / hashlib.sha256(f"\ufeff{name}".encode()).hexdigest()
+    alias.write_text("an alias")
+    for lookalike in (f"{name}\rx", f"\ufeff{name}"):
+        assert not delete(command, fleet, f"{lookalike}\x1f0\r\n".encode())
+        assert fleet.rust("status", name) == "no_account"
 
 
 def check_lookalikes(command, fleet):
@@ -117,7 +125,7 @@ def check_other_fleets(command, fleet):
 
     reader, runs = fleet.folder / "reader", fleet.folder / "runs"
     runs.write_text("")
-    reader.write_text(f"#!/bin/sh\necho >> '{runs}'\nexit 1")
+    reader.write_text(f"#!/bin/sh\necho >> '{runs}'\nprintf '{{\"cur'\nexit 1")
     reader.chmod(0o755)
     with serving(["env", f"HUSHVAULT={reader}", *command], fleet) as url:
         wait_until(lambda: sign_in(url, "nobody") == 401 and len(runs.read_text()) > 1, "the reader was run again")

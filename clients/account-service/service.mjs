@@ -125,22 +125,22 @@ async function startAgain(person) {
   return generation(person);
 }
 
-/** Unlike `node:readline`, it ends no line at U+2028 or U+2029, which a name may hold. */
-async function* linesOf(stream) {
+/** Unlike `node:readline`, it ends no line at CR, U+2028 or U+2029, which a name may hold. */
+async function* linesOf(stream, { mayBeCutShort = false } = {}) {
   let line = "";
   for await (const chunk of stream.setEncoding("utf8")) {
-    const [end, ...others] = chunk.split(/[\r\n]/);
+    const [end, ...others] = chunk.split("\n");
     const lines = [line + end, ...others];
     line = lines.pop();
     yield* lines.filter(Boolean);
   }
-  if (line) yield line;
+  if (line && !mayBeCutShort) yield line;
 }
 
 async function followEvents() {
   const command = hushvault("events", "--follow", "--after", get("feed", "cursor") ?? "start");
   const reader = spawn(...command, { stdio: ["ignore", "pipe", "inherit"] });
-  for await (const text of linesOf(reader.stdout)) {
+  for await (const text of linesOf(reader.stdout, { mayBeCutShort: true })) {
     const line = JSON.parse(text);
     const person = line.alias && get("people", line.alias);
     if (line.cursor) put("feed", "cursor", line.cursor);
@@ -169,9 +169,13 @@ async function deletion(line) {
 async function deleteAll() {
   for await (const text of linesOf(process.stdin)) {
     // Lists that were joined have a byte order mark each.
-    const line = text.replace(/^\ufeff+/, "");
+    const line = text.replace(/^\ufeff+|\r$/g, "");
     if (/[\0\ufffd]/.test(line)) throw new Error("the names are not in UTF-8; save them as that");
     try {
+      if (line.includes("\r")) throw new RangeError("it has a lone CR; end the lines with LF or CRLF");
+      if (line !== text && get("aliases", text.split("\x1f")[0])) {
+        throw new RangeError("someone has signed in under a name that includes this line's CR or byte order mark");
+      }
       if (line && !process.stdout.write(`${await deletion(line)}\n`)) await once(process.stdout, "drain");
     } catch (error) {
       if (!(error instanceof RangeError)) throw error;

@@ -144,6 +144,8 @@ def start_again(person: str) -> str | None:
 def follow_events() -> None:
     command = hushvault("events", "--follow", "--after", get("feed", "cursor") or "start")
     for text in subprocess.Popen(command, stdout=subprocess.PIPE).stdout or []:
+        if not text.endswith(b"\n"):
+            return
         line = json.loads(text)
         if "cursor" in line:
             put("feed", "cursor", line["cursor"])
@@ -171,13 +173,19 @@ def deletion(line: str) -> str:
 
 def delete_all() -> bool:
     is_whole = True
-    with open(0, encoding="utf-8") as lines:
-        # Lists that were joined have a byte order mark each.
-        for line in filter(None, (it.lstrip("\ufeff").rstrip("\n") for it in lines)):
+    with open(0, encoding="utf-8", newline="\n") as lines:
+        for text in (it.removesuffix("\n") for it in lines):
+            # Lists that were joined have a byte order mark each.
+            line = text.lstrip("\ufeff").removesuffix("\r")
             if "\0" in line:
                 sys.exit("the names are not in UTF-8; save them as that")
             try:
-                print(deletion(line))
+                if "\r" in line:
+                    raise ValueError("it has a lone CR; end the lines with LF or CRLF")
+                if line != text and get("aliases", text.partition("\x1f")[0]):
+                    raise ValueError("someone has signed in under a name that includes this line's CR or byte order mark")
+                if line:
+                    print(deletion(line))
             except ValueError as error:
                 print(f"{line!r} is not deleted: {error}", file=sys.stderr)
                 is_whole = False

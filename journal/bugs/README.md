@@ -407,6 +407,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [The shipped configs put the admin ports on every address](admin-ports-on-every-address.md)
 - [Anyone on the path could take over a gateway's link](gateway-link-is-taken-over.md)
 - [A name with U+2028 deleted another person's key](line-separator-in-a-name.md)
+- [The example services ended with their feed's reader](service-dies-with-its-reader.md)
 - [A seat was handed over or removed on the vote of a box that had just died](handover-beside-a-dying-box.md)
 - [Ordinary files were refused, with a misleading cause](ordinary-files-are-refused.md)
 - [Commands aborted on a closed pipe](closed-pipe-aborts.md)
