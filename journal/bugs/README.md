@@ -37,7 +37,6 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [`fleet restart` and a pending replacement each counted on the other's box](restart-beside-a-replacement.md)
 - [A box fetched one block over and over](one-block-fetched-for-ever.md)
 - [A peer's block was written unread](a-peers-block-is-written-unread.md)
-- [A whole box that misses a reopening waits for a slow one](whole-latecomer-waits.md) \*
 - [A start left a whole ledger for a later one with gaps](start-jumps-to-fetched-blocks.md)
 - [A killed box reported a damaged block, which it had removed itself](killed-box-reports-a-damaged-block.md)
 - [After a power cut, a box restarts on less than it had flushed](restart-falls-behind-its-flush.md)
@@ -102,6 +101,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [Empty batches used up the live check's turn](empty-batches-escape-the-sample.md)
 - [A repair heard `changed`, and the record kept its wrong pepper](repair-counts-before-a-reset.md)
 - [A try under another account's old ticket heard `locked`](borrowed-ticket-hears-locked.md)
+- [A serving fleet went over to an abandoned history by itself](renewal-returns-to-an-abandoned-history.md)
+- [Boxes of an abandoned history passed for ready](abandoned-boxes-pass-for-ready.md)
 
 ## Clients
 
@@ -230,6 +231,14 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A retirement halfway through an upgrade closed the vault](early-retirement-closes-the-vault.md)
 - [A release that was listed twice could stop every box for good](repeated-release-stops-tpms.md)
 - [A box on a TPM could crash as it stopped](crash-at-exit-on-a-tpm.md)
+- [A blank chip could get the seed after it had lost its seat](blank-chip-is-admitted-late.md)
+- [A chip took an epoch's key without checking it](epochs-key-is-not-checked.md)
+- [A new fleet spent 30 days under a key that cannot be erased](a-month-in-epoch-0.md)
+- [Marks that were torn under 0.2.0 kept a later release closed](torn-marks-of-0.2.0.md)
+- [Former custodians could still approve a release](former-custodians-approve-a-release.md) \*
+- [A box that had rested its TPM never came back](rested-tpm-never-returns.md)
+- [A TPM that was off across an upgrade could never return](tpm-misses-an-upgrade.md)
+- [The standing permit was spent though the vault never closed](permit-is-spent-early.md)
 
 ## A majority that did not serve
 
@@ -301,6 +310,8 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A box whose log blocked swallowed every call](blocked-log-swallows-calls.md)
 - [Gateways kept choosing a box that answered pings and no calls](mute-box-keeps-its-calls.md)
 - [A leader that could commit nothing took calls, and said that it was ready](stuck-leader-takes-calls.md)
+- [A whole box that missed a reopening waited for a slow one](whole-latecomer-waits.md)
+- [A power cut as a seat was added kept three boxes of four closed](new-seat-has-no-say.md)
 
 ## Right passwords that were refused
 
@@ -417,18 +428,13 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A ready box answered 404 to ordinary health checks](ready-only-by-get.md)
 - [SIGHUP ended a server at once](sighup-ends-a-server.md)
 - [After `cargo install`, `up` lacked `hushvault-box`](cargo-install-lacks-the-box.md)
+- [A signed amendment never expired](amendments-never-expire.md)
 
 ## Open, with no fix tried
 
 - [A box that was long away may not use the last copy that it has](long-absence-discards-a-copy.md) \*
-- [Former custodians can still approve a release](former-custodians-approve-a-release.md) \*
 - [A locked record stays in the files for two days](locked-record-lingers.md) \*
-- [A blank chip can get the seed after it has lost its seat](blank-chip-is-admitted-late.md) \*
-- [A new fleet spends 30 days under a key that cannot be erased](a-month-in-epoch-0.md) \*
-- [A chip takes an epoch's key without checking it](epochs-key-is-not-checked.md) \*
 - [A box that was built with `lab` could hold a real fleet's secrets](lab-box-in-a-real-fleet.md)
-- [Marks that were torn under 0.2.0 keep a later release closed](torn-marks-of-0.2.0.md) \*
-- [The standing permit is spent though the vault never closed](permit-is-spent-early.md) \*
 - [A typo is refunded to the allowance only for minutes](late-typo-is-not-refunded.md) \*
 - [One share of another split stopped `pepper restore`](one-stray-share-stops-a-restore.md)
 - [`make pepper` and `make chip` failed and kept their file](failed-make-keeps-its-file.md)

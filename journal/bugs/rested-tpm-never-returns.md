@@ -8,4 +8,4 @@
 
 **Cost.** None. Those advances are repaid like any others.
 
-**Test.** `a_box_that_has_overdrawn_its_ration_is_back_within_three_hours`.
+**Test.** `the_advance_for_a_snapshot_does_not_end_the_return_that_it_is_part_of`.
