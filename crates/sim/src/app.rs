@@ -464,6 +464,8 @@ impl World {
                 {
                     phone.is_cleared = true
                 }
+                // If the phone then says `refused`, the history holds the call to having had no effect.
+                Some(Answer::Barred) => phone.is_cleared = true,
                 Some(Answer::Wrong { .. }) if recalled.is_some() => phone.recalled_wrong = true,
                 _ => {}
             }
