@@ -252,6 +252,10 @@ impl Ledger {
             CommittedCommand::Rewrite(it) if head.in_force() == Err(Unsettled(it.from)) => {
                 return Some(Ruling::Declined);
             }
+            // A deletion may have overtaken that settling, and a guess at the new record would show before its write.
+            CommittedCommand::Rewrite(_) if head.is_being_deleted() && !head.untold.is_empty() => {
+                return Some(Ruling::Declined);
+            }
             // An attempt and, if it is right, step 1. Two commands in a row would do just the same.
             CommittedCommand::Rewrite(it) => {
                 let ruling = self.attempt(it.to_attempt(), keys)?;
