@@ -84,7 +84,7 @@ const OBJECTIONS: Record<Objection, string> = {
   pepper_check: "a record needs a pepper check if the fleet has a pepper, and only then; update the app",
   moved: "this account has moved to another fleet; update the app",
   voucher:
-    "the predecessor's root or voucher is false, or this fleet has another predecessor; check the fleet file",
+    "the predecessor's root or voucher is false, or one fleet's custodians have not named the other; check the fleet file, and the orders `predecessor` and `successor`",
   parked:
     "a key or a count may be on its way to this name from another fleet; use an app that names that fleet, or ask the operators",
 };

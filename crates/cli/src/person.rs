@@ -215,6 +215,14 @@ pub fn move_to_successor(person: &Args) -> Result<ExitCode> {
         let password = person.password(account, PASSWORD).await?;
         Ok(account.move_to_successor(password).await)
     })?;
+    if let Outcome::Unknown {
+        reason: Obstacle::AllowanceSpent,
+    } = ended.outcome
+    {
+        eprintln!(
+            "If no budget is spent, the old fleet's custodians have yet to sign the order `successor`."
+        );
+    }
     person.report(ended, None)
 }
 

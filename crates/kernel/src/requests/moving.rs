@@ -91,13 +91,15 @@ impl Moving {
             Step::Park(..) if can_discard => may_evict = false,
             _ => {}
         }
+        // A record has been parked by now, so its move cannot be called invalid.
+        let is_barred = is_strict && scene.home().ends_a_name(&step);
         if !scene.head.is_due(&step, may_evict) {
             self.report(scene)
-        } else if self.goes_astray(scene) {
+        } else if self.goes_astray(scene) || is_barred && scene.head.in_force().is_err() {
             Answer::Invalid(Objection::Voucher).into()
         } else if !scene.home().can_take(&scene.head, &step)
             || scene.home().lacks_a_deletion_for(&step)
-            || is_strict && scene.home().ends_a_name(&step)
+            || is_barred
         {
             Answer::AllowanceSpent.into()
         } else {

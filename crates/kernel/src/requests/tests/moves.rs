@@ -434,7 +434,11 @@ fn a_production_fleet_lets_a_name_leave_only_for_the_successor_that_its_custodia
     let (mut bench, fleet) = (Bench::empty(), NEIGHBOUR.fleet);
     let to = Destination::new(&fleet, None);
     bench.amend(NO_CHANGE, |it| it.production = true);
-    bench.serve(taking(leaving(to)));
+    let heard = bench.serve(taking(leaving(to)));
+    assert!(matches!(
+        heard,
+        Decision::Answer(Answer::Invalid(Objection::Voucher))
+    ));
     bench.amend(Provision::Successor { fleet }, |_| ());
     bench.serve(taking(leaving(TO)));
     assert!(!bench.head().has_left());
