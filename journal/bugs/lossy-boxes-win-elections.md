@@ -23,7 +23,7 @@ The kernel sets that time, so no host's judgement can hold an election up for lo
 **Cost.** If only such a box has a log that can win, the election takes about 1.1 s longer.
 
 **It came back.** CI saw one such win in the simulator's 16 seeds. In 400 seeds there were five, and the four that were traced had one cause, which was new. Each came within 1.7 s of the first stall, when no grade showed yet whose links were bad.
-The leader was alive, and a majority had merely missed it for 0.4 s.
+The leader was alive, and a majority had merely missed it for 0.4 s, or lost their links to it.
 
 **Third fix.** A candidate waits 1.6 s longer while it may be links that have failed, and not boxes. The leader is then heard again, and hands over in order, or the grades catch up.
 
@@ -32,10 +32,13 @@ The leader was alive, and a majority had merely missed it for 0.4 s.
 | never | 5 of 400 |
 | some box is alive, and has not said that it misses the leader | 3 of 800 |
 | that, or boxes in most sites have just fallen silent | 0 of 1,000 |
+| that, but never for a box that lags, or a leader whose link has closed | 6 of 400 |
+| **that, but also for such a leader if links to most sites have closed** | 0 of 500 |
 
-The last two rows ran only the first 5 and 4 s of stalls. In the one seed of the second row that was traced, the winner had itself been the last to hear the leader.
+All rows but the first ran only 4 to 5 s of stalls. The last two answer a review, which found that one lagging box held up every election. In the one seed of the second row that was traced, the winner had itself been the last to hear the leader.
 
-**Cost.** If the leader and boxes in three or more sites fall silent at once, with their links still open, the election comes about 1 s later. Links that close, and the loss of one or two sites, do not count as that.
-A leader that some boxes still hear is replaced up to 1.6 s later. No rule can exclude every such win, since a lossy box may by chance lose nothing for as long as it is watched.
+**Cost.** If the leader and boxes in three or more sites fall silent at once, with their links still open, the election comes about 1 s later. The death of a leader, or of one or two sites, waits for nobody.
+On 15 real boxes, one of them 2 s late, a killed leader or site was replaced in 0.21 s, and a paused site in 0.64 s.
+A leader that some boxes still hear is replaced up to 1.6 s later. A host that withholds its box's word can cause that too, but not after a death that closes links in only one or two sites. No rule can exclude every such win, since a lossy box may by chance lose nothing for as long as it is watched.
 
-**Tests.** `boxes_on_lossy_links_win_no_election` again demands none in its 16 seeds. `boxes_whose_links_have_just_begun_to_stall_win_no_election` has the other seeds that failed. The tester's scene was not run again.
+**Tests.** `boxes_on_lossy_links_win_no_election` again demands none in its 16 seeds. `boxes_whose_links_have_just_begun_to_stall_win_no_election` has seven other seeds that failed, and `a_box_that_lags_delays_no_election` has the review's case. The tester's scene was not run again.

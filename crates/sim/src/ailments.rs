@@ -452,6 +452,20 @@ pub mod tests {
         assert_eq!(once_failed.map(elections_won_in).sum::<usize>(), 0);
     }
 
+    /// Such a box goes on reporting, and is late to say that it misses the leader.
+    #[test]
+    fn a_box_that_lags_delays_no_election() {
+        for ailment in [Ailment::Dead, Ailment::Paused] {
+            let mut world = calm_with(0, 5, |plan| plan.tuning = Default::default());
+            world.afflict(4, Ailment::Lagging(seconds(3))).unwrap();
+            world.run_for(SETTLING).unwrap();
+            assert_eq!(leaders(&world)[2].0, Some(2));
+            world.afflict(2, ailment).unwrap();
+            let is_led = |world: &World| leaders(world)[2].0.is_some_and(|it| it != 2);
+            assert_eq!(world.run_until(seconds(1), is_led), Ok(true), "{ailment:?}");
+        }
+    }
+
     /// Its queue may have drained only because it no longer leads.
     #[test]
     fn a_leader_that_lags_is_replaced_and_does_not_get_its_log_straight_back() {

@@ -9,7 +9,7 @@
 //!
 //! If some box is alive and misses no leader, or boxes in most sites have just fallen silent, it may be links that have
 //! failed. No grade shows yet whose they are, and the winner of an election might be as bad. So all wait, until the leader
-//! is heard again or the grades have caught up.
+//! is heard again or the grades have caught up. Nobody waits for a leader whose link has closed, unless links to most sites have.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -67,24 +67,33 @@ impl Candidates {
         let trips = usize::from(own.field[0] != me) + 2 * turns;
         let trip = 1 + links.longest_trip(cx).min(LONGEST_TRIP_TICKS.into()) as usize;
 
-        // After a reopening, some have no log to speak of.
         let quiet = Vec::from_iter(own.field.iter().copied().filter(|it| said(it).is_none()));
-        let has_stalled = own.presumed_end == own.end && self.blames_links_for(cx, &quiet);
+        let is_closed = |it: &Seat| *it != me && !cx.linked.contains(it);
+        let may_live = own.lost.is_some_and(|it| !is_closed(&it))
+            || spans_most_sites(cx, cx.peers().filter(is_closed));
+        // After a reopening, some have no log to speak of.
+        let has_stalled =
+            may_live && own.presumed_end == own.end && self.blames_links_for(cx, &quiet);
         trips * trip + usize::from(has_stalled) * SOUND_LINK_TICKS as usize
     }
 
     /// `quiet` are those that have not said that they miss the leader.
     fn blames_links_for(&self, cx: &Context, quiet: &[Seat]) -> bool {
         let (links, before) = (&cx.shared.links, cx.ticks(CANDIDACY_TICKS));
-        // Boxes that died with the leader have been silent for longer.
-        let is_alive = |it: &Seat| links.is_alive_since(*it, self.waiting.start, before);
-        let newly = quiet.iter().filter(|it| links.answers(**it));
-        let sites = BTreeSet::from_iter(newly.map(|it| cx.site_of(*it)));
-        quiet.iter().any(is_alive) || 2 * sites.len() > cx.charter.sites()
+        // Boxes that died with the leader have been silent for longer. One that lags is late with all its news.
+        let is_alive = |it: &Seat| {
+            !links.is_slow(cx, *it) && links.is_alive_since(*it, self.waiting.start, before)
+        };
+        let newly = quiet.iter().copied().filter(|it| links.answers(*it));
+        quiet.iter().any(is_alive) || spans_most_sites(cx, newly)
     }
 
     fn end_of(&self, cx: &Situation, seat: Seat, ticks: u32) -> Option<Position> {
         let (end, at) = self.ends.get(&seat)?;
         cx.within(ticks, *at).then_some(*end)
     }
+}
+
+fn spans_most_sites(at: &Situation, seats: impl Iterator<Item = Seat>) -> bool {
+    2 * BTreeSet::from_iter(seats.map(|it| at.site_of(it))).len() > at.charter.sites()
 }

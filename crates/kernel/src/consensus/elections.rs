@@ -47,6 +47,7 @@ impl Node {
             end,
             presumed_end: if is_in_era { end } else { Position::GENESIS },
             field: seats.into_iter().filter(could_stand).collect(),
+            lost,
         };
         cx.host
             .wait_to_stand(&cx.situation, candidacy)

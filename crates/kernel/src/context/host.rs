@@ -117,6 +117,8 @@ pub struct Candidacy {
     pub presumed_end: Position,
     /// The boxes that could stand. This box is among them.
     pub field: Vec<Seat>,
+    /// The last leader that had a majority.
+    pub lost: Option<Seat>,
 }
 
 /// How one log's files stand, on the host's word.
