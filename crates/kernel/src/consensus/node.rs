@@ -38,7 +38,7 @@ pub(super) struct Node {
     pub log: usize,
     pub era: u32,
     /// The ballot that opened the log. A node is silent until it has opened or has been told.
-    order: OrderId,
+    pub order: OrderId,
     pub raw: RawNode<MemoryLog>,
     /// This node began with the copy that the ballot named.
     pub opened: bool,

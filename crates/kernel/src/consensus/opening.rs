@@ -6,13 +6,14 @@
 
 use std::collections::BTreeMap;
 
+use super::Consensus;
 use crate::base::hardware::{Position, first_term};
 use crate::base::{LOGS, Seat, Signature, encode};
 use crate::charter::amendment::InForce;
 use crate::charter::ballot::Ballot;
 use crate::charter::order::{Incarnation, OrderId};
 use crate::context::Context;
-use crate::frames::{Batch, Entry, Frame, Payload, Support};
+use crate::frames::{Batch, Entry, Frame, Payload, RaftFrame, Support};
 
 pub(crate) struct Opening {
     pub ballot: Ballot,
@@ -93,6 +94,13 @@ impl Opening {
         (self.ballot)
             .is_carried_by(&copy.charter, |it| copy.counts(it), genuine)
             .then(|| voters.collect())
+    }
+}
+
+impl Consensus {
+    /// For a frame of this era. Only stand-ins that were put back can have opened it twice.
+    pub fn is_of_a_rival_opening(&self, frame: &RaftFrame) -> bool {
+        ![OrderId([0; _]), frame.order].contains(&self.node.order)
     }
 }
 

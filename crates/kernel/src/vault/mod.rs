@@ -521,6 +521,15 @@ impl<H: Host> Vault<H> {
                     }
                     // Raft speaks in an era only after a majority of chips has accepted it.
                     self.enter(raft.era);
+                    if self.logs[usize::from(log)]
+                        .consensus
+                        .is_of_a_rival_opening(raft)
+                    {
+                        if raft.backed {
+                            self.halt(&std::io::Error::other(FORKED));
+                        }
+                        return;
+                    }
                     if self.would_displace_own_copy(log.into(), raft)
                         || self.rests_its_tpm(log.into())
                     {

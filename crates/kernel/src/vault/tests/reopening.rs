@@ -204,6 +204,30 @@ fn with_no_order_a_box_neither_drafts_nor_accepts_a_copy_of_an_era_that_it_had_n
     }
 }
 
+/// See `journal/bugs/abandoned-boxes-pass-for-ready.md`.
+#[test]
+fn a_box_takes_nothing_from_another_opening_of_its_era_and_halts_if_that_has_a_majority() {
+    use crate::frames::{Kind, RaftFrame};
+    let mut vault = Scene::new(NAMED).vault;
+    for (opening, backed, halts) in [(1, true, false), (2, false, false), (2, true, true)] {
+        let frame = RaftFrame {
+            era: 1,
+            order: OrderId([opening; _]),
+            from: incarnation(opening, 0, 0),
+            to: vault.cx.me,
+            term: 1 << 32 | u64::from(opening),
+            at: Position::default(),
+            commit: Position::default(),
+            backed,
+            saved: 0,
+            kind: Kind::Heartbeat,
+        };
+        vault.receive(opening, Frame::Log(0, LogFrame::Raft(frame)));
+        assert_eq!(vault.logs[0].consensus.view().leader, Some(1));
+        assert_eq!(vault.has_halted(), halts);
+    }
+}
+
 /// See `journal/bugs/second-signing.md`.
 #[test]
 fn substitutes_count_only_beside_most_of_those_named_and_on_the_copies_that_were_shown() {
