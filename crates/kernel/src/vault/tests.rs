@@ -80,6 +80,20 @@ fn a_tpms_rest_from_one_log_ends_though_the_others_go_on_advancing() {
     assert_eq!(rests, [true, true, false]);
 }
 
+/// See `journal/bugs/rested-tpm-never-returns.md`.
+#[test]
+fn the_advance_for_a_snapshot_does_not_end_the_return_that_it_is_part_of() {
+    let (mut vault, ..) = box_with(Position::GENESIS, Rc::default());
+    vault.note_wear(crate::base::tuning::SPARE_ADVANCES + 1);
+    vault.cx.situation.now += vault.cx.tuning.rollback;
+    assert!(!vault.rests_its_tpm(0));
+    vault.note_wear(1);
+    for (seconds, rests) in [(10, false), (60, true)] {
+        vault.cx.situation.now += Duration::from_secs(seconds);
+        assert_eq!(vault.rests_its_tpm(0), rests);
+    }
+}
+
 /// Files of epoch 0 always open, so the seed is enough to write such a ledger.
 #[test]
 fn a_ledger_whose_approvals_no_custodian_signed_changes_no_tpm() {

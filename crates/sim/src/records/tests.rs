@@ -782,6 +782,20 @@ fn a_leader_that_cannot_commit_refuses_calls_until_it_can() {
     });
 }
 
+/// See `journal/bugs/whole-latecomer-waits.md`.
+#[test]
+#[ignore = "slow"]
+fn a_leader_that_cannot_commit_takes_up_an_order() {
+    in_calm_fleets(1, |world| {
+        let calls = |op| Vec::from_iter(ACCOUNTS.map(|it| (it, op, 0)));
+        rebuild_for_ever(world, 100, &[Op::Enroll, Op::Try(Guess::Wrong)].map(calls))?;
+        world.call(ACCOUNTS.end, Op::Enroll, Manner::only_at(0), seconds(1));
+        world.run_for(seconds(12))?;
+        assert!(says(world, 0).ready && world.reopen());
+        world.demand("the order is ignored", |world| says(world, 0).era > 1)
+    });
+}
+
 /// Three boxes commit what two miss, and only the log's leader stores it. If `is_damaged`, those files are
 /// then removed. The other two restart with their disks as they are, and the two that lag come back.
 fn leave_a_block_to_the_leader(world: &mut World, is_damaged: bool) -> Checked<Vec<usize>> {

@@ -151,7 +151,9 @@ async fn a_box_that_is_stopped_just_after_its_keeper_has_died_makes_the_last_wri
         kill_process(keeper, Signal::KILL).unwrap();
         // Too brief a wait for the box to notice, as a rule.
         let status = format!("/proc/{}/status", keeper.as_raw_nonzero());
-        while fs::read_to_string(&status).is_ok_and(|it| !it.contains("zombie")) {
+        // Its first thread is a zombie before the one that logs has gone.
+        let is_dying = |it: String| !it.contains("zombie") || !it.contains("Threads:\t1\n");
+        while fs::read_to_string(&status).is_ok_and(is_dying) {
             std::thread::yield_now();
         }
         kill_process(Pid::from_raw(one.pid() as i32).unwrap(), Signal::INT).unwrap();

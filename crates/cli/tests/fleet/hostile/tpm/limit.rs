@@ -253,6 +253,8 @@ async fn a_box_without_marks_counts_in_no_reopening_until_it_has_served_again() 
     people.mistype(0..1, 9);
 
     black_out(&rig, &boxes[..2]);
+    // Or the order could rest on a last entry that only those two have.
+    let_time_pass(&boxes[2], 3).await;
     boxes.iter().for_each(LocalBox::kill);
     (0..2)
         .for_each(|number| fs::remove_file(rig.folder().home(number).join("chip.marks")).unwrap());
