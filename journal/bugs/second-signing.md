@@ -1,6 +1,6 @@
 # A reopening fails if the only box with the freshest copy dies after the signing
 
-**This is open** for a box that dies, where the fix that we built lost a key. For one that restarts it is mended.
+**This is open** for a box that dies, where the fix that we built lost a key. For one that restarts it is mended, but for a bare majority of stand-ins.
 
 **How it shows.** An independent review cut the power under load, one box 50 ms after the others. That box died once the order was signed. The other four held every commit, and needed a second signing.
 
@@ -21,8 +21,11 @@ To the boxes that answer, the two cases are the same: one box showed more than t
 
 **How it showed.** Since [orders name incarnations](../orders-name-incarnations.md), one restart voided an order that was signed for a bare majority, or that rested on that box's copy. Release 0.2.0 opened then. An independent test showed that.
 
-**Fix.** A ballot needs a majority of the incarnations that the order names. [Other boxes may make up the rest](../substitutes.md) of the seats' majority, and may supply the copies.
+**Fix.** [A box that has restarted takes part,](../substitutes.md) and may supply the copies. On TPMs it also counts toward the majority, beside most of those that the order names.
 
-**Cost.** None. If half of those named restart, it still takes a second signing, since that is how a rollback looks.
+**What failed.** In `482419d6` it counted on stand-ins too, and an independent review lost keys. An order named boxes 0 to 2, and two of them were cut off. Another order opened the vault with boxes 2 to 4, which served. Box 2 then came back from an old image, and the first order opened the old copies.
+To the two that were cut off, and to any number of restored machines, that is bit for bit a restart. So stand-ins cannot both outlast it and refuse a superseded order, and we kept the refusal.
 
-**Tests.** `an_order_for_a_bare_majority_outlasts_a_restart_of_any_one`, `substitutes_count_only_beside_most_of_those_named_and_on_the_copies_that_were_shown` and `a_box_that_has_accepted_a_substitute_takes_no_other_in_that_seat_under_that_order`.
+**Cost.** None.
+
+**Tests.** `on_tpms_an_order_for_a_bare_majority_outlasts_a_restart_of_any_one`, `one_restart_does_not_void_an_order_for_a_vault_that_is_half_open`, `substitutes_count_only_on_tpms_beside_most_of_those_named_and_on_the_copies_that_were_shown` and `a_box_that_has_accepted_a_substitute_takes_no_other_in_that_seat_under_that_order`. `on_stand_ins_an_order_for_a_bare_majority_outlasts_a_restart` is expected to fail.

@@ -54,9 +54,9 @@ impl Ballot {
 
     /// Whether these acceptances open the vault.
     ///
-    /// A majority of the incarnations that an order names must accept, so that any two of its ballots share a memory.
-    /// *Substitutes* may make up the rest, but only on the copies that the custodians were shown, or what this order has
-    /// made of those. Otherwise a few boxes that were kept apart could save it for a later closing.
+    /// Most of the incarnations that an order names must accept, so that any two of its ballots share a memory. On TPMs
+    /// *substitutes* may make up the rest, on the copies that the custodians were shown. A stand-in that was put back would
+    /// not know that the vault has gone on without this order, so there only the named count.
     pub fn is_carried_by(
         &self,
         charter: &Charter,
@@ -70,7 +70,8 @@ impl Ballot {
         let named = || (order.incarnations.iter().copied()).filter(|it| has_a_say(it.tenure()));
         let accepting = Vec::from_iter(named().filter(|it| all.contains(it)));
         self.are_a_majority(charter, &accepting)
-            || (self.are_a_majority(charter, &all)
+            || (charter.tpm.is_some()
+                && self.are_a_majority(charter, &all)
                 && 2 * accepting.len() > named().count()
                 && order.foresees(&self.copies))
     }

@@ -163,7 +163,8 @@ impl<H: Host> Vault<H> {
         for (log, awaited) in self.logs.iter().zip(&mut own.awaited) {
             let view = log.consensus.view();
             let same = awaited.filter(|(committed, _)| *committed == view.committed);
-            let waits = view.leader.is_some() && view.committed < view.last_index;
+            let waits =
+                view.leader.is_some() && (view.committed < view.last_index || !view.is_current);
             *awaited = waits.then(|| same.unwrap_or((view.committed, now)));
         }
         let has_voted = |log: usize| {

@@ -235,8 +235,12 @@ pub(super) fn check_lapse(order: &Reopening, charter: &Charter, statuses: &[Stat
         running.all(|it| it == **named || it.tenure() != named.tenure())
     };
     let named = || (order.incarnations.iter()).filter(|it| charter.site_of(it.seat()).is_some());
+    let needed = match charter.tpm {
+        Some(_) => named().count() / 2 + 1,
+        None => charter.majority(),
+    };
     ensure!(
-        2 * named().filter(may_run).count() > named().count(),
+        order.incarnations.iter().filter(may_run).count() >= needed,
         "the custodians signed for era {}, and too many boxes have restarted since. The vault may have opened and closed \
          again, so find out why before they sign a new order",
         order.era

@@ -301,7 +301,7 @@ impl Display for Words<'_, Reopening> {
         }
         writeln!(
             f,
-            "Reopen the vault once, in era {era} or later, if most of boxes {:?} do not restart meanwhile.",
+            "Reopen the vault once, in era {era} or later, if enough of boxes {:?} do not restart meanwhile.",
             Vec::from_iter(incarnations.iter().map(|it| it.seat()))
         )?;
         if !without.is_empty() {

@@ -230,11 +230,19 @@ fn a_box_takes_nothing_from_another_opening_of_its_era_and_halts_if_that_has_a_m
 
 /// See `journal/bugs/second-signing.md`.
 #[test]
-fn substitutes_count_only_beside_most_of_those_named_and_on_the_copies_that_were_shown() {
+fn substitutes_count_only_on_tpms_beside_most_of_those_named_and_on_the_copies_that_were_shown() {
     let cx = context(5);
     let mut signed = order(&cx, [OLDER; LOGS]);
     signed.order.incarnations.truncate(3);
-    let carries = |copy, starts: &[u8]| {
+    let mut on_tpms = cx.charter.clone();
+    on_tpms.tpm = Some(TpmTerms {
+        makers: Vec::new(),
+        approvals: Approvals {
+            least_version: 0,
+            releases: Vec::new(),
+        },
+    });
+    let carries_in = |charter, copy, starts: &[u8]| {
         let warrant = Warrant::Order(signed.clone().into());
         let acceptors = (0..)
             .zip(starts)
@@ -243,8 +251,11 @@ fn substitutes_count_only_beside_most_of_those_named_and_on_the_copies_that_were
             warrant,
             ..ballot(&cx, [copy, OLDER, OLDER, OLDER, OLDER])
         }
-        .is_carried_by(&cx.charter, |_| true, acceptors)
+        .is_carried_by(charter, |_| true, acceptors)
     };
+    assert!(carries_in(&cx.charter, OLDER, &[0, 0, 0]));
+    assert!(!carries_in(&cx.charter, OLDER, &[0, 0, 1, 1, 1]));
+    let carries = |copy, starts| carries_in(&on_tpms, copy, starts);
     assert!(carries(NAMED, &[0, 0, 0]) && carries(OLDER, &[0, 0, 1]));
     assert!(!carries(NAMED, &[0, 0, 1]), "the vault may have gone on");
     assert!(!carries(OLDER, &[0, 1, 1, 1, 1]), "so could the other two");
