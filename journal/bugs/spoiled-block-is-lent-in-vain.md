@@ -1,6 +1,6 @@
 # A wiped box waited for its peers' scrub, if a block was spoiled on all of them
 
-**How it showed.** An independent review suspected this, and the simulator showed it. The box fetched the same block again and again, and none opened. At full size that could last a day.
+**How it showed.** An independent review suspected this, and the simulator showed it. The box fetched the same block again and again, and none opened. At full size that could last a day. An independent test showed that it stops a bare majority too.
 
 **Cause.** A running box writes a spoiled block again from memory, but only once it has read it. It rereads a file whose pages a peer asks for twice, and did so for segments alone.
 

@@ -237,6 +237,16 @@ impl<D: Disk> StoreWorker<D> {
         Ok(self.survey(name))
     }
 
+    /// A survey, after which a first page that the disk cannot read is written anew. No peer can take the file without.
+    pub fn scrub(&mut self, name: Name) -> io::Result<Survey> {
+        let survey = self.survey(name);
+        if survey.finding != Finding::Failed || name.partition.is_none() {
+            return Ok(survey);
+        }
+        Segment::restore_summary(&mut self.disk, &self.keys, name)?;
+        Ok(self.survey(name))
+    }
+
     pub fn remove(&mut self, name: Name) -> io::Result<()> {
         self.made.remove(&name);
         self.disk.remove(&name.to_string())

@@ -2,7 +2,7 @@
 //! fallen behind fetches.
 //!
 //! A *block* runs from one cut to the next, and is sealed by itself, under its name. A flush writes the open block as far
-//! as it has come, and a later one writes it again under a new name. Only a purge overwrites one.
+//! as it has come, and a later one writes it again under a new name. Only a purge or a repair overwrites one.
 
 mod parity;
 
@@ -189,8 +189,20 @@ impl Block {
         if Self::open(disk, keys, name).is_some() {
             return disk.sync(&file);
         }
-        disk.remove(&file)?;
-        disk.write(&file, 0, &parity::with_trailer(sealed))?;
+        let (offset, sealed) = (0, parity::with_trailer(sealed));
+        // Its parity may still make up for the damage, and no other disk may have more.
+        if !disk.read(&file, offset, 1).is_ok_and(|it| it.is_empty()) {
+            return Overwrite::make_all(
+                disk,
+                name.log.into(),
+                &[Overwrite {
+                    file,
+                    offset,
+                    sealed,
+                }],
+            );
+        }
+        disk.write(&file, offset, &sealed)?;
         disk.sync(&file)
     }
 }

@@ -91,7 +91,7 @@ impl Segment {
         spans.for_each(|it| it.rows().for_each(&mut each));
     }
 
-    fn span(&self, disk: &impl Disk, number: u64) -> Option<Span> {
+    pub(super) fn span(&self, disk: &impl Disk, number: u64) -> Option<Span> {
         let span = Span::open(&self.sealer, number, &self.read(disk, 1 + number, 1));
         span.ok_or_else(|| self.note_damage()).ok()
     }

@@ -38,10 +38,10 @@ impl Segment {
         }
     }
 
-    /// Writes a spoiled first page anew, from the rows. It holds none itself, and must not cost all the others.
+    /// Writes a spoiled or unreadable first page anew, from the rows. It holds none itself, and must not cost all the others.
     pub(crate) fn restore_summary(disk: &mut impl Disk, keys: &Keys, name: Name) -> io::Result<()> {
         if let Some(segment) = Self::empty(keys, name)
-            && matches!(Self::try_open(disk, keys, name), Ok(None))
+            && Self::open(disk, keys, name).is_none()
             && let Some(summary) = segment.summarize(disk)
         {
             let mut page = Vec::new();

@@ -83,6 +83,9 @@ pub(crate) fn merge<D: Disk>(
     };
     let last = partition.keys().end;
     loop {
+        if !Scan::make_up_for_holes(&inputs) {
+            return Err(Unmerged::Damaged);
+        }
         let end = spans.iter().map(|span| span.keys.end).fold(last, Key::min);
         let mut rows = Vec::from_iter(spans.iter().map(Span::rows));
         merge.rows_before(end, &mut rows, &mut |row| out(disk, row))?;

@@ -7,7 +7,7 @@ use super::page::{PAGE, PAGES_AT_ONCE, Part, Plain, Span};
 use super::row::{Key, Record, Row};
 use super::{Finding, Flaws, Segment, Unreadable};
 use crate::base::encode;
-use crate::base::hardware::Disk;
+use crate::base::hardware::{Disk, Position};
 use crate::keys::AccountHash;
 
 /// One input of a merge.
@@ -17,6 +17,10 @@ pub(crate) struct Scan<'a> {
     file: Option<(&'a Segment, u64)>,
     /// Where the last span ended.
     covered: Key,
+    /// Other inputs may make up for its damage.
+    may_have_holes: bool,
+    /// The last span had no rows because they are unknown.
+    is_in_a_hole: bool,
 }
 
 impl<'a> Scan<'a> {
@@ -27,7 +31,31 @@ impl<'a> Scan<'a> {
             spans: VecDeque::new(),
             file: Some((segment, page)),
             covered: from,
+            may_have_holes: false,
+            is_in_a_hole: false,
         }
+    }
+
+    pub fn with_holes(self, may_have_holes: bool) -> Self {
+        Self {
+            may_have_holes,
+            ..self
+        }
+    }
+
+    /// Whether the last spans that are no holes have every change up to the newest cut. The newest input comes first.
+    pub(super) fn make_up_for_holes(inputs: &[Self]) -> bool {
+        if inputs.iter().all(|it| !it.is_in_a_hole) {
+            return true;
+        }
+        let name = |it: &Self| Some(it.file?.0.name);
+        let mut lacking = inputs.iter().find_map(name).map(|it| it.cut);
+        for name in inputs.iter().filter(|it| !it.is_in_a_hole).filter_map(name) {
+            if Some(name.cut) >= lacking {
+                lacking = lacking.min(Some(name.after));
+            }
+        }
+        lacking == Some(Position::GENESIS)
     }
 
     /// Rows from memory, in the order of their keys.
@@ -40,6 +68,8 @@ impl<'a> Scan<'a> {
             covered: keys.start,
             spans: [Span::of_rows(keys, rows)].into(),
             file: None,
+            may_have_holes: false,
+            is_in_a_hole: false,
         }
     }
 
@@ -51,7 +81,12 @@ impl<'a> Scan<'a> {
                 continue;
             };
             // Every page that opens is true. But those of two layouts may overlap, or leave out the rows between them.
-            if span.keys.start > self.covered {
+            self.is_in_a_hole = span.keys.start > self.covered;
+            if self.is_in_a_hole && self.may_have_holes {
+                let keys = std::mem::replace(&mut self.covered, span.keys.start)..span.keys.start;
+                self.spans.push_front(span);
+                return Ok(Span::of_rows(keys, &[]));
+            } else if self.is_in_a_hole {
                 return Err(self.file.expect("memory has no gap").0.note_damage());
             } else if span.keys.end > self.covered {
                 let mut rows = span.rows();
@@ -67,6 +102,17 @@ impl<'a> Scan<'a> {
 
     fn read(&mut self, disk: &impl Disk) -> Result<(), Unreadable> {
         let (segment, next) = self.file.as_mut().expect("memory's one span is the last");
+        if self.may_have_holes {
+            let (mut pages, end) = (
+                *next..segment.summary.row_pages,
+                segment.partition.keys().end,
+            );
+            let span = pages.find_map(|it| segment.span(disk, it));
+            self.spans
+                .push_back(span.unwrap_or_else(|| Span::of_rows(end..end, &[])));
+            *next = pages.start;
+            return Ok(());
+        }
         let pages = (segment.summary.row_pages.saturating_sub(*next)).min(PAGES_AT_ONCE as u64);
         let bytes = segment.read(disk, 1 + *next, pages);
         let spans = (bytes.chunks(PAGE).zip(*next..*next + pages))

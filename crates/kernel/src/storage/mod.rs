@@ -147,7 +147,9 @@ impl Storage {
         let is_long = (merge.iter()).any(|it| it.bytes > sizes.cuts_per_fold * sizes.cut_bytes);
         let may_begin = self.wait_in(line, ledger.log(), is_long && leisure > 0.0);
         let merge = match merge {
-            None if is_free => ledger.store.take_owed_fold()?,
+            None if is_free => {
+                (ledger.store.take_owed_fold()).or_else(|| ledger.store.take_piecing())?
+            }
             _ => merge.filter(|_| may_begin)?,
         };
         self.is_merging = true;
@@ -370,7 +372,19 @@ impl Files<'_> {
             }
             Some(Content::Block(_)) | None => {}
         }
+        let is_news = same.iter().all(|it| it.finding() != survey.finding);
         same.iter().for_each(|it| it.note(survey.finding));
+        if let Some(partition) = name
+            .partition
+            .filter(|_| is_news && !is_sound && self.stands_on(&name))
+        {
+            self.ledger.store.try_piecing(partition);
+            // Reads can fall back on this box's own segments only once those reach as far.
+            if same.is_empty() {
+                let through = name.cut.index;
+                self.cut_through(Gap { partition, through });
+            }
+        }
         let has_failed = survey.finding == Finding::Failed && self.ledger.may_stand_on(&name);
         let is_unopened = has_failed && !self.stands_on(&name);
         let had_failed = self.ledger.store.note_opening(name, is_unopened);

@@ -3,6 +3,7 @@
 mod bounds;
 mod fetching;
 mod gleaning;
+mod piecing;
 mod purging;
 
 use std::collections::BTreeMap;

@@ -29,6 +29,21 @@ impl Store {
         Some(fold)
     }
 
+    /// These accounts' segments, or their damage, have changed.
+    pub fn try_piecing(&mut self, partition: Partition) {
+        let stacks = &self.shelf.read(self.log).by_partition;
+        let numbers = partition.parts(self.bits());
+        (self.to_piece).extend(numbers.filter(|it| stacks[*it].may_make_up_for_its_damage()));
+    }
+
+    /// Segments of different cuts cannot mend each other page by page. But each may have the rows that the others lack.
+    pub fn take_piecing(&mut self) -> Option<Merging> {
+        let number = self.to_piece.pop_first()?;
+        let stack = &self.shelf.read(self.log).by_partition[number];
+        Merging::piece_together(self.partition(number), stack)
+            .filter(|_| stack.may_make_up_for_its_damage())
+    }
+
     /// It makes one of these segments, and takes no new entry of the log. `None` if pages must be fetched first.
     pub(super) fn fold_of(&self, partition: Partition, stack: &Stack) -> Option<Merging> {
         let top = stack.segments().first()?.name();

@@ -3,10 +3,10 @@
 use std::io;
 use std::sync::Arc;
 
-use super::stack::Stack;
+use super::stack::{Stack, Worth};
 use super::table::Table;
-use super::{Frozen, Recovered};
-use crate::base::hardware::Disk;
+use super::{FIRST, Frozen, Recovered};
+use crate::base::hardware::{Disk, Position};
 use crate::keys::Keys;
 use crate::segments::{
     Heads, Name, Partition, Record, Row, RowBuf, Scan, Segment, Unmerged, Writer, merge,
@@ -19,6 +19,7 @@ pub(crate) struct Merging {
     table: Arc<Table>,
     beneath: Vec<Arc<Segment>>,
     recovered: Recovered,
+    has_holes: bool,
     /// About how many it will write.
     pub bytes: u64,
 }
@@ -58,8 +59,33 @@ impl Merging {
             table: frozen.table.clone(),
             beneath,
             recovered: Recovered::new(),
+            has_holes: false,
             bytes,
         }
+    }
+
+    /// Folds the whole stack, damaged segments and all. It fails unless the pages that open have every row.
+    pub(super) fn piece_together(partition: Partition, stack: &Stack) -> Option<Self> {
+        let beneath = stack.segments().to_vec();
+        let top = beneath.first()?.name();
+        stack
+            .covers(Worth::Damaged, FIRST, top.cut.index)
+            .then_some(())?;
+        Some(Self {
+            name: Name {
+                partition: Some(partition),
+                after: Position::GENESIS,
+                size: 0,
+                lacks_records: false,
+                ..top
+            },
+            partition,
+            table: Arc::default(),
+            bytes: beneath.iter().map(|it| share(it, partition)).max()?,
+            beneath,
+            recovered: Recovered::new(),
+            has_holes: true,
+        })
     }
 
     pub(super) fn with(self, recovered: Recovered) -> Self {
@@ -104,7 +130,8 @@ impl Merging {
     ) -> Result<Segment, Unmerged> {
         let (partition, rows) = (self.partition, self.table.sorted(self.partition));
         let inputs = || {
-            let beneath = (self.beneath.iter()).map(|it| Scan::of(it, partition.keys().start));
+            let beneath = (self.beneath.iter())
+                .map(|it| Scan::of(it, partition.keys().start).with_holes(self.has_holes));
             Vec::from_iter(
                 [Scan::of_rows(partition.keys(), &rows)]
                     .into_iter()

@@ -53,6 +53,8 @@ pub(crate) struct Store {
     unreadable: Vec<Name>,
     /// By partition, the cut of the last fold, until that has been made. See [`folds`].
     owed_folds: BTreeMap<usize, Position>,
+    /// The partitions whose damaged segments may make a sound one between them.
+    to_piece: BTreeSet<usize>,
     unpurged: Successors,
     /// The rows of the chain's open block, in the order of their changes.
     pub changes: Plain,
@@ -126,6 +128,7 @@ impl Store {
             shelf,
             unreadable: Vec::new(),
             owed_folds: BTreeMap::new(),
+            to_piece: BTreeSet::new(),
             unpurged: Successors::default(),
             changes: Plain::default(),
         }
@@ -350,9 +353,13 @@ impl Store {
     /// Stands on it, where it adds anything. The caller has found its cut to be in this log's history.
     pub fn adopt(&mut self, segment: Segment) {
         let (numbers, segment) = (self.numbers(&segment.name()), Arc::new(segment));
+        let mut changed = None;
         for stack in &mut self.shelf.write(self.log).by_partition[numbers] {
-            *stack = stack.with(&segment).unwrap_or_else(|| stack.clone());
+            if let Some(new) = stack.with(&segment) {
+                (*stack, changed) = (new, segment.name().partition);
+            }
         }
+        changed.into_iter().for_each(|it| self.try_piecing(it));
     }
 
     fn numbers(&self, name: &Name) -> std::ops::Range<usize> {

@@ -48,6 +48,8 @@ struct Descent {
     /// How many segments it has passed. They have every change after `lacking`.
     passed: usize,
     lacking: u64,
+    /// Why it fails, if the segments run out.
+    failure: Unreadable,
 }
 
 impl Shelf {
@@ -71,6 +73,7 @@ impl Shelf {
             key: write.map_or(own, |id| Key::of_write(account, id)),
             passed: 0,
             lacking: as_of.index,
+            failure: Unreadable::Missing,
         };
         descent.ask_next()
     }
@@ -95,7 +98,7 @@ impl Descent {
                 let lookup = segment.look_up(self.key);
                 self.take(lookup)
             }
-            None => Step::Done(Err(Unreadable::Missing)),
+            None => Step::Done(Err(self.failure)),
         }
     }
 
@@ -117,6 +120,12 @@ impl Descent {
         }
         let passed = self.stack.segments()[self.passed].name();
         (self.passed, self.lacking) = (self.passed + 1, self.lacking.min(passed.after.index));
+        self.ask_next()
+    }
+
+    /// That segment has covered nothing, but others may have the same entries.
+    fn pass_over(mut self, why: Unreadable) -> Step {
+        (self.passed, self.failure) = (self.passed + 1, why);
         self.ask_next()
     }
 
@@ -151,7 +160,7 @@ impl Reading {
         let (descent, search) = *self.0;
         match descent.stack.segments()[descent.passed].resume(search, bytes) {
             Ok(lookup) => descent.take(lookup),
-            Err(why) => Step::Done(Err(why)),
+            Err(why) => descent.pass_over(why),
         }
     }
 }

@@ -3,7 +3,7 @@
 //! Each has the rows that changed in some range of the log's entries. Rows are absolute values, so ranges may overlap,
 //! and any segments will do whose ranges leave no gap. Usually they are one young and one old.
 //!
-//! A damaged segment is never merged. It stays as it is, under a name that peers know, until its pages are mended or
+//! A damaged segment is merged only if others have all that it lacks. Otherwise it stays as it is, under a name that peers know, until its pages are mended or
 //! sound segments cover its range. Later changes pile up above it.
 
 use std::cmp::Reverse;
@@ -112,6 +112,27 @@ impl Stack {
     pub fn after(&self, index: u64) -> Self {
         let newer = self.0.iter().filter(|it| it.name().cut.index > index);
         Self(newer.cloned().collect())
+    }
+
+    pub fn may_make_up_for_its_damage(&self) -> bool {
+        let mut damaged = self.0.iter().filter(|it| it.is_damaged()).peekable();
+        damaged.peek().is_some()
+            && damaged.all(|one| {
+                let others = self.0.iter().filter(|it| it.name() != one.name());
+                cover(others, Worth::Damaged, range(one))
+            })
+    }
+
+    /// Without those that lie beneath a range which only old segments have. No read can get to them.
+    pub fn within_reach(&self, mut lacking: u64) -> Self {
+        let is_reached = |it: &&Arc<Segment>| {
+            let is_reached = it.name().cut.index >= lacking;
+            if !it.name().is_old() {
+                lacking = lacking.min(it.name().after.index);
+            }
+            is_reached
+        };
+        Self(self.0.iter().take_while(is_reached).cloned().collect())
     }
 
     pub fn is_folded_through(&self, cut: Position) -> bool {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::stack::Worth;
-use super::{Gap, Store};
+use super::{FIRST, Gap, Store};
 use crate::base::encode;
 use crate::base::keyring::Epoch;
 use crate::base::tuning::MAX_UNREADABLE_FILES;
@@ -71,15 +71,19 @@ impl Store {
         for Gap { partition, .. } in gaps {
             let stack = &stacks.by_partition[partition.number()];
             let needed = self.parts[partition.number()].memory_after(self.from);
-            let ranges = stack.uncovered(needed.index);
-            if !(ranges.iter()).all(|(after, cut)| stack.covers(Worth::Damaged, *after, *cut)) {
-                cause = cause.max(Cause::Absent);
+            let mut reached = stack.within_reach(needed.index);
+            if !stack.covers(Worth::Damaged, FIRST, needed.index) {
+                (cause, reached) = (cause.max(Cause::Absent), stack.clone());
             }
+            // Peers may be unable to take the rest, whose epoch they have erased.
+            let ranges = reached.uncovered(needed.index);
             let (mut pages, mut records) = (Vec::new(), 0_u64);
-            for segment in stack.segments() {
+            for (at, segment) in stack.segments().iter().enumerate() {
                 match segment.finding() {
                     Finding::Unread | Finding::Failed => return Stock::Unreadable,
                     Finding::Gone => cause = Cause::Vanished,
+                    Finding::Read(_)
+                        if at >= reached.segments().len() && !segment.name().lacks_records => {}
                     Finding::Read(flaws) => {
                         // Boxes reseal it at different times.
                         let file = || segment.name().in_epoch(Epoch::FOUNDING).to_string();

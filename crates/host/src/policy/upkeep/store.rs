@@ -67,7 +67,7 @@ impl Job {
         }
     }
 
-    /// Whether it writes nothing, needs no earlier job, and leads to removals. Nothing is removed before the files in
+    /// Whether it needs no room, needs no earlier job, and leads to removals. Nothing is removed before the files in
     /// use have been checked.
     pub fn may_make_room(&self) -> bool {
         match self {
@@ -123,7 +123,7 @@ fn perform(store: &mut StoreWorker<impl Disk>, log: usize, task: Task) -> io::Re
         }
         Task::Write(name, first, bytes) => store.patch(name, first, &bytes)?,
         Task::Finish(name) => return Ok(Done::Finished(store.finish(name)?.into())),
-        Task::Scrub { name, .. } => return Ok(Done::Scrubbed(store.survey(name).into())),
+        Task::Scrub { name, .. } => return Ok(Done::Scrubbed(store.scrub(name)?.into())),
         Task::List => {
             let (mut own, mut is_marked) = (BTreeMap::new(), false);
             for part in disk.list_in_parts() {
