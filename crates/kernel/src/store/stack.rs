@@ -154,7 +154,7 @@ impl Stack {
             .0
             .iter()
             .filter(|it| !new.replaces.contains(&it.name()));
-        if self.0.iter().any(is_as_good) || cover(kept.clone(), Worth::to_spare(new), range(new)) {
+        if kept.clone().any(is_as_good) || cover(kept.clone(), Worth::to_spare(new), range(new)) {
             return None;
         }
         let mut all = Vec::from_iter(kept.chain([new]).cloned());

@@ -278,13 +278,16 @@ fn a_rotation_ends_though_a_page_is_on_no_box() {
     (0..3).for_each(|index| world.edit_disk(index, spoil_old_segments));
     world.start_and_order().unwrap();
     assert_eq!(world.run_until(seconds(120), World::all_ready), Ok(true));
-    assert!(offer(&mut world, Provision::Rotate));
-    let has_ended = |world: &World| says(world, 0).in_force.epochs.dropped > 0;
-    let ends = world.run_until(seconds(60), has_ended).unwrap();
-    assert!(ends, "a lost page stalls a rotation");
-
-    let is_erased = |world: &World| says(world, 0).in_force.epochs.gone > 0;
-    assert_eq!(world.run_until(seconds(90), is_erased), Ok(true));
+    // The second takes the copy on, out of an epoch whose key is really erased.
+    for _ in 0..2 {
+        let before = says(&world, 0).in_force.epochs.current.number();
+        assert!(offer(&mut world, Provision::Rotate));
+        let has_ended = |world: &World| says(world, 0).in_force.epochs.dropped > before;
+        let ends = world.run_until(seconds(60), has_ended).unwrap();
+        assert!(ends, "a lost page stalls a rotation");
+        let is_erased = |world: &World| says(world, 0).in_force.epochs.gone > before;
+        assert_eq!(world.run_until(seconds(60), is_erased), Ok(true));
+    }
     (0..3).try_for_each(|index| world.restart(index)).unwrap();
     for account in accounts {
         let got = world.call_alone(account, Op::Status, Manner::default());
