@@ -32,7 +32,10 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [Boxes that each lacked another record mended none](different-missing-records.md)
 - [One failed read made a box remove a sound block](unread-block-is-removed.md)
 - [One spoiled page lost a whole segment, or closed the vault](one-spoiled-page.md)
-- [A page that is on no box stalls a rotation, and its accounts cannot be deleted](lost-page-stalls-a-rotation.md) \*
+- [Small damage lost more than its own rows](bad-page-hides-a-good-one.md)
+- [A page that was on no box stalled a rotation](lost-page-stalls-a-rotation.md)
+- [A locked record stayed in the files for two days](locked-record-lingers.md)
+- [A box that was long away dropped entries that only its journal had](long-absence-discards-a-copy.md) \*
 - [A voter that was catching up made an open vault look closed](catching-up-voter.md)
 - [`fleet restart` and a pending replacement each counted on the other's box](restart-beside-a-replacement.md)
 - [A box fetched one block over and over](one-block-fetched-for-ever.md)
@@ -245,7 +248,9 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [One of three connected sites served late](hub-catches-up-late.md)
 - [On Debian 12's kernel, one scrape of the metrics closed the vault](box-aborts-before-linux-6.4.md)
 - [A box that had no room for a new epoch's key halted](new-key-on-a-full-disk.md)
-- [A full disk halted a box, or kept it waiting for room that only it could make](full-disk-halts-or-waits-for-itself.md) \*
+- [A full disk halted a box, or kept it waiting for room that only it could make](full-disk-halts-or-waits-for-itself.md)
+- [An upgrade stopped if every box lacked a record from 0.1.0](upgrade-stops-at-missing-records.md)
+- [A wiped box waited for its peers' scrub, if a block was spoiled on all of them](spoiled-block-is-lent-in-vain.md)
 - [A stray file kept an epoch's key from being erased](stray-file-keeps-a-key.md)
 - [A box that got a lost key back did not read its own disk again](returned-key-opens-nothing.md)
 - [A chip was retired on the vote of a box that had only just started](no-leader-after-a-step-down-to-three.md)
@@ -258,7 +263,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [Overloaded boxes said that there was no majority](overload-says-no-majority.md)
 - [A reset among rivals reached its deadline](a-reset-among-rivals-timed-out.md) \*
 - [A rotation waited for recent typos to age](rotation-waits-for-old-typos.md)
-- [A rebuilt box missed a fold](rebuild-misses-a-fold.md) \*
+- [A rebuilt box missed a fold](rebuild-misses-a-fold.md)
 - [A lane kept a row for good, because it never waited for the read](a-row-kept-for-good.md)
 - [A box whose merges were late stopped before it had handed over](stops-while-it-leads.md)
 - [A box that was losing its seat held the only named copy](leaving-box-holds-the-named-copy.md)
@@ -432,14 +437,11 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 ## Open, with no fix tried
 
-- [A box that was long away may not use the last copy that it has](long-absence-discards-a-copy.md) \*
-- [A locked record stays in the files for two days](locked-record-lingers.md) \*
 - [A box that was built with `lab` could hold a real fleet's secrets](lab-box-in-a-real-fleet.md)
 - [A typo is refunded to the allowance only for minutes](late-typo-is-not-refunded.md) \*
 - [One share of another split stopped `pepper restore`](one-stray-share-stops-a-restore.md)
 - [`make pepper` and `make chip` failed and kept their file](failed-make-keeps-its-file.md)
 - [Faults that have no test yet](seen-and-not-traced.md) \*
-- [An upgrade stops if every box lacks a record from 0.1.0](upgrade-stops-at-missing-records.md) \*
 
 ## Tests
 
