@@ -43,7 +43,7 @@ use crate::ledger::command::{Fence, Refund, Successor};
 const ORDINARY_VERSIONS: Version = 8;
 /// No account gets more than one in so many of its log's extra writes. In a large fleet `MAX_VERSION` comes first.
 const EXTRA_SHARES: u64 = 75;
-/// One part in so many of the allowance is the reserve. So the alert at a half comes before any refusal.
+/// One part in so many of the founders' allowance is the reserve. So the alert at a half comes before any refusal.
 const RESERVE_PARTS: u64 = 3;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -215,7 +215,8 @@ impl Ledger {
 
     /// Each wrong guess closes more of the reserve, and all is closed before a tally could shut home.
     fn budgets_after(&self, wrong: usize) -> Budgets<'_> {
-        let reserve = self.granted(Budget::Allowance) / RESERVE_PARTS;
+        // No refill gives a top-up back, so a reserve that grew with those might never be whole again.
+        let reserve = self.founders_allowance / RESERVE_PARTS;
         Budgets {
             kept: (reserve * wrong.min(PARDONS) as u64).div_ceil(PARDONS as u64),
             ..self.budgets()

@@ -87,6 +87,8 @@ pub struct Ledger {
     pub(crate) found_damage: bool,
     charter_commands: Vec<Enacted>,
     in_force: InForce,
+    /// This log's part, without the top-ups.
+    founders_allowance: u64,
     /// What it writes is sealed under this one, whose key the chip has.
     epoch: Epoch,
     batch: Circumstances,
@@ -139,6 +141,7 @@ impl Ledger {
             found_damage: false,
             charter_commands: Vec::new(),
             in_force: keys.founding().clone(),
+            founders_allowance: keys.founding().charter.allowance / LOGS as u64,
             epoch: Epoch::FOUNDING,
             batch: Circumstances::default(),
             last_tallies: LastTallies::default(),

@@ -7,7 +7,7 @@ use hushvault_protocol::GUESSES;
 use super::*;
 use crate::base::tuning::{LOOK_TICKS, ORPHAN_TICKS, REFILL_TIME};
 use crate::charter::Charter;
-use crate::charter::amendment::Tenure;
+use crate::charter::amendment::{Provision, Tenure};
 use crate::charter::budget::Budget;
 use crate::consensus::Reach;
 use crate::keys::{Keys, Membership, Seed};
@@ -215,6 +215,20 @@ fn the_reserve_gives_an_insider_no_guess_beyond_the_allowance() {
     let most = |account| if account < cap / 10 { GUESSES } else { 1 };
     let judged = (0..cap / 2).map(|it| siege.guess_until_refused(most(it)));
     assert_eq!(judged.sum::<u64>(), cap);
+}
+
+#[test]
+fn a_worn_account_is_served_again_however_many_top_ups_were_spent() {
+    let mut siege = Siege::new();
+    (1..6).for_each(|number| _ = siege.bench.serve(trying(number)));
+    let guesses = 3 * LOGS as u64 * LANES_PART;
+    (siege.bench).amend(Provision::TopUp { guesses }, |it| it.allowance += guesses);
+    assert!(siege.drain(HOME) > 3 * LANES_PART);
+    for (seconds, is_served) in [(0, false), (HOUR * 11 / 10, true)] {
+        siege.endure(&[], 0, seconds);
+        (HOME + 1..LOGS).for_each(|lane| _ = siege.drain(lane));
+        assert_eq!(siege.gives_the_key(), is_served);
+    }
 }
 
 /// Each guess is another account's first, as the bystander's try is.

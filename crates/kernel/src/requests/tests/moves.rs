@@ -217,7 +217,7 @@ impl Bench {
         )
     }
 
-    fn amend(&mut self, change: Provision, edit: impl FnOnce(&mut Charter)) {
+    pub(super) fn amend(&mut self, change: Provision, edit: impl FnOnce(&mut Charter)) {
         let home = &mut self.logs[HOME].ledger;
         let order = Amendment {
             fleet: home.in_force().fleet,
