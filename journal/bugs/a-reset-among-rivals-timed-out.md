@@ -52,3 +52,6 @@ Then 120 seeds that had not been looked at passed too. So did the scene itself, 
 **Test.** `rivals_are_all_served_while_a_site_lags_and_most_disks_are_slow` has the seeds that failed. Each of the last three causes has its own: `slow_disks_everywhere_excuse_no_leader_whose_links_lag`, `resets_that_lose_a_race_end_with_the_winner_and_write_nothing` and `a_box_that_has_won_its_pre_vote_is_elected_though_the_leader_is_heard_again`.
 
 **Still open.** `six_rival_changes_end_within_ten_commits` is expected to fail. On real processes with slow disks, four of six rivals ended `unknown`.
+
+**An attempt that failed.** Six rivals take 14 commits. We let every write follow the last one's settling, where now every other does. That gave 12, and would leave a recovery no moment at which the record is in force, so we took it back.
+Each write needs a commit at home and then one for its fences, before the next phone can be given its record. So six need at least 12, which is over 10 s with syncs of 300 ms. Fewer would need one exchange to serve for several versions, and so a new protocol.
