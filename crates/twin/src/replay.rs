@@ -311,7 +311,11 @@ fn apply(
         ledger.begin_batch(batch.seen, batch.stamps);
         let heads = &mut batch.heads.iter();
         for command in batch.commands {
+            let is_overtaken = matches!(&command, Command::Rewrite(it)
+                if ledger.head_of(it.attempt.account).is_being_deleted())
+                && ledger.in_force().format >= 6;
             let compared = match command.attempt() {
+                _ if is_overtaken => None,
                 Some(attempt) if would_match(ledger, keys, attempt) => {
                     let bytes = bytes_of(attempt);
                     charged.insert((attempt.account, attempt.try_id), bytes.clone());
