@@ -3,15 +3,14 @@
 import tempfile
 
 from cases import NEW_KEY, NEW_PASSWORD, SHORT_MS, TYPO, lose, same
-from relay import Relay
-from stage import PASSWORD, Stage
+from stage import PASSWORD
 
 HINTS = {1: "no_majority", 5: "bad_pass", 7: "credentials"}
 
 ALL = []
 
 
-def restart_after(stage: Stage, *request: str, is_held: bool) -> Relay:
+def restart_after(stage, *request, is_held):
     """The request gets no answer. If it `is_held`, the relay that this gives still has it."""
     relay = stage.relay()
     relay.tamper, relay.holds = lose, lambda _: is_held
@@ -22,7 +21,7 @@ def restart_after(stage: Stage, *request: str, is_held: bool) -> Relay:
 
 
 @ALL.append
-def a_typo_that_got_no_answer_is_one_guess_after_a_restart(stage: Stage) -> None:
+def a_typo_that_got_no_answer_is_one_guess_after_a_restart(stage):
     stage.expect("ok", "folder", stage.enter_context(tempfile.TemporaryDirectory()))
     stage.callback(stage.phone.ask, "folder", "")
     stage.enroll()
@@ -39,7 +38,7 @@ def a_typo_that_got_no_answer_is_one_guess_after_a_restart(stage: Stage) -> None
 
 
 @ALL.append
-def a_write_that_finds_its_budget_spent_is_refused(stage: Stage) -> None:
+def a_write_that_finds_its_budget_spent_is_refused(stage):
     stage.enroll()
     stage.fleet.order("write-budget", "--writes", "0")
     stage.callback(stage.fleet.order, "write-budget", "--writes", str(10**9))
@@ -55,7 +54,7 @@ def a_write_that_finds_its_budget_spent_is_refused(stage: Stage) -> None:
 
 
 @ALL.append
-def all_gateways_together_can_only_have_a_call_refused(stage: Stage) -> None:
+def all_gateways_together_can_only_have_a_call_refused(stage):
     relay = stage.relay()
     relay.is_down, relay.all_sites_hint = True, True
     for relay.hint, obstacle in HINTS.items():

@@ -81,7 +81,7 @@ class Fleet:
         answer = json.loads(self._run("batch", text=json.dumps({"id": 1, "op": op, "account": account, **fields})))
         return " ".join(str(answer[field]) for field in ("result", "key", "guesses_left") if field in answer)
 
-    def order(self, *terms: str) -> None:
+    def order(self, *terms):
         """Has the custodians sign an amendment, and carries it out."""
         run = functools.partial(subprocess.run, cwd=self.folder, stdout=subprocess.DEVNULL, check=True)
         (self.folder / "order").unlink(missing_ok=True)

@@ -69,9 +69,9 @@ export class Memos {
     this.#remove(settled.map((it) => it.memo));
   }
 
-  /** The person has the key, or the record is gone. */
+  /** The person has the key, or the record is gone. Inherited ones stay in memory, since a known typo may be counted under one. */
   clear(): void {
-    this.#remove([...this.#own.splice(0).map((it) => it.memo), ...this.#inherited.splice(0)]);
+    this.#remove([...this.#own.splice(0).map((it) => it.memo), ...this.#inherited]);
   }
 
   #nameOf(memo: Uint8Array): string {

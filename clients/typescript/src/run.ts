@@ -209,7 +209,10 @@ export class Run {
       // A change of password begins with a recovery. A typo in that must cost no guess if no record can follow.
       if (this.request.name === "change" && !sent && highest >= LAST_VERSION)
         throw new Stop(objected("too_many_changes"));
-      next = attempt.seal(opened, session.owner.account, session.memory.unrefunded, session.memos);
+      // A try outside its scope must be sent only once, or its denial would leave a doubt.
+      const isDenied = deed.kind === "try" && session.credentials.scope?.includes(deed.aim.kind) === false;
+      const memos = isDenied ? undefined : session.memos;
+      next = attempt.seal(opened, session.owner.account, session.memory.unrefunded, memos);
     } catch (stop) {
       session.tickets.drop();
       throw stop;
@@ -338,9 +341,11 @@ export class Run {
 
   /** The try has had no effect, and every version that it named is gone. */
   async #bury(attempt: Attempt, present: number): Promise<Ending> {
+    // No recall shows whether it was counted as a memo's try, since that would test a password for free.
+    const mayBeCounted = this.session.memos.areSent;
     // A repeated write goes no further: its password was right for a record that is gone, and may be wrong for this
     // one. Any other request goes on as if it began now.
-    if (!this.#isRepeat || this.request.name === "recover") return { result: "dead" };
+    if (!this.#isRepeat || (this.request.name === "recover" && !mayBeCounted)) return { result: "dead" };
     const mayBeOurs = present > (this.session.receipts.besides(attempt.name)?.floor ?? present);
     const obstacle = mayBeOurs ? await this.session.explain(present, this.call) : "overtaken";
     if (!obstacle) return this.#bury(attempt, await this.#present());

@@ -100,10 +100,11 @@ impl Memos {
         self.store.release();
     }
 
-    /// The person has the key, or the record is gone.
+    /// The person has the key, or the record is gone. Inherited ones stay in memory, since a known typo may be
+    /// counted under one.
     pub fn clear(&mut self) {
         let own = self.own.drain(..).map(|(_, memo)| memo);
-        for memo in own.chain(self.inherited.drain(..)) {
+        for memo in own.chain(self.inherited.iter().cloned()) {
             self.store.remove(&memo);
         }
     }

@@ -47,6 +47,7 @@ fn a_typo_that_is_held_back_and_typed_again_in_a_new_process_is_one_guess() {
     for _ in 0..2 {
         assert_eq!(world.recover("typo").name(), "wrong");
         assert!(disk.load().is_empty());
+        assert_eq!(world.recover(PASSWORD).name(), "key");
     }
     deliver_everything(&mut world);
     assert_eq!(world.vault.wrong.len(), 1);
@@ -59,4 +60,18 @@ fn a_box_that_knows_no_memos_still_gives_the_key() {
     world.vault.say = Some(Answer::Invalid(Objection::Malformed));
     assert_eq!(world.recover(PASSWORD).name(), "key");
     assert!(disk.load().is_empty());
+}
+
+#[test]
+fn a_try_that_may_be_counted_under_a_memo_is_not_made_anew_on_a_later_record() {
+    let (mut world, _) = restarted_after("typo");
+    world.conduct = at_finish(|vault, call, _| {
+        vault.serve(call);
+        None
+    });
+    assert_eq!(world.recover("typo").name(), "unknown");
+    world.conduct = honest();
+    world.vault.write(world.vault.record.clone());
+    assert_eq!(world.recover("typo").name(), "refused");
+    assert_eq!(world.vault.wrong.len(), 1);
 }

@@ -161,7 +161,9 @@ impl State {
         let running = self.running.as_mut()?;
         let own = running.attempt.as_ref()?.write();
         let others = self.memory.bookmark().filter(|it| !it.is_only(own));
-        if !running.is_repeat || running.operation.goal == Goal::Recover {
+        // No recall shows whether it was counted as a memo's try, since that would test a password for free.
+        let may_be_counted = self.memos.as_ref().is_some_and(|it| it.are_sent());
+        if !running.is_repeat || running.operation.goal == Goal::Recover && !may_be_counted {
             // It was never counted, so a second `x` is no second guess. The request goes on as if it began now.
             (running.attempt, running.is_repeat) = (None, false);
             if others.is_none() {

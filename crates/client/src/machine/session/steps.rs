@@ -6,6 +6,7 @@ use hushvault_edge::envelope::{SealedCall, TicketExt};
 use hushvault_edge::exchange::ClientExchange;
 use hushvault_edge::pass::MAX_PASS_S;
 use hushvault_protocol::MAX_VERSION;
+use hushvault_protocol::token::claimed_scope;
 use hushvault_protocol::wire::{Objection, Open, Purpose};
 
 use super::request::{Clock, Ending};
@@ -203,7 +204,8 @@ impl State {
             return Some(self.fail(Obstacle::FalseFleet));
         };
         let finish = match (&mut self.memos, &attempt.deed) {
-            // The second half of a change of password has just shown that to be right.
+            // The second half of a change of password has just shown that to be right. A try outside its scope
+            // must be sent only once, or its denial would leave a doubt.
             (
                 Some(memos),
                 Deed::Try {
@@ -211,7 +213,7 @@ impl State {
                     only_from: None,
                     ..
                 },
-            ) => {
+            ) if claimed_scope(&self.credentials.token).is_ok_and(|it| it.may_finish(&finish)) => {
                 if held
                     .record
                     .is_some_and(|it| attempt.last < it.version && it.version <= attempt.first)
