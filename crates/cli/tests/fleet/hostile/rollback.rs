@@ -388,3 +388,74 @@ async fn a_survivors_commit_in_the_orders_own_era_does_not_pass_for_the_order_be
     stdout_of(rig.run_reopen());
     assert_locked(&people, 0..5);
 }
+
+/// See `journal/bugs/lanes-forget-a-lockout.md`. Box 0 gets its whole old disk back, and the others log 0's files.
+#[tokio::test]
+#[ignore = "slow"]
+#[cfg(not(feature = "tpm"))]
+async fn a_rollback_of_one_log_gives_back_no_guess_that_another_has_held() {
+    let rig = Rig::with_charter(|it| hushvault_kernel::charter::Charter {
+        block_facts: 16,
+        ..it
+    })
+    .await;
+    let (people, admins) = (rig.people(), rig.layout().admins());
+    // The chips' keys must not change from here on.
+    succeed(hushvault(["rotate", "--dir"]).arg(rig.folder().path()), "");
+    let chips = Vec::from_iter((0..5).map(|number| Copied::chip(rig.folder(), number)));
+    people.enroll(0..80);
+    rig.boxes()[0].kill();
+    let old = images(&rig.boxes()[..1]);
+    restore(&rig.boxes()[..1], &old);
+    rig.all_seated().await;
+    people.enroll(80..160);
+    // The last four each shut a lane, and at most one of those is home.
+    for guesses_left in (1..10).rev() {
+        people.mistype(0..80, guesses_left);
+    }
+    // Lanes forget after about five seconds.
+    tokio::time::sleep(std::time::Duration::from_secs(12)).await;
+    // A start begins a new journal, which then has nothing that follows the old files.
+    for one in &rig.boxes()[1..] {
+        one.kill();
+        one.restart().unwrap();
+        rig.all_seated().await;
+    }
+
+    rig.boxes().iter().for_each(LocalBox::kill);
+    rig.boxes()[0].restore(&old[0]).unwrap();
+    let of_log_0 = |one: &LocalBox| {
+        let names = std::fs::read_dir(one.disk()).unwrap();
+        let names = names.map(|it| it.unwrap().file_name().into_string().unwrap());
+        Vec::from_iter(
+            names.filter(|it| it.starts_with("block-0-") || it.starts_with("segment-0-")),
+        )
+    };
+    for one in &rig.boxes()[1..] {
+        for name in of_log_0(one) {
+            std::fs::remove_file(one.disk().join(name)).unwrap();
+        }
+        for name in of_log_0(&rig.boxes()[0]) {
+            std::fs::copy(rig.boxes()[0].disk().join(&name), one.disk().join(name)).unwrap();
+        }
+    }
+    (0..5).for_each(|number| chips[number].put(rig.folder(), number));
+    rig.boxes().iter().for_each(|one| one.restart().unwrap());
+    let all = statuses(&admins).await;
+    let mut order = reckless_order(&rig, &all);
+    order.copies[0] = all[0].logs[0].copy;
+    let signed = sign(order, &rig.folder().ceremony().unwrap().custodians);
+    for admin in &admins {
+        admin.order(&signed).await.ok();
+    }
+    rig.all_seated().await;
+
+    let later = people.ask((80..160).map(status));
+    let undone = later.iter().filter(|it| it["result"] == "no_account");
+    assert!((1..40).contains(&undone.count()), "one log has gone back");
+    eventually("every account has those guesses on its count", async || {
+        let all = people.ask((0..80).map(status));
+        (all.iter()).all(|it| it["guesses_left"].as_u64().is_some_and(|left| left <= 7))
+    })
+    .await;
+}

@@ -181,12 +181,16 @@ impl Bench {
 
     /// Long after the lanes have forgotten, home alone goes back to just after the enrollment.
     fn roll_back_home(&mut self) {
+        self.roll_back_home_to(Self::enrolled());
+    }
+
+    fn roll_back_home_to(&mut self, earlier: Self) {
         self.tidy_up();
         for lane in &mut self.logs[LANE..] {
             lane.ledger.shed_everything(&mut self.disk, &self.cx.keys);
             assert_eq!(lane.ledger.store.memory_bytes(), 0);
         }
-        let [Replica { ledger, .. }, ..] = Self::enrolled().logs;
+        let [Replica { ledger, .. }, ..] = earlier.logs;
         self.logs[HOME] = Replica::new(&mut self.cx, 1, ledger, &self.shelf);
         self.reopen();
     }
@@ -297,4 +301,16 @@ fn guesses_that_other_lanes_judged_outlast_two_rollbacks_and_the_tenth_still_loc
     bench.serve(trying(10));
     let last = bench.serve(trying(RIGHT));
     assert!(matches!(last, Decision::Answer(Answer::Locked)));
+}
+
+#[test]
+fn a_rollback_to_before_the_enrollment_keeps_the_guess_and_holds_nobody_up() {
+    let mut bench = Bench::enrolled();
+    bench.hold(LANE, 1);
+    bench.roll_back_home_to(Bench::empty());
+    let again = bench.serve_in_time(bench.enrolling());
+    assert!(matches!(
+        again,
+        Decision::Answer(Answer::Enrolled { guesses_left: 9 })
+    ));
 }
