@@ -10,6 +10,8 @@ We had argued that this order could not be had, since a host could then hide a w
 
 **Test.** `a_guess_that_raced_a_deletion_shows_before_it_and_a_tenth_in_its_stead`, and the check `sequence` in `verification/faults`.
 
+**A second way.** An independent test raced a reset, a change and a deletion, and the feed had `wrong` before the `changed` that had made it wrong. A change that followed the reset's settling was compared with the new record, though the deletion had overtaken that settling. Home now declines it. Test: `no_guess_is_compared_with_a_record_whose_write_a_deletion_has_overtaken`.
+
 **Cost.** That of [the same fix](erased-record-is-still-served.md).
 
 **Format 5 keeps it,** since [every box must put each event where 0.2.0 does](erased-record-is-still-served.md#why-format-5-keeps-it). A reader could only drop the late guess, which would hide one that was counted. `in_format_5_no_guess_shows_after_a_deletion` is expected to fail.

@@ -2,13 +2,13 @@
 
 use hushvault_edge::envelope::Recipient;
 use hushvault_kernel::amendment::Provision;
-use hushvault_kernel::charter::Signature;
+use hushvault_kernel::charter::{Charter, Signature};
 use hushvault_kernel::events::{PageKey, Question};
 use hushvault_kernel::hardware::Position;
 use hushvault_ops::admin::AdminError;
 use hushvault_ops::events::{Cursor, Reader, ReaderKey, open_page};
 use hushvault_ops::files;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::rig::*;
 
@@ -87,7 +87,9 @@ async fn a_reader_hears_each_accounts_story_and_goes_on_from_its_cursor_at_anoth
     rig.boxes().iter().for_each(|one| one.kill());
     rig.boxes().iter().for_each(|one| one.restart().unwrap());
     stdout_of(rig.run_reopen());
-    assert_eq!(lines(&rig, &["--after", "start"])[0], json!({"gap": true}));
+    let kept = lines(&rig, &["--after", "start"]);
+    assert_eq!(told(&kept).len(), told(&all).len() + 1);
+    assert!(kept.iter().all(|it| it["gap"].is_null()), "{kept:?}");
 
     for (bad, words) in [
         ("", "not a cursor"),
@@ -186,17 +188,21 @@ async fn only_a_named_reader_gets_a_page_and_its_host_can_neither_change_nor_age
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "slow"]
 async fn a_restarted_box_makes_no_gap_while_one_that_is_paused_or_cut_off_has_the_events() {
-    let rig = Rig::five().await;
+    let rig = Rig::with_charter(|it| Charter {
+        block_facts: 16,
+        ..it
+    })
+    .await;
     let file = rig.folder().fleet_file().unwrap();
     let all = lines(&rig, &["--after", "start"]);
     let cursor =
         Cursor::parse(all.last().unwrap()["cursor"].as_str().unwrap(), file.fleet).unwrap();
     rig.people().enroll(0..1);
-    // An order goes into the blocks at once, and no box applies the entries before it again.
-    (rig.folder().amend(Provision::TopUp { guesses: 1 }).await).unwrap();
     let key = || files::read(&rig.folder().path().join("reader.key")).unwrap();
     let (near, far) = (&rig.boxes()[0], &rig.boxes()[1]);
     eventually("box 0 lacks the event", async || {
+        // That rewrites every file, and the block that has the enrollment leaves the disk.
+        succeed(hushvault(["rotate", "--dir"]).arg(rig.folder().path()), "");
         near.kill();
         near.restart().unwrap();
         rig.all_seated().await;
@@ -204,6 +210,15 @@ async fn a_restarted_box_makes_no_gap_while_one_that_is_paused_or_cut_off_has_th
         (alone.read_current(cursor).await).is_ok_and(|it| it.gap && it.events.is_empty())
     })
     .await;
+
+    // A tunnel that is down refuses connections, as a dead box does.
+    rig.boxes()[2].kill();
+    let boxes = vec![near.admin.clone(), rig.boxes()[2].admin.clone()];
+    let refusal = Reader::new(&file, boxes, key())
+        .unwrap()
+        .read_current(cursor)
+        .await;
+    assert!(refusal.is_err_and(|it| it.to_string().contains("may have them")));
 
     let boxes = vec![near.admin.clone(), far.admin.clone()];
     let mut reader = Reader::new(&file, boxes, key()).unwrap();

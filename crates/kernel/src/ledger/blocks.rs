@@ -124,9 +124,14 @@ impl Ledger {
     }
 
     pub(crate) fn end_entry(&mut self) {
+        let mut events = self.feed.of_this_entry();
+        events.retain(|_| self.in_force.format >= 6);
+        // No merge writes events, so they count only enough to bound a block, at four times its usual size.
+        let for_events = encode(&events).len() / 4;
+        self.open.lanes.extend(events);
         self.feed.end_entry();
         let (bytes, open, progress) = (self.note_changes(), &mut self.open, &mut self.progress);
-        let accounts = self.standing.totals.enrollments;
+        let (bytes, accounts) = (bytes + for_events, self.standing.totals.enrollments);
         open.cuts.extend(
             progress
                 .schedule
@@ -278,6 +283,10 @@ impl Ledger {
     pub(super) fn learn_block(&mut self, opened: Opened) {
         let Opened { block, notes } = opened;
         let (restates, mut rows) = (block.restates, block.rows());
+        if self.in_force.format >= 6 && !restates.window {
+            let after = self.tip.through.max(block.name.after);
+            self.feed.learn(&notes.lanes, after, notes.tip.through);
+        }
         (self.tip, self.standing, self.progress) = (notes.tip, notes.standing, notes.progress);
         for enacted in notes
             .charter_commands

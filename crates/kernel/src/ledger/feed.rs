@@ -1,7 +1,8 @@
 //! What has lately happened to accounts in this log, for the account service. No ruling depends on it.
 //!
 //! Events follow from committed entries alone, so every box that applies an entry makes the same. They stay in memory,
-//! and the oldest make room for the newest. `events.rs` serves them.
+//! and the oldest make room for the newest. From format 6 on the blocks have them too, so a restart finds the latest.
+//! `events.rs` serves them.
 
 use std::collections::VecDeque;
 
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::command::Attempt;
 use super::head::{Fact, Head};
+use super::lanes::LaneChange;
 use super::rulings::Ruling;
 use super::{Committed, Ledger};
 use crate::base::hardware::Position;
@@ -30,7 +32,7 @@ pub enum Kind {
     Deleted,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Happening {
     pub account: AccountHash,
     pub kind: Kind,
@@ -49,7 +51,7 @@ const STRETCH_BYTES: usize = FEED_BYTES / 64;
 
 #[derive(Default)]
 pub(crate) struct Feed {
-    /// The oldest first. Blocks hold no events, so entries that the ledger has learnt from those lie between two.
+    /// The oldest first. Entries that the ledger has skipped, or learnt from blocks of format 5, lie between two.
     stretches: VecDeque<Stretch>,
     /// Of all but the last.
     bytes: usize,
@@ -127,6 +129,38 @@ impl Feed {
         (self.stretches.back_mut().into_iter()).for_each(|last| last.through = at);
     }
 
+    /// The events of the entry that is being applied, for its block.
+    pub(super) fn of_this_entry(&self) -> Vec<LaneChange> {
+        let Some(last) = self.stretches.back() else {
+            return Vec::new();
+        };
+        let from = match last.entries[..] {
+            [.., (_, from), (at, _)] if at == last.through => from,
+            [(at, _)] if at == last.through => 0,
+            _ => return Vec::new(),
+        };
+        changes(last.through, &last.events[from..]).collect()
+    }
+
+    /// From a block that has every event after one entry, and through another.
+    pub(super) fn learn(&mut self, changes: &[LaneChange], after: Position, through: Position) {
+        let mut at = after;
+        for change in changes {
+            match *change {
+                LaneChange::Entry(next) if next > at => {
+                    self.end_entry();
+                    self.begin_entry(std::mem::replace(&mut at, next), next);
+                }
+                LaneChange::Event(event) if at > after => self.push(event),
+                _ => {}
+            }
+        }
+        if at < through {
+            self.begin_entry(at, through);
+        }
+        self.end_entry();
+    }
+
     pub(super) fn end_entry(&mut self) {
         if let Some(full) = (self.stretches.back()).filter(|it| it.bytes() >= STRETCH_BYTES) {
             self.begin_stretch(full.through);
@@ -162,6 +196,10 @@ impl Feed {
     }
 }
 
+fn changes(at: Position, events: &[Happening]) -> impl Iterator<Item = LaneChange> {
+    std::iter::once(LaneChange::Entry(at)).chain(events.iter().copied().map(LaneChange::Event))
+}
+
 impl Stretch {
     fn bytes(&self) -> usize {
         size_of::<Self>() + size_of_val(&*self.events) + size_of_val(&*self.entries)
@@ -177,6 +215,24 @@ impl Stretch {
 }
 
 impl Ledger {
+    /// For a ledger that has been loaded in place of this one, which may have older events.
+    pub(crate) fn keep_the_events_of(&mut self, earlier: Self) {
+        let (loaded, own) = (
+            std::mem::replace(&mut self.feed, earlier.feed),
+            earlier.tip.through,
+        );
+        for stretch in loaded.stretches.iter().filter(|it| it.through > own) {
+            let changes = stretch
+                .entries_after(own)
+                .flat_map(|(at, events)| changes(at, events));
+            (self.feed).learn(
+                &Vec::from_iter(changes),
+                stretch.after.max(own),
+                stretch.through,
+            );
+        }
+    }
+
     /// An attempt that releases the key if it is right.
     pub(super) fn recovery(&mut self, attempt: Committed<Attempt>, keys: &Keys) -> Option<Ruling> {
         let (account, id, version) = (attempt.account, attempt.try_id, attempt.version);

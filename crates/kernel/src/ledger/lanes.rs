@@ -12,9 +12,11 @@ use serde::{Deserialize, Serialize};
 use super::budgets::Budgets;
 use super::charges::Charges;
 use super::command::{Attempt, Fence, Forget};
+use super::feed::Happening;
 use super::rulings::Ruling;
 use super::stamps::{Stamp, Stamps};
 use super::{Committed, Ledger};
+use crate::base::hardware::Position;
 use crate::base::tuning::MAX_LANE_ROWS;
 use crate::charter::budget::Budget;
 use crate::keys::{AccountHash, Keys, TryId};
@@ -110,6 +112,9 @@ pub(crate) enum LaneChange {
         key: u64,
         stands: bool,
     },
+    /// From format 6 on, the feed's events travel here too. Those of one entry follow its position.
+    Entry(Position),
+    Event(Happening),
 }
 
 #[derive(Default)]
@@ -157,6 +162,7 @@ impl Lanes {
                     self.rows.shrink_to(4 * self.rows.len(), hash);
                 }
             }
+            LaneChange::Entry(_) | LaneChange::Event(_) => {}
             LaneChange::Restated => (self.rows, self.charges) = Default::default(),
             LaneChange::Charge {
                 generation,

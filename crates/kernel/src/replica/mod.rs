@@ -201,7 +201,8 @@ impl Replica {
                     && !ledger.tip().forks_from(self.ledger.tip())
                 {
                     let shelf = self.ledger.store.shelf().clone();
-                    self.ledger = *ledger;
+                    let earlier = std::mem::replace(&mut self.ledger, *ledger);
+                    self.ledger.keep_the_events_of(earlier);
                     self.ledger.store.move_to(shelf);
                     self.storage.stand_on(&self.ledger);
                     (self.has_been_whole, self.lost) = (false, None);

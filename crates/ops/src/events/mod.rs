@@ -190,7 +190,8 @@ impl Reader {
         let Some(mut best) = best else {
             bail!("no box serves the events: {}", commonest_refusal(&failures))
         };
-        best.has_heard_all = (failures.iter()).all(|it| it.as_ref().is_err_and(has_no_events));
+        // Even a refused connection may be only a tunnel that is down.
+        best.has_heard_all = failures.is_empty();
         Ok(best)
     }
 
@@ -223,14 +224,6 @@ impl Best {
 
     fn is_in_doubt(&self) -> bool {
         !is_whole(&self.page) && !self.has_heard_all
-    }
-}
-
-/// Events are only in the memory of a box that runs.
-fn has_no_events(failure: &AdminError) -> bool {
-    match failure {
-        AdminError::Down(error) => error.kind() == std::io::ErrorKind::ConnectionRefused,
-        other => matches!(other, AdminError::Starting(_)),
     }
 }
 

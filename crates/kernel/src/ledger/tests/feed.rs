@@ -76,11 +76,36 @@ fn in_format_5_a_deletion_shows_once_and_before_it_is_settled() {
 }
 
 #[test]
-fn a_box_that_has_learnt_entries_from_blocks_admits_that_it_lacks_their_events() {
+fn a_box_learns_events_from_blocks_and_keeps_its_own_through_a_reload() {
     let (mut ahead, mut copy) = (Ledgers::new(), Ledgers::new());
     let (home, before) = (ahead.away(0), ahead.home().tip.through);
     ahead.guess(home, 0);
     copy.copy_log(&mut ahead, home);
+    assert_eq!(copy.home().events_after(before).gap, None);
+    assert_eq!(copy.told(home), [(Kind::Enrolled, 10), (Kind::Wrong, 9)]);
+    let mut earlier = Ledgers::new();
+    earlier.logs[home].feed.note_recovery(account(0), id(0), 1);
+    copy.logs[home].keep_the_events_of(earlier.logs.into_iter().nth(home).unwrap());
+    assert_eq!(
+        copy.told(home)[1..],
+        [(Kind::Recovered, 0), (Kind::Wrong, 9)]
+    );
+}
+
+#[test]
+fn a_box_that_has_learnt_entries_from_blocks_of_format_5_admits_that_it_lacks_their_events() {
+    let (mut ahead, mut copy) = (Ledgers::new(), Ledgers::new());
+    let (home, before) = (ahead.away(0), ahead.home().tip.through);
+    [&mut ahead, &mut copy]
+        .into_iter()
+        .for_each(|it| it.logs[home].assume_format(5));
+    ahead.guess(home, 0);
+    let mut disk = crate::fixtures::MemoryDisk::default();
+    for block in ahead.logs[home].take_unwritten() {
+        block.write(&mut disk, &copy.keys).unwrap();
+        let opened = crate::ledger::chain::Block::open(&disk, &copy.keys, block.name);
+        copy.logs[home].absorb(opened.unwrap());
+    }
     let loaded = copy.home().tip.through;
     for count in 0..2 {
         assert_eq!(copy.home().events_after(before).gap, Some(loaded));

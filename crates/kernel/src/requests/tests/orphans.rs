@@ -292,6 +292,28 @@ fn in_format_5_no_guess_shows_after_a_deletion() {
     assert!(bench.has_told(deleted, Kind::Wrong) == 0, "known issue");
 }
 
+/// See `journal/bugs/feed-says-wrong-after-deleted.md`.
+#[test]
+fn no_guess_is_compared_with_a_record_whose_write_a_deletion_has_overtaken() {
+    let mut bench = Bench::enrolled();
+    bench.commit_alone(HOME, Command::Change(bench.reset(1, 5)));
+    bench.commit_alone(HOME, Command::Delete(Deletion(account())));
+    let Operation::Try(Trying { attempt, .. }) = trying_at(2, 1) else {
+        unreachable!()
+    };
+    let (from, successor) = (2, bench.reset(2, 6).successor);
+    bench.commit_alone(
+        HOME,
+        Command::Rewrite(Box::new(Rewrite {
+            attempt,
+            from,
+            successor,
+        })),
+    );
+    bench.tidy_up();
+    assert_eq!(bench.has_told(Position::GENESIS, Kind::Wrong), 0);
+}
+
 #[test]
 fn a_readers_barrier_waits_for_the_events_of_writes_that_may_have_been_answered() {
     let mut bench = Bench::enrolled();
@@ -311,12 +333,16 @@ fn a_readers_barrier_waits_for_the_events_of_writes_that_may_have_been_answered(
 
 /// See `journal/bugs/gap-beside-live-boxes.md`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn events_outlast_a_restart_of_every_box() {
     let mut bench = Bench::enrolled();
+    bench.serve(trying(1));
     bench.restart();
-    assert!(
-        bench.has_told(Position::GENESIS, Kind::Enrolled) == 1,
-        "known issue"
-    );
+    bench.serve(trying(RIGHT));
+    let feed = |bench: &Bench| bench.logs[HOME].ledger.events_after(Position::GENESIS);
+    let before = feed(&bench).events;
+    bench.restart();
+    assert_eq!((feed(&bench).gap, feed(&bench).events), (None, before));
+    for kind in [Kind::Enrolled, Kind::Wrong, Kind::Recovered] {
+        assert_eq!(bench.has_told(Position::GENESIS, kind), 1);
+    }
 }
