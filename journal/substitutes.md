@@ -14,3 +14,5 @@ We built only the last. [The proof](../docs/proofs.md#reopening) is short: two b
 Two named boxes that were kept cut off could also have saved an order for a later closing. So where substitutes are needed for the majority, the copies must be those that the custodians were shown. We thought that enough, but [a restored stand-in accepts such copies](bugs/second-signing.md#a-restart). So only TPMs count as substitutes. Stand-ins still supply copies, and get their votes.
 
 Orders, ballots and links keep their bytes. Boxes try a ballot without substitutes first, so that nobody is pinned needlessly. Kernel tests and the simulator cover these rules, and the model does not.
+
+We first kept the pins by the order's era. In the simulator a pinned box then refused a new order for the same era, and it alone had the copy (seed 297, with amendments). They now bind only an order that names all whom the first did.

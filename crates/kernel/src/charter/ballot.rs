@@ -84,6 +84,20 @@ impl Ballot {
         seats.len() >= charter.majority() && (!is_first || seats.contains(&0))
     }
 
+    /// Whether it gives some seat to another incarnation, under the same order. A ceremony may sign that again with more
+    /// names, and must still open the vault once.
+    pub fn displaces_a_voter_of(&self, earlier: &Self) -> bool {
+        let is_same = |(now, then): (&SignedOrder, &SignedOrder)| {
+            let mut named = then.order.incarnations.iter();
+            now.order.era == then.order.era && named.all(|it| now.order.incarnations.contains(it))
+        };
+        let is_displaced = |old: &Incarnation| {
+            (self.incarnations.iter()).any(|new| new.seat() == old.seat() && new != old)
+        };
+        (self.warrant.order().zip(earlier.warrant.order())).is_some_and(is_same)
+            && earlier.incarnations.iter().any(is_displaced)
+    }
+
     /// Judges the warrant by what is in force at the end of a log's copy. Log 0 has the last word.
     pub fn check_warrant(
         &self,

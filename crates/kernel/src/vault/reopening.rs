@@ -7,7 +7,7 @@
 //! If the vault does not serve in time, the boxes try again in the next era. Safety rests on the chip's two steps, on the
 //! opener's checks, and here on `follow` alone. `docs/proofs.md` has the argument.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Vault;
@@ -55,8 +55,8 @@ pub(super) struct Reopener {
     served_at: Option<Duration>,
     /// For each log that is led and has more to commit, its commit, and since when that has stood still.
     awaited: [Option<(u64, Duration)>; LOGS],
-    /// Who has had each seat in its ballots with substitutes, by their order's era.
-    pinned: BTreeMap<(u32, Seat), Incarnation>,
+    /// The ballots with substitutes that it has accepted.
+    pinned: Vec<Ballot>,
     /// What it had applied when it last served.
     pub served_through: [Position; LOGS],
     /// The eras that it has entered since it last served, and until when it waits for the last to open.
@@ -412,11 +412,16 @@ impl<H: Host> Vault<H> {
         match &ballot.warrant {
             Warrant::Order(signed) => {
                 let order = &signed.order;
-                let pinned = |one: &Incarnation| self.reopener.pinned.get(&(order.era, one.seat()));
-                let voters = || ballot.incarnations.iter();
                 self.may_act_on(order).is_ok()
-                    && voters().any(|one| order.incarnations.contains(one))
-                    && voters().all(|one| pinned(one).is_none_or(|it| it == one))
+                    && ballot
+                        .incarnations
+                        .iter()
+                        .any(|one| order.incarnations.contains(one))
+                    && !self
+                        .reopener
+                        .pinned
+                        .iter()
+                        .any(|it| ballot.displaces_a_voter_of(it))
             }
             Warrant::StandingPermit => true,
             Warrant::Served => self.reopener.has_served && self.knows_the_eras_of(&ballot.copies),
@@ -439,8 +444,7 @@ impl<H: Host> Vault<H> {
         if let Some(SignedOrder { order, .. }) = ballot.warrant.order()
             && !(ballot.incarnations.iter()).all(|it| order.incarnations.contains(it))
         {
-            let seats = (ballot.incarnations.iter()).map(|it| ((order.era, it.seat()), *it));
-            self.reopener.pinned.extend(seats);
+            self.reopener.pinned.push(ballot.clone());
         }
     }
 

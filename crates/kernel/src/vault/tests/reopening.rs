@@ -273,6 +273,16 @@ fn a_box_that_has_accepted_a_substitute_takes_no_other_in_that_seat_under_that_o
         let jobs = scene.jobs_for(&[scene.ballot.clone()]);
         assert_eq!(jobs.iter().any(|it| matches!(it, Job::Accept(_))), accepts);
     }
+    (scene.ballot.era, scene.ballot.incarnations[2]) = (6, incarnation(2, 0, 2));
+    if let Warrant::Order(anew) = &mut scene.ballot.warrant {
+        anew.order.incarnations = scene.ballot.incarnations.clone();
+    }
+    scene.vault.promised(6);
+    let jobs = scene.jobs_for(&[scene.ballot.clone()]);
+    assert!(
+        matches!(jobs[..], [Job::Accept(_), ..]),
+        "it is another order"
+    );
 }
 
 #[test]
