@@ -27,3 +27,5 @@
 - A signal may make the TPM's keeper lose its last write. A mock device showed that, and 21 stops under systemd did not.
 - A box cuts off a page of the feed that takes over 10 s to send.
 - A gateway measures delay by the wall clock.
+
+**A reopening in the simulator.** Seed 364 with amendments once ended with "honest disks and custodians could not reopen", on a tree that was never committed. No check of safety failed. It passes on a dozen trees from that hour, among them `276e8e50` and `50748d7d`. Our guess is a ballot that counted on a chip with no say, which costs a further attempt.
