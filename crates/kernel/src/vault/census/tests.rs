@@ -67,7 +67,7 @@ fn wholeness(format: u16, cause: Cause, host: Says, linked: &[Seat]) -> Wholenes
         Origin::new(&keys, 0, Position { term: 2, index: 9 }, 1),
     );
     let record = [Record::None, Record::MISSING][usize::from(cause == Cause::Unconverted)];
-    let row = Row::new(Key::of(AccountHash::unused(0)), &[0], record);
+    let row = Row::new(Key::of(AccountHash([1; _])), &[0], record);
     origin
         .write_partition(&mut disk, &keys, Partition::ALL, &[row])
         .unwrap();
