@@ -52,15 +52,13 @@ impl Consensus {
         let (term, logged) = (tip.term_at(index)?, self.node.memory().get(index));
         let logged = logged.filter(|it| it.term == term);
         (logged.map(|it| with_witness(&it.into(), 0)))
-            .or_else(|| self.salvage.committed_in(tip, index))
+            .or_else(|| Self::salvaged(&self.salvage, tip, index))
     }
-}
 
-impl Salvage {
-    /// As [`Consensus::committed_in`], on any thread.
-    pub fn committed_in(&self, tip: &Tip, index: u64) -> Option<CommittedEntry> {
+    /// The same for an earlier start's entries alone, on any thread.
+    pub fn salvaged(salvage: &Salvage, tip: &Tip, index: u64) -> Option<CommittedEntry> {
         let term = tip.term_at(index)?;
-        Some(with_witness(self.get(Position { term, index })?, 0))
+        Some(with_witness(salvage.get(Position { term, index })?, 0))
     }
 }
 

@@ -15,6 +15,7 @@ use super::{Ledger, Standing};
 use crate::base::encode;
 use crate::base::hardware::Position;
 use crate::base::keyring::Epoch;
+use crate::keys::Keys;
 use crate::segments::{Heads, Name, Partition, Plain, Record, Row, Segment};
 use crate::store::{Cut, Schedule, Sizes};
 
@@ -177,6 +178,23 @@ impl Ledger {
     /// Between two entries.
     pub(crate) fn switch_to(&mut self, epoch: Epoch) {
         self.epoch = self.epoch.max(epoch);
+    }
+
+    /// Call before each entry. The ledger takes none after a switch until the chip has the key, or a host could keep
+    /// its box writing under one that a retired chip has.
+    ///
+    /// A box that is far behind may find that the fleet has since erased that key. A later one does as well.
+    pub(crate) fn follow_epoch(&mut self, keys: &Keys) {
+        let current = self.in_force().epochs.current;
+        if self.lacks_a_key()
+            && let Some((epoch, _)) = keys.keyring().keys.range(current..).next()
+        {
+            self.switch_to(*epoch);
+        }
+    }
+
+    pub(crate) fn lacks_a_key(&self) -> bool {
+        self.epoch() < self.in_force().epochs.current
     }
 
     fn write_open_block(&mut self) {

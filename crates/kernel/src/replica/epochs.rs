@@ -10,8 +10,6 @@ use crate::base::tuning::{
 use crate::context::Context;
 use crate::context::host::Effect;
 use crate::disk::store::{StoreJob, Task};
-use crate::keys::Keys;
-use crate::ledger::Ledger;
 use crate::ledger::command::Command;
 use crate::store::{Sizes, Stock};
 
@@ -22,25 +20,6 @@ pub(super) struct Hurry {
     last_step: u64,
     next_step: u64,
     next_at: Duration,
-}
-
-impl Ledger {
-    /// Call before each entry. The ledger takes none after a switch until the chip has the key, or a host could keep
-    /// its box writing under one that a retired chip has.
-    ///
-    /// A box that is far behind may find that the fleet has since erased that key. A later one does as well.
-    pub(super) fn follow_epoch(&mut self, keys: &Keys) {
-        let current = self.in_force().epochs.current;
-        if self.lacks_a_key()
-            && let Some((epoch, _)) = keys.keyring().keys.range(current..).next()
-        {
-            self.switch_to(*epoch);
-        }
-    }
-
-    pub(super) fn lacks_a_key(&self) -> bool {
-        self.epoch() < self.in_force().epochs.current
-    }
 }
 
 impl Replica {

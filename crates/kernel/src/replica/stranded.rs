@@ -6,6 +6,7 @@
 
 use super::Replica;
 use super::apply::later_format_in;
+use crate::consensus::Consensus;
 use crate::disk::salvage::Salvage;
 use crate::ledger::Ledger;
 use crate::ledger::chain::Bridge;
@@ -40,7 +41,7 @@ impl Replica {
         let salvage = self.stranded().map(|_| self.consensus.salvage.clone())?;
         Some(Box::new(move |ledger: &mut Ledger, tip, keys| {
             ledger.follow_epoch(keys);
-            let entry = salvage.committed_in(tip, ledger.through() + 1);
+            let entry = Consensus::salvaged(&salvage, tip, ledger.through() + 1);
             let Some((at, batches)) = entry.and_then(|it| Some((it.at, it.batches?))) else {
                 return false;
             };
