@@ -22,6 +22,7 @@ So a repeat or a `resume` first finds the account, and then always goes to the f
 | TypeScript, before the rule | the 11 that are always played | 10 |
 | TypeScript, first try | the same | 2: one of the four places that confirm a write had been missed |
 | Rust | all the short ones, and 300 long | 0 |
+| TypeScript | 450 short, 100 long | 0 |
 | Kotlin | 80 short, 20 long | 0 |
 
 Five of those ten failures were of known kinds. The others were a repeated new key or change of password that overwrote a later record, and a repeat or `resume` that said `erased` while the other fleet had a key.

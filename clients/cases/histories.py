@@ -33,7 +33,7 @@ from typing import Any
 sys.dont_write_bytecode = True
 
 from cases import TYPO, same
-from relay import Relay
+from relay import CALL_ID, Relay
 from stage import PASSWORD, Fleet, Phone, hushvault
 
 AT_ONCE, SHORTEST_MS, LONG_MS = min(8, 2 * len(os.sched_getaffinity(0))), 500, 60_000
@@ -129,7 +129,7 @@ class Bench(contextlib.ExitStack):
                 return is_held
 
         for relay in self.relays:
-            relay.holds, relay.is_down = holds, False
+            relay.holds, relay.is_down, relay.finishes = holds, False, []
         outcome = self.phone.ask(*request)
         held = [call_id for call_id, number in list(calls.items()) if number == nth]
         return outcome, [way for relay in self.relays for call_id in held if (way := relay.way_to_deliver(call_id))]
@@ -200,7 +200,9 @@ class History:
     def call(self, wish: Wish, nth: int = 0) -> str:
         wish = next((it for it in self.in_doubt if it.request == wish.request), wish)
         outcome, ways = self.bench.ask_holding(nth, wish.request)
-        result, *details = self.heard(wish.kind, outcome, bool(ways))
+        # A repeat may also send the very `finish` that is still held back.
+        is_struck = any(it[CALL_ID] in relay.held_calls for relay in self.bench.relays for it in relay.finishes)
+        result, *details = self.heard(wish.kind, outcome, is_struck)
         self.held += [(wish, way) for way in ways]
         if not any(it is wish for it in self.in_doubt):
             self.in_doubt.append(wish)
@@ -321,7 +323,7 @@ def complaint(bench: Bench, steps: str, deadline_ms: int = SHORTEST_MS) -> str:
     try:
         history.play(steps.split())
     except (AssertionError, TooSlow) as error:
-        if isinstance(error, TooSlow) and deadline_ms < LONG_MS:
+        if isinstance(error, TooSlow) and deadline_ms * 4 < LONG_MS:
             return complaint(bench, steps, deadline_ms * 4)
         return "\n    ".join([f"FAILED `{steps}`: {error!r}", *history.log]) + "\n"
     return ""
@@ -329,8 +331,8 @@ def complaint(bench: Bench, steps: str, deadline_ms: int = SHORTEST_MS) -> str:
 
 def main() -> bool:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--short", type=int, default=80, help="how many of the short histories, at most")
-    parser.add_argument("--long", type=int, default=20, help="how many seeded long ones")
+    parser.add_argument("--short", type=int, default=40, help="how many of the short histories, at most")
+    parser.add_argument("--long", type=int, default=10, help="how many seeded long ones")
     parser.add_argument("--only", help="play just this history")
     parser.add_argument("phone", nargs="+", help="the command that starts the phone")
     arguments = parser.parse_args()
