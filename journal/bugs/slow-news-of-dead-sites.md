@@ -12,7 +12,7 @@ Probing them even when the first gateway was merely slow broke the bound on hand
 
 **Test.** `a_site_with_no_power_costs_a_phone_with_only_https_as_little_as_a_dead_one` and `a_lost_majority_is_told_within_two_seconds_on_a_slow_link`.
 
-**What is left.** TypeScript and an app's own HTTP stack do not see connections. To them such a site is a paused one, and they ask sites in turn. The app hears within 2 s that it is waiting, but `no_majority` can take several seconds more.
+**What is left.** TypeScript and an app's own HTTP stack do not see connections. To them such a site is a paused one, and they ask sites in turn. The app hears within 2 s that it is waiting, but `no_majority` can take several seconds more. No fix has been tried for those. `an_app_with_its_own_stack_hears_of_a_lost_majority_within_two_seconds` is expected to fail.
 
 ## A busy site that dies
 

@@ -386,7 +386,7 @@ export class Courier {
 /** Anyone can forge the gateways' word. So it denies a call only if the phone's own clock bears it out. */
 function rejection(why: Obstacle, { pass }: Credentials): Stop {
   const leftMs = 60_000 * Number(bytesToNumberBE(pass.subarray(0, 4))) - Date.now();
-  const isTrue = why === "credentials" ? leftMs <= 0 : why === "bad_pass" && leftMs > LONGEST_PASS_MS;
+  const isTrue = why !== "false_fleet" && (leftMs <= 0 || leftMs > LONGEST_PASS_MS);
   return new Stop(isTrue ? { result: "denied", reason: OBSTACLES[why] } : why);
 }
 

@@ -170,8 +170,8 @@ test("the app hears of silence within two seconds, though no site is named", asy
 
 test("one gateway's lie does not end a call, but three that agree do", async () => {
   for (const [hint, result] of [
-    [HINT.badPass, "refused"],
     // The pass has truly expired.
+    [HINT.badPass, "denied"],
     [HINT.expiredPass, "denied"],
     [HINT.unreadable, "refused"],
   ] as const) {
@@ -187,7 +187,7 @@ test("the gateway that the file calls nearest is no third site to deny a call", 
   fleet.fleet = () => ({ ...file, nearest: file.sites[0]![0]!, sites: file.sites.slice(1) });
   assert.equal((await recover(fleet, { site: undefined })).result, "wrong");
   fleet.fleet = () => ({ ...file, nearest: file.sites[0]![0]!, sites: [] });
-  assert.equal((await recover(fleet, { site: undefined })).result, "refused");
+  assert.equal((await recover(fleet, { site: undefined })).result, "denied");
 });
 
 test("junk, an error page and a body without end are no answers", async () => {

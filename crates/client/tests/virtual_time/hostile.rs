@@ -205,6 +205,7 @@ fn every_gateway_together_denies_a_call_only_if_the_phones_clock_agrees() {
         (Hint::ExpiredPass, expiry - 1, "refused"),
         (Hint::ExpiredPass, expiry, "denied"),
         (Hint::BadPass, expiry - 24 * 3600, "refused"),
+        (Hint::BadPass, expiry, "denied"),
         (Hint::BadPass, expiry - 25 * 3600, "denied"),
     ] {
         let mut world = World::usual();

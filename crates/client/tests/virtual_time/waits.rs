@@ -548,3 +548,22 @@ fn a_lost_majority_is_told_within_two_seconds_on_a_slow_link() {
     let is_prompt = told.iter().all(|it| it.is_some_and(|at| at <= ms(2000)));
     assert!(is_prompt, "it is told after {told:?}");
 }
+
+/// See `journal/bugs/slow-news-of-dead-sites.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_app_with_its_own_stack_hears_of_a_lost_majority_within_two_seconds() {
+    let [.., (slowest, _)] = steady();
+    let mut world = World::new(1, slowest, https_only());
+    world.has_own_stack = true;
+    world.mood = Box::new(|gateway, _| match (gateway.site + 5 - HOME) % 5 {
+        0 | 1 => Mood::Off,
+        _ => Mood::Says(Hint::NoMajority),
+    });
+    let _ = world.recover(PASSWORD);
+    let mut heard = world.seen.obstacles.iter();
+    assert!(
+        heard.any(|it| it.1 == Obstacle::NoMajority && it.0 <= ms(2000)),
+        "known issue"
+    );
+}

@@ -72,11 +72,12 @@ impl State {
     pub(super) fn is_denied(&self) -> bool {
         let (now, expiry) = (self.date / 1000, self.credentials.pass.expiry_unix_s());
         self.courier.is_hopeless()
-            && match self.courier.obstacle() {
-                Obstacle::Credentials => expiry <= now,
-                Obstacle::BadPass => now > 0 && expiry > now + MAX_PASS_S,
-                _ => false,
-            }
+            && matches!(
+                self.courier.obstacle(),
+                Obstacle::Credentials | Obstacle::BadPass
+            )
+            && now > 0
+            && (expiry <= now || expiry > now + MAX_PASS_S)
     }
 
     fn open(&mut self, purpose: Purpose, asked: Asked, turn: &mut Turn) {
