@@ -136,7 +136,7 @@ impl Ledger {
 
     pub(super) fn charge(&mut self, account: AccountHash, id: TryId) {
         let (before, generations) = (self.through() - 1, &mut self.standing.charges);
-        if generations.taken[1].0 == CHARGES_PER_GENERATION && self.in_force.format < 6 {
+        if generations.taken[1].0 == CHARGES_PER_GENERATION {
             generations.begin_next();
         }
         generations.taken[1] = match generations.taken[1] {
@@ -168,7 +168,7 @@ impl Ledger {
 
     /// The number makes a copy, or one that a host has held back, worth nothing.
     pub(super) fn end_generation(&mut self, number: Committed<u64>) {
-        if *number == self.standing.charges.number && self.in_force.format < 6 {
+        if *number == self.standing.charges.number {
             self.standing.charges.begin_next();
         }
     }
