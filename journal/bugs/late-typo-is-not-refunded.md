@@ -6,6 +6,8 @@
 
 **Cause.** [Lanes keep their charges for two generations](../carried-heads.md), which bounds their memory.
 
-**What is left.** No fix has been tried. The refills are sized for a peak at which no typo is refunded.
+**What failed.** The commit "Try keeping every charge, as 0.1.0 did" ended no generation. The typo was refunded. But charges are rebuilt from blocks, so one guess that nobody refunds then keeps every later block for good, as `a_quiet_lane_drops_its_charges_in_the_end` showed. Memory would grow with every hostile guess too.
+
+**What is left.** A bit in each tally could say that it is not yet refunded. Every refund would have to clear that at home first, or a host could have one typo refunded twice. We did not build that. The refills are sized for a peak at which no typo is refunded.
 
 **Test.** `a_typo_is_refunded_however_late_the_right_password_comes`, which is expected to fail.
