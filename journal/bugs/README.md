@@ -322,7 +322,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 
 - [Writes and recoveries lost four races to one steady writer](losing-to-one-steady-writer.md)
 - [A box that had missed a change of issuers denied the new tokens](paused-box-denies-a-new-issuer.md)
-- [A box that was unsure of the time served tokens from the future](unsure-box-serves-the-future.md)
+- [A box that was unsure of the time served tokens from the future](unsure-box-serves-the-future.md) \*
 - [Stale pings set a box's clock back, and it denied valid tokens](stale-pings-set-the-clock.md)
 - [A start stood on segments that hid rows which it had in memory](loose-segments-after-a-start.md)
 - [Node never connected over a slow link with only IPv4](node-refused-on-a-slow-link.md)

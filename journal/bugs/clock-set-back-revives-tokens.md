@@ -15,7 +15,7 @@ An independent review found this bug.
 The floor is one for all issuers, or an issuer that has stopped signing would keep its old tokens alive. But each date counts only while the issuer that signed it is in force.
 
 A box takes a token only if its date has come by the host's clock. So with sound clocks no mistake of an issuer puts the floor in the future, and a host cannot raise it without the issuer's signatures.
-It takes both: a false clock, and tokens from the future for 16 accounts, which one server of the account service with a false clock would also sign. In format 5, everyone is then denied as `expired` until that date comes, or the custodians replace that issuer's key.
+It takes both: a false clock, and tokens from the future for 16 accounts, which one server of the account service with a false clock would also sign. Until the next fix, everyone was then denied as `expired` until that date came, or the custodians replaced that issuer's key.
 
 **What is left.** The floor lags. With `nbf`, as the example services now set it, it lags by `nbf`'s own margin and a minute, and a ticket adds its ten minutes. In a quiet fleet add the time that one box takes to see 16 accounts, which it forgets at a restart or an amendment. Without, a token can last until the fleet serves tokens that end 24 hours after it,
 since nothing that the issuer signed says that it is later. Hosts that let no newer token reach a log stop its time, and serve nobody there. No fix exists for that: to the boxes, such a run is the same as one in which the time has not passed.
@@ -29,8 +29,9 @@ A box that lags can still open an exchange, which changes nothing.
 That needs the log's date to rise while the batch is on its way, at most once for each minute, and the box then ends that request and proposes the others again. A request that may have been counted gets a hint, and never `denied`.
 No command that rests on a token reaches a batch without its expiry. It corrected what this file said of restarts, of quiet fleets and of false dates.
 
-**False dates, mended in format 6.** An independent review objected that one such accident denies everyone. The date that a box believes now rises at most twice as fast as the platform's monotonic clock, and a quiet time saves up only a minute.
-So it gets no further ahead than the fault lasted, and a minute, and the true time then overtakes it. A log now keeps the date to the second. With steps of a minute, a host could have stopped it by restarting each box before it had earned one.
+**False dates, mended.** An independent review objected that one such accident denies everyone. The date that a box believes now rises at most twice as fast as the platform's monotonic clock, and a quiet time saves up only a minute.
+So it gets no further ahead than the fault lasted, and a minute, and the true time then overtakes it. In format 6 a log keeps the date to the second. With format 5's steps of a minute, hosts can stop it by giving calls only to boxes that started in the last 30 s.
+For that reason we first left format 5 unpaced. An independent tester then had its date poisoned by one fast clock of two, which is the likelier harm.
 
 We dropped two other ways. If the host could cap a token's date by its peers' clocks, a hostile one would cap every date. If fresh tokens could lower the date, a host would replay old ones.
 

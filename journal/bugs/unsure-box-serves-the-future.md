@@ -10,6 +10,5 @@ That gets nobody denied for long, since [the date in the logs cannot jump](clock
 **A fix that was undone** had an unsure box ask the slowest clock too. With no box to spare, one slow clock then stopped all service, which 0.2.0 had kept up. No rule on clocks alone can do both jobs: two right clocks beside a slow one look just like two fast ones beside a right one.
 
 **Cost.** An unsure box whose clock is off the median opens each call twice, and leaves most to its peers. If half or more of the running clocks are wrong, and no majority of the seats agree, calls may be refused: to serve them would elsewhere be to take expired tokens.
-In format 5 the date still jumps, as in 0.2.0.
 
 **Tests.** `a_bare_majority_serves_though_one_of_its_clocks_is_wrong`, `one_slow_clock_has_no_say_however_few_are_heard`, `a_box_that_hears_an_even_split_of_clocks_serves_no_token_from_the_future` and `clocks_that_are_most_of_those_heard_but_no_majority_make_no_box_sure`.

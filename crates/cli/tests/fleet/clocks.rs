@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use hushvault_client::{Outcome, Password};
+use hushvault_kernel::charter::Charter;
 use hushvault_protocol::wire::{Answer, Purpose};
 use tokio::time::{sleep, timeout};
 
@@ -77,7 +78,14 @@ async fn a_bare_majority_serves_though_one_of_its_clocks_is_wrong() {
 #[tokio::test]
 #[ignore = "slow"]
 async fn everyone_is_served_after_all_clocks_and_tokens_were_a_day_ahead() {
-    let (rig, day) = (Rig::on_bad_hosts().await, 24 * 60 * MINUTE);
+    for format in [5, 6] {
+        let rig = Rig::on_bad_hosts_with(|it| Charter { format, ..it }).await;
+        assert_served_after_a_day_ahead(&rig).await;
+    }
+}
+
+async fn assert_served_after_a_day_ahead(rig: &Rig) {
+    let day = 24 * 60 * MINUTE;
     rig.people().enroll(0..40);
     let set_all = |ahead_s| {
         let hosts = rig.boxes().iter().map(|one| one.host().unwrap());

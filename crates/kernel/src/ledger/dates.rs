@@ -38,16 +38,12 @@ impl Ledger {
         dates.copied().max_by_key(|it| it.seconds)
     }
 
-    /// With coarser steps, a host could stop the date for good by restarting each box before it had earned one.
-    pub(crate) fn has_paced_dates(&self) -> bool {
-        self.in_force.format >= 6
-    }
-
     pub(super) fn take_dateline(&mut self, line: Committed<Dateline>) {
-        let step = if self.has_paced_dates() {
-            1
-        } else {
+        // With coarse steps, a host can stop the date by restarting each box before it has earned one.
+        let step = if self.in_force.format < 6 {
             DATE_STEP_S
+        } else {
+            1
         };
         let known = self.date().map_or(0, |it| it.seconds);
         self.batch.is_outdated |= line.expiry <= known;

@@ -62,7 +62,7 @@ impl Witnesses {
             self.rose_at = None;
         }
         if let Some(&(_, shown)) = self.shown.get(needed(cx) - 1) {
-            let seconds = shown.seconds.min(self.latest_possible(cx, logs));
+            let seconds = shown.seconds.min(self.latest_possible(cx));
             // Dates from the future would otherwise go on pulling, long after the clocks were put right.
             if self.believe(cx, Date { seconds, ..shown }) && seconds < shown.seconds {
                 self.forget_the_shown();
@@ -85,15 +85,13 @@ impl Witnesses {
     }
 
     /// A date that lags may catch up, but a quiet time saves little up for that.
-    fn latest_possible(&self, cx: &Context, logs: &Logs) -> u64 {
-        match self.believed.zip(self.rose_at) {
-            Some((date, then)) if logs.iter().all(|log| log.ledger.has_paced_dates()) => {
-                let passed = cx.now.saturating_sub(then);
-                let gain = passed.min(Duration::from_secs(DATE_STEP_S));
-                date.seconds.saturating_add((passed + gain).as_secs())
-            }
-            _ => u64::MAX,
-        }
+    fn latest_possible(&self, cx: &Context) -> u64 {
+        let Some((date, then)) = self.believed.zip(self.rose_at) else {
+            return u64::MAX;
+        };
+        let passed = cx.now.saturating_sub(then);
+        let gain = passed.min(Duration::from_secs(DATE_STEP_S));
+        date.seconds.saturating_add((passed + gain).as_secs())
     }
 }
 
