@@ -158,6 +158,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [Phones were slow to give up on sites with no power](slow-news-of-dead-sites.md) \*
 - [Typos in a write shut the nearest lane](typos-in-a-write-shut-the-near-lane.md) \*
 - [An `open` shows that an account is worn](open-shows-wear.md)
+- [A typo is refunded to the allowance only for minutes](late-typo-is-not-refunded.md) \*
 - [With a predecessor, one gateway could have a call denied](one-site-denies-an-errand.md) \*
 - [One site's word and the others' silence passed for a lost majority](silence-passes-for-a-lost-majority.md) \*
 - [A typo from another keypad was another guess](another-keypad-is-another-guess.md)
@@ -438,7 +439,6 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 ## Open, with no fix tried
 
 - [A box that was built with `lab` could hold a real fleet's secrets](lab-box-in-a-real-fleet.md)
-- [A typo is refunded to the allowance only for minutes](late-typo-is-not-refunded.md) \*
 - [One share of another split stopped `pepper restore`](one-stray-share-stops-a-restore.md)
 - [`make pepper` and `make chip` failed and kept their file](failed-make-keeps-its-file.md)
 - [Faults that have no test yet](seen-and-not-traced.md) \*

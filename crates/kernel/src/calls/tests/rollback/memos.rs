@@ -139,3 +139,22 @@ fn a_memo_that_is_made_anew_gets_no_counted_guess_compared_with_a_later_record()
     let memo = one.exchange().ticket.seal(&memo, rand::random());
     assert!(one.tries(TYPO, &[&memo.bytes]).starts_with("Retyped"));
 }
+
+/// See `journal/bugs/a-new-process-forgets.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_try_that_is_counted_under_a_memo_is_recalled_as_wrong() {
+    let mut one = OneBox::enrolled();
+    let ((_, memo), opened, again) = (one.noted(TYPO, &[]), one.exchange(), typed(TYPO));
+    let offset = again.offset_from(&STORED);
+    let finish = Finish::TryAfter(
+        one.scene.message(&opened, &again),
+        vec![Link { memo, offset }],
+    );
+    assert!(
+        one.says(&opened.ticket.seal(&finish, rand::random()))
+            .starts_with("Retyped")
+    );
+    let recall = one.scene.opening(Purpose::Recall(again.share()));
+    assert!(one.says(&recall).starts_with("Wrong"), "known issue");
+}
