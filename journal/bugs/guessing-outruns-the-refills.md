@@ -27,3 +27,4 @@ In `an_insider_with_tokens_for_everyone_is_stopped_at_the_allowance` he now need
 **A limit.** If every guess is another account's first, each looks just like a bystander's try, and a cap must refuse both. `a_right_password_is_judged_while_guesses_outrun_the_refills` shows that, and is expected to fail.
 
 **A bug of the fix.** An independent tester found that the reserve grew with each top-up, which no refill gives back. After top-ups of twice the allowance, worn accounts were refused for good. It is now a third of the founders' figure: `a_worn_account_is_served_again_however_many_top_ups_were_spent`.
+The same tester found that a count from another fleet got none of the reserve, however small it was: `a_count_that_arrives_has_as_much_of_the_reserve_as_its_account_would`.

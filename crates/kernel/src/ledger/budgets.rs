@@ -19,7 +19,7 @@
 
 use std::time::Duration;
 
-use hushvault_protocol::{MAX_VERSION, Version};
+use hushvault_protocol::{GUESSES, MAX_VERSION, Version};
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
@@ -255,7 +255,11 @@ impl Ledger {
     }
 
     pub(crate) fn can_take(&self, head: &Head, step: &Step) -> bool {
-        head.can_take(self.budgets_after(PARDONS), step)
+        let wrong = match *step {
+            Step::Arrive { guesses_left, .. } => GUESSES.saturating_sub(guesses_left),
+            _ => 0,
+        };
+        head.can_take(self.budgets_after(wrong.into()), step)
     }
 
     /// If a refill would change anything: how long it must come after the last, and what it does.

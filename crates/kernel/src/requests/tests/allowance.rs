@@ -12,6 +12,7 @@ use crate::charter::budget::Budget;
 use crate::consensus::Reach;
 use crate::keys::{Keys, Membership, Seed};
 use crate::ledger::command::Refund;
+use crate::ledger::moves::Step;
 use crate::ledger::rulings::Ruling;
 use crate::requests::Refilling;
 use crate::requests::lanes::spare_the_depleted;
@@ -229,6 +230,24 @@ fn a_worn_account_is_served_again_however_many_top_ups_were_spent() {
         (HOME + 1..LOGS).for_each(|lane| _ = siege.drain(lane));
         assert_eq!(siege.gives_the_key(), is_served);
     }
+}
+
+#[test]
+fn a_count_that_arrives_has_as_much_of_the_reserve_as_its_account_would() {
+    let mut siege = Siege::new();
+    assert!((0..LANES_PART * 3 / 4).all(|_| siege.guess(HOME)));
+    let can_arrive = |guesses_left| {
+        let (record, from) = (None, postcard::from_bytes(&[0; 64]).unwrap());
+        let step = Step::Arrive {
+            record,
+            from,
+            guesses_left,
+        };
+        siege.bench.logs[HOME]
+            .ledger
+            .can_take(&siege.bench.head(), &step)
+    };
+    assert_eq!([9, 5].map(can_arrive), [true, false]);
 }
 
 /// Each guess is another account's first, as the bystander's try is.
