@@ -9,3 +9,5 @@
 **Cost.** A box that slept through an era does not count toward the next one that has no order.
 
 **Test.** `with_no_order_a_box_neither_drafts_nor_accepts_a_copy_of_an_era_that_it_had_no_part_in`.
+
+A later test found that a box of a rival opening of the same era kept the others from drafting, and so closed the vault. It is now left out too: `a_box_of_a_rival_opening_does_not_keep_the_others_from_a_ballot`.

@@ -34,6 +34,6 @@ Whoever can write the founder's file can erase its claims, as they can put it ba
 
 **Leftover copies.** That argument covers only a copy that the installer means to keep. A failed or staged install also left the blank chip in the clear, in the operator's folder and in the machine's home folder, and so in their backups.
 Now `provision` makes it in memory, and has its machine seal it as a systemd credential. Only `install` on that machine opens it, straight onto the chip's volume. `a_failed_install_leaves_nothing_behind_that_another_machine_could_run_as_its_chip` shows that, with a stub for systemd.
-It costs that a machine must be reachable before its chip is made. A chip from `make chip` alone is still in the clear.
+It costs that a machine must be reachable before its chip is made. A chip from `make chip` alone is in the clear until `provision` seals it. At first it did not, and an independent test found that one which 0.2.0 had left waiting could not be installed.
 
 We did not have custodians sign the claim. The installer would report the claim as they report the identity, so it would stop no more than this does. And no order could name a chip before it is installed, which replacing many chips needs.

@@ -263,6 +263,11 @@ fn a_failed_install_leaves_nothing_behind_that_another_machine_could_run_as_its_
     desk.run("cp a.chip thief.chip && cp a.id thief.id && ./provision thief");
     stdout_of(desk.run("rm machines/a/running && ./provision a"));
     assert!(is_a_chip(a.join(CHIP)) && !thief.join(CHIP).exists());
+
+    let b = desk.machine("b");
+    let as_0_2_0_left_it = "hushvault make chip --factory factory.key b.chip > b.id";
+    stdout_of(desk.run(&format!("{as_0_2_0_left_it} && ./provision b")));
+    assert!(is_a_chip(b.join(CHIP)));
 }
 
 #[test]

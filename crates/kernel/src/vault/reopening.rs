@@ -428,13 +428,14 @@ impl<H: Host> Vault<H> {
         }
     }
 
-    /// Stand-ins that were put back forget their era. So a copy from a later one, which this box had no part in, may be
+    /// Stand-ins that were put back forget their era. So a copy from an opening that this box had no part in may be
     /// of the history that was abandoned then. Only custodians may choose that.
     fn knows_the_eras_of(&self, copies: &[Position; LOGS]) -> bool {
         let mut ends = copies.iter().zip(&self.journal.found.marks.logs);
         self.cx.charter.tpm.is_some()
             || ends.all(|(end, own)| {
-                end.era() <= own.era() || self.reopener.entered.contains(&end.era())
+                (end.era() <= own.era() || self.reopener.entered.contains(&end.era()))
+                    && !own.is_of_a_rival_opening(*end)
             })
     }
 

@@ -204,6 +204,25 @@ fn with_no_order_a_box_neither_drafts_nor_accepts_a_copy_of_an_era_that_it_had_n
     }
 }
 
+#[test]
+fn a_box_of_a_rival_opening_does_not_keep_the_others_from_a_ballot() {
+    let mut scene = Scene::new(NAMED);
+    scene.vault.reopener.has_served = true;
+    scene.vault.promised(6);
+    let rival = [Position {
+        term: 1 << 30,
+        index: 20,
+    }; LOGS];
+    let returning = Stance {
+        marks: rival,
+        copies: rival,
+        ..stance(2, 6, true)
+    };
+    (scene.vault).receive(1, Frame::Stance(stance(1, 6, true).into()));
+    scene.vault.receive(2, Frame::Stance(returning.into()));
+    assert!(matches!(&scene.jobs()[..], [Job::Accept(it), ..] if it.copies == [NAMED; LOGS]));
+}
+
 /// See `journal/bugs/abandoned-boxes-pass-for-ready.md`.
 #[test]
 fn a_box_takes_nothing_from_another_opening_of_its_era_and_halts_if_that_has_a_majority() {
