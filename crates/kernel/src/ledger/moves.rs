@@ -4,7 +4,7 @@
 //! no lane compares another. Only then is there a voucher, and only a voucher brings a parked record into force.
 //!
 //! A parked record may be the only copy of a key. So it gives way only to its own predecessor's word that no voucher will
-//! come for it, or to another record of the same key. Either draws on the budget for deletions.
+//! come for it, to another record of the same key, or to a token that may delete. Each draws on the budget for deletions.
 //!
 //! A name that its predecessor has locked leaves for *nowhere*. Unlike a deletion, that takes only a name with no record.
 //!

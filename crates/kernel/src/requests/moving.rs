@@ -37,7 +37,7 @@ pub(crate) enum Asked {
     Whereabouts,
     Notice,
     Step(Step),
-    /// Whatever follows from a notice of this version, or of a lock. Its signature is checked.
+    /// Whatever follows from a notice of this version, or of a lock. Its signature is checked, or its token may delete.
     Heed(Option<Version>),
 }
 
