@@ -19,7 +19,7 @@ const MEMO_BYTES: usize = 8 + 32 + 609;
 
 /// Where one account's memos outlast the process. They hold no secret. If it fails, a typo may cost a second guess.
 pub trait MemoStore: Send + Sync {
-    /// Those that earlier processes have left.
+    /// All but those of tries that are under way.
     fn load(&mut self) -> Vec<Vec<u8>>;
     fn save(&mut self, memo: &[u8]);
     fn remove(&mut self, memo: &[u8]);
@@ -37,22 +37,32 @@ pub struct Memos {
 }
 
 impl Memos {
-    pub fn new(mut store: Box<dyn MemoStore>) -> Self {
-        let (mut inherited, mut dropped): (Vec<_>, Vec<_>) =
-            (store.load().into_iter()).partition(|it| it.len() == MEMO_BYTES);
-        inherited.sort();
-        dropped.extend(inherited.drain(..inherited.len().saturating_sub(MAX_MEMOS)));
-        dropped.iter().for_each(|it| store.remove(it));
+    pub fn new(store: Box<dyn MemoStore>) -> Self {
         Self {
             store,
-            inherited,
+            inherited: Vec::new(),
             own: Vec::new(),
             are_unknown: false,
         }
     }
 
+    /// An earlier account may have ended only after this one was made.
+    fn inherit(&mut self) {
+        let mut found = self.store.load();
+        found
+            .retain(|it| !self.inherited.contains(it) && self.own.iter().all(|(_, own)| own != it));
+        let (whole, mut dropped): (Vec<_>, Vec<_>) =
+            found.into_iter().partition(|it| it.len() == MEMO_BYTES);
+        self.inherited.extend(whole);
+        self.inherited.sort();
+        let spare = self.inherited.len().saturating_sub(MAX_MEMOS);
+        dropped.extend(self.inherited.drain(..spare));
+        dropped.iter().for_each(|it| self.store.remove(it));
+    }
+
     /// Before a try first leaves for a record. It must not have been counted on an earlier one, whose verdict may differ.
     pub fn note(&mut self, typed: &Prover, ticket: &Ticket, date: u64, turn: &mut Turn) {
+        self.inherit();
         let stored = turn.bytes();
         let memo = Finish::Memo(typed.share(), typed.offset_from(&stored));
         let sealed = ticket.seal(&memo, turn.bytes());

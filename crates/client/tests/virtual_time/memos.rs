@@ -75,3 +75,14 @@ fn a_try_that_may_be_counted_under_a_memo_is_not_made_anew_on_a_later_record() {
     assert_eq!(world.recover("typo").name(), "refused");
     assert_eq!(world.vault.wrong.len(), 1);
 }
+
+#[test]
+fn a_memo_that_is_left_after_the_account_was_made_spares_the_guess_too() {
+    let (mut world, mut earlier) = restarted_after("typo");
+    let mut disk = Disk::default();
+    world.session.keep_memos_in(disk.clone());
+    disk.save(&earlier.load()[0]);
+    assert_eq!(world.recover("typo").name(), "wrong");
+    deliver_everything(&mut world);
+    assert_eq!(world.vault.wrong.len(), 1);
+}
