@@ -14,4 +14,4 @@ We first counted the minutes in steps of the sweep. The simulator's tests hurry 
 
 **Cost.** One more rewrite of every disk, soon after the switch to format 6 if the fleet has never rotated.
 
-**Test.** `a_new_fleet_leaves_epoch_0_with_no_order`. As an expected failure it waited one minute for the rotation to begin. It now waits ten for the switch.
+**Test.** `a_new_fleet_leaves_epoch_0_with_no_order`. As an expected failure it waited one minute for the rotation to begin. It now waits ten for the switch, with a real fleet's `block_facts`.

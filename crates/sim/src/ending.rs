@@ -187,7 +187,8 @@ impl World {
                 it.logs[log].copy >= signed.order.copies[log]
                     && latest.is_none_or(|by| by.counted.contains(&it.incarnation.tenure()))
             };
-            let is_tampered = !shown_by_the_sound.iter().any(can_open);
+            let is_tampered = self.machines.iter().any(|it| it.tampered.is_some())
+                && !shown_by_the_sound.iter().any(can_open);
             (self.plan.hostile || is_tampered || latest.is_some()) && !sound.iter().any(can_open)
         })
     }

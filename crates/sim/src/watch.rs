@@ -6,7 +6,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use hushvault_kernel::calls::Ending;
-use hushvault_kernel::hardware::{Chip, Position};
+use hushvault_kernel::hardware::{Chip, Position, Recall};
 use hushvault_kernel::order::{Incarnation, Order, SignedOrder};
 use hushvault_kernel::{LOGS, Seat, Status};
 use hushvault_protocol::GUESSES;
@@ -226,7 +226,8 @@ impl World {
             return Ok(());
         };
         // A chip that joined late shows no marks until it has regained them.
-        let is_ahead = |mark, copy| mark != Position::UNKNOWN && copy < mark;
+        let is_lost = self.machines[index].hardware.recall() == Recall::Lost;
+        let is_ahead = |mark, copy| !is_lost && copy < mark;
         match (0..LOGS).find(|log| is_ahead(status.marks.logs[*log], status.logs[*log].copy)) {
             Some(log) => Err(broken(
                 5,

@@ -268,12 +268,28 @@ async fn a_signing_outlasts_restarts_of_a_minority_and_after_a_power_cut_the_nex
         );
     }
     restart_two().await;
-    let mut submit = hushvault("order submit --dir . order".split(' '));
-    submit.current_dir(rig.folder().path());
-    let submitting = std::thread::spawn(move || run(&mut submit, ""));
+    let mut tool = hushvault("order submit --dir . order".split(' '));
+    tool.current_dir(rig.folder().path());
+    let submitting = std::thread::spawn(move || run(&mut tool, ""));
     while !statuses(&admins).await.iter().any(|it| it.marks.era > era) {}
     restart_two().await;
     stdout_of(submitting.join().unwrap());
+    rig.all_seated().await;
+    (0..5).for_each(|number| people.recover(0..1, 9, Some(number)));
+
+    // Neither of these two alone shows a copy.
+    let wipe_two = async || {
+        for one in &rig.boxes()[3..] {
+            one.wipe().unwrap();
+            one.restart().unwrap();
+        }
+        statuses(&admins).await;
+    };
+    power_cut(&rig).await;
+    wipe_two().await;
+    let lasting = signed(&rig, "lasting", "reopen", &FOUNDERS);
+    wipe_two().await;
+    stdout_of(submit(&rig, &lasting));
     people.recover(0..1, 9, None);
     people.recover(1..20, 10, None);
     assert!(era_of(&admins).await > era);
