@@ -241,7 +241,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [Marks that were torn under 0.2.0 kept a later release closed](torn-marks-of-0.2.0.md)
 - [Former custodians could still approve a release](former-custodians-approve-a-release.md) \*
 - [A box that had rested its TPM never came back](rested-tpm-never-returns.md)
-- [A TPM that was off across an upgrade could never return](tpm-misses-an-upgrade.md)
+- [A TPM that was off across an upgrade could never return](tpm-misses-an-upgrade.md) \*
 - [The standing permit was spent though the vault never closed](permit-is-spent-early.md)
 
 ## A majority that did not serve
