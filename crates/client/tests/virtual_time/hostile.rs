@@ -210,7 +210,12 @@ fn every_gateway_together_denies_a_call_only_if_the_phones_clock_agrees() {
     ] {
         let mut world = World::usual();
         (world.date, world.mood) = (now * 1000, Box::new(move |_, _| Mood::Says(hint)));
-        assert_eq!(world.recover(PASSWORD).name(), result, "{hint:?}");
+        let outcome = world.recover(PASSWORD);
+        assert_eq!(outcome.name(), result, "{hint:?}");
+        assert_eq!(
+            outcome.to_string().contains("expired"),
+            hint == Hint::ExpiredPass
+        );
     }
 }
 
