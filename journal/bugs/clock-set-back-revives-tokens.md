@@ -43,3 +43,6 @@ The first date after a founding, a reopening or its issuer's retirement may stil
 
 **A limit: 30 s.** In a busy fleet the floor lagged by 90 s, and now lags by the 30 s that an issuer's clock may be ahead. A token that was signed by such a clock, beside a box with a right one, looks just like a right token beside a box that is set 30 s back.
 To deny more would deny valid tokens in the first case. `a_host_that_sets_its_clock_back_cannot_use_a_token_that_has_only_just_expired` is expected to fail.
+
+**Open, and new with the pacing.** An independent review noted that the lag which a slowed monotonic clock causes has no bound, though newer tokens are served. Release 0.2.0 did not trust that clock here.
+To a box, such a run looks just like tokens from the future. `a_host_that_slows_the_monotonic_clock_keeps_no_token_alive` is expected to fail.

@@ -150,3 +150,14 @@ fn a_box_that_has_had_no_calls_still_knows_how_much_time_may_have_passed() {
     assert!(!bench.denies(token_of(5), account()));
     assert!(bench.denies(token_of(4), account()));
 }
+
+/// See `journal/bugs/clock-set-back-revives-tokens.md`.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_host_that_slows_the_monotonic_clock_keeps_no_token_alive() {
+    let mut bench = Bench::enrolled();
+    assert!(!bench.denies(token_of(4), account()));
+    bench.cx.now += Duration::from_secs(DAY / 4);
+    assert!(!bench.denies(token_of(5), account()));
+    assert!(bench.denies(token_of(4), account()), "known issue");
+}
