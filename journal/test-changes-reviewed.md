@@ -355,10 +355,21 @@ An independent review checked `6c5cb942` and `a44062a9`.
 
 ## From 553e724d to 6809690c
 
-An independent review read every change to an existing test. All are as strict but these three, whose demands have yet to be restored.
+An independent review read every change to an existing test. All are as strict but these three, whose demands have since been restored.
 
 | change | what was lost |
 |---|---|
 | `a_rebuild_survives_an_interruption…` accepts an unfolded segment | It no longer shows [the bug that it was for](bugs/rebuild-misses-a-fold.md). |
 | `three_connected_sites_serve…` leaves one graph to an expected failure | [That seed passed in 0.2.0](bugs/hub-catches-up-late.md), and no fix was tried. |
 | `boxes_on_lossy_links_win_no_election` is expected to fail | [The win](bugs/lossy-boxes-win-elections.md) was not traced, and may be a regression. |
+
+## From afcb2554 to 49e7d8c3
+
+An independent review read every change to an existing test, and ran none. It found three tests of reopening weaker, and `05fd5c45` gave them their demands back. All others are as strict but these.
+
+| change | what was lost |
+|---|---|
+| `a_box_without_marks…` on TPMs waits 3 s more | It steers round [a second signing](bugs/second-signing.md), and its failure was not traced. |
+| Four expected failures changed as they began to pass | The lossy election and the late hub had searched 1,000 and 2,000 seeds for a failure. Epoch 0 and a locked record had 60 s to go, and have 600. |
+| Four tests expect `refused` for a bad pass, and not `denied` | [That is the fix.](bugs/one-site-denies-an-errand.md) |
+| One slow clock no longer widens a box's doubt of the time | [That fix was undone.](bugs/unsure-box-serves-the-future.md) |

@@ -8,7 +8,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [An erased or changed record was still served](erased-record-is-still-served.md) \*
 - [A rollback of one log undid lockouts and deletions](lanes-forget-a-lockout.md) \*
 - [The feed said `wrong` after `deleted`](feed-says-wrong-after-deleted.md) \*
-- [The feed reported a gap though live boxes had the events](gap-beside-live-boxes.md) \*
+- [The feed reported a gap though live boxes had the events](gap-beside-live-boxes.md)
 - [The feed took five times its memory](feed-takes-five-times-its-memory.md)
 - [A fault in the vector code would have cost guesses](a-fault-in-the-vectors-costs-guesses.md)
 - [Damage to a chip's file set its marks or its keyring back](two-spoiled-blocks-set-marks-back.md)
@@ -146,7 +146,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A lost reply beside a second write misled an app](doubts-beside-a-second-write.md)
 - [A copy of an earlier key blocked a move out of 0.2.0](no-notice-from-0.2.0.md) \*
 - [A brief receipt hid a doubt from release 0.2.0](a-brief-receipt-hides-a-doubt.md)
-- [Several writes in doubt on a full disk refused every recovery](brief-receipts.md)
+- [Several writes in doubt on a full disk refused every recovery](brief-receipts.md) \*
 - [A save that stalled overwrote a later receipt](a-stalled-save-is-stored-last.md)
 - [A write that waited its turn got an earlier write's result](a-queued-write-is-not-announced.md)
 - [TypeScript denied a token that named its fleet in upper case](upper-case-fleet-is-denied.md)
@@ -156,10 +156,10 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A verdict went to standard output, in place of the key](a-verdict-in-place-of-the-key.md)
 - [A write that found its budget spent ended `unknown`](spent-budget-ends-unknown.md) \*
 - [Phones were slow to give up on sites with no power](slow-news-of-dead-sites.md) \*
-- [Typos in a write shut the nearest lane](typos-in-a-write-shut-the-near-lane.md) \*
+- [Typos in a write shut the nearest lane](typos-in-a-write-shut-the-near-lane.md)
 - [An `open` shows that an account is worn](open-shows-wear.md)
 - [A typo is refunded to the allowance only for minutes](late-typo-is-not-refunded.md) \*
-- [With a predecessor, one gateway could have a call denied](one-site-denies-an-errand.md) \*
+- [With a predecessor, one gateway could have a call denied](one-site-denies-an-errand.md)
 - [One site's word and the others' silence passed for a lost majority](silence-passes-for-a-lost-majority.md) \*
 - [A typo from another keypad was another guess](another-keypad-is-another-guess.md)
 - [TypeScript refused a fleet file with only `nearest`](a-file-with-only-nearest.md)
@@ -238,7 +238,7 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [A blank chip could get the seed after it had lost its seat](blank-chip-is-admitted-late.md)
 - [A chip took an epoch's key without checking it](epochs-key-is-not-checked.md)
 - [A new fleet spent 30 days under a key that cannot be erased](a-month-in-epoch-0.md)
-- [Marks that were torn under 0.2.0 kept a later release closed](torn-marks-of-0.2.0.md)
+- [Marks that were torn under 0.2.0 kept a later release closed](torn-marks-of-0.2.0.md) \*
 - [Former custodians could still approve a release](former-custodians-approve-a-release.md) \*
 - [A box that had rested its TPM never came back](rested-tpm-never-returns.md)
 - [A TPM that was off across an upgrade could never return](tpm-misses-an-upgrade.md) \*
@@ -435,12 +435,12 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [SIGHUP ended a server at once](sighup-ends-a-server.md)
 - [After `cargo install`, `up` lacked `hushvault-box`](cargo-install-lacks-the-box.md)
 - [A signed amendment never expired](amendments-never-expire.md)
-
-## Open, with no fix tried
-
-- [A box that was built with `lab` could hold a real fleet's secrets](lab-box-in-a-real-fleet.md)
+- [A box that was built with `lab` could hold a real fleet's secrets](lab-box-in-a-real-fleet.md) \*
 - [One share of another split stopped `pepper restore`](one-stray-share-stops-a-restore.md)
 - [`make pepper` and `make chip` failed and kept their file](failed-make-keeps-its-file.md)
+
+## Untraced
+
 - [Faults that have no test yet](seen-and-not-traced.md) \*
 
 ## Tests
@@ -456,3 +456,5 @@ A star marks one that is open, in whole or in part; [the known issues](../../REA
 - [Each load machine prepared the lean calls of all of them](lean-calls-for-every-machine.md)
 - [The tests' thief could no longer open a block](thief-opens-no-block.md)
 - [A test read a count before a held try was tallied](test-outruns-a-held-try.md)
+- [The benchmark's attacks by HTTPS got no verdict](https-attacks-get-no-verdict.md)
+- [The soak's runner ran out of files](soak-runs-out-of-files.md)

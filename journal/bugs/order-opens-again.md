@@ -10,4 +10,4 @@ With real keys, `hushvault reopen` does not sign again for boxes that restart wh
 
 **Cost.** If a majority restarts between the proposal and the opening, custodians sign again. So they do if a bare majority was up and one of those restarts. `submit` says so at once, where it used to call an order good that uncommitted entries had spent. A box that comes up after the proposal has no say in that opening, and joins afterwards. Boxes refuse a reopening that the tool of 0.2.0 proposed.
 
-**Tests.** `whole_machines_restored_with_their_chips_stay_closed_unless_custodians_sign_anew` has the demand of 0.1.0 again. `an_order_that_was_not_needed_opens_nothing_at_a_later_closing` and `a_box_acts_on_no_order_that_was_drafted_before_it_started_or_last_served` are new.
+**Tests.** `whole_machines_restored_with_their_chips_stay_closed_unless_custodians_sign_anew` has the demand of 0.1.0 again. `an_order_that_was_not_needed_opens_nothing_at_a_later_closing` and `a_box_acts_on_no_order_that_was_drafted_before_all_started_or_it_last_served` are new.
