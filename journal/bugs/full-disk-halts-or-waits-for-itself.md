@@ -30,3 +30,5 @@ While a store waits for room, its checks, listings and removals overtake the wri
 **Cost.** With less than about 5 GB free, a full-size box catches up one file at a time. It still needs room for one segment, its journal and its blocks.
 
 **Test.** `with_room_for_two_segments_merges_and_fetches_take_turns` covers the turns. A really full disk needs root, and was tried only by hand.
+
+**Still open.** An independent test restarted a box in the middle of a turn, with room for 1.6 segments. Another log took the turn, filled the disk beside the abandoned part, and waited for good. A box would have to resume that part first, or remove it, though it may have the last copy of a page. Neither has been tried, and there is no test.

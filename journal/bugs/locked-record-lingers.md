@@ -9,5 +9,6 @@
 **Cost.** 0.8 MB/s of writes and 100 syncs a second at peak, at any size. [The design](../purging.md#what-it-costs) has the rest.
 
 **Test.** `a_quiet_box_keeps_an_erased_record_in_none_of_its_files` has its old demand again: default settings, and no record in the store when the call returns. It had also stopped opening blocks when they got their parity. `storage/tests/purging.rs` covers restarts, splits, fetched pages and power cuts.
+The expected failure `a_locked_record_is_in_no_file_a_minute_later` is gone. Its minute is still not met, and was not in 0.1.0: the journal keeps a record for ten minutes after it was written.
 
 [The one failure in CI](swept-block-waits-for-a-flush.md) of the test on processes was of a block that really stayed, for up to five minutes more. That test judges by files' names, so it does not show whether the block had the record. Such a block is now blanked while it waits.

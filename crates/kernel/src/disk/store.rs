@@ -13,7 +13,7 @@ use crate::keys::{AccountHash, Keys};
 use crate::ledger::Ledger;
 use crate::ledger::chain::{Block, Bridge, Opened};
 use crate::ledger::head::HeadRules;
-use crate::segments::{Finding, Name, PAGE, Segment, Unreadable};
+use crate::segments::{Finding, Name, Overwrite, PAGE, Segment, Unreadable};
 use crate::store::{Gleaning, Merging, Recovered, Step, Stored};
 
 pub struct StoreJob(pub(crate) usize, pub(crate) Task);
@@ -167,7 +167,10 @@ impl<D: Disk> StoreWorker<D> {
             Task::Purge(it) => Done::Purged(it.run(disk, keys, &HeadRules)?),
             Task::Reseal(it, epoch) => Done::Merged(it.reseal(disk, keys, epoch)?.map(Box::new)),
             Task::Glean(it) => Done::Gleaned(it.run(disk, keys, &HeadRules)),
-            Task::Load(bridge) => Done::Loaded(Ledger::reload(log, disk, keys, bridge)?.into()),
+            Task::Load(bridge) => {
+                Overwrite::finish(disk, log)?;
+                Done::Loaded(Ledger::reload(log, disk, keys, bridge)?.into())
+            }
             Task::LookUp(step) => Done::LookedUp(step.finish(disk)),
             Task::List(segments) => Done::Listed(
                 segments
@@ -192,6 +195,10 @@ impl<D: Disk> StoreWorker<D> {
             return Ok(());
         }
         let (file, offset) = (name.to_string(), page * PAGE as u64);
+        // The first page is fetched first, so the file has been removed since. A part of it would keep its epoch's key.
+        if page > 0 && self.disk.read(&file, 0, 1).is_ok_and(|it| it.is_empty()) {
+            return Ok(());
+        }
         let own = self.disk.read(&file, offset, bytes.len());
         let is_blank = own
             .as_ref()
@@ -227,6 +234,8 @@ impl<D: Disk> StoreWorker<D> {
 
     /// Syncs a file that is being fetched. A segment that lacks its first page is given one.
     pub fn finish(&mut self, name: Name) -> io::Result<Survey> {
+        // The start may have failed to read the buffer.
+        Overwrite::finish(&mut self.disk, name.log.into())?;
         if let Some(sealed) = self.take_arriving(name)
             && !self.made.contains(&name)
         {

@@ -31,7 +31,7 @@ impl Replica {
     /// name that peers know.
     pub(super) fn reseal_if_due(&mut self, cx: &mut Context) {
         let epoch = self.ledger.epoch();
-        if self.lost.is_some()
+        if self.storage.lost.is_some()
             && self.storage.may_merge()
             && let Some(segment) = self.ledger.store.unmergeable_before(epoch)
         {
@@ -46,7 +46,7 @@ impl Replica {
     /// Every record that any box has is in files of this epoch or a later one, and so is all that a restart needs.
     pub fn swept_into(&self) -> Epoch {
         let has_all = match self.stock() {
-            Stock::Lacks(holes) => self.lost == Some(holes),
+            Stock::Lacks(holes) => self.storage.lost == Some(holes),
             stock => stock == Stock::Full,
         };
         if !has_all || self.is_rewriting() {

@@ -35,7 +35,7 @@ use crate::ledger::history::Tip;
 use crate::operator::{LogStatus, Notice, RefusedCopy, Wholeness};
 use crate::segments::{PAGE, Partition};
 use crate::storage::{Files, Storage};
-use crate::store::{Holes, Shelf, Sizes, Stock};
+use crate::store::{Shelf, Sizes, Stock};
 
 /// A new start for the node. It waits until the store durably holds the ledger that it stands on,
 /// or the node would acknowledge enrollments that it does not have.
@@ -80,8 +80,6 @@ pub(crate) struct Replica {
     swept: (u64, Duration),
     /// It has counted as a copy since its ledger was loaded.
     has_been_whole: bool,
-    /// Its holes, if they are on every box.
-    lost: Option<Holes>,
 }
 
 impl Replica {
@@ -99,7 +97,6 @@ impl Replica {
             log,
             consensus,
             has_been_whole: false,
-            lost: None,
             pending: None,
             own_copy: OwnCopy::Done,
             objection: None,
@@ -205,7 +202,7 @@ impl Replica {
                     self.ledger.keep_the_events_of(earlier);
                     self.ledger.store.move_to(shelf);
                     self.storage.stand_on(&self.ledger);
-                    (self.has_been_whole, self.lost) = (false, None);
+                    (self.has_been_whole, self.storage.lost) = (false, None);
                     self.find_stranded();
                     self.consensus.abstain(true);
                     cx.notice(Notice::Reloaded(self.log));
@@ -393,7 +390,7 @@ impl Replica {
     /// later damage, since it holds all that it acknowledges. One that was only level stops if a peer `offers_more`.
     pub fn vote_by(&mut self, wholeness: Wholeness, offers_more: bool) {
         self.has_been_whole |= wholeness.is_a_copy();
-        self.lost = (wholeness == Wholeness::WholeButForTheLost)
+        self.storage.lost = (wholeness == Wholeness::WholeButForTheLost)
             .then(|| self.stock().holes())
             .flatten();
         let was_level = !self.consensus.abstains() && !offers_more;

@@ -19,8 +19,9 @@ pub(crate) struct Overwrite {
     pub sealed: Vec<u8>,
 }
 
-fn buffer(log: usize) -> String {
-    format!("overwrites-{log}")
+/// The second is used while the first cannot be read, since that may have the only sound copy of a torn page.
+fn buffers(log: usize) -> [String; 2] {
+    ["", "-spare"].map(|it| format!("overwrites-{log}{it}"))
 }
 
 impl Overwrite {
@@ -29,7 +30,9 @@ impl Overwrite {
         if all.is_empty() {
             return Ok(());
         }
-        let (file, bytes) = (buffer(log), encode(&all));
+        let [is_free, _] = Self::finish(disk, log)?;
+        let ([first, second], bytes) = (buffers(log), encode(&all));
+        let file = if is_free { first } else { second };
         disk.remove(&file)?;
         disk.write(
             &file,
@@ -37,24 +40,30 @@ impl Overwrite {
             &[blake3::hash(&bytes).as_bytes(), &bytes[..]].concat(),
         )?;
         disk.sync(&file)?;
-        Self::in_place(disk, log, all)
+        Self::in_place(disk, &file, all)
     }
 
     /// For a start, before it reads the store.
     pub fn finish_all(disk: &mut impl Disk) -> io::Result<()> {
-        for log in 0..LOGS {
-            let stored = disk
-                .read(&buffer(log), 0, MAX_STORED_FRAME_BYTES)
-                .unwrap_or_default();
-            if let Some((hash, bytes)) = stored.split_first_chunk::<{ blake3::OUT_LEN }>()
+        (0..LOGS).try_for_each(|log| Self::finish(disk, log).map(drop))
+    }
+
+    /// Makes any that were cut short. Says which of the log's buffers could be read.
+    pub fn finish(disk: &mut impl Disk, log: usize) -> io::Result<[bool; 2]> {
+        let mut are_read = [false; 2];
+        for (file, is_read) in buffers(log).iter().zip(&mut are_read) {
+            let stored = disk.read(file, 0, MAX_STORED_FRAME_BYTES);
+            *is_read = stored.is_ok();
+            if let Ok(stored) = stored
+                && let Some((hash, bytes)) = stored.split_first_chunk::<{ blake3::OUT_LEN }>()
                 && blake3::hash(bytes) == *hash
                 && let Ok(mut all) = postcard::from_bytes::<Vec<Self>>(bytes)
             {
                 all.retain(|it| it.has_a_place(disk));
-                Self::in_place(disk, log, &all)?;
+                Self::in_place(disk, file, &all)?;
             }
         }
-        Ok(())
+        Ok(are_read)
     }
 
     /// The file may have gone since. A torn sector may fail to be read.
@@ -63,13 +72,13 @@ impl Overwrite {
             && !(disk.read(&self.file, self.offset, 1)).is_ok_and(|it| it.is_empty())
     }
 
-    fn in_place(disk: &mut impl Disk, log: usize, all: &[Self]) -> io::Result<()> {
+    fn in_place(disk: &mut impl Disk, buffer: &str, all: &[Self]) -> io::Result<()> {
         for of_one_file in all.chunk_by(|a, b| a.file == b.file) {
             for it in of_one_file {
                 disk.write(&it.file, it.offset, &it.sealed)?;
             }
             disk.sync(&of_one_file[0].file)?;
         }
-        disk.remove(&buffer(log))
+        disk.remove(buffer)
     }
 }

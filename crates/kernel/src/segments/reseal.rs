@@ -11,7 +11,7 @@ use crate::base::keyring::Epoch;
 use crate::keys::Keys;
 
 impl Segment {
-    /// The copy replaces it. `None` if it has turned out worse than when it was last read.
+    /// The copy replaces it, on the disk too. `None` if it has turned out worse than when it was last read.
     pub(crate) fn reseal(
         &self,
         disk: &mut impl Disk,
@@ -32,10 +32,15 @@ impl Segment {
         let lost = self.damaged_pages(disk);
         let has_the_rest = |copy: &Self| {
             let damaged = copy.damaged_pages(disk);
-            self.finding() == known && damaged.iter().all(|it| lost.binary_search(it).is_ok())
+            let is_no_worse = damaged.iter().all(|it| lost.binary_search(it).is_ok());
+            // An earlier reseal may have removed the file just after a survey.
+            (self.finding() == known && is_no_worse) || copy.finding() == known
         };
         let replaces = vec![self.name, name];
         let copy = Self::open(disk, keys, name).filter(has_the_rest);
+        if copy.is_some() {
+            disk.remove(&self.file)?;
+        }
         Ok(copy.map(|it| Self { replaces, ..it }))
     }
 

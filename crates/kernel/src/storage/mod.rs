@@ -27,7 +27,7 @@ use crate::ledger::Ledger;
 use crate::ledger::chain::Chain;
 use crate::ledger::history::Tip;
 use crate::segments::{Finding, Name, Partition, Segment};
-use crate::store::{Cut, Gap, Worth};
+use crate::store::{Cut, Gap, Holes, Worth};
 
 #[derive(Default)]
 pub(crate) struct Storage {
@@ -48,6 +48,8 @@ pub(crate) struct Storage {
     pub has_regained_a_block: bool,
     /// The last entry that is only in the journal, and that the ledger has jumped past. See `replica/stranded.rs`.
     pub stranded: Option<u64>,
+    /// Its holes, if they are on every box.
+    pub lost: Option<Holes>,
     pub gleanings: Gleanings,
     pub is_merging: bool,
     purging: Purging,
@@ -271,11 +273,15 @@ impl Files<'_> {
     pub fn would_fill(&self, gap: Gap, name: &Name) -> bool {
         name.partition.is_some_and(|it| it.contains(gap.partition))
             && self.ledger.may_stand_on(name)
-            && !self.ledger.store.has_resealed(name)
             && !self
                 .ledger
                 .store
                 .covers(Worth::by_name(name), name, gap.through)
+    }
+
+    /// Whether this box has a copy of it in a later epoch, and no peer has a page more.
+    pub fn has_resealed(&self, name: &Name) -> bool {
+        self.storage.lost.is_some() && self.ledger.store.has_resealed(name)
     }
 
     /// Whether the ledger could learn from this block, by its name.
@@ -299,7 +305,6 @@ impl Files<'_> {
             |it: &Name| it.cut.index <= kept && store.covers(Worth::Sound, it, u64::MAX);
         let is_needless = |name: &Name| match name.partition {
             _ if self.storage.is_loading || self.stands_on(name) => false,
-            Some(_) if store.has_resealed(name) => true,
             None if self.storage.stranded >= Some(name.after.index) => false,
             Some(partition) => {
                 // An old segment may have the last copy of a record that its successor lacks.

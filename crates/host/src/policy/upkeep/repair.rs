@@ -173,7 +173,7 @@ impl Repair {
         let is_ahead = names.iter().any(|it| it.cut > files.through());
         let mut unseen = names.clone();
         unseen.retain(|it| files.would_glean(from, it) && errand.gleaned.get(&from) != Some(&true));
-        names.retain(|it| files.would_fill(errand.gap, it));
+        names.retain(|it| files.would_fill(errand.gap, it) && !files.has_resealed(it));
         if !errand
             .asking
             .answered(cx, from, names.is_empty() && (is_early || is_ahead))

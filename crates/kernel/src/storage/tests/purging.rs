@@ -4,7 +4,7 @@ use super::*;
 use crate::base::hardware::Disk;
 use crate::disk::distrust_the_cache;
 use crate::disk::purge::Purge;
-use crate::fixtures::TearingDisk;
+use crate::fixtures::{FailingDisk, TearingDisk};
 use crate::ledger::chain::Block;
 use crate::ledger::head::HeadRules;
 use crate::segments::Successors;
@@ -182,5 +182,33 @@ fn a_call_that_reads_half_of_an_overwrite_fails_and_leaves_no_lasting_damage() {
     assert_eq!(
         (copy.ledger.store.stock(), copy.check()),
         (Stock::Full, vec![])
+    );
+}
+
+#[test]
+fn a_buffer_that_a_start_could_not_read_is_kept_and_mends_the_torn_page_later() {
+    let mut copy = Copy::of_scale(6, 64);
+    copy.serve(200);
+    let mut disk = TearingDisk::default();
+    (disk.files, disk.syncs_left) = (copy.worker.disk.clone(), Some(1));
+    let purge = Purge::begin(&mut copy.ledger, &Counters).unwrap();
+    assert!(purge.run(&mut disk, &copy.keys, &Counters).is_err());
+    let mut disk = FailingDisk::with_bad_sectors(disk.files, 0);
+    disk.bad_sectors
+        .retain(|(it, _)| it.starts_with("overwrites"));
+    distrust_the_cache(&mut disk).unwrap();
+    let purge = Purge::begin(&mut copy.ledger, &Counters).unwrap();
+    purge.run(&mut disk, &copy.keys, &Counters).unwrap();
+
+    disk.bad_sectors.clear();
+    let mut worker = StoreWorker::new(disk, copy.keys.clone());
+    let mut names = copy.names().into_iter();
+    let torn = names.find(|it| !worker.survey(*it).damaged_pages().is_empty());
+    assert!(
+        worker
+            .finish(torn.unwrap())
+            .unwrap()
+            .damaged_pages()
+            .is_empty()
     );
 }

@@ -1,0 +1,11 @@
+# A failed read of the double-write buffer lost a torn page
+
+**How it showed.** An independent test found this before any release had it. A power cut tore the page that every box was [blanking](../purging.md), and reads failed for the first 8 s of the start. The page's other 21 keys were gone.
+
+**Cause.** The start took the error for an absent buffer, and the next purge replaced that file.
+
+**Fix.** A buffer that cannot be read stays, and a second one is used meanwhile. Each repair, reload and overwrite tries it again.
+
+**Cost.** Two more attempts to open a file, for each of those. A late replay can undo a later blank in the same page, until the next start.
+
+**Test.** `a_buffer_that_a_start_could_not_read_is_kept_and_mends_the_torn_page_later`.
