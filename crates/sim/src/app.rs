@@ -446,6 +446,14 @@ impl World {
             guess,
             ..
         } = &self.clients.envelopes[envelope];
+        // If the phone then says `refused`, the history holds the call to having had no effect.
+        if let Reply::Answer(answer) = reply
+            && let Some(Answer::Barred) = sealed.answers.open(answer)
+            && let phone = &mut self.apps.phones[index]
+            && matches!(phone.state, State::Calling { call: own, .. } if own == *call)
+        {
+            phone.is_cleared = true;
+        }
         let recalled = self.apps.recalled(envelope);
         if let Reply::Answer(answer) = reply
             && recalled.or(guess.as_ref().map(|it| it.share))
@@ -464,8 +472,6 @@ impl World {
                 {
                     phone.is_cleared = true
                 }
-                // If the phone then says `refused`, the history holds the call to having had no effect.
-                Some(Answer::Barred) => phone.is_cleared = true,
                 Some(Answer::Wrong { .. }) if recalled.is_some() => phone.recalled_wrong = true,
                 _ => {}
             }
